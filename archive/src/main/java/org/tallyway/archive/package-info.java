@@ -1,0 +1,2 @@
+/** A lane's sealed history on disk: entries, hash tiles and the counts map. */
+package org.tallyway.archive;

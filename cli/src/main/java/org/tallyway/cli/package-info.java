@@ -1,0 +1,2 @@
+/** The {@code tallyway} command. */
+package org.tallyway.cli;

@@ -1,0 +1,2 @@
+/** The Java library for every Tallyway API. */
+package org.tallyway.client;

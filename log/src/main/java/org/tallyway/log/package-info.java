@@ -1,0 +1,2 @@
+/** The operator's log: slots, receipts and seals. */
+package org.tallyway.log;

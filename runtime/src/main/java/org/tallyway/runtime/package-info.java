@@ -1,0 +1,2 @@
+/** What every process needs: HTTP, TLS, configuration, metrics and checksummed storage. */
+package org.tallyway.runtime;

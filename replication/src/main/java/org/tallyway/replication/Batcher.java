@@ -1,0 +1,99 @@
+package org.tallyway.replication;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executor;
+
+/**
+ * Turns a stream of items into commands, each holding whatever has arrived. It never waits on a
+ * timer: an item leaves at the end of the loop's turn, or as soon as the pipeline has room. Used on
+ * the replica's loop only.
+ *
+ * @param <T> one caller's item
+ * @param <R> what the machine returns for a command
+ */
+public final class Batcher<T, R> {
+  /** How a role's items become a command, and learn its outcome. */
+  public interface Codec<T, R> {
+    /** About how many bytes the item adds to a command. The same every time it is asked. */
+    int size(T item);
+
+    byte[] encode(List<T> items);
+
+    void complete(List<T> items, Outcome<R> outcome);
+  }
+
+  /**
+   * @param commandBytes a command takes no further item once it is this large
+   * @param commandsInFlight commands submitted and not yet complete
+   * @param queuedBytes items waiting for room in the pipeline
+   */
+  public record Limits(int commandBytes, int commandsInFlight, long queuedBytes) {
+    public static final Limits DEFAULT = new Limits(1 << 20, 4, 64L << 20);
+  }
+
+  private final Executor loop;
+  private final Replica<R> replica;
+  private final Limits limits;
+  private final Codec<T, R> codec;
+  private final ArrayDeque<T> queue = new ArrayDeque<>();
+  private long queuedBytes;
+  private int inFlight;
+  private boolean drainScheduled;
+
+  public Batcher(Executor loop, Replica<R> replica, Limits limits, Codec<T, R> codec) {
+    this.loop = loop;
+    this.replica = replica;
+    this.limits = limits;
+    this.codec = codec;
+  }
+
+  /** Queues an item, or returns false, having done nothing, if the queue is full. */
+  public boolean offer(T item) {
+    if (queuedBytes >= limits.queuedBytes()) {
+      return false;
+    }
+    queue.add(item);
+    queuedBytes += codec.size(item);
+    scheduleDrain();
+    return true;
+  }
+
+  private void scheduleDrain() {
+    if (!drainScheduled && !queue.isEmpty() && inFlight < limits.commandsInFlight()) {
+      drainScheduled = true;
+      loop.execute(this::drain);
+    }
+  }
+
+  private void drain() {
+    drainScheduled = false;
+    while (!queue.isEmpty() && inFlight < limits.commandsInFlight()) {
+      List<T> items = takeCommand();
+      inFlight++;
+      // Completing in a task of its own lets the loop see whatever the role's code throws.
+      replica
+          .submit(codec.encode(items))
+          .thenAccept(outcome -> loop.execute(() -> completed(items, outcome)));
+    }
+  }
+
+  private List<T> takeCommand() {
+    List<T> items = new ArrayList<>();
+    long bytes = 0;
+    while (!queue.isEmpty() && bytes < limits.commandBytes()) {
+      T item = queue.remove();
+      items.add(item);
+      bytes += codec.size(item);
+    }
+    queuedBytes -= bytes;
+    return items;
+  }
+
+  private void completed(List<T> items, Outcome<R> outcome) {
+    inFlight--;
+    codec.complete(items, outcome);
+    scheduleDrain();
+  }
+}

@@ -1,0 +1,71 @@
+package org.tallyway.replication;
+
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * One node's copy of a replicated state machine.
+ *
+ * <p>Methods are called on the replica's loop, and futures complete there, unless a method says
+ * otherwise. Every future completes, and none exceptionally.
+ *
+ * @param <R> what the machine returns for a command
+ */
+public interface Replica<R> extends AutoCloseable {
+  /** The largest command. A full batch is about 1 MiB, and its last item may overshoot. */
+  int MAX_COMMAND_BYTES = 4 << 20;
+
+  /**
+   * Appends a command, which the caller must not change afterwards. Commands submitted during one
+   * spell of leadership are applied in the order of submission, and if one is never applied, no
+   * later one is. The future completes straight after the command is applied here.
+   */
+  CompletableFuture<Outcome<R>> submit(byte[] command);
+
+  /**
+   * Completes with true once the local machine holds every command that was committed before this
+   * call, so that a read of it is linearizable. Works on any replica and writes nothing. False
+   * means that no leader with a quorum could be reached.
+   */
+  CompletableFuture<Boolean> awaitCurrent();
+
+  /** Whether this node leads and has applied all that earlier leaders committed. Any thread. */
+  boolean leading();
+
+  /** The name of the node believed to lead, which may be this one. Any thread. */
+  Optional<String> leader();
+
+  /**
+   * Whether the machine may be read: it is open, and has caught up with the group since this node
+   * started. It may lag, and stays true on a node that is cut off later. Any thread.
+   */
+  boolean serving();
+
+  /**
+   * Says that the machine's files failed a checksum. The replica stops serving, closes the machine,
+   * copies a peer's files and opens a new machine. Any thread.
+   */
+  void reportDamage(String detail);
+
+  /** Passes leadership on if this node has it, and completes when that is done or has failed. */
+  CompletableFuture<Void> handOver();
+
+  /** Hands over, persists and closes the machine, and stops. Blocks, so not on the loop. */
+  @Override
+  void close();
+
+  /** Told of changes on the replica's loop, never from inside a call to the replica or machine. */
+  interface Listener {
+    /** A listener for a role that only polls. */
+    Listener NONE = new Listener() {};
+
+    /** This node now leads, and its machine holds all that earlier leaders committed. */
+    default void leadershipGained() {}
+
+    /** This node no longer leads. Commands in flight complete on their own. */
+    default void leadershipLost() {}
+
+    /** {@link Replica#serving} has changed. */
+    default void servingChanged(boolean serving) {}
+  }
+}

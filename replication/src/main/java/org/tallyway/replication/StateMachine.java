@@ -1,0 +1,53 @@
+package org.tallyway.replication;
+
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Deterministic state that keeps its own files in one directory. It needs no write-ahead log: after
+ * a crash it opens at some earlier command, and the replica applies the rest again.
+ *
+ * <p>Every method is called on the replica's loop. Futures may complete on any thread. A method
+ * throws {@link DamagedStateException}, or fails its future with it, to be repaired from a peer;
+ * any other failure halts the process.
+ *
+ * @param <R> what a command returns to its submitter
+ */
+public interface StateMachine<R> extends AutoCloseable {
+  /**
+   * The index of the last command in the state, or 0 if it is new. Read once, straight after
+   * opening: the state must be exactly what the commands up to this index produce.
+   */
+  long appliedIndex();
+
+  /** Applies a committed command. Indexes rise, with gaps. Must not block or change the array. */
+  R apply(long index, byte[] command);
+
+  /**
+   * Makes every command applied so far durable, in the background. Once the future completes, the
+   * machine must never again open at a lower index. One persist or export runs at a time.
+   */
+  CompletableFuture<Void> persist();
+
+  /**
+   * Fills {@code target}, an empty directory on the same file system, with files that {@link
+   * Factory#open} accepts and that hold at least every command applied so far. Hard links are best.
+   * The files may be nested. A linked file may keep growing, if opening drops the extra tail.
+   */
+  CompletableFuture<Void> export(Path target);
+
+  /** Releases the files, without having to persist. No persist or export is running. */
+  @Override
+  void close();
+
+  /** Opens a role's machine: at start, and again whenever a peer's files have replaced its own. */
+  @FunctionalInterface
+  interface Factory<R> {
+    /**
+     * Opens the state in {@code directory}, which exists and is empty for a new machine.
+     *
+     * @throws DamagedStateException if the files fail their checks
+     */
+    StateMachine<R> open(Path directory);
+  }
+}

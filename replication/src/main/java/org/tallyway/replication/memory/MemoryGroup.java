@@ -1,0 +1,172 @@
+package org.tallyway.replication.memory;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+import org.tallyway.replication.Outcome;
+import org.tallyway.replication.Replica;
+import org.tallyway.replication.Replication;
+import org.tallyway.replication.StateMachine;
+
+/**
+ * A group whose log is a list and whose leader is chosen by the test. All seats share one loop. A
+ * command commits when submitted and is applied everywhere in a later task. The first seat opened
+ * leads. Opening a name again is a restart: its machine is given the commands that it lacks.
+ */
+public final class MemoryGroup {
+  private final Executor loop;
+  private final List<byte[]> log = new ArrayList<>();
+  private final Map<String, Seat<?>> seats = new LinkedHashMap<>();
+  private volatile @Nullable String leader;
+
+  public MemoryGroup(Executor loop) {
+    this.loop = loop;
+  }
+
+  /** The seat of node {@code name}, whose machine is opened on {@code directory}. */
+  public Replication seat(String name, Path directory) {
+    return new Replication() {
+      @Override
+      public <R> Replica<R> open(StateMachine.Factory<R> machines, Replica.Listener listener) {
+        var seat = new Seat<>(name, machines.open(directory), listener);
+        loop.execute(seat::start);
+        return seat;
+      }
+    };
+  }
+
+  /** Moves leadership to an open seat. Commands in flight are applied, but end as unknown. */
+  public void elect(String name) {
+    depose();
+    leader = name;
+    loop.execute(() -> seats.values().forEach(Seat::leadIfChosen));
+  }
+
+  /** Leaves the group without a leader. */
+  public void depose() {
+    leader = null;
+    List.copyOf(seats.values()).forEach(Seat::stepDown);
+  }
+
+  private final class Seat<R> implements Replica<R> {
+    private final String name;
+    private final StateMachine<R> machine;
+    private final Listener listener;
+    private final Map<Long, CompletableFuture<Outcome<R>>> waiting = new LinkedHashMap<>();
+    private long applied;
+    private volatile boolean leading;
+    private volatile boolean serving;
+
+    Seat(String name, StateMachine<R> machine, Listener listener) {
+      this.name = name;
+      this.machine = machine;
+      this.listener = listener;
+      this.applied = machine.appliedIndex();
+    }
+
+    void start() {
+      seats.put(name, this);
+      serving = true;
+      catchUp();
+      listener.servingChanged(true);
+      if (leader == null && seats.size() == 1) {
+        leader = name;
+      }
+      leadIfChosen();
+    }
+
+    void leadIfChosen() {
+      if (serving && !leading && name.equals(leader)) {
+        catchUp();
+        leading = true;
+        listener.leadershipGained();
+      }
+    }
+
+    void stepDown() {
+      if (leading) {
+        leading = false;
+        var abandoned = List.copyOf(waiting.values());
+        waiting.clear();
+        abandoned.forEach(future -> future.complete(new Outcome.Unknown<>()));
+        listener.leadershipLost();
+      }
+    }
+
+    void catchUp() {
+      while (serving && applied < log.size()) {
+        byte[] command = log.get(Math.toIntExact(applied++));
+        R result = machine.apply(applied, command);
+        var future = waiting.remove(applied);
+        if (future != null) {
+          future.complete(new Outcome.Applied<>(result));
+        }
+      }
+    }
+
+    @Override
+    public CompletableFuture<Outcome<R>> submit(byte[] command) {
+      if (!leading) {
+        return CompletableFuture.completedFuture(new Outcome.NotLeader<>(leader()));
+      }
+      log.add(command);
+      var future = new CompletableFuture<Outcome<R>>();
+      waiting.put((long) log.size(), future);
+      loop.execute(() -> List.copyOf(seats.values()).forEach(Seat::catchUp));
+      return future;
+    }
+
+    @Override
+    public CompletableFuture<Boolean> awaitCurrent() {
+      var current = new CompletableFuture<Boolean>();
+      loop.execute(() -> current.complete(serving && leader != null));
+      return current;
+    }
+
+    @Override
+    public boolean leading() {
+      return leading;
+    }
+
+    @Override
+    public Optional<String> leader() {
+      return Optional.ofNullable(leader);
+    }
+
+    @Override
+    public boolean serving() {
+      return serving;
+    }
+
+    @Override
+    public void reportDamage(String detail) {
+      throw new IllegalStateException(name + " reported damage: " + detail);
+    }
+
+    @Override
+    public CompletableFuture<Void> handOver() {
+      if (leading) {
+        seats.keySet().stream()
+            .filter(other -> !other.equals(name))
+            .findFirst()
+            .ifPresent(MemoryGroup.this::elect);
+      }
+      return CompletableFuture.completedFuture(null);
+    }
+
+    /** Stops like a crash: nothing is persisted, and nobody else is elected. */
+    @Override
+    public void close() {
+      serving = false;
+      stepDown();
+      seats.remove(name, this);
+      machine.close();
+    }
+  }
+}

@@ -1,0 +1,128 @@
+package org.tallyway.runtime.config;
+
+import java.io.IOException;
+import java.math.BigInteger;
+import java.security.GeneralSecurityException;
+import java.security.KeyPair;
+import java.security.KeyPairGenerator;
+import java.security.PrivateKey;
+import java.security.SecureRandom;
+import java.security.cert.X509Certificate;
+import java.security.spec.ECGenParameterSpec;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Date;
+import java.util.List;
+import java.util.stream.Stream;
+import javax.security.auth.x500.X500Principal;
+import org.bouncycastle.asn1.x509.BasicConstraints;
+import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
+import org.bouncycastle.asn1.x509.Extension;
+import org.bouncycastle.asn1.x509.GeneralName;
+import org.bouncycastle.asn1.x509.GeneralNames;
+import org.bouncycastle.asn1.x509.KeyPurposeId;
+import org.bouncycastle.asn1.x509.KeyUsage;
+import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
+import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
+import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.operator.OperatorCreationException;
+import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
+import org.bouncycastle.util.IPAddress;
+
+/**
+ * One party's certificate authority. Its certificates bind a P-256 key to a node's name and role.
+ */
+public record Authority(Credentials credentials) {
+  private static final Duration AUTHORITY_LIFE = Duration.ofDays(30 * 365);
+  private static final Duration NODE_LIFE = Duration.ofDays(2 * 365);
+
+  /** Certificates are backdated, so that a machine whose clock is behind still accepts them. */
+  private static final Duration CLOCK_MARGIN = Duration.ofDays(7);
+
+  private static final int SERIAL_BITS = 127;
+  private static final SecureRandom RANDOM = new SecureRandom();
+
+  public static Authority create(String party) {
+    var subject = new X500Principal("CN=Tallyway authority,O=" + Names.require(party));
+    try {
+      KeyPair keys = newKeys();
+      var draft = draft(subject, subject, keys, AUTHORITY_LIFE);
+      draft.addExtension(Extension.basicConstraints, true, new BasicConstraints(0));
+      draft.addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
+      return new Authority(
+          new Credentials(keys.getPrivate(), List.of(sign(draft, keys.getPrivate()))));
+    } catch (GeneralSecurityException | IOException | OperatorCreationException e) {
+      throw new IllegalStateException("cannot create a certificate authority", e);
+    }
+  }
+
+  /** The public certificate, in PEM. */
+  public String certificateText() {
+    return Pem.of(credentials.certificate());
+  }
+
+  /** Issues a fresh key and certificate, good for serving and calling, at the node's addresses. */
+  public Credentials issue(Node node) {
+    X509Certificate issuer = credentials.certificate();
+    var subject = new Identity(node.name(), node.role(), node.party()).subject();
+    KeyPurposeId[] purposes = {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
+    try {
+      KeyPair keys = newKeys();
+      var draft = draft(issuer.getSubjectX500Principal(), subject, keys, NODE_LIFE);
+      draft.addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature));
+      draft.addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes));
+      draft.addExtension(Extension.subjectAlternativeName, false, hosts(node));
+      draft.addExtension(
+          Extension.authorityKeyIdentifier,
+          false,
+          new JcaX509ExtensionUtils().createAuthorityKeyIdentifier(issuer.getPublicKey()));
+      return new Credentials(keys.getPrivate(), List.of(sign(draft, credentials.key()), issuer));
+    } catch (GeneralSecurityException | IOException | OperatorCreationException e) {
+      throw new IllegalStateException("cannot issue a certificate for " + node.name(), e);
+    }
+  }
+
+  private static GeneralNames hosts(Node node) {
+    return new GeneralNames(
+        Stream.concat(Stream.of(node.httpAddress()), Stream.ofNullable(node.peer()))
+            .map(address -> address.host().replaceAll("[\\[\\]]", ""))
+            .distinct()
+            .map(
+                host ->
+                    new GeneralName(
+                        IPAddress.isValid(host) ? GeneralName.iPAddress : GeneralName.dNSName,
+                        host))
+            .toArray(GeneralName[]::new));
+  }
+
+  private static JcaX509v3CertificateBuilder draft(
+      X500Principal issuer, X500Principal subject, KeyPair keys, Duration life)
+      throws GeneralSecurityException, IOException {
+    Instant now = Instant.now();
+    var draft =
+        new JcaX509v3CertificateBuilder(
+            issuer,
+            new BigInteger(SERIAL_BITS, RANDOM),
+            Date.from(now.minus(CLOCK_MARGIN)),
+            Date.from(now.plus(life)),
+            subject,
+            keys.getPublic());
+    draft.addExtension(
+        Extension.subjectKeyIdentifier,
+        false,
+        new JcaX509ExtensionUtils().createSubjectKeyIdentifier(keys.getPublic()));
+    return draft;
+  }
+
+  private static X509Certificate sign(JcaX509v3CertificateBuilder draft, PrivateKey key)
+      throws GeneralSecurityException, OperatorCreationException {
+    var signer = new JcaContentSignerBuilder("SHA256withECDSA").build(key);
+    return new JcaX509CertificateConverter().getCertificate(draft.build(signer));
+  }
+
+  private static KeyPair newKeys() throws GeneralSecurityException {
+    KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
+    generator.initialize(new ECGenParameterSpec("secp256r1"), RANDOM);
+    return generator.generateKeyPair();
+  }
+}

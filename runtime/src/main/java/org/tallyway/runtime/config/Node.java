@@ -1,0 +1,50 @@
+package org.tallyway.runtime.config;
+
+import java.net.URI;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One node, as everybody may know it.
+ *
+ * @param group the lane of a log node, the shard of a ledger node, otherwise 0
+ * @param party who runs it, and whose authority issues its certificate
+ * @param url its HTTP API
+ * @param peer its mutual TLS port, if its role is replicated
+ * @param key a board node's signing key or a watch's vouch key, in base64
+ */
+public record Node(
+    String name,
+    Role role,
+    int group,
+    String party,
+    URI url,
+    @Nullable Address peer,
+    @Nullable String key) {
+
+  public Node {
+    Names.require(name);
+    if (!"https".equals(url.getScheme()) && !url.equals(Address.of(url).url())) {
+      throw new IllegalArgumentException("the url of " + name + " must be https off loopback");
+    }
+    if (role.replicated() != (peer != null)) {
+      throw new IllegalArgumentException(
+          name + ": board, log and ledger nodes have a peer address, and no others do");
+    }
+  }
+
+  /** Where others reach its HTTP API. */
+  public Address httpAddress() {
+    return Address.of(url);
+  }
+
+  /** Where others reach its peer port. Only for replicated roles. */
+  public Address peerAddress() {
+    return Objects.requireNonNull(peer, "this role has no peer port");
+  }
+
+  /** Whether its HTTP API is served over TLS. The peer port always is. */
+  public boolean https() {
+    return "https".equals(url.getScheme());
+  }
+}

@@ -1,0 +1,97 @@
+package org.tallyway.runtime.config;
+
+import java.nio.file.Path;
+import java.util.List;
+
+/**
+ * All that one node is told. Methods that return a secret read it from disk on each call, so a
+ * caller follows a rotation by asking again, off its event loop. Each throws {@link
+ * ConfigException} for a missing or wrong file.
+ */
+public record NodeConfig(Node self, Trust trust, NodeSettings settings, PartyDirectory files) {
+
+  public static NodeConfig load(PartyDirectory files, String name) {
+    Trust trust = Trust.read(files.trust());
+    Node self =
+        trust
+            .node(name)
+            .orElseThrow(
+                () ->
+                    new ConfigException(
+                        files.trust() + ": nodes",
+                        "there is no node called " + name,
+                        "Use one of the names listed there."));
+    NodeSettings settings =
+        JsonFiles.read(
+            files.settings(name),
+            NodeSettings.class,
+            "Give --dir the directory of " + self.party() + ", after `tallyway init join`.");
+    if (!self.https() && !listenOn(settings, self.httpAddress()).loopback()) {
+      throw new ConfigException(
+          files.settings(name) + ": listen",
+          "it would serve plain HTTP off loopback",
+          "Remove the key, or give the node an https url in trust.json.");
+    }
+    return new NodeConfig(self, trust, settings, files);
+  }
+
+  public String name() {
+    return self.name();
+  }
+
+  public Role role() {
+    return self.role();
+  }
+
+  /** Its lane or shard. */
+  public int group() {
+    return self.group();
+  }
+
+  /** The nodes of its own group that the trust file lists, itself included. */
+  public List<Node> members() {
+    return trust.group(role(), group());
+  }
+
+  public Path dataDir() {
+    return resolve(settings.dataDir());
+  }
+
+  /** A path from the settings, which may be relative to the party's directory. */
+  public Path resolve(String path) {
+    return files.root().resolve(path).toAbsolutePath();
+  }
+
+  /** Where to bind the HTTP API. Serve TLS if {@code self().https()}. */
+  public Address httpListen() {
+    return listenOn(settings, self.httpAddress());
+  }
+
+  /** Where to bind the peer port. */
+  public Address peerListen() {
+    return listenOn(settings, self.peerAddress());
+  }
+
+  public Credentials credentials() {
+    return Credentials.read(files.credentials(name()));
+  }
+
+  public Tokens tokens(Token token) {
+    return Tokens.read(files.token(token));
+  }
+
+  /** The banks that this gateway serves. */
+  public List<BankSettings> banks() {
+    return settings.banks();
+  }
+
+  /** A limit that {@code limits} in node.json may replace. */
+  public long limit(String name, long byDefault) {
+    return settings.limits().getOrDefault(name, byDefault);
+  }
+
+  private static Address listenOn(NodeSettings settings, Address advertised) {
+    String host = settings.listen();
+    return host == null ? advertised : new Address(host, advertised.port());
+  }
+}

@@ -1,0 +1,22 @@
+package org.tallyway.runtime.config;
+
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The content of a node's {@code node.json}: what its own party may change.
+ *
+ * @param dataDir where its state lives, absolute or from the party's directory
+ * @param listen the interface to bind, if not the host in the node's address
+ * @param pinnedWatches for a ledger node or gateway: the keys whose vouches count, in base64
+ * @param banks for a gateway: the banks it serves
+ * @param limits whole numbers that replace a role's defaults, by name
+ */
+public record NodeSettings(
+    int version,
+    String dataDir,
+    @Nullable String listen,
+    List<String> pinnedWatches,
+    List<BankSettings> banks,
+    Map<String, Long> limits) {}

@@ -1,0 +1,21 @@
+package org.tallyway.runtime.config;
+
+import java.security.cert.X509Certificate;
+import java.util.List;
+
+/**
+ * An organisation that runs nodes.
+ *
+ * @param roles the only roles for which its certificates count
+ * @param authority its own certificate authority, in PEM
+ */
+public record Party(String name, List<Role> roles, String authority) {
+  public Party {
+    Names.require(name);
+    roles = List.copyOf(roles);
+  }
+
+  public X509Certificate authorityCertificate() {
+    return Pem.certificates(authority).getFirst();
+  }
+}

@@ -1,0 +1,67 @@
+package org.tallyway.runtime.config;
+
+import java.nio.file.Path;
+
+/**
+ * Where one party keeps its files. {@code offline} stays off the machines that run nodes, and
+ * {@code data} holds state only.
+ */
+public record PartyDirectory(Path root) {
+  /**
+   * An empty file that the ceremony alone leaves in a founding replica's data directory. Only a
+   * replica that finds it may help to start a new group, and it removes the file when it does.
+   */
+  public static final String NEW_GROUP_MARKER = "new-group";
+
+  public Path trust() {
+    return root.resolve("trust.json");
+  }
+
+  public Path card() {
+    return root.resolve("card.json");
+  }
+
+  public Path authority() {
+    return root.resolve("offline/authority.pem");
+  }
+
+  /** The operator's account key, which names its signing keys and moves its bond. */
+  public Path operatorKey() {
+    return root.resolve("offline/operator.key");
+  }
+
+  /** The key of the party's board account, with which its watches file demands. */
+  public Path accountKey() {
+    return root.resolve("keys/account.key");
+  }
+
+  /** Every signing key that the operator has had, one a file. */
+  public Path signingKeys() {
+    return root.resolve("keys/signing");
+  }
+
+  public Path bankKey(String bank) {
+    return root.resolve("keys/banks/" + bank + ".key");
+  }
+
+  public Path token(Token token) {
+    return root.resolve("keys/" + token.label() + ".token");
+  }
+
+  public Path node(String name) {
+    return root.resolve("nodes").resolve(name);
+  }
+
+  public Path settings(String node) {
+    return node(node).resolve("node.json");
+  }
+
+  public Path credentials(String node) {
+    return node(node).resolve("tls.pem");
+  }
+
+  /** A board node's signing key, or a watch's vouch key. */
+  public Path nodeKey(String node) {
+    return node(node).resolve("node.key");
+  }
+}

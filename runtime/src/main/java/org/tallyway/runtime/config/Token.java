@@ -1,0 +1,19 @@
+package org.tallyway.runtime.config;
+
+import java.util.Locale;
+
+/** What a bearer token opens. */
+public enum Token {
+  /** The engine's API on the log. */
+  LOG,
+  /** The payments API on the gateways. */
+  GATEWAY,
+  /** The sandbox bank and the crooked log's faults. */
+  SANDBOX,
+  /** Repairs and other commands that a party gives to its own nodes. */
+  ADMIN;
+
+  public String label() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+}

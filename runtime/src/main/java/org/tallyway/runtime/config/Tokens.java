@@ -1,0 +1,66 @@
+package org.tallyway.runtime.config;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.nio.file.Path;
+import java.security.MessageDigest;
+import java.security.SecureRandom;
+import java.util.Base64;
+import java.util.List;
+
+/**
+ * The bearer tokens in one file, one a line, newest first. All are accepted, so that callers can
+ * move to a new one before the old is retired.
+ */
+public final class Tokens {
+  private static final int TOKEN_BYTES = 32;
+
+  private final List<String> tokens;
+
+  private Tokens(List<String> tokens) {
+    this.tokens = tokens;
+  }
+
+  public static Tokens of(String... tokens) {
+    return new Tokens(List.of(tokens));
+  }
+
+  public static Tokens read(Path file) {
+    String fix = "Get the token from the party that runs the service, and put it in this file.";
+    List<String> tokens =
+        PrivateFiles.readSecret(file, fix)
+            .lines()
+            .map(String::strip)
+            .filter(line -> !line.isEmpty())
+            .toList();
+    if (tokens.isEmpty()) {
+      throw new ConfigException(file, "it holds no token", fix);
+    }
+    return new Tokens(tokens);
+  }
+
+  public static String generate() {
+    byte[] random = new byte[TOKEN_BYTES];
+    new SecureRandom().nextBytes(random);
+    return Base64.getUrlEncoder().withoutPadding().encodeToString(random);
+  }
+
+  /** The one to send. */
+  public String newest() {
+    return tokens.getFirst();
+  }
+
+  public List<String> all() {
+    return tokens;
+  }
+
+  /** Takes the same time however much of a wrong token is right. */
+  public boolean accepts(String presented) {
+    byte[] bytes = presented.getBytes(UTF_8);
+    boolean found = false;
+    for (String token : tokens) {
+      found |= MessageDigest.isEqual(bytes, token.getBytes(UTF_8));
+    }
+    return found;
+  }
+}

@@ -1,0 +1,95 @@
+package org.tallyway.runtime.config;
+
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.cert.X509Certificate;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * The content of {@code trust.json}: everything public about one deployment.
+ *
+ * @param genesisBytes the encoded genesis, in base64
+ * @param nodes board nodes come in the order of their keys in the genesis
+ */
+public record Trust(
+    int version,
+    String genesisBytes,
+    List<Party> parties,
+    List<Node> nodes,
+    List<KnownBank> banks) {
+
+  public static Trust read(Path file) {
+    return JsonFiles.read(
+        file,
+        Trust.class,
+        "Name the deployment with --dir or --trust, or start a local one with `tallyway up`.");
+  }
+
+  public List<Node> nodes(Role role) {
+    return nodes.stream().filter(node -> node.role() == role).toList();
+  }
+
+  /** The members of one lane's or one shard's group. The board is group 0. */
+  public List<Node> group(Role role, int group) {
+    return nodes(role).stream().filter(node -> node.group() == group).toList();
+  }
+
+  public Optional<Node> node(String name) {
+    return nodes.stream().filter(node -> node.name().equals(name)).findFirst();
+  }
+
+  public Optional<Party> party(String name) {
+    return parties.stream().filter(party -> party.name().equals(name)).findFirst();
+  }
+
+  public int lanes() {
+    return groups(Role.LOG);
+  }
+
+  public int shards() {
+    return groups(Role.LEDGER);
+  }
+
+  public List<String> bankNames() {
+    return banks.stream().map(KnownBank::name).toList();
+  }
+
+  /** The TLS trust anchors. They prove no role: ask {@link #identify} after the handshake. */
+  public List<X509Certificate> authorities() {
+    return parties.stream().map(Party::authorityCertificate).toList();
+  }
+
+  /**
+   * Who holds this certificate, if the party it names issued it and may use that name and role. A
+   * party may add nodes that are not listed here, in its own roles, except to the board. This
+   * checks a signature, so ask once for each connection.
+   */
+  public Optional<Identity> identify(X509Certificate certificate) {
+    return Identity.claimedBy(certificate.getSubjectX500Principal())
+        .filter(
+            claim ->
+                node(claim.name())
+                    .map(node -> node.role() == claim.role() && node.party().equals(claim.party()))
+                    .orElse(claim.role() != Role.BOARD))
+        .filter(
+            claim ->
+                party(claim.party())
+                    .filter(party -> party.roles().contains(claim.role()))
+                    .filter(party -> issued(party, certificate))
+                    .isPresent());
+  }
+
+  private static boolean issued(Party party, X509Certificate certificate) {
+    try {
+      certificate.verify(party.authorityCertificate().getPublicKey());
+      return true;
+    } catch (GeneralSecurityException e) {
+      return false;
+    }
+  }
+
+  private int groups(Role role) {
+    return nodes(role).stream().mapToInt(node -> node.group() + 1).max().orElse(0);
+  }
+}

@@ -7,12 +7,6 @@ import java.nio.file.Path;
  * {@code data} holds state only.
  */
 public record PartyDirectory(Path root) {
-  /**
-   * An empty file that the ceremony alone leaves in a founding replica's data directory. Only a
-   * replica that finds it may help to start a new group, and it removes the file when it does.
-   */
-  public static final String NEW_GROUP_MARKER = "new-group";
-
   public Path trust() {
     return root.resolve("trust.json");
   }

@@ -11,6 +11,7 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Objects;
 import java.util.Set;
 
 /** Small files that are replaced whole, synced, and closed to other users unless said otherwise. */
@@ -65,7 +66,7 @@ public final class PrivateFiles {
   }
 
   private static void replace(Path file, String text, String permissions) {
-    Path directory = file.toAbsolutePath().getParent();
+    Path directory = Objects.requireNonNull(file.toAbsolutePath().getParent());
     createDirectory(directory);
     try {
       Path draft = Files.createTempFile(directory, ".", ".draft");

@@ -1,0 +1,55 @@
+package org.tallyway.runtime.http;
+
+import java.lang.System.Logger.Level;
+import org.jspecify.annotations.Nullable;
+import org.tallyway.runtime.Loop;
+import org.tallyway.runtime.json.JsonException;
+
+/** One request, and the way to answer it. Any thread may use it. */
+public interface Exchange {
+  /** The loop that the connection lives on. */
+  Loop loop();
+
+  /** The request's body; empty if it has none. */
+  byte[] body();
+
+  /** A parameter of the route's path, or else of the query. */
+  @Nullable String parameter(String name);
+
+  @Nullable String header(String name);
+
+  /** Sends the answer. Only the first counts. */
+  void respond(Response response);
+
+  /** A parameter that must be a whole number, zero or more. Anything else is a 400. */
+  default long number(String name) {
+    try {
+      long value = Long.parseLong(parameter(name));
+      if (value >= 0) {
+        return value;
+      }
+    } catch (NumberFormatException absentOrNoNumber) {
+      // The same refusal as for a negative number.
+    }
+    throw Problem.badRequest("'" + name + "' must be a whole number, zero or more.");
+  }
+
+  /** Like {@link #number(String)}, for a parameter that may be left out. */
+  default long number(String name, long ifAbsent) {
+    return parameter(name) == null ? ifAbsent : number(name);
+  }
+
+  /** Runs part of a handler, answering for it if it throws. */
+  default void guard(Runnable step) {
+    try {
+      step.run();
+    } catch (Problem problem) {
+      respond(problem.response());
+    } catch (JsonException malformed) {
+      respond(Problem.badRequest(malformed.detail()).response());
+    } catch (RuntimeException bug) {
+      System.getLogger(Exchange.class.getName()).log(Level.ERROR, "A request failed", bug);
+      respond(new Problem(500, "internal", "The node failed; its log says why.").response());
+    }
+  }
+}

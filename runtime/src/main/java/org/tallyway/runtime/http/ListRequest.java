@@ -1,0 +1,133 @@
+package org.tallyway.runtime.http;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.tallyway.runtime.Halt;
+import org.tallyway.runtime.json.Json;
+import org.tallyway.runtime.json.JsonException;
+import org.tallyway.runtime.json.JsonValue;
+
+/**
+ * A request of the form {@code {"things": [...]}}, answered by {@code {"results": [...]}} with one
+ * result for each item, in order. An item that cannot be read gets its own refusal, and the handler
+ * sees only the others.
+ *
+ * @param <T> an item
+ * @param <R> an item's result
+ */
+public final class ListRequest<T, R> {
+  public static final int MAX_ITEMS = 10_000;
+  public static final int MAX_BYTES = 16 << 20;
+
+  /** The name of the list in every answer. */
+  public static final String RESULTS = "results";
+
+  /**
+   * How one kind of list request is read and answered.
+   *
+   * @param field the name of the request's list
+   * @param options the other fields that the request may have
+   * @param reader reads an item, or throws a {@link JsonException}, an {@link
+   *     IllegalArgumentException} or the protocol's {@code InvalidException}
+   * @param invalid the result for an item that cannot be read, from the item and the reason
+   */
+  public record Form<T, R>(
+      String field,
+      Set<String> options,
+      Function<JsonValue, T> reader,
+      Invalid<R> invalid,
+      Json.Writer<R> writer) {
+    public Form(
+        String field, Function<JsonValue, T> reader, Invalid<R> invalid, Json.Writer<R> writer) {
+      this(field, Set.of(), reader, invalid, writer);
+    }
+
+    /**
+     * A handler that passes the readable items to a service, which calls back with their results.
+     */
+    public Consumer<Exchange> handler(BiConsumer<List<T>, Consumer<List<R>>> service) {
+      return exchange -> {
+        ListRequest<T, R> request = read(exchange);
+        if (request.items().isEmpty()) {
+          request.respond(List.of());
+        } else {
+          service.accept(request.items(), request::respond);
+        }
+      };
+    }
+
+    /** Reads a request, or throws the {@link Problem} or {@link JsonException} that refuses it. */
+    public ListRequest<T, R> read(Exchange exchange) {
+      return new ListRequest<>(this, exchange);
+    }
+  }
+
+  /** Makes the result for an item that cannot be read. */
+  public interface Invalid<R> {
+    R refuse(JsonValue item, String detail);
+  }
+
+  private final Form<T, R> form;
+  private final Exchange exchange;
+  private final List<T> items = new ArrayList<>();
+
+  /** A place for every item: its refusal, or null where the handler's result goes. */
+  private final List<@Nullable R> refusals = new ArrayList<>();
+
+  private final Map<String, JsonValue> options;
+
+  private ListRequest(Form<T, R> form, Exchange exchange) {
+    this.form = form;
+    this.exchange = exchange;
+    options = Json.readRequest(exchange.body(), form.field(), form.options(), this::add);
+  }
+
+  private void add(JsonValue item) {
+    if (refusals.size() == MAX_ITEMS) {
+      throw Problem.tooLarge("A request holds at most " + MAX_ITEMS + " items.");
+    }
+    try {
+      items.add(form.reader().apply(item.sound()));
+      refusals.add(null);
+    } catch (JsonException | IllegalArgumentException invalid) {
+      refusals.add(form.invalid().refuse(item, String.valueOf(invalid.getMessage())));
+    }
+  }
+
+  /** The items that could be read, in order. */
+  public List<T> items() {
+    return items;
+  }
+
+  /** One of the request's other fields. */
+  public JsonValue option(String name) {
+    return options.getOrDefault(name, JsonValue.absent(name));
+  }
+
+  /**
+   * Answers with one result for each of {@link #items}, from any thread. The JSON is written on the
+   * connection's loop, so that a core's thread does not pay for it.
+   */
+  public void respond(List<R> results) {
+    Halt.check(results.size() == items.size(), "a list request needs one result for each item");
+    exchange.loop().dispatch(() -> exchange.guard(() -> exchange.respond(encode(results))));
+  }
+
+  private Response encode(List<R> results) {
+    List<R> all = results;
+    if (refusals.size() > results.size()) {
+      all = new ArrayList<>(refusals.size());
+      var handled = results.iterator();
+      for (R refusal : refusals) {
+        all.add(refusal == null ? handled.next() : refusal);
+      }
+    }
+    return Response.json(200, Json.list(RESULTS, all, form.writer()));
+  }
+}

@@ -1,0 +1,40 @@
+package org.tallyway.runtime.http;
+
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.tallyway.runtime.json.Json;
+
+/**
+ * An HTTP response, as a server sends it or a client gets it.
+ *
+ * @param headers by lower-case name
+ */
+public record Response(int status, Map<String, String> headers, byte[] body) {
+  private static final Map<String, String> JSON =
+      Map.of("content-type", "application/json", "cache-control", "no-store");
+
+  public static Response of(int status, String contentType, byte[] body) {
+    return new Response(status, Map.of("content-type", contentType), body);
+  }
+
+  public static Response json(int status, byte[] body) {
+    return new Response(status, JSON, body);
+  }
+
+  /** A 200 whose body is one JSON object. */
+  public static Response json(Json.Fields fields) {
+    return json(200, Json.object(fields));
+  }
+
+  /** A copy with one more header, whose name is in lower case. */
+  public Response withHeader(String name, String value) {
+    var more = new HashMap<>(headers);
+    more.put(name, value);
+    return new Response(status, more, body);
+  }
+
+  public @Nullable String header(String lowerCaseName) {
+    return headers.get(lowerCaseName);
+  }
+}

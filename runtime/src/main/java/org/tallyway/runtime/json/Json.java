@@ -1,0 +1,204 @@
+package org.tallyway.runtime.json;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonFactoryBuilder;
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.JsonLocation;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.core.exc.StreamConstraintsException;
+import com.fasterxml.jackson.core.util.BufferRecycler;
+import com.fasterxml.jackson.core.util.ByteArrayBuilder;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
+import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/** Reads and writes UTF-8 JSON. Every reader throws {@link JsonException} on bad input. */
+public final class Json {
+  /** Far deeper than any message, and shallow enough for recursion on a small stack. */
+  public static final int MAX_DEPTH = 64;
+
+  /** Values in one item of a request, so that a small item cannot swell in memory. */
+  private static final int MAX_REQUEST_ITEM_VALUES = 4096;
+
+  private static final int MAX_DOCUMENT_VALUES = 4 << 20;
+
+  // Lengths are bounded by the body's size. A limit here would fail a request for one item's sake.
+  private static final JsonFactory FACTORY =
+      new JsonFactoryBuilder()
+          .disable(JsonFactory.Feature.CHARSET_DETECTION)
+          .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
+          .streamReadConstraints(
+              StreamReadConstraints.builder()
+                  .maxNestingDepth(MAX_DEPTH)
+                  .maxNumberLength(Integer.MAX_VALUE)
+                  .build())
+          .build();
+
+  /** Writes one whole JSON value. */
+  public interface Writer<T> {
+    void write(JsonGenerator out, T value) throws IOException;
+  }
+
+  /** Writes the fields of an object that is already open. */
+  public interface Fields {
+    void write(JsonGenerator out) throws IOException;
+  }
+
+  private interface Reading<T> {
+    T read(JsonParser in) throws IOException;
+  }
+
+  private Json() {}
+
+  /** The bytes of one value. */
+  public static <T> byte[] write(T value, Writer<T> writer) {
+    BufferRecycler recycler = FACTORY._getBufferRecycler();
+    try (var bytes = new ByteArrayBuilder(recycler)) {
+      try (JsonGenerator out = FACTORY.createGenerator(bytes)) {
+        writer.write(out, value);
+      }
+      return bytes.getClearAndRelease();
+    } catch (IOException misuse) {
+      throw new UncheckedIOException(misuse);
+    } finally {
+      recycler.releaseToPool();
+    }
+  }
+
+  /** The bytes of one object. */
+  public static byte[] object(Fields fields) {
+    return write(
+        fields,
+        (out, all) -> {
+          out.writeStartObject();
+          all.write(out);
+          out.writeEndObject();
+        });
+  }
+
+  /** The bytes of {@code {"field": [items]}}. */
+  public static <T> byte[] list(String field, Iterable<T> items, Writer<T> writer) {
+    return object(out -> writeList(out, field, items, writer));
+  }
+
+  /** Adds {@code "field": [items]} to an open object. */
+  public static <T> void writeList(
+      JsonGenerator out, String field, Iterable<T> items, Writer<T> writer) throws IOException {
+    out.writeArrayFieldStart(field);
+    for (T item : items) {
+      writer.write(out, item);
+    }
+    out.writeEndArray();
+  }
+
+  /** Reads a whole document, refusing a repeated field. */
+  public static JsonValue parse(byte[] json) {
+    return read(json, in -> new ValueReader(in, MAX_DOCUMENT_VALUES).item("the JSON")).sound();
+  }
+
+  /**
+   * Reads one item that stands alone, such as a line of a file. The item may be flawed: see {@link
+   * JsonValue#sound}.
+   */
+  public static JsonValue parseItem(byte[] json) {
+    return read(json, in -> new ValueReader(in, MAX_REQUEST_ITEM_VALUES).item("the item"));
+  }
+
+  /**
+   * Reads {@code {"field": [items]}} one item at a time, and returns the object's other fields. An
+   * item may be flawed: see {@link JsonValue#sound}.
+   */
+  public static Map<String, JsonValue> readList(
+      byte[] json, String field, Consumer<JsonValue> items) {
+    return read(json, in -> new ListReading(in, MAX_DOCUMENT_VALUES, field, _ -> true).read(items));
+  }
+
+  /** Like {@link #readList}, for a stranger's request: items are small and other fields known. */
+  public static Map<String, JsonValue> readRequest(
+      byte[] json, String field, Set<String> others, Consumer<JsonValue> items) {
+    return read(
+        json,
+        in -> new ListReading(in, MAX_REQUEST_ITEM_VALUES, field, others::contains).read(items));
+  }
+
+  private record ListReading(
+      JsonParser in, int maxValues, String field, Predicate<String> allowed) {
+    Map<String, JsonValue> read(Consumer<JsonValue> items) throws IOException {
+      var values = new ValueReader(in, maxValues);
+      var others = new HashMap<String, JsonValue>();
+      boolean found = false;
+      while (!in.getParsingContext().inArray() && in.nextToken() == JsonToken.FIELD_NAME) {
+        String name = in.currentName();
+        JsonToken first = in.nextToken();
+        if (name.equals(field) ? found : others.containsKey(name)) {
+          throw new JsonException(JsonValue.quote(name) + " is given twice.");
+        } else if (name.equals(field)) {
+          if (first != JsonToken.START_ARRAY) {
+            break;
+          }
+          found = true;
+          while (in.nextToken() != JsonToken.END_ARRAY) {
+            items.accept(values.item("the item"));
+          }
+        } else if (allowed.test(name)) {
+          others.put(name, values.field(name).sound());
+        } else {
+          throw new JsonException(JsonValue.quote(name) + " is not a field of this request.");
+        }
+      }
+      if (!found) {
+        throw new JsonException("The body must be an object with a list named '" + field + "'.");
+      }
+      return others;
+    }
+  }
+
+  private static <T> T read(byte[] json, Reading<T> reading) {
+    requireUtf8(json);
+    try (JsonParser in = FACTORY.createParser(json)) {
+      if (in.nextToken() == null) {
+        throw new JsonException("There is no JSON.");
+      }
+      T value = reading.read(in);
+      if (in.nextToken() != null) {
+        throw new JsonException("There is more after the end of the JSON.");
+      }
+      return value;
+    } catch (StreamConstraintsException excessive) {
+      throw new JsonException(
+          "The JSON is nested over " + MAX_DEPTH + " deep, or has an enormous name or string.");
+    } catch (JsonProcessingException malformed) {
+      // The parser's own message quotes the input, which may hold an account.
+      JsonLocation at = malformed.getLocation();
+      String where = at == null ? "" : " near byte " + at.getByteOffset();
+      throw new JsonException("This is not valid JSON" + where + ".");
+    } catch (IOException impossible) {
+      throw new UncheckedIOException(impossible);
+    }
+  }
+
+  /** The parser alone would accept overlong forms, and so two spellings of one id. */
+  private static void requireUtf8(byte[] json) {
+    int highBits = 0;
+    for (byte b : json) {
+      highBits |= b;
+    }
+    if (highBits < 0) {
+      try {
+        StandardCharsets.UTF_8.newDecoder().decode(ByteBuffer.wrap(json));
+      } catch (CharacterCodingException notUtf8) {
+        throw new JsonException("The text is not valid UTF-8.");
+      }
+    }
+  }
+}

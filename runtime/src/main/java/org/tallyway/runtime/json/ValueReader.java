@@ -1,0 +1,99 @@
+package org.tallyway.runtime.json;
+
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import java.io.IOException;
+import java.util.ArrayList;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Builds one value at a time from a parser. A flaw inside a value is noted and not thrown, so that
+ * the parser reaches the value's end and its neighbours can still be read.
+ */
+final class ValueReader {
+  /** Keeps the search for repeated names, which is quadratic, short. */
+  private static final int MAX_FIELDS = 128;
+
+  /** The characters of Long.MIN_VALUE. Anything longer is not worth converting. */
+  private static final int MAX_NUMBER_CHARS = 20;
+
+  private final JsonParser in;
+  private final int maxValues;
+  private int valuesLeft;
+  private @Nullable String flaw;
+
+  ValueReader(JsonParser in, int maxValues) {
+    this.in = in;
+    this.maxValues = maxValues;
+  }
+
+  /** Reads the value at the current token, which messages will call by the given words. */
+  JsonValue item(String description) throws IOException {
+    return whole(description, false);
+  }
+
+  /** Reads the value at the current token, which is the named field's. */
+  JsonValue field(String name) throws IOException {
+    return whole(name, true);
+  }
+
+  private JsonValue whole(String name, boolean isField) throws IOException {
+    valuesLeft = maxValues;
+    flaw = null;
+    Object content = content(name);
+    return new JsonValue(name, isField, content, flaw);
+  }
+
+  private @Nullable Object content(String name) throws IOException {
+    valuesLeft--;
+    return switch (in.currentToken()) {
+      case VALUE_STRING -> in.getText();
+      case VALUE_NUMBER_INT -> fitsLong() ? (Object) in.getLongValue() : JsonValue.OtherNumber.IT;
+      case VALUE_NUMBER_FLOAT -> JsonValue.OtherNumber.IT;
+      case VALUE_TRUE -> true;
+      case VALUE_FALSE -> false;
+      case START_OBJECT -> members();
+      case START_ARRAY -> elements(name);
+      default -> null;
+    };
+  }
+
+  private boolean fitsLong() throws IOException {
+    return in.getTextLength() <= MAX_NUMBER_CHARS
+        && in.getNumberType() != JsonParser.NumberType.BIG_INTEGER;
+  }
+
+  private JsonValue.Members members() throws IOException {
+    var members = new JsonValue.Members(new ArrayList<>());
+    for (String name = in.nextFieldName(); name != null; name = in.nextFieldName()) {
+      in.nextToken();
+      if (valuesLeft <= 0 || members.fields().size() == MAX_FIELDS) {
+        skip("There are too many fields.");
+      } else if (members.find(name) != null) {
+        skip(JsonValue.quote(name) + " is given twice.");
+      } else {
+        members.fields().add(new JsonValue(name, true, content(name), null));
+      }
+    }
+    return members;
+  }
+
+  private JsonValue.Elements elements(String name) throws IOException {
+    var elements = new ArrayList<JsonValue>();
+    while (in.nextToken() != JsonToken.END_ARRAY) {
+      if (valuesLeft <= 0) {
+        skip("There are too many values.");
+      } else {
+        elements.add(new JsonValue(name, true, content(name), null));
+      }
+    }
+    return new JsonValue.Elements(elements);
+  }
+
+  private void skip(String why) throws IOException {
+    if (flaw == null) {
+      flaw = why;
+    }
+    in.skipChildren();
+  }
+}

@@ -1,0 +1,38 @@
+package org.tallyway.runtime.store;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/** Changes that a {@link KeyValue} applies together, in order. For one thread at a time. */
+public final class Batch {
+  /** One change. */
+  public sealed interface Change {}
+
+  public record Put(byte[] key, byte[] value) implements Change {}
+
+  public record Delete(byte[] key) implements Change {}
+
+  /** Deletes keys from {@code from} up to but not {@code to}. */
+  public record DeleteRange(byte[] from, byte[] to) implements Change {}
+
+  private final List<Change> changes = new ArrayList<>();
+
+  public Batch put(byte[] key, byte[] value) {
+    changes.add(new Put(key, value));
+    return this;
+  }
+
+  public Batch delete(byte[] key) {
+    changes.add(new Delete(key));
+    return this;
+  }
+
+  public Batch deleteRange(byte[] from, byte[] to) {
+    changes.add(new DeleteRange(from, to));
+    return this;
+  }
+
+  public List<Change> changes() {
+    return changes;
+  }
+}

@@ -30,8 +30,12 @@ public record Address(String host, int port) {
   }
 
   /** Judged by spelling alone, so that no name look-up can turn TLS off. */
-  public boolean loopback() {
+  public static boolean isLoopback(String host) {
     return LOOPBACK.matcher(host).matches();
+  }
+
+  public boolean loopback() {
+    return isLoopback(host);
   }
 
   /** Plain HTTP on loopback, and HTTPS anywhere else. */

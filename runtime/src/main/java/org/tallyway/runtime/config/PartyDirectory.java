@@ -1,12 +1,46 @@
 package org.tallyway.runtime.config;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * Where one party keeps its files. {@code offline} stays off the machines that run nodes, and
  * {@code data} holds state only.
  */
 public record PartyDirectory(Path root) {
+  private static final String PARTIES = "parties";
+
+  /** Where a sandbox deployment, which holds every party's files, keeps one party's. */
+  public static PartyDirectory within(Path deployment, String party) {
+    return new PartyDirectory(deployment.resolve(PARTIES).resolve(party));
+  }
+
+  /** The directory itself, or else the first party within it, that has the wanted file. */
+  public static PartyDirectory holding(Path directory, Function<PartyDirectory, Path> wanted) {
+    PartyDirectory itself = new PartyDirectory(directory);
+    return all(directory).stream()
+        .filter(party -> Files.exists(wanted.apply(party)))
+        .findFirst()
+        .orElse(itself);
+  }
+
+  /** The parties within a sandbox deployment, or else just the directory itself. */
+  public static List<PartyDirectory> all(Path directory) {
+    if (!Files.isDirectory(directory.resolve(PARTIES))) {
+      return List.of(new PartyDirectory(directory));
+    }
+    try (Stream<Path> parties = Files.list(directory.resolve(PARTIES))) {
+      return parties.sorted().map(PartyDirectory::new).toList();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
   public Path trust() {
     return root.resolve("trust.json");
   }

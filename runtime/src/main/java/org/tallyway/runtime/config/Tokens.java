@@ -7,6 +7,7 @@ import java.security.MessageDigest;
 import java.security.SecureRandom;
 import java.util.Base64;
 import java.util.List;
+import java.util.regex.Pattern;
 
 /**
  * The bearer tokens in one file, one a line, newest first. All are accepted, so that callers can
@@ -14,6 +15,9 @@ import java.util.List;
  */
 public final class Tokens {
   private static final int TOKEN_BYTES = 32;
+  private static final Pattern BEARER = Pattern.compile("[A-Za-z0-9._~+/-]+=*");
+  private static final String FIX =
+      "Get the token from the party that runs the service, and put it in this file.";
 
   private final List<String> tokens;
 
@@ -25,16 +29,20 @@ public final class Tokens {
     return new Tokens(List.of(tokens));
   }
 
+  /** Reads a service's own file, which must be closed to other users. */
   public static Tokens read(Path file) {
-    String fix = "Get the token from the party that runs the service, and put it in this file.";
+    return parse(file, PrivateFiles.readSecret(file, FIX));
+  }
+
+  public static Tokens parse(Path file, String text) {
     List<String> tokens =
-        PrivateFiles.readSecret(file, fix)
+        text.replace("\uFEFF", "")
             .lines()
             .map(String::strip)
             .filter(line -> !line.isEmpty())
             .toList();
-    if (tokens.isEmpty()) {
-      throw new ConfigException(file, "it holds no token", fix);
+    if (tokens.isEmpty() || !tokens.stream().allMatch(BEARER.asMatchPredicate())) {
+      throw new ConfigException(file, "it must hold one token a line and nothing else", FIX);
     }
     return new Tokens(tokens);
   }

@@ -1,0 +1,119 @@
+package org.tallyway.cli.shell;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.tallyway.runtime.config.Address;
+import org.tallyway.runtime.config.Node;
+import org.tallyway.runtime.config.PartyDirectory;
+import org.tallyway.runtime.config.Role;
+import org.tallyway.runtime.config.Token;
+import org.tallyway.runtime.config.Tokens;
+import org.tallyway.runtime.config.Trust;
+import picocli.CommandLine.Option;
+
+/** The options that say which deployment a command talks to. Use it as a mixin. */
+public final class Target extends Directory {
+  @Option(
+      names = "--trust",
+      order = 91,
+      paramLabel = "FILE",
+      description = "The deployment's public trust file. Default: DIR/trust.json")
+  private @Nullable Path trustFile;
+
+  @Option(
+      names = "--log",
+      order = 92,
+      paramLabel = "URL",
+      split = ",",
+      description = "Log nodes to use in place of those in the trust file.")
+  private List<URI> logs = new ArrayList<>();
+
+  @Option(
+      names = "--gateway",
+      order = 93,
+      paramLabel = "URL",
+      split = ",",
+      description = "Gateways to use in place of those in the trust file.")
+  private List<URI> gateways = new ArrayList<>();
+
+  @Option(
+      names = "--token-file",
+      order = 94,
+      paramLabel = "FILE",
+      description = "A file holding the bearer token. Default: the one in DIR.")
+  private @Nullable Path tokenFile;
+
+  private @Nullable Trust trust;
+
+  public Trust trust() {
+    if (trust == null) {
+      trust = Trust.read(trustFile == null ? new PartyDirectory(dir()).trust() : trustFile);
+    }
+    return trust;
+  }
+
+  /** Empty for a caller who gave only addresses and a token. */
+  public Optional<Trust> trustIfKnown() {
+    boolean known = trustFile != null || Files.exists(new PartyDirectory(dir()).trust());
+    return known ? Optional.of(trust()) : Optional.empty();
+  }
+
+  /** Where to reach a role: as given by option, or else as the trust file says. */
+  public List<URI> urls(Role role) {
+    List<URI> given = role == Role.LOG ? logs : role == Role.GATEWAY ? gateways : List.of();
+    return given.isEmpty()
+        ? trust().nodes(role).stream().map(Node::url).toList()
+        : given.stream().map(Target::requireSafe).toList();
+  }
+
+  /** The log, gateway or sandbox token. */
+  public String token(Token token) {
+    return token(party(party -> party.token(token)), token);
+  }
+
+  /** The token with which a node's own party commands it. */
+  public String adminToken(Node node) {
+    return token(party(party -> party.settings(node.name())), Token.ADMIN);
+  }
+
+  private String token(PartyDirectory party, Token token) {
+    if (tokenFile != null) {
+      try {
+        return Tokens.parse(tokenFile, new String(Files.readAllBytes(tokenFile), UTF_8)).newest();
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+    if (!Files.exists(party.token(token))) {
+      throw new Failure(
+          Exit.USAGE,
+          "there is no " + token.label() + " token in " + dir(),
+          "Give --token-file or --dir, or start a local cluster with `tallyway up`.");
+    }
+    return Tokens.read(party.token(token)).newest();
+  }
+
+  /** A token must not cross a network in the clear. */
+  private static URI requireSafe(URI url) {
+    boolean safe =
+        url.getHost() != null
+            && ("https".equals(url.getScheme())
+                || ("http".equals(url.getScheme()) && Address.isLoopback(url.getHost())));
+    if (!safe) {
+      throw new Failure(
+          Exit.USAGE,
+          url + " is not an address that Tallyway sends to",
+          "Write https://HOST:PORT, or http://127.0.0.1:PORT for this machine.");
+    }
+    return url;
+  }
+}

@@ -1,0 +1,45 @@
+# Shared by the scripts that build Tallyway. Expects $root to be the checkout.
+
+fail() {
+  echo "tallyway: $1" >&2
+  exit 2
+}
+
+# Exports JAVA_HOME as a JDK 25.
+find_jdk() {
+  local candidate on_path
+  on_path=$(readlink -f "$(command -v javac)" 2>/dev/null) || true
+  for candidate in "${JAVA_HOME-}" "${on_path%/bin/javac}" /usr/lib/jvm/* \
+    "${HOME-}"/.tallyway-jdk/lib/jvm "${HOME-}"/.sdkman/candidates/java/* "${CONDA_PREFIX-}/lib/jvm" \
+    /Library/Java/JavaVirtualMachines/*/Contents/Home; do
+    if [[ -x $candidate/bin/javac && -r $candidate/release && $(<"$candidate/release") == *'JAVA_VERSION="25'* ]]; then
+      export JAVA_HOME=$candidate
+      return
+    fi
+  done
+  fail "no JDK 25 found. Set JAVA_HOME to one, or run: micromamba create -y -p ~/.tallyway-jdk -c conda-forge openjdk=25"
+}
+
+need_maven() {
+  command -v mvn >/dev/null || fail "Maven is not installed. On Debian or Ubuntu, run: sudo apt-get install maven"
+}
+
+# Every file that the product is built from, relative to the checkout, each ended by a NUL.
+list_sources() {
+  (cd "$root" && find pom.xml .mvn packaging scripts/build ./*/pom.xml ./*/src/main -type f -print0 | LC_ALL=C sort -z)
+}
+
+# Builds the product's jar as $1, from a copy of the sources, so that nothing stale can get in.
+build_jar() {
+  local work
+  need_maven
+  work=$(mktemp -d "$root/.build/work.XXXXXX")
+  list_sources | (cd "$root" && tar --null -T - -cf -) | tar -xf - -C "$work"
+  if ! (cd "$work" && MAVEN_OPTS=${MAVEN_OPTS--XX:TieredStopAtLevel=1 -XX:+UseSerialGC} \
+    mvn -B -q -T1C -Pdist -Dmaven.test.skip -pl cli -am package); then
+    rm -rf "$work"
+    fail "the build failed. Maven's messages are above."
+  fi
+  mv "$work/cli/target/tallyway.jar" "$1"
+  rm -rf "$work"
+}

@@ -1,0 +1,36 @@
+package org.tallyway.protocol.board;
+
+import java.util.List;
+import org.tallyway.protocol.genesis.Genesis;
+import org.tallyway.protocol.wire.Decoder;
+import org.tallyway.protocol.wire.Encoder;
+import org.tallyway.protocol.wire.Wire;
+
+/** A status and the signatures of at least 4 of the 7 parties, in the order of the genesis. */
+public record Certificate(Status status, List<PartySignature> signatures) implements Wire {
+  public static Certificate decode(Decoder in) {
+    return new Certificate(Status.decode(in), in.list(Genesis.PARTIES, PartySignature::decode));
+  }
+
+  @Override
+  public void encode(Encoder out) {
+    out.put(status).list(signatures);
+  }
+
+  /** The status, once its signatures are checked. */
+  public Status verify(Genesis genesis) {
+    PartySignature.checkQuorum(signatures, status.signedBytes(genesis), genesis);
+    return status;
+  }
+
+  /** The parties that signed both of two verified certificates that differ at one height. */
+  public List<Integer> doubleSigners(Certificate other) {
+    if (status.height() != other.status.height() || status.equals(other.status)) {
+      return List.of();
+    }
+    return signatures.stream()
+        .map(PartySignature::party)
+        .filter(party -> other.signatures.stream().anyMatch(each -> each.party() == party))
+        .toList();
+  }
+}

@@ -1,0 +1,37 @@
+package org.tallyway.protocol.board;
+
+import static org.tallyway.protocol.wire.InvalidException.require;
+
+import java.util.List;
+import org.tallyway.protocol.crypto.Signature;
+import org.tallyway.protocol.genesis.Genesis;
+import org.tallyway.protocol.wire.Decoder;
+import org.tallyway.protocol.wire.Encoder;
+import org.tallyway.protocol.wire.Wire;
+
+/** A signature by the board party at that position in the genesis. */
+public record PartySignature(int party, Signature signature) implements Wire {
+  public static PartySignature decode(Decoder in) {
+    return new PartySignature(in.number(Genesis.PARTIES - 1), Signature.decode(in));
+  }
+
+  @Override
+  public void encode(Encoder out) {
+    out.number(party).put(signature);
+  }
+
+  public boolean verifies(byte[] message, Genesis genesis) {
+    return genesis.parties().get(party).key().verifies(message, signature);
+  }
+
+  /** Refuses unless four or more parties, in rising order, all signed {@code message}. */
+  static void checkQuorum(List<PartySignature> signatures, byte[] message, Genesis genesis) {
+    require(signatures.size() >= Genesis.QUORUM, "fewer than 4 of the board's 7 parties signed");
+    int last = -1;
+    for (PartySignature each : signatures) {
+      require(each.party > last, "the signers are repeated or out of order");
+      require(each.verifies(message, genesis), "a signature is not from this deployment's board");
+      last = each.party;
+    }
+  }
+}

@@ -1,0 +1,42 @@
+package org.tallyway.protocol.counts;
+
+import java.util.List;
+import java.util.stream.Stream;
+import org.tallyway.protocol.crypto.Hash;
+import org.tallyway.protocol.crypto.Sha256;
+import org.tallyway.protocol.merkle.Merkle;
+
+/**
+ * The shape of a lane's map from tag to count: 2^20 buckets, picked by a tag's first 20 bits, under
+ * a full binary tree. A bucket is its rows in tag order, each a tag and an 8-byte count.
+ */
+public final class CountsTree {
+  public static final int DEPTH = 20;
+  public static final int BUCKETS = 1 << DEPTH;
+  public static final int ROW_BYTES = Hash.BYTES + Long.BYTES;
+
+  /** Honest tags are random, so 9 million subjects put about 9 in a bucket. */
+  public static final int MAX_BUCKET_ROWS = 512;
+
+  private static final List<Hash> EMPTY_SUBTREES =
+      Stream.iterate(bucketHash(new byte[0], 0, 0), hash -> Merkle.node(hash, hash))
+          .limit(DEPTH + 1)
+          .toList();
+
+  public static final Hash EMPTY_ROOT = emptySubtree(DEPTH);
+
+  private CountsTree() {}
+
+  public static int bucketOf(Hash tag) {
+    return (int) (tag.w0() >>> (Long.SIZE - DEPTH));
+  }
+
+  public static Hash bucketHash(byte[] rows, int offset, int length) {
+    return Sha256.of((byte) 2, rows, offset, length);
+  }
+
+  /** The hash of 2^level empty buckets. */
+  public static Hash emptySubtree(int level) {
+    return EMPTY_SUBTREES.get(level);
+  }
+}

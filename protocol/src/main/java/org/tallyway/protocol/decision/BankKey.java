@@ -1,0 +1,20 @@
+package org.tallyway.protocol.decision;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import org.tallyway.protocol.crypto.Domain;
+import org.tallyway.protocol.crypto.Hash;
+
+/** The secret that one bank shares with the operator. All its accounts' passbooks come from it. */
+public record BankKey(Hash secret) {
+  /** Takes any spelling of the account. */
+  public Passbook passbook(String account) {
+    return new Passbook(
+        Domain.PASSBOOK.hmac(secret, Decision.canonicalAccount(account).getBytes(US_ASCII)));
+  }
+
+  @Override
+  public String toString() {
+    return "BankKey";
+  }
+}

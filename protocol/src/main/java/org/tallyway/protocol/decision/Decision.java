@@ -1,0 +1,184 @@
+package org.tallyway.protocol.decision;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.tallyway.protocol.wire.InvalidException.require;
+
+import java.util.Currency;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+import org.tallyway.protocol.crypto.Domain;
+import org.tallyway.protocol.crypto.Hash;
+import org.tallyway.protocol.wire.Decoder;
+import org.tallyway.protocol.wire.Encoder;
+import org.tallyway.protocol.wire.InvalidException;
+import org.tallyway.protocol.wire.Wire;
+
+/**
+ * One instruction from the payout engine. Every instance is well formed, with its account in
+ * canonical form. {@link #of} makes one from what an engine sent.
+ */
+public record Decision(
+    String id,
+    String worker,
+    Kind kind,
+    long amountMinor,
+    String currency,
+    String bank,
+    String account,
+    @Nullable String reason,
+    @Nullable String payeeName,
+    @Nullable String ref)
+    implements Wire {
+  public static final int MAX_ID_BYTES = 128;
+  public static final int MAX_BANK_BYTES = 64;
+  public static final int MAX_ACCOUNT_CHARS = 34;
+  public static final int MAX_REASON_BYTES = 512;
+  public static final int MAX_PAYEE_BYTES = 140;
+
+  private static final int CURRENCY_CHARS = 3;
+  private static final String ACCOUNT_RULE = "account must be 1 to 34 ASCII letters and digits";
+  private static final String CURRENCY_RULE = "currency must be an ISO 4217 code, such as EUR";
+
+  public Decision {
+    checkName("id", id, MAX_ID_BYTES);
+    checkName("worker", worker, MAX_ID_BYTES);
+    checkName("bank", bank, MAX_BANK_BYTES);
+    require(
+        amountMinor >= 1 && amountMinor <= Decoder.MAX_NUMBER,
+        "amount_minor must be a whole number from 1 to 2^53 - 1");
+    require(currency.length() == CURRENCY_CHARS && isCapitalsAndDigits(currency), CURRENCY_RULE);
+    require(isCanonicalAccount(account), ACCOUNT_RULE);
+    checkText("reason", reason, MAX_REASON_BYTES);
+    checkText("payee_name", payeeName, MAX_PAYEE_BYTES);
+    if (ref != null) {
+      checkName("ref", ref, MAX_ID_BYTES);
+    }
+  }
+
+  /** Also takes any spelling of the account, and refuses a currency that ISO 4217 lacks. */
+  public static Decision of(
+      String id,
+      String worker,
+      Kind kind,
+      long amountMinor,
+      String currency,
+      String bank,
+      String account,
+      @Nullable String reason,
+      @Nullable String payeeName,
+      @Nullable String ref) {
+    decimalsOf(currency);
+    return new Decision(
+        id,
+        worker,
+        kind,
+        amountMinor,
+        currency,
+        bank,
+        canonicalAccount(account),
+        reason,
+        payeeName,
+        ref);
+  }
+
+  /** The digits after the point in a currency's major unit. Refuses a code that is not money. */
+  public static int decimalsOf(String currency) {
+    int decimals;
+    try {
+      decimals = Currency.getInstance(currency).getDefaultFractionDigits();
+    } catch (IllegalArgumentException unknown) {
+      throw new InvalidException(CURRENCY_RULE);
+    }
+    require(decimals >= 0, CURRENCY_RULE);
+    return decimals;
+  }
+
+  /** The account without spaces and in capitals, so that it has one subject however it is typed. */
+  public static String canonicalAccount(String account) {
+    if (isCanonicalAccount(account)) {
+      return account;
+    }
+    // ASCII is checked first: upper-casing turns some other letters into ASCII ones.
+    require(account.chars().allMatch(c -> c < 0x80), ACCOUNT_RULE);
+    String canonical = account.replace(" ", "").toUpperCase(Locale.ROOT);
+    require(isCanonicalAccount(canonical), ACCOUNT_RULE);
+    return canonical;
+  }
+
+  /** What the log's index knows an id by. It also picks the lane. */
+  public static Hash hashOfId(String id) {
+    return Domain.ID.hash(id.getBytes(UTF_8));
+  }
+
+  public static Decision decode(Decoder in) {
+    return new Decision(
+        in.text(MAX_ID_BYTES),
+        in.text(MAX_ID_BYTES),
+        in.choice(Kind.values()),
+        in.number(),
+        in.text(CURRENCY_CHARS),
+        in.text(MAX_BANK_BYTES),
+        in.text(MAX_ACCOUNT_CHARS),
+        in.optionalText(MAX_REASON_BYTES),
+        in.optionalText(MAX_PAYEE_BYTES),
+        in.optionalText(MAX_ID_BYTES));
+  }
+
+  @Override
+  public void encode(Encoder out) {
+    out.text(id)
+        .text(worker)
+        .choice(kind)
+        .number(amountMinor)
+        .text(currency)
+        .text(bank)
+        .text(account)
+        .optionalText(reason)
+        .optionalText(payeeName)
+        .optionalText(ref);
+  }
+
+  private static boolean isCanonicalAccount(String account) {
+    return !account.isEmpty()
+        && account.length() <= MAX_ACCOUNT_CHARS
+        && isCapitalsAndDigits(account);
+  }
+
+  private static boolean isCapitalsAndDigits(String text) {
+    for (int i = 0; i < text.length(); i++) {
+      char c = text.charAt(i);
+      if ((c < 'A' || c > 'Z') && (c < '0' || c > '9')) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static void checkName(String field, String text, int maxBytes) {
+    if (text.isEmpty()) {
+      throw new InvalidException(field + " must not be empty");
+    }
+    checkText(field, text, maxBytes);
+    for (int i = 0; i < text.length(); i++) {
+      if (Character.isISOControl(text.charAt(i))) {
+        throw new InvalidException(field + " must not hold control characters");
+      }
+    }
+  }
+
+  private static void checkText(String field, @Nullable String text, int maxBytes) {
+    int bytes = 0;
+    for (int i = 0; text != null && i < text.length(); ) {
+      int c = text.codePointAt(i);
+      // Half a surrogate pair has no UTF-8 form, and would be stored as a question mark.
+      if (c >= Character.MIN_SURROGATE && c <= Character.MAX_SURROGATE) {
+        throw new InvalidException(field + " must be valid Unicode");
+      }
+      bytes += c < 0x80 ? 1 : c < 0x800 ? 2 : c < 0x10000 ? 3 : 4;
+      i += Character.charCount(c);
+    }
+    if (bytes > maxBytes) {
+      throw new InvalidException(field + " must be at most " + maxBytes + " bytes of UTF-8");
+    }
+  }
+}

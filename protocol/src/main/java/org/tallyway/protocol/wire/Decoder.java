@@ -1,0 +1,134 @@
+package org.tallyway.protocol.wire;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.tallyway.protocol.wire.InvalidException.require;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads what {@link Encoder} wrote, from anyone. Every fault is an {@link InvalidException}, and no
+ * length is believed before its bytes are seen.
+ */
+public final class Decoder {
+  /** 2^53 - 1, so that a verifier in JavaScript reads every number exactly. */
+  public static final long MAX_NUMBER = (1L << 53) - 1;
+
+  private final ByteBuffer buffer;
+
+  public Decoder(byte[] bytes) {
+    this(bytes, 0, bytes.length);
+  }
+
+  public Decoder(byte[] bytes, int offset, int length) {
+    buffer = ByteBuffer.wrap(bytes, offset, length);
+  }
+
+  /** Reads the whole of {@link Wire#toBytes}: the version, one value and nothing more. */
+  public static <T> T parse(byte[] bytes, Function<Decoder, T> read) {
+    Decoder in = new Decoder(bytes);
+    int version = in.u8();
+    if (version != Wire.VERSION) {
+      throw new InvalidException(
+          "format version " + version + " is unknown; this build reads version " + Wire.VERSION);
+    }
+    T value = read.apply(in);
+    require(in.remaining() == 0, "there are bytes after the end");
+    return value;
+  }
+
+  public int remaining() {
+    return buffer.remaining();
+  }
+
+  public int u8() {
+    return need(1).get() & 0xff;
+  }
+
+  public boolean bool() {
+    int value = u8();
+    require(value <= 1, "a flag is neither 0 nor 1");
+    return value == 1;
+  }
+
+  public int i32() {
+    return need(Integer.BYTES).getInt();
+  }
+
+  public long i64() {
+    return need(Long.BYTES).getLong();
+  }
+
+  public long number() {
+    long value = 0;
+    for (int shift = 0; shift < 56; shift += 7) {
+      int next = u8();
+      value |= (long) (next & 0x7f) << shift;
+      if (next < 0x80) {
+        require(next != 0 || shift == 0, "a number is padded");
+        require(value <= MAX_NUMBER, "a number is out of range");
+        return value;
+      }
+    }
+    throw new InvalidException("a number is out of range");
+  }
+
+  /** A number from 0 to {@code max}. */
+  public int number(int max) {
+    long value = number();
+    require(value <= max, "a number is over its limit");
+    return (int) value;
+  }
+
+  public byte[] raw(int length) {
+    need(length);
+    byte[] bytes = new byte[length];
+    buffer.get(bytes);
+    return bytes;
+  }
+
+  public Bytes bytes(int maxLength) {
+    return Bytes.wrap(raw(number(maxLength)));
+  }
+
+  public String text(int maxBytes) {
+    byte[] bytes = raw(number(maxBytes));
+    String text = new String(bytes, UTF_8);
+    require(Arrays.equals(bytes, text.getBytes(UTF_8)), "text is not UTF-8");
+    return text;
+  }
+
+  public @Nullable String optionalText(int maxBytes) {
+    return bool() ? text(maxBytes) : null;
+  }
+
+  public <E extends Enum<E>> E choice(E[] constants) {
+    int index = u8();
+    require(index < constants.length, "a kind is unknown");
+    return constants[index];
+  }
+
+  public <T> Optional<T> optional(Function<Decoder, T> read) {
+    return bool() ? Optional.of(read.apply(this)) : Optional.empty();
+  }
+
+  public <T> List<T> list(int maxItems, Function<Decoder, T> read) {
+    int count = number(maxItems);
+    List<T> items = new ArrayList<>(Math.min(count, 64));
+    for (int i = 0; i < count; i++) {
+      items.add(read.apply(this));
+    }
+    return Collections.unmodifiableList(items);
+  }
+
+  private ByteBuffer need(int bytes) {
+    require(bytes >= 0 && buffer.remaining() >= bytes, "the bytes end too soon");
+    return buffer;
+  }
+}

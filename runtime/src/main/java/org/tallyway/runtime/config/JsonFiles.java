@@ -10,7 +10,6 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.SerializationFeature;
 import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
-import com.fasterxml.jackson.databind.exc.ValueInstantiationException;
 import com.fasterxml.jackson.databind.introspect.AnnotatedMember;
 import com.fasterxml.jackson.databind.introspect.AnnotatedParameter;
 import com.fasterxml.jackson.databind.introspect.JacksonAnnotationIntrospector;
@@ -22,6 +21,7 @@ import java.lang.reflect.Executable;
 import java.nio.file.Path;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.tallyway.protocol.wire.InvalidException;
 
 /**
  * Configuration files as records. A key is required unless its component is {@link Nullable}, and
@@ -34,6 +34,7 @@ public final class JsonFiles {
   private static final ObjectMapper MAPPER =
       JsonMapper.builder()
           .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+          .addModule(new GenesisAsBase64())
           .annotationIntrospector(new RequiredUnlessNullable())
           .defaultPropertyInclusion(
               JsonInclude.Value.construct(
@@ -103,7 +104,8 @@ public final class JsonFiles {
       return new ConfigException(
           where, "there is no such key", "Use one of " + unknown.getKnownPropertyIds() + ".");
     }
-    if (e instanceof ValueInstantiationException && e.getCause() != null) {
+    if (e.getCause() instanceof IllegalArgumentException
+        || e.getCause() instanceof InvalidException) {
       return new ConfigException(where, String.valueOf(e.getCause().getMessage()), "Correct it.");
     }
     return new ConfigException(

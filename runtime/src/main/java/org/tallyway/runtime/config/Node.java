@@ -3,6 +3,7 @@ package org.tallyway.runtime.config;
 import java.net.URI;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.tallyway.protocol.crypto.PublicKey;
 
 /**
  * One node, as everybody may know it.
@@ -41,6 +42,11 @@ public record Node(
   /** Where others reach its peer port. Only for replicated roles. */
   public Address peerAddress() {
     return Objects.requireNonNull(peer, "this role has no peer port");
+  }
+
+  /** A board node's signing key, or a watch's vouch key. */
+  public PublicKey publicKey() {
+    return PublicKey.fromBase64(Objects.requireNonNull(key, "this role has no key"));
   }
 
   /** Whether its HTTP API is served over TLS. The peer port always is. */

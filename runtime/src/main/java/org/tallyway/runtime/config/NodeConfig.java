@@ -1,7 +1,14 @@
 package org.tallyway.runtime.config;
 
 import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.tallyway.protocol.crypto.PublicKey;
+import org.tallyway.protocol.crypto.SigningKey;
+import org.tallyway.protocol.decision.BankKey;
 
 /**
  * All that one node is told. Methods that return a secret read it from disk on each call, so a
@@ -78,6 +85,65 @@ public record NodeConfig(Node self, Trust trust, NodeSettings settings, PartyDir
 
   public Tokens tokens(Token token) {
     return Tokens.read(files.token(token));
+  }
+
+  /** A board node's signing key, or a watch's vouch key. */
+  public SigningKey nodeKey() {
+    SigningKey key = KeyFiles.signingKey(files.nodeKey(name()));
+    if (!key.publicKey().equals(self.publicKey())) {
+      throw new ConfigException(
+          files.nodeKey(name()),
+          "it is not the key that trust.json names",
+          "Restore this node's own key.");
+    }
+    return key;
+  }
+
+  /** The key of the board account that bears the name of this node's party. */
+  public SigningKey accountKey() {
+    return KeyFiles.signingKey(files.accountKey());
+  }
+
+  /** Every signing key that the operator has had. */
+  public List<SigningKey> signingKeys() {
+    return KeyFiles.signingKeys(files);
+  }
+
+  /** By bank name: a gateway's for the banks that it serves, and the log's for all. */
+  public Map<String, BankKey> bankKeys() {
+    List<String> names =
+        role() == Role.GATEWAY
+            ? banks().stream().map(BankSettings::name).toList()
+            : trust.bankNames();
+    Map<String, BankKey> keys = new LinkedHashMap<>();
+    for (String bank : names) {
+      KnownBank known =
+          trust
+              .bank(bank)
+              .orElseThrow(
+                  () ->
+                      new ConfigException(
+                          files.settings(name()) + ": banks",
+                          "trust.json knows no bank called " + bank,
+                          "Use names from " + trust.bankNames() + "."));
+      keys.put(bank, KeyFiles.bankKey(files, known));
+    }
+    return keys;
+  }
+
+  /** The watches whose vouches this ledger node or gateway accepts. */
+  public Set<PublicKey> pinnedWatches() {
+    List<PublicKey> pinned =
+        trust.watchKeys().stream()
+            .filter(key -> settings.pinnedWatches().contains(key.base64()))
+            .toList();
+    if (pinned.isEmpty() || pinned.size() != Set.copyOf(settings.pinnedWatches()).size()) {
+      throw new ConfigException(
+          files.settings(name()) + ": pinned_watches",
+          "it must list at least one key, and only keys of watches",
+          "Copy the key of each watch that you rely on from trust.json.");
+    }
+    return new LinkedHashSet<>(pinned);
   }
 
   /** The banks that this gateway serves. */

@@ -19,4 +19,9 @@ public record NodeSettings(
     @Nullable String listen,
     List<String> pinnedWatches,
     List<BankSettings> banks,
-    Map<String, Long> limits) {}
+    Map<String, Long> limits) {
+
+  public NodeSettings withDataDir(String other) {
+    return new NodeSettings(version, other, listen, pinnedWatches, banks, limits);
+  }
+}

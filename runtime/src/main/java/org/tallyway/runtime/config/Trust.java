@@ -5,19 +5,32 @@ import java.security.GeneralSecurityException;
 import java.security.cert.X509Certificate;
 import java.util.List;
 import java.util.Optional;
+import org.tallyway.protocol.crypto.PublicKey;
+import org.tallyway.protocol.genesis.Genesis;
 
 /**
  * The content of {@code trust.json}: everything public about one deployment.
  *
- * @param genesisBytes the encoded genesis, in base64
+ * @param fingerprint the genesis's, in hex, for people to compare
  * @param nodes board nodes come in the order of their keys in the genesis
  */
 public record Trust(
     int version,
-    String genesisBytes,
+    String fingerprint,
+    Genesis genesis,
     List<Party> parties,
     List<Node> nodes,
     List<KnownBank> banks) {
+
+  public Trust {
+    List<PublicKey> listed =
+        nodes.stream().filter(node -> node.role() == Role.BOARD).map(Node::publicKey).toList();
+    if (!genesis.fingerprint().hex().equals(fingerprint)
+        || !listed.equals(genesis.parties().stream().map(Genesis.Party::key).toList())) {
+      throw new IllegalArgumentException(
+          "the fingerprint or a board key is not that of the genesis");
+    }
+  }
 
   public static Trust read(Path file) {
     return JsonFiles.read(
@@ -44,11 +57,24 @@ public record Trust(
   }
 
   public int lanes() {
-    return groups(Role.LOG);
+    return genesis.lanes();
   }
 
   public int shards() {
-    return groups(Role.LEDGER);
+    return genesis.shards();
+  }
+
+  public List<PublicKey> watchKeys() {
+    return nodes(Role.WATCH).stream().map(Node::publicKey).toList();
+  }
+
+  public Optional<KnownBank> bank(String name) {
+    return banks.stream().filter(bank -> bank.name().equals(name)).findFirst();
+  }
+
+  /** The same deployment after nodes were added or removed. */
+  public Trust withNodes(List<Node> others) {
+    return new Trust(version, fingerprint, genesis, parties, List.copyOf(others), banks);
   }
 
   public List<String> bankNames() {
@@ -87,9 +113,5 @@ public record Trust(
     } catch (GeneralSecurityException e) {
       return false;
     }
-  }
-
-  private int groups(Role role) {
-    return nodes(role).stream().mapToInt(node -> node.group() + 1).max().orElse(0);
   }
 }

@@ -1,0 +1,38 @@
+package org.tallyway.runtime.ceremony;
+
+import org.tallyway.runtime.config.Role;
+
+/** The first content of a node's {@code jvm.options}, which is its party's to edit. */
+final class JvmOptions {
+  private static final String SMALL =
+      """
+      -Xms8m -Xmx64m -Xss256k -XX:MaxDirectMemorySize=48m -XX:ReservedCodeCacheSize=32m
+      -XX:+UseSerialGC -XX:TieredStopAtLevel=1 -XX:ActiveProcessorCount=1
+      """;
+
+  private JvmOptions() {}
+
+  /**
+   * @param small for a gateway that shares a machine with hundreds of others
+   */
+  static String of(Role role, boolean small) {
+    String options =
+        switch (role) {
+          case BOARD ->
+              "-Xms48m -Xmx768m -XX:MaxNewSize=32m -XX:+UseSerialGC -XX:CICompilerCount=2\n";
+          case WATCH ->
+              "-Xms64m -Xmx1g -XX:MaxNewSize=64m -XX:+UseSerialGC -XX:CICompilerCount=2\n";
+          case LOG -> onPaymentPath("2g");
+          case LEDGER, BANK -> onPaymentPath("1g");
+          case GATEWAY -> small ? SMALL : onPaymentPath("1g");
+        };
+    return "# Java options that `tallyway node` gives this node.\n" + options;
+  }
+
+  /** Every pause of these roles is a wait for some payment. */
+  private static String onPaymentPath(String maxHeap) {
+    return "-Xms192m -Xmx"
+        + maxHeap
+        + " -Xmn128m -XX:+UseG1GC -XX:ParallelGCThreads=4 -XX:CICompilerCount=3\n";
+  }
+}

@@ -1,0 +1,203 @@
+package org.tallyway.archive.store;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import org.tallyway.runtime.store.AppendFile;
+import org.tallyway.runtime.store.DamagedException;
+import org.tallyway.runtime.store.Directory;
+
+/**
+ * One stream of checksummed records, kept in large files that are named by where they start.
+ * Positions run on from file to file as they do inside an {@link AppendFile}.
+ *
+ * <p>The stream does not know its own durable size: the owner records that after a {@link #sync},
+ * and opens the stream at it. A file that another directory shares is never cut or written after
+ * opening, so any number of nodes may start from hard links to one set.
+ *
+ * <p>One thread at a time may append; any may read, sync or export meanwhile.
+ */
+public final class SegmentedFile implements AutoCloseable {
+  /** Keeps a year of the design load, about 5 TB, in a few thousand files. */
+  public static final long LARGE_SEGMENT_BYTES = 1L << 30;
+
+  /** For streams whose front is dropped, since space comes back a whole file at a time. */
+  public static final long SMALL_SEGMENT_BYTES = 32L << 20;
+
+  private final Directory directory;
+  private final String name;
+  private final long segmentBytes;
+  private final ConcurrentSkipListMap<Long, AppendFile> segments = new ConcurrentSkipListMap<>();
+  private @Nullable AppendFile tail;
+  private volatile long size;
+  private long synced;
+
+  /**
+   * Opens a stream and drops whatever lies beyond the given size.
+   *
+   * @throws DamagedException if the files hold less than that
+   */
+  public SegmentedFile(Directory directory, String name, long segmentBytes, long size) {
+    this.directory = directory;
+    this.name = name;
+    this.segmentBytes = segmentBytes;
+    this.size = size;
+    synced = size;
+    var pattern = Pattern.compile(Pattern.quote(name) + "-([0-7][0-9a-f]{15})\\.seg");
+    try {
+      for (String file : directory.names()) {
+        var match = pattern.matcher(file);
+        if (match.matches()) {
+          keepOrDelete(HexFormat.fromHexDigitsToLong(match.group(1)));
+        }
+      }
+      requireNoGap();
+      reuseLastSegment();
+    } catch (DamagedException damage) {
+      close();
+      throw damage;
+    }
+  }
+
+  private void keepOrDelete(long start) {
+    if (start < size) {
+      segments.put(start, directory.open(fileName(start)));
+    } else {
+      directory.delete(fileName(start));
+    }
+  }
+
+  private void requireNoGap() {
+    long end = size;
+    for (var segment : segments.descendingMap().entrySet()) {
+      if (segment.getKey() + segment.getValue().size() < end) {
+        throw missing(end - 1);
+      }
+      end = segment.getKey();
+    }
+    if (size > 0 && segments.isEmpty()) {
+      throw missing(size - 1);
+    }
+  }
+
+  private void reuseLastSegment() {
+    var last = segments.lastEntry();
+    if (last != null && !directory.isShared(fileName(last.getKey()))) {
+      tail = last.getValue();
+      if (tail.size() > size - last.getKey()) {
+        tail.truncate(size - last.getKey());
+      }
+    }
+  }
+
+  /** The bytes that a record of the given length takes in the stream. */
+  public static int span(int recordLength) {
+    return recordLength + AppendFile.OVERHEAD;
+  }
+
+  /** The position of the next append. */
+  public long size() {
+    return size;
+  }
+
+  /** Appends records in one write, and returns the first one's position. */
+  public long append(List<byte[]> records) {
+    long position = size;
+    if (records.isEmpty()) {
+      return position;
+    }
+    if (tail == null || tail.size() >= segmentBytes) {
+      tail = directory.open(fileName(position));
+      segments.put(position, tail);
+    }
+    long within = tail.appendAll(records);
+    size = position + tail.size() - within;
+    return position;
+  }
+
+  /**
+   * Reads the record at a position.
+   *
+   * @throws DamagedException if no sound record starts there
+   */
+  public byte[] read(long position) {
+    var segment = segmentAt(position);
+    return segment.getValue().read(position - segment.getKey());
+  }
+
+  /** Like {@link #read(long)}, in a single disk read, for a record of a known length. */
+  public byte[] read(long position, int length) {
+    return readAll(position, position + span(length)).getFirst();
+  }
+
+  /**
+   * Reads the records that fill the span from {@code from} up to {@code to}.
+   *
+   * @throws DamagedException unless sound records fill it exactly
+   */
+  public List<byte[]> readAll(long from, long to) {
+    var records = new ArrayList<byte[]>();
+    for (long position = from; position < to; ) {
+      var segment = segmentAt(position);
+      long start = segment.getKey();
+      Long next = segments.higherKey(start);
+      long end = next == null ? to : Math.min(to, next);
+      records.addAll(segment.getValue().readAll(position - start, end - start));
+      position = end;
+    }
+    return records;
+  }
+
+  /** Blocks until every earlier append is durable. */
+  public synchronized void sync() {
+    long reached = size;
+    if (reached > synced) {
+      Long first = segments.floorKey(synced);
+      segments.tailMap(first == null ? synced : first).values().forEach(AppendFile::sync);
+      synced = reached;
+    }
+  }
+
+  /** Deletes the files that lie wholly before a position. Nobody may still be reading there. */
+  public synchronized void dropBefore(long position) {
+    Long kept = segments.floorKey(position);
+    if (kept != null) {
+      for (var segment : segments.headMap(kept).entrySet()) {
+        segments.remove(segment.getKey());
+        segment.getValue().close();
+        directory.delete(fileName(segment.getKey()));
+      }
+    }
+  }
+
+  /** Hard-links the files into a directory. */
+  public synchronized void export(Path target) {
+    segments.keySet().forEach(start -> directory.link(fileName(start), target));
+  }
+
+  @Override
+  public synchronized void close() {
+    segments.values().forEach(AppendFile::close);
+  }
+
+  private Map.Entry<Long, AppendFile> segmentAt(long position) {
+    var segment = segments.floorEntry(position);
+    if (segment == null || position >= size) {
+      throw missing(position);
+    }
+    return segment;
+  }
+
+  private DamagedException missing(long position) {
+    return new DamagedException("The files of '" + name + "' lack position " + position + ".");
+  }
+
+  private String fileName(long start) {
+    return name + "-" + HexFormat.of().toHexDigits(start) + ".seg";
+  }
+}

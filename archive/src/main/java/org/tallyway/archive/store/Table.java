@@ -1,0 +1,43 @@
+package org.tallyway.archive.store;
+
+import java.util.List;
+import org.tallyway.runtime.store.Directory;
+
+/** Numbered rows of one length, in a {@link SegmentedFile}. */
+public final class Table implements Stored {
+  private final SegmentedFile file;
+  private final long rowSpan;
+
+  /** Opens a table and drops every row beyond the given number. */
+  public Table(Directory directory, String name, long segmentBytes, int rowBytes, long rows) {
+    rowSpan = SegmentedFile.span(rowBytes);
+    file = new SegmentedFile(directory, name, segmentBytes, rows * rowSpan);
+  }
+
+  public long size() {
+    return file.size() / rowSpan;
+  }
+
+  public void append(List<byte[]> rows) {
+    file.append(rows);
+  }
+
+  public byte[] get(long index) {
+    return get(index, index + 1).getFirst();
+  }
+
+  /** The rows from {@code from} up to but not {@code to}, in one read. */
+  public List<byte[]> get(long from, long to) {
+    return file.readAll(from * rowSpan, to * rowSpan);
+  }
+
+  /** Frees the space of rows before an index, as far as whole files allow. */
+  public void dropBefore(long index) {
+    file.dropBefore(index * rowSpan);
+  }
+
+  @Override
+  public List<SegmentedFile> files() {
+    return List.of(file);
+  }
+}

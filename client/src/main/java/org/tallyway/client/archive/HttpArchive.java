@@ -1,0 +1,153 @@
+package org.tallyway.client.archive;
+
+import static org.tallyway.protocol.wire.InvalidException.require;
+
+import java.net.URI;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+import org.tallyway.protocol.archive.ArchivePaths;
+import org.tallyway.protocol.archive.CertifiedLeaves;
+import org.tallyway.protocol.archive.EntryPage;
+import org.tallyway.protocol.archive.LeavesRequest;
+import org.tallyway.protocol.board.Certificate;
+import org.tallyway.protocol.board.Status;
+import org.tallyway.protocol.crypto.Hash;
+import org.tallyway.protocol.genesis.Genesis;
+import org.tallyway.protocol.statement.StatementPage;
+import org.tallyway.protocol.window.WindowRecord;
+import org.tallyway.protocol.wire.Decoder;
+import org.tallyway.protocol.wire.InvalidException;
+import org.tallyway.runtime.http.HttpClient;
+import org.tallyway.runtime.http.HttpResult;
+import org.tallyway.runtime.http.Request;
+import org.tallyway.runtime.http.Response;
+import org.tallyway.runtime.json.Json;
+import org.tallyway.runtime.json.JsonException;
+
+/**
+ * {@link ArchiveApi} over HTTP. A call tries each server at most once, starting with the last one
+ * that answered for that lane. Any thread may call; futures complete on the HTTP client's loop.
+ */
+public final class HttpArchive implements ArchiveApi {
+  /** Short, since a payment may be waiting and another server can answer. */
+  private static final Duration LEAVES_TIMEOUT = Duration.ofSeconds(2);
+
+  private static final Duration PAGE_TIMEOUT = Duration.ofSeconds(10);
+
+  private final HttpClient http;
+  private final Genesis genesis;
+  private final IntFunction<List<URI>> serversOfLane;
+  private final Map<Integer, Integer> lastAnswered = new ConcurrentHashMap<>();
+  private volatile @Nullable Certificate lastVerified;
+
+  /** Asks the given servers for each lane, at first in the given order. */
+  public HttpArchive(HttpClient http, Genesis genesis, IntFunction<List<URI>> serversOfLane) {
+    this.http = http;
+    this.genesis = genesis;
+    this.serversOfLane = serversOfLane;
+  }
+
+  @Override
+  public CompletableFuture<Optional<CertifiedLeaves>> leaves(LeavesRequest request) {
+    byte[] body = request.toBytes();
+    return ask(
+        request.lane(),
+        server ->
+            Request.post(server, ArchivePaths.LEAVES, body, LEAVES_TIMEOUT)
+                .withHeader("content-type", ArchivePaths.BINARY),
+        reply -> {
+          CertifiedLeaves proof = Decoder.parse(reply, CertifiedLeaves::decode);
+          request.checkAnsweredBy(proof.leaves());
+          proof.leaves().verify(verified(proof.certificate()));
+          return proof;
+        });
+  }
+
+  @Override
+  public CompletableFuture<Optional<EntryPage>> entries(
+      WindowRecord window, int firstIndex, int limit) {
+    String path =
+        "%s?lane=%s&slot=%s&limit=%s"
+            .formatted(ArchivePaths.ENTRIES, window.lane(), window.firstSlot() + firstIndex, limit);
+    return ask(
+        window.lane(),
+        server -> Request.get(server, path, PAGE_TIMEOUT),
+        reply -> {
+          EntryPage page = Decoder.parse(reply, EntryPage::decode);
+          require(page.bodies().size() <= limit, "the page is longer than asked");
+          page.check(window, firstIndex);
+          return page;
+        });
+  }
+
+  @Override
+  public CompletableFuture<Optional<StatementPage>> statement(
+      Hash lookupToken, int lane, long firstOrdinal, int limit) {
+    byte[] body =
+        Json.object(
+            out -> {
+              out.writeStringField("token", lookupToken.base64());
+              out.writeNumberField("lane", lane);
+              out.writeNumberField("from_ordinal", firstOrdinal);
+              out.writeNumberField("limit", limit);
+            });
+    return ask(
+        lane,
+        server -> Request.post(server, ArchivePaths.STATEMENTS, body, PAGE_TIMEOUT),
+        reply -> {
+          var page = Decoder.parse(Json.parse(reply).bytes("page"), StatementPage::decode);
+          require(page.lane() == lane, "the page is for another lane");
+          return page;
+        });
+  }
+
+  /** Servers change their certificate about once a second, so most replies repeat the last. */
+  private Status verified(Certificate certificate) {
+    if (!certificate.equals(lastVerified)) {
+      certificate.verify(genesis);
+      lastVerified = certificate;
+    }
+    return certificate.status();
+  }
+
+  private <T> CompletableFuture<Optional<T>> ask(
+      int lane, Function<URI, Request> request, Function<byte[], T> read) {
+    List<URI> servers = serversOfLane.apply(lane);
+    int first = lastAnswered.getOrDefault(lane, 0);
+    CompletableFuture<Optional<T>> answer = CompletableFuture.completedFuture(Optional.empty());
+    for (int tried = 0; tried < servers.size(); tried++) {
+      int server = (first + tried) % servers.size();
+      answer =
+          answer.thenCompose(
+              found ->
+                  found.isPresent()
+                      ? CompletableFuture.completedFuture(found)
+                      : http.send(request.apply(servers.get(server)))
+                          .thenApply(
+                              result -> {
+                                Optional<T> sound = soundReply(result, read);
+                                sound.ifPresent(_ -> lastAnswered.put(lane, server));
+                                return sound;
+                              }));
+    }
+    return answer;
+  }
+
+  private static <T> Optional<T> soundReply(HttpResult result, Function<byte[], T> read) {
+    if (result instanceof HttpResult.Answered(Response response) && response.status() == 200) {
+      try {
+        return Optional.of(read.apply(response.body()));
+      } catch (InvalidException | JsonException falseReply) {
+        return Optional.empty();
+      }
+    }
+    return Optional.empty();
+  }
+}

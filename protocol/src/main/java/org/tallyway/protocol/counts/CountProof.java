@@ -34,6 +34,11 @@ public record CountProof(Hash tag, Bytes rows, List<Hash> path) implements Wire 
     Hash bucket = CountsTree.bucketHash(rows.array(), 0, rows.length());
     Hash root = Merkle.rootFromPath(bucket, CountsTree.bucketOf(tag), CountsTree.BUCKETS, path);
     require(root.equals(countsRoot), "the count's proof does not lead to the sealed counts root");
+    return count();
+  }
+
+  /** The count that the bucket shows, not yet checked against any root. */
+  public long count() {
     for (Decoder in = new Decoder(rows.array()); in.remaining() > 0; ) {
       Hash rowTag = Hash.decode(in);
       long count = in.i64();

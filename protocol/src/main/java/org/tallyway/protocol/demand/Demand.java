@@ -1,0 +1,103 @@
+package org.tallyway.protocol.demand;
+
+import org.tallyway.protocol.counts.CountsTree;
+import org.tallyway.protocol.crypto.Domain;
+import org.tallyway.protocol.crypto.Hash;
+import org.tallyway.protocol.decision.Body;
+import org.tallyway.protocol.genesis.Genesis;
+import org.tallyway.protocol.receipt.PublicPart;
+import org.tallyway.protocol.wire.Decoder;
+import org.tallyway.protocol.wire.Encoder;
+import org.tallyway.protocol.wire.InvalidException;
+import org.tallyway.protocol.wire.Wire;
+
+/** A question that the operator must answer on the board before a deadline, or lose its bond. */
+public sealed interface Demand extends Wire {
+  int lane();
+
+  /** Equal for two demands that ask the same thing, however their receipts were signed. */
+  default Hash id() {
+    byte[] question =
+        this instanceof Inclusion(PublicPart part)
+            ? new Encoder()
+                .u8(0)
+                .number(part.lane())
+                .number(part.slot())
+                .bytes(part.leafBytes())
+                .toArray()
+            : new Encoder().put(this).toArray();
+    return Domain.DEMAND.hash(question);
+  }
+
+  /** The most board space that an honest answer takes. Admission is rationed by this. */
+  int worstAnswerBytes();
+
+  /** Show the sealed leaf in this receipt's slot. */
+  record Inclusion(PublicPart part) implements Demand {
+    @Override
+    public int lane() {
+      return part.lane();
+    }
+
+    @Override
+    public int worstAnswerBytes() {
+      return Answer.FRAME_BYTES + Answer.LEAF_BYTES + Answer.PATH_BYTES;
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      out.u8(0).put(part);
+    }
+  }
+
+  /**
+   * Show this tag's entry with this ordinal, or show that it has fewer.
+   *
+   * @param sealedWindows how many of the lane's windows the asker knows to be sealed. It makes this
+   *     a new demand, so that an old "fewer" cannot pass as the answer.
+   */
+  record NthEntry(int lane, Hash tag, long ordinal, long sealedWindows) implements Demand {
+    /** A bucket this full is out of reach of random tags below 50 million subjects in a lane. */
+    private static final int WORST_BUCKET_ROWS = 100;
+
+    @Override
+    public int worstAnswerBytes() {
+      return Answer.FRAME_BYTES
+          + Answer.PATH_BYTES
+          + Math.max(
+              Answer.LEAF_BYTES + Body.MAX_BYTES,
+              Hash.BYTES + WORST_BUCKET_ROWS * CountsTree.ROW_BYTES);
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      out.u8(1).number(lane).put(tag).number(ordinal).number(sealedWindows);
+    }
+  }
+
+  /** Show the leaves and bodies in these used slots of one sealed window. */
+  record Range(int lane, long firstSlot, int count) implements Demand {
+    public static final int MAX_SLOTS = 32;
+
+    @Override
+    public int worstAnswerBytes() {
+      return Answer.FRAME_BYTES
+          + 2 * Answer.PATH_BYTES
+          + count * (Answer.LEAF_BYTES + Body.MAX_BYTES);
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      out.u8(2).number(lane).number(firstSlot).number(count);
+    }
+  }
+
+  static Demand decode(Decoder in) {
+    return switch (in.u8()) {
+      case 0 -> new Inclusion(PublicPart.decode(in));
+      case 1 -> new NthEntry(Genesis.decodeLane(in), Hash.decode(in), in.number(), in.number());
+      case 2 -> new Range(Genesis.decodeLane(in), in.number(), in.number(Range.MAX_SLOTS));
+      default -> throw new InvalidException("the demand's kind is unknown");
+    };
+  }
+}

@@ -1,0 +1,79 @@
+package org.tallyway.runtime;
+
+import io.vertx.core.internal.ContextInternal;
+import java.time.Duration;
+import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+
+/** A real loop: a thread that also does the I/O of the connections bound to it. */
+public final class EventLoop implements Loop {
+  private final ContextInternal context;
+  private final io.netty.channel.EventLoop thread;
+
+  EventLoop(ContextInternal context) {
+    this.context = context;
+    this.thread = context.nettyEventLoop();
+  }
+
+  /** The real loop behind a loop that sockets are to be bound to. */
+  public static EventLoop of(Loop loop) {
+    if (loop instanceof EventLoop real) {
+      return real;
+    }
+    throw new IllegalArgumentException("sockets need a loop made by EventLoops");
+  }
+
+  /** For the transports of this module only. */
+  public ContextInternal context() {
+    return context;
+  }
+
+  @Override
+  public long nanoTime() {
+    return System.nanoTime();
+  }
+
+  @Override
+  public long utcMillis() {
+    return System.currentTimeMillis();
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    try {
+      thread.execute(() -> run(task));
+    } catch (RejectedExecutionException stopped) {
+      // A stopped loop drops its tasks, as a stopped process would.
+    }
+  }
+
+  @Override
+  public Timer schedule(Duration delay, Runnable task) {
+    try {
+      Future<?> timer = thread.schedule(() -> run(task), delay.toNanos(), TimeUnit.NANOSECONDS);
+      return () -> timer.cancel(false);
+    } catch (RejectedExecutionException stopped) {
+      return () -> {};
+    }
+  }
+
+  @Override
+  public boolean inLoop() {
+    return thread.inEventLoop();
+  }
+
+  /** Runs a callback on the spot. Netty would only log its failure, and carry on half done. */
+  public static void run(Runnable task) {
+    try {
+      task.run();
+    } catch (Throwable failure) {
+      uncaught(failure);
+    }
+  }
+
+  static void uncaught(Throwable failure) {
+    Thread current = Thread.currentThread();
+    current.getUncaughtExceptionHandler().uncaughtException(current, failure);
+  }
+}

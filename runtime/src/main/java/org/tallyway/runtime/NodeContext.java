@@ -1,0 +1,213 @@
+package org.tallyway.runtime;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.tallyway.runtime.config.ConfigException;
+import org.tallyway.runtime.config.Credentials;
+import org.tallyway.runtime.config.NodeConfig;
+import org.tallyway.runtime.config.Token;
+import org.tallyway.runtime.config.Tokens;
+import org.tallyway.runtime.config.Trust;
+import org.tallyway.runtime.http.HttpClient;
+import org.tallyway.runtime.http.HttpServer;
+import org.tallyway.runtime.http.Response;
+import org.tallyway.runtime.http.Routes;
+import org.tallyway.runtime.json.Json;
+import org.tallyway.runtime.metrics.Metrics;
+import org.tallyway.runtime.metrics.ProcessMetrics;
+import org.tallyway.runtime.rpc.Rpc;
+import org.tallyway.runtime.rpc.TlsRpc;
+
+/**
+ * The real world as one node gets it: its configuration, loops, sockets and metrics. Closing it
+ * closes everything it handed out. Its methods may block, so call them while starting the node.
+ */
+public final class NodeContext implements AutoCloseable {
+  private static final Duration RELOAD_PERIOD = Duration.ofSeconds(1);
+
+  private final NodeConfig config;
+  private final EventLoops loops = new EventLoops();
+  private final Loop main = loops.newLoop("main-loop");
+  private final Metrics metrics = new Metrics();
+  private final Deque<Runnable> closers = new ConcurrentLinkedDeque<>();
+  private final List<Reloaded<?>> files = new CopyOnWriteArrayList<>();
+  private final Supplier<Trust> trust;
+  private @Nullable Reloaded<Credentials> credentials;
+  private @Nullable Rpc rpc;
+  private @Nullable HttpServer http;
+
+  public NodeContext(NodeConfig config) {
+    this.config = config;
+    trust = reloaded(config.files().trust(), this::readTrust);
+    ProcessMetrics.addTo(metrics);
+    Executor reloader = newWorker("reload");
+    main.every(RELOAD_PERIOD, () -> reloader.execute(() -> files.forEach(Reloaded::refresh)));
+  }
+
+  public NodeConfig config() {
+    return config;
+  }
+
+  /** The trust file as it is now: nodes may have been added since the start. Never blocks. */
+  public Trust trust() {
+    return trust.get();
+  }
+
+  public Metrics metrics() {
+    return metrics;
+  }
+
+  /** The loop for the node's core. Health and gauges are read on it. */
+  public Loop loop() {
+    return main;
+  }
+
+  /** Starts another loop. */
+  public Loop newLoop(String name) {
+    return loops.newLoop(name);
+  }
+
+  /** Starts a thread for blocking or slow work, done in order. Its users bound what they queue. */
+  public Executor newWorker(String name) {
+    return newWorkers(name, 1);
+  }
+
+  /** Starts several threads that share one queue. A task that throws halts the node. */
+  public Executor newWorkers(String name, int threads) {
+    var workers = new Workers(name, threads);
+    closers.push(workers::close);
+    return workers;
+  }
+
+  /** Follows a file: the supplier gives its newest readable content, and never blocks. */
+  public <T> Supplier<T> reloaded(Path file, Supplier<T> reader) {
+    return follow(file, reader);
+  }
+
+  /** Calls to and from other nodes. The peer port opens when the first method is served. */
+  public synchronized Rpc rpc() {
+    if (rpc == null) {
+      var opened =
+          new TlsRpc(
+              main,
+              config.role().replicated() ? config.peerListen() : null,
+              trust,
+              credentials());
+      closers.push(opened::close);
+      rpc = opened;
+    }
+    return rpc;
+  }
+
+  /** A client for this deployment's nodes, whose I/O and callbacks run on the given loop. */
+  public HttpClient httpClient(Loop loop) {
+    return HttpClient.open(loop, HttpClient.Settings.forNodes(trust));
+  }
+
+  /** Opens the node's HTTP port, with its connections on the main loop. */
+  public void serveHttp(Token token, Supplier<Health> health, Consumer<Routes> api) {
+    serveHttp(token, health, api, List.of(main));
+  }
+
+  /**
+   * Opens the node's HTTP port, with {@code /health} and {@code /metrics} added to its API.
+   *
+   * @param token what opens the routes marked {@code TOKEN}
+   * @param connectionLoops connections are dealt to these in turn
+   */
+  public synchronized void serveHttp(
+      Token token, Supplier<Health> health, Consumer<Routes> api, List<Loop> connectionLoops) {
+    var server =
+        new HttpServer(
+            metrics,
+            config.limit("public_requests_per_s", HttpServer.PUBLIC_REQUESTS_PER_SECOND),
+            access ->
+                switch (access) {
+                  case PUBLIC -> _ -> true;
+                  case TOKEN -> accepting(token);
+                  case ADMIN -> accepting(Token.ADMIN);
+                  case SANDBOX -> accepting(Token.SANDBOX);
+                });
+    Routes onMain = server.routes().on(main);
+    onMain.get("/health", Routes.Access.PUBLIC, call -> call.respond(report(health.get())));
+    onMain.get(
+        "/metrics",
+        Routes.Access.PUBLIC,
+        call ->
+            call.respond(
+                Response.of(200, "text/plain; version=0.0.4", metrics.scrape().getBytes(UTF_8))));
+    api.accept(server.routes());
+    boolean https = config.self().https();
+    server.listen(config.httpListen(), https ? credentials().get() : null, connectionLoops);
+    if (https) {
+      credentials().onChange(server::present);
+    }
+    http = server;
+  }
+
+  /** Turns new HTTP requests away, and waits a moment for those in hand to be answered. */
+  public synchronized void drain() {
+    if (http != null) {
+      http.drain();
+    }
+  }
+
+  @Override
+  public void close() {
+    for (Runnable closer = closers.poll(); closer != null; closer = closers.poll()) {
+      closer.run();
+    }
+    loops.close();
+  }
+
+  private Predicate<String> accepting(Token token) {
+    Supplier<Tokens> tokens = follow(config.files().token(token), () -> config.tokens(token));
+    return presented -> tokens.get().accepts(presented);
+  }
+
+  private Reloaded<Credentials> credentials() {
+    if (credentials == null) {
+      credentials = follow(config.files().credentials(config.name()), config::credentials);
+    }
+    return credentials;
+  }
+
+  private <T> Reloaded<T> follow(Path file, Supplier<T> reader) {
+    var followed = new Reloaded<>(file, reader);
+    files.add(followed);
+    return followed;
+  }
+
+  private Trust readTrust() {
+    Path file = config.files().trust();
+    Trust read = Trust.read(file);
+    if (!read.genesisBytes().equals(config.trust().genesisBytes())) {
+      throw new ConfigException(file, "it belongs to another deployment", "Put the old one back.");
+    }
+    return read;
+  }
+
+  private static Response report(Health health) {
+    return Response.json(
+        health.ready() ? 200 : 503,
+        Json.object(
+            out -> {
+              out.writeBooleanField("ready", health.ready());
+              out.writeBooleanField("leader", health.leader());
+              if (!health.detail().isEmpty()) {
+                out.writeStringField("detail", health.detail());
+              }
+            }));
+  }
+}

@@ -1,0 +1,185 @@
+package org.tallyway.runtime.http;
+
+import io.netty.handler.ssl.OpenSsl;
+import io.vertx.core.http.HttpConnection;
+import io.vertx.core.http.HttpServerOptions;
+import io.vertx.core.http.HttpServerRequest;
+import io.vertx.core.net.KeyCertOptions;
+import io.vertx.core.net.OpenSSLEngineOptions;
+import java.net.InetAddress;
+import java.time.Duration;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.tallyway.runtime.EventLoop;
+import org.tallyway.runtime.Loop;
+import org.tallyway.runtime.config.Address;
+import org.tallyway.runtime.config.ConfigException;
+import org.tallyway.runtime.config.Credentials;
+import org.tallyway.runtime.metrics.Counter;
+import org.tallyway.runtime.metrics.Metrics;
+import org.tallyway.runtime.tls.Tls;
+
+/** An HTTP/1.1 server with tokens and limits. Add its routes, then listen. It ends with its loops. */
+public final class HttpServer {
+  /** For each remote address, with two seconds' worth allowed at once. */
+  public static final long PUBLIC_REQUESTS_PER_SECOND = 5000;
+
+  private static final int MAX_CONNECTIONS_PER_LOOP = 16_384;
+  private static final Duration DRAIN_LIMIT = Duration.ofSeconds(2);
+  private static final Duration DRAIN_POLL = Duration.ofMillis(5);
+
+  private final Metrics metrics;
+  private final RouteTable routes;
+  private final Admission admission;
+  private final Map<Integer, Counter> answersByStatus = new ConcurrentHashMap<>();
+  private final List<io.vertx.core.http.HttpServer> listeners = new CopyOnWriteArrayList<>();
+
+  /**
+   * @param tokens gives the check of a presented token; asked once for each kind of access in use
+   */
+  public HttpServer(
+      Metrics metrics,
+      long publicRequestsPerSecond,
+      Function<Routes.Access, Predicate<String>> tokens) {
+    this.metrics = metrics;
+    routes = new RouteTable(tokens);
+    admission = new Admission(publicRequestsPerSecond);
+    metrics.gauge(
+        "tallyway_http_bytes_in_hand",
+        "Bytes of the requests and responses being handled.",
+        () -> (double) admission.bytesInHand());
+  }
+
+  public Routes routes() {
+    return routes;
+  }
+
+  /**
+   * Opens the port, and deals connections to the loops in turn. It blocks, so call it from none.
+   *
+   * @param credentials null for plain HTTP, which only a loopback address may serve
+   */
+  public void listen(Address address, @Nullable Credentials credentials, List<Loop> loops) {
+    if (credentials == null && !address.loopback()) {
+      throw new IllegalArgumentException("plain HTTP is for loopback only");
+    }
+    for (Loop loop : loops) {
+      var bound = new CompletableFuture<Object>();
+      var listener = new Listener(EventLoop.of(loop));
+      listener.loop.context().runOnContext(_ -> listener.bind(address, credentials, bound));
+      try {
+        bound.join();
+      } catch (CompletionException failed) {
+        throw ConfigException.cannotListen(address, failed);
+      }
+    }
+  }
+
+  /** Presents another certificate to new connections. */
+  public void present(Credentials credentials) {
+    listeners.forEach(server -> server.updateSSLOptions(options(credentials).getSslOptions(), true));
+  }
+
+  /** Answers new requests with 503, and blocks a moment for those in hand. */
+  public void drain() {
+    admission.startDraining();
+    long start = System.nanoTime();
+    while (admission.bytesInHand() > 0 && System.nanoTime() - start < DRAIN_LIMIT.toNanos()) {
+      LockSupport.parkNanos(DRAIN_POLL.toNanos());
+    }
+  }
+
+  private static HttpServerOptions options(@Nullable Credentials credentials) {
+    var options =
+        new HttpServerOptions()
+            .setHttp2ClearTextEnabled(false)
+            .setPerFrameWebSocketCompressionSupported(false)
+            .setPerMessageWebSocketCompressionSupported(false)
+            .setMaxChunkSize(Body.CHUNK_BYTES);
+    if (credentials != null) {
+      options.setSsl(true).setKeyCertOptions(KeyCertOptions.wrap(Tls.presenting(credentials)));
+      if (OpenSsl.isAvailable()) {
+        options.setSslEngineOptions(new OpenSSLEngineOptions());
+      }
+    }
+    return options;
+  }
+
+  private void count(int status) {
+    answersByStatus
+        .computeIfAbsent(
+            status,
+            code ->
+                metrics.counter(
+                    "tallyway_http_responses_total", "HTTP answers.", "code", code.toString()))
+        .increment();
+  }
+
+  /** The connections of one loop. */
+  private final class Listener {
+    private final EventLoop loop;
+    private final IdentityHashMap<HttpConnection, Connection> connections = new IdentityHashMap<>();
+
+    Listener(EventLoop loop) {
+      this.loop = loop;
+    }
+
+    void bind(Address address, @Nullable Credentials credentials, CompletableFuture<Object> bound) {
+      var server = loop.context().owner().createHttpServer(options(credentials));
+      listeners.add(server);
+      server
+          .connectionHandler(this::opened)
+          .exceptionHandler(_ -> {})
+          .invalidRequestHandler(this::malformed)
+          .requestHandler(this::requested)
+          .listen(address.port(), address.host())
+          .onSuccess(bound::complete)
+          .onFailure(bound::completeExceptionally);
+      loop.every(
+          Duration.ofSeconds(1),
+          () -> List.copyOf(connections.values()).forEach(Connection::secondPassed));
+    }
+
+    private void opened(HttpConnection socket) {
+      Allowance allowance =
+          admission.allowance(InetAddress.ofLiteral(socket.remoteAddress().hostAddress()));
+      var connection = new Connection(socket, allowance);
+      connections.put(socket, connection);
+      socket.exceptionHandler(_ -> {});
+      socket.closeHandler(
+          _ -> {
+            connections.remove(socket);
+            connection.closed();
+          });
+      if (!allowance.opened() || connections.size() > MAX_CONNECTIONS_PER_LOOP) {
+        socket.close();
+      }
+    }
+
+    private void requested(HttpServerRequest request) {
+      Connection connection = connections.get(request.connection());
+      if (connection != null) {
+        var exchange = new ServerExchange(request, connection, loop, HttpServer.this::count);
+        exchange.guard(() -> exchange.start(routes, admission));
+      }
+    }
+
+    private void malformed(HttpServerRequest request) {
+      Connection connection = connections.get(request.connection());
+      if (connection != null) {
+        new ServerExchange(request, connection, loop, HttpServer.this::count)
+            .respond(Problem.badRequest("The HTTP is malformed, or its head too long.").response());
+      }
+      request.connection().close();
+    }
+  }
+}

@@ -1,0 +1,109 @@
+package org.tallyway.runtime.rpc;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.lang.System.Logger.Level;
+import java.security.cert.X509Certificate;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.tallyway.runtime.Loop;
+import org.tallyway.runtime.config.Identity;
+import org.tallyway.runtime.config.Role;
+
+/** The serving end of one connection: learns who is calling, and hands its calls to services. */
+final class Caller implements Link.Listener {
+  private static final System.Logger LOG = System.getLogger(Caller.class.getName());
+
+  private final Loop loop;
+  private final Map<Integer, TlsRpc.Service> services;
+  private final PeerTls tls;
+  private @Nullable Identity identity;
+
+  Caller(Loop loop, Map<Integer, TlsRpc.Service> services, PeerTls tls) {
+    this.loop = loop;
+    this.services = services;
+    this.tls = tls;
+  }
+
+  @Override
+  public void secured(Link link, X509Certificate peer) {
+    identity = tls.trust().identify(peer).orElse(null);
+    if (identity == null) {
+      LOG.log(
+          Level.WARNING,
+          "Refused {0}: its party may not run such a node.",
+          peer.getSubjectX500Principal());
+      link.close("refused");
+    } else {
+      // In TLS 1.3 the caller finishes first, so this is how it learns that it was accepted.
+      link.send(Frame.HEARTBEAT);
+    }
+  }
+
+  @Override
+  public void received(Link link, Frame frame) {
+    if (frame.kind() != Frame.Kind.CALL && frame.kind() != Frame.Kind.MESSAGE) {
+      return;
+    }
+    var request = new Request(loop, link, Objects.requireNonNull(identity), frame);
+    TlsRpc.Service service = services.get(frame.method());
+    if (service == null) {
+      request.decline("the node does not serve this method");
+    } else if (!service.method().callers().contains(request.callerRole())) {
+      request.decline(
+          "a " + request.callerRole().label() + " node may not call " + service.method().name());
+    } else if (!link.hasRoom()) {
+      link.close("the caller does not read its replies");
+    } else {
+      service.loop().dispatch(() -> request.serve(service));
+    }
+  }
+
+  private record Request(Loop loop, Link link, Identity identity, Frame frame)
+      implements RpcRequest {
+    void serve(TlsRpc.Service service) {
+      try {
+        service.handler().accept(this);
+      } catch (RuntimeException failure) {
+        LOG.log(Level.WARNING, service.method().name() + " failed for " + caller(), failure);
+        answer(Frame.Kind.FAILED, "the call failed on the peer".getBytes(UTF_8));
+      }
+    }
+
+    @Override
+    public String caller() {
+      return identity.name();
+    }
+
+    @Override
+    public Role callerRole() {
+      return identity.role();
+    }
+
+    @Override
+    public byte[] body() {
+      return frame.body();
+    }
+
+    @Override
+    public void reply(byte[] body) {
+      if (body.length > Rpc.MAX_MESSAGE_BYTES) {
+        answer(Frame.Kind.FAILED, "the reply was too large".getBytes(UTF_8));
+      } else {
+        answer(Frame.Kind.REPLY, body);
+      }
+    }
+
+    @Override
+    public void decline(String why) {
+      answer(Frame.Kind.DECLINED, why.getBytes(UTF_8));
+    }
+
+    private void answer(Frame.Kind kind, byte[] body) {
+      if (frame.kind() == Frame.Kind.CALL) {
+        loop.dispatch(() -> link.send(new Frame(kind, frame.call(), frame.method(), body)));
+      }
+    }
+  }
+}

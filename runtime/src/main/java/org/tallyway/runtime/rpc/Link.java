@@ -1,0 +1,168 @@
+package org.tallyway.runtime.rpc;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import java.security.cert.X509Certificate;
+import java.time.Duration;
+import java.util.List;
+import javax.net.ssl.SSLPeerUnverifiedException;
+import org.jspecify.annotations.Nullable;
+import org.tallyway.runtime.EventLoop;
+import org.tallyway.runtime.Loop;
+
+/** Either end of one TLS connection: framing, one write a loop turn, and noticing a dead peer. */
+final class Link extends ByteToMessageDecoder {
+  private static final Duration TICK = Duration.ofMillis(500);
+
+  /** Silence is counted in ticks, so that a pause of this process is not blamed on the peer. */
+  private static final int SILENT_TICKS_UNTIL_DEAD = 8;
+
+  /** Smaller bodies are gathered into one buffer; larger ones go out as they are. */
+  private static final int GATHER_BYTES = 16 << 10;
+
+  private static final WriteBufferWaterMark BACKLOG =
+      new WriteBufferWaterMark(Rpc.MAX_MESSAGE_BYTES, 2 * Rpc.MAX_MESSAGE_BYTES);
+  private static final Frame.Kind[] KINDS = Frame.Kind.values();
+
+  /** What happens on a link, always on its loop. */
+  interface Listener {
+    /** The handshake is done. Nothing is received before this. */
+    void secured(Link link, X509Certificate peer);
+
+    void received(Link link, Frame frame);
+  }
+
+  private final Channel channel;
+  private final Loop loop;
+  private final Listener listener;
+  private final Runnable flush = this::flush;
+  private @Nullable ByteBuf gathered;
+  private boolean flushQueued;
+  private boolean wroteThisTick;
+  private boolean secured;
+  private int silentTicks;
+  private String whyClosed = "the peer closed the connection";
+
+  private Link(Channel channel, Loop loop, Listener listener) {
+    this.channel = channel;
+    this.loop = loop;
+    this.listener = listener;
+  }
+
+  /** Starts TLS and framing on a connected channel. */
+  static Link over(Channel channel, Loop loop, SslHandler tls, Listener listener) {
+    var link = new Link(channel, loop, listener);
+    channel.config().setWriteBufferWaterMark(BACKLOG);
+    // A dead peer never takes a polite goodbye.
+    tls.setCloseNotifyFlushTimeoutMillis(100);
+    channel.pipeline().addLast(link).addFirst(tls);
+    return link;
+  }
+
+  /** Whether more may be sent without the backlog growing past its bound. */
+  boolean hasRoom() {
+    return channel.isWritable();
+  }
+
+  void send(Frame frame) {
+    byte[] body = frame.body();
+    ByteBuf out = gathered == null ? channel.alloc().directBuffer(1024) : gathered;
+    gathered = out;
+    out.writeInt(body.length).writeByte(frame.kind().ordinal());
+    out.writeInt(frame.call()).writeInt(frame.method());
+    if (body.length >= GATHER_BYTES) {
+      writeGathered();
+      channel.write(Unpooled.wrappedBuffer(body));
+    } else if (out.writeBytes(body).readableBytes() >= GATHER_BYTES) {
+      writeGathered();
+    }
+    if (!flushQueued) {
+      flushQueued = true;
+      loop.execute(flush);
+    }
+  }
+
+  void close(String why) {
+    if (channel.isOpen()) {
+      whyClosed = why;
+    }
+    secured = false;
+    channel.close();
+  }
+
+  String whyClosed() {
+    return whyClosed;
+  }
+
+  private void writeGathered() {
+    if (gathered != null) {
+      channel.write(gathered);
+      gathered = null;
+    }
+  }
+
+  private void flush() {
+    flushQueued = false;
+    wroteThisTick = true;
+    writeGathered();
+    channel.flush();
+  }
+
+  private void tick() {
+    if (++silentTicks > SILENT_TICKS_UNTIL_DEAD) {
+      close("the peer fell silent");
+    } else if (!wroteThisTick) {
+      send(Frame.HEARTBEAT);
+    }
+    wroteThisTick = false;
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event)
+      throws SSLPeerUnverifiedException {
+    if (event instanceof SslHandshakeCompletionEvent handshake) {
+      if (!handshake.isSuccess()) {
+        close("the TLS handshake failed: " + handshake.cause());
+        return;
+      }
+      Loop.Timer ticks = loop.every(TICK, this::tick);
+      channel.closeFuture().addListener(_ -> ticks.cancel());
+      secured = true;
+      var session = channel.pipeline().get(SslHandler.class).engine().getSession();
+      listener.secured(this, (X509Certificate) session.getPeerCertificates()[0]);
+    }
+  }
+
+  @Override
+  protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> unused) {
+    silentTicks = 0;
+    while (secured && in.readableBytes() >= Frame.HEADER_BYTES) {
+      int length = in.getInt(in.readerIndex());
+      int kind = in.getUnsignedByte(in.readerIndex() + Integer.BYTES);
+      if (length < 0 || length > Rpc.MAX_MESSAGE_BYTES || kind >= KINDS.length) {
+        close("the peer sent a malformed frame");
+      } else if (in.readableBytes() < Frame.HEADER_BYTES + length) {
+        return;
+      } else {
+        in.skipBytes(Integer.BYTES + 1);
+        var frame = new Frame(KINDS[kind], in.readInt(), in.readInt(), new byte[length]);
+        in.readBytes(frame.body());
+        EventLoop.run(() -> listener.received(this, frame));
+      }
+    }
+    if (!secured) {
+      in.skipBytes(in.readableBytes());
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
+    close(String.valueOf(failure));
+  }
+}

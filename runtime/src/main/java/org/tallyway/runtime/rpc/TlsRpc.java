@@ -1,0 +1,132 @@
+package org.tallyway.runtime.rpc;
+
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.tallyway.runtime.EventLoop;
+import org.tallyway.runtime.Loop;
+import org.tallyway.runtime.config.Address;
+import org.tallyway.runtime.config.ConfigException;
+import org.tallyway.runtime.config.Credentials;
+import org.tallyway.runtime.config.Trust;
+
+/** Calls between nodes over real sockets. Its connections end with their loops. */
+public final class TlsRpc implements Rpc, AutoCloseable {
+  /** From a connection's first packet until it is authenticated. */
+  static final Duration SETUP_TIMEOUT = Duration.ofSeconds(10);
+
+  record Service(RpcMethod method, Loop loop, Consumer<RpcRequest> handler) {}
+
+  private final EventLoop acceptor;
+  private final @Nullable Address listen;
+  private final PeerTls tls;
+  private final Map<Integer, Service> services = new ConcurrentHashMap<>();
+  private @Nullable Channel port;
+
+  /**
+   * @param listen the peer port, or null for a node that only makes calls
+   */
+  public TlsRpc(
+      Loop acceptor,
+      @Nullable Address listen,
+      Supplier<Trust> trust,
+      Supplier<Credentials> credentials) {
+    this.acceptor = EventLoop.of(acceptor);
+    this.listen = listen;
+    tls = new PeerTls(trust, credentials);
+  }
+
+  /** The first call opens the port. Make that one from no loop, so that it can throw if it fails. */
+  @Override
+  public synchronized void serve(RpcMethod method, Loop loop, Consumer<RpcRequest> handler) {
+    Service old = services.put(method.id(), new Service(method, loop, handler));
+    if (old != null && !old.method().name().equals(method.name())) {
+      throw new IllegalArgumentException(method + " and " + old.method() + " share a number");
+    }
+    if (port == null) {
+      port = open(Objects.requireNonNull(listen, "this role has no peer port"));
+    }
+  }
+
+  @Override
+  public RpcPeer connect(String node, Loop loop) {
+    return new DialledPeer(node, EventLoop.of(loop), tls);
+  }
+
+  @Override
+  public synchronized void close() {
+    if (port != null) {
+      port.close();
+    }
+  }
+
+  private Channel open(Address address) {
+    var bound =
+        new ServerBootstrap()
+            .group(acceptor.context().nettyEventLoop())
+            .channelFactory(acceptor.context().owner().transport().serverChannelFactory(false))
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .childOption(ChannelOption.TCP_NODELAY, true)
+            .childHandler(
+                new ChannelInitializer<>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    accept(channel);
+                  }
+                })
+            .bind(address.host(), address.port());
+    if (acceptor.inLoop()) {
+      bound.addListener(
+          _ -> acceptor.execute(() -> requireBound(address, bound.cause())));
+    } else {
+      requireBound(address, bound.awaitUninterruptibly().cause());
+    }
+    return bound.channel();
+  }
+
+  private static void requireBound(Address address, @Nullable Throwable failure) {
+    if (failure != null) {
+      throw ConfigException.cannotListen(address, failure);
+    }
+  }
+
+  private void accept(Channel channel) {
+    Loop.Timer patience = acceptor.schedule(SETUP_TIMEOUT, channel::close);
+    channel.closeFuture().addListener(_ -> patience.cancel());
+    channel
+        .pipeline()
+        .addLast(
+            new Greeting(
+                method -> {
+                  patience.cancel();
+                  acceptor.execute(() -> adopt(channel, method));
+                }));
+  }
+
+  /** Moves a connection to the loop of its first method, and starts TLS there. */
+  private void adopt(Channel channel, int method) {
+    Service first = services.get(method);
+    EventLoop home = first != null && first.loop() instanceof EventLoop real ? real : acceptor;
+    Runnable start =
+        () -> {
+          Greeting.send(channel, method);
+          Link.over(channel, home, tls.accepting(channel.alloc()), new Caller(home, services, tls));
+        };
+    if (home == acceptor) {
+      start.run();
+    } else {
+      var thread = home.context().nettyEventLoop();
+      channel
+          .deregister()
+          .addListener(_ -> thread.register(channel).addListener(_ -> home.execute(start)));
+    }
+  }
+}

@@ -1,0 +1,273 @@
+package org.tallyway.runtime.store;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.locks.StampedLock;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.AbstractNativeReference;
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
+import org.rocksdb.Checkpoint;
+import org.rocksdb.CompressionType;
+import org.rocksdb.FlushOptions;
+import org.rocksdb.IndexType;
+import org.rocksdb.InfoLogLevel;
+import org.rocksdb.LRUCache;
+import org.rocksdb.NativeLibraryLoader;
+import org.rocksdb.Options;
+import org.rocksdb.Priority;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+import org.rocksdb.Slice;
+import org.rocksdb.Status;
+import org.rocksdb.WriteBatch;
+import org.rocksdb.WriteOptions;
+import org.tallyway.runtime.Halt;
+
+/** A {@link KeyValue} in RocksDB. A module that uses it declares {@code rocksdbjni} itself. */
+public final class RocksKeyValue implements KeyValue {
+  /**
+   * The memory outside the heap that a store may use, however large it grows.
+   *
+   * @param cacheBytes for blocks, indexes and filters read from disk
+   * @param writeBufferBytes for unflushed writes; up to three such buffers exist at once
+   */
+  public record Memory(long cacheBytes, long writeBufferBytes) {
+    public static final Memory SMALL = new Memory(32 << 20, 16 << 20);
+    public static final Memory LARGE = new Memory(512 << 20, 64 << 20);
+  }
+
+  /** Ten bits a key let 99% of look-ups for an absent key skip a file. */
+  private static final int FILTER_BITS_PER_KEY = 10;
+
+  private interface Operation<T extends @Nullable Object> {
+    T run() throws RocksDBException;
+  }
+
+  static {
+    loadLibrary();
+  }
+
+  private final Path directory;
+  private final Deque<AbstractNativeReference> owned = new ArrayDeque<>();
+  private final WriteOptions withoutLog = own(new WriteOptions().setDisableWAL(true));
+  private final RocksDB db;
+
+  /** Shared by every use, because a native call on a closed store would crash the process. */
+  private final StampedLock inUse = new StampedLock();
+
+  private boolean closed;
+
+  private RocksKeyValue(Path directory, Memory memory) {
+    this.directory = directory;
+    try {
+      Files.createDirectories(directory);
+      db = own(RocksDB.open(options(memory), directory.toString()));
+    } catch (RocksDBException failure) {
+      owned.forEach(AbstractNativeReference::close);
+      throw damageOrHalt(failure);
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  /** Opens the store in a directory, or creates it there. It may throw {@link DamagedException}. */
+  public static KeyValue open(Path directory, Memory memory) {
+    return new RocksKeyValue(directory, memory);
+  }
+
+  public static KeyValue open(Path directory) {
+    return open(directory, Memory.SMALL);
+  }
+
+  private Options options(Memory memory) {
+    var tables =
+        new BlockBasedTableConfig()
+            .setBlockCache(own(new LRUCache(memory.cacheBytes(), -1, false, 0.8)))
+            .setFilterPolicy(own(new BloomFilter(FILTER_BITS_PER_KEY)))
+            // Split up and kept in the cache, so that memory does not grow with the data.
+            .setIndexType(IndexType.kTwoLevelIndexSearch)
+            .setPartitionFilters(true)
+            .setCacheIndexAndFilterBlocks(true)
+            .setCacheIndexAndFilterBlocksWithHighPriority(true)
+            .setPinL0FilterAndIndexBlocksInCache(true);
+    Options options = own(new Options());
+    options.getEnv().lowerThreadPoolCPUPriority(Priority.LOW);
+    return options
+        .setCreateIfMissing(true)
+        .setTableFormatConfig(tables)
+        // Keys and values are mostly hashes, which do not compress.
+        .setCompressionType(CompressionType.NO_COMPRESSION)
+        .setWriteBufferSize(memory.writeBufferBytes())
+        .setMaxWriteBufferNumber(3)
+        .setMemtableWholeKeyFiltering(true)
+        .setMemtablePrefixBloomSizeRatio(0.05)
+        .setMaxBackgroundJobs(4)
+        .setMaxOpenFiles(1024)
+        // Writing out steadily keeps a big flush from delaying the Raft log's syncs.
+        .setBytesPerSync(1 << 20)
+        .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
+        .setKeepLogFileNum(2);
+  }
+
+  @Override
+  public byte @Nullable [] get(byte[] key) {
+    return this.<byte @Nullable []>use(() -> db.get(key));
+  }
+
+  @Override
+  public List<byte @Nullable []> getAll(List<byte[]> keys) {
+    return keys.isEmpty() ? List.of() : use(() -> db.multiGetAsList(keys));
+  }
+
+  @Override
+  public void scan(byte[] from, byte[] to, Visitor visitor) {
+    scan(from, to, true, visitor);
+  }
+
+  @Override
+  public void scanBackward(byte[] from, byte[] to, Visitor visitor) {
+    scan(from, to, false, visitor);
+  }
+
+  private void scan(byte[] from, byte[] to, boolean forward, Visitor visitor) {
+    use(
+        () -> {
+          try (var lower = new Slice(from);
+              var upper = new Slice(to);
+              var bounds = new ReadOptions().setIterateLowerBound(lower).setIterateUpperBound(upper);
+              RocksIterator entries = db.newIterator(bounds)) {
+            Runnable step = forward ? entries::next : entries::prev;
+            Runnable start = forward ? entries::seekToFirst : entries::seekToLast;
+            start.run();
+            while (entries.isValid() && visitor.visit(entries.key(), entries.value())) {
+              step.run();
+            }
+            entries.status();
+          }
+          return true;
+        });
+  }
+
+  @Override
+  public void write(Batch batch) {
+    use(
+        () -> {
+          try (var out = new WriteBatch()) {
+            for (Batch.Change change : batch.changes()) {
+              switch (change) {
+                case Batch.Put(byte[] key, byte[] value) -> out.put(key, value);
+                case Batch.Delete(byte[] key) -> out.delete(key);
+                case Batch.DeleteRange(byte[] from, byte[] to) -> out.deleteRange(from, to);
+              }
+            }
+            db.write(withoutLog, out);
+          }
+          return true;
+        });
+  }
+
+  @Override
+  public void flush() {
+    use(
+        () -> {
+          try (var waiting = new FlushOptions().setWaitForFlush(true)) {
+            db.flush(waiting);
+          }
+          return true;
+        });
+  }
+
+  @Override
+  public void checkpoint(Path target) {
+    flush();
+    use(
+        () -> {
+          try (var checkpoint = Checkpoint.create(db)) {
+            checkpoint.createCheckpoint(target.toString());
+          }
+          return true;
+        });
+  }
+
+  @Override
+  public void verify() {
+    use(
+        () -> {
+          db.verifyChecksum();
+          return true;
+        });
+  }
+
+  /** RocksDB flushes writes that have no log as it closes. */
+  @Override
+  public void close() {
+    long stamp = inUse.writeLock();
+    try {
+      if (!closed) {
+        closed = true;
+        db.closeE();
+      }
+    } catch (RocksDBException failure) {
+      throw damageOrHalt(failure);
+    } finally {
+      owned.forEach(AbstractNativeReference::close);
+      inUse.unlockWrite(stamp);
+    }
+  }
+
+  private <T extends @Nullable Object> T use(Operation<T> operation) {
+    long stamp = inUse.tryReadLock();
+    try {
+      if (stamp == 0 || closed) {
+        throw new IllegalStateException(directory + " is closed");
+      }
+      return operation.run();
+    } catch (RocksDBException failure) {
+      throw damageOrHalt(failure);
+    } finally {
+      if (stamp != 0) {
+        inUse.unlockRead(stamp);
+      }
+    }
+  }
+
+  private DamagedException damageOrHalt(RocksDBException failure) {
+    Status status = failure.getStatus();
+    boolean missing = String.valueOf(failure.getMessage()).contains("No such file");
+    if (missing || (status != null && status.getCode() == Status.Code.Corruption)) {
+      return new DamagedException(directory + " is damaged", failure);
+    }
+    throw Halt.because("cannot use " + directory, failure);
+  }
+
+  private <T extends AbstractNativeReference> T own(T resource) {
+    owned.push(resource);
+    return resource;
+  }
+
+  /** Left to itself, RocksDB would leave a copy of its library behind at every kill. */
+  private static void loadLibrary() {
+    try {
+      Path unpacked = Files.createTempDirectory("tallyway-rocksdb");
+      NativeLibraryLoader.getInstance().loadLibrary(unpacked.toString());
+      RocksDB.loadLibrary();
+      try (Stream<Path> files = Files.list(unpacked)) {
+        for (Path file : files.toList()) {
+          Files.delete(file);
+        }
+      }
+      Files.delete(unpacked);
+    } catch (IOException failure) {
+      throw new UncheckedIOException("cannot unpack RocksDB", failure);
+    }
+  }
+}

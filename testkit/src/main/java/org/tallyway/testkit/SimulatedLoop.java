@@ -1,0 +1,104 @@
+package org.tallyway.testkit;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+import org.tallyway.runtime.Loop;
+
+/** A loop on a {@link SimulatedClock}, which can be paused or crashed. A task's failure escapes. */
+public final class SimulatedLoop implements Loop {
+  private static final long EPOCH_MILLIS = Instant.parse("2027-01-01T00:00:00Z").toEpochMilli();
+
+  private final SimulatedClock clock;
+  private final Queue<Runnable> held = new ArrayDeque<>();
+  private long utcSkewMillis;
+  private boolean paused;
+  private boolean crashed;
+
+  SimulatedLoop(SimulatedClock clock) {
+    this.clock = clock;
+  }
+
+  public SimulatedClock clock() {
+    return clock;
+  }
+
+  /** Drops every task, now and for ever. A restarted node gets a new loop. */
+  public void crash() {
+    crashed = true;
+    held.clear();
+  }
+
+  /** Holds tasks back while time goes on, as SIGSTOP does. */
+  public void pause() {
+    paused = true;
+  }
+
+  public void resume() {
+    paused = false;
+    execute(() -> {});
+  }
+
+  /** Sets how far this loop's calendar time is from everyone else's. */
+  public void skewUtc(Duration skew) {
+    utcSkewMillis = skew.toMillis();
+  }
+
+  @Override
+  public long nanoTime() {
+    return clock.nanoTime();
+  }
+
+  @Override
+  public long utcMillis() {
+    return EPOCH_MILLIS + clock.nanoTime() / 1_000_000 + utcSkewMillis;
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    clock.add(this, 0, task);
+  }
+
+  @Override
+  public Timer schedule(Duration delay, Runnable task) {
+    var timer = new Cancellable(task);
+    clock.add(this, delay.toNanos(), timer);
+    return timer;
+  }
+
+  @Override
+  public boolean inLoop() {
+    return clock.isRunning(this);
+  }
+
+  void run(Runnable task) {
+    if (!crashed) {
+      held.add(task);
+    }
+    while (!paused && !held.isEmpty()) {
+      held.remove().run();
+    }
+  }
+
+  private static final class Cancellable implements Timer, Runnable {
+    private @Nullable Runnable task;
+
+    Cancellable(Runnable task) {
+      this.task = task;
+    }
+
+    @Override
+    public void run() {
+      if (task != null) {
+        task.run();
+      }
+    }
+
+    @Override
+    public void cancel() {
+      task = null;
+    }
+  }
+}

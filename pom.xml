@@ -11,6 +11,7 @@
   <modules>
     <module>protocol</module>
     <module>runtime</module>
+    <module>testkit</module>
     <module>client</module>
     <module>replication</module>
     <module>archive</module>
@@ -101,6 +102,12 @@
         <groupId>org.tallyway</groupId>
         <artifactId>tallyway-runtime</artifactId>
         <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.tallyway</groupId>
+        <artifactId>tallyway-testkit</artifactId>
+        <version>${project.version}</version>
+        <scope>test</scope>
       </dependency>
       <dependency>
         <groupId>org.tallyway</groupId>

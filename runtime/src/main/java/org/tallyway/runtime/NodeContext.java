@@ -100,10 +100,7 @@ public final class NodeContext implements AutoCloseable {
     if (rpc == null) {
       var opened =
           new TlsRpc(
-              main,
-              config.role().replicated() ? config.peerListen() : null,
-              trust,
-              credentials());
+              main, config.role().replicated() ? config.peerListen() : null, trust, credentials());
       closers.push(opened::close);
       rpc = opened;
     }

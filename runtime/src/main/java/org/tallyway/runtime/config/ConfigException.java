@@ -12,4 +12,12 @@ public final class ConfigException extends RuntimeException {
   public ConfigException(Object where, String problem, String fix) {
     super(where + ": " + problem + ". " + fix);
   }
+
+  /** A port that cannot be opened. */
+  public static ConfigException cannotListen(Address address, Throwable cause) {
+    return new ConfigException(
+        address.toString(),
+        "cannot listen there (" + cause.getMessage() + ")",
+        "Stop whatever holds the port, or give the node another address.");
+  }
 }

@@ -15,7 +15,8 @@ final class Admission {
 
   /** Bodies may take an eighth of the heap, since a parsed request is several times its bytes. */
   private static final long BUDGET_BYTES =
-      Math.clamp(Runtime.getRuntime().maxMemory() / 8, ListRequest.MAX_BYTES + (1 << 20), 256 << 20);
+      Math.clamp(
+          Runtime.getRuntime().maxMemory() / 8, ListRequest.MAX_BYTES + (1 << 20), 256 << 20);
 
   /** The bytes of the requests and responses in hand. */
   static final class Budget {

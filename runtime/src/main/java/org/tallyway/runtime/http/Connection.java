@@ -1,6 +1,7 @@
 package org.tallyway.runtime.http;
 
 import io.vertx.core.http.HttpConnection;
+import io.vertx.core.net.impl.ConnectionBase;
 import java.time.Duration;
 
 /** One client's connection, which is closed if it stays too long in any phase. */
@@ -46,9 +47,17 @@ final class Connection {
     secondsInPhase = 0;
   }
 
+  /** An answer has left. A pipelined request may have begun already. */
+  void written() {
+    if (phase == Phase.WRITING) {
+      enter(Phase.IDLE);
+    }
+  }
+
   void secondPassed() {
     if (++secondsInPhase > phase.limitSeconds) {
-      ((io.vertx.core.net.impl.ConnectionBase) socket).channelHandlerContext().close();
+      // A polite close would wait for the very client that is not reading.
+      ((ConnectionBase) socket).channelHandlerContext().close();
     }
   }
 

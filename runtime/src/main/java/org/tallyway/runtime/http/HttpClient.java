@@ -2,6 +2,14 @@ package org.tallyway.runtime.http;
 
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
+import javax.net.ssl.TrustManager;
+import org.jspecify.annotations.Nullable;
+import org.tallyway.runtime.EventLoop;
+import org.tallyway.runtime.Loop;
+import org.tallyway.runtime.config.Credentials;
+import org.tallyway.runtime.config.Trust;
+import org.tallyway.runtime.tls.NodeTrustManager;
 
 /**
  * Sends each request at most once. It never resends and never follows a redirect, because a silent
@@ -9,6 +17,38 @@ import java.util.function.Consumer;
  * to loopback addresses.
  */
 public interface HttpClient extends AutoCloseable {
+  /**
+   * @param trust whom to believe over TLS, or null for the system's authorities
+   * @param credentials the certificate to present, if the server wants one
+   * @param connectionsPerServer how many requests may be out at once; others wait their turn
+   */
+  record Settings(
+      @Nullable TrustManager trust,
+      @Nullable Credentials credentials,
+      int connectionsPerServer,
+      int maxResponseBytes) {
+    /** For servers outside the deployment, and for loopback. */
+    public static final Settings DEFAULT = new Settings(null, null, 256, 64 << 20);
+
+    /** For a deployment's own nodes. */
+    public static Settings forNodes(Supplier<Trust> trust) {
+      return DEFAULT.trusting(new NodeTrustManager(trust));
+    }
+
+    public Settings trusting(TrustManager believed) {
+      return new Settings(believed, credentials, connectionsPerServer, maxResponseBytes);
+    }
+
+    public Settings withConnections(int connections) {
+      return new Settings(trust, credentials, connections, maxResponseBytes);
+    }
+  }
+
+  /** A client whose I/O and callbacks run on a real loop. It never blocks. */
+  static HttpClient open(Loop loop, Settings settings) {
+    return new PooledClient(EventLoop.of(loop), settings);
+  }
+
   /**
    * Sends a request, from any thread. The callback runs exactly once, on this client's loop, never
    * inside this call.

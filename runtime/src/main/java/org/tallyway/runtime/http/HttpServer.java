@@ -28,7 +28,9 @@ import org.tallyway.runtime.metrics.Counter;
 import org.tallyway.runtime.metrics.Metrics;
 import org.tallyway.runtime.tls.Tls;
 
-/** An HTTP/1.1 server with tokens and limits. Add its routes, then listen. It ends with its loops. */
+/**
+ * An HTTP/1.1 server with tokens and limits. Add its routes, then listen. It ends with its loops.
+ */
 public final class HttpServer {
   /** For each remote address, with two seconds' worth allowed at once. */
   public static final long PUBLIC_REQUESTS_PER_SECOND = 5000;
@@ -86,7 +88,8 @@ public final class HttpServer {
 
   /** Presents another certificate to new connections. */
   public void present(Credentials credentials) {
-    listeners.forEach(server -> server.updateSSLOptions(options(credentials).getSslOptions(), true));
+    listeners.forEach(
+        server -> server.updateSSLOptions(options(credentials).getSslOptions(), true));
   }
 
   /** Answers new requests with 503, and blocks a moment for those in hand. */

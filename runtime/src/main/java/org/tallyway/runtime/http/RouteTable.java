@@ -79,7 +79,8 @@ final class RouteTable implements Routes {
       Access access,
       Consumer<Exchange> handler) {
     var route =
-        new Route(method, split(path), access, tokensInUse.computeIfAbsent(access, tokens), handler);
+        new Route(
+            method, split(path), access, tokensInUse.computeIfAbsent(access, tokens), handler);
     all.add(route);
     if (!path.contains("{")) {
       fixed.put(path, route);

@@ -14,8 +14,12 @@ public interface Routes {
   enum Access {
     /** Anyone, at a limited rate for each remote address. */
     PUBLIC,
-    /** Holders of the server's bearer token. */
-    TOKEN
+    /** Holders of the token for this role's API. */
+    TOKEN,
+    /** The party that runs the node, for repairs. */
+    ADMIN,
+    /** Holders of the sandbox token, for arming faults. */
+    SANDBOX
   }
 
   /** Serves GET, and HEAD, on the loop that the connection lives on. */

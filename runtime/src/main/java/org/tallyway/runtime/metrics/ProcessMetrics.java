@@ -14,7 +14,9 @@ public final class ProcessMetrics {
     metrics.gauge(
         "tallyway_process_cpu_seconds",
         "Processor time used since the start.",
-        () -> ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO).toMillis() / 1e3);
+        () ->
+            ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO).toMillis()
+                / 1e3);
     metrics.gauge(
         "tallyway_heap_used_bytes",
         "Heap in use, garbage included.",

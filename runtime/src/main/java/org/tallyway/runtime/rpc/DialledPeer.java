@@ -131,7 +131,9 @@ final class DialledPeer implements RpcPeer, Link.Listener {
       unsentBytes += Frame.HEADER_BYTES + frame.body().length;
       return null;
     }
-    return state == State.DOWN || state == State.CLOSED ? whyDown : "too much is waiting to be sent";
+    return state == State.DOWN || state == State.CLOSED
+        ? whyDown
+        : "too much is waiting to be sent";
   }
 
   private void expire(int call) {

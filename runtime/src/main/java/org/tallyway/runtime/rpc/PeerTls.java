@@ -42,7 +42,8 @@ final class PeerTls {
   }
 
   private synchronized Contexts current() {
-    if (!contexts.trust().equals(trust.get()) || !contexts.credentials().equals(credentials.get())) {
+    if (!contexts.trust().equals(trust.get())
+        || !contexts.credentials().equals(credentials.get())) {
       contexts = build(trust.get(), credentials.get());
     }
     return contexts;

@@ -44,7 +44,9 @@ public final class TlsRpc implements Rpc, AutoCloseable {
     tls = new PeerTls(trust, credentials);
   }
 
-  /** The first call opens the port. Make that one from no loop, so that it can throw if it fails. */
+  /**
+   * The first call opens the port. Make that one from no loop, so that it can throw if it fails.
+   */
   @Override
   public synchronized void serve(RpcMethod method, Loop loop, Consumer<RpcRequest> handler) {
     Service old = services.put(method.id(), new Service(method, loop, handler));
@@ -84,8 +86,7 @@ public final class TlsRpc implements Rpc, AutoCloseable {
                 })
             .bind(address.host(), address.port());
     if (acceptor.inLoop()) {
-      bound.addListener(
-          _ -> acceptor.execute(() -> requireBound(address, bound.cause())));
+      bound.addListener(_ -> acceptor.execute(() -> requireBound(address, bound.cause())));
     } else {
       requireBound(address, bound.awaitUninterruptibly().cause());
     }

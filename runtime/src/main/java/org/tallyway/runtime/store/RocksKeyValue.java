@@ -143,7 +143,8 @@ public final class RocksKeyValue implements KeyValue {
         () -> {
           try (var lower = new Slice(from);
               var upper = new Slice(to);
-              var bounds = new ReadOptions().setIterateLowerBound(lower).setIterateUpperBound(upper);
+              var bounds =
+                  new ReadOptions().setIterateLowerBound(lower).setIterateUpperBound(upper);
               RocksIterator entries = db.newIterator(bounds)) {
             Runnable step = forward ? entries::next : entries::prev;
             Runnable start = forward ? entries::seekToFirst : entries::seekToLast;

@@ -42,6 +42,7 @@ public final class NodeContext implements AutoCloseable {
   private final Metrics metrics = new Metrics();
   private final Deque<Runnable> closers = new ConcurrentLinkedDeque<>();
   private final List<Reloaded<?>> files = new CopyOnWriteArrayList<>();
+  private final List<Consumer<Routes>> sharedRoutes = new CopyOnWriteArrayList<>();
   private final Supplier<Trust> trust;
   private @Nullable Reloaded<Credentials> credentials;
   private @Nullable Rpc rpc;
@@ -112,6 +113,11 @@ public final class NodeContext implements AutoCloseable {
     return HttpClient.open(loop, HttpClient.Settings.forNodes(trust));
   }
 
+  /** Adds routes that are not the role's own. Call it before {@link #serveHttp}. */
+  public void addRoutes(Consumer<Routes> more) {
+    sharedRoutes.add(more);
+  }
+
   /** Opens the node's HTTP port, with its connections on the main loop. */
   public void serveHttp(Token token, Supplier<Health> health, Consumer<Routes> api) {
     serveHttp(token, health, api, List.of(main));
@@ -144,6 +150,7 @@ public final class NodeContext implements AutoCloseable {
         call ->
             call.respond(
                 Response.of(200, "text/plain; version=0.0.4", metrics.scrape().getBytes(UTF_8))));
+    sharedRoutes.forEach(more -> more.accept(server.routes()));
     api.accept(server.routes());
     boolean https = config.self().https();
     server.listen(config.httpListen(), https ? credentials().get() : null, connectionLoops);
@@ -189,7 +196,7 @@ public final class NodeContext implements AutoCloseable {
   private Trust readTrust() {
     Path file = config.files().trust();
     Trust read = Trust.read(file);
-    if (!read.genesisBytes().equals(config.trust().genesisBytes())) {
+    if (!read.genesis().equals(config.trust().genesis())) {
       throw new ConfigException(file, "it belongs to another deployment", "Put the old one back.");
     }
     return read;

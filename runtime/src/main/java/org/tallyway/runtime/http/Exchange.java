@@ -2,6 +2,7 @@ package org.tallyway.runtime.http;
 
 import java.lang.System.Logger.Level;
 import org.jspecify.annotations.Nullable;
+import org.tallyway.protocol.wire.InvalidException;
 import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.json.JsonException;
 
@@ -45,8 +46,8 @@ public interface Exchange {
       step.run();
     } catch (Problem problem) {
       respond(problem.response());
-    } catch (JsonException malformed) {
-      respond(Problem.badRequest(malformed.detail()).response());
+    } catch (JsonException | InvalidException malformed) {
+      respond(Problem.badRequest(String.valueOf(malformed.getMessage())).response());
     } catch (RuntimeException bug) {
       System.getLogger(Exchange.class.getName()).log(Level.ERROR, "A request failed", bug);
       respond(new Problem(500, "internal", "The node failed; its log says why.").response());

@@ -8,6 +8,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.tallyway.protocol.wire.InvalidException;
 import org.tallyway.runtime.Halt;
 import org.tallyway.runtime.json.Json;
 import org.tallyway.runtime.json.JsonException;
@@ -33,8 +34,7 @@ public final class ListRequest<T, R> {
    *
    * @param field the name of the request's list
    * @param options the other fields that the request may have
-   * @param reader reads an item, or throws a {@link JsonException}, an {@link
-   *     IllegalArgumentException} or the protocol's {@code InvalidException}
+   * @param reader reads an item, or throws a {@link JsonException} or an {@link InvalidException}
    * @param invalid the result for an item that cannot be read, from the item and the reason
    */
   public record Form<T, R>(
@@ -95,7 +95,7 @@ public final class ListRequest<T, R> {
     try {
       items.add(form.reader().apply(item.sound()));
       refusals.add(null);
-    } catch (JsonException | IllegalArgumentException invalid) {
+    } catch (JsonException | InvalidException invalid) {
       refusals.add(form.invalid().refuse(item, String.valueOf(invalid.getMessage())));
     }
   }

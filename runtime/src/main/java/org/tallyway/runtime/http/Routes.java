@@ -7,7 +7,8 @@ import org.tallyway.runtime.Loop;
  * What a server answers. A path may hold parameters, as in {@code /v1/windows/{lane}/{n}}.
  *
  * <p>A handler gets the whole body, and must respond exactly once. It may throw a {@link Problem}
- * or a {@code JsonException} (400) instead; anything else that it throws is a 500.
+ * or a {@code JsonException} or {@code InvalidException} (both 400) instead; anything else that it
+ * throws is a 500.
  */
 public interface Routes {
   /** Who may use a route. */

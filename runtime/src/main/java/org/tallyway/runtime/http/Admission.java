@@ -57,9 +57,9 @@ final class Admission {
     byte[] address = caller.getAddress();
     long prefix = 0;
     for (int i = 0; i < Math.min(address.length, CALLER_ADDRESS_BYTES); i++) {
-      prefix = prefix << Byte.SIZE | Byte.toUnsignedLong(address[i]);
+      prefix = (prefix << Byte.SIZE) | Byte.toUnsignedLong(address[i]);
     }
-    int slot = (int) (prefix * multiplier >>> (Long.SIZE - ALLOWANCE_BITS));
+    int slot = (int) ((prefix * multiplier) >>> (Long.SIZE - ALLOWANCE_BITS));
     return allowances.compareAndSet(slot, null, fresh) ? fresh : allowances.get(slot);
   }
 

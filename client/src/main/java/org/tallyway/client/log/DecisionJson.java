@@ -1,0 +1,65 @@
+package org.tallyway.client.log;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import java.io.IOException;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.tallyway.protocol.decision.Decision;
+import org.tallyway.protocol.decision.Kind;
+import org.tallyway.runtime.json.JsonValue;
+
+/** The JSON form of a decision. */
+public final class DecisionJson {
+  private static final Set<String> FIELDS =
+      Set.of(
+          "id", "worker", "kind", "amount_minor", "currency", "bank", "account", "reason",
+          "payee_name", "ref");
+
+  private DecisionJson() {}
+
+  /**
+   * Reads a decision, or throws a {@code JsonException} or {@code InvalidException} naming the
+   * field at fault. Whether its bank exists is for the caller to check.
+   */
+  public static Decision read(JsonValue json) {
+    json.sound().only(FIELDS);
+    return Decision.of(
+        json.text("id"),
+        json.text("worker"),
+        Kind.of(json.text("kind")),
+        json.number("amount_minor"),
+        json.text("currency"),
+        json.text("bank"),
+        json.text("account"),
+        json.textOrNull("reason"),
+        json.textOrNull("payee_name"),
+        json.textOrNull("ref"));
+  }
+
+  public static void write(JsonGenerator out, Decision decision) throws IOException {
+    out.writeStartObject();
+    writeFields(out, decision);
+    out.writeEndObject();
+  }
+
+  /** Adds the decision's fields to an object that the caller has opened. */
+  public static void writeFields(JsonGenerator out, Decision decision) throws IOException {
+    out.writeStringField("id", decision.id());
+    out.writeStringField("worker", decision.worker());
+    out.writeStringField("kind", decision.kind().code());
+    out.writeNumberField("amount_minor", decision.amountMinor());
+    out.writeStringField("currency", decision.currency());
+    out.writeStringField("bank", decision.bank());
+    out.writeStringField("account", decision.account());
+    writeIfGiven(out, "reason", decision.reason());
+    writeIfGiven(out, "payee_name", decision.payeeName());
+    writeIfGiven(out, "ref", decision.ref());
+  }
+
+  static void writeIfGiven(JsonGenerator out, String field, @Nullable String text)
+      throws IOException {
+    if (text != null) {
+      out.writeStringField(field, text);
+    }
+  }
+}

@@ -1,0 +1,42 @@
+package org.tallyway.client.log;
+
+import org.jspecify.annotations.Nullable;
+
+/** What the log says about one decision. */
+public sealed interface DecisionResult {
+  /** The decision has its slot for ever. Sending it again returns the same receipt. */
+  record Issued(String id, int lane, long slot, long window, String receipt)
+      implements DecisionResult {}
+
+  /** This request did nothing, and repeating it will not help. The id is null if unreadable. */
+  record Refused(@Nullable String id, Refusal reason, String detail) implements DecisionResult {}
+
+  /** This request did nothing. Send it again later. */
+  record Retry(String id, Delay reason, String detail, long afterMillis)
+      implements DecisionResult {}
+
+  /** The decision may have a slot. Send it again to find out. */
+  record Unknown(String id, String reason, String detail) implements DecisionResult {}
+
+  /** Why a decision is refused. */
+  enum Refusal {
+    INVALID,
+    ID_CONFLICT
+  }
+
+  /** Why a decision must wait. */
+  enum Delay {
+    NO_WINDOW,
+    SUSPENDED,
+    OVERLOADED,
+    NO_LEADER,
+    DISK_LOW
+  }
+
+  @Nullable String id();
+
+  /** Whether sending the decision again would tell nothing new. */
+  default boolean isFinal() {
+    return this instanceof Issued || this instanceof Refused;
+  }
+}

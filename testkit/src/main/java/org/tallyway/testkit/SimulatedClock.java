@@ -17,7 +17,8 @@ public final class SimulatedClock {
   record Event(long dueNanos, long order, SimulatedLoop loop, Runnable task) {}
 
   private final PriorityQueue<Event> events =
-      new PriorityQueue<>(Comparator.comparingLong(Event::dueNanos).thenComparingLong(Event::order));
+      new PriorityQueue<>(
+          Comparator.comparingLong(Event::dueNanos).thenComparingLong(Event::order));
   private long nowNanos;
   private long scheduled;
   private @Nullable SimulatedLoop running;

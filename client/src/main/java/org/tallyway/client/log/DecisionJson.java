@@ -12,8 +12,16 @@ import org.tallyway.runtime.json.JsonValue;
 public final class DecisionJson {
   private static final Set<String> FIELDS =
       Set.of(
-          "id", "worker", "kind", "amount_minor", "currency", "bank", "account", "reason",
-          "payee_name", "ref");
+          "id",
+          "worker",
+          "kind",
+          "amount_minor",
+          "currency",
+          "bank",
+          "account",
+          "reason",
+          "payee_name",
+          "ref");
 
   private DecisionJson() {}
 

@@ -10,7 +10,7 @@ import org.tallyway.client.log.DecisionResult.Retry;
 import org.tallyway.client.log.DecisionResult.Unknown;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.runtime.http.Results;
-import org.tallyway.client.gateway.Codes;
+import org.tallyway.runtime.json.Codes;
 import org.tallyway.runtime.json.JsonException;
 import org.tallyway.runtime.json.JsonValue;
 

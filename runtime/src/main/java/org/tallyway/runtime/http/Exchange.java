@@ -11,6 +11,9 @@ public interface Exchange {
   /** The loop that the connection lives on. */
   Loop loop();
 
+  /** The caller's IP address. */
+  String remoteAddress();
+
   /** The request's body; empty if it has none. */
   byte[] body();
 

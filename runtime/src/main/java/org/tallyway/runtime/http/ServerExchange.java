@@ -118,6 +118,11 @@ final class ServerExchange implements Exchange {
   }
 
   @Override
+  public String remoteAddress() {
+    return request.remoteAddress().hostAddress();
+  }
+
+  @Override
   public byte[] body() {
     return body;
   }

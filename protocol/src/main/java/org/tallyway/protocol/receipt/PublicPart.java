@@ -67,7 +67,11 @@ public final class PublicPart implements Wire {
   public static PublicPart decodeUnder(Signed<BatchHeader> batch, Decoder in) {
     int index = in.number(BatchHeader.MAX_COUNT - 1);
     Bytes leaf = in.bytes(WindowProof.MAX_LEAF_BYTES);
-    List<Hash> path = in.list(MAX_PATH, Hash::decode);
+    return of(batch, index, leaf, in.list(MAX_PATH, Hash::decode));
+  }
+
+  /** Refuses unless the path leads from the leaf to the header's root. */
+  public static PublicPart of(Signed<BatchHeader> batch, int index, Bytes leaf, List<Hash> path) {
     Hash root =
         Merkle.rootFromPath(Merkle.leaf(leaf.array()), index, batch.message().count(), path);
     require(root.equals(batch.message().root()), "the leaf is not in the signed batch");
@@ -107,6 +111,11 @@ public final class PublicPart implements Wire {
   /** The bytes that were signed, which a crooked operator may have malformed. */
   public Bytes leafBytes() {
     return leafBytes;
+  }
+
+  /** The hashes from the leaf to the batch's root, leaf first. */
+  public List<Hash> path() {
+    return path;
   }
 
   /** Refuses a malformed leaf. */

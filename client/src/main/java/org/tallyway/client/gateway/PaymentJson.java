@@ -1,0 +1,67 @@
+package org.tallyway.client.gateway;
+
+import org.tallyway.client.gateway.PaymentResult.Executed;
+import org.tallyway.client.gateway.PaymentResult.AlreadySpent;
+import org.tallyway.client.gateway.PaymentResult.InDoubt;
+import org.tallyway.client.gateway.PaymentResult.Cancelled;
+import org.tallyway.client.gateway.PaymentResult.Refused;
+import org.tallyway.client.gateway.PaymentResult.Retry;
+import org.tallyway.client.gateway.PaymentResult.Refusal;
+import org.tallyway.client.gateway.PaymentResult.Delay;
+/** The JSON form of a {@link PaymentResult}. */
+public final class PaymentJson {
+  private static final String EXECUTED = "executed";
+  private static final String ALREADY_SPENT = "already_spent";
+  private static final String IN_DOUBT = "in_doubt";
+  private static final String CANCELLED = "cancelled";
+
+  private PaymentJson() {}
+
+  public static void write(JsonGenerator out, PaymentResult result) throws IOException {
+    out.writeStartObject();
+    writeFields(out, result);
+    out.writeEndObject();
+  }
+
+  /** Adds the result's fields to an object that the caller has opened. */
+  public static void writeFields(JsonGenerator out, PaymentResult result) throws IOException {
+    switch (result) {
+      case Executed(String reference) -> writeState(out, EXECUTED, reference);
+      case AlreadySpent(String reference) -> writeState(out, ALREADY_SPENT, reference);
+      case InDoubt(String reference) -> writeState(out, IN_DOUBT, reference);
+      case Cancelled(String reference) -> {
+        writeState(out, CANCELLED, reference);
+        out.writeBooleanField("spendable", false);
+      }
+      case Refused(Refusal reason, String detail, boolean spendable) -> {
+        Results.refused(out, Codes.of(reason), detail);
+        out.writeBooleanField("spendable", spendable);
+      }
+      case Retry(Delay reason, String detail, long afterMillis) ->
+          Results.retry(out, Codes.of(reason), detail, afterMillis);
+    }
+  }
+
+  /** Reads a result, or throws a {@link JsonException}. */
+  public static PaymentResult read(JsonValue json) {
+    return switch (json.text("status")) {
+      case EXECUTED -> new Executed(json.text("reference"));
+      case ALREADY_SPENT -> new AlreadySpent(json.text("reference"));
+      case IN_DOUBT -> new InDoubt(json.text("reference"));
+      case CANCELLED -> new Cancelled(json.text("reference"));
+      case Results.REFUSED ->
+          new Refused(
+              Codes.read(json, "reason", Refusal.values()), json.text("detail"), json.bool("spendable"));
+      case Results.RETRY ->
+          new Retry(
+              Codes.read(json, "reason", Delay.values()), json.text("detail"), json.number("retry_after_ms"));
+      default -> throw new JsonException("'status' is not one that a gateway gives.");
+    };
+  }
+
+  private static void writeState(JsonGenerator out, String status, String reference)
+      throws IOException {
+    out.writeStringField("status", status);
+    out.writeStringField("reference", reference);
+  }
+}

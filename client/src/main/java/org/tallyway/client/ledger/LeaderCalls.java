@@ -1,0 +1,122 @@
+package org.tallyway.client.ledger;
+
+/**
+ * Gets calls answered by whichever replica leads one shard. Every ledger call is safe to repeat, so
+ * a call that fails or lingers need not be written off first: all replicas are asked who leads, and
+ * the call goes to any that says it does. A frozen or cut-off leader thus costs one election, and
+ * no timeout. Used on one loop.
+ */
+final class LeaderCalls implements AutoCloseable {
+  /** Long enough for an election, and short enough for a client to try another gateway. */
+  static final Duration PATIENCE = Duration.ofMillis(1500);
+
+  private static final long OVERDUE_NANOS = Duration.ofMillis(100).toNanos();
+  private static final Duration SEARCH_PERIOD = Duration.ofMillis(25);
+  private static final Duration SEARCH_TIMEOUT = Duration.ofMillis(500);
+  private static final byte[] EMPTY = {};
+
+  private static final class Call {
+    final RpcMethod method;
+    final byte[] body;
+    final Consumer<Optional<byte[]>> done;
+    final long startedAt;
+    final BitSet awaited = new BitSet();
+    boolean failedBefore;
+
+    Call(RpcMethod method, byte[] body, Consumer<Optional<byte[]>> done, long startedAt) {
+      this.method = method;
+      this.body = body;
+      this.done = done;
+      this.startedAt = startedAt;
+    }
+  }
+
+  private final Loop loop;
+  private final List<RpcPeer> replicas;
+  private final Set<Call> calls = new LinkedHashSet<>();
+  private final BitSet beingAsked = new BitSet();
+  private int leader;
+  private boolean reviewScheduled;
+
+  LeaderCalls(Loop loop, List<RpcPeer> replicas) {
+    this.loop = loop;
+    this.replicas = replicas;
+    // Opens every connection now, so that no payment waits for a handshake.
+    loop.execute(this::search);
+  }
+
+  /** Calls back once: with the reply, or with nothing if no leader answered in time. */
+  void call(RpcMethod method, byte[] body, Consumer<Optional<byte[]>> done) {
+    var call = new Call(method, body, done, loop.nanoTime());
+    calls.add(call);
+    send(call, leader);
+    scheduleReview();
+  }
+
+  private void send(Call call, int replica) {
+    call.awaited.set(replica);
+    replicas.get(replica).call(call.method, call.body, PATIENCE, result -> ended(call, replica, result));
+  }
+
+  private void ended(Call call, int replica, RpcResult result) {
+    call.awaited.clear(replica);
+    if (result instanceof RpcResult.Reply(byte[] body) && body.length > 0) {
+      leader = replica;
+      if (calls.remove(call)) {
+        call.done.accept(Optional.of(body));
+      }
+    } else if (calls.contains(call) && !call.failedBefore) {
+      // Later failures wait for the next review, lest an overloaded leader be asked without pause.
+      call.failedBefore = true;
+      search();
+    }
+  }
+
+  private void scheduleReview() {
+    if (!reviewScheduled && !calls.isEmpty()) {
+      reviewScheduled = true;
+      loop.schedule(SEARCH_PERIOD, this::review);
+    }
+  }
+
+  private void review() {
+    reviewScheduled = false;
+    for (Call call : List.copyOf(calls)) {
+      if (loop.nanoTime() - call.startedAt >= PATIENCE.toNanos()) {
+        calls.remove(call);
+        call.done.accept(Optional.empty());
+      }
+    }
+    if (calls.stream().anyMatch(this::stuck)) {
+      search();
+    }
+    scheduleReview();
+  }
+
+  private boolean stuck(Call call) {
+    return call.awaited.isEmpty() || loop.nanoTime() - call.startedAt >= OVERDUE_NANOS;
+  }
+
+  private void search() {
+    for (int i = 0; i < replicas.size(); i++) {
+      int replica = i;
+      if (!beingAsked.get(replica)) {
+        beingAsked.set(replica);
+        replicas.get(replica).call(LedgerMethods.LEADS, EMPTY, SEARCH_TIMEOUT, result -> heard(replica, result));
+      }
+    }
+  }
+
+  private void heard(int replica, RpcResult result) {
+    beingAsked.clear(replica);
+    if (result instanceof RpcResult.Reply) {
+      leader = replica;
+      calls.stream().filter(call -> !call.awaited.get(replica)).forEach(call -> send(call, replica));
+    }
+  }
+
+  @Override
+  public void close() {
+    replicas.forEach(RpcPeer::close);
+  }
+}

@@ -1,0 +1,30 @@
+package org.tallyway.client.ledger;
+
+/**
+ * The spend ledger, as gateways and watches use it. Call it on one loop. Each callback runs once, on
+ * that loop, within about two seconds. An empty answer means that the shard's quorum could not be
+ * reached, and the call may or may not have taken effect. Every call is safe to repeat.
+ */
+public interface LedgerApi {
+  /** How many shards there are. A slot's is {@link Run#shard}. */
+  int shards();
+
+  /** Claims, cancels or asks about receipts. Gives a state for each presentation, in order. */
+  void present(int shard, List<Bundle> bundles, Consumer<Optional<List<SlotState>>> done);
+
+  /** Records how attempts ended, and says whether that is now durable. */
+  void settle(int shard, List<Settlement> settlements, Consumer<Boolean> done);
+
+  /** A slot's current state, whichever receipt it belongs to: open, held or settled. */
+  void look(SlotId slot, Consumer<Optional<SlotState>> done);
+
+  void doubts(int shard, DoubtQuery query, Consumer<Optional<List<Doubt>>> done);
+
+  /** For pinned watches, like the next two. {@link ClaimAudit} drives all three. */
+  void beginCheck(int shard, Check.Begin begin, Consumer<Optional<ClaimPage>> done);
+
+  /** The receipts claimed in these slots, leaving out any that the ledger no longer keeps. */
+  void receipts(int shard, List<SlotId> slots, Consumer<Optional<List<PublicPart>>> done);
+
+  void finishCheck(int shard, Check.Finish finish, Consumer<Boolean> done);
+}

@@ -1,0 +1,80 @@
+package org.tallyway.client.ledger;
+
+/** Reaches the ledger's shards over the peer network, following each one's leader. */
+public final class LedgerClient implements LedgerApi, AutoCloseable {
+  private final List<LeaderCalls> shards;
+
+  /**
+   * @param replicasByShard the names of each shard's nodes
+   */
+  public LedgerClient(Rpc rpc, Loop loop, List<List<String>> replicasByShard) {
+    shards =
+        replicasByShard.stream()
+            .map(names -> new LeaderCalls(loop, names.stream().map(name -> rpc.connect(name, loop)).toList()))
+            .toList();
+  }
+
+  /** A client for the ledger nodes that a trust file lists. */
+  public static LedgerClient connect(Rpc rpc, Loop loop, Trust trust) {
+    return new LedgerClient(
+        rpc,
+        loop,
+        IntStream.range(0, trust.shards())
+            .mapToObj(shard -> trust.group(Role.LEDGER, shard).stream().map(Node::name).toList())
+            .toList());
+  }
+
+  @Override
+  public int shards() {
+    return shards.size();
+  }
+
+  @Override
+  public void present(int shard, List<Bundle> bundles, Consumer<Optional<List<SlotState>>> done) {
+    call(shard, LedgerMethods.PRESENT, LedgerWire.BUNDLES.encode(bundles), LedgerWire.STATES, done);
+  }
+
+  @Override
+  public void settle(int shard, List<Settlement> settlements, Consumer<Boolean> done) {
+    command(shard, LedgerMethods.SETTLE, LedgerWire.SETTLEMENTS.encode(settlements), done);
+  }
+
+  @Override
+  public void look(SlotId slot, Consumer<Optional<SlotState>> done) {
+    call(slot.run().shard(shards()), LedgerMethods.LOOK, LedgerWire.SLOT.encode(slot), LedgerWire.STATE, done);
+  }
+
+  @Override
+  public void doubts(int shard, DoubtQuery query, Consumer<Optional<List<Doubt>>> done) {
+    call(shard, LedgerMethods.DOUBTS, LedgerWire.DOUBT_QUERY.encode(query), LedgerWire.DOUBTS, done);
+  }
+
+  @Override
+  public void beginCheck(int shard, Check.Begin begin, Consumer<Optional<ClaimPage>> done) {
+    call(shard, LedgerMethods.BEGIN_CHECK, LedgerWire.BEGIN_CHECK.encode(begin), LedgerWire.CLAIM_PAGE, done);
+  }
+
+  @Override
+  public void receipts(int shard, List<SlotId> slots, Consumer<Optional<List<PublicPart>>> done) {
+    call(shard, LedgerMethods.RECEIPTS, LedgerWire.SLOTS.encode(slots), LedgerWire.RECEIPTS, done);
+  }
+
+  @Override
+  public void finishCheck(int shard, Check.Finish finish, Consumer<Boolean> done) {
+    command(shard, LedgerMethods.FINISH_CHECK, LedgerWire.FINISH_CHECK.encode(finish), done);
+  }
+
+  @Override
+  public void close() {
+    shards.forEach(LeaderCalls::close);
+  }
+
+  private void command(int shard, RpcMethod method, byte[] body, Consumer<Boolean> done) {
+    call(shard, method, body, LedgerWire.DONE, reply -> done.accept(reply.isPresent()));
+  }
+
+  private <T> void call(
+      int shard, RpcMethod method, byte[] body, LedgerWire.Format<T> reply, Consumer<Optional<T>> done) {
+    shards.get(shard).call(method, body, answer -> done.accept(answer.map(reply::decode)));
+  }
+}

@@ -1,0 +1,21 @@
+package org.tallyway.client.ledger;
+
+/**
+ * The ledger's calls, and who may make each. A replica that does not lead declines. An empty reply
+ * means that leadership was lost midway, and the call should be repeated.
+ */
+public final class LedgerMethods {
+  /** Answered, with nothing, only by the leader. */
+  public static final RpcMethod LEADS = RpcMethod.of("ledger.leads", Role.GATEWAY, Role.WATCH);
+
+  public static final RpcMethod PRESENT = RpcMethod.of("ledger.present", Role.GATEWAY);
+  public static final RpcMethod SETTLE = RpcMethod.of("ledger.settle", Role.GATEWAY);
+  public static final RpcMethod LOOK = RpcMethod.of("ledger.look", Role.GATEWAY);
+  public static final RpcMethod DOUBTS = RpcMethod.of("ledger.doubts", Role.GATEWAY);
+
+  public static final RpcMethod BEGIN_CHECK = RpcMethod.of("ledger.beginCheck", Role.WATCH);
+  public static final RpcMethod RECEIPTS = RpcMethod.of("ledger.receipts", Role.WATCH);
+  public static final RpcMethod FINISH_CHECK = RpcMethod.of("ledger.finishCheck", Role.WATCH);
+
+  private LedgerMethods() {}
+}

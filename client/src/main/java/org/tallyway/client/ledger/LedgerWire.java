@@ -1,0 +1,109 @@
+package org.tallyway.client.ledger;
+
+import org.tallyway.client.ledger.SlotState.Granted;
+import org.tallyway.client.ledger.SlotState.Open;
+import org.tallyway.client.ledger.SlotState.Held;
+import org.tallyway.client.ledger.SlotState.Settled;
+import org.tallyway.client.ledger.SlotState.NeedsProof;
+import org.tallyway.client.ledger.SlotState.Barred;
+import org.tallyway.client.ledger.SlotState.Conflict;
+/** The bytes of every ledger request and reply. Each starts with the format's version. */
+public final class LedgerWire {
+  /** The longest list in any message. */
+  public static final int MAX_ITEMS = 1 << 16;
+
+  /** Writes and reads one kind of message. */
+  public record Format<T>(BiConsumer<T, Encoder> writer, Function<Decoder, T> reader) {
+    public byte[] encode(T message) {
+      var out = new Encoder().u8(Wire.VERSION);
+      writer.accept(message, out);
+      return out.toArray();
+    }
+
+    /** Reads a whole message, or throws an {@link InvalidException}. */
+    public T decode(byte[] bytes) {
+      return Decoder.parse(bytes, reader);
+    }
+
+    Format<List<T>> list() {
+      return new Format<>((items, out) -> out.list(items, (to, item) -> writer.accept(item, to)), in -> in.list(MAX_ITEMS, reader));
+    }
+  }
+
+  public static final Format<SlotId> SLOT = new Format<>(SlotId::encode, SlotId::decode);
+  public static final Format<List<SlotId>> SLOTS = SLOT.list();
+  public static final Format<SlotState> STATE = new Format<>(LedgerWire::writeState, LedgerWire::readState);
+  public static final Format<List<SlotState>> STATES = STATE.list();
+  public static final Format<List<Bundle>> BUNDLES = new Format<Bundle>(Bundle::encode, Bundle::decode).list();
+  public static final Format<List<Settlement>> SETTLEMENTS = new Format<Settlement>(Settlement::encode, Settlement::decode).list();
+  public static final Format<DoubtQuery> DOUBT_QUERY = new Format<>(DoubtQuery::encode, DoubtQuery::decode);
+  public static final Format<List<Doubt>> DOUBTS = new Format<Doubt>(Doubt::encode, Doubt::decode).list();
+  public static final Format<List<PublicPart>> RECEIPTS = new Format<PublicPart>(PublicPart::encode, PublicPart::decode).list();
+  public static final Format<ClaimPage> CLAIM_PAGE = new Format<>(LedgerWire::writePage, LedgerWire::readPage);
+
+  public static final Format<Check.Begin> BEGIN_CHECK =
+      new Format<>(
+          (begin, out) -> out.number(begin.lane()).number(begin.windows()),
+          in -> new Check.Begin(Genesis.decodeLane(in), Windows.decodeWindow(in)));
+
+  public static final Format<Check.Finish> FINISH_CHECK =
+      new Format<>(
+          (finish, out) ->
+              out.number(finish.lane()).number(finish.endRun()).list(finish.contradicted(), Encoder::number),
+          in -> new Check.Finish(Genesis.decodeLane(in), in.number(), in.list(MAX_ITEMS, Decoder::number)));
+
+  /** The reply to a call that returns nothing. */
+  public static final Format<Boolean> DONE = new Format<>((_, _) -> {}, _ -> true);
+
+  private enum StateTag {
+    GRANTED,
+    OPEN,
+    HELD,
+    SETTLED,
+    NEEDS_PROOF,
+    BARRED,
+    CONFLICT
+  }
+
+  private LedgerWire() {}
+
+  private static void writeState(SlotState state, Encoder out) {
+    switch (state) {
+      case Granted _ -> out.choice(StateTag.GRANTED);
+      case Open _ -> out.choice(StateTag.OPEN);
+      case Held(Doubt doubt) -> doubt.encode(out.choice(StateTag.HELD));
+      case Settled(Fate fate) -> out.choice(StateTag.SETTLED).choice(fate);
+      case NeedsProof _ -> out.choice(StateTag.NEEDS_PROOF);
+      case Barred _ -> out.choice(StateTag.BARRED);
+      case Conflict(Optional<PublicPart> rival) ->
+          out.choice(StateTag.CONFLICT).optional(rival);
+    }
+  }
+
+  private static SlotState readState(Decoder in) {
+    return switch (in.choice(StateTag.values())) {
+      case GRANTED -> new Granted();
+      case OPEN -> new Open();
+      case HELD -> new Held(Doubt.decode(in));
+      case SETTLED -> new Settled(in.choice(Fate.values()));
+      case NEEDS_PROOF -> new NeedsProof();
+      case BARRED -> new Barred();
+      case CONFLICT -> new Conflict(in.optional(PublicPart::decode));
+    };
+  }
+
+  private static void writePage(ClaimPage page, Encoder out) {
+    out.number(page.endRun()).list(page.leaves());
+    for (long slot : page.slots()) {
+      out.number(slot);
+    }
+  }
+
+  private static ClaimPage readPage(Decoder in) {
+    long endRun = in.number();
+    List<Hash> leaves = in.list(MAX_ITEMS, Hash::decode);
+    long[] slots = new long[leaves.size()];
+    Arrays.setAll(slots, _ -> in.number());
+    return new ClaimPage(endRun, slots, leaves);
+  }
+}

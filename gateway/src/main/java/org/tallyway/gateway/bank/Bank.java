@@ -1,0 +1,34 @@
+package org.tallyway.gateway.bank;
+
+/**
+ * One bank's rail, as a gateway uses it. Methods are called on one loop and must not block. Each
+ * callback runs exactly once, on that loop, never inside the call, and within a bounded time.
+ */
+public interface Bank {
+  /** Whether the rail can carry this kind of decision. Asked before anything is claimed. */
+  boolean carries(Kind kind);
+
+  /**
+   * Whether the bank can promise never to execute an attempt that it has not seen. If it cannot, a
+   * payment that it knows nothing of stays in doubt until a person settles it.
+   */
+  boolean canFence();
+
+  /** Finds out whether the bank is taking transfers, without sending any. */
+  void probe(Consumer<Boolean> up);
+
+  /**
+   * Hands transfers over, <em>at most once</em>: whatever goes wrong, an adapter never sends them
+   * again. Gives one answer for each, in order.
+   */
+  void handOver(List<Transfer> transfers, Consumer<List<BankAnswer>> answers);
+
+  /**
+   * Asks what became of attempts, which any gateway may have made. Gives one answer for each, in
+   * order.
+   *
+   * @param fence whether the bank should also bar those that it has not seen; only if {@link
+   *     #canFence}
+   */
+  void enquire(List<Attempt> attempts, boolean fence, Consumer<List<BankAnswer>> answers);
+}

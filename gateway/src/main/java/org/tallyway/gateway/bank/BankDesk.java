@@ -1,0 +1,146 @@
+package org.tallyway.gateway.bank;
+
+/**
+ * The queues to one bank, and what is known of its health. Each bank has a desk of its own, which
+ * is why a slow or dead one holds up no other. Used on one loop.
+ */
+public final class BankDesk {
+  private static final int BATCH_LIMIT = 1000;
+  private static final int REQUESTS_IN_FLIGHT = 4;
+  private static final long SLOW_NANOS = Duration.ofMillis(750).toNanos();
+  private static final Duration PROBE_PERIOD = Duration.ofMillis(250);
+
+  /**
+   * A grant this old is given up instead of sent. Its attempt may be fenced by now, or, where the
+   * bank cannot fence, in a person's hands.
+   */
+  private static final long GRANT_LIFE_NANOS = Duration.ofSeconds(4).toNanos();
+
+  /** How the bank has been answering. */
+  public enum Condition {
+    UP,
+    SLOW,
+    DOWN
+  }
+
+  private record HandOver(Transfer transfer, long claimedAt, Consumer<BankAnswer> done) {}
+
+  private record Enquiry(Attempt attempt, Consumer<BankAnswer> done) {}
+
+  private final Loop loop;
+  private final Bank bank;
+  private final Conveyor<HandOver> handOvers;
+  private final Conveyor<Enquiry> enquiries;
+  private final Conveyor<Enquiry> fences;
+
+  /** When each request in flight left, oldest first. */
+  private final ArrayDeque<Long> departures = new ArrayDeque<>();
+
+  private boolean lastWasSlow;
+  private boolean down;
+  private boolean probing;
+
+  public BankDesk(Loop loop, Bank bank) {
+    this.loop = loop;
+    this.bank = bank;
+    handOvers = new Conveyor<>(loop, BATCH_LIMIT, REQUESTS_IN_FLIGHT, this::sendTransfers);
+    enquiries = enquiryConveyor(false);
+    fences = enquiryConveyor(true);
+  }
+
+  public boolean carries(Kind kind) {
+    return bank.carries(kind);
+  }
+
+  public boolean canFence() {
+    return bank.canFence();
+  }
+
+  public Condition condition() {
+    if (down) {
+      return Condition.DOWN;
+    }
+    Long oldest = departures.peek();
+    boolean slow = lastWasSlow || (oldest != null && loop.nanoTime() - oldest > SLOW_NANOS);
+    return slow ? Condition.SLOW : Condition.UP;
+  }
+
+  /** Whether a claim made now would only sit in the queue of a slow bank. */
+  public boolean isBackedUp() {
+    return handOvers.isFull() && condition() == Condition.SLOW;
+  }
+
+  /**
+   * Sends a transfer at most once.
+   *
+   * @param claimedAt the loop's time before its claim left for the ledger
+   */
+  public void handOver(Transfer transfer, long claimedAt, Consumer<BankAnswer> done) {
+    handOvers.add(new HandOver(transfer, claimedAt, done));
+  }
+
+  /** Asks about an attempt, and fences it if that is wanted and the bank can. */
+  public void enquire(Attempt attempt, boolean fence, Consumer<BankAnswer> done) {
+    (fence && canFence() ? fences : enquiries).add(new Enquiry(attempt, done));
+  }
+
+  private void sendTransfers(List<HandOver> batch, Runnable returned) {
+    long now = loop.nanoTime();
+    var transfers = new ArrayList<Transfer>(batch.size());
+    var callers = new ArrayList<Consumer<BankAnswer>>(batch.size());
+    for (HandOver handOver : batch) {
+      if (down || now - handOver.claimedAt() > GRANT_LIFE_NANOS) {
+        handOver.done().accept(BankAnswer.NOT_EXECUTED);
+      } else {
+        transfers.add(handOver.transfer());
+        callers.add(handOver.done());
+      }
+    }
+    if (transfers.isEmpty()) {
+      returned.run();
+    } else {
+      bank.handOver(transfers, timed(callers, returned));
+    }
+  }
+
+  private Conveyor<Enquiry> enquiryConveyor(boolean fence) {
+    return new Conveyor<>(
+        loop,
+        BATCH_LIMIT,
+        REQUESTS_IN_FLIGHT,
+        (batch, returned) ->
+            bank.enquire(
+                batch.stream().map(Enquiry::attempt).toList(),
+                fence,
+                timed(batch.stream().map(Enquiry::done).toList(), returned)));
+  }
+
+  private Consumer<List<BankAnswer>> timed(List<Consumer<BankAnswer>> callers, Runnable returned) {
+    long departure = loop.nanoTime();
+    departures.add(departure);
+    return answers -> {
+      Halt.check(answers.size() == callers.size(), "a bank adapter must answer for each attempt");
+      departures.remove(departure);
+      lastWasSlow = loop.nanoTime() - departure > SLOW_NANOS;
+      returned.run();
+      if (!probing && (answers.contains(BankAnswer.UNKNOWN) || answers.contains(BankAnswer.NOT_EXECUTED))) {
+        probe();
+      }
+      for (int i = 0; i < answers.size(); i++) {
+        callers.get(i).accept(answers.get(i));
+      }
+    };
+  }
+
+  private void probe() {
+    probing = true;
+    bank.probe(
+        up -> {
+          down = !up;
+          probing = down;
+          if (down) {
+            loop.schedule(PROBE_PERIOD, this::probe);
+          }
+        });
+  }
+}

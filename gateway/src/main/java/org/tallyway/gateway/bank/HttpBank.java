@@ -1,0 +1,134 @@
+package org.tallyway.gateway.bank;
+
+/** A bank that speaks the JSON protocol of docs/banks.md, as the sandbox bank does. */
+public final class HttpBank implements Bank {
+  private static final Duration TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(3);
+
+  /** With a 503, the bank's own word that it did not take the request. A proxy never says it. */
+  private static final String NOT_TAKEN = "not_taken";
+
+  /**
+   * @param token the bearer token, asked for on each request so that it can rotate
+   * @param kinds the kinds of decision that the bank carries
+   * @param fences whether the bank honours {@code "fence": true}
+   */
+  public record Terms(String name, URI url, Supplier<String> token, Set<Kind> kinds, boolean fences) {}
+
+  private final HttpClient http;
+  private final Terms terms;
+  private final String path;
+
+  public HttpBank(HttpClient http, Terms terms) {
+    this.http = http;
+    this.terms = terms;
+    path = "/v1/banks/" + terms.name();
+  }
+
+  @Override
+  public boolean carries(Kind kind) {
+    return terms.kinds().contains(kind);
+  }
+
+  @Override
+  public boolean canFence() {
+    return terms.fences();
+  }
+
+  @Override
+  public void probe(Consumer<Boolean> up) {
+    send(
+        Request.get(terms.url(), path, PROBE_TIMEOUT),
+        result -> up.accept(result instanceof HttpResult.Answered(Response response) && response.status() == 200));
+  }
+
+  @Override
+  public void handOver(List<Transfer> transfers, Consumer<List<BankAnswer>> answers) {
+    byte[] body = Json.list("transfers", transfers, HttpBank::writeTransfer);
+    // No attempt is ever sent twice, so the first one names the whole request.
+    Attempt first = transfers.getFirst().attempt();
+    send(
+        Request.post(terms.url(), path + "/transfers", body, TIMEOUT)
+            .withHeader("idempotency-key", first.reference() + "." + first.numberInHex()),
+        result ->
+            answers.accept(
+                neverTaken(result)
+                    ? Collections.nCopies(transfers.size(), BankAnswer.NOT_EXECUTED)
+                    : read(result, transfers.size())));
+  }
+
+  @Override
+  public void enquire(List<Attempt> attempts, boolean fence, Consumer<List<BankAnswer>> answers) {
+    byte[] body =
+        Json.object(
+            out -> {
+              out.writeBooleanField("fence", fence);
+              Json.writeList(out, "attempts", attempts, HttpBank::writeEnquiry);
+            });
+    send(
+        Request.post(terms.url(), path + "/enquiries", body, TIMEOUT),
+        result -> answers.accept(read(result, attempts.size())));
+  }
+
+  private void send(Request request, Consumer<HttpResult> done) {
+    http.send(request.withToken(terms.token().get()), done);
+  }
+
+  private static boolean neverTaken(HttpResult result) {
+    return switch (result) {
+      case HttpResult.NotSent _ -> true;
+      case HttpResult.Unknown _ -> false;
+      case HttpResult.Answered(Response response) ->
+          response.status() == 503 && Problem.from(response).reason().equals(NOT_TAKEN);
+    };
+  }
+
+  private List<BankAnswer> read(HttpResult result, int count) {
+    if (result instanceof HttpResult.Answered(Response response) && response.status() == 200) {
+      try {
+        return Results.read(response.body(), count, HttpBank::readAnswer);
+      } catch (JsonException unreadable) {
+        System.getLogger(HttpBank.class.getName())
+            .log(Level.WARNING, "{0} sent an unreadable answer: {1}", terms.name(), unreadable.detail());
+      }
+    }
+    return Collections.nCopies(count, BankAnswer.UNKNOWN);
+  }
+
+  private static BankAnswer readAnswer(JsonValue result) {
+    return switch (result.text("status")) {
+      case "executed" -> BankAnswer.EXECUTED;
+      case "rejected" -> BankAnswer.REJECTED;
+      case "fenced" -> BankAnswer.NOT_EXECUTED;
+      case "pending" -> BankAnswer.PENDING;
+      case "not_seen" -> BankAnswer.NOT_SEEN;
+      default -> BankAnswer.UNKNOWN;
+    };
+  }
+
+  private static void writeTransfer(JsonGenerator out, Transfer transfer) throws IOException {
+    Decision decision = transfer.decision();
+    out.writeStartObject();
+    writeAttempt(out, transfer.attempt());
+    out.writeStringField("id", decision.id());
+    out.writeStringField("kind", decision.kind().code());
+    out.writeNumberField("amount_minor", decision.amountMinor());
+    out.writeStringField("currency", decision.currency());
+    out.writeStringField("account", decision.account());
+    if (decision.payeeName() != null) {
+      out.writeStringField("payee_name", decision.payeeName());
+    }
+    out.writeEndObject();
+  }
+
+  private static void writeEnquiry(JsonGenerator out, Attempt attempt) throws IOException {
+    out.writeStartObject();
+    writeAttempt(out, attempt);
+    out.writeEndObject();
+  }
+
+  private static void writeAttempt(JsonGenerator out, Attempt attempt) throws IOException {
+    out.writeStringField("reference", attempt.reference());
+    out.writeStringField("attempt", attempt.numberInHex());
+  }
+}

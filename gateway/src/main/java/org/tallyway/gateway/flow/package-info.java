@@ -1,0 +1,2 @@
+/** Batching without timers. */
+package org.tallyway.gateway.flow;

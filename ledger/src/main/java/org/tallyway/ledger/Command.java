@@ -1,0 +1,33 @@
+package org.tallyway.ledger;
+
+/** One call that changes the ledger, as it stands in the Raft log: the caller's own bytes. */
+record Command(Type type, byte[] body) implements Wire {
+  enum Type {
+    PRESENT,
+    SETTLE,
+    BEGIN_CHECK,
+    FINISH_CHECK
+  }
+
+  static byte[] join(List<Command> commands) {
+    int size = commands.stream().mapToInt(Command::size).sum();
+    return new Encoder(size + Long.BYTES).u8(VERSION).list(commands).toArray();
+  }
+
+  static List<Command> split(byte[] entry) {
+    return Decoder.parse(entry, in -> in.list(entry.length, Command::decode));
+  }
+
+  int size() {
+    return body.length + Long.BYTES;
+  }
+
+  @Override
+  public void encode(Encoder out) {
+    out.choice(type).bytes(body);
+  }
+
+  private static Command decode(Decoder in) {
+    return new Command(in.choice(Type.values()), in.bytes(in.remaining()).array());
+  }
+}

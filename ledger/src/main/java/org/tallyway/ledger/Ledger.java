@@ -1,0 +1,184 @@
+package org.tallyway.ledger;
+
+import java.util.function.BiFunction;
+/** One replica of one shard: serves the ledger's calls, and puts their changes through Raft. */
+public final class Ledger implements AutoCloseable {
+  private static final byte[] NOTHING = {};
+
+  /** A command of this size still fits an entry that is already nearly full. */
+  private static final int MAX_REQUEST_BYTES = Replica.MAX_COMMAND_BYTES / 2;
+
+  /** Which of how many shards this is. */
+  public record Shard(int number, int count) {
+    boolean holds(Run run) {
+      return run.shard(count) == number;
+    }
+  }
+
+  /**
+   * All that the ledger is handed.
+   *
+   * @param stores opens the store in a directory, which need not exist
+   * @param background runs flushes and exports
+   * @param pinnedWatch whether the payment side has pinned the watch with this node name
+   */
+  public record World(
+      Loop loop,
+      Rpc rpc,
+      Replication replication,
+      Function<Path, KeyValue> stores,
+      Executor background,
+      Predicate<String> pinnedWatch,
+      Metrics metrics) {}
+
+  private record Call(Command command, RpcRequest request, Consumer<byte[]> applied) {}
+
+  private final World world;
+  private final Replica<List<Optional<byte[]>>> replica;
+  private final Batcher<Call, List<Optional<byte[]>>> batcher;
+  private @Nullable LedgerMachine machine;
+
+  public Ledger(Shard shard, World world) {
+    this.world = world;
+    replica = world.replication().open(directory -> open(shard, directory), Replica.Listener.NONE);
+    batcher = new Batcher<>(world.loop(), replica, Batcher.Limits.DEFAULT, new Calls());
+
+    serve(LedgerMethods.LEADS, request -> request.reply(NOTHING));
+    serve(LedgerMethods.PRESENT, request -> submit(Command.Type.PRESENT, request, request::reply));
+    serve(LedgerMethods.SETTLE, request -> submit(Command.Type.SETTLE, request, request::reply));
+    serve(LedgerMethods.LOOK, this::look);
+    serve(LedgerMethods.DOUBTS, this::doubts);
+    serve(LedgerMethods.BEGIN_CHECK, this::beginCheck);
+    serve(LedgerMethods.RECEIPTS, this::receipts);
+    serve(LedgerMethods.FINISH_CHECK, request -> submit(Command.Type.FINISH_CHECK, request, request::reply));
+
+    long graceNanos = Duration.ofMillis(Doubt.GRACE_MILLIS).toNanos();
+    gauge("tallyway_ledger_payments_in_doubt", "Claims held for over 2 s with no outcome.",
+        store -> store.heldSince(world.loop().nanoTime() - graceNanos));
+    gauge("tallyway_ledger_unchecked_runs", "Runs of 1,024 slots whose claims no watch has checked.",
+        store -> (long) store.uncheckedRuns());
+  }
+
+  public Health health() {
+    boolean ready = replica.serving() && replica.leader().isPresent();
+    return new Health(ready, replica.leading(), ready ? "" : "It is catching up, or its shard has no leader.");
+  }
+
+  /** Blocks, so not on the loop. */
+  @Override
+  public void close() {
+    replica.close();
+  }
+
+  private LedgerMachine open(Shard shard, Path directory) {
+    return LedgerMachine.repairingDamage(
+        () -> {
+          KeyValue files = world.stores().apply(directory.resolve(LedgerMachine.STORE));
+          try {
+            files.verify();
+            machine = new LedgerMachine(shard, files, world.loop(), world.background());
+            return machine;
+          } catch (DamagedException damage) {
+            files.close();
+            throw damage;
+          }
+        });
+  }
+
+  private void serve(RpcMethod method, Consumer<RpcRequest> handler) {
+    world.rpc().serve(method, world.loop(), request -> admit(request, handler));
+  }
+
+  private void admit(RpcRequest request, Consumer<RpcRequest> handler) {
+    byte[] body = request.body();
+    if (request.callerRole() == Role.WATCH && !world.pinnedWatch().test(request.caller())) {
+      request.decline("the payment side has not pinned this watch");
+    } else if (!replica.leading()) {
+      request.decline("this replica does not lead");
+    } else if (body.length > MAX_REQUEST_BYTES) {
+      request.decline("the request is too large");
+    } else if (body.length > 0 && body[0] != Wire.VERSION) {
+      request.decline("this build reads format version " + Wire.VERSION + " only");
+    } else {
+      handler.accept(request);
+    }
+  }
+
+  private void submit(Command.Type type, RpcRequest request, Consumer<byte[]> applied) {
+    if (!batcher.offer(new Call(new Command(type, request.body()), request, applied))) {
+      request.decline("the ledger is overloaded");
+    }
+  }
+
+  private void look(RpcRequest request) {
+    whenCurrent(request, () -> read(request, LedgerWire.SLOT, LedgerWire.STATE, (state, slot) -> state.spending().look(slot)));
+  }
+
+  private void doubts(RpcRequest request) {
+    read(request, LedgerWire.DOUBT_QUERY, LedgerWire.DOUBTS, (state, query) -> state.spending().doubts(query));
+  }
+
+  private void beginCheck(RpcRequest request) {
+    submit(
+        Command.Type.BEGIN_CHECK,
+        request,
+        _ -> read(request, LedgerWire.BEGIN_CHECK, LedgerWire.CLAIM_PAGE, (state, begin) -> state.checking().nextPage(begin)));
+  }
+
+  /** A replica that lags could leave out a receipt, and its evidence would never be filed. */
+  private void receipts(RpcRequest request) {
+    whenCurrent(request, () -> read(request, LedgerWire.SLOTS, LedgerWire.RECEIPTS, (state, slots) -> state.checking().receipts(slots)));
+  }
+
+  private void whenCurrent(RpcRequest request, Runnable read) {
+    Runnable decline = () -> request.decline("the shard has no quorum");
+    replica.awaitCurrent().thenAccept(current -> world.loop().execute(current ? read : decline));
+  }
+
+  private <Q, A> void read(
+      RpcRequest request,
+      LedgerWire.Format<Q> question,
+      LedgerWire.Format<A> answer,
+      BiFunction<LedgerMachine, Q, A> reader) {
+    if (machine == null || !replica.serving()) {
+      request.decline("this replica is catching up");
+      return;
+    }
+    try {
+      request.reply(answer.encode(reader.apply(machine, question.decode(request.body()))));
+    } catch (InvalidException malformed) {
+      request.decline(malformed.getMessage());
+    } catch (DamagedException damage) {
+      replica.reportDamage(String.valueOf(damage.getMessage()));
+      request.decline("this replica's store is damaged");
+    }
+  }
+
+  private void gauge(String name, String help, Function<ClaimStore, Long> value) {
+    world.metrics().gauge(name, help, () -> machine == null ? 0 : value.apply(machine.store()).doubleValue());
+  }
+
+  private static final class Calls implements Batcher.Codec<Call, List<Optional<byte[]>>> {
+    @Override
+    public int size(Call call) {
+      return call.command().size();
+    }
+
+    @Override
+    public byte[] encode(List<Call> calls) {
+      return Command.join(calls.stream().map(Call::command).toList());
+    }
+
+    @Override
+    public void complete(List<Call> calls, Outcome<List<Optional<byte[]>>> outcome) {
+      for (int i = 0; i < calls.size(); i++) {
+        Call call = calls.get(i);
+        if (outcome instanceof Outcome.Applied<List<Optional<byte[]>>>(var replies)) {
+          replies.get(i).ifPresentOrElse(call.applied(), () -> call.request().decline("the request is malformed"));
+        } else {
+          call.request().reply(NOTHING);
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,118 @@
+package org.tallyway.ledger;
+
+/** One shard's replicated state. An entry holds several commands, and gives a reply to each. */
+final class LedgerMachine implements StateMachine<List<Optional<byte[]>>> {
+  /** The store's place inside the machine's directory. */
+  static final String STORE = "claims";
+
+  private final Ledger.Shard shard;
+  private final KeyValue files;
+  private final Executor background;
+  private final ClaimStore store;
+  private final Spending spending;
+  private final Checking checking;
+
+  LedgerMachine(Ledger.Shard shard, KeyValue files, Loop loop, Executor background) {
+    this.shard = shard;
+    this.files = files;
+    this.background = background;
+    store = new ClaimStore(files, loop::nanoTime);
+    spending = new Spending(store, loop::nanoTime);
+    checking = new Checking(store);
+  }
+
+  ClaimStore store() {
+    return store;
+  }
+
+  Spending spending() {
+    return spending;
+  }
+
+  Checking checking() {
+    return checking;
+  }
+
+  @Override
+  public long appliedIndex() {
+    return store.appliedIndex();
+  }
+
+  @Override
+  public List<Optional<byte[]>> apply(long index, byte[] entry) {
+    return repairingDamage(
+        () -> {
+          var replies = new ArrayList<Optional<byte[]>>();
+          for (Command command : Command.split(entry)) {
+            replies.add(read(command).map(Supplier::get));
+          }
+          store.applied(index);
+          return replies;
+        });
+  }
+
+  /** Reads a command whole before it changes anything, so that a malformed one changes nothing. */
+  private Optional<Supplier<byte[]>> read(Command command) {
+    byte[] body = command.body();
+    try {
+      return Optional.of(
+          switch (command.type()) {
+            case PRESENT -> present(LedgerWire.BUNDLES.decode(body));
+            case SETTLE -> done(spending::settle, LedgerWire.SETTLEMENTS.decode(body));
+            case BEGIN_CHECK -> done(checking::begin, LedgerWire.BEGIN_CHECK.decode(body));
+            case FINISH_CHECK -> done(checking::finish, LedgerWire.FINISH_CHECK.decode(body));
+          });
+    } catch (InvalidException malformed) {
+      return Optional.empty();
+    }
+  }
+
+  private Supplier<byte[]> present(List<Bundle> bundles) {
+    // Two shards that both took one slot would both grant it.
+    bundles.forEach(bundle -> InvalidException.require(shard.holds(bundle.run()), "wrong shard"));
+    return () -> LedgerWire.STATES.encode(spending.present(bundles));
+  }
+
+  private static <T> Supplier<byte[]> done(Consumer<T> rule, T request) {
+    return () -> {
+      rule.accept(request);
+      return LedgerWire.DONE.encode(true);
+    };
+  }
+
+  @Override
+  public CompletableFuture<Void> persist() {
+    return afterWriteBack(files::flush);
+  }
+
+  @Override
+  public CompletableFuture<Void> export(Path target) {
+    return afterWriteBack(() -> files.checkpoint(target.resolve(STORE)));
+  }
+
+  private CompletableFuture<Void> afterWriteBack(Runnable slowStep) {
+    store.writeBack();
+    return CompletableFuture.supplyAsync(
+        () ->
+            repairingDamage(
+                () -> {
+                  slowStep.run();
+                  return null;
+                }),
+        background);
+  }
+
+  @Override
+  public void close() {
+    files.close();
+  }
+
+  /** Has the replica fetch a peer's files if the step meets a bad checksum. */
+  static <T extends @Nullable Object> T repairingDamage(Supplier<T> step) {
+    try {
+      return step.get();
+    } catch (DamagedException damage) {
+      throw new DamagedStateException("the ledger's store is damaged", damage);
+    }
+  }
+}

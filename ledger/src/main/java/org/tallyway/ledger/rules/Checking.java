@@ -1,0 +1,72 @@
+package org.tallyway.ledger.rules;
+
+/** A watch's check of claims against the seal, after which they shrink to two bits each. */
+public final class Checking {
+  /** A page takes no further run once it has this many claims: about 150 KB. */
+  private static final int PAGE_CLAIMS = 4096;
+
+  /** Bounds the work of one step when the runs are nearly empty. */
+  private static final int PAGE_RUNS = 256;
+
+  private final ClaimStore store;
+
+  public Checking(ClaimStore store) {
+    this.store = store;
+  }
+
+  public void begin(Check.Begin begin) {
+    store.begin(begin.lane(), begin.windows());
+  }
+
+  /** The next claims to check. {@code begin} must have been applied, so that the list is whole. */
+  public ClaimPage nextPage(Check.Begin begin) {
+    long endRun = Math.min(Run.firstOf(begin.windows()), store.begunRuns(begin.lane()));
+    var slots = LongStream.builder();
+    var leaves = new ArrayList<Hash>();
+    int runs = 0;
+    for (Run run : store.unchecked(begin.lane(), endRun)) {
+      if (leaves.size() >= PAGE_CLAIMS || ++runs > PAGE_RUNS) {
+        endRun = run.number();
+        break;
+      }
+      store
+          .page(run)
+          .forEachWhole(
+              (offset, claim) -> {
+                slots.add(run.slot(offset).slot());
+                leaves.add(claim.leaf());
+              });
+    }
+    return new ClaimPage(endRun, slots.build().toArray(), leaves);
+  }
+
+  /** The receipts of the whole claims in these slots. */
+  public List<PublicPart> receipts(List<SlotId> slots) {
+    return slots.stream().flatMap(slot -> receiptIn(slot).stream()).toList();
+  }
+
+  public void finish(Check.Finish finish) {
+    long endRun = Math.min(finish.endRun(), store.begunRuns(finish.lane()));
+    Set<Long> contradicted = new HashSet<>(finish.contradicted());
+    for (Run run : List.copyOf(store.unchecked(finish.lane(), endRun))) {
+      Page page = store.page(run);
+      page.forEachWhole(
+          (offset, claim) -> {
+            SlotId slot = run.slot(offset);
+            if (!contradicted.isEmpty() && contradicted.contains(slot.slot())) {
+              store.receipts().find(slot, claim.leaf()).ifPresent(store.receipts()::keepForEver);
+              page.put(offset, claim.asContradicted());
+            } else {
+              page.shrinkIfDone(offset);
+            }
+          });
+      store.changed(page);
+    }
+    store.checked(finish.lane(), endRun);
+  }
+
+  private Optional<PublicPart> receiptIn(SlotId slot) {
+    WholeClaim claim = store.page(slot.run()).whole(slot.offset());
+    return claim == null ? Optional.empty() : store.receipts().find(slot, claim.leaf());
+  }
+}

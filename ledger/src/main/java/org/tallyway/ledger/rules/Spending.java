@@ -1,0 +1,160 @@
+package org.tallyway.ledger.rules;
+
+import org.tallyway.ledger.store.WholeClaim.Phase;
+/**
+ * Claims, cancellations and outcomes.
+ *
+ * <p>A slot is tied to the first leaf presented for it, and has at most one attempt held. Another
+ * is granted only after that one is released, which a gateway asks for only when the attempt can
+ * never be executed.
+ */
+public final class Spending {
+  private static final SlotState GRANTED = new SlotState.Granted();
+  private static final SlotState OPEN = new SlotState.Open();
+
+  private final ClaimStore store;
+  private final LongSupplier nanoTime;
+
+  public Spending(ClaimStore store, LongSupplier nanoTime) {
+    this.store = store;
+    this.nanoTime = nanoTime;
+  }
+
+  /** Gives the state of each presented receipt, in order. */
+  public List<SlotState> present(List<Bundle> bundles) {
+    var states = new ArrayList<SlotState>();
+    long now = nanoTime.getAsLong();
+    for (Bundle bundle : bundles) {
+      present(bundle, now, states);
+    }
+    return states;
+  }
+
+  private void present(Bundle bundle, long now, List<SlotState> states) {
+    Page page = store.page(bundle.run());
+    boolean checked = store.isChecked(page.run());
+    boolean changed = false;
+    int lowestNew = Run.SLOTS;
+    for (Presentation presented : bundle.presentations()) {
+      int offset = presented.slot().offset();
+      SlotState state = stateOf(page, presented, now);
+      if (state instanceof SlotState.Open && !(presented.intent() instanceof Presentation.Ask)) {
+        if (page.whole(offset) == null) {
+          lowestNew = Math.min(lowestNew, offset);
+        }
+        state = spend(page, presented, now);
+        changed = true;
+        if (checked) {
+          page.shrinkIfDone(offset);
+        }
+      }
+      states.add(state);
+    }
+    if (changed) {
+      store.changed(page);
+    }
+    if (lowestNew < Run.SLOTS && !checked) {
+      store.receipts().keep(page.run().slot(lowestNew), bundle.receipts());
+    }
+  }
+
+  /** {@code Open} means that this receipt may be spent now. */
+  private SlotState stateOf(Page page, Presentation presented, long now) {
+    SlotId slot = presented.slot();
+    WholeClaim claim = page.whole(slot.offset());
+    if (claim != null && !claim.leaf().equals(presented.leaf())) {
+      return new SlotState.Conflict(store.receipts().find(slot, claim.leaf()));
+    }
+    if (claim != null && claim.phase() != Phase.RELEASED) {
+      boolean repeated =
+          claim.isHeld()
+              && presented.intent() instanceof Presentation.Claim again
+              && again.attempt() == claim.attempt();
+      return repeated ? GRANTED : stateOf(slot, claim, now);
+    }
+    if (!store.isBegun(page.run())) {
+      return OPEN;
+    }
+    // The watch may already hold its list of this window's claims, and a shrunk claim has lost its
+    // leaf. So from here on only the seal says which receipt is this slot's.
+    Fate shrunk = page.shrunk(slot.offset());
+    return switch (presented.seal()) {
+      case NOT_MADE -> new SlotState.NeedsProof();
+      case MATCHES -> shrunk == null ? OPEN : new SlotState.Settled(shrunk);
+      case CONTRADICTS -> shrunk == null ? new SlotState.Barred() : new SlotState.Conflict(Optional.empty());
+    };
+  }
+
+  private static SlotState spend(Page page, Presentation presented, long now) {
+    int offset = presented.slot().offset();
+    if (presented.intent() instanceof Presentation.Claim(String bank, long attempt)) {
+      page.put(offset, WholeClaim.held(presented.leaf(), attempt, bank, now));
+      return GRANTED;
+    }
+    page.put(offset, WholeClaim.cancelled(presented.leaf()));
+    return new SlotState.Settled(Fate.CANCELLED);
+  }
+
+  public void settle(List<Settlement> settlements) {
+    for (Settlement settlement : settlements) {
+      Page page = store.page(settlement.slot().run());
+      int offset = settlement.slot().offset();
+      WholeClaim claim = page.whole(offset);
+      if (claim != null && claim.isHeld() && claim.attempt() == settlement.attempt()) {
+        page.put(offset, claim.ended(phaseAfter(settlement.ending())));
+        if (store.isChecked(page.run())) {
+          page.shrinkIfDone(offset);
+        }
+        store.changed(page);
+      }
+    }
+  }
+
+  /** A slot's state, whichever receipt it belongs to. */
+  public SlotState look(SlotId slot) {
+    Page page = store.page(slot.run());
+    WholeClaim claim = page.whole(slot.offset());
+    if (claim != null) {
+      return stateOf(slot, claim, nanoTime.getAsLong());
+    }
+    Fate shrunk = page.shrunk(slot.offset());
+    return shrunk == null ? OPEN : new SlotState.Settled(shrunk);
+  }
+
+  /** The overdue claims that a query asks for. */
+  public List<Doubt> doubts(DoubtQuery query) {
+    var doubts = new ArrayList<Doubt>();
+    long now = nanoTime.getAsLong();
+    Optional<Run> next = store.nextWithHeld(query.from().run(), query::wants);
+    while (next.isPresent() && doubts.size() < query.limit()) {
+      Run run = next.get();
+      store
+          .page(run)
+          .forEachHeld(
+              (offset, claim) -> {
+                Doubt doubt = claim.asDoubt(run.slot(offset), now);
+                if (doubt.isOverdue() && query.wants(doubt.bank()) && doubt.slot().compareTo(query.from()) >= 0) {
+                  doubts.add(doubt);
+                }
+              });
+      next = store.nextWithHeld(new Run(run.lane(), run.number() + 1), query::wants);
+    }
+    return doubts.subList(0, Math.min(doubts.size(), query.limit()));
+  }
+
+  private static SlotState stateOf(SlotId slot, WholeClaim claim, long now) {
+    if (claim.isHeld()) {
+      return new SlotState.Held(claim.asDoubt(slot, now));
+    }
+    Fate fate = claim.fate();
+    return fate == null ? OPEN : new SlotState.Settled(fate);
+  }
+
+  private static Phase phaseAfter(Settlement.Ending ending) {
+    return switch (ending) {
+      case EXECUTED -> Phase.EXECUTED;
+      case REJECTED -> Phase.REJECTED;
+      case RELEASED -> Phase.RELEASED;
+    };
+  }
+}

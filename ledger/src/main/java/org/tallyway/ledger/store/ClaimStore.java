@@ -1,0 +1,179 @@
+package org.tallyway.ledger.store;
+
+/**
+ * One shard's claims. Changes collect in cached pages, and all changed pages are written together
+ * with the applied index, so the store always holds the state after some whole command. A claim
+ * costs no call to the store of its own. Used on one loop.
+ */
+public final class ClaimStore {
+  /** At most 3 MB a write, which holds the loop up for about a millisecond. */
+  private static final int CHANGED_PAGES_LIMIT = 32;
+
+  /** Over 3 s of whole claims at 300,000 a second, in about 100 MB. */
+  private static final int CACHED_PAGES_LIMIT = 1024;
+
+  private final KeyValue store;
+  private final LongSupplier nanoTime;
+  private final ClaimedReceipts receipts;
+  private final OpenPages open;
+  private final LinkedHashMap<Run, Page> cache = new LinkedHashMap<>(16, 0.75f, true);
+  private final NavigableMap<Run, Page> changed = new TreeMap<>();
+
+  /** For each lane, the windows whose check has begun. */
+  private final long[] begunWindows = new long[Genesis.MAX_LANES];
+
+  /** For each lane, the runs whose check has finished. */
+  private final long[] checkedRuns = new long[Genesis.MAX_LANES];
+
+  /** For each lane, the runs whose bundles are deleted. */
+  private final long[] clearedRuns = new long[Genesis.MAX_LANES];
+
+  private long appliedIndex;
+
+  public ClaimStore(KeyValue store, LongSupplier nanoTime) {
+    this.store = store;
+    this.nanoTime = nanoTime;
+    byte[] position = store.get(Keys.POSITION.first());
+    if (position != null) {
+      appliedIndex = Decoder.parse(position, this::readPosition);
+    }
+    receipts = new ClaimedReceipts(store);
+    open = new OpenPages(store, nanoTime.getAsLong());
+  }
+
+  public long appliedIndex() {
+    return appliedIndex;
+  }
+
+  public ClaimedReceipts receipts() {
+    return receipts;
+  }
+
+  /** A run's page. Whoever changes it calls {@link #changed} before asking for another. */
+  public Page page(Run run) {
+    Page page = cache.get(run);
+    if (page == null) {
+      page = changed.containsKey(run) ? changed.get(run) : load(run);
+      cache.put(run, page);
+      if (cache.size() > CACHED_PAGES_LIMIT) {
+        cache.pollFirstEntry();
+      }
+    }
+    return page;
+  }
+
+  public void changed(Page page) {
+    if (changed.put(page.run(), page) == null && !isChecked(page.run())) {
+      open.unchecked.add(page.run());
+    }
+  }
+
+  /** Whether a watch has begun to check the run's window. */
+  public boolean isBegun(Run run) {
+    return run.number() < begunRuns(run.lane());
+  }
+
+  public long begunRuns(int lane) {
+    return Run.firstOf(begunWindows[lane]);
+  }
+
+  public boolean isChecked(Run run) {
+    return run.number() < checkedRuns[run.lane()];
+  }
+
+  public void begin(int lane, long windows) {
+    begunWindows[lane] = Math.max(begunWindows[lane], windows);
+  }
+
+  /** The lane's unchecked runs below {@code endRun} that hold claims, in order. A live view. */
+  public SortedSet<Run> unchecked(int lane, long endRun) {
+    return open.unchecked.subSet(new Run(lane, 0), new Run(lane, endRun));
+  }
+
+  public int uncheckedRuns() {
+    return open.unchecked.size();
+  }
+
+  /** Marks runs as checked. Each of them that holds claims must be among the changed pages. */
+  public void checked(int lane, long endRun) {
+    unchecked(lane, endRun).clear();
+    checkedRuns[lane] = Math.max(checkedRuns[lane], endRun);
+  }
+
+  /** The first run from {@code from} on that may hold a claim for a wanted bank. */
+  public Optional<Run> nextWithHeld(Run from, Predicate<String> wantedBank) {
+    Optional<Run> written =
+        open.held.tailMap(from).entrySet().stream()
+            .filter(note -> note.getValue().banks().stream().anyMatch(wantedBank))
+            .map(Map.Entry::getKey)
+            .findFirst();
+    Optional<Run> unwritten =
+        changed.tailMap(from).values().stream().filter(Page::hasHeld).map(Page::run).findFirst();
+    return Stream.concat(written.stream(), unwritten.stream()).min(Comparator.naturalOrder());
+  }
+
+  /** How many claims have been held since before a moment, counted without reading the disk. */
+  public long heldSince(long moment) {
+    var count = new AtomicLong();
+    open.held.forEach(
+        (run, held) -> {
+          if (!changed.containsKey(run) && held.lastGrantAt() - moment <= 0) {
+            count.addAndGet(held.count());
+          }
+        });
+    for (Page page : changed.values()) {
+      page.forEachHeld((_, claim) -> count.addAndGet(claim.grantedAt() - moment <= 0 ? 1 : 0));
+    }
+    return count.get();
+  }
+
+  /** Ends a command. */
+  public void applied(long index) {
+    appliedIndex = index;
+    if (changed.size() >= CHANGED_PAGES_LIMIT) {
+      writeBack();
+    }
+  }
+
+  /** Writes every change to the store, which still has to flush it. Call it between commands. */
+  public void writeBack() {
+    var batch = new Batch();
+    long now = nanoTime.getAsLong();
+    for (Page page : changed.values()) {
+      batch.put(Keys.PAGE.of(page.run()), page.toBytes());
+      open.note(page, now, batch);
+    }
+    changed.clear();
+    var position = new Encoder().u8(Wire.VERSION).number(appliedIndex);
+    for (int lane = 0; lane < Genesis.MAX_LANES; lane++) {
+      position.number(begunWindows[lane]).number(checkedRuns[lane]);
+      if (clearedRuns[lane] < checkedRuns[lane]) {
+        batch.deleteRange(
+            Keys.BUNDLE.of(lane, clearedRuns[lane] * Run.SLOTS),
+            Keys.BUNDLE.of(lane, checkedRuns[lane] * Run.SLOTS));
+        clearedRuns[lane] = checkedRuns[lane];
+      }
+    }
+    store.write(batch.put(Keys.POSITION.first(), position.toArray()));
+  }
+
+  private long readPosition(Decoder in) {
+    long index = in.number();
+    for (int lane = 0; lane < Genesis.MAX_LANES; lane++) {
+      begunWindows[lane] = in.number();
+      checkedRuns[lane] = in.number();
+      clearedRuns[lane] = checkedRuns[lane];
+    }
+    return index;
+  }
+
+  private Page load(Run run) {
+    // An unchecked run with no note has no page, which saves the look-up for every new run.
+    byte[] stored = isChecked(run) || open.unchecked.contains(run) ? store.get(Keys.PAGE.of(run)) : null;
+    if (stored == null) {
+      return new Page(run);
+    }
+    OpenPages.Held held = open.held.get(run);
+    return Page.parse(run, stored, held == null ? 0 : held.lastGrantAt());
+  }
+}

@@ -1,0 +1,52 @@
+package org.tallyway.ledger.store;
+
+/**
+ * The public parts of claimed receipts, kept as evidence. They are written at once, ahead of the
+ * applied index; that is harmless, because a replay writes the same bytes under the same keys.
+ */
+public final class ClaimedReceipts {
+  private final KeyValue store;
+
+  ClaimedReceipts(KeyValue store) {
+    this.store = store;
+  }
+
+  /** Keeps a bundle's receipts until its run is checked. */
+  public void keep(SlotId lowestNewClaim, byte[] packed) {
+    store.write(new Batch().put(Keys.BUNDLE.of(lowestNewClaim.lane(), lowestNewClaim.slot()), packed));
+  }
+
+  public void keepForEver(PublicPart receipt) {
+    store.write(new Batch().put(Keys.CONTRADICTED.of(receipt.lane(), receipt.slot()), receipt.toBytes()));
+  }
+
+  /** The receipt that put this leaf in this slot, if it is still kept. */
+  public Optional<PublicPart> find(SlotId slot, Hash leaf) {
+    byte[] contradicted = store.get(Keys.CONTRADICTED.of(slot.lane(), slot.slot()));
+    if (contradicted != null) {
+      return Optional.of(Decoder.parse(contradicted, PublicPart::decode));
+    }
+    var found = new ArrayList<PublicPart>();
+    store.scanBackward(
+        Keys.BUNDLE.of(slot.lane(), Math.max(0, slot.slot() - BatchHeader.MAX_COUNT)),
+        Keys.BUNDLE.of(slot.lane(), slot.slot() + 1),
+        (_, packed) -> {
+          unpack(packed).stream()
+              .filter(part -> part.slot() == slot.slot() && Merkle.leaf(part.leafBytes().array()).equals(leaf))
+              .forEach(found::add);
+          return found.isEmpty();
+        });
+    return found.stream().findFirst();
+  }
+
+  /** Bundles are stored unread, so a faulty gateway's must not stop the replica that opens one. */
+  private static List<PublicPart> unpack(byte[] packed) {
+    try {
+      return PackedReceipts.unpack(packed);
+    } catch (InvalidException unusable) {
+      System.getLogger(ClaimedReceipts.class.getName())
+          .log(Level.WARNING, "A gateway sent unusable receipts: {0}", unusable.getMessage());
+      return List.of();
+    }
+  }
+}

@@ -1,0 +1,42 @@
+package org.tallyway.ledger.store;
+
+/** The store's kinds of record. A key is the kind's letter, a lane, and a run or slot number. */
+enum Keys {
+  /** The applied index, and how far each lane is checked. */
+  POSITION('a'),
+  /** The packed receipts of a bundle, under the lowest slot that it was the first to claim. */
+  BUNDLE('b'),
+  /** The receipt of a claim that contradicts the seal, for ever. */
+  CONTRADICTED('c'),
+  /** A note on a page that is unchecked or has held claims, so that no start reads every page. */
+  OPEN('o'),
+  PAGE('p');
+
+  private static final int BYTES = 2 + Long.BYTES;
+
+  private final byte letter;
+
+  Keys(char letter) {
+    this.letter = (byte) letter;
+  }
+
+  byte[] of(int lane, long number) {
+    return ByteBuffer.allocate(BYTES).put(letter).put((byte) lane).putLong(number).array();
+  }
+
+  byte[] of(Run run) {
+    return of(run.lane(), run.number());
+  }
+
+  byte[] first() {
+    return of(0, 0);
+  }
+
+  byte[] end() {
+    return of(Genesis.MAX_LANES, 0);
+  }
+
+  static Run runOf(byte[] key) {
+    return new Run(key[1], ByteBuffer.wrap(key).getLong(2));
+  }
+}

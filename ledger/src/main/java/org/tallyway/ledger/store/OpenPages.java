@@ -1,0 +1,59 @@
+package org.tallyway.ledger.store;
+
+/**
+ * Which pages still need attention: those that no watch has checked, and those with held claims.
+ * It grows with the audit's lag and with the payments in doubt, and not with history.
+ */
+final class OpenPages {
+  /**
+   * The held claims of a page when it was last written.
+   *
+   * @param lastGrantAt no claim in it was granted later
+   */
+  record Held(List<String> banks, int count, long lastGrantAt) {}
+
+  final NavigableSet<Run> unchecked = new TreeSet<>();
+  final NavigableMap<Run, Held> held = new TreeMap<>();
+
+  OpenPages(KeyValue store, long now) {
+    store.scan(
+        Keys.OPEN.first(),
+        Keys.OPEN.end(),
+        (key, note) -> Decoder.parse(note, in -> read(Keys.runOf(key), in, now)));
+  }
+
+  /** Notes what a page holds as it is written. */
+  void note(Page page, long now, Batch batch) {
+    var banks = new TreeSet<String>();
+    var grants = new ArrayList<Long>();
+    page.forEachHeld(
+        (_, claim) -> {
+          banks.add(claim.bank());
+          grants.add(claim.grantedAt() - now);
+        });
+    Run run = page.run();
+    if (grants.isEmpty()) {
+      held.remove(run);
+    } else {
+      held.put(run, new Held(List.copyOf(banks), grants.size(), now + Collections.max(grants)));
+    }
+    if (grants.isEmpty() && !unchecked.contains(run)) {
+      batch.delete(Keys.OPEN.of(run));
+    } else {
+      var out = new Encoder().u8(Wire.VERSION).bool(unchecked.contains(run)).number(grants.size());
+      batch.put(Keys.OPEN.of(run), out.list(List.copyOf(banks), Encoder::text).toArray());
+    }
+  }
+
+  private boolean read(Run run, Decoder in, long now) {
+    if (in.bool()) {
+      unchecked.add(run);
+    }
+    int count = in.number(Run.SLOTS);
+    List<String> banks = in.list(Run.SLOTS, from -> from.text(Genesis.MAX_NAME_BYTES));
+    if (count > 0) {
+      held.put(run, new Held(banks, count, now));
+    }
+    return true;
+  }
+}

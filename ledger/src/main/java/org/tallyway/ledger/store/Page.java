@@ -1,0 +1,137 @@
+package org.tallyway.ledger.store;
+
+/** The claims of one run of slots. A slot has a whole claim, or two bits for its fate, or nothing. */
+public final class Page {
+  /** Sees a page's whole claims in slot order. It may change the slot that it is shown. */
+  public interface Visitor {
+    void visit(int offset, WholeClaim claim);
+  }
+
+  private static final int FATE_BITS = 2;
+  private static final int FATES_IN_BYTE = Byte.SIZE / FATE_BITS;
+  private static final int FATE_BYTES = Run.SLOTS / FATES_IN_BYTE;
+  private static final int WHOLE_CLAIM_BYTES = 48;
+  private static final Fate[] FATES = Fate.values();
+
+  private final Run run;
+
+  /** For each slot, 0 or one more than its fate's ordinal. */
+  private final byte[] fates;
+
+  private @Nullable WholeClaim @Nullable [] whole;
+  private int wholeCount;
+  private int heldCount;
+
+  Page(Run run) {
+    this(run, new byte[FATE_BYTES]);
+  }
+
+  private Page(Run run, byte[] fates) {
+    this.run = run;
+    this.fates = fates;
+  }
+
+  public Run run() {
+    return run;
+  }
+
+  public @Nullable WholeClaim whole(int offset) {
+    return whole == null ? null : whole[offset];
+  }
+
+  /** The fate of a shrunk claim, whose leaf is the sealed one. */
+  public @Nullable Fate shrunk(int offset) {
+    int code = fates[offset / FATES_IN_BYTE] >> shift(offset) & (1 << FATE_BITS) - 1;
+    return code == 0 ? null : FATES[code - 1];
+  }
+
+  public void put(int offset, WholeClaim claim) {
+    replace(offset, claim);
+  }
+
+  /**
+   * Shrinks a checked claim if nothing more can be asked of it. One that is held still needs its
+   * attempt, and one that contradicts the seal its leaf. A released one leaves no trace.
+   */
+  public void shrinkIfDone(int offset) {
+    WholeClaim claim = whole(offset);
+    if (claim == null || claim.isHeld() || claim.contradicted()) {
+      return;
+    }
+    Fate fate = claim.fate();
+    if (fate != null) {
+      fates[offset / FATES_IN_BYTE] |= (byte) (fate.ordinal() + 1 << shift(offset));
+    }
+    replace(offset, null);
+  }
+
+  public boolean hasHeld() {
+    return heldCount > 0;
+  }
+
+  public void forEachWhole(Visitor visitor) {
+    for (int offset = 0; offset < Run.SLOTS && wholeCount > 0; offset++) {
+      WholeClaim claim = whole(offset);
+      if (claim != null) {
+        visitor.visit(offset, claim);
+      }
+    }
+  }
+
+  public void forEachHeld(Visitor visitor) {
+    if (hasHeld()) {
+      forEachWhole(
+          (offset, claim) -> {
+            if (claim.isHeld()) {
+              visitor.visit(offset, claim);
+            }
+          });
+    }
+  }
+
+  byte[] toBytes() {
+    int used = FATE_BYTES;
+    while (used > 0 && fates[used - 1] == 0) {
+      used--;
+    }
+    var out = new Encoder(used + wholeCount * WHOLE_CLAIM_BYTES + Long.BYTES);
+    out.u8(Wire.VERSION).number(used).raw(fates, 0, used).number(wholeCount);
+    forEachWhole((offset, claim) -> claim.encode(out.number(offset)));
+    return out.toArray();
+  }
+
+  static Page parse(Run run, byte[] bytes, long lastGrantAt) {
+    return Decoder.parse(
+        bytes,
+        in -> {
+          var page = new Page(run, Arrays.copyOf(in.bytes(FATE_BYTES).array(), FATE_BYTES));
+          for (int left = in.number(Run.SLOTS); left > 0; left--) {
+            page.put(in.number(Run.SLOTS - 1), WholeClaim.decode(in, lastGrantAt));
+          }
+          return page;
+        });
+  }
+
+  private void replace(int offset, @Nullable WholeClaim claim) {
+    if (whole == null) {
+      whole = new WholeClaim[Run.SLOTS];
+    }
+    count(whole[offset], -1);
+    count(claim, 1);
+    whole[offset] = claim;
+    if (wholeCount == 0) {
+      whole = null;
+    }
+  }
+
+  private void count(@Nullable WholeClaim claim, int change) {
+    if (claim != null) {
+      wholeCount += change;
+      heldCount += claim.isHeld() ? change : 0;
+    }
+  }
+
+  private static int shift(int offset) {
+    return offset % FATES_IN_BYTE * FATE_BITS;
+  }
+}

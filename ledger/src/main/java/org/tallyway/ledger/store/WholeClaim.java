@@ -1,0 +1,64 @@
+package org.tallyway.ledger.store;
+
+/**
+ * A claim that has not been shrunk. It ties its slot to one leaf, whatever becomes of the attempt.
+ *
+ * @param bank the bank of the attempt, while it is held
+ * @param grantedAt this replica's monotonic time of the grant; not replicated, and not stored
+ * @param contradicted whether a watch found a different leaf in the seal
+ */
+public record WholeClaim(
+    Hash leaf, Phase phase, long attempt, String bank, long grantedAt, boolean contradicted) {
+
+  /** Where a claim stands. The last three are final. */
+  public enum Phase {
+    HELD,
+    RELEASED,
+    EXECUTED,
+    REJECTED,
+    CANCELLED
+  }
+
+  public static WholeClaim held(Hash leaf, long attempt, String bank, long grantedAt) {
+    return new WholeClaim(leaf, Phase.HELD, attempt, bank, grantedAt, false);
+  }
+
+  public static WholeClaim cancelled(Hash leaf) {
+    return new WholeClaim(leaf, Phase.CANCELLED, 0, "", 0, false);
+  }
+
+  public WholeClaim ended(Phase ending) {
+    return new WholeClaim(leaf, ending, attempt, "", 0, contradicted);
+  }
+
+  public WholeClaim asContradicted() {
+    return new WholeClaim(leaf, phase, attempt, bank, grantedAt, true);
+  }
+
+  public boolean isHeld() {
+    return phase == Phase.HELD;
+  }
+
+  /** How the receipt ended, if it has. */
+  public @Nullable Fate fate() {
+    return switch (phase) {
+      case HELD, RELEASED -> null;
+      case EXECUTED -> Fate.EXECUTED;
+      case REJECTED -> Fate.REJECTED;
+      case CANCELLED -> Fate.CANCELLED;
+    };
+  }
+
+  public Doubt asDoubt(SlotId slot, long now) {
+    return new Doubt(slot, bank, attempt, Duration.ofNanos(now - grantedAt).toMillis());
+  }
+
+  void encode(Encoder out) {
+    out.put(leaf).choice(phase).i64(attempt).text(bank).bool(contradicted);
+  }
+
+  static WholeClaim decode(Decoder in, long grantedAt) {
+    return new WholeClaim(
+        Hash.decode(in), in.choice(Phase.values()), in.i64(), in.text(Genesis.MAX_NAME_BYTES), grantedAt, in.bool());
+  }
+}

@@ -1,5 +1,10 @@
 package org.tallyway.ledger;
 
+import java.util.List;
+import org.tallyway.protocol.wire.Decoder;
+import org.tallyway.protocol.wire.Encoder;
+import org.tallyway.protocol.wire.Wire;
+
 /** One call that changes the ledger, as it stands in the Raft log: the caller's own bytes. */
 record Command(Type type, byte[] body) implements Wire {
   enum Type {

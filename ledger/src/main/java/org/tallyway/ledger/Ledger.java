@@ -1,6 +1,36 @@
 package org.tallyway.ledger;
 
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.tallyway.client.ledger.Doubt;
+import org.tallyway.client.ledger.LedgerMethods;
+import org.tallyway.client.ledger.LedgerWire;
+import org.tallyway.client.ledger.Run;
+import org.tallyway.ledger.store.ClaimStore;
+import org.tallyway.protocol.wire.InvalidException;
+import org.tallyway.protocol.wire.Wire;
+import org.tallyway.replication.Batcher;
+import org.tallyway.replication.Outcome;
+import org.tallyway.replication.Replica;
+import org.tallyway.replication.Replication;
+import org.tallyway.runtime.Health;
+import org.tallyway.runtime.Loop;
+import org.tallyway.runtime.config.Role;
+import org.tallyway.runtime.metrics.Metrics;
+import org.tallyway.runtime.rpc.Rpc;
+import org.tallyway.runtime.rpc.RpcMethod;
+import org.tallyway.runtime.rpc.RpcRequest;
+import org.tallyway.runtime.store.DamagedException;
+import org.tallyway.runtime.store.KeyValue;
+
 /** One replica of one shard: serves the ledger's calls, and puts their changes through Raft. */
 public final class Ledger implements AutoCloseable {
   private static final byte[] NOTHING = {};
@@ -50,18 +80,25 @@ public final class Ledger implements AutoCloseable {
     serve(LedgerMethods.DOUBTS, this::doubts);
     serve(LedgerMethods.BEGIN_CHECK, this::beginCheck);
     serve(LedgerMethods.RECEIPTS, this::receipts);
-    serve(LedgerMethods.FINISH_CHECK, request -> submit(Command.Type.FINISH_CHECK, request, request::reply));
+    serve(
+        LedgerMethods.FINISH_CHECK,
+        request -> submit(Command.Type.FINISH_CHECK, request, request::reply));
 
     long graceNanos = Duration.ofMillis(Doubt.GRACE_MILLIS).toNanos();
-    gauge("tallyway_ledger_payments_in_doubt", "Claims held for over 2 s with no outcome.",
+    gauge(
+        "tallyway_ledger_payments_in_doubt",
+        "Claims held for over 2 s with no outcome.",
         store -> store.heldSince(world.loop().nanoTime() - graceNanos));
-    gauge("tallyway_ledger_unchecked_runs", "Runs of 1,024 slots whose claims no watch has checked.",
+    gauge(
+        "tallyway_ledger_unchecked_runs",
+        "Runs of 1,024 slots whose claims no watch has checked.",
         store -> (long) store.uncheckedRuns());
   }
 
   public Health health() {
     boolean ready = replica.serving() && replica.leader().isPresent();
-    return new Health(ready, replica.leading(), ready ? "" : "It is catching up, or its shard has no leader.");
+    return new Health(
+        ready, replica.leading(), ready ? "" : "It is catching up, or its shard has no leader.");
   }
 
   /** Blocks, so not on the loop. */
@@ -111,23 +148,46 @@ public final class Ledger implements AutoCloseable {
   }
 
   private void look(RpcRequest request) {
-    whenCurrent(request, () -> read(request, LedgerWire.SLOT, LedgerWire.STATE, (state, slot) -> state.spending().look(slot)));
+    whenCurrent(
+        request,
+        () ->
+            read(
+                request,
+                LedgerWire.SLOT,
+                LedgerWire.STATE,
+                (state, slot) -> state.spending().look(slot)));
   }
 
   private void doubts(RpcRequest request) {
-    read(request, LedgerWire.DOUBT_QUERY, LedgerWire.DOUBTS, (state, query) -> state.spending().doubts(query));
+    read(
+        request,
+        LedgerWire.DOUBT_QUERY,
+        LedgerWire.DOUBTS,
+        (state, query) -> state.spending().doubts(query));
   }
 
   private void beginCheck(RpcRequest request) {
     submit(
         Command.Type.BEGIN_CHECK,
         request,
-        _ -> read(request, LedgerWire.BEGIN_CHECK, LedgerWire.CLAIM_PAGE, (state, begin) -> state.checking().nextPage(begin)));
+        _ ->
+            read(
+                request,
+                LedgerWire.BEGIN_CHECK,
+                LedgerWire.CLAIM_PAGE,
+                (state, begin) -> state.checking().nextPage(begin)));
   }
 
   /** A replica that lags could leave out a receipt, and its evidence would never be filed. */
   private void receipts(RpcRequest request) {
-    whenCurrent(request, () -> read(request, LedgerWire.SLOTS, LedgerWire.RECEIPTS, (state, slots) -> state.checking().receipts(slots)));
+    whenCurrent(
+        request,
+        () ->
+            read(
+                request,
+                LedgerWire.SLOTS,
+                LedgerWire.RECEIPTS,
+                (state, slots) -> state.checking().receipts(slots)));
   }
 
   private void whenCurrent(RpcRequest request, Runnable read) {
@@ -155,7 +215,9 @@ public final class Ledger implements AutoCloseable {
   }
 
   private void gauge(String name, String help, Function<ClaimStore, Long> value) {
-    world.metrics().gauge(name, help, () -> machine == null ? 0 : value.apply(machine.store()).doubleValue());
+    world
+        .metrics()
+        .gauge(name, help, () -> machine == null ? 0 : value.apply(machine.store()).doubleValue());
   }
 
   private static final class Calls implements Batcher.Codec<Call, List<Optional<byte[]>>> {
@@ -174,7 +236,10 @@ public final class Ledger implements AutoCloseable {
       for (int i = 0; i < calls.size(); i++) {
         Call call = calls.get(i);
         if (outcome instanceof Outcome.Applied<List<Optional<byte[]>>>(var replies)) {
-          replies.get(i).ifPresentOrElse(call.applied(), () -> call.request().decline("the request is malformed"));
+          replies
+              .get(i)
+              .ifPresentOrElse(
+                  call.applied(), () -> call.request().decline("the request is malformed"));
         } else {
           call.request().reply(NOTHING);
         }

@@ -1,5 +1,26 @@
 package org.tallyway.ledger;
 
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.tallyway.client.ledger.Bundle;
+import org.tallyway.client.ledger.LedgerWire;
+import org.tallyway.ledger.rules.Checking;
+import org.tallyway.ledger.rules.Spending;
+import org.tallyway.ledger.store.ClaimStore;
+import org.tallyway.protocol.wire.InvalidException;
+import org.tallyway.replication.DamagedStateException;
+import org.tallyway.replication.StateMachine;
+import org.tallyway.runtime.Loop;
+import org.tallyway.runtime.store.DamagedException;
+import org.tallyway.runtime.store.KeyValue;
+
 /** One shard's replicated state. An entry holds several commands, and gives a reply to each. */
 final class LedgerMachine implements StateMachine<List<Optional<byte[]>>> {
   /** The store's place inside the machine's directory. */

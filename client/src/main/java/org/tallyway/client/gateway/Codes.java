@@ -1,5 +1,10 @@
 package org.tallyway.client.gateway;
 
+import java.util.Arrays;
+import java.util.Locale;
+import org.tallyway.runtime.json.JsonException;
+import org.tallyway.runtime.json.JsonValue;
+
 /** Enum constants as JSON and metrics spell them: by name, in lower case. */
 public final class Codes {
   private Codes() {}

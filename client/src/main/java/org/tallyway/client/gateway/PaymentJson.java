@@ -1,13 +1,19 @@
 package org.tallyway.client.gateway;
 
-import org.tallyway.client.gateway.PaymentResult.Executed;
+import com.fasterxml.jackson.core.JsonGenerator;
+import java.io.IOException;
 import org.tallyway.client.gateway.PaymentResult.AlreadySpent;
-import org.tallyway.client.gateway.PaymentResult.InDoubt;
 import org.tallyway.client.gateway.PaymentResult.Cancelled;
+import org.tallyway.client.gateway.PaymentResult.Delay;
+import org.tallyway.client.gateway.PaymentResult.Executed;
+import org.tallyway.client.gateway.PaymentResult.InDoubt;
+import org.tallyway.client.gateway.PaymentResult.Refusal;
 import org.tallyway.client.gateway.PaymentResult.Refused;
 import org.tallyway.client.gateway.PaymentResult.Retry;
-import org.tallyway.client.gateway.PaymentResult.Refusal;
-import org.tallyway.client.gateway.PaymentResult.Delay;
+import org.tallyway.runtime.http.Results;
+import org.tallyway.runtime.json.JsonException;
+import org.tallyway.runtime.json.JsonValue;
+
 /** The JSON form of a {@link PaymentResult}. */
 public final class PaymentJson {
   private static final String EXECUTED = "executed";
@@ -51,10 +57,14 @@ public final class PaymentJson {
       case CANCELLED -> new Cancelled(json.text("reference"));
       case Results.REFUSED ->
           new Refused(
-              Codes.read(json, "reason", Refusal.values()), json.text("detail"), json.bool("spendable"));
+              Codes.read(json, "reason", Refusal.values()),
+              json.text("detail"),
+              json.bool("spendable"));
       case Results.RETRY ->
           new Retry(
-              Codes.read(json, "reason", Delay.values()), json.text("detail"), json.number("retry_after_ms"));
+              Codes.read(json, "reason", Delay.values()),
+              json.text("detail"),
+              json.number("retry_after_ms"));
       default -> throw new JsonException("'status' is not one that a gateway gives.");
     };
   }

@@ -1,5 +1,12 @@
 package org.tallyway.client.ledger;
 
+import java.util.List;
+import org.tallyway.protocol.wire.Decoder;
+import org.tallyway.protocol.wire.Encoder;
+import org.tallyway.protocol.wire.InvalidException;
+import org.tallyway.protocol.wire.Wire;
+import org.tallyway.runtime.rpc.Rpc;
+
 /**
  * Receipts from one signed batch and one {@link Run}, presented together.
  *
@@ -25,6 +32,8 @@ public record Bundle(List<Presentation> presentations, byte[] receipts) implemen
   }
 
   static Bundle decode(Decoder in) {
-    return new Bundle(in.list(LedgerWire.MAX_ITEMS, Presentation::decode), in.bytes(Rpc.MAX_MESSAGE_BYTES).array());
+    return new Bundle(
+        in.list(LedgerWire.MAX_ITEMS, Presentation::decode),
+        in.bytes(Rpc.MAX_MESSAGE_BYTES).array());
   }
 }

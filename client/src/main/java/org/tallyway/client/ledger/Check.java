@@ -1,5 +1,7 @@
 package org.tallyway.client.ledger;
 
+import java.util.List;
+
 /** The steps in which a watch checks one lane's claims against the seals. */
 public final class Check {
   /** From now on, takes no claim without a proof in the lane's first {@code windows} windows. */

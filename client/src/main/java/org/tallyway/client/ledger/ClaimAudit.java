@@ -1,8 +1,17 @@
 package org.tallyway.client.ledger;
 
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.tallyway.protocol.crypto.Hash;
+import org.tallyway.protocol.receipt.PublicPart;
+import org.tallyway.runtime.Loop;
+
 /**
- * A watch's check of the ledger's claims against the seals, after which the ledger shrinks them. The
- * ledger keeps the position, so a watch keeps nothing, and several watches share the work.
+ * A watch's check of the ledger's claims against the seals, after which the ledger shrinks them.
+ * The ledger keeps the position, so a watch keeps nothing, and several watches share the work.
  */
 public final class ClaimAudit {
   /** A lane's sealed leaves. */
@@ -32,7 +41,8 @@ public final class ClaimAudit {
    * Checks every unchecked claim in a lane's first {@code windows} windows, which must be sealed.
    * The future fails if a shard is out of reach or a callback fails; calling again resumes.
    */
-  public CompletableFuture<Void> check(int lane, long windows, SealedLeaves sealed, Contradictions evidence) {
+  public CompletableFuture<Void> check(
+      int lane, long windows, SealedLeaves sealed, Contradictions evidence) {
     var begin = new Check.Begin(lane, windows);
     return CompletableFuture.allOf(
         IntStream.range(0, ledger.shards())
@@ -61,7 +71,8 @@ public final class ClaimAudit {
     }
 
     private void nextPage() {
-      ledger.beginCheck(shard, begin, reply -> reply.ifPresentOrElse(this::fetchSealed, this::unreachable));
+      ledger.beginCheck(
+          shard, begin, reply -> reply.ifPresentOrElse(this::fetchSealed, this::unreachable));
     }
 
     private void fetchSealed(ClaimPage page) {
@@ -120,7 +131,8 @@ public final class ClaimAudit {
     }
 
     private void unreachable() {
-      done.completeExceptionally(new IOException("ledger shard " + shard + " has no leader in reach"));
+      done.completeExceptionally(
+          new IOException("ledger shard " + shard + " has no leader in reach"));
     }
   }
 }

@@ -1,5 +1,8 @@
 package org.tallyway.client.ledger;
 
+import java.util.List;
+import org.tallyway.protocol.crypto.Hash;
+
 /**
  * The next claims of one lane and shard that no watch has checked, in slot order.
  *

@@ -1,5 +1,10 @@
 package org.tallyway.client.ledger;
 
+import org.tallyway.protocol.genesis.Genesis;
+import org.tallyway.protocol.wire.Decoder;
+import org.tallyway.protocol.wire.Encoder;
+import org.tallyway.protocol.wire.Wire;
+
 /**
  * A claim whose outcome the ledger has not been told.
  *

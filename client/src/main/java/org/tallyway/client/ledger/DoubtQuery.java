@@ -1,5 +1,12 @@
 package org.tallyway.client.ledger;
 
+import java.util.List;
+import org.tallyway.protocol.genesis.Genesis;
+import org.tallyway.protocol.wire.Decoder;
+import org.tallyway.protocol.wire.Encoder;
+import org.tallyway.protocol.wire.InvalidException;
+import org.tallyway.protocol.wire.Wire;
+
 /**
  * Asks for overdue claims in slot order.
  *
@@ -23,6 +30,8 @@ public record DoubtQuery(List<String> banks, SlotId from, int limit) implements 
 
   static DoubtQuery decode(Decoder in) {
     return new DoubtQuery(
-        in.list(LedgerWire.MAX_ITEMS, from -> from.text(Genesis.MAX_NAME_BYTES)), SlotId.decode(in), in.number(MAX_LIMIT));
+        in.list(LedgerWire.MAX_ITEMS, from -> from.text(Genesis.MAX_NAME_BYTES)),
+        SlotId.decode(in),
+        in.number(MAX_LIMIT));
   }
 }

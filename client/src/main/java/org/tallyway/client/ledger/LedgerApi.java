@@ -1,9 +1,14 @@
 package org.tallyway.client.ledger;
 
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.tallyway.protocol.receipt.PublicPart;
+
 /**
- * The spend ledger, as gateways and watches use it. Call it on one loop. Each callback runs once, on
- * that loop, within about two seconds. An empty answer means that the shard's quorum could not be
- * reached, and the call may or may not have taken effect. Every call is safe to repeat.
+ * The spend ledger, as gateways and watches use it. Call it on one loop. Each callback runs once,
+ * on that loop, within about two seconds. An empty answer means that the shard's quorum could not
+ * be reached, and the call may or may not have taken effect. Every call is safe to repeat.
  */
 public interface LedgerApi {
   /** How many shards there are. A slot's is {@link Run#shard}. */

@@ -1,5 +1,19 @@
 package org.tallyway.client.ledger;
 
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.tallyway.protocol.receipt.PublicPart;
+import org.tallyway.runtime.Loop;
+import org.tallyway.runtime.config.Node;
+import org.tallyway.runtime.config.Role;
+import org.tallyway.runtime.config.Trust;
+import org.tallyway.runtime.rpc.LeaderCalls;
+import org.tallyway.runtime.rpc.Rpc;
+import org.tallyway.runtime.rpc.RpcMethod;
+import org.tallyway.runtime.rpc.RpcResult;
+
 /** Reaches the ledger's shards over the peer network, following each one's leader. */
 public final class LedgerClient implements LedgerApi, AutoCloseable {
   private final List<LeaderCalls> shards;
@@ -10,7 +24,12 @@ public final class LedgerClient implements LedgerApi, AutoCloseable {
   public LedgerClient(Rpc rpc, Loop loop, List<List<String>> replicasByShard) {
     shards =
         replicasByShard.stream()
-            .map(names -> new LeaderCalls(loop, names.stream().map(name -> rpc.connect(name, loop)).toList()))
+            .map(
+                names ->
+                    new LeaderCalls(
+                        loop,
+                        names.stream().map(name -> rpc.connect(name, loop)).toList(),
+                        LedgerMethods.LEADS))
             .toList();
   }
 
@@ -41,17 +60,28 @@ public final class LedgerClient implements LedgerApi, AutoCloseable {
 
   @Override
   public void look(SlotId slot, Consumer<Optional<SlotState>> done) {
-    call(slot.run().shard(shards()), LedgerMethods.LOOK, LedgerWire.SLOT.encode(slot), LedgerWire.STATE, done);
+    call(
+        slot.run().shard(shards()),
+        LedgerMethods.LOOK,
+        LedgerWire.SLOT.encode(slot),
+        LedgerWire.STATE,
+        done);
   }
 
   @Override
   public void doubts(int shard, DoubtQuery query, Consumer<Optional<List<Doubt>>> done) {
-    call(shard, LedgerMethods.DOUBTS, LedgerWire.DOUBT_QUERY.encode(query), LedgerWire.DOUBTS, done);
+    call(
+        shard, LedgerMethods.DOUBTS, LedgerWire.DOUBT_QUERY.encode(query), LedgerWire.DOUBTS, done);
   }
 
   @Override
   public void beginCheck(int shard, Check.Begin begin, Consumer<Optional<ClaimPage>> done) {
-    call(shard, LedgerMethods.BEGIN_CHECK, LedgerWire.BEGIN_CHECK.encode(begin), LedgerWire.CLAIM_PAGE, done);
+    call(
+        shard,
+        LedgerMethods.BEGIN_CHECK,
+        LedgerWire.BEGIN_CHECK.encode(begin),
+        LedgerWire.CLAIM_PAGE,
+        done);
   }
 
   @Override
@@ -74,7 +104,20 @@ public final class LedgerClient implements LedgerApi, AutoCloseable {
   }
 
   private <T> void call(
-      int shard, RpcMethod method, byte[] body, LedgerWire.Format<T> reply, Consumer<Optional<T>> done) {
-    shards.get(shard).call(method, body, answer -> done.accept(answer.map(reply::decode)));
+      int shard,
+      RpcMethod method,
+      byte[] body,
+      LedgerWire.Format<T> reply,
+      Consumer<Optional<T>> done) {
+    shards
+        .get(shard)
+        .call(
+            method,
+            body,
+            result ->
+                done.accept(
+                    result instanceof RpcResult.Reply(byte[] bytes)
+                        ? Optional.of(reply.decode(bytes))
+                        : Optional.empty()));
   }
 }

@@ -1,5 +1,8 @@
 package org.tallyway.client.ledger;
 
+import org.tallyway.runtime.config.Role;
+import org.tallyway.runtime.rpc.RpcMethod;
+
 /**
  * The ledger's calls, and who may make each. A replica that does not lead declines. An empty reply
  * means that leadership was lost midway, and the call should be repeated.

@@ -1,12 +1,26 @@
 package org.tallyway.client.ledger;
 
-import org.tallyway.client.ledger.SlotState.Granted;
-import org.tallyway.client.ledger.SlotState.Open;
-import org.tallyway.client.ledger.SlotState.Held;
-import org.tallyway.client.ledger.SlotState.Settled;
-import org.tallyway.client.ledger.SlotState.NeedsProof;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
 import org.tallyway.client.ledger.SlotState.Barred;
 import org.tallyway.client.ledger.SlotState.Conflict;
+import org.tallyway.client.ledger.SlotState.Granted;
+import org.tallyway.client.ledger.SlotState.Held;
+import org.tallyway.client.ledger.SlotState.NeedsProof;
+import org.tallyway.client.ledger.SlotState.Open;
+import org.tallyway.client.ledger.SlotState.Settled;
+import org.tallyway.protocol.crypto.Hash;
+import org.tallyway.protocol.genesis.Genesis;
+import org.tallyway.protocol.receipt.PublicPart;
+import org.tallyway.protocol.window.Windows;
+import org.tallyway.protocol.wire.Decoder;
+import org.tallyway.protocol.wire.Encoder;
+import org.tallyway.protocol.wire.InvalidException;
+import org.tallyway.protocol.wire.Wire;
+
 /** The bytes of every ledger request and reply. Each starts with the format's version. */
 public final class LedgerWire {
   /** The longest list in any message. */
@@ -26,20 +40,29 @@ public final class LedgerWire {
     }
 
     Format<List<T>> list() {
-      return new Format<>((items, out) -> out.list(items, (to, item) -> writer.accept(item, to)), in -> in.list(MAX_ITEMS, reader));
+      return new Format<>(
+          (items, out) -> out.list(items, (to, item) -> writer.accept(item, to)),
+          in -> in.list(MAX_ITEMS, reader));
     }
   }
 
   public static final Format<SlotId> SLOT = new Format<>(SlotId::encode, SlotId::decode);
   public static final Format<List<SlotId>> SLOTS = SLOT.list();
-  public static final Format<SlotState> STATE = new Format<>(LedgerWire::writeState, LedgerWire::readState);
+  public static final Format<SlotState> STATE =
+      new Format<>(LedgerWire::writeState, LedgerWire::readState);
   public static final Format<List<SlotState>> STATES = STATE.list();
-  public static final Format<List<Bundle>> BUNDLES = new Format<Bundle>(Bundle::encode, Bundle::decode).list();
-  public static final Format<List<Settlement>> SETTLEMENTS = new Format<Settlement>(Settlement::encode, Settlement::decode).list();
-  public static final Format<DoubtQuery> DOUBT_QUERY = new Format<>(DoubtQuery::encode, DoubtQuery::decode);
-  public static final Format<List<Doubt>> DOUBTS = new Format<Doubt>(Doubt::encode, Doubt::decode).list();
-  public static final Format<List<PublicPart>> RECEIPTS = new Format<PublicPart>(PublicPart::encode, PublicPart::decode).list();
-  public static final Format<ClaimPage> CLAIM_PAGE = new Format<>(LedgerWire::writePage, LedgerWire::readPage);
+  public static final Format<List<Bundle>> BUNDLES =
+      new Format<Bundle>(Bundle::encode, Bundle::decode).list();
+  public static final Format<List<Settlement>> SETTLEMENTS =
+      new Format<Settlement>(Settlement::encode, Settlement::decode).list();
+  public static final Format<DoubtQuery> DOUBT_QUERY =
+      new Format<>(DoubtQuery::encode, DoubtQuery::decode);
+  public static final Format<List<Doubt>> DOUBTS =
+      new Format<Doubt>(Doubt::encode, Doubt::decode).list();
+  public static final Format<List<PublicPart>> RECEIPTS =
+      new Format<PublicPart>(PublicPart::encode, PublicPart::decode).list();
+  public static final Format<ClaimPage> CLAIM_PAGE =
+      new Format<>(LedgerWire::writePage, LedgerWire::readPage);
 
   public static final Format<Check.Begin> BEGIN_CHECK =
       new Format<>(
@@ -49,8 +72,12 @@ public final class LedgerWire {
   public static final Format<Check.Finish> FINISH_CHECK =
       new Format<>(
           (finish, out) ->
-              out.number(finish.lane()).number(finish.endRun()).list(finish.contradicted(), Encoder::number),
-          in -> new Check.Finish(Genesis.decodeLane(in), in.number(), in.list(MAX_ITEMS, Decoder::number)));
+              out.number(finish.lane())
+                  .number(finish.endRun())
+                  .list(finish.contradicted(), Encoder::number),
+          in ->
+              new Check.Finish(
+                  Genesis.decodeLane(in), in.number(), in.list(MAX_ITEMS, Decoder::number)));
 
   /** The reply to a call that returns nothing. */
   public static final Format<Boolean> DONE = new Format<>((_, _) -> {}, _ -> true);
@@ -75,8 +102,7 @@ public final class LedgerWire {
       case Settled(Fate fate) -> out.choice(StateTag.SETTLED).choice(fate);
       case NeedsProof _ -> out.choice(StateTag.NEEDS_PROOF);
       case Barred _ -> out.choice(StateTag.BARRED);
-      case Conflict(Optional<PublicPart> rival) ->
-          out.choice(StateTag.CONFLICT).optional(rival);
+      case Conflict(Optional<PublicPart> rival) -> out.choice(StateTag.CONFLICT).optional(rival);
     }
   }
 

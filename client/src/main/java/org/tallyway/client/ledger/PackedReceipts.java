@@ -1,5 +1,21 @@
 package org.tallyway.client.ledger;
 
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.tallyway.protocol.crypto.Hash;
+import org.tallyway.protocol.genesis.Signed;
+import org.tallyway.protocol.merkle.Merkle;
+import org.tallyway.protocol.receipt.BatchHeader;
+import org.tallyway.protocol.receipt.Leaf;
+import org.tallyway.protocol.receipt.PublicPart;
+import org.tallyway.protocol.window.WindowProof;
+import org.tallyway.protocol.wire.Bytes;
+import org.tallyway.protocol.wire.Decoder;
+import org.tallyway.protocol.wire.Encoder;
+import org.tallyway.protocol.wire.InvalidException;
+import org.tallyway.protocol.wire.Wire;
+
 /**
  * The public parts of several receipts from one signed batch, without what they repeat. The header
  * is written once, and so is each hash that the leaves do not give. A whole batch costs about 82
@@ -26,7 +42,9 @@ public final class PackedReceipts {
     return out.toArray();
   }
 
-  /** The receipts, in slot order. Throws an {@link InvalidException} unless each is in its batch. */
+  /**
+   * The receipts, in slot order. Throws an {@link InvalidException} unless each is in its batch.
+   */
   public static List<PublicPart> unpack(byte[] packed) {
     return Decoder.parse(
         packed,
@@ -34,11 +52,14 @@ public final class PackedReceipts {
           Signed<BatchHeader> batch = Signed.decode(in, BatchHeader::decode);
           var leaves = new ArrayList<Unpacked>();
           read(in, 0, batch.message().count(), leaves);
-          return leaves.stream().map(leaf -> PublicPart.of(batch, leaf.index(), leaf.leaf(), leaf.path())).toList();
+          return leaves.stream()
+              .map(leaf -> PublicPart.of(batch, leaf.index(), leaf.leaf(), leaf.path()))
+              .toList();
         });
   }
 
-  private static void write(Encoder out, List<PublicPart> under, long firstSlot, int size, int depth) {
+  private static void write(
+      Encoder out, List<PublicPart> under, long firstSlot, int size, int depth) {
     out.bool(true);
     if (size == 1) {
       out.bytes(under.getFirst().leafBytes());
@@ -57,7 +78,12 @@ public final class PackedReceipts {
     if (split == under.size()) {
       out.bool(false).put(sibling(under.getFirst(), depth));
     } else {
-      write(out, under.subList(split, under.size()), firstSlot + leftSize, size - leftSize, depth + 1);
+      write(
+          out,
+          under.subList(split, under.size()),
+          firstSlot + leftSize,
+          size - leftSize,
+          depth + 1);
     }
   }
 

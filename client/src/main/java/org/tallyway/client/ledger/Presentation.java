@@ -1,5 +1,12 @@
 package org.tallyway.client.ledger;
 
+import org.tallyway.protocol.crypto.Hash;
+import org.tallyway.protocol.genesis.Genesis;
+import org.tallyway.protocol.wire.Decoder;
+import org.tallyway.protocol.wire.Encoder;
+import org.tallyway.protocol.wire.InvalidException;
+import org.tallyway.protocol.wire.Wire;
+
 /**
  * One receipt, as a gateway puts it to the ledger.
  *

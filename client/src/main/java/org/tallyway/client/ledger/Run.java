@@ -1,5 +1,7 @@
 package org.tallyway.client.ledger;
 
+import org.tallyway.protocol.window.Windows;
+
 /**
  * An aligned run of slots: the unit that the ledger shards, stores and checks by. A run is several
  * times the size of a signed batch, so most batches are claimed on one shard in one round trip.
@@ -25,6 +27,8 @@ public record Run(int lane, long number) implements Comparable<Run> {
 
   @Override
   public int compareTo(Run other) {
-    return lane != other.lane ? Integer.compare(lane, other.lane) : Long.compare(number, other.number);
+    return lane != other.lane
+        ? Integer.compare(lane, other.lane)
+        : Long.compare(number, other.number);
   }
 }

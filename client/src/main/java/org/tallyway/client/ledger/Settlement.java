@@ -1,5 +1,9 @@
 package org.tallyway.client.ledger;
 
+import org.tallyway.protocol.wire.Decoder;
+import org.tallyway.protocol.wire.Encoder;
+import org.tallyway.protocol.wire.Wire;
+
 /** What became of one attempt. It is ignored unless that attempt is the slot's latest. */
 public record Settlement(SlotId slot, long attempt, Ending ending) implements Wire {
   /** How an attempt ended. */

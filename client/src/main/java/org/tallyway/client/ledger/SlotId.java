@@ -1,5 +1,13 @@
 package org.tallyway.client.ledger;
 
+import org.tallyway.protocol.genesis.Genesis;
+import org.tallyway.protocol.receipt.PublicPart;
+import org.tallyway.protocol.receipt.Reference;
+import org.tallyway.protocol.wire.Decoder;
+import org.tallyway.protocol.wire.Encoder;
+import org.tallyway.protocol.wire.InvalidException;
+import org.tallyway.protocol.wire.Wire;
+
 /** One slot of one lane: what a receipt spends. Ordered by lane, then by slot. */
 public record SlotId(int lane, long slot) implements Wire, Comparable<SlotId> {
   public static final SlotId FIRST = new SlotId(0, 0);

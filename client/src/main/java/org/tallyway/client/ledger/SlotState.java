@@ -1,5 +1,8 @@
 package org.tallyway.client.ledger;
 
+import java.util.Optional;
+import org.tallyway.protocol.receipt.PublicPart;
+
 /** The ledger's answer about a presented receipt, or about a slot. A quorum has synced it. */
 public sealed interface SlotState {
   /** The attempt that was presented holds the claim, and may go to the bank once. */

@@ -1,5 +1,7 @@
 package org.tallyway.gateway.bank;
 
+import java.util.HexFormat;
+
 /**
  * One try at paying one receipt.
  *

@@ -1,5 +1,9 @@
 package org.tallyway.gateway.bank;
 
+import java.util.List;
+import java.util.function.Consumer;
+import org.tallyway.protocol.decision.Kind;
+
 /**
  * One bank's rail, as a gateway uses it. Methods are called on one loop and must not block. Each
  * callback runs exactly once, on that loop, never inside the call, and within a bounded time.

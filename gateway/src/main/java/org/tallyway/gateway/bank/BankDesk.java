@@ -1,5 +1,15 @@
 package org.tallyway.gateway.bank;
 
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.tallyway.gateway.flow.Conveyor;
+import org.tallyway.protocol.decision.Kind;
+import org.tallyway.runtime.Halt;
+import org.tallyway.runtime.Loop;
+
 /**
  * The queues to one bank, and what is known of its health. Each bank has a desk of its own, which
  * is why a slow or dead one holds up no other. Used on one loop.
@@ -123,7 +133,8 @@ public final class BankDesk {
       departures.remove(departure);
       lastWasSlow = loop.nanoTime() - departure > SLOW_NANOS;
       returned.run();
-      if (!probing && (answers.contains(BankAnswer.UNKNOWN) || answers.contains(BankAnswer.NOT_EXECUTED))) {
+      if (!probing
+          && (answers.contains(BankAnswer.UNKNOWN) || answers.contains(BankAnswer.NOT_EXECUTED))) {
         probe();
       }
       for (int i = 0; i < answers.size(); i++) {

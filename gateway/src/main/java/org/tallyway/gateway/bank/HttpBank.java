@@ -1,5 +1,27 @@
 package org.tallyway.gateway.bank;
 
+import com.fasterxml.jackson.core.JsonGenerator;
+import java.io.IOException;
+import java.lang.System.Logger.Level;
+import java.net.URI;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.tallyway.protocol.decision.Decision;
+import org.tallyway.protocol.decision.Kind;
+import org.tallyway.runtime.http.HttpClient;
+import org.tallyway.runtime.http.HttpResult;
+import org.tallyway.runtime.http.Problem;
+import org.tallyway.runtime.http.Request;
+import org.tallyway.runtime.http.Response;
+import org.tallyway.runtime.http.Results;
+import org.tallyway.runtime.json.Json;
+import org.tallyway.runtime.json.JsonException;
+import org.tallyway.runtime.json.JsonValue;
+
 /** A bank that speaks the JSON protocol of docs/banks.md, as the sandbox bank does. */
 public final class HttpBank implements Bank {
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
@@ -13,7 +35,8 @@ public final class HttpBank implements Bank {
    * @param kinds the kinds of decision that the bank carries
    * @param fences whether the bank honours {@code "fence": true}
    */
-  public record Terms(String name, URI url, Supplier<String> token, Set<Kind> kinds, boolean fences) {}
+  public record Terms(
+      String name, URI url, Supplier<String> token, Set<Kind> kinds, boolean fences) {}
 
   private final HttpClient http;
   private final Terms terms;
@@ -39,7 +62,10 @@ public final class HttpBank implements Bank {
   public void probe(Consumer<Boolean> up) {
     send(
         Request.get(terms.url(), path, PROBE_TIMEOUT),
-        result -> up.accept(result instanceof HttpResult.Answered(Response response) && response.status() == 200));
+        result ->
+            up.accept(
+                result instanceof HttpResult.Answered(Response response)
+                    && response.status() == 200));
   }
 
   @Override
@@ -89,7 +115,11 @@ public final class HttpBank implements Bank {
         return Results.read(response.body(), count, HttpBank::readAnswer);
       } catch (JsonException unreadable) {
         System.getLogger(HttpBank.class.getName())
-            .log(Level.WARNING, "{0} sent an unreadable answer: {1}", terms.name(), unreadable.detail());
+            .log(
+                Level.WARNING,
+                "{0} sent an unreadable answer: {1}",
+                terms.name(),
+                unreadable.detail());
       }
     }
     return Collections.nCopies(count, BankAnswer.UNKNOWN);

@@ -1,5 +1,10 @@
 package org.tallyway.gateway.flow;
 
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import org.tallyway.runtime.Loop;
+
 /**
  * Sends items off in batches of whatever has arrived: at the end of the loop's turn, or as soon as
  * an earlier batch returns. Its owner bounds the queue. Used on one loop.

@@ -1,5 +1,21 @@
 package org.tallyway.ledger.rules;
 
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.LongStream;
+import org.tallyway.client.ledger.Check;
+import org.tallyway.client.ledger.ClaimPage;
+import org.tallyway.client.ledger.Run;
+import org.tallyway.client.ledger.SlotId;
+import org.tallyway.ledger.store.ClaimStore;
+import org.tallyway.ledger.store.Page;
+import org.tallyway.ledger.store.WholeClaim;
+import org.tallyway.protocol.crypto.Hash;
+import org.tallyway.protocol.receipt.PublicPart;
+
 /** A watch's check of claims against the seal, after which they shrink to two bits each. */
 public final class Checking {
   /** A page takes no further run once it has this many claims: about 150 KB. */

@@ -1,6 +1,23 @@
 package org.tallyway.ledger.rules;
 
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.LongSupplier;
+import org.tallyway.client.ledger.Bundle;
+import org.tallyway.client.ledger.Doubt;
+import org.tallyway.client.ledger.DoubtQuery;
+import org.tallyway.client.ledger.Fate;
+import org.tallyway.client.ledger.Presentation;
+import org.tallyway.client.ledger.Run;
+import org.tallyway.client.ledger.Settlement;
+import org.tallyway.client.ledger.SlotId;
+import org.tallyway.client.ledger.SlotState;
+import org.tallyway.ledger.store.ClaimStore;
+import org.tallyway.ledger.store.Page;
+import org.tallyway.ledger.store.WholeClaim;
 import org.tallyway.ledger.store.WholeClaim.Phase;
+
 /**
  * Claims, cancellations and outcomes.
  *
@@ -81,7 +98,8 @@ public final class Spending {
     return switch (presented.seal()) {
       case NOT_MADE -> new SlotState.NeedsProof();
       case MATCHES -> shrunk == null ? OPEN : new SlotState.Settled(shrunk);
-      case CONTRADICTS -> shrunk == null ? new SlotState.Barred() : new SlotState.Conflict(Optional.empty());
+      case CONTRADICTS ->
+          shrunk == null ? new SlotState.Barred() : new SlotState.Conflict(Optional.empty());
     };
   }
 
@@ -133,7 +151,9 @@ public final class Spending {
           .forEachHeld(
               (offset, claim) -> {
                 Doubt doubt = claim.asDoubt(run.slot(offset), now);
-                if (doubt.isOverdue() && query.wants(doubt.bank()) && doubt.slot().compareTo(query.from()) >= 0) {
+                if (doubt.isOverdue()
+                    && query.wants(doubt.bank())
+                    && doubt.slot().compareTo(query.from()) >= 0) {
                   doubts.add(doubt);
                 }
               });

@@ -1,5 +1,24 @@
 package org.tallyway.ledger.store;
 
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.tallyway.client.ledger.Run;
+import org.tallyway.protocol.genesis.Genesis;
+import org.tallyway.protocol.wire.Decoder;
+import org.tallyway.protocol.wire.Encoder;
+import org.tallyway.protocol.wire.Wire;
+import org.tallyway.runtime.store.Batch;
+import org.tallyway.runtime.store.KeyValue;
+
 /**
  * One shard's claims. Changes collect in cached pages, and all changed pages are written together
  * with the applied index, so the store always holds the state after some whole command. A claim
@@ -169,7 +188,8 @@ public final class ClaimStore {
 
   private Page load(Run run) {
     // An unchecked run with no note has no page, which saves the look-up for every new run.
-    byte[] stored = isChecked(run) || open.unchecked.contains(run) ? store.get(Keys.PAGE.of(run)) : null;
+    byte[] stored =
+        isChecked(run) || open.unchecked.contains(run) ? store.get(Keys.PAGE.of(run)) : null;
     if (stored == null) {
       return new Page(run);
     }

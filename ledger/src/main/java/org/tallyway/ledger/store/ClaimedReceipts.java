@@ -1,5 +1,20 @@
 package org.tallyway.ledger.store;
 
+import java.lang.System.Logger.Level;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.tallyway.client.ledger.PackedReceipts;
+import org.tallyway.client.ledger.SlotId;
+import org.tallyway.protocol.crypto.Hash;
+import org.tallyway.protocol.merkle.Merkle;
+import org.tallyway.protocol.receipt.BatchHeader;
+import org.tallyway.protocol.receipt.PublicPart;
+import org.tallyway.protocol.wire.Decoder;
+import org.tallyway.protocol.wire.InvalidException;
+import org.tallyway.runtime.store.Batch;
+import org.tallyway.runtime.store.KeyValue;
+
 /**
  * The public parts of claimed receipts, kept as evidence. They are written at once, ahead of the
  * applied index; that is harmless, because a replay writes the same bytes under the same keys.
@@ -13,11 +28,13 @@ public final class ClaimedReceipts {
 
   /** Keeps a bundle's receipts until its run is checked. */
   public void keep(SlotId lowestNewClaim, byte[] packed) {
-    store.write(new Batch().put(Keys.BUNDLE.of(lowestNewClaim.lane(), lowestNewClaim.slot()), packed));
+    store.write(
+        new Batch().put(Keys.BUNDLE.of(lowestNewClaim.lane(), lowestNewClaim.slot()), packed));
   }
 
   public void keepForEver(PublicPart receipt) {
-    store.write(new Batch().put(Keys.CONTRADICTED.of(receipt.lane(), receipt.slot()), receipt.toBytes()));
+    store.write(
+        new Batch().put(Keys.CONTRADICTED.of(receipt.lane(), receipt.slot()), receipt.toBytes()));
   }
 
   /** The receipt that put this leaf in this slot, if it is still kept. */
@@ -32,7 +49,10 @@ public final class ClaimedReceipts {
         Keys.BUNDLE.of(slot.lane(), slot.slot() + 1),
         (_, packed) -> {
           unpack(packed).stream()
-              .filter(part -> part.slot() == slot.slot() && Merkle.leaf(part.leafBytes().array()).equals(leaf))
+              .filter(
+                  part ->
+                      part.slot() == slot.slot()
+                          && Merkle.leaf(part.leafBytes().array()).equals(leaf))
               .forEach(found::add);
           return found.isEmpty();
         });

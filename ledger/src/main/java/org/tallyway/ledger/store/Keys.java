@@ -1,5 +1,9 @@
 package org.tallyway.ledger.store;
 
+import java.nio.ByteBuffer;
+import org.tallyway.client.ledger.Run;
+import org.tallyway.protocol.genesis.Genesis;
+
 /** The store's kinds of record. A key is the kind's letter, a lane, and a run or slot number. */
 enum Keys {
   /** The applied index, and how far each lane is checked. */

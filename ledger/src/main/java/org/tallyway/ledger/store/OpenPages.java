@@ -1,8 +1,23 @@
 package org.tallyway.ledger.store;
 
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.tallyway.client.ledger.Run;
+import org.tallyway.protocol.genesis.Genesis;
+import org.tallyway.protocol.wire.Decoder;
+import org.tallyway.protocol.wire.Encoder;
+import org.tallyway.protocol.wire.Wire;
+import org.tallyway.runtime.store.Batch;
+import org.tallyway.runtime.store.KeyValue;
+
 /**
- * Which pages still need attention: those that no watch has checked, and those with held claims.
- * It grows with the audit's lag and with the payments in doubt, and not with history.
+ * Which pages still need attention: those that no watch has checked, and those with held claims. It
+ * grows with the audit's lag and with the payments in doubt, and not with history.
  */
 final class OpenPages {
   /**

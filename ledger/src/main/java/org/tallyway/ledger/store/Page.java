@@ -1,6 +1,16 @@
 package org.tallyway.ledger.store;
 
-/** The claims of one run of slots. A slot has a whole claim, or two bits for its fate, or nothing. */
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+import org.tallyway.client.ledger.Fate;
+import org.tallyway.client.ledger.Run;
+import org.tallyway.protocol.wire.Decoder;
+import org.tallyway.protocol.wire.Encoder;
+import org.tallyway.protocol.wire.Wire;
+
+/**
+ * The claims of one run of slots. A slot has a whole claim, or two bits for its fate, or nothing.
+ */
 public final class Page {
   /** Sees a page's whole claims in slot order. It may change the slot that it is shown. */
   public interface Visitor {
@@ -41,7 +51,7 @@ public final class Page {
 
   /** The fate of a shrunk claim, whose leaf is the sealed one. */
   public @Nullable Fate shrunk(int offset) {
-    int code = fates[offset / FATES_IN_BYTE] >> shift(offset) & (1 << FATE_BITS) - 1;
+    int code = (fates[offset / FATES_IN_BYTE] >> shift(offset)) & ((1 << FATE_BITS) - 1);
     return code == 0 ? null : FATES[code - 1];
   }
 
@@ -60,7 +70,7 @@ public final class Page {
     }
     Fate fate = claim.fate();
     if (fate != null) {
-      fates[offset / FATES_IN_BYTE] |= (byte) (fate.ordinal() + 1 << shift(offset));
+      fates[offset / FATES_IN_BYTE] |= (byte) ((fate.ordinal() + 1) << shift(offset));
     }
     replace(offset, null);
   }

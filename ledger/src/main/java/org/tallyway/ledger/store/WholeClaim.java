@@ -1,5 +1,15 @@
 package org.tallyway.ledger.store;
 
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+import org.tallyway.client.ledger.Doubt;
+import org.tallyway.client.ledger.Fate;
+import org.tallyway.client.ledger.SlotId;
+import org.tallyway.protocol.crypto.Hash;
+import org.tallyway.protocol.genesis.Genesis;
+import org.tallyway.protocol.wire.Decoder;
+import org.tallyway.protocol.wire.Encoder;
+
 /**
  * A claim that has not been shrunk. It ties its slot to one leaf, whatever becomes of the attempt.
  *
@@ -59,6 +69,11 @@ public record WholeClaim(
 
   static WholeClaim decode(Decoder in, long grantedAt) {
     return new WholeClaim(
-        Hash.decode(in), in.choice(Phase.values()), in.i64(), in.text(Genesis.MAX_NAME_BYTES), grantedAt, in.bool());
+        Hash.decode(in),
+        in.choice(Phase.values()),
+        in.i64(),
+        in.text(Genesis.MAX_NAME_BYTES),
+        grantedAt,
+        in.bool());
   }
 }

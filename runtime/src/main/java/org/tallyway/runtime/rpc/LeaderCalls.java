@@ -1,29 +1,39 @@
-package org.tallyway.client.ledger;
+package org.tallyway.runtime.rpc;
+
+import java.time.Duration;
+import java.util.BitSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.tallyway.runtime.Loop;
 
 /**
- * Gets calls answered by whichever replica leads one shard. Every ledger call is safe to repeat, so
- * a call that fails or lingers need not be written off first: all replicas are asked who leads, and
- * the call goes to any that says it does. A frozen or cut-off leader thus costs one election, and
- * no timeout. Used on one loop.
+ * Gets calls answered by whichever replica leads a group. Every call must be safe to repeat, so
+ * that a call that fails or lingers need not be written off first: all replicas are asked who
+ * leads, and the call goes to any that says it does. A frozen or cut-off leader thus costs one
+ * election, and no timeout. Used on one loop.
  */
-final class LeaderCalls implements AutoCloseable {
-  /** Long enough for an election, and short enough for a client to try another gateway. */
-  static final Duration PATIENCE = Duration.ofMillis(1500);
+public final class LeaderCalls implements AutoCloseable {
+  /** Long enough for an election, and short enough for a client to try elsewhere. */
+  private static final Duration PATIENCE = Duration.ofMillis(1500);
 
   private static final long OVERDUE_NANOS = Duration.ofMillis(100).toNanos();
   private static final Duration SEARCH_PERIOD = Duration.ofMillis(25);
   private static final Duration SEARCH_TIMEOUT = Duration.ofMillis(500);
   private static final byte[] EMPTY = {};
+  private static final String NO_LEADER = "no leader answered in time";
 
   private static final class Call {
     final RpcMethod method;
     final byte[] body;
-    final Consumer<Optional<byte[]>> done;
+    final Consumer<RpcResult> done;
     final long startedAt;
     final BitSet awaited = new BitSet();
     boolean failedBefore;
+    boolean mayHaveRun;
 
-    Call(RpcMethod method, byte[] body, Consumer<Optional<byte[]>> done, long startedAt) {
+    Call(RpcMethod method, byte[] body, Consumer<RpcResult> done, long startedAt) {
       this.method = method;
       this.body = body;
       this.done = done;
@@ -33,20 +43,26 @@ final class LeaderCalls implements AutoCloseable {
 
   private final Loop loop;
   private final List<RpcPeer> replicas;
+  private final RpcMethod leads;
   private final Set<Call> calls = new LinkedHashSet<>();
   private final BitSet beingAsked = new BitSet();
   private int leader;
   private boolean reviewScheduled;
 
-  LeaderCalls(Loop loop, List<RpcPeer> replicas) {
+  /**
+   * @param leads a method that only the leader replies to. To any other method, a replica that does
+   *     not lead declines, and an empty reply means that leadership was lost midway.
+   */
+  public LeaderCalls(Loop loop, List<RpcPeer> replicas, RpcMethod leads) {
+    this.leads = leads;
     this.loop = loop;
     this.replicas = replicas;
-    // Opens every connection now, so that no payment waits for a handshake.
+    // Opens every connection now, so that no call waits for a handshake.
     loop.execute(this::search);
   }
 
-  /** Calls back once: with the reply, or with nothing if no leader answered in time. */
-  void call(RpcMethod method, byte[] body, Consumer<Optional<byte[]>> done) {
+  /** Calls back once: with the reply, or within about 1.5 s with whether the call may have run. */
+  public void call(RpcMethod method, byte[] body, Consumer<RpcResult> done) {
     var call = new Call(method, body, done, loop.nanoTime());
     calls.add(call);
     send(call, leader);
@@ -55,15 +71,18 @@ final class LeaderCalls implements AutoCloseable {
 
   private void send(Call call, int replica) {
     call.awaited.set(replica);
-    replicas.get(replica).call(call.method, call.body, PATIENCE, result -> ended(call, replica, result));
+    replicas
+        .get(replica)
+        .call(call.method, call.body, PATIENCE, result -> ended(call, replica, result));
   }
 
   private void ended(Call call, int replica, RpcResult result) {
     call.awaited.clear(replica);
+    call.mayHaveRun |= !(result instanceof RpcResult.NotDone);
     if (result instanceof RpcResult.Reply(byte[] body) && body.length > 0) {
       leader = replica;
       if (calls.remove(call)) {
-        call.done.accept(Optional.of(body));
+        call.done.accept(result);
       }
     } else if (calls.contains(call) && !call.failedBefore) {
       // Later failures wait for the next review, lest an overloaded leader be asked without pause.
@@ -84,7 +103,10 @@ final class LeaderCalls implements AutoCloseable {
     for (Call call : List.copyOf(calls)) {
       if (loop.nanoTime() - call.startedAt >= PATIENCE.toNanos()) {
         calls.remove(call);
-        call.done.accept(Optional.empty());
+        call.done.accept(
+            call.mayHaveRun || !call.awaited.isEmpty()
+                ? new RpcResult.Unknown(NO_LEADER)
+                : new RpcResult.NotDone(NO_LEADER));
       }
     }
     if (calls.stream().anyMatch(this::stuck)) {
@@ -102,7 +124,7 @@ final class LeaderCalls implements AutoCloseable {
       int replica = i;
       if (!beingAsked.get(replica)) {
         beingAsked.set(replica);
-        replicas.get(replica).call(LedgerMethods.LEADS, EMPTY, SEARCH_TIMEOUT, result -> heard(replica, result));
+        replicas.get(replica).call(leads, EMPTY, SEARCH_TIMEOUT, result -> heard(replica, result));
       }
     }
   }
@@ -111,7 +133,9 @@ final class LeaderCalls implements AutoCloseable {
     beingAsked.clear(replica);
     if (result instanceof RpcResult.Reply) {
       leader = replica;
-      calls.stream().filter(call -> !call.awaited.get(replica)).forEach(call -> send(call, replica));
+      calls.stream()
+          .filter(call -> !call.awaited.get(replica))
+          .forEach(call -> send(call, replica));
     }
   }
 

@@ -3,6 +3,10 @@ package org.tallyway.cli;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import org.tallyway.cli.deploy.InitCommand;
+import org.tallyway.cli.deploy.NodeCommand;
+import org.tallyway.cli.local.DownCommand;
+import org.tallyway.cli.local.UpCommand;
 
 /** Every command. Only the one that is run gets inspected, which keeps the start quick. */
 final class Commands {
@@ -26,9 +30,13 @@ final class Commands {
 
   static {
     // Try it
+    add(Section.TRY, "up", UpCommand.class);
+    add(Section.TRY, "down", DownCommand.class);
     // Decide and pay
     // Check the operator
     // Run a real deployment
+    add(Section.OPERATE, "init", InitCommand.class);
+    add(Section.OPERATE, "node", NodeCommand.class);
   }
 
   private Commands() {}

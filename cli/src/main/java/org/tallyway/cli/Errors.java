@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import org.tallyway.cli.shell.Exit;
 import org.tallyway.cli.shell.Failure;
 import org.tallyway.runtime.config.ConfigException;
+import org.tallyway.sandbox.cluster.ClusterException;
 import picocli.CommandLine;
 import picocli.CommandLine.ParameterException;
 
@@ -35,6 +36,7 @@ final class Errors {
     }
     return switch (cause) {
       case Failure e -> say(err, e.exit(), e.getMessage());
+      case ClusterException e -> say(err, Exit.REFUSED, e.getMessage());
       case ConfigException e -> say(err, Exit.USAGE, e.getMessage());
       case NoSuchFileException e ->
           say(err, Exit.USAGE, e.getFile() + ": there is no such file. Check the path.");

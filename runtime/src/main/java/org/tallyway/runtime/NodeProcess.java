@@ -4,6 +4,7 @@ import java.lang.System.Logger.Level;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.tallyway.runtime.config.NodeConfig;
+import org.tallyway.runtime.config.NodeLock;
 
 /** Gives this whole process to one node. */
 public final class NodeProcess {
@@ -18,6 +19,12 @@ public final class NodeProcess {
   public static void run(NodeConfig config, Function<NodeContext, RunningNode> role) {
     System.getProperties().putIfAbsent("java.util.logging.SimpleFormatter.format", LOG_FORMAT);
     Halt.install();
+    try (var _ = NodeLock.acquire(config.files(), config.name())) {
+      serve(config, role);
+    }
+  }
+
+  private static void serve(NodeConfig config, Function<NodeContext, RunningNode> role) {
     var context = new NodeContext(config);
     RunningNode node = role.apply(context);
     Runnable stop =

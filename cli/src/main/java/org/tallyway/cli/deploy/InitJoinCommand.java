@@ -1,0 +1,65 @@
+package org.tallyway.cli.deploy;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.tallyway.cli.shell.Directory;
+import org.tallyway.cli.shell.Exit;
+import org.tallyway.cli.shell.Subcommand;
+import org.tallyway.replication.GroupMarker;
+import org.tallyway.runtime.ceremony.Joining;
+import org.tallyway.runtime.config.Node;
+import org.tallyway.runtime.config.PartyDirectory;
+import org.tallyway.runtime.config.Trust;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "join",
+    description = {
+      "Check the trust file against its fingerprint and your card, and set up your nodes.",
+      "This is the only command that lets a replica start a new group, so it works once."
+    },
+    footer = "  tallyway init join --fingerprint 9f2c...e1 --pin watch-union")
+public final class InitJoinCommand extends Subcommand {
+  @Option(
+      names = "--fingerprint",
+      required = true,
+      paramLabel = "H",
+      description = "The one that the parties agreed on.")
+  private String fingerprint = "";
+
+  @Option(names = "--trust", paramLabel = "FILE", description = "Default: DIR/trust.json")
+  private @Nullable Path trustFile;
+
+  @Option(
+      names = "--pin",
+      split = ",",
+      paramLabel = "WATCH",
+      description =
+          "A watch whose vouches your ledger and gateways accept. Default: your own watches")
+  private List<String> pins = new ArrayList<>();
+
+  @Mixin private Directory directory = new Directory();
+
+  @Override
+  protected Exit run() {
+    PartyDirectory files = new PartyDirectory(directory.dir());
+    Trust trust = Trust.read(trustFile == null ? files.trust() : trustFile);
+    List<String> nodes =
+        Joining.join(files, trust, fingerprint, pins, GroupMarker::write).stream()
+            .map(Node::name)
+            .toList();
+    report(
+        Map.of("fingerprint", trust.fingerprint(), "nodes", nodes),
+        "Joined:\n"
+            + Summary.of(trust)
+            + (nodes.isEmpty()
+                ? ""
+                : "\nRun `tallyway node NAME` for: " + String.join(" ", nodes)));
+    return Exit.DONE;
+  }
+}

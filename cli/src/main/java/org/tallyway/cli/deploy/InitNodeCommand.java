@@ -1,0 +1,50 @@
+package org.tallyway.cli.deploy;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.tallyway.cli.shell.Directory;
+import org.tallyway.cli.shell.Exit;
+import org.tallyway.cli.shell.Subcommand;
+import org.tallyway.runtime.ceremony.Joining;
+import org.tallyway.runtime.ceremony.Seat;
+import org.tallyway.runtime.config.Node;
+import org.tallyway.runtime.config.PartyDirectory;
+import org.tallyway.runtime.config.Trust;
+import org.tallyway.sandbox.cluster.LocalCluster;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "node",
+    description = {
+      "Set up one more gateway, watch or replica, and add it to your trust file.",
+      "A replica starts empty, and becomes a member with `tallyway member add`."
+    },
+    footer = "  tallyway init node log-0-f=f.acme.example:7100")
+public final class InitNodeCommand extends Subcommand {
+  @Parameters(
+      arity = "1..*",
+      converter = SeatConverter.class,
+      paramLabel = SeatConverter.LABEL,
+      description = SeatConverter.HELP)
+  private List<Seat> seats = new ArrayList<>();
+
+  @Mixin private Directory directory = new Directory();
+
+  @Override
+  protected Exit run() {
+    PartyDirectory top = new PartyDirectory(directory.dir());
+    List<Node> alike = Trust.read(top.trust()).nodes(seats.getFirst().role());
+    PartyDirectory owner =
+        alike.isEmpty() ? top : directory.party(party -> party.settings(alike.getFirst().name()));
+    LocalCluster.publish(directory.dir(), Joining.addNodes(owner, seats));
+    report(
+        Map.of("nodes", seats.stream().map(Seat::name).toList()),
+        "Added. Give the new "
+            + top.trust()
+            + " to the nodes and clients that should use it, then run `tallyway node NAME`.");
+    return Exit.DONE;
+  }
+}

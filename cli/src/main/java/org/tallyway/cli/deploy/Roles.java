@@ -1,0 +1,25 @@
+package org.tallyway.cli.deploy;
+
+import org.tallyway.runtime.NodeContext;
+import org.tallyway.runtime.RunningNode;
+
+/** The one place that knows every role's program. */
+public final class Roles {
+  private Roles() {}
+
+  public static RunningNode start(NodeContext context) {
+    return switch (context.config().role()) {
+      case BOARD -> throw new UnsupportedOperationException();
+
+      case LOG -> throw new UnsupportedOperationException();
+
+      case LEDGER -> throw new UnsupportedOperationException();
+
+      case GATEWAY -> throw new UnsupportedOperationException();
+
+      case WATCH -> throw new UnsupportedOperationException();
+
+      case BANK -> context::close;
+    };
+  }
+}

@@ -1,0 +1,35 @@
+package org.tallyway.cli.local;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.StandardOpenOption;
+import org.jspecify.annotations.Nullable;
+import org.tallyway.cli.shell.Directory;
+import org.tallyway.cli.shell.Installation;
+import org.tallyway.runtime.config.PrivateFiles;
+import org.tallyway.sandbox.cluster.LocalCluster;
+import picocli.CommandLine.Option;
+
+/** The options that say which nodes {@code up} and {@code down} act on. */
+final class ClusterOptions extends Directory {
+  @Option(
+      names = "--host",
+      order = 89,
+      paramLabel = "HOST",
+      description = "After `init sandbox`: act on the nodes of this machine only.")
+  private @Nullable String host;
+
+  LocalCluster open(boolean crooked) {
+    return new LocalCluster(dir(), Installation.launcher(), crooked, host);
+  }
+
+  /** Waits for any other {@code up} or {@code down} in the directory. Closing lets the next in. */
+  FileChannel takeTurn() throws IOException {
+    PrivateFiles.createDirectory(dir());
+    FileChannel turn =
+        FileChannel.open(
+            dir().resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    turn.lock();
+    return turn;
+  }
+}

@@ -1,0 +1,51 @@
+package org.tallyway.cli.local;
+
+import static java.util.Objects.requireNonNullElse;
+
+import org.jspecify.annotations.Nullable;
+import org.tallyway.sandbox.cluster.Shape;
+import picocli.CommandLine.Option;
+
+/** The options that size a sandbox deployment. */
+final class ShapeOptions {
+  @Option(
+      names = "--port",
+      order = 1,
+      paramLabel = "BASE",
+      description = "Uses ports BASE to BASE+999. Default: 7000")
+  private @Nullable Integer port;
+
+  @Option(names = "--gateways", order = 2, paramLabel = "N", description = "Up to 500. Default: 3")
+  private @Nullable Integer gateways;
+
+  @Option(
+      names = "--replicas",
+      order = 3,
+      paramLabel = "N",
+      description = "Of each lane and each shard. Default: 3")
+  private @Nullable Integer replicas;
+
+  @Option(
+      names = "--lanes",
+      order = 4,
+      paramLabel = "N",
+      description = "Groups that the log is split into. Default: 1")
+  private @Nullable Integer lanes;
+
+  @Option(
+      names = "--shards",
+      order = 5,
+      paramLabel = "N",
+      description = "Groups that the ledger is split into. Default: 1")
+  private @Nullable Integer shards;
+
+  /** The given values, and for any not given, that of {@code base}. */
+  Shape over(Shape base) {
+    return new Shape(
+        requireNonNullElse(port, base.port()),
+        requireNonNullElse(gateways, base.gateways()),
+        requireNonNullElse(replicas, base.replicas()),
+        requireNonNullElse(lanes, base.lanes()),
+        requireNonNullElse(shards, base.shards()));
+  }
+}

@@ -1,0 +1,110 @@
+package org.tallyway.cli.local;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+import org.tallyway.cli.deploy.Deadlines;
+import org.tallyway.cli.shell.Exit;
+import org.tallyway.cli.shell.Failure;
+import org.tallyway.cli.shell.Network;
+import org.tallyway.cli.shell.Subcommand;
+import org.tallyway.protocol.genesis.Timing;
+import org.tallyway.runtime.ceremony.Terms;
+import org.tallyway.runtime.config.Role;
+import org.tallyway.runtime.config.Trust;
+import org.tallyway.sandbox.cluster.Hosts;
+import org.tallyway.sandbox.cluster.LocalCluster;
+import org.tallyway.sandbox.cluster.LocalNode;
+import org.tallyway.sandbox.cluster.Shape;
+import org.tallyway.sandbox.cluster.Startup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "up",
+    description = {
+      "Start a local cluster, creating it if need be.",
+      "Every node is its own process. Run again, it starts only what is not running."
+    },
+    footer = "  tallyway up --gateways 10 --port 9000")
+public final class UpCommand extends Subcommand {
+  @Mixin private ShapeOptions shape = new ShapeOptions();
+  @Mixin private Deadlines deadlines = new Deadlines();
+  @Mixin private ClusterOptions where = new ClusterOptions();
+
+  @Option(
+      names = "--crooked",
+      order = 10,
+      negatable = true,
+      description = "Run the sandbox's cheating log in place of the real one, from now on.")
+  private @Nullable Boolean crooked;
+
+  @Option(
+      names = "--timeout",
+      order = 60,
+      paramLabel = "SECONDS",
+      description = "Give up after this long with no progress. Default: 120")
+  private int timeoutSeconds = 120;
+
+  private record Report(String fingerprint, int nodes, int started, String dir) {}
+
+  @Override
+  protected Exit run() throws IOException, InterruptedException {
+    try (var _ = where.takeTurn()) {
+      prepare(where.dir());
+      LocalCluster cluster = where.open(chooseCrooked());
+      Trust trust = cluster.trust();
+      int started;
+      try (var network = new Network(() -> trust)) {
+        started = new Startup(cluster, network.http(), Duration.ofSeconds(timeoutSeconds)).run();
+      }
+      report(
+          new Report(trust.fingerprint(), cluster.nodes().size(), started, where.dir().toString()),
+          """
+          %d nodes are up, %d of them started now.
+            log        %s
+            gateway    %s
+            dashboard  %s/dashboard
+            files      %s"""
+              .formatted(
+                  cluster.nodes().size(),
+                  started,
+                  trust.nodes(Role.LOG).getFirst().url(),
+                  trust.nodes(Role.GATEWAY).getFirst().url(),
+                  trust.nodes(Role.WATCH).getFirst().url(),
+                  where.dir()));
+    }
+    return Exit.DONE;
+  }
+
+  private void prepare(Path dir) throws IOException {
+    if (!LocalCluster.exists(dir)) {
+      Terms terms = Terms.standard(deadlines.over(Timing.DEFAULT));
+      LocalCluster.create(dir, shape.over(Shape.DEFAULT), Hosts.LOOPBACK, terms);
+      return;
+    }
+    Trust trust = where.open(false).trust();
+    Timing fixed = trust.genesis().timing();
+    if (!deadlines.over(fixed).equals(fixed)) {
+      throw new Failure(
+          Exit.USAGE,
+          "this cluster's genesis has other deadlines",
+          "Leave those options out, or give another --dir.");
+    }
+    LocalCluster.grow(dir, shape.over(Shape.of(trust)));
+  }
+
+  private boolean chooseCrooked() {
+    boolean before = LocalCluster.wasCrooked(where.dir());
+    if (crooked == null || crooked == before) {
+      return before;
+    }
+    if (where.open(before).nodes(Role.LOG).stream().anyMatch(LocalNode::running)) {
+      throw new Failure(
+          Exit.USAGE, "the other kind of log is running", "Run `tallyway down` first.");
+    }
+    return crooked;
+  }
+}

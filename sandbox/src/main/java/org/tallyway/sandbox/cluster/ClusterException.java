@@ -1,0 +1,10 @@
+package org.tallyway.sandbox.cluster;
+
+/** The local cluster did not get where it was asked to. The message says what to do next. */
+public final class ClusterException extends RuntimeException {
+  private static final long serialVersionUID = 1;
+
+  ClusterException(String problem, String next) {
+    super(problem + ". " + next);
+  }
+}

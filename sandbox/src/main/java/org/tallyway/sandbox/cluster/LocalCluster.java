@@ -1,0 +1,175 @@
+package org.tallyway.sandbox.cluster;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.tallyway.replication.GroupMarker;
+import org.tallyway.runtime.ceremony.Joining;
+import org.tallyway.runtime.ceremony.Rehearsal;
+import org.tallyway.runtime.ceremony.Seat;
+import org.tallyway.runtime.ceremony.Terms;
+import org.tallyway.runtime.config.ConfigException;
+import org.tallyway.runtime.config.JsonFiles;
+import org.tallyway.runtime.config.NodeSettings;
+import org.tallyway.runtime.config.PartyDirectory;
+import org.tallyway.runtime.config.PrivateFiles;
+import org.tallyway.runtime.config.Role;
+import org.tallyway.runtime.config.Token;
+import org.tallyway.runtime.config.Tokens;
+import org.tallyway.runtime.config.Trust;
+
+/** A sandbox deployment's directory, and those of its nodes that belong on this machine. */
+public final class LocalCluster {
+  private final Path directory;
+  private final Trust trust;
+  private final boolean crooked;
+  private final List<LocalNode> nodes;
+
+  /**
+   * @param launcher the {@code tallyway} command that starts each node
+   * @param host the machine that this is, if the deployment has several
+   */
+  public LocalCluster(Path directory, Path launcher, boolean crooked, @Nullable String host) {
+    this.directory = directory;
+    this.crooked = crooked;
+    trust = Trust.read(new PartyDirectory(directory).trust());
+    if (!Files.isDirectory(PartyDirectory.within(directory, Rehearsal.OPERATOR).root())) {
+      throw new ConfigException(
+          directory,
+          "it is one party's directory, not a local cluster",
+          "Run each node with `tallyway node NAME`.");
+    }
+    List<String> hosts =
+        trust.nodes().stream().map(node -> node.httpAddress().host()).distinct().toList();
+    if (host == null ? hosts.size() > 1 : !hosts.contains(host)) {
+      throw new ConfigException(
+          "--host", "the deployment's machines are " + hosts, "Say which of them this is.");
+    }
+    nodes =
+        trust.nodes().stream()
+            .filter(node -> host == null || node.httpAddress().host().equals(host))
+            .map(node -> new LocalNode(directory, node, launcher, crooked))
+            .toList();
+  }
+
+  public static boolean exists(Path directory) {
+    return Files.exists(new PartyDirectory(directory).trust());
+  }
+
+  /** Whether the last {@code up} in this directory asked for the cheating log. */
+  public static boolean wasCrooked(Path directory) {
+    return Files.exists(ClusterFile.in(directory)) && ClusterFile.read(directory).crooked();
+  }
+
+  /** Runs the whole ceremony in a directory that holds no deployment. Starts nothing. */
+  public static Trust create(Path directory, Shape shape, Hosts hosts, Terms terms)
+      throws IOException {
+    PartyDirectory itself = new PartyDirectory(directory);
+    if (exists(directory)
+        || Files.exists(itself.card())
+        || !PartyDirectory.all(directory).equals(List.of(itself))) {
+      throw new ConfigException(
+          directory,
+          "it already holds a deployment's files",
+          "If its trust.json is lost, copy one from parties/operator. To start anew, give another --dir.");
+    }
+    List<Seat> seats = shape.seats(hosts);
+    if (hosts.equals(Hosts.LOOPBACK)) {
+      for (Seat seat : seats) {
+        Stream.concat(Stream.of(seat.http()), Stream.ofNullable(seat.peer()))
+            .forEach(
+                address ->
+                    LocalNode.requireFree(
+                        seat.name(), address, "Stop what uses it, or give another --port."));
+      }
+    }
+    return Rehearsal.run(directory, seats, terms, GroupMarker::write);
+  }
+
+  /** Brings a cluster on loopback to the wanted shape. Only the number of gateways can grow. */
+  public static void grow(Path directory, Shape wanted) {
+    PartyDirectory top = new PartyDirectory(directory);
+    Trust before = Trust.read(top.trust());
+    Shape now = Shape.of(before);
+    if (wanted.equals(now)) {
+      return;
+    }
+    if (wanted.gateways() < now.gateways()
+        || !wanted.equals(
+            new Shape(now.port(), wanted.gateways(), now.replicas(), now.lanes(), now.shards()))) {
+      throw new ConfigException(
+          directory,
+          "its cluster has --port %d --gateways %d --replicas %d --lanes %d --shards %d, and only gateways can be added"
+              .formatted(now.port(), now.gateways(), now.replicas(), now.lanes(), now.shards()),
+          "Leave those options out, or give another --dir.");
+    }
+    List<Seat> more =
+        wanted.seats(Hosts.LOOPBACK).stream()
+            .filter(seat -> seat.role() == Role.GATEWAY && before.node(seat.name()).isEmpty())
+            .toList();
+    publish(
+        directory, Joining.addNodes(PartyDirectory.within(directory, Rehearsal.PAYMENTS), more));
+  }
+
+  /** Gives a changed trust file to the directory, and to each party within it. */
+  public static void publish(Path directory, Trust trust) {
+    String text = JsonFiles.text(trust);
+    Stream.concat(PartyDirectory.all(directory).stream(), Stream.of(new PartyDirectory(directory)))
+        .forEach(party -> PrivateFiles.publish(party.trust(), text));
+  }
+
+  public Trust trust() {
+    return trust;
+  }
+
+  public List<LocalNode> nodes() {
+    return nodes;
+  }
+
+  public List<LocalNode> nodes(Role role) {
+    return nodes.stream().filter(local -> local.node().role() == role).toList();
+  }
+
+  /** Whether every node of the deployment belongs on this machine. */
+  public boolean whole() {
+    return nodes.size() == trust.nodes().size();
+  }
+
+  public String token(Token token) {
+    return Tokens.read(PartyDirectory.holding(directory, party -> party.token(token)).token(token))
+        .newest();
+  }
+
+  /** Writes {@code cluster.json} as things stand. */
+  public ClusterFile describe() {
+    Map<String, String> tokens = new TreeMap<>();
+    for (Token token : List.of(Token.LOG, Token.GATEWAY, Token.SANDBOX)) {
+      tokens.put(token.label(), token(token));
+    }
+    var file =
+        new ClusterFile(
+            JsonFiles.VERSION, crooked, tokens, nodes.stream().map(LocalCluster::entry).toList());
+    file.write(directory);
+    return file;
+  }
+
+  private static ClusterFile.Entry entry(LocalNode local) {
+    String name = local.node().name();
+    NodeSettings settings =
+        JsonFiles.read(local.files().settings(name), NodeSettings.class, "Restore it.");
+    return new ClusterFile.Entry(
+        name,
+        local.node().role(),
+        local.node().group(),
+        local.node().url(),
+        local.process().map(ProcessHandle::pid).orElse(null),
+        local.files().root().resolve(settings.dataDir()).toString(),
+        local.logFile().toString(),
+        local.command());
+  }
+}

@@ -1,0 +1,111 @@
+package org.tallyway.sandbox.cluster;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.lang.ProcessBuilder.Redirect;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.tallyway.runtime.config.Address;
+import org.tallyway.runtime.config.ConfigException;
+import org.tallyway.runtime.config.Node;
+import org.tallyway.runtime.config.NodeLock;
+import org.tallyway.runtime.config.PartyDirectory;
+import org.tallyway.runtime.config.PrivateFiles;
+import org.tallyway.runtime.config.Role;
+
+/** One node of a sandbox deployment, and the process that runs it, whoever started that. */
+public final class LocalNode {
+  private static final int LOG_TAIL_BYTES = 1500;
+
+  private final Path deployment;
+  private final Node node;
+  private final List<String> command;
+  private @Nullable Process started;
+
+  LocalNode(Path deployment, Node node, Path launcher, boolean crooked) {
+    this.deployment = deployment;
+    this.node = node;
+    String verb = crooked && node.role() == Role.LOG ? "crooked-log" : "node";
+    command = List.of(launcher.toString(), verb, node.name(), "--dir", files().root().toString());
+  }
+
+  public Node node() {
+    return node;
+  }
+
+  public PartyDirectory files() {
+    return PartyDirectory.within(deployment, node.party());
+  }
+
+  public List<String> command() {
+    return command;
+  }
+
+  public Path logFile() {
+    return deployment.resolve("logs").resolve(node.name() + ".log");
+  }
+
+  public Optional<ProcessHandle> process() {
+    return started != null && started.isAlive()
+        ? Optional.of(started.toHandle())
+        : NodeLock.holder(files(), node.name());
+  }
+
+  public boolean running() {
+    return process().isPresent();
+  }
+
+  /** Starts its process, which outlives this one. */
+  public void start() throws IOException {
+    PrivateFiles.createDirectory(deployment.resolve("logs"));
+    started =
+        new ProcessBuilder(command)
+            .directory(deployment.toFile())
+            .redirectErrorStream(true)
+            .redirectOutput(Redirect.appendTo(logFile().toFile()))
+            .start();
+    started.getOutputStream().close();
+  }
+
+  /** Fails, with the end of its log, if the process that {@link #start} made has ended. */
+  void requireStillRunning() throws IOException {
+    if (started != null && !started.isAlive()) {
+      throw new ClusterException(
+          node.name()
+              + " stopped. The end of "
+              + logFile()
+              + ":\n"
+              + logTail()
+              + "\nOther nodes may be running",
+          "Put that right and run `tallyway up` again, or stop them with `tallyway down`.");
+    }
+  }
+
+  /** Refuses, naming the port, if some other program listens where the node would. */
+  static void requireFree(String name, Address address, String fix) {
+    try (ServerSocket socket = new ServerSocket()) {
+      socket.setReuseAddress(true);
+      socket.bind(new InetSocketAddress(address.host(), address.port()));
+    } catch (IOException e) {
+      throw new ConfigException(
+          "port " + address.port(),
+          "%s cannot listen on %s (%s)".formatted(name, address, e.getMessage()),
+          fix);
+    }
+  }
+
+  private String logTail() throws IOException {
+    try (RandomAccessFile log = new RandomAccessFile(logFile().toFile(), "r")) {
+      byte[] tail = new byte[(int) Math.min(log.length(), LOG_TAIL_BYTES)];
+      log.seek(log.length() - tail.length);
+      log.readFully(tail);
+      return new String(tail, UTF_8).strip().indent(2).stripTrailing();
+    }
+  }
+}

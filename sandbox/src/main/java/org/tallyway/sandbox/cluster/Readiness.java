@@ -1,0 +1,60 @@
+package org.tallyway.sandbox.cluster;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.tallyway.runtime.Health;
+import org.tallyway.runtime.config.Node;
+import org.tallyway.runtime.http.HttpClient;
+import org.tallyway.runtime.http.HttpResult;
+import org.tallyway.runtime.http.Request;
+import org.tallyway.runtime.json.Json;
+import org.tallyway.runtime.json.JsonException;
+import org.tallyway.runtime.json.JsonValue;
+
+/**
+ * What one node said about itself.
+ *
+ * @param reachable whether it answered at all; if not, the health's detail says why
+ */
+public record Readiness(Node node, boolean reachable, Health health) {
+  private static final Duration TIMEOUT = Duration.ofSeconds(3);
+
+  /** Asks all the nodes at once, and waits for each to answer or time out. */
+  public static List<Readiness> ask(HttpClient http, List<Node> nodes) {
+    List<CompletableFuture<Readiness>> asked =
+        nodes.stream()
+            .map(
+                node ->
+                    http.send(Request.get(node.url(), "/health", TIMEOUT))
+                        .thenApply(result -> of(node, result)))
+            .toList();
+    return asked.stream().map(CompletableFuture::join).toList();
+  }
+
+  public boolean ready() {
+    return health.ready();
+  }
+
+  private static Readiness of(Node node, HttpResult result) {
+    return switch (result) {
+      case HttpResult.NotSent(String why) -> unreachable(node, why);
+      case HttpResult.Unknown(String why) -> unreachable(node, why);
+      case HttpResult.Answered(var response) -> {
+        try {
+          JsonValue body = Json.parse(response.body());
+          String detail = body.peekText("detail").orElse("");
+          yield new Readiness(
+              node, true, new Health(body.bool("ready"), body.bool("leader"), detail));
+        } catch (JsonException e) {
+          yield unreachable(
+              node, "its answer, HTTP " + response.status() + ", was no health report");
+        }
+      }
+    };
+  }
+
+  private static Readiness unreachable(Node node, String why) {
+    return new Readiness(node, false, new Health(false, false, why));
+  }
+}

@@ -1,0 +1,92 @@
+package org.tallyway.sandbox.cluster;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntFunction;
+import org.tallyway.protocol.genesis.Genesis;
+import org.tallyway.runtime.ceremony.Seat;
+import org.tallyway.runtime.config.Address;
+import org.tallyway.runtime.config.ConfigException;
+import org.tallyway.runtime.config.Role;
+import org.tallyway.runtime.config.Trust;
+
+/**
+ * How many nodes a sandbox deployment has, and where they listen.
+ *
+ * @param port the first of the {@value #PORTS} ports that it may use
+ */
+public record Shape(int port, int gateways, int replicas, int lanes, int shards) {
+  public static final int PORTS = 1000;
+  public static final Shape DEFAULT = new Shape(7000, 3, 3, 1, 1);
+
+  private static final int WATCHES = 2;
+  private static final int MAX_REPLICAS = 7;
+  private static final int FIRST_FREE_PORT = 1024;
+  private static final int LAST_PORT = 65_535;
+
+  // Offsets from the first port. A replicated role's peer ports follow its HTTP ports.
+  private static final int BOARD_AT = 0;
+  private static final int BOARD_SPAN = 10;
+  private static final int WATCH_AT = 20;
+  private static final int BANK_AT = 30;
+  private static final int LOG_AT = 100;
+  private static final int LEDGER_AT = 300;
+  private static final int GROUPS_SPAN = 100;
+  private static final int GATEWAY_AT = 500;
+
+  public Shape {
+    within("--port", port, FIRST_FREE_PORT, LAST_PORT + 1 - PORTS);
+    within("--gateways", gateways, 1, PORTS - GATEWAY_AT);
+    within("--replicas", replicas, 1, MAX_REPLICAS);
+    within("--lanes", lanes, 1, Math.min(Genesis.MAX_LANES, GROUPS_SPAN / replicas));
+    within("--shards", shards, 1, Math.min(Genesis.MAX_SHARDS, GROUPS_SPAN / replicas));
+  }
+
+  /** The shape that a sandbox deployment has now. */
+  public static Shape of(Trust trust) {
+    return new Shape(
+        trust.nodes(Role.BOARD).getFirst().httpAddress().port() - BOARD_AT,
+        trust.nodes(Role.GATEWAY).size(),
+        trust.group(Role.LOG, 0).size(),
+        trust.lanes(),
+        trust.shards());
+  }
+
+  public List<Seat> seats(Hosts hosts) {
+    var seats = new Seating(hosts);
+    seats.add(Role.BOARD, Genesis.PARTIES, BOARD_AT, BOARD_SPAN, i -> "board-" + i);
+    seats.add(Role.LOG, lanes * replicas, LOG_AT, GROUPS_SPAN, i -> replica("log", i));
+    seats.add(Role.LEDGER, shards * replicas, LEDGER_AT, GROUPS_SPAN, i -> replica("ledger", i));
+    seats.add(Role.GATEWAY, gateways, GATEWAY_AT, 0, i -> "gateway-" + i);
+    seats.add(Role.WATCH, WATCHES, WATCH_AT, 0, i -> "watch-" + i);
+    seats.add(Role.BANK, 1, BANK_AT, 0, _ -> "bank");
+    return List.copyOf(seats.all);
+  }
+
+  private String replica(String role, int index) {
+    return role + "-" + index / replicas + "-" + index % replicas;
+  }
+
+  private static void within(String option, int value, int least, int most) {
+    if (value < least || value > most) {
+      throw new ConfigException(
+          option, value + " is out of range", "Give " + least + " to " + most + ".");
+    }
+  }
+
+  private final class Seating {
+    private final Hosts hosts;
+    private final List<Seat> all = new ArrayList<>();
+
+    Seating(Hosts hosts) {
+      this.hosts = hosts;
+    }
+
+    void add(Role role, int count, int offset, int peerOffset, IntFunction<String> name) {
+      for (int i = 0; i < count; i++) {
+        Address http = new Address(hosts.hostOf(role, i, all.size()), port + offset + i);
+        all.add(Seat.of(name.apply(i), http, http.port() + peerOffset));
+      }
+    }
+  }
+}

@@ -1,0 +1,120 @@
+package org.tallyway.sandbox.cluster;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.tallyway.runtime.config.Role;
+import org.tallyway.runtime.http.HttpClient;
+
+/** Starts whichever of a cluster's nodes are not running, and waits until it can pay. */
+public final class Startup {
+  private static final Duration POLL = Duration.ofMillis(100);
+
+  /** Starting a JVM takes a core for a moment; more at once only slows the nodes already up. */
+  private static final int STARTS_AT_ONCE = Math.max(4, Runtime.getRuntime().availableProcessors());
+
+  private static final int NODES_NAMED = 5;
+
+  private final LocalCluster cluster;
+  private final HttpClient http;
+  private final Duration patience;
+
+  /**
+   * @param patience how long any one step may go without progress
+   */
+  public Startup(LocalCluster cluster, HttpClient http, Duration patience) {
+    this.cluster = cluster;
+    this.http = http;
+    this.patience = patience;
+  }
+
+  /**
+   * Returns how many nodes it started. On a machine that has only some of the nodes, it waits only
+   * until those listen, since the rest may not have been started yet.
+   */
+  public int run() throws IOException, InterruptedException {
+    List<LocalNode> stopped = cluster.nodes().stream().filter(node -> !node.running()).toList();
+    for (LocalNode local : stopped) {
+      Stream.concat(Stream.of(local.node().httpAddress()), Stream.ofNullable(local.node().peer()))
+          .forEach(
+              address ->
+                  LocalNode.requireFree(
+                      local.node().name(), address, "Stop what uses it, and run this again."));
+    }
+    try {
+      // Deadlines run as soon as the board does, so the log must be there to meet them.
+      start(stopped, Set.of(Role.LOG, Role.LEDGER, Role.BANK));
+      if (cluster.whole()) {
+        await(cluster.nodes(Role.LOG), Readiness::ready);
+      }
+      start(stopped, Set.of(Role.BOARD));
+      start(stopped, Set.of(Role.WATCH, Role.GATEWAY));
+      if (cluster.whole()) {
+        await(cluster.nodes(Role.BOARD), Readiness::ready);
+        new LogSwitch(cluster, http).resume(patience);
+        await(cluster.nodes(), Readiness::ready);
+      } else {
+        await(cluster.nodes(), Readiness::reachable);
+      }
+    } finally {
+      cluster.describe();
+    }
+    return stopped.size();
+  }
+
+  private void start(List<LocalNode> stopped, Set<Role> roles)
+      throws IOException, InterruptedException {
+    Deque<LocalNode> starting = new ArrayDeque<>();
+    for (LocalNode local : stopped) {
+      if (roles.contains(local.node().role())) {
+        if (starting.size() == STARTS_AT_ONCE) {
+          await(List.of(starting.remove()), Readiness::reachable);
+        }
+        local.start();
+        starting.add(local);
+      }
+    }
+  }
+
+  private void await(List<LocalNode> nodes, Predicate<Readiness> wanted)
+      throws IOException, InterruptedException {
+    List<LocalNode> waiting = new ArrayList<>(nodes);
+    long progressAt = System.nanoTime();
+    while (true) {
+      List<Readiness> unready =
+          Readiness.ask(http, waiting.stream().map(LocalNode::node).toList()).stream()
+              .filter(wanted.negate())
+              .toList();
+      if (waiting.removeIf(
+          local -> unready.stream().noneMatch(report -> report.node().equals(local.node())))) {
+        progressAt = System.nanoTime();
+      }
+      if (waiting.isEmpty()) {
+        return;
+      }
+      for (LocalNode local : cluster.nodes()) {
+        local.requireStillRunning();
+      }
+      if (System.nanoTime() - progressAt > patience.toNanos()) {
+        throw new ClusterException(
+            "still not ready after " + patience.toSeconds() + " s: " + describe(unready),
+            "The nodes are left running. See `tallyway status` and their logs, or run `tallyway down`.");
+      }
+      Thread.sleep(POLL);
+    }
+  }
+
+  private static String describe(List<Readiness> unready) {
+    return unready.stream()
+        .limit(NODES_NAMED)
+        .map(report -> report.node().name() + " (" + report.health().detail() + ")")
+        .collect(Collectors.joining(", ", "", unready.size() > NODES_NAMED ? " and others" : ""));
+  }
+}

@@ -1,0 +1,242 @@
+package org.tallyway.client.board;
+
+import static org.tallyway.protocol.wire.InvalidException.require;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.tallyway.client.board.wire.BoardCall;
+import org.tallyway.client.board.wire.BoardCalls;
+import org.tallyway.client.board.wire.BoardTransport;
+import org.tallyway.protocol.board.AccountOrder;
+import org.tallyway.protocol.board.Certificate;
+import org.tallyway.protocol.board.Checkpoint;
+import org.tallyway.protocol.board.Status;
+import org.tallyway.protocol.demand.Filing;
+import org.tallyway.protocol.evidence.Conviction;
+import org.tallyway.protocol.genesis.Genesis;
+import org.tallyway.protocol.genesis.Signed;
+import org.tallyway.protocol.merkle.Proven;
+import org.tallyway.protocol.window.WindowRecord;
+import org.tallyway.runtime.Loop;
+import org.tallyway.runtime.config.Node;
+import org.tallyway.runtime.config.Role;
+import org.tallyway.runtime.config.Trust;
+import org.tallyway.runtime.http.HttpClient;
+import org.tallyway.runtime.rpc.Rpc;
+
+/** The {@link BoardApi} over any transport. It stays with the node that last answered well. */
+public final class BoardClient implements BoardApi {
+  private final Genesis genesis;
+  private final Loop loop;
+  private final BoardTransport transport;
+
+  /** The last note verified in each lane, which most statuses repeat. */
+  private final Map<Integer, VerifiedNote> notes = new HashMap<>();
+
+  private @Nullable Certificate newest;
+  private int preferred;
+
+  private record VerifiedNote(String text, Checkpoint checkpoint) {}
+
+  /** {@code random} picks the first node to ask, so that many clients spread out. */
+  public BoardClient(Genesis genesis, Loop loop, BoardTransport transport, RandomGenerator random) {
+    this.genesis = genesis;
+    this.loop = loop;
+    this.transport = transport;
+    this.preferred = random.nextInt(Genesis.PARTIES);
+  }
+
+  /** For anyone. {@code http} must run on {@code loop}. */
+  public static BoardClient overHttp(Trust trust, Loop loop, HttpClient http) {
+    return new BoardClient(
+        trust.genesis(), loop, BoardTransport.overHttp(trust, http), new SplittableRandom());
+  }
+
+  /** For the log, whose seals and answers must not queue behind the public. */
+  public static BoardClient overPeerPort(Trust trust, Loop loop, Rpc rpc) {
+    List<String> nodes = trust.nodes(Role.BOARD).stream().map(Node::name).toList();
+    return new BoardClient(
+        trust.genesis(),
+        loop,
+        BoardTransport.overPeerPort(nodes, rpc, loop),
+        new SplittableRandom());
+  }
+
+  @Override
+  public CompletableFuture<Certified<List<String>>> status(
+      long leastHeight, boolean withCheckpoints) {
+    return call(
+        BoardCalls.STATUS,
+        leastHeight,
+        withCheckpoints,
+        (status, checkpoints) -> {
+          require(
+              checkpoints.size() == (withCheckpoints ? genesis.lanes() : 0),
+              "a checkpoint is missing");
+          for (int lane = 0; lane < checkpoints.size(); lane++) {
+            require(
+                verified(checkpoints.get(lane), lane).log().equals(status.lane(lane).log()),
+                "a checkpoint is not the status's");
+          }
+        });
+  }
+
+  @Override
+  public CompletableFuture<Certified<Funds>> funds() {
+    return call(
+        BoardCalls.FUNDS,
+        0,
+        true,
+        (status, funds) ->
+            require(
+                funds.hash().equals(status.balancesHash()),
+                "the funds are not under the certificate"));
+  }
+
+  @Override
+  public CompletableFuture<Certified<List<Proven<WindowRecord>>>> windows(
+      int lane, long from, int max) {
+    var page = new BoardCalls.Page(lane, from, Math.min(max, MAX_ITEMS));
+    return call(
+        BoardCalls.WINDOWS,
+        0,
+        page,
+        (status, records) -> ReplyChecks.page(records, page, status.lane(lane).records()));
+  }
+
+  @Override
+  public CompletableFuture<Certified<List<Proven<Conviction>>>> convictions(long from, int max) {
+    var page = new BoardCalls.Page(0, from, Math.min(max, MAX_ITEMS));
+    return call(
+        BoardCalls.CONVICTIONS,
+        0,
+        page,
+        (status, items) -> ReplyChecks.page(items, page, status.convictions()));
+  }
+
+  @Override
+  public CompletableFuture<Certified<OpenDemands>> openDemands(long cursor, int max) {
+    return call(
+        BoardCalls.OPEN_DEMANDS,
+        0,
+        new BoardCalls.Page(0, cursor, Math.min(max, MAX_ITEMS)),
+        (_, _) -> {});
+  }
+
+  @Override
+  public CompletableFuture<Certified<List<Progress>>> write(WindowWrite write) {
+    return call(
+        BoardCalls.WRITE,
+        0,
+        write,
+        (status, results) ->
+            ReplyChecks.each(
+                write.items(),
+                results,
+                (item, progress) ->
+                    require(
+                        !(progress instanceof Progress.Confirmed) || item.isShownBy(status),
+                        "the status does not show the write")));
+  }
+
+  @Override
+  public CompletableFuture<Certified<Progress>> order(Signed<AccountOrder> order) {
+    return call(BoardCalls.ORDER, 0, order, (_, _) -> {});
+  }
+
+  @Override
+  public CompletableFuture<Certified<List<Progress>>> demand(List<Filing> filings) {
+    return call(
+        BoardCalls.DEMAND,
+        0,
+        limited(filings),
+        (status, results) ->
+            ReplyChecks.each(
+                filings,
+                results,
+                (filing, progress) ->
+                    ReplyChecks.demand(filing.demand(), progress, status, genesis)));
+  }
+
+  @Override
+  public CompletableFuture<Certified<List<Progress>>> answer(List<DemandAnswer> answers) {
+    return call(
+        BoardCalls.ANSWER,
+        0,
+        limited(answers),
+        (_, results) -> ReplyChecks.each(answers, results, (_, _) -> {}));
+  }
+
+  @Override
+  public CompletableFuture<Certified<List<Progress>>> report(List<Report> reports) {
+    return call(
+        BoardCalls.REPORT,
+        0,
+        limited(reports),
+        (status, results) ->
+            ReplyChecks.each(
+                reports,
+                results,
+                (report, progress) -> ReplyChecks.report(report, progress, status, genesis)));
+  }
+
+  private <Q, R> CompletableFuture<Certified<R>> call(
+      BoardCall<Q, R> call, long leastHeight, Q request, BiConsumer<Status, R> check) {
+    return CompletableFuture.supplyAsync(
+            () -> Math.max(leastHeight, newestHeight()), loop::dispatch)
+        .thenCompose(
+            least ->
+                new NodeRace<>(
+                        loop,
+                        transport,
+                        call,
+                        call.asked().toBytes(new BoardCall.Asked<>(least, request)),
+                        body -> verified(call.answered().parse(body), least, check))
+                    .startAt(preferred))
+        .thenApply(
+            won -> {
+              preferred = won.node();
+              return won.reply();
+            });
+  }
+
+  private <R> Certified<R> verified(
+      Certified<R> reply, long leastHeight, BiConsumer<Status, R> check) {
+    require(reply.status().height() >= leastHeight, "the node is behind");
+    if (!reply.certificate().equals(newest)) {
+      reply.certificate().verify(genesis);
+    }
+    check.accept(reply.status(), reply.value());
+    if (reply.status().height() >= newestHeight()) {
+      newest = reply.certificate();
+    }
+    return reply;
+  }
+
+  private Checkpoint verified(String note, int lane) {
+    VerifiedNote last = notes.get(lane);
+    if (last == null || !last.text().equals(note)) {
+      last = new VerifiedNote(note, Checkpoint.verify(note, lane, genesis));
+      notes.put(lane, last);
+    }
+    return last.checkpoint();
+  }
+
+  private long newestHeight() {
+    return newest == null ? 0 : newest.status().height();
+  }
+
+  private static <T> List<T> limited(List<T> items) {
+    if (items.size() > MAX_ITEMS) {
+      throw new IllegalArgumentException(
+          "a call to the board holds at most " + MAX_ITEMS + " items");
+    }
+    return items;
+  }
+}

@@ -1,0 +1,95 @@
+package org.tallyway.client.board.wire;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Function;
+import org.tallyway.client.board.BoardApi;
+import org.tallyway.client.board.DemandAnswer;
+import org.tallyway.client.board.Funds;
+import org.tallyway.client.board.OpenDemands;
+import org.tallyway.client.board.Progress;
+import org.tallyway.client.board.Report;
+import org.tallyway.client.board.WindowWrite;
+import org.tallyway.protocol.board.AccountOrder;
+import org.tallyway.protocol.demand.Filing;
+import org.tallyway.protocol.evidence.Conviction;
+import org.tallyway.protocol.genesis.Genesis;
+import org.tallyway.protocol.genesis.Signed;
+import org.tallyway.protocol.merkle.Proven;
+import org.tallyway.protocol.window.WindowRecord;
+import org.tallyway.protocol.wire.Decoder;
+import org.tallyway.protocol.wire.Encoder;
+import org.tallyway.protocol.wire.Wire;
+
+/** The binary calls behind {@link BoardApi}. */
+public final class BoardCalls {
+  /** Longer than the 250 ms between an idle board's blocks. */
+  private static final Duration ONE_BLOCK = Duration.ofMillis(400);
+
+  private static final Duration ONE_WRITE = Duration.ofMillis(800);
+  private static final Duration BULK = Duration.ofSeconds(2);
+  private static final Duration JUDGEMENT = Duration.ofSeconds(4);
+  private static final int MAX_NOTE_BYTES = 2048;
+
+  /** A stretch of one of the board's lists. The lane matters only for windows. */
+  public record Page(int lane, long from, int max) implements Wire {
+    static Page decode(Decoder in) {
+      return new Page(Genesis.decodeLane(in), in.number(), in.number(BoardApi.MAX_ITEMS));
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      out.number(lane).number(from).number(max);
+    }
+  }
+
+  private static final Codec<Page> PAGE = Codec.of(Page::decode);
+  private static final Codec<List<Progress>> PROGRESS = listOf(Progress::decode);
+
+  /** The request says whether to include the checkpoints. */
+  public static final BoardCall<Boolean, List<String>> STATUS =
+      new BoardCall<>(
+          "status",
+          ONE_BLOCK,
+          Codec.FLAG,
+          new Codec<String>(Encoder::text, in -> in.text(MAX_NOTE_BYTES)).list(Genesis.MAX_LANES));
+
+  public static final BoardCall<Boolean, Funds> FUNDS =
+      new BoardCall<>(
+          "funds", ONE_BLOCK, new Codec<>((_, _) -> {}, _ -> true), Codec.of(Funds::decode));
+
+  public static final BoardCall<Page, List<Proven<WindowRecord>>> WINDOWS =
+      new BoardCall<>("windows", ONE_BLOCK, PAGE, listOf(WindowRecord::decodeProven));
+
+  public static final BoardCall<Page, List<Proven<Conviction>>> CONVICTIONS =
+      new BoardCall<>(
+          "convictions", BULK, PAGE, listOf(in -> Proven.decode(in, Conviction::decode)));
+
+  public static final BoardCall<Page, OpenDemands> OPEN_DEMANDS =
+      new BoardCall<>("open-demands", ONE_WRITE, PAGE, Codec.of(OpenDemands::decode));
+
+  public static final BoardCall<WindowWrite, List<Progress>> WRITE =
+      new BoardCall<>("write", ONE_WRITE, Codec.of(WindowWrite::decode), PROGRESS);
+
+  public static final BoardCall<Signed<AccountOrder>, Progress> ORDER =
+      new BoardCall<>(
+          "order",
+          JUDGEMENT,
+          Codec.of(in -> Signed.decode(in, AccountOrder::decode)),
+          Codec.of(Progress::decode));
+
+  public static final BoardCall<List<Filing>, List<Progress>> DEMAND =
+      new BoardCall<>("demand", BULK, listOf(Filing::decode), PROGRESS);
+
+  public static final BoardCall<List<DemandAnswer>, List<Progress>> ANSWER =
+      new BoardCall<>("answer", BULK, listOf(DemandAnswer::decode), PROGRESS);
+
+  public static final BoardCall<List<Report>, List<Progress>> REPORT =
+      new BoardCall<>("report", JUDGEMENT, listOf(Report::decode), PROGRESS);
+
+  private BoardCalls() {}
+
+  private static <T extends Wire> Codec<List<T>> listOf(Function<Decoder, T> read) {
+    return Codec.of(read).list(BoardApi.MAX_ITEMS);
+  }
+}

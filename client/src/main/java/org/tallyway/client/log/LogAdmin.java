@@ -1,0 +1,73 @@
+package org.tallyway.client.log;
+
+import java.net.URI;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import org.tallyway.runtime.http.HttpClient;
+import org.tallyway.runtime.http.HttpResult;
+import org.tallyway.runtime.http.Problem;
+import org.tallyway.runtime.http.Request;
+import org.tallyway.runtime.http.Response;
+import org.tallyway.runtime.json.Json;
+
+/**
+ * Pauses and resumes the whole log, through any of its nodes. Calls block, are safe to repeat, and
+ * throw a {@link Problem} if the token is refused.
+ */
+public final class LogAdmin {
+  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration POLL_PAUSE = Duration.ofMillis(50);
+
+  private final HttpClient http;
+  private final List<URI> nodes;
+  private final String token;
+
+  public LogAdmin(HttpClient http, List<URI> nodes, String token) {
+    this.http = http;
+    this.nodes = nodes;
+    this.token = token;
+  }
+
+  /** Pauses, and waits until all is sealed. Returns the last state seen, if any node gave one. */
+  public Optional<LogState> pause(Duration patience) throws InterruptedException {
+    return repeat("/v1/pause", LogState::sealed, patience);
+  }
+
+  /** Resumes, and waits until every lane issues. Returns the last state seen, if any. */
+  public Optional<LogState> resume(Duration patience) throws InterruptedException {
+    return repeat("/v1/resume", LogState::issuing, patience);
+  }
+
+  private Optional<LogState> repeat(String path, Predicate<LogState> done, Duration patience)
+      throws InterruptedException {
+    long deadline = System.nanoTime() + patience.toNanos();
+    Optional<LogState> last = Optional.empty();
+    int node = 0;
+    while (true) {
+      Optional<LogState> state = post(nodes.get(node % nodes.size()), path);
+      if (state.isPresent()) {
+        last = state;
+      } else {
+        node++;
+      }
+      if (state.filter(done).isPresent() || System.nanoTime() - deadline >= 0) {
+        return last;
+      }
+      Thread.sleep(POLL_PAUSE);
+    }
+  }
+
+  private Optional<LogState> post(URI node, String path) {
+    Request request = Request.post(node, path, Json.object(_ -> {}), REQUEST_TIMEOUT);
+    if (!(http.send(request.withToken(token)).join() instanceof HttpResult.Answered(Response reply))
+        || reply.status() >= 500) {
+      return Optional.empty();
+    }
+    if (reply.status() != 200) {
+      throw Problem.from(reply);
+    }
+    return Optional.of(LogState.read(Json.parse(reply.body())));
+  }
+}

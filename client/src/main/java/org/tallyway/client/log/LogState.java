@@ -1,0 +1,57 @@
+package org.tallyway.client.log;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import java.io.IOException;
+import java.util.List;
+import org.tallyway.runtime.json.Json;
+import org.tallyway.runtime.json.JsonValue;
+
+/** Where every lane stands, as its leader says. */
+public record LogState(List<LaneState> lanes) {
+  /**
+   * @param sealed whether it is paused with nothing open on the board, and nothing that can open
+   * @param obstacle why it gives out no slots, in a sentence; empty if it does
+   */
+  public record LaneState(
+      int lane, String leader, boolean paused, boolean sealed, String obstacle) {
+    public static LaneState read(JsonValue json) {
+      return new LaneState(
+          json.count("lane"),
+          json.text("leader"),
+          json.bool("paused"),
+          json.bool("sealed"),
+          json.text("obstacle"));
+    }
+
+    public static void write(JsonGenerator out, LaneState state) throws IOException {
+      out.writeStartObject();
+      out.writeNumberField("lane", state.lane);
+      out.writeStringField("leader", state.leader);
+      out.writeBooleanField("paused", state.paused);
+      out.writeBooleanField("sealed", state.sealed);
+      out.writeStringField("obstacle", state.obstacle);
+      out.writeEndObject();
+    }
+  }
+
+  public static LogState read(JsonValue json) {
+    return new LogState(json.list("lanes", LaneState::read));
+  }
+
+  public void writeFields(JsonGenerator out) throws IOException {
+    out.writeBooleanField("paused", lanes.stream().allMatch(LaneState::paused));
+    out.writeBooleanField("sealed", sealed());
+    out.writeBooleanField("issuing", issuing());
+    Json.writeList(out, "lanes", lanes, LaneState::write);
+  }
+
+  /** Whether the log can now be stopped for any length of time without missing a seal. */
+  public boolean sealed() {
+    return lanes.stream().allMatch(LaneState::sealed);
+  }
+
+  /** Whether any decision would get a receipt now. */
+  public boolean issuing() {
+    return lanes.stream().allMatch(lane -> lane.obstacle().isEmpty());
+  }
+}

@@ -13,5 +13,14 @@
       <groupId>org.tallyway</groupId>
       <artifactId>tallyway-runtime</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.rocksdb</groupId>
+      <artifactId>rocksdbjni</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.tallyway</groupId>
+      <artifactId>tallyway-testkit</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -67,7 +67,13 @@ public final class MerkleList<T extends Wire> implements Stored {
 
   /** The current size and root, with no read. */
   public TreeHead head() {
-    Frontier frontier = tree.frontier();
+    return headWith(List.of());
+  }
+
+  /** The head as it would be with more records. */
+  TreeHead headWith(List<T> more) {
+    Frontier frontier =
+        tree.frontierWith(more.stream().map(item -> Merkle.leaf(item.toBytes())).toList());
     return new TreeHead(frontier.size(), frontier.root());
   }
 

@@ -29,6 +29,8 @@ public final class SegmentedFile implements AutoCloseable {
   /** For streams whose front is dropped, since space comes back a whole file at a time. */
   public static final long SMALL_SEGMENT_BYTES = 32L << 20;
 
+  public static final String SUFFIX = ".seg";
+
   private final Directory directory;
   private final String name;
   private final long segmentBytes;
@@ -48,7 +50,8 @@ public final class SegmentedFile implements AutoCloseable {
     this.segmentBytes = segmentBytes;
     this.size = size;
     synced = size;
-    var pattern = Pattern.compile(Pattern.quote(name) + "-([0-7][0-9a-f]{15})\\.seg");
+    var pattern =
+        Pattern.compile(Pattern.quote(name) + "-([0-7][0-9a-f]{15})" + Pattern.quote(SUFFIX));
     try {
       for (String file : directory.names()) {
         var match = pattern.matcher(file);
@@ -198,6 +201,6 @@ public final class SegmentedFile implements AutoCloseable {
   }
 
   private String fileName(long start) {
-    return name + "-" + HexFormat.of().toHexDigits(start) + ".seg";
+    return name + "-" + HexFormat.of().toHexDigits(start) + SUFFIX;
   }
 }

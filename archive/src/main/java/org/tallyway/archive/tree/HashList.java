@@ -33,9 +33,13 @@ public final class HashList implements Stored {
     return frontier.size();
   }
 
-  /** The right edge, which needs no read. */
-  public Frontier frontier() {
-    return frontier;
+  /** The right edge as it would be with more leaves. It reads and changes nothing. */
+  public Frontier frontierWith(List<Hash> more) {
+    Frontier next = frontier;
+    for (Hash leaf : more) {
+      next = next.with(leaf);
+    }
+    return next;
   }
 
   public void append(List<Hash> leaves) {
@@ -48,11 +52,7 @@ public final class HashList implements Stored {
       }
       tiers.get(tier).append(roots);
     }
-    Frontier next = frontier;
-    for (Hash leaf : leaves) {
-      next = next.with(leaf);
-    }
-    frontier = next;
+    frontier = frontierWith(leaves);
   }
 
   /** The tree of the first {@code size} leaves, for one thread. */

@@ -1,6 +1,7 @@
 package org.tallyway.archive.tree;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.protocol.crypto.Hash;
@@ -18,14 +19,14 @@ public final class Tile {
   private final @Nullable Hash[] nodes = new Hash[2 * WIDTH];
 
   private final int stored;
-  private final IntFunction<Hash> blank;
+  private final @Nullable IntFunction<Hash> blank;
 
   /**
    * A tile of a tree that is filled up with a constant leaf.
    *
    * @param blank the hash of a subtree with nothing in it, by its height above the stored hashes
    */
-  public Tile(List<Hash> hashes, IntFunction<Hash> blank) {
+  public Tile(List<Hash> hashes, @Nullable IntFunction<Hash> blank) {
     stored = hashes.size();
     this.blank = blank;
     for (int i = 0; i < stored; i++) {
@@ -35,11 +36,7 @@ public final class Tile {
 
   /** A tile of a tree that ends where its hashes do. */
   public Tile(List<Hash> hashes) {
-    this(
-        hashes,
-        _ -> {
-          throw new IllegalArgumentException("that subtree lies beyond the tree's end");
-        });
+    this(hashes, null);
   }
 
   public Hash root() {
@@ -49,14 +46,22 @@ public final class Tile {
   /** The node that stands {@code height} levels above the stored hashes. */
   Hash hash(int height, int index) {
     if (index << height >= stored) {
-      return blank.apply(height);
+      return blank(height);
     }
     int at = (WIDTH >> height) + index;
     Hash node = nodes[at];
     if (node == null) {
-      node = Merkle.node(hash(height - 1, 2 * index), hash(height - 1, 2 * index + 1));
+      Hash left = hash(height - 1, 2 * index);
+      Hash right = hash(height - 1, 2 * index + 1);
+      // Most of a young counts tree is blank, and those nodes need no hashing.
+      boolean empty = left.equals(right) && blank != null && left.equals(blank(height - 1));
+      node = empty ? blank(height) : Merkle.node(left, right);
       nodes[at] = node;
     }
     return node;
+  }
+
+  private Hash blank(int height) {
+    return Objects.requireNonNull(blank, "that subtree lies beyond the tree's end").apply(height);
   }
 }

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -24,10 +25,9 @@ import org.tallyway.protocol.statement.StatementPage;
 import org.tallyway.protocol.window.WindowRecord;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.InvalidException;
+import org.tallyway.runtime.http.Failover;
 import org.tallyway.runtime.http.HttpClient;
-import org.tallyway.runtime.http.HttpResult;
 import org.tallyway.runtime.http.Request;
-import org.tallyway.runtime.http.Response;
 import org.tallyway.runtime.json.Json;
 import org.tallyway.runtime.json.JsonException;
 
@@ -44,7 +44,7 @@ public final class HttpArchive implements ArchiveApi {
   private final HttpClient http;
   private final Genesis genesis;
   private final IntFunction<List<URI>> serversOfLane;
-  private final Map<Integer, Integer> lastAnswered = new ConcurrentHashMap<>();
+  private final Map<Integer, AtomicInteger> lastAnswered = new ConcurrentHashMap<>();
   private volatile @Nullable Certificate lastVerified;
 
   /** Asks the given servers for each lane, at first in the given order. */
@@ -73,9 +73,7 @@ public final class HttpArchive implements ArchiveApi {
   @Override
   public CompletableFuture<Optional<EntryPage>> entries(
       WindowRecord window, int firstIndex, int limit) {
-    String path =
-        "%s?lane=%s&slot=%s&limit=%s"
-            .formatted(ArchivePaths.ENTRIES, window.lane(), window.firstSlot() + firstIndex, limit);
+    String path = ArchivePaths.entries(window.lane(), window.firstSlot() + firstIndex, limit);
     return ask(
         window.lane(),
         server -> Request.get(server, path, PAGE_TIMEOUT),
@@ -119,35 +117,17 @@ public final class HttpArchive implements ArchiveApi {
 
   private <T> CompletableFuture<Optional<T>> ask(
       int lane, Function<URI, Request> request, Function<byte[], T> read) {
-    List<URI> servers = serversOfLane.apply(lane);
-    int first = lastAnswered.getOrDefault(lane, 0);
-    CompletableFuture<Optional<T>> answer = CompletableFuture.completedFuture(Optional.empty());
-    for (int tried = 0; tried < servers.size(); tried++) {
-      int server = (first + tried) % servers.size();
-      answer =
-          answer.thenCompose(
-              found ->
-                  found.isPresent()
-                      ? CompletableFuture.completedFuture(found)
-                      : http.send(request.apply(servers.get(server)))
-                          .thenApply(
-                              result -> {
-                                Optional<T> sound = soundReply(result, read);
-                                sound.ifPresent(_ -> lastAnswered.put(lane, server));
-                                return sound;
-                              }));
-    }
-    return answer;
-  }
-
-  private static <T> Optional<T> soundReply(HttpResult result, Function<byte[], T> read) {
-    if (result instanceof HttpResult.Answered(Response response) && response.status() == 200) {
-      try {
-        return Optional.of(read.apply(response.body()));
-      } catch (InvalidException | JsonException falseReply) {
-        return Optional.empty();
-      }
-    }
-    return Optional.empty();
+    return Failover.first(
+        http,
+        serversOfLane.apply(lane),
+        lastAnswered.computeIfAbsent(lane, _ -> new AtomicInteger()),
+        request,
+        response -> {
+          try {
+            return Optional.of(read.apply(response.body()));
+          } catch (InvalidException | JsonException falseReply) {
+            return Optional.empty();
+          }
+        });
   }
 }

@@ -16,4 +16,9 @@ public final class ArchivePaths {
   public static final String BINARY = "application/octet-stream";
 
   private ArchivePaths() {}
+
+  /** The path and query for up to {@code limit} entries from a slot on. */
+  public static String entries(int lane, long slot, long limit) {
+    return ENTRIES + "?lane=" + lane + "&slot=" + slot + "&limit=" + limit;
+  }
 }

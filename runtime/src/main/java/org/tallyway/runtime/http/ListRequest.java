@@ -115,8 +115,13 @@ public final class ListRequest<T, R> {
    * connection's loop, so that a core's thread does not pay for it.
    */
   public void respond(List<R> results) {
+    exchange.loop().dispatch(() -> respondHere(results));
+  }
+
+  /** Like {@link #respond}, but writes the JSON on the calling thread: for large answers. */
+  public void respondHere(List<R> results) {
     Halt.check(results.size() == items.size(), "a list request needs one result for each item");
-    exchange.loop().dispatch(() -> exchange.guard(() -> exchange.respond(encode(results))));
+    exchange.guard(() -> exchange.respond(encode(results)));
   }
 
   private Response encode(List<R> results) {

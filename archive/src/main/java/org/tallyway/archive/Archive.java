@@ -1,0 +1,328 @@
+package org.tallyway.archive;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.tallyway.archive.counts.CountsJournal;
+import org.tallyway.archive.counts.CountsMap;
+import org.tallyway.archive.counts.Tally;
+import org.tallyway.archive.store.SegmentedFile;
+import org.tallyway.archive.store.Stored;
+import org.tallyway.archive.window.Misnumbered;
+import org.tallyway.archive.window.OrdinalIndex;
+import org.tallyway.archive.window.SealedWindow;
+import org.tallyway.archive.window.WindowStore;
+import org.tallyway.archive.window.WindowWriter;
+import org.tallyway.protocol.archive.RawEntry;
+import org.tallyway.protocol.board.Certificate;
+import org.tallyway.protocol.counts.CountProof;
+import org.tallyway.protocol.crypto.Hash;
+import org.tallyway.protocol.receipt.Entry;
+import org.tallyway.protocol.receipt.Leaf;
+import org.tallyway.protocol.window.Seal;
+import org.tallyway.protocol.window.WindowRecord;
+import org.tallyway.protocol.window.Windows;
+import org.tallyway.protocol.wire.Bytes;
+import org.tallyway.protocol.wire.InvalidException;
+import org.tallyway.runtime.Halt;
+import org.tallyway.runtime.store.DamagedException;
+import org.tallyway.runtime.store.Directory;
+import org.tallyway.runtime.store.DiskDirectory;
+import org.tallyway.runtime.store.KeyValue;
+import org.tallyway.runtime.store.RocksKeyValue;
+
+/**
+ * One lane's history: its entries, hashes and counts, and the board's records of its windows.
+ *
+ * <p>One thread at a time <b>writes</b>: it appends, closes windows, persists and exports. Seals
+ * and syncs run on the background executor, which should have two threads so that a sync never
+ * delays a seal. Any thread may read. Nothing is durable until {@link #persist}, and after a crash
+ * the archive opens exactly at a persisted point, so the owner must be able to append the rest
+ * again.
+ *
+ * <p>Whatever reads the disk throws {@link DamagedException} rather than return doubtful bytes.
+ */
+public final class Archive implements AutoCloseable {
+  /** The subdirectory that holds the key-value store. */
+  private static final String INDEX = "index";
+
+  /** Requests that began under the last certificates may still be proving counts. */
+  private static final int SPARE_COUNT_WINDOWS = 2;
+
+  private final int lane;
+  private final KeyValue index;
+  private final Executor background;
+  private final Bytes marker;
+  private final WindowStore windows;
+  private final CountsJournal journal;
+  private final CountsMap counts;
+  private final Mirror mirror;
+  private final OrdinalIndex byOrdinal;
+  private final Ordinals ordinals;
+  private final WindowWriter writer;
+  private final List<Stored> stored;
+  private final ReadWriteLock inUse = new ReentrantReadWriteLock();
+  private boolean closed;
+  private CompletableFuture<?> sealing = CompletableFuture.completedFuture(null);
+  private CompletableFuture<?> saving = CompletableFuture.completedFuture(null);
+
+  private Archive(int lane, Directory directory, KeyValue index, Executor background) {
+    this.lane = lane;
+    this.index = index;
+    this.background = background;
+    Manifest manifest = Manifest.load(lane, index, directory);
+    marker = manifest.marker();
+    windows = new WindowStore(directory, SegmentedFile.LARGE_SEGMENT_BYTES, manifest.windows());
+    journal = new CountsJournal(directory, SegmentedFile.SMALL_SEGMENT_BYTES, manifest.counts());
+    mirror = new Mirror(lane, directory, manifest.mirror());
+    stored = List.of(windows, journal, mirror);
+    long sealed = windows.sealedWindows();
+    counts = new CountsMap(journal, sealed);
+    if (sealed > 0 && !counts.root().equals(windows.sealed(sealed - 1).countsRoot())) {
+      throw new DamagedException("The stored counts do not give the last seal's counts root.");
+    }
+    byOrdinal = new OrdinalIndex(index, windows, counts);
+    var numbering = new Tally(counts);
+    ordinals = new Ordinals(numbering);
+    writer =
+        new WindowWriter(
+            windows,
+            new Tally(counts),
+            manifest.windows(),
+            leaf -> numbering.set(leaf.tag(), leaf.ordinal(), 0));
+  }
+
+  /** Opens or creates an archive, which takes over the store and closes it. */
+  public static Archive open(int lane, Directory directory, KeyValue index, Executor background) {
+    try {
+      return new Archive(lane, directory, index, background);
+    } catch (DamagedException | InvalidException unusable) {
+      index.close();
+      throw unusable;
+    }
+  }
+
+  /** Opens or creates an archive in a directory of its own, or opens an {@link #export}. */
+  public static Archive openOnDisk(int lane, Path path, Executor background) {
+    return open(lane, new DiskDirectory(path), RocksKeyValue.open(path.resolve(INDEX)), background);
+  }
+
+  public int lane() {
+    return lane;
+  }
+
+  /** The marker of the point at which the archive was opened. It is empty for a new archive. */
+  public byte[] marker() {
+    return marker.array();
+  }
+
+  /** The source of ordinals for a log. It goes on from the entries that the archive opened with. */
+  public Ordinals ordinals() {
+    return ordinals;
+  }
+
+  /** The window that takes the next entry. For the writer. */
+  public long openWindow() {
+    return writer.window();
+  }
+
+  /** How many of the open window's slots are used. For the writer. */
+  public int used() {
+    return writer.used();
+  }
+
+  /** The slot of the next entry, if the open window has room. For the writer. */
+  public long nextSlot() {
+    return Windows.firstSlot(openWindow()) + used();
+  }
+
+  /**
+   * Puts entries in the open window's next slots, with one write and no sync. Any bytes are taken.
+   *
+   * @return the well-formed leaves that do not carry their tag's next ordinal
+   */
+  public List<Misnumbered> append(List<RawEntry> entries) {
+    return writer.append(entries);
+  }
+
+  /**
+   * Hashes and counts a leaf without keeping its entry, to build a large tree on a small disk.
+   * Other slots stay provable, and this one is not served. Close the window before persisting.
+   */
+  public void appendHashOnly(Leaf leaf) {
+    writer.appendHashOnly(leaf);
+  }
+
+  /**
+   * Opens the next window at once, and seals this one in the background. Seals complete in order.
+   * Each waiting window holds about 150 bytes an entry, so do not run many ahead of them.
+   */
+  public CompletableFuture<Seal> closeWindow() {
+    WindowWriter.Closed ended = writer.close();
+    return afterSeals(() -> finish(ended));
+  }
+
+  /**
+   * Makes everything appended, closed and mirrored so far durable, in the background.
+   *
+   * @param marker what {@link #marker} gives if the archive is opened at this point; up to 1 MiB
+   */
+  public CompletableFuture<Void> persist(byte[] marker) {
+    return save(marker, () -> {});
+  }
+
+  /** Persists, then hard-links that point's files into a directory on the same file system. */
+  public CompletableFuture<Void> export(byte[] marker, Path target) {
+    return save(
+        marker,
+        () -> {
+          stored.forEach(part -> part.export(target));
+          index.checkpoint(target.resolve(INDEX));
+        });
+  }
+
+  /** How many windows this archive has sealed itself. */
+  public long sealedWindows() {
+    return windows.sealedWindows();
+  }
+
+  /** The number of accounts with a sealed entry. */
+  public long subjects() {
+    return counts.subjects();
+  }
+
+  /**
+   * What this archive worked out for one of its sealed windows, whatever the board's record says.
+   */
+  public Seal seal(long window) {
+    Objects.checkIndex(window, sealedWindows());
+    return sealOf(window, windows.sealed(window));
+  }
+
+  /** Up to {@code limit} entries from a slot on, within its window, whether sealed or not. */
+  public List<RawEntry> entries(long firstSlot, int limit) {
+    return windows.entries(firstSlot, limit);
+  }
+
+  /** The first sealed entry that raised a tag's count to this ordinal. */
+  public Optional<Entry> entry(Hash tag, long ordinal) {
+    return byOrdinal.entries(tag, ordinal, ordinal).stream().findFirst();
+  }
+
+  /** A count under this archive's own root for its newest sealed window, or for a recent one. */
+  public Optional<CountProof> countProof(Hash tag, long window) {
+    return counts.prove(tag, window);
+  }
+
+  /** How many of the board's window records are mirrored. */
+  public long mirroredWindows() {
+    return mirror.mark().windows();
+  }
+
+  /** The board's record of a window, if it is mirrored. */
+  public Optional<WindowRecord> record(long window) {
+    return window < mirroredWindows() ? Optional.of(mirror.records.get(window)) : Optional.empty();
+  }
+
+  /**
+   * Takes the board's records, from one thread at a time. The caller has verified all three
+   * arguments. Once the records reach a certificate's size, proofs are made under it. A closed
+   * archive ignores the call.
+   *
+   * @param checkpoint the signed note for the size that the certificate gives this lane
+   * @param records in order, from {@link #mirroredWindows} or earlier; they may stop short
+   * @throws InvalidException if the board has certified two histories; nothing is changed
+   */
+  public void mirror(Certificate certificate, String checkpoint, List<WindowRecord> records) {
+    whileOpen(
+        () -> {
+          mirror.add(new Mirror.Certified(certificate, checkpoint), records);
+          return Optional.empty();
+        });
+  }
+
+  /**
+   * Makes proofs under the newest certificate. The result is empty if there is none yet, or if the
+   * archive is closed: unlike the other reads, this one may race with {@link #close}.
+   */
+  public <T> Optional<T> prove(Function<Prover, Optional<T>> request) {
+    return whileOpen(
+        () ->
+            mirror
+                .mark()
+                .certified()
+                .map(certified -> new Prover(lane, certified, mirror, windows, counts, byOrdinal))
+                .flatMap(request));
+  }
+
+  /** Releases the files without persisting. No seal, persist or export may be running. */
+  @Override
+  public void close() {
+    inUse.writeLock().lock();
+    try {
+      closed = true;
+      stored.forEach(Stored::close);
+      index.close();
+    } finally {
+      inUse.writeLock().unlock();
+    }
+  }
+
+  private <T> Optional<T> whileOpen(Supplier<Optional<T>> step) {
+    inUse.readLock().lock();
+    try {
+      return closed ? Optional.empty() : step.get();
+    } finally {
+      inUse.readLock().unlock();
+    }
+  }
+
+  private Seal finish(WindowWriter.Closed ended) {
+    if (!ended.anchors().changes().isEmpty()) {
+      index.write(ended.anchors());
+    }
+    SealedWindow sealed = windows.seal(counts.seal(ended.counts()));
+    prove(Prover::countedWindow)
+        .ifPresent(window -> counts.forgetBefore(window - SPARE_COUNT_WINDOWS));
+    return sealOf(ended.window(), sealed);
+  }
+
+  private Seal sealOf(long window, SealedWindow sealed) {
+    return new Seal(lane, window, windows.reader(sealed).frontier(), sealed.countsRoot());
+  }
+
+  private CompletableFuture<Void> save(byte[] marker, Runnable then) {
+    Halt.check(marker.length <= Manifest.MAX_MARKER_BYTES, "an archive's marker is small");
+    Supplier<WindowStore.Mark> written = writer.mark();
+    CompletableFuture<Void> saved =
+        afterSeals(
+                () ->
+                    new Manifest(
+                        lane, written.get(), journal.mark(), mirror.mark(), Bytes.wrap(marker)))
+            .thenAcceptBothAsync(
+                saving,
+                (manifest, _) -> {
+                  stored.forEach(Stored::sync);
+                  manifest.save(index);
+                  journal.dropBefore(manifest.counts());
+                  then.run();
+                },
+                background);
+    saving = saved;
+    return saved;
+  }
+
+  /** A failure fails every later step too, so nothing is ever sealed or saved on top of one. */
+  private <T> CompletableFuture<T> afterSeals(Supplier<T> step) {
+    CompletableFuture<T> result = sealing.thenApplyAsync(_ -> step.get(), background);
+    sealing = result;
+    return result;
+  }
+}

@@ -1,0 +1,72 @@
+package org.tallyway.archive;
+
+import static org.tallyway.protocol.wire.InvalidException.require;
+
+import org.tallyway.archive.counts.CountsJournal;
+import org.tallyway.archive.store.SegmentedFile;
+import org.tallyway.archive.window.WindowStore;
+import org.tallyway.protocol.genesis.Genesis;
+import org.tallyway.protocol.wire.Bytes;
+import org.tallyway.protocol.wire.Decoder;
+import org.tallyway.protocol.wire.Encoder;
+import org.tallyway.protocol.wire.Wire;
+import org.tallyway.runtime.store.Batch;
+import org.tallyway.runtime.store.DamagedException;
+import org.tallyway.runtime.store.Directory;
+import org.tallyway.runtime.store.KeyValue;
+
+/**
+ * The point at which an archive opens. It is written only after the files that it measures are
+ * synced, and its version stands for the layout of them all.
+ *
+ * @param marker the owner's own bytes for this point
+ */
+record Manifest(
+    int lane, WindowStore.Mark windows, CountsJournal.Mark counts, Mirror.Mark mirror, Bytes marker)
+    implements Wire {
+  static final int MAX_MARKER_BYTES = 1 << 20;
+
+  private static final byte[] KEY = {'m'};
+
+  /** The stored manifest. A new archive gets one before it has any file. */
+  static Manifest load(int lane, KeyValue index, Directory directory) {
+    byte[] stored = index.get(KEY);
+    if (stored != null) {
+      Manifest manifest = Decoder.parse(stored, Manifest::decode);
+      require(manifest.lane == lane, "this archive belongs to lane " + manifest.lane);
+      return manifest;
+    }
+    if (directory.names().stream().anyMatch(name -> name.endsWith(SegmentedFile.SUFFIX))) {
+      throw new DamagedException("The archive has its segment files but has lost its index.");
+    }
+    var empty =
+        new Manifest(
+            lane,
+            WindowStore.Mark.EMPTY,
+            CountsJournal.Mark.EMPTY,
+            Mirror.Mark.EMPTY,
+            Bytes.wrap(new byte[0]));
+    empty.save(index);
+    return empty;
+  }
+
+  /** Blocks until this manifest, and all that was written to the index before it, is durable. */
+  void save(KeyValue index) {
+    index.write(new Batch().put(KEY, toBytes()));
+    index.flush();
+  }
+
+  @Override
+  public void encode(Encoder out) {
+    out.number(lane).put(windows).put(counts).put(mirror).bytes(marker);
+  }
+
+  private static Manifest decode(Decoder in) {
+    return new Manifest(
+        Genesis.decodeLane(in),
+        WindowStore.Mark.decode(in),
+        CountsJournal.Mark.decode(in),
+        Mirror.Mark.decode(in),
+        in.bytes(MAX_MARKER_BYTES));
+  }
+}

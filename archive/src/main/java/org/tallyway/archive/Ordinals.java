@@ -1,0 +1,27 @@
+package org.tallyway.archive;
+
+import org.tallyway.archive.counts.Tally;
+import org.tallyway.protocol.crypto.Hash;
+
+/**
+ * Numbers each account's decisions, ahead of their being appended. It belongs to one thread, which
+ * need not be the one that appends, and it never waits for a seal or the disk.
+ */
+public final class Ordinals {
+  private final Tally tally;
+
+  Ordinals(Tally tally) {
+    this.tally = tally;
+  }
+
+  /**
+   * Takes a tag's next ordinal. The caller owes an entry with it in that window, and windows may
+   * only rise.
+   */
+  public long next(long window, Hash tag) {
+    tally.advanceTo(window);
+    long ordinal = tally.get(tag).count() + 1;
+    tally.set(tag, ordinal, 0);
+    return ordinal;
+  }
+}

@@ -1,0 +1,221 @@
+package org.tallyway.archive;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.LongFunction;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.tallyway.archive.counts.CountsMap;
+import org.tallyway.archive.window.OrdinalIndex;
+import org.tallyway.archive.window.SealedWindow;
+import org.tallyway.archive.window.WindowReader;
+import org.tallyway.archive.window.WindowStore;
+import org.tallyway.protocol.archive.EntryPage;
+import org.tallyway.protocol.archive.RawEntry;
+import org.tallyway.protocol.board.Certificate;
+import org.tallyway.protocol.crypto.Hash;
+import org.tallyway.protocol.merkle.Merkle;
+import org.tallyway.protocol.merkle.Proven;
+import org.tallyway.protocol.merkle.Subtrees;
+import org.tallyway.protocol.receipt.Entry;
+import org.tallyway.protocol.statement.ProvenCount;
+import org.tallyway.protocol.statement.ProvenEntry;
+import org.tallyway.protocol.statement.ProvenLeaves;
+import org.tallyway.protocol.statement.StatementPage;
+import org.tallyway.protocol.window.WindowProof;
+import org.tallyway.protocol.window.WindowRecord;
+import org.tallyway.protocol.window.Windows;
+import org.tallyway.protocol.wire.Bytes;
+
+/**
+ * Proofs from one archive under one certificate. It keeps what it reads, so it serves one request
+ * on one thread.
+ *
+ * <p>It proves only what agrees with the board. A window whose leaves differ from the board's
+ * record is not served, and counts are given as of the newest window whose counts root agrees. An
+ * empty result means "not from this archive, now".
+ */
+public final class Prover {
+  /** A window that this archive and the board agree on. */
+  private record Agreed(WindowRecord record, WindowReader reader) {}
+
+  private final int lane;
+  private final Mirror.Certified certified;
+  private final long certifiedWindows;
+  private final long provableWindows;
+  private final Mirror mirror;
+  private final WindowStore windows;
+  private final CountsMap counts;
+  private final OrdinalIndex byOrdinal;
+  private final LongFunction<Proven<WindowRecord>> provenRecords;
+  private final Subtrees roots;
+  private @Nullable Agreed lastWindow;
+
+  Prover(
+      int lane,
+      Mirror.Certified certified,
+      Mirror mirror,
+      WindowStore windows,
+      CountsMap counts,
+      OrdinalIndex byOrdinal) {
+    this.lane = lane;
+    this.certified = certified;
+    this.mirror = mirror;
+    this.windows = windows;
+    this.counts = counts;
+    this.byOrdinal = byOrdinal;
+    certifiedWindows = certified.certificate().status().lane(lane).sealedWindows();
+    provableWindows = Math.min(certifiedWindows, windows.sealedWindows());
+    provenRecords = mirror.records.prover(certifiedWindows);
+    roots = mirror.roots.view(certifiedWindows);
+  }
+
+  public Certificate certificate() {
+    return certified.certificate();
+  }
+
+  /** How many windows are both sealed here and under the certificate. */
+  public long provableWindows() {
+    return provableWindows;
+  }
+
+  public Optional<SlotProof> slot(long slot) {
+    long window = Windows.windowOf(slot);
+    int index = Windows.indexOf(slot);
+    return agreed(window)
+        .flatMap(
+            agreed ->
+                agreed
+                    .reader()
+                    .leaf(index)
+                    .map(leaf -> slotProof(window, leaf, agreed.reader().path(index))));
+  }
+
+  /** The leaves at some indexes of one window, which must rise. */
+  public Optional<ProvenLeaves> leaves(long window, List<Integer> indexes) {
+    return agreed(window)
+        .flatMap(
+            agreed -> {
+              var leaves = new ArrayList<WindowProof.Placed>(indexes.size());
+              for (int index : indexes) {
+                Optional<Bytes> leaf = agreed.reader().leaf(index);
+                if (leaf.isEmpty()) {
+                  return Optional.empty();
+                }
+                leaves.add(new WindowProof.Placed(index, leaf.get()));
+              }
+              return Optional.of(proven(agreed, leaves));
+            });
+  }
+
+  /** From 1 to {@code limit} entries of one window, starting at a used slot. */
+  public Optional<EntryPage> entries(long firstSlot, int limit) {
+    int first = Windows.indexOf(firstSlot);
+    return agreed(Windows.windowOf(firstSlot))
+        .flatMap(
+            agreed -> {
+              List<RawEntry> entries = agreed.reader().entries(first, limit);
+              if (entries.isEmpty()) {
+                return Optional.empty();
+              }
+              List<WindowProof.Placed> leaves =
+                  IntStream.range(0, entries.size())
+                      .mapToObj(i -> new WindowProof.Placed(first + i, entries.get(i).leaf()))
+                      .toList();
+              return Optional.of(
+                  new EntryPage(
+                      agreed.reader().prove(leaves),
+                      entries.stream().map(RawEntry::body).toList()));
+            });
+  }
+
+  /**
+   * A tag's entries with ordinals from {@code first} to {@code last}, as far as they are provable.
+   */
+  public List<ProvenEntry> entries(Hash tag, long first, long last) {
+    var proven = new ArrayList<ProvenEntry>();
+    for (Entry entry : byOrdinal.entries(tag, first, last)) {
+      long slot = entry.leaf().slot();
+      var leaves = List.of(new WindowProof.Placed(Windows.indexOf(slot), entry.leaf().bytes()));
+      agreed(Windows.windowOf(slot))
+          .ifPresent(agreed -> proven.add(new ProvenEntry(proven(agreed, leaves), entry.body())));
+    }
+    return proven;
+  }
+
+  /** A tag's count as of the newest window whose counts root is the board's. */
+  public Optional<ProvenCount> count(Hash tag) {
+    return countedWindow()
+        .flatMap(
+            window ->
+                counts
+                    .prove(tag, window)
+                    .map(proof -> new ProvenCount(provenRecords.apply(window), proof)));
+  }
+
+  /**
+   * A tag's count, and its entries among the {@code limit} ordinals from {@code first} on. An entry
+   * beyond the count is shown too: it was sealed under a counts root that this archive disputes.
+   */
+  public Optional<StatementPage> statement(Hash tag, long first, int limit) {
+    if (certifiedWindows == 0) {
+      return Optional.of(new StatementPage(certificate(), lane, Optional.empty(), List.of()));
+    }
+    return count(tag)
+        .map(
+            count ->
+                new StatementPage(
+                    certificate(),
+                    lane,
+                    Optional.of(count),
+                    entries(tag, first, first + limit - 1)));
+  }
+
+  /**
+   * The RFC 6962 proof that the lane's first {@code newer} windows extend its first {@code older}.
+   */
+  public Optional<List<Hash>> consistency(long older, long newer) {
+    return newer > certifiedWindows
+        ? Optional.empty()
+        : Optional.of(Merkle.consistencyPath(older, newer, roots));
+  }
+
+  /** The newest recent window whose counts root this archive and the board agree on. */
+  Optional<Long> countedWindow() {
+    long oldest = Math.max(0, windows.sealedWindows() - 1 - CountsMap.MAX_UNDONE_WINDOWS);
+    for (long window = provableWindows() - 1; window >= oldest; window--) {
+      if (windows.sealed(window).countsRoot().equals(mirror.records.get(window).countsRoot())) {
+        return Optional.of(window);
+      }
+    }
+    return Optional.empty();
+  }
+
+  private SlotProof slotProof(long window, Bytes leaf, List<Hash> withinWindow) {
+    var path = new ArrayList<>(withinWindow);
+    path.addAll(Merkle.inclusionPath(window, certifiedWindows, roots));
+    return new SlotProof(leaf, path, Windows.firstSlot(certifiedWindows), certified.checkpoint());
+  }
+
+  private ProvenLeaves proven(Agreed window, List<WindowProof.Placed> leaves) {
+    return new ProvenLeaves(
+        provenRecords.apply(window.record().window()), window.reader().prove(leaves));
+  }
+
+  private Optional<Agreed> agreed(long window) {
+    if (lastWindow != null && lastWindow.record().window() == window) {
+      return Optional.of(lastWindow);
+    }
+    if (window >= provableWindows()) {
+      return Optional.empty();
+    }
+    WindowRecord record = mirror.records.get(window);
+    SealedWindow sealed = windows.sealed(window);
+    if (!sealed.hasLeavesOf(record)) {
+      return Optional.empty();
+    }
+    lastWindow = new Agreed(record, windows.reader(sealed));
+    return Optional.of(lastWindow);
+  }
+}

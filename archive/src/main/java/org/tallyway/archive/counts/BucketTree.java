@@ -1,0 +1,116 @@
+package org.tallyway.archive.counts;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.tallyway.archive.tree.Tile;
+import org.tallyway.archive.tree.TiledTree;
+import org.tallyway.protocol.counts.CountsTree;
+import org.tallyway.protocol.crypto.Hash;
+import org.tallyway.protocol.merkle.Merkle;
+
+/** The hashes over the buckets, in tiles that are changed in place. The caller does the locking. */
+final class BucketTree {
+  private static final int TIERS = CountsTree.DEPTH / Tile.HEIGHT;
+  private static final int HASH_LONGS = 4;
+
+  /** Hashes for some nodes of one tier, by rising index. */
+  static final class Nodes {
+    private final int[] indexes;
+    private final long[] hashes;
+    private int size;
+
+    Nodes(int capacity) {
+      indexes = new int[capacity];
+      hashes = new long[capacity * HASH_LONGS];
+    }
+
+    void add(int index, Hash hash) {
+      indexes[size] = index;
+      Rows.putTag(hashes, size++ * HASH_LONGS, hash);
+    }
+
+    private Hash or(int index, Hash otherwise) {
+      int found = Arrays.binarySearch(indexes, 0, size, index);
+      return found < 0 ? otherwise : Rows.tag(hashes, found * HASH_LONGS);
+    }
+  }
+
+  /** The hashes that one update replaced, by tier. */
+  record Replaced(List<Nodes> tiers) {}
+
+  private final List<SparseArray> tiers =
+      IntStream.range(0, TIERS).mapToObj(tier -> new SparseArray(tilesIn(tier))).toList();
+  private Hash root = CountsTree.EMPTY_ROOT;
+
+  Hash root() {
+    return root;
+  }
+
+  /** Takes new hashes for some buckets. The argument becomes part of the result. */
+  Replaced update(Nodes buckets) {
+    var replaced = new ArrayList<Nodes>();
+    Nodes nodes = buckets;
+    for (int tier = 0; tier < TIERS; tier++) {
+      replaced.add(nodes);
+      nodes = swap(tier, nodes);
+    }
+    root = nodes.or(0, root);
+    return new Replaced(replaced);
+  }
+
+  /** The path from a bucket, as it was before some updates, which are given newest first. */
+  List<Hash> path(int bucket, List<Replaced> undone) {
+    return Merkle.inclusionPath(
+        bucket,
+        CountsTree.BUCKETS,
+        new TiledTree((tier, index) -> tile(tier, (int) index, undone)));
+  }
+
+  /** Exchanges the nodes' hashes for the stored ones, and returns the changed tiles' roots. */
+  private Nodes swap(int tier, Nodes nodes) {
+    var above = new Nodes(Math.min(nodes.size, tilesIn(tier)));
+    for (int i = 0; i < nodes.size; ) {
+      int index = nodes.indexes[i] / Tile.WIDTH;
+      long[] stored = stored(tier, index);
+      tiers.get(tier).set(index, stored);
+      for (; i < nodes.size && nodes.indexes[i] / Tile.WIDTH == index; i++) {
+        int at = nodes.indexes[i] % Tile.WIDTH * HASH_LONGS;
+        Hash old = Rows.tag(stored, at);
+        System.arraycopy(nodes.hashes, i * HASH_LONGS, stored, at, HASH_LONGS);
+        Rows.putTag(nodes.hashes, i * HASH_LONGS, old);
+      }
+      above.add(index, tile(tier, index, List.of()).root());
+    }
+    return above;
+  }
+
+  private Tile tile(int tier, int index, List<Replaced> undone) {
+    long[] stored = stored(tier, index);
+    var hashes = new ArrayList<Hash>(Tile.WIDTH);
+    for (int i = 0; i < Tile.WIDTH; i++) {
+      Hash hash = Rows.tag(stored, i * HASH_LONGS);
+      for (Replaced update : undone) {
+        hash = update.tiers().get(tier).or(index * Tile.WIDTH + i, hash);
+      }
+      hashes.add(hash);
+    }
+    return new Tile(hashes, height -> CountsTree.emptySubtree(tier * Tile.HEIGHT + height));
+  }
+
+  private long[] stored(int tier, int index) {
+    long[] stored = tiers.get(tier).get(index);
+    if (stored.length == 0) {
+      stored = new long[Tile.WIDTH * HASH_LONGS];
+      for (int at = 0; at < stored.length; at += HASH_LONGS) {
+        Rows.putTag(stored, at, CountsTree.emptySubtree(tier * Tile.HEIGHT));
+      }
+    }
+    return stored;
+  }
+
+  private static int tilesIn(int tier) {
+    return CountsTree.BUCKETS >> ((tier + 1) * Tile.HEIGHT);
+  }
+}

@@ -1,0 +1,197 @@
+package org.tallyway.archive.serve;
+
+import static org.tallyway.protocol.wire.InvalidException.require;
+
+import java.net.URI;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import org.tallyway.archive.Archive;
+import org.tallyway.archive.Prover;
+import org.tallyway.protocol.archive.ArchivePaths;
+import org.tallyway.protocol.archive.CertifiedLeaves;
+import org.tallyway.protocol.archive.EntryPage;
+import org.tallyway.protocol.archive.LeavesRequest;
+import org.tallyway.protocol.board.Status;
+import org.tallyway.protocol.crypto.Hash;
+import org.tallyway.protocol.decision.Passbook;
+import org.tallyway.protocol.statement.StatementPage;
+import org.tallyway.protocol.window.Windows;
+import org.tallyway.protocol.wire.Bytes;
+import org.tallyway.protocol.wire.Decoder;
+import org.tallyway.protocol.wire.Wire;
+import org.tallyway.runtime.NodeContext;
+import org.tallyway.runtime.config.Node;
+import org.tallyway.runtime.config.Role;
+import org.tallyway.runtime.http.Exchange;
+import org.tallyway.runtime.http.Problem;
+import org.tallyway.runtime.http.Response;
+import org.tallyway.runtime.http.Routes;
+import org.tallyway.runtime.json.Json;
+import org.tallyway.runtime.json.JsonValue;
+import org.tallyway.runtime.store.DamagedException;
+
+/** Proofs, statements and entries over HTTP. Anyone may ask, and every answer proves itself. */
+public final class ArchiveRoutes {
+  private static final Set<String> STATEMENT_FIELDS =
+      Set.of("token", "lane", "from_ordinal", "limit");
+
+  /** Far more than a statement request needs. */
+  private static final int MAX_STATEMENT_REQUEST_BYTES = 4096;
+
+  private final Shelf shelf;
+  private final Forwarder forwarder;
+
+  public ArchiveRoutes(Shelf shelf, Forwarder forwarder) {
+    this.shelf = shelf;
+    this.forwarder = forwarder;
+  }
+
+  /**
+   * The routes of a log node or a watch, with reader threads of their own. A log node forwards what
+   * it does not hold to the lane's other nodes. A watch answers only from its own copy.
+   *
+   * @see Shelf#Shelf
+   */
+  public static ArchiveRoutes forNode(
+      NodeContext node,
+      IntFunction<Optional<Archive>> archives,
+      Consumer<DamagedException> onDamage) {
+    Node self = node.config().self();
+    int threads = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, 8);
+    IntFunction<List<URI>> others =
+        lane ->
+            node.trust().group(Role.LOG, lane).stream()
+                .filter(other -> self.role() == Role.LOG && !other.name().equals(self.name()))
+                .map(Node::url)
+                .toList();
+    return new ArchiveRoutes(
+        new Shelf(node.trust().lanes(), archives, node.newWorkers("proofs", threads), onDamage),
+        new Forwarder(node.httpClient(node.newLoop("proofs-forward")), others));
+  }
+
+  public void addTo(Routes routes) {
+    var proofs = new ProofsRoute(shelf, forwarder);
+    routes.post(ArchivePaths.PROOFS, Routes.Access.PUBLIC, shelf.reading(proofs::handle));
+    routes.post(ArchivePaths.STATEMENTS, Routes.Access.PUBLIC, shelf.reading(this::statement));
+    routes.post(ArchivePaths.LEAVES, Routes.Access.PUBLIC, shelf.reading(this::leaves));
+    routes.get(ArchivePaths.ENTRIES, Routes.Access.PUBLIC, shelf.reading(this::entries));
+    routes.get(ArchivePaths.CONSISTENCY, Routes.Access.PUBLIC, shelf.reading(this::consistency));
+  }
+
+  private void statement(Exchange exchange) {
+    if (exchange.body().length > MAX_STATEMENT_REQUEST_BYTES) {
+      throw Problem.tooLarge("A statement request is one small object.");
+    }
+    JsonValue asked = Json.parse(exchange.body()).only(STATEMENT_FIELDS);
+    byte[] token = asked.bytes("token");
+    require(token.length == Hash.BYTES, "'token' must be a look-up token: 32 bytes in base64.");
+    Hash tag = Passbook.tagOf(Hash.of(token));
+    int lane = shelf.lane(numberOr(asked, "lane", 0));
+    long first = numberOr(asked, "from_ordinal", 1);
+    require(first >= 1 && first <= Decoder.MAX_NUMBER, "'from_ordinal' counts from 1.");
+    long wanted = numberOr(asked, "limit", StatementPage.MAX_ENTRIES);
+    require(wanted >= 0, "'limit' must be zero or more.");
+    int limit = (int) Math.min(wanted, StatementPage.MAX_ENTRIES);
+    answer(
+        exchange,
+        lane,
+        ArchivePaths.STATEMENTS,
+        prover -> prover.statement(tag, first, limit).map(page -> describe(page, first + limit)));
+  }
+
+  private void leaves(Exchange exchange) {
+    LeavesRequest asked = Decoder.parse(exchange.body(), LeavesRequest::decode);
+    answer(
+        exchange,
+        shelf.lane(asked.lane()),
+        ArchivePaths.LEAVES,
+        prover ->
+            prover
+                .leaves(asked.window(), asked.indexes())
+                .map(leaves -> binary(new CertifiedLeaves(prover.certificate(), leaves))));
+  }
+
+  private void entries(Exchange exchange) {
+    int lane = shelf.lane(exchange.number("lane"));
+    long slot = exchange.number("slot");
+    long limit = Math.min(exchange.number("limit", EntryPage.MAX_ENTRIES), EntryPage.MAX_ENTRIES);
+    require(limit > 0, "'limit' must be 1 or more.");
+    answer(
+        exchange,
+        lane,
+        ArchivePaths.entries(lane, slot, limit),
+        prover -> prover.entries(slot, (int) limit).map(ArchiveRoutes::binary));
+  }
+
+  private void consistency(Exchange exchange) {
+    int lane = shelf.lane(exchange.number("lane"));
+    long from = exchange.number("from");
+    long to = exchange.number("to");
+    require(
+        from > 0 && from <= to && Windows.indexOf(from) == 0 && Windows.indexOf(to) == 0,
+        "'from' and 'to' must be the sizes of two checkpoints, the smaller first, and above 0.");
+    answer(
+        exchange,
+        lane,
+        ArchivePaths.CONSISTENCY + "?lane=" + lane + "&from=" + from + "&to=" + to,
+        prover ->
+            prover
+                .consistency(Windows.windowOf(from), Windows.windowOf(to))
+                .map(path -> Response.json(out -> ProofsRoute.writePath(out, path))));
+  }
+
+  private void answer(
+      Exchange exchange, int lane, String path, Function<Prover, Optional<Response>> here) {
+    CompletableFuture<Optional<Response>> reply =
+        shelf.holds(lane)
+            ? CompletableFuture.completedFuture(shelf.prove(lane, here))
+            : forwarder
+                .ask(exchange, lane, path, exchange.body())
+                .thenApply(ArchiveRoutes::relayed);
+    reply.thenAccept(response -> exchange.respond(response.orElseGet(ArchiveRoutes::notNow)));
+  }
+
+  private static Optional<Response> relayed(Optional<Response> reply) {
+    return reply.map(
+        theirs ->
+            ArchivePaths.BINARY.equals(theirs.header("content-type"))
+                ? Response.of(200, ArchivePaths.BINARY, theirs.body())
+                : Response.json(200, theirs.body()));
+  }
+
+  private static Response notNow() {
+    return Problem.unavailable(
+            "This node cannot prove that now: it may not be sealed yet. Try again, or ask another.")
+        .response();
+  }
+
+  private static Response binary(Wire value) {
+    return Response.of(200, ArchivePaths.BINARY, value.toBytes());
+  }
+
+  /** The page, and beside it what a reader needs to ask for the next. */
+  private static Response describe(StatementPage page, long nextOrdinal) {
+    Status status = page.certificate().status();
+    long count = page.count().map(proven -> proven.proof().count()).orElse(0L);
+    return Response.json(
+        out -> {
+          out.writeNumberField("lane", page.lane());
+          out.writeNumberField("lanes", status.lanes().size());
+          out.writeNumberField("count", count);
+          out.writeNumberField("entries", page.entries().size());
+          if (nextOrdinal <= count) {
+            out.writeNumberField("next_ordinal", nextOrdinal);
+          }
+          out.writeStringField("page", Bytes.wrap(page.toBytes()).base64());
+        });
+  }
+
+  private static long numberOr(JsonValue object, String field, long ifAbsent) {
+    return object.get(field).isPresent() ? object.number(field) : ifAbsent;
+  }
+}

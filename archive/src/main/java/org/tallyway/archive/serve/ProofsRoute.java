@@ -1,0 +1,185 @@
+package org.tallyway.archive.serve;
+
+import static org.tallyway.protocol.wire.InvalidException.require;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
+import org.tallyway.archive.SlotProof;
+import org.tallyway.protocol.archive.ArchivePaths;
+import org.tallyway.protocol.crypto.Hash;
+import org.tallyway.protocol.window.Windows;
+import org.tallyway.protocol.wire.Bytes;
+import org.tallyway.protocol.wire.Decoder;
+import org.tallyway.runtime.http.Exchange;
+import org.tallyway.runtime.http.ListRequest;
+import org.tallyway.runtime.http.Results;
+import org.tallyway.runtime.json.Json;
+import org.tallyway.runtime.json.JsonValue;
+
+/** {@code POST /v1/proofs}: RFC 6962 proofs in JSON, for slots of any lanes. */
+final class ProofsRoute {
+  private record Slot(int lane, long slot) {}
+
+  private sealed interface Result {}
+
+  private record Sealed(SlotProof proof) implements Result {}
+
+  private record Invalid(String detail) implements Result {}
+
+  private enum NotNow implements Result {
+    NOT_SEALED("not_sealed", "The slot's window is not sealed yet, as far as this node knows."),
+    UNAVAILABLE("unavailable", "This node cannot prove that slot now; another one may.");
+
+    private final String reason;
+    private final String detail;
+
+    NotNow(String reason, String detail) {
+      this.reason = reason;
+      this.detail = detail;
+    }
+  }
+
+  private static final String FIELD = "slots";
+  private static final String SEALED = "sealed";
+  private static final Set<String> SLOT_FIELDS = Set.of("lane", "slot");
+
+  /** About half the time between seals. */
+  private static final long RETRY_AFTER_MILLIS = 500;
+
+  /** A prover keeps the tiles that it reads, so a long request uses several in turn. */
+  private static final int SLOTS_PER_PROVER = 512;
+
+  private final Shelf shelf;
+  private final Forwarder forwarder;
+  private final ListRequest.Form<Slot, Result> form;
+
+  ProofsRoute(Shelf shelf, Forwarder forwarder) {
+    this.shelf = shelf;
+    this.forwarder = forwarder;
+    form =
+        new ListRequest.Form<>(
+            FIELD, this::readSlot, (_, detail) -> new Invalid(detail), ProofsRoute::write);
+  }
+
+  void handle(Exchange exchange) {
+    ListRequest<Slot, Result> request = form.read(exchange);
+    Map<Integer, List<Slot>> byLane =
+        request.items().stream()
+            .distinct()
+            .sorted(Comparator.comparingLong(Slot::slot))
+            .collect(Collectors.groupingBy(Slot::lane));
+    Map<Slot, Result> results = new ConcurrentHashMap<>();
+    var forwarded = new ArrayList<CompletableFuture<?>>();
+    byLane.forEach(
+        (lane, slots) -> {
+          if (shelf.holds(lane)) {
+            slots.stream()
+                .gather(Gatherers.windowFixed(SLOTS_PER_PROVER))
+                .forEach(some -> proveHere(lane, some, results));
+          } else {
+            forwarded.add(forward(exchange, lane, slots, results));
+          }
+        });
+    CompletableFuture.allOf(forwarded.toArray(CompletableFuture[]::new))
+        .whenComplete(
+            (_, _) ->
+                request.respondHere(
+                    request.items().stream()
+                        .map(slot -> results.getOrDefault(slot, NotNow.UNAVAILABLE))
+                        .toList()));
+  }
+
+  private void proveHere(int lane, List<Slot> slots, Map<Slot, Result> results) {
+    shelf.prove(
+        lane,
+        prover -> {
+          for (Slot slot : slots) {
+            if (Windows.windowOf(slot.slot()) >= prover.provableWindows()) {
+              results.put(slot, NotNow.NOT_SEALED);
+            } else {
+              prover.slot(slot.slot()).ifPresent(proof -> results.put(slot, new Sealed(proof)));
+            }
+          }
+          return Optional.empty();
+        });
+  }
+
+  private CompletableFuture<?> forward(
+      Exchange exchange, int lane, List<Slot> slots, Map<Slot, Result> results) {
+    byte[] body =
+        Json.list(
+            FIELD,
+            slots,
+            (out, slot) -> {
+              out.writeStartObject();
+              out.writeNumberField("lane", slot.lane());
+              out.writeNumberField("slot", slot.slot());
+              out.writeEndObject();
+            });
+    return forwarder
+        .ask(exchange, lane, ArchivePaths.PROOFS, body)
+        .thenAcceptAsync(
+            reply ->
+                reply.ifPresent(
+                    response -> {
+                      List<Result> theirs =
+                          Results.read(response.body(), slots.size(), ProofsRoute::read);
+                      for (int i = 0; i < slots.size(); i++) {
+                        results.put(slots.get(i), theirs.get(i));
+                      }
+                    }),
+            shelf.readers());
+  }
+
+  private Slot readSlot(JsonValue item) {
+    item.only(SLOT_FIELDS);
+    long slot = item.number("slot");
+    require(slot >= 0 && slot <= Decoder.MAX_NUMBER, "'slot' must be from 0 to 2^53 - 1.");
+    return new Slot(shelf.lane(item.number("lane")), slot);
+  }
+
+  private static Result read(JsonValue result) {
+    if (!result.text("status").equals(SEALED)) {
+      return result.text("reason").equals(NotNow.NOT_SEALED.reason)
+          ? NotNow.NOT_SEALED
+          : NotNow.UNAVAILABLE;
+    }
+    return new Sealed(
+        new SlotProof(
+            Bytes.wrap(result.bytes("leaf")),
+            result.list("path", hash -> Hash.of(hash.bytes())),
+            result.number("tree_size"),
+            result.text("checkpoint")));
+  }
+
+  private static void write(JsonGenerator out, Result result) throws IOException {
+    out.writeStartObject();
+    switch (result) {
+      case Sealed(SlotProof proof) -> {
+        out.writeStringField("status", SEALED);
+        out.writeStringField("leaf", proof.leaf().base64());
+        out.writeBooleanField("void", proof.leaf().equals(Windows.VOID_LEAF));
+        writePath(out, proof.path());
+        out.writeNumberField("tree_size", proof.treeSize());
+        out.writeStringField("checkpoint", proof.checkpoint());
+      }
+      case Invalid(String detail) -> Results.refused(out, "invalid", detail);
+      case NotNow why -> Results.retry(out, why.reason, why.detail, RETRY_AFTER_MILLIS);
+    }
+    out.writeEndObject();
+  }
+
+  static void writePath(JsonGenerator out, List<Hash> path) throws IOException {
+    Json.writeList(out, "path", path, (each, hash) -> each.writeString(hash.base64()));
+  }
+}

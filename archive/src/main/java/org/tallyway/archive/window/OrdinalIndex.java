@@ -1,0 +1,76 @@
+package org.tallyway.archive.window;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.tallyway.archive.counts.CountsMap;
+import org.tallyway.archive.counts.Latest;
+import org.tallyway.protocol.crypto.Hash;
+import org.tallyway.protocol.receipt.Entry;
+import org.tallyway.protocol.receipt.Leaf;
+import org.tallyway.protocol.wire.Decoder;
+import org.tallyway.protocol.wire.Encoder;
+import org.tallyway.runtime.store.Batch;
+import org.tallyway.runtime.store.KeyValue;
+
+/**
+ * Finds an account's sealed entries by ordinal. Entries form a chain from the newest back, and only
+ * every 32nd ordinal is written to the key-value store, as a place to join the chain. So appending
+ * costs a thirty-second of an index write, and a look-up at most 31 spare reads.
+ */
+public final class OrdinalIndex {
+  static final int ANCHOR_EVERY = 32;
+
+  /** Sets the anchors apart from the store's other keys. */
+  private static final int ANCHOR = 'a';
+
+  private final KeyValue anchors;
+  private final WindowStore windows;
+  private final CountsMap counts;
+
+  public OrdinalIndex(KeyValue anchors, WindowStore windows, CountsMap counts) {
+    this.anchors = anchors;
+    this.windows = windows;
+    this.counts = counts;
+  }
+
+  /** The sealed entries whose ordinals lie from {@code first} to {@code last}, oldest first. */
+  public List<Entry> entries(Hash tag, long first, long last) {
+    Latest latest = counts.latest(tag);
+    var found = new ArrayList<Entry>();
+    long link = first > Math.min(last, latest.count()) ? 0 : linkAtOrAfter(tag, last, latest);
+    while (link != 0) {
+      StoredEntry stored = windows.follow(link);
+      Leaf leaf = stored.leaf();
+      if (leaf.ordinal() >= first && leaf.ordinal() <= last) {
+        stored.raw().body().ifPresent(body -> found.add(new Entry(leaf, body)));
+      }
+      link = leaf.ordinal() > first ? stored.previous() : 0;
+    }
+    return found.reversed();
+  }
+
+  static void anchor(Batch batch, Leaf leaf, long link) {
+    batch.put(key(leaf.tag(), leaf.ordinal()), new Encoder(Long.BYTES).i64(link).toArray());
+  }
+
+  /**
+   * Anchors beyond the sealed count are left from before a crash, so the scan stops short of them.
+   */
+  private long linkAtOrAfter(Hash tag, long ordinal, Latest latest) {
+    long[] link = {latest.link()};
+    if (ordinal / ANCHOR_EVERY < latest.count() / ANCHOR_EVERY) {
+      anchors.scan(
+          key(tag, ordinal),
+          key(tag, latest.count() + 1),
+          (_, value) -> {
+            link[0] = new Decoder(value).i64();
+            return false;
+          });
+    }
+    return link[0];
+  }
+
+  private static byte[] key(Hash tag, long ordinal) {
+    return new Encoder(1 + Hash.BYTES + Long.BYTES).u8(ANCHOR).put(tag).i64(ordinal).toArray();
+  }
+}

@@ -1,0 +1,106 @@
+package org.tallyway.archive.window;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.tallyway.archive.store.SegmentedFile;
+import org.tallyway.archive.tree.Tile;
+import org.tallyway.archive.tree.TiledTree;
+import org.tallyway.protocol.archive.RawEntry;
+import org.tallyway.protocol.crypto.Hash;
+import org.tallyway.protocol.merkle.Frontier;
+import org.tallyway.protocol.merkle.Merkle;
+import org.tallyway.protocol.merkle.Subtrees;
+import org.tallyway.protocol.window.WindowProof;
+import org.tallyway.protocol.window.Windows;
+import org.tallyway.protocol.wire.Bytes;
+
+/** Reads one window for one request, so that its slots share their tiles. For one thread. */
+public final class WindowReader {
+  /** The stored form of a window's tiles. */
+  interface TileRecords {
+    byte[] read(int tier, long index);
+  }
+
+  private final int used;
+  private final SegmentedFile entries;
+  private final TileRecords records;
+  private final Subtrees tree;
+  private final Map<Long, byte[]> leafTiles = new HashMap<>();
+  private int loadedTile = -1;
+  private List<byte[]> loadedEntries = List.of();
+
+  WindowReader(int used, SegmentedFile entries, TileRecords records) {
+    this.used = used;
+    this.entries = entries;
+    this.records = records;
+    tree =
+        new TiledTree(
+            (tier, index) ->
+                SealedWindow.tile(tier, tier == 0 ? leafTile(index) : records.read(tier, index)));
+  }
+
+  /** What stands at an index, unless it is unused or only its hash is held. */
+  public Optional<RawEntry> entry(int index) {
+    if (index >= used) {
+      return Optional.empty();
+    }
+    var tile = new LeafTile(leafTile(index / Tile.WIDTH));
+    int entry = tile.entryOf(index % Tile.WIDTH);
+    if (entry < 0) {
+      return Optional.empty();
+    }
+    if (loadedTile != index / Tile.WIDTH) {
+      loadedEntries = entries.readAll(tile.start(), tile.end());
+      loadedTile = index / Tile.WIDTH;
+    }
+    return Optional.of(StoredEntry.parse(loadedEntries.get(entry)).raw());
+  }
+
+  /**
+   * Up to {@code limit} entries from an index on, ending at the first that is unused or not held.
+   */
+  public List<RawEntry> entries(int firstIndex, int limit) {
+    var found = new ArrayList<RawEntry>();
+    while (found.size() < limit) {
+      Optional<RawEntry> next = entry(firstIndex + found.size());
+      if (next.isEmpty()) {
+        break;
+      }
+      found.add(next.get());
+    }
+    return found;
+  }
+
+  /** The leaf at an index, which is a void past the used slots. Empty if only its hash is held. */
+  public Optional<Bytes> leaf(int index) {
+    return index >= used ? Optional.of(Windows.VOID_LEAF) : entry(index).map(RawEntry::leaf);
+  }
+
+  /** A sealed window's proof for some of its leaves. */
+  public WindowProof prove(List<WindowProof.Placed> leaves) {
+    return WindowProof.of(leaves, used, tree);
+  }
+
+  /** A sealed window's 20 hashes from a slot to its root, leaf first. */
+  public List<Hash> path(int index) {
+    return Merkle.inclusionPath(index, Windows.SIZE, Windows.withVoids(used, tree));
+  }
+
+  /** A sealed window's frontier. */
+  public Frontier frontier() {
+    // No tile stores level 20, which is the whole frontier of a full window.
+    return Frontier.of(
+        used,
+        (level, index) ->
+            level < Windows.BITS
+                ? tree.hash(level, index)
+                : Merkle.node(tree.hash(level - 1, 0), tree.hash(level - 1, 1)));
+  }
+
+  private byte[] leafTile(long index) {
+    return leafTiles.computeIfAbsent(index, _ -> records.read(0, index));
+  }
+}

@@ -1,0 +1,137 @@
+package org.tallyway.archive.window;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
+import org.tallyway.archive.store.SegmentedFile;
+import org.tallyway.archive.store.Stored;
+import org.tallyway.archive.store.Table;
+import org.tallyway.archive.tree.Tile;
+import org.tallyway.protocol.archive.RawEntry;
+import org.tallyway.protocol.crypto.Hash;
+import org.tallyway.protocol.window.Windows;
+import org.tallyway.protocol.wire.Decoder;
+import org.tallyway.protocol.wire.Encoder;
+import org.tallyway.protocol.wire.Wire;
+import org.tallyway.runtime.store.Directory;
+
+/**
+ * Every window of a lane in three streams: the entries, the hash tiles, and a row for each window.
+ * A void slot takes no space. One thread appends entries, one seals, and any may read.
+ */
+public final class WindowStore implements Stored {
+  /**
+   * The store's state at one moment.
+   *
+   * @param openAt where the entries of the first unsealed window start
+   */
+  public record Mark(long sealedWindows, long tilesSize, long openAt, long entriesSize)
+      implements Wire {
+    public static final Mark EMPTY = new Mark(0, 0, 0, 0);
+
+    public static Mark decode(Decoder in) {
+      return new Mark(in.number(), in.number(), in.number(), in.number());
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      out.number(sealedWindows).number(tilesSize).number(openAt).number(entriesSize);
+    }
+  }
+
+  final SegmentedFile entries;
+  private final SegmentedFile tiles;
+  private final Table sealed;
+  private final Map<Long, OpenWindow> unsealed = new ConcurrentHashMap<>();
+
+  public WindowStore(Directory directory, long segmentBytes, Mark mark) {
+    entries = new SegmentedFile(directory, "entries", segmentBytes, mark.entriesSize());
+    tiles = new SegmentedFile(directory, "tiles", segmentBytes, mark.tilesSize());
+    sealed =
+        new Table(directory, "windows", segmentBytes, SealedWindow.BYTES, mark.sealedWindows());
+  }
+
+  public long sealedWindows() {
+    return sealed.size();
+  }
+
+  /** A window that this store has sealed. */
+  public SealedWindow sealed(long window) {
+    return SealedWindow.parse(sealed.get(window));
+  }
+
+  public WindowReader reader(SealedWindow window) {
+    return new WindowReader(
+        window.used(),
+        entries,
+        (tier, index) -> tiles.read(window.tileAt(tier, index), window.tileBytes(tier, index)));
+  }
+
+  /** The entries from a slot on, within its window, whether that is sealed or not. */
+  public List<RawEntry> entries(long firstSlot, int limit) {
+    long window = Windows.windowOf(firstSlot);
+    int index = Windows.indexOf(firstSlot);
+    // A seal adds the window's row before it removes the open window, so look in this order.
+    OpenWindow open = unsealed.get(window);
+    if (open != null) {
+      return new WindowReader(open.used(), entries, (_, tile) -> open.leafTile(tile))
+          .entries(index, limit);
+    }
+    return window < sealedWindows() ? reader(sealed(window)).entries(index, limit) : List.of();
+  }
+
+  /** Hashes the next window, which must be closed, and writes its tiles. */
+  public SealedWindow seal(Hash countsRoot) {
+    long window = sealedWindows();
+    OpenWindow closed = Objects.requireNonNull(unsealed.get(window));
+    long tilesAt = tiles.size();
+    List<byte[]> records =
+        IntStream.range(0, Math.ceilDiv(closed.used(), Tile.WIDTH))
+            .mapToObj(closed::leafTile)
+            .toList();
+    for (int tier = 0; tier < SealedWindow.TIERS; tier++) {
+      tiles.append(records);
+      records = tierAbove(tier, records);
+    }
+    Hash root = records.isEmpty() ? Windows.voidSubtree(Windows.BITS) : Hash.of(records.getFirst());
+    var result = new SealedWindow(closed.used(), root, countsRoot, tilesAt);
+    sealed.append(List.of(result.toRow()));
+    unsealed.remove(window);
+    return result;
+  }
+
+  @Override
+  public List<SegmentedFile> files() {
+    return List.of(entries, tiles, sealed.files().getFirst());
+  }
+
+  OpenWindow open(long window, long start) {
+    var open = new OpenWindow(start);
+    unsealed.put(window, open);
+    return open;
+  }
+
+  StoredEntry follow(long link) {
+    return StoredEntry.parse(entries.read(StoredEntry.positionOf(link)));
+  }
+
+  /** Call it on the thread that seals. */
+  Mark mark(long openAt, long entriesSize) {
+    return new Mark(sealedWindows(), tiles.size(), openAt, entriesSize);
+  }
+
+  private static List<byte[]> tierAbove(int tier, List<byte[]> records) {
+    var above = new ArrayList<byte[]>();
+    for (int from = 0; from < records.size(); from += Tile.WIDTH) {
+      var roots = new Encoder(Tile.WIDTH * Hash.BYTES);
+      for (byte[] record : records.subList(from, Math.min(records.size(), from + Tile.WIDTH))) {
+        roots.put(SealedWindow.tile(tier, record).root());
+      }
+      above.add(roots.toArray());
+    }
+    return above;
+  }
+}

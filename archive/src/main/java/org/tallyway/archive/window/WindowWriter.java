@@ -1,0 +1,155 @@
+package org.tallyway.archive.window;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.tallyway.archive.counts.Changes;
+import org.tallyway.archive.counts.Latest;
+import org.tallyway.archive.counts.Tally;
+import org.tallyway.archive.store.SegmentedFile;
+import org.tallyway.protocol.archive.RawEntry;
+import org.tallyway.protocol.merkle.Merkle;
+import org.tallyway.protocol.receipt.Leaf;
+import org.tallyway.protocol.window.Windows;
+import org.tallyway.protocol.wire.Bytes;
+import org.tallyway.runtime.Halt;
+import org.tallyway.runtime.store.Batch;
+
+/**
+ * Fills the open window, on one thread. It takes any bytes. A tag's count is its highest ordinal in
+ * a well-formed leaf, and only a leaf that raises the count joins the tag's chain.
+ */
+public final class WindowWriter {
+  /** What a closed window leaves for the thread that seals. */
+  public record Closed(long window, Changes counts, Batch anchors) {}
+
+  private record Suspect(Leaf leaf, Latest before) {}
+
+  private final WindowStore store;
+  private final Tally tally;
+  private OpenWindow open;
+  private Batch anchors = new Batch();
+  private boolean hasUnheld;
+
+  /**
+   * Takes up the window that was open at a mark, by reading its entries again.
+   *
+   * @param replayed told of each well-formed leaf in that window
+   */
+  public WindowWriter(
+      WindowStore store, Tally tally, WindowStore.Mark mark, Consumer<Leaf> replayed) {
+    this.store = store;
+    this.tally = tally;
+    open = store.open(tally.window(), mark.openAt());
+    for (long position = mark.openAt(); position < mark.entriesSize(); ) {
+      byte[] record = store.entries.read(position);
+      Bytes bytes = StoredEntry.parse(record).raw().leaf();
+      Optional<Leaf> leaf = Leaf.wellFormed(bytes, nextSlot());
+      if (leaf.isPresent()) {
+        count(leaf.get(), position);
+        replayed.accept(leaf.get());
+      }
+      open.add(Merkle.leaf(bytes.array()), SegmentedFile.span(record.length));
+      position += SegmentedFile.span(record.length);
+    }
+  }
+
+  public long window() {
+    return tally.window();
+  }
+
+  public int used() {
+    return open.used();
+  }
+
+  public List<Misnumbered> append(List<RawEntry> entries) {
+    requireRoom(entries.size());
+    var records = new ArrayList<byte[]>(entries.size());
+    var suspects = new ArrayList<Suspect>();
+    long slot = nextSlot();
+    long position = store.entries.size();
+    for (RawEntry entry : entries) {
+      long previous = 0;
+      Optional<Leaf> leaf = Leaf.wellFormed(entry.leaf(), slot++);
+      if (leaf.isPresent()) {
+        Latest before = count(leaf.get(), position);
+        previous = before.link();
+        if (leaf.get().ordinal() != before.count() + 1) {
+          suspects.add(new Suspect(leaf.get(), before));
+        }
+      }
+      byte[] record = new StoredEntry(previous, entry).toRecord();
+      records.add(record);
+      position += SegmentedFile.span(record.length);
+    }
+    store.entries.append(records);
+    for (int i = 0; i < entries.size(); i++) {
+      open.add(
+          Merkle.leaf(entries.get(i).leaf().array()), SegmentedFile.span(records.get(i).length));
+    }
+    return suspects.stream().map(this::describe).toList();
+  }
+
+  public void appendHashOnly(Leaf leaf) {
+    requireRoom(1);
+    Latest before = tally.get(leaf.tag());
+    Halt.check(
+        leaf.slot() == nextSlot() && leaf.ordinal() == before.count() + 1,
+        "a leaf without its entry must be the next in its window and for its tag");
+    tally.set(leaf.tag(), leaf.ordinal(), before.link());
+    open.add(leaf.hash(), 0);
+    hasUnheld = true;
+  }
+
+  /** Ends the open window, and opens the next. */
+  public Closed close() {
+    var closed = new Closed(window(), tally.close(), anchors);
+    open = store.open(window(), store.entries.size());
+    anchors = new Batch();
+    hasUnheld = false;
+    return closed;
+  }
+
+  /**
+   * Notes how far the open window has come. Call the result on the thread that seals, once it has
+   * sealed every window closed before now and no other.
+   */
+  public Supplier<WindowStore.Mark> mark() {
+    Halt.check(!hasUnheld, "a window with leaves that lack entries is closed before it is saved");
+    long openAt = open.start();
+    long entriesSize = store.entries.size();
+    return () -> store.mark(openAt, entriesSize);
+  }
+
+  /** Counts a leaf that is stored at a position, and returns where its tag stood before. */
+  private Latest count(Leaf leaf, long position) {
+    Latest before = tally.get(leaf.tag());
+    if (leaf.ordinal() > before.count()) {
+      long link = StoredEntry.linkTo(position);
+      tally.set(leaf.tag(), leaf.ordinal(), link);
+      if (leaf.ordinal() % OrdinalIndex.ANCHOR_EVERY == 0) {
+        OrdinalIndex.anchor(anchors, leaf, link);
+      }
+    }
+    return before;
+  }
+
+  private Misnumbered describe(Suspect suspect) {
+    long link = suspect.before().link();
+    return new Misnumbered(
+        suspect.leaf(),
+        suspect.before().count(),
+        link == 0 ? OptionalLong.empty() : OptionalLong.of(store.follow(link).leaf().slot()));
+  }
+
+  private long nextSlot() {
+    return Windows.firstSlot(window()) + used();
+  }
+
+  private void requireRoom(int slots) {
+    Halt.check(used() + slots <= Windows.SIZE, "a window cannot hold more than 2^20 entries");
+  }
+}

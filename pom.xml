@@ -22,6 +22,7 @@
     <module>watch</module>
     <module>sandbox</module>
     <module>cli</module>
+    <module>e2e</module>
   </modules>
 
   <properties>

@@ -1,3 +1,4 @@
+# shellcheck shell=bash disable=SC2154
 # Shared by the scripts that build Tallyway. Expects $root to be the checkout.
 
 fail() {
@@ -29,17 +30,16 @@ list_sources() {
   (cd "$root" && find pom.xml .mvn packaging scripts/build ./*/pom.xml ./*/src/main -type f -print0 | LC_ALL=C sort -z)
 }
 
-# Builds the product's jar as $1, from a copy of the sources, so that nothing stale can get in.
-build_jar() {
-  local work
+# Builds a fresh copy of the sources in the folder $1, so that nothing stale can get in.
+build_copy() {
   need_maven
-  work=$(mktemp -d "$root/.build/work.XXXXXX")
-  list_sources | (cd "$root" && tar --null -T - -cf -) | tar -xf - -C "$work"
-  if ! (cd "$work" && MAVEN_OPTS=${MAVEN_OPTS--XX:TieredStopAtLevel=1 -XX:+UseSerialGC} \
-    mvn -B -q -T1C -Pdist -Dmaven.test.skip -pl cli -am package); then
-    rm -rf "$work"
-    fail "the build failed. Maven's messages are above."
-  fi
-  mv "$work/cli/target/tallyway.jar" "$1"
-  rm -rf "$work"
+  mkdir -p "$1"
+  list_sources | (cd "$root" && tar --null -T - -cf -) | tar -xf - -C "$1"
+  (cd "$1" && run_maven -q -T1C -Pdist -Dmaven.test.skip -pl cli -am package >maven.log 2>&1) && return
+  cat "$1/maven.log" >&2
+  fail "the build failed. Maven's messages are above."
+}
+
+run_maven() {
+  MAVEN_OPTS=${MAVEN_OPTS--XX:TieredStopAtLevel=1 -XX:+UseSerialGC} mvn -B --no-transfer-progress "$@"
 }

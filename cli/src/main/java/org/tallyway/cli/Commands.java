@@ -3,10 +3,14 @@ package org.tallyway.cli;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import org.tallyway.cli.deploy.BackupCommand;
 import org.tallyway.cli.deploy.InitCommand;
 import org.tallyway.cli.deploy.NodeCommand;
+import org.tallyway.cli.deploy.RestoreCommand;
+import org.tallyway.cli.deploy.RotateCommand;
 import org.tallyway.cli.local.DownCommand;
 import org.tallyway.cli.local.UpCommand;
+import org.tallyway.cli.status.StatusCommand;
 
 /** Every command. Only the one that is run gets inspected, which keeps the start quick. */
 final class Commands {
@@ -32,11 +36,15 @@ final class Commands {
     // Try it
     add(Section.TRY, "up", UpCommand.class);
     add(Section.TRY, "down", DownCommand.class);
+    add(Section.TRY, "status", StatusCommand.class);
     // Decide and pay
     // Check the operator
     // Run a real deployment
     add(Section.OPERATE, "init", InitCommand.class);
     add(Section.OPERATE, "node", NodeCommand.class);
+    add(Section.OPERATE, "rotate", RotateCommand.class);
+    add(Section.OPERATE, "backup", BackupCommand.class);
+    add(Section.OPERATE, "restore", RestoreCommand.class);
   }
 
   private Commands() {}

@@ -11,6 +11,7 @@ import picocli.CommandLine.Command;
       InitPartyCommand.class,
       InitGenesisCommand.class,
       InitJoinCommand.class,
+      InitPackCommand.class,
       InitNodeCommand.class,
       InitSandboxCommand.class
     },

@@ -58,7 +58,9 @@ public final class UpCommand extends Subcommand {
       Trust trust = cluster.trust();
       int started;
       try (var network = new Network(() -> trust)) {
-        started = new Startup(cluster, network.http(), Duration.ofSeconds(timeoutSeconds)).run();
+        started =
+            new Startup(cluster, network.loop(), network.http(), Duration.ofSeconds(timeoutSeconds))
+                .run();
       }
       report(
           new Report(trust.fingerprint(), cluster.nodes().size(), started, where.dir().toString()),

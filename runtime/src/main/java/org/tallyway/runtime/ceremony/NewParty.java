@@ -77,6 +77,6 @@ public final class NewParty {
   }
 
   private static void createToken(PartyDirectory files, Token token) {
-    PrivateFiles.write(files.token(token), Tokens.generate() + "\n");
+    Tokens.of().withFresh().write(files.token(token));
   }
 }

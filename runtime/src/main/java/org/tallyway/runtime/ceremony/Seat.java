@@ -33,6 +33,10 @@ public record Seat(String name, Role role, int group, Address http, @Nullable Ad
     return new Seat(name, role, groupOf(name, role), http, peer);
   }
 
+  public static Seat of(Node node) {
+    return new Seat(node.name(), node.role(), node.group(), node.httpAddress(), node.peer());
+  }
+
   Node node(String party, @Nullable String key) {
     return new Node(name, role, group, party, http.url(), peer, key);
   }

@@ -8,6 +8,7 @@ import java.security.SecureRandom;
 import java.util.Base64;
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * The bearer tokens in one file, one a line, newest first. All are accepted, so that callers can
@@ -58,8 +59,13 @@ public final class Tokens {
     return tokens.getFirst();
   }
 
-  public List<String> all() {
-    return tokens;
+  /** These tokens, after a new one. */
+  public Tokens withFresh() {
+    return new Tokens(Stream.concat(Stream.of(generate()), tokens.stream()).toList());
+  }
+
+  public void write(Path file) {
+    PrivateFiles.write(file, String.join("\n", tokens) + "\n");
   }
 
   /** Takes the same time however much of a wrong token is right. */

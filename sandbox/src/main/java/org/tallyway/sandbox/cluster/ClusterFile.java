@@ -1,13 +1,16 @@
 package org.tallyway.sandbox.cluster;
 
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.runtime.config.JsonFiles;
 import org.tallyway.runtime.config.PrivateFiles;
 import org.tallyway.runtime.config.Role;
+import org.tallyway.runtime.config.Token;
 
 /**
  * The content of {@code cluster.json}: what a program needs to use, break and mend the cluster.
@@ -36,6 +39,16 @@ public record ClusterFile(
 
   public static ClusterFile read(Path directory) {
     return JsonFiles.read(in(directory), ClusterFile.class, "Run `tallyway up`.");
+  }
+
+  /** Keeps the directory's {@code cluster.json}, if it has one, in step with a rotated token. */
+  public static void updateToken(Path directory, Token kind, String token) {
+    if (Files.exists(in(directory))) {
+      ClusterFile old = read(directory);
+      Map<String, String> tokens = new TreeMap<>(old.tokens);
+      tokens.put(kind.label(), token);
+      new ClusterFile(old.version, old.crooked, tokens, old.nodes).write(directory);
+    }
   }
 
   void write(Path directory) {

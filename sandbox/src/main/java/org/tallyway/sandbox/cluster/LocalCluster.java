@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.tallyway.client.log.LogAdmin;
 import org.tallyway.replication.GroupMarker;
 import org.tallyway.runtime.ceremony.Joining;
 import org.tallyway.runtime.ceremony.Rehearsal;
@@ -15,6 +16,7 @@ import org.tallyway.runtime.ceremony.Seat;
 import org.tallyway.runtime.ceremony.Terms;
 import org.tallyway.runtime.config.ConfigException;
 import org.tallyway.runtime.config.JsonFiles;
+import org.tallyway.runtime.config.Node;
 import org.tallyway.runtime.config.NodeSettings;
 import org.tallyway.runtime.config.PartyDirectory;
 import org.tallyway.runtime.config.PrivateFiles;
@@ -22,6 +24,7 @@ import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.config.Token;
 import org.tallyway.runtime.config.Tokens;
 import org.tallyway.runtime.config.Trust;
+import org.tallyway.runtime.http.HttpClient;
 
 /** A sandbox deployment's directory, and those of its nodes that belong on this machine. */
 public final class LocalCluster {
@@ -80,13 +83,7 @@ public final class LocalCluster {
     }
     List<Seat> seats = shape.seats(hosts);
     if (hosts.equals(Hosts.LOOPBACK)) {
-      for (Seat seat : seats) {
-        Stream.concat(Stream.of(seat.http()), Stream.ofNullable(seat.peer()))
-            .forEach(
-                address ->
-                    LocalNode.requireFree(
-                        seat.name(), address, "Stop what uses it, or give another --port."));
-      }
+      seats.forEach(seat -> Ports.requireFree(seat, "Stop what uses it, or give another --port."));
     }
     return Rehearsal.run(directory, seats, terms, GroupMarker::write);
   }
@@ -143,6 +140,11 @@ public final class LocalCluster {
   public String token(Token token) {
     return Tokens.read(PartyDirectory.holding(directory, party -> party.token(token)).token(token))
         .newest();
+  }
+
+  LogAdmin logAdmin(HttpClient http) {
+    return new LogAdmin(
+        http, trust.nodes(Role.LOG).stream().map(Node::url).toList(), token(Token.LOG));
   }
 
   /** Writes {@code cluster.json} as things stand. */

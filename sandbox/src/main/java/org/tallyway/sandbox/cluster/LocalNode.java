@@ -5,14 +5,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.lang.ProcessBuilder.Redirect;
-import java.net.InetSocketAddress;
-import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
-import org.tallyway.runtime.config.Address;
-import org.tallyway.runtime.config.ConfigException;
 import org.tallyway.runtime.config.Node;
 import org.tallyway.runtime.config.NodeLock;
 import org.tallyway.runtime.config.PartyDirectory;
@@ -84,19 +80,6 @@ public final class LocalNode {
               + logTail()
               + "\nOther nodes may be running",
           "Put that right and run `tallyway up` again, or stop them with `tallyway down`.");
-    }
-  }
-
-  /** Refuses, naming the port, if some other program listens where the node would. */
-  static void requireFree(String name, Address address, String fix) {
-    try (ServerSocket socket = new ServerSocket()) {
-      socket.setReuseAddress(true);
-      socket.bind(new InetSocketAddress(address.host(), address.port()));
-    } catch (IOException e) {
-      throw new ConfigException(
-          "port " + address.port(),
-          "%s cannot listen on %s (%s)".formatted(name, address, e.getMessage()),
-          fix);
     }
   }
 

@@ -52,6 +52,10 @@ public record Shape(int port, int gateways, int replicas, int lanes, int shards)
         trust.shards());
   }
 
+  public Shape at(int otherPort) {
+    return new Shape(otherPort, gateways, replicas, lanes, shards);
+  }
+
   public List<Seat> seats(Hosts hosts) {
     var seats = new Seating(hosts);
     seats.add(Role.BOARD, Genesis.PARTIES, BOARD_AT, BOARD_SPAN, i -> "board-" + i);

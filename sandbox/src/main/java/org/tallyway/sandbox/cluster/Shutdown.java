@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import org.tallyway.client.log.LogState;
 import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.http.HttpClient;
 
@@ -25,7 +26,9 @@ public final class Shutdown {
   public static Result run(LocalCluster cluster, HttpClient http) throws InterruptedException {
     int running = (int) cluster.nodes().stream().filter(LocalNode::running).count();
     boolean sealed =
-        cluster.whole() && canSeal(cluster) && new LogSwitch(cluster, http).pause(TO_SEAL);
+        cluster.whole()
+            && canSeal(cluster)
+            && cluster.logAdmin(http).pause(TO_SEAL).filter(LogState::sealed).isPresent();
     // Gateways finish their payments while the ledger and the bank are there. The board stops
     // before the log, so that its time cannot run on over a window that was left open.
     stop(cluster, Set.of(Role.GATEWAY, Role.WATCH, Role.BOARD));

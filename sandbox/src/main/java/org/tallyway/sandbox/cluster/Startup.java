@@ -6,10 +6,16 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
+import org.tallyway.client.board.BoardApi;
+import org.tallyway.client.board.BoardClient;
+import org.tallyway.client.log.LogState;
+import org.tallyway.protocol.board.Standing;
+import org.tallyway.runtime.Loop;
+import org.tallyway.runtime.ceremony.Seat;
 import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.http.HttpClient;
 
@@ -20,18 +26,23 @@ public final class Startup {
   /** Starting a JVM takes a core for a moment; more at once only slows the nodes already up. */
   private static final int STARTS_AT_ONCE = Math.max(4, Runtime.getRuntime().availableProcessors());
 
+  private static final Duration BETWEEN_LOOKS = Duration.ofSeconds(3);
   private static final int NODES_NAMED = 5;
+  private static final String LEFT_RUNNING =
+      "The nodes are left running. See `tallyway status` and their logs, or run `tallyway down`.";
 
   private final LocalCluster cluster;
   private final HttpClient http;
+  private final BoardApi board;
   private final Duration patience;
 
   /**
    * @param patience how long any one step may go without progress
    */
-  public Startup(LocalCluster cluster, HttpClient http, Duration patience) {
+  public Startup(LocalCluster cluster, Loop loop, HttpClient http, Duration patience) {
     this.cluster = cluster;
     this.http = http;
+    board = BoardClient.overHttp(cluster.trust(), loop, http);
     this.patience = patience;
   }
 
@@ -42,11 +53,7 @@ public final class Startup {
   public int run() throws IOException, InterruptedException {
     List<LocalNode> stopped = cluster.nodes().stream().filter(node -> !node.running()).toList();
     for (LocalNode local : stopped) {
-      Stream.concat(Stream.of(local.node().httpAddress()), Stream.ofNullable(local.node().peer()))
-          .forEach(
-              address ->
-                  LocalNode.requireFree(
-                      local.node().name(), address, "Stop what uses it, and run this again."));
+      Ports.requireFree(Seat.of(local.node()), "Stop what uses it, and run this again.");
     }
     try {
       // Deadlines run as soon as the board does, so the log must be there to meet them.
@@ -58,7 +65,7 @@ public final class Startup {
       start(stopped, Set.of(Role.WATCH, Role.GATEWAY));
       if (cluster.whole()) {
         await(cluster.nodes(Role.BOARD), Readiness::ready);
-        new LogSwitch(cluster, http).resume(patience);
+        resume();
         await(cluster.nodes(), Readiness::ready);
       } else {
         await(cluster.nodes(), Readiness::reachable);
@@ -67,6 +74,39 @@ public final class Startup {
       cluster.describe();
     }
     return stopped.size();
+  }
+
+  private void resume() throws InterruptedException {
+    long began = System.nanoTime();
+    while (true) {
+      Optional<LogState> state = cluster.logAdmin(http).resume(BETWEEN_LOOKS);
+      if (state.filter(LogState::issuing).isPresent()) {
+        return;
+      }
+      if (suspended()) {
+        throw new ClusterException(
+            "the nodes are up, but the operator is suspended and can issue nothing",
+            "Run `tallyway bond post`.");
+      }
+      if (System.nanoTime() - began > patience.toNanos()) {
+        String why =
+            state.stream()
+                .flatMap(known -> known.lanes().stream())
+                .map(LogState.LaneState::obstacle)
+                .distinct()
+                .collect(Collectors.joining(" "));
+        throw new ClusterException(
+            "the log issues no receipts yet", (why + " " + LEFT_RUNNING).strip());
+      }
+    }
+  }
+
+  private boolean suspended() {
+    return board
+        .status(0, false)
+        .thenApply(reply -> reply.status().standing() == Standing.SUSPENDED)
+        .exceptionally(_ -> false)
+        .join();
   }
 
   private void start(List<LocalNode> stopped, Set<Role> roles)
@@ -105,7 +145,7 @@ public final class Startup {
       if (System.nanoTime() - progressAt > patience.toNanos()) {
         throw new ClusterException(
             "still not ready after " + patience.toSeconds() + " s: " + describe(unready),
-            "The nodes are left running. See `tallyway status` and their logs, or run `tallyway down`.");
+            LEFT_RUNNING);
       }
       Thread.sleep(POLL);
     }

@@ -1,0 +1,131 @@
+package org.tallyway.cli.deploy;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import java.util.zip.CRC32C;
+import java.util.zip.CheckedInputStream;
+import org.tallyway.cli.shell.Exit;
+import org.tallyway.cli.shell.Failure;
+import org.tallyway.replication.GroupMarker;
+import org.tallyway.runtime.config.JsonFiles;
+import org.tallyway.runtime.config.NodeConfig;
+import org.tallyway.runtime.config.NodeLock;
+import org.tallyway.runtime.config.PrivateFiles;
+import org.tallyway.runtime.store.FileTrees;
+
+/**
+ * The list that makes a directory a backup of one stopped node's state. It is written last, so a
+ * copy that was cut short is never taken for one.
+ *
+ * @param files the checksum of each file, by its path in the data directory
+ */
+record Backup(int version, String fingerprint, String node, Map<String, Long> files) {
+  private static final String LIST = "backup.json";
+  private static final String DATA = "data";
+
+  static Backup take(NodeConfig config, Path to) throws IOException {
+    requireEmpty(to, "Give a new directory.");
+    if (to.startsWith(config.dataDir())) {
+      throw new Failure(
+          Exit.USAGE, to + " is inside the node's data", "Give a directory on another disk.");
+    }
+    Map<String, Long> files = new TreeMap<>();
+    try (var _ = NodeLock.acquire(config.files(), config.name());
+        Stream<Path> all = Files.walk(config.dataDir())) {
+      for (Path file : all.filter(Files::isRegularFile).toList()) {
+        // A restored node must never take itself for the founder of a new group.
+        if (!file.equals(GroupMarker.in(config.dataDir()))) {
+          String name = config.dataDir().relativize(file).toString();
+          files.put(name, copy(file, to.resolve(DATA).resolve(name)));
+        }
+      }
+    }
+    var backup = new Backup(JsonFiles.VERSION, config.trust().fingerprint(), config.name(), files);
+    PrivateFiles.write(to.resolve(LIST), JsonFiles.text(backup));
+    return backup;
+  }
+
+  static Backup read(NodeConfig config, Path from) {
+    Backup backup =
+        JsonFiles.read(
+            from.resolve(LIST), Backup.class, "Give a directory that `tallyway backup` finished.");
+    if (!backup.fingerprint.equals(config.trust().fingerprint())
+        || !backup.node.equals(config.name())) {
+      throw new Failure(
+          Exit.USAGE,
+          from + " is of " + backup.node + " in deployment " + backup.fingerprint,
+          "Give this node's own backup, or start it with an empty data directory.");
+    }
+    return backup;
+  }
+
+  /** Fills the node's empty data directory, with nothing unless every file passes its checksum. */
+  void restore(NodeConfig config, Path from) throws IOException {
+    Path dataDir = config.dataDir();
+    Path draft = dataDir.resolve("restoring");
+    try (var _ = NodeLock.acquire(config.files(), config.name())) {
+      FileTrees.delete(draft);
+      requireEmpty(
+          dataDir,
+          "What is there is likely newer than any backup. Start the node on it, or move it away.");
+      PrivateFiles.createDirectory(draft);
+      try {
+        copyChecked(from.resolve(DATA), draft);
+        try (Stream<Path> restored = Files.list(draft)) {
+          for (Path entry : restored.toList()) {
+            Files.move(entry, dataDir.resolve(entry.getFileName()), StandardCopyOption.ATOMIC_MOVE);
+          }
+        }
+      } finally {
+        FileTrees.delete(draft);
+      }
+    }
+  }
+
+  private void copyChecked(Path from, Path to) throws IOException {
+    for (var file : files.entrySet()) {
+      Path source = from.resolve(file.getKey());
+      Path target = to.resolve(file.getKey()).normalize();
+      if (!target.startsWith(to)
+          || !Files.isRegularFile(source)
+          || copy(source, target) != file.getValue()) {
+        throw new Failure(
+            Exit.REFUSED,
+            source + " is missing or damaged",
+            "Use another backup, or start the node with an empty data directory.");
+      }
+    }
+  }
+
+  private static void requireEmpty(Path directory, String fix) throws IOException {
+    PrivateFiles.createDirectory(directory);
+    try (Stream<Path> entries = Files.list(directory)) {
+      if (entries.anyMatch(entry -> !entry.endsWith("lost+found"))) {
+        throw new Failure(Exit.USAGE, directory + " is not empty", fix);
+      }
+    }
+  }
+
+  /** Copies and syncs one file, and returns its checksum. */
+  private static long copy(Path from, Path to) throws IOException {
+    PrivateFiles.createDirectory(Objects.requireNonNull(to.getParent()));
+    var checksum = new CRC32C();
+    try (InputStream in = new CheckedInputStream(Files.newInputStream(from), checksum);
+        FileChannel out =
+            FileChannel.open(to, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
+      in.transferTo(Channels.newOutputStream(out));
+      out.force(true);
+    }
+    return checksum.getValue();
+  }
+}

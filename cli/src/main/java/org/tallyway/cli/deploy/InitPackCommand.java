@@ -1,0 +1,49 @@
+package org.tallyway.cli.deploy;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Map;
+import org.tallyway.cli.shell.Exit;
+import org.tallyway.cli.shell.Subcommand;
+import org.tallyway.replication.GroupMarker;
+import org.tallyway.runtime.ceremony.Packing;
+import org.tallyway.runtime.config.NodeConfig;
+import org.tallyway.runtime.config.PartyDirectory;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "pack",
+    description = {
+      "Gather what one node's machine needs, and no other secret.",
+      "Move the result there, and keep no copy. Pack again after a rotation, or for a new machine."
+    },
+    footer =
+        "  tallyway init pack log-0-a --out pack && rsync -a pack/ a:/var/lib/tallyway && rm -r pack")
+public final class InitPackCommand extends Subcommand {
+  @Mixin private OwnNode node = new OwnNode();
+
+  @Option(
+      names = "--out",
+      required = true,
+      paramLabel = "DIR",
+      description = "Where to put the files.")
+  private Path to = Path.of("");
+
+  @Override
+  protected Exit run() throws IOException {
+    NodeConfig config = node.config();
+    Packing.pack(config, new PartyDirectory(to.toAbsolutePath().normalize()), GroupMarker::in);
+    report(
+        Map.of("out", to.toString()),
+        "Move "
+            + to
+            + " to "
+            + config.self().httpAddress().host()
+            + ", keeping its modes, and give it to `tallyway node "
+            + config.name()
+            + "` as --dir.");
+    return Exit.DONE;
+  }
+}

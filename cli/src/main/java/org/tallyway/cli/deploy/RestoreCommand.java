@@ -1,0 +1,69 @@
+package org.tallyway.cli.deploy;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.tallyway.cli.shell.Exit;
+import org.tallyway.cli.shell.Failure;
+import org.tallyway.cli.shell.Network;
+import org.tallyway.cli.shell.Subcommand;
+import org.tallyway.runtime.config.Node;
+import org.tallyway.runtime.config.NodeConfig;
+import org.tallyway.sandbox.cluster.Readiness;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "restore",
+    description = {
+      "Fill a stopped node's empty data directory from a backup.",
+      "A replica then catches up from its group before it votes or answers."
+    },
+    footer = "  tallyway restore log-0-c --from /mnt/backups/log-0-c-monday")
+public final class RestoreCommand extends Subcommand {
+  @Mixin private OwnNode node = new OwnNode();
+
+  @Option(
+      names = "--from",
+      required = true,
+      paramLabel = "DIR",
+      description = "What `tallyway backup` wrote.")
+  private Path from = Path.of("");
+
+  @Option(
+      names = "--force",
+      description =
+          "Restore although the group is not working. Read docs/operating/backup.md first.")
+  private boolean force;
+
+  @Override
+  protected Exit run() throws IOException {
+    NodeConfig config = node.config();
+    Backup backup = Backup.read(config, from);
+    if (config.role().replicated() && !force) {
+      requireWorkingGroup(config);
+    }
+    backup.restore(config, from);
+    int files = backup.files().size();
+    report(Map.of("files", files), "Restored " + files + " files. Start " + config.name() + ".");
+    return Exit.DONE;
+  }
+
+  /** A group whose majority was restored forgets what it confirmed since, and cannot tell. */
+  private static void requireWorkingGroup(NodeConfig config) {
+    List<Node> others =
+        config.members().stream().filter(member -> !member.equals(config.self())).toList();
+    try (var network = new Network(config::trust)) {
+      long ready = Readiness.ask(network.http(), others).stream().filter(Readiness::ready).count();
+      if (2 * ready <= config.members().size()) {
+        throw new Failure(
+            Exit.REFUSED,
+            "only %d of the group's %d members are ready, so nobody could fill in what the backup lacks"
+                .formatted(ready, config.members().size()),
+            "Start the others first. If their disks are lost too, read docs/operating/backup.md.");
+      }
+    }
+  }
+}

@@ -1,0 +1,114 @@
+package org.tallyway.cli.status;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.tallyway.protocol.board.Standing;
+import org.tallyway.runtime.config.Role;
+
+/** What is wrong in a survey, each with what to do about it. */
+final class Advice {
+  private static final Duration USUAL_AUDIT_LAG = Duration.ofSeconds(30);
+  private static final int NODES_NAMED = 8;
+
+  private Advice() {}
+
+  static List<String> on(Survey survey) {
+    List<String> advice = new ArrayList<>();
+    List<String> silent =
+        survey.nodes().stream()
+            .filter(node -> !node.reachable())
+            .map(Survey.NodeHealth::name)
+            .toList();
+    if (silent.size() == survey.nodes().size()) {
+      return List.of(
+          "No node answers. Start a local cluster with `tallyway up`, or check the network.");
+    }
+    if (!silent.isEmpty()) {
+      advice.add(
+          "No answer from "
+              + some(silent)
+              + ". Run `tallyway up`, or `tallyway node NAME` on each one's machine.");
+    }
+    survey.nodes().stream()
+        .filter(node -> node.reachable() && !node.ready())
+        .collect(
+            Collectors.groupingBy(
+                Survey.NodeHealth::detail,
+                TreeMap::new,
+                Collectors.mapping(Survey.NodeHealth::name, Collectors.toList())))
+        .forEach(
+            (detail, names) ->
+                advice.add(
+                    "Not ready: "
+                        + some(names)
+                        + " ("
+                        + detail
+                        + "). If that lasts, read the node's log."));
+    onQuorums(survey, advice);
+    Survey.Board board = survey.board();
+    if (board == null) {
+      advice.add(
+          "The board gave no certified status. Bring its nodes back; its deadlines stand still meanwhile.");
+      return advice;
+    }
+    boolean active = board.standing().equals(Standing.ACTIVE.code());
+    if (!active) {
+      advice.add(
+          "The operator is suspended. Once every window is sealed, it can run `tallyway bond post`.");
+    }
+    survey.lanes().forEach(lane -> onLane(lane, active, advice));
+    return advice;
+  }
+
+  private static void onQuorums(Survey survey, List<String> advice) {
+    Map<String, List<Survey.NodeHealth>> groups =
+        survey.nodes().stream()
+            .filter(node -> node.role().replicated())
+            .collect(Collectors.groupingBy(Advice::groupName, TreeMap::new, Collectors.toList()));
+    groups.forEach(
+        (group, members) -> {
+          if (2 * members.stream().filter(Survey.NodeHealth::ready).count() <= members.size()) {
+            advice.add(
+                group
+                    + " has no working majority. Start every one of its nodes, on the disk it has.");
+          }
+        });
+  }
+
+  private static void onLane(Survey.Lane lane, boolean active, List<String> advice) {
+    Long dueInMs = lane.sealDueInMs();
+    if (dueInMs == null && active) {
+      advice.add(
+          "Lane "
+              + lane.lane()
+              + " has no window, so it refuses decisions. If it was paused, run `tallyway resume`.");
+    }
+    if (dueInMs != null && dueInMs < 0) {
+      advice.add("Lane " + lane.lane() + " has missed a seal. Anyone can run `tallyway slash`.");
+    }
+    if (lane.auditLagMs() > USUAL_AUDIT_LAG.toMillis()) {
+      advice.add(
+          "The audit of lane "
+              + lane.lane()
+              + " is behind, so holds and claw-backs wait. Read the watches' logs.");
+    }
+  }
+
+  private static String groupName(Survey.NodeHealth node) {
+    if (node.role() == Role.BOARD) {
+      return "The board";
+    }
+    return (node.role() == Role.LOG ? "Log lane " : "Ledger shard ") + node.group();
+  }
+
+  private static String some(List<String> names) {
+    int more = names.size() - NODES_NAMED;
+    return more <= 0
+        ? String.join(", ", names)
+        : String.join(", ", names.subList(0, NODES_NAMED)) + " and " + more + " more";
+  }
+}

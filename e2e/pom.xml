@@ -1,0 +1,25 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>org.tallyway</groupId>
+    <artifactId>tallyway</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>tallyway-e2e</artifactId>
+  <description>Tests of the whole product, on real processes</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>org.tallyway</groupId>
+      <artifactId>tallyway-cli</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>com.tngtech.archunit</groupId>
+      <artifactId>archunit-junit6</artifactId>
+      <version>1.5.1</version>
+      <scope>test</scope>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,94 @@
+package org.tallyway.sandbox.cluster;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import org.tallyway.runtime.store.FileTrees;
+
+/**
+ * A cluster in a temporary directory and on free ports, driven through the {@code tallyway} command
+ * as a user would drive it. Closing it, or this process's exit, ends its nodes and deletes its
+ * files.
+ */
+public final class Throwaway implements AutoCloseable {
+  // Below the ports that systems hand to outgoing connections.
+  private static final int FIRST_PORT = 20_000;
+  private static final int LAST_PORT = 32_000;
+  private static final int PORT_TRIES = 50;
+
+  private final Path launcher;
+  private final Path scratch;
+  private final Shell shell;
+  private final Thread atExit = new Thread(this::remove, "remove-cluster");
+
+  /** Starts nothing yet. */
+  public Throwaway(Path launcher) throws IOException {
+    this.launcher = launcher;
+    scratch = Files.createTempDirectory("tallyway-");
+    shell = new Shell(launcher, scratch);
+    Runtime.getRuntime().addShutdownHook(atExit);
+  }
+
+  /** The first of a thousand ports on which a default cluster's own are free just now. */
+  public static int freePorts() {
+    for (int i = 0; i < PORT_TRIES; i++) {
+      int port = RandomGenerator.getDefault().nextInt(FIRST_PORT, LAST_PORT - Shape.PORTS);
+      if (Ports.allFree(Shape.DEFAULT.at(port).seats(Hosts.LOOPBACK))) {
+        return port;
+      }
+    }
+    throw new ClusterException("no free ports were found from " + FIRST_PORT, "Stop some servers.");
+  }
+
+  /** Runs {@code tallyway up} with the given options, and fails unless it succeeds. */
+  public Shell.Output up(String... options) throws IOException, InterruptedException {
+    List<String> arguments = new ArrayList<>(List.of("up"));
+    if (!LocalCluster.exists(dir())) {
+      arguments.addAll(List.of("--port", Integer.toString(freePorts())));
+    }
+    arguments.addAll(List.of(options));
+    return shell.run(arguments).expect(0);
+  }
+
+  /** Runs commands in {@link #scratch}, where the cluster is the default {@code --dir}. */
+  public Shell shell() {
+    return shell;
+  }
+
+  /** For the caller's own files, which are deleted with the cluster. */
+  public Path scratch() {
+    return scratch;
+  }
+
+  public Path dir() {
+    return scratch.resolve(".tallyway");
+  }
+
+  public LocalCluster cluster() {
+    return new LocalCluster(dir(), launcher, LocalCluster.wasCrooked(dir()), null);
+  }
+
+  @Override
+  public void close() {
+    Runtime.getRuntime().removeShutdownHook(atExit);
+    remove();
+  }
+
+  private void remove() {
+    shell.close();
+    try {
+      if (LocalCluster.exists(dir())) {
+        Shutdown.kill(cluster());
+      }
+      FileTrees.delete(scratch);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+}

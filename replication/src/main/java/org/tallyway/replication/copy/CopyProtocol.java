@@ -1,0 +1,77 @@
+package org.tallyway.replication.copy;
+
+import java.util.List;
+import java.util.zip.CRC32C;
+import org.tallyway.protocol.wire.Decoder;
+import org.tallyway.protocol.wire.Encoder;
+import org.tallyway.protocol.wire.Wire;
+import org.tallyway.runtime.config.Role;
+import org.tallyway.runtime.rpc.RpcMethod;
+
+/** The three calls of a copy: ask for an offer, read the files that it lists, and release it. */
+record CopyProtocol(RpcMethod offer, RpcMethod read, RpcMethod release) {
+  static final int CHUNK_BYTES = 1 << 20;
+
+  static CopyProtocol of(Role role) {
+    return new CopyProtocol(
+        RpcMethod.of("raft.copy.offer", role),
+        RpcMethod.of("raft.copy.read", role),
+        RpcMethod.of("raft.copy.release", role));
+  }
+
+  /** Asks for files that hold at least the command at this index. */
+  record Need(long command) implements Wire {
+    @Override
+    public void encode(Encoder out) {
+      out.number(command);
+    }
+
+    static Need decode(Decoder in) {
+      return new Need(in.number());
+    }
+  }
+
+  /** A file or a directory, named from the export's root. */
+  record Item(String name, boolean directory, long size) implements Wire {
+    private static final int MAX_NAME_BYTES = 1024;
+
+    @Override
+    public void encode(Encoder out) {
+      out.text(name).bool(directory).number(size);
+    }
+
+    static Item decode(Decoder in) {
+      return new Item(in.text(MAX_NAME_BYTES), in.bool(), in.number());
+    }
+  }
+
+  /** The files of one export, each directory before what it holds. */
+  record Offer(long id, List<Item> items) implements Wire {
+    @Override
+    public void encode(Encoder out) {
+      out.i64(id).list(items);
+    }
+
+    static Offer decode(Decoder in) {
+      return new Offer(in.i64(), in.list(Integer.MAX_VALUE, Item::decode));
+    }
+  }
+
+  /** A part of one item of an offer. The answer is its bytes, then their checksum. */
+  record Chunk(long offer, int item, long offset, int length) implements Wire {
+    @Override
+    public void encode(Encoder out) {
+      out.i64(offer).number(item).number(offset).number(length);
+    }
+
+    static Chunk decode(Decoder in) {
+      return new Chunk(in.i64(), in.number(Integer.MAX_VALUE), in.number(), in.number(CHUNK_BYTES));
+    }
+
+    int checksum(byte[] answer) {
+      var crc = new CRC32C();
+      crc.update(answer, 0, length);
+      return (int) crc.getValue();
+    }
+  }
+}

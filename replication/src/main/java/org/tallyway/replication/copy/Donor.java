@@ -1,0 +1,180 @@
+package org.tallyway.replication.copy;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.tallyway.protocol.wire.Decoder;
+import org.tallyway.replication.machine.Applier;
+import org.tallyway.replication.machine.StateDirectories;
+import org.tallyway.replication.world.FileWork;
+import org.tallyway.replication.world.Seat;
+import org.tallyway.replication.world.World;
+import org.tallyway.runtime.rpc.RpcMethod;
+import org.tallyway.runtime.rpc.RpcRequest;
+
+/** Lends this node's files to peers. Its state lives on the bulk loop. */
+public final class Donor {
+  /** An export holds disk space, so one that nobody reads is dropped. */
+  private static final Duration IDLE_LIMIT = Duration.ofMinutes(1);
+
+  private static final class Loan {
+    final CopyProtocol.Offer offer;
+    boolean read = true;
+
+    Loan(CopyProtocol.Offer offer) {
+      this.offer = offer;
+    }
+  }
+
+  private final Seat seat;
+  private final World world;
+  private final StateDirectories directories;
+  private final Applier<?> applier;
+  private final Map<String, Loan> loans = new TreeMap<>();
+
+  public Donor(Seat seat, World world, StateDirectories directories, Applier<?> applier) {
+    this.seat = seat;
+    this.world = world;
+    this.directories = directories;
+    this.applier = applier;
+  }
+
+  public void start() {
+    var protocol = CopyProtocol.of(seat.role());
+    serve(protocol.offer(), this::offer);
+    serve(protocol.read(), this::read);
+    serve(protocol.release(), request -> release(request.caller()));
+    world.bulkLoop().every(IDLE_LIMIT, this::releaseIdle);
+  }
+
+  private void serve(RpcMethod method, Consumer<RpcRequest> handler) {
+    world
+        .rpc()
+        .serve(
+            method,
+            world.bulkLoop(),
+            request -> {
+              if (seat.lists(request.caller())) {
+                handler.accept(request);
+              } else {
+                request.decline("the caller is not of this group");
+              }
+            });
+  }
+
+  private void offer(RpcRequest request) {
+    var need = Decoder.parse(request.body(), CopyProtocol.Need::decode);
+    world
+        .loop()
+        .execute(
+            () -> {
+              if (!applier.whole() || applier.applied() < need.command()) {
+                request.decline("its own state is not new enough");
+                return;
+              }
+              long id = world.random().nextLong();
+              Path root = directories.export(id);
+              world
+                  .mover()
+                  .execute(
+                      () -> {
+                        FileWork.orHalt("create " + root, () -> Files.createDirectories(root));
+                        world
+                            .loop()
+                            .execute(
+                                () ->
+                                    applier.export(root, worked -> exported(request, id, worked)));
+                      });
+            });
+  }
+
+  private void exported(RpcRequest request, long id, boolean worked) {
+    if (!worked) {
+      delete(id);
+      request.decline("its own state is damaged");
+      return;
+    }
+    world.mover().execute(() -> FileWork.orHalt("list an export", () -> lend(request, id)));
+  }
+
+  private void lend(RpcRequest request, long id) throws IOException {
+    Path root = directories.export(id);
+    List<CopyProtocol.Item> items = new ArrayList<>();
+    for (Path path : FileWork.walk(root)) {
+      boolean directory = Files.isDirectory(path);
+      items.add(
+          new CopyProtocol.Item(
+              root.relativize(path).toString(), directory, directory ? 0 : Files.size(path)));
+    }
+    var offer = new CopyProtocol.Offer(id, items);
+    world
+        .bulkLoop()
+        .execute(
+            () -> {
+              release(request.caller());
+              loans.put(request.caller(), new Loan(offer));
+              request.reply(offer.toBytes());
+            });
+  }
+
+  private void read(RpcRequest request) {
+    var chunk = Decoder.parse(request.body(), CopyProtocol.Chunk::decode);
+    Loan loan = loans.get(request.caller());
+    if (loan == null
+        || loan.offer.id() != chunk.offer()
+        || chunk.item() >= loan.offer.items().size()) {
+      request.decline("the offer has lapsed");
+      return;
+    }
+    loan.read = true;
+    Path file =
+        directories.export(chunk.offer()).resolve(loan.offer.items().get(chunk.item()).name());
+    world.mover().execute(() -> answer(request, file, chunk));
+  }
+
+  private static void answer(RpcRequest request, Path file, CopyProtocol.Chunk chunk) {
+    ByteBuffer answer = ByteBuffer.allocate(chunk.length() + Integer.BYTES);
+    try {
+      if (FileWork.read(file, chunk.offset(), answer.slice(0, chunk.length())).remaining()
+          < chunk.length()) {
+        throw new IOException("it has shrunk");
+      }
+      request.reply(answer.putInt(chunk.length(), chunk.checksum(answer.array())).array());
+    } catch (IOException e) {
+      request.decline("it could not read " + file.getFileName() + ": " + e.getMessage());
+    }
+  }
+
+  private void releaseIdle() {
+    for (var loan : List.copyOf(loans.entrySet())) {
+      if (loan.getValue().read) {
+        loan.getValue().read = false;
+      } else {
+        release(loan.getKey());
+      }
+    }
+  }
+
+  private void release(String borrower) {
+    Loan loan = loans.remove(borrower);
+    if (loan != null) {
+      delete(loan.offer.id());
+    }
+  }
+
+  private void delete(long id) {
+    world
+        .mover()
+        .execute(
+            () ->
+                FileWork.orHalt(
+                    "delete an export", () -> FileWork.deleteTree(directories.export(id))));
+  }
+}

@@ -1,0 +1,75 @@
+package org.tallyway.replication.copy;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import org.tallyway.protocol.wire.InvalidException;
+import org.tallyway.replication.world.Disk;
+import org.tallyway.replication.world.FileWork;
+
+/** The files of an offer as they arrive. Used by the mover's thread alone. */
+final class IncomingFiles {
+  /** Dirty pages are written out in small steps, or the log's own syncs would wait behind them. */
+  private static final long SYNC_EVERY_BYTES = 4L << 20;
+
+  private final Path root;
+  private final Disk disk;
+  private final List<CopyProtocol.Item> items;
+  private long unsyncedBytes;
+
+  /**
+   * @throws InvalidException if a name leads out of {@code root}
+   */
+  IncomingFiles(Path root, Disk disk, List<CopyProtocol.Item> items) {
+    this.root = root;
+    this.disk = disk;
+    this.items = items;
+    if (!items.stream().allMatch(item -> path(item).normalize().startsWith(root.normalize()))) {
+      throw new InvalidException("it offered a file outside its state");
+    }
+  }
+
+  void create() throws IOException {
+    FileWork.deleteTree(root);
+    Files.createDirectories(root);
+    for (CopyProtocol.Item item : items) {
+      if (item.directory()) {
+        Files.createDirectories(path(item));
+      } else {
+        Files.write(path(item), new byte[0]);
+      }
+    }
+  }
+
+  void write(CopyProtocol.Chunk chunk, byte[] bytes) throws IOException {
+    try (FileChannel file =
+        FileChannel.open(path(items.get(chunk.item())), StandardOpenOption.WRITE)) {
+      FileWork.writeFully(file, ByteBuffer.wrap(bytes, 0, chunk.length()), chunk.offset());
+      unsyncedBytes += chunk.length();
+      if (unsyncedBytes >= SYNC_EVERY_BYTES) {
+        unsyncedBytes = 0;
+        disk.sync(file);
+      }
+    }
+  }
+
+  void makeDurable() throws IOException {
+    for (CopyProtocol.Item item : items) {
+      if (item.directory()) {
+        disk.syncDirectory(path(item));
+      } else {
+        try (FileChannel file = FileChannel.open(path(item), StandardOpenOption.WRITE)) {
+          disk.sync(file);
+        }
+      }
+    }
+  }
+
+  private Path path(CopyProtocol.Item item) {
+    return root.resolve(item.name());
+  }
+}

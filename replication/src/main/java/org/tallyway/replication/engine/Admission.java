@@ -1,0 +1,146 @@
+package org.tallyway.replication.engine;
+
+import java.util.List;
+import java.util.SortedSet;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import org.tallyway.replication.log.GroupLog;
+import org.tallyway.replication.model.Anchor;
+import org.tallyway.replication.model.Entry;
+import org.tallyway.replication.model.Payload;
+import org.tallyway.replication.model.Position;
+import org.tallyway.replication.restart.SafeRestart;
+import org.tallyway.replication.wire.Message;
+import org.tallyway.replication.wire.Outbox;
+import org.tallyway.replication.world.Seat;
+
+/**
+ * Runs the safe restart for this node: calls the roll, answers others, and watches for its join.
+ */
+final class Admission {
+  private static final System.Logger LOG = System.getLogger(Admission.class.getName());
+  private static final int TICKS_BETWEEN_WARNINGS = 400;
+
+  /** A forced recovery skips this many terms, so that the absent nodes' terms are never reused. */
+  private static final int TERMS_SKIPPED_BY_FORCE = 10_000;
+
+  private final Seat seat;
+  private final GroupLog log;
+  private final Outbox outbox;
+  private final SafeRestart rule;
+  private int waitingTicks;
+  private int forcedTerm;
+
+  Admission(Seat seat, GroupLog log, Outbox outbox, RandomGenerator random) {
+    this.seat = seat;
+    this.log = log;
+    this.outbox = outbox;
+    rule = new SafeRestart(seat.name(), random);
+  }
+
+  long boot() {
+    return rule.boot();
+  }
+
+  boolean admitted() {
+    return rule.admitted();
+  }
+
+  boolean caughtUp() {
+    return !log.blank() && rule.caughtUp(log.last());
+  }
+
+  boolean mayVoteFor(Message.AskVote ask) {
+    // A pre-vote promises nothing, and refusing one for a spent term would stall its sender.
+    return rule.mayVoteFor(ask.trial() ? Integer.MAX_VALUE : ask.term(), ask.last());
+  }
+
+  /** The term that this node must be in, at least, before it acts. */
+  int leastTerm() {
+    return Math.max(rule.spentTerm(), forcedTerm);
+  }
+
+  void tick() {
+    if (caughtUp()) {
+      waitingTicks = 0;
+      return;
+    }
+    if (++waitingTicks % TICKS_BETWEEN_WARNINGS == 0) {
+      LOG.log(System.Logger.Level.WARNING, waitingFor());
+    }
+    closeRound();
+    callRoll();
+  }
+
+  void answer(String from, Message.RollCall call) {
+    outbox.send(from, report(call.nonce()));
+  }
+
+  void hear(String from, Message.Report report) {
+    rule.hear(from, report);
+    if (closeRound() && !admitted()) {
+      callRoll();
+    }
+  }
+
+  /** Call it whenever the log or its commit index has changed. */
+  void watchForJoin() {
+    Entry entry = log.outline().lastJoinOf(seat.name()).orElse(null);
+    if (entry != null && entry.payload() instanceof Payload.Join join) {
+      rule.seeJoin(
+          entry.index(), join.boot(), entry.index() <= log.commitIndex(), log.ballot().term());
+    }
+  }
+
+  /** The voters that have not answered the roll call. */
+  SortedSet<String> absent() {
+    return rule.missing(report(0));
+  }
+
+  /** All voters, as far as this node and those that answered know. */
+  List<String> voters() {
+    return Stream.concat(rule.roster(report(0)).stream(), Stream.of(seat.name())).sorted().toList();
+  }
+
+  /** Stops waiting for the absent voters. */
+  void force() {
+    LOG.log(System.Logger.Level.WARNING, "Recovering by force, without {0}", absent());
+    rule.excuse(absent());
+    forcedTerm = log.ballot().term() + TERMS_SKIPPED_BY_FORCE;
+  }
+
+  /** Why this node has not caught up, in a sentence for its operator. */
+  String waitingFor() {
+    if (log.blank()) {
+      return seat.name()
+          + " has no log, and waits for a leader to send one. Only init starts a new group.";
+    }
+    return admitted()
+        ? seat.name() + " waits for the newest log of its group."
+        : "%s waits for a leader, or for a roll call that %s must answer. If those are lost for good, see `tallyway recover`."
+            .formatted(seat.name(), String.join(", ", absent()));
+  }
+
+  /** A blank node has nothing to vote with, so it waits for a leader however many have answered. */
+  private boolean closeRound() {
+    return !log.blank() && rule.closeRound(report(0));
+  }
+
+  private void callRoll() {
+    seat.others().forEach(node -> outbox.send(node, new Message.RollCall(rule.nonce())));
+  }
+
+  private Message.Report report(long nonce) {
+    int term = log.ballot().term();
+    if (log.blank()) {
+      return new Message.Report(nonce, boot(), term, Position.START, -1, seat.directory().get());
+    }
+    Anchor committed = log.outline().anchorAt(log.commitIndex());
+    List<String> roster =
+        Stream.concat(
+                committed.members().voters().stream(), log.outline().members().voters().stream())
+            .distinct()
+            .toList();
+    return new Message.Report(nonce, boot(), term, log.last(), committed.membersIndex(), roster);
+  }
+}

@@ -1,0 +1,137 @@
+package org.tallyway.replication.engine;
+
+import java.util.OptionalLong;
+import java.util.function.BooleanSupplier;
+import org.tallyway.replication.consensus.Consensus;
+import org.tallyway.replication.log.GroupLog;
+import org.tallyway.replication.model.Anchor;
+import org.tallyway.replication.model.Position;
+import org.tallyway.replication.wire.Message;
+import org.tallyway.replication.wire.Outbox;
+import org.tallyway.runtime.Halt;
+
+/** Takes the leader's entries, and acknowledges them once they are durable. */
+final class Follower {
+  private final GroupLog log;
+  private final Voter voter;
+  private final Admission admission;
+  private final BooleanSupplier whole;
+  private final Outbox outbox;
+  private String leader = "";
+  private int term = -1;
+  private long serial;
+  private long matched;
+  private long acknowledged;
+  private long heldByAll;
+  private long leaderCommit;
+
+  Follower(GroupLog log, Voter voter, Admission admission, BooleanSupplier whole, Outbox outbox) {
+    this.log = log;
+    this.voter = voter;
+    this.admission = admission;
+    this.whole = whole;
+    this.outbox = outbox;
+  }
+
+  /** The index through which, by the leader's word, no member needs the log any more. */
+  long heldByAll() {
+    return heldByAll;
+  }
+
+  /** The commit index that a leader last announced, which this log may not reach yet. */
+  long leaderCommit() {
+    return leaderCommit;
+  }
+
+  void append(String from, Message.Append append) {
+    if (!follow(from, append.term(), append.serial())) {
+      return;
+    }
+    Consensus consensus = voter.consensus();
+    if (consensus == null) {
+      outbox.send(from, new Message.Reject(term, append.serial(), Message.Reject.BLANK));
+      return;
+    }
+    requireSameHistory(append.previous());
+    OptionalLong result = consensus.append(from, append);
+    if (result.isEmpty()) {
+      long last = log.last().index();
+      long hint = append.previous().index() > last ? last : log.commitIndex();
+      outbox.send(from, new Message.Reject(term, append.serial(), hint));
+      return;
+    }
+    matched = Math.max(matched, result.getAsLong());
+    heldByAll = append.heldByAll();
+    leaderCommit = append.commit();
+    admission.watchForJoin();
+    if (append.urgent() || durablyMatched() > acknowledged) {
+      acknowledge();
+    }
+  }
+
+  void jump(String from, Message.Jump jump) {
+    Anchor anchor = jump.anchor();
+    if (!follow(from, jump.term(), jump.serial()) || anchor.index() < log.commitIndex()) {
+      return;
+    }
+    // A late jump must not throw away entries that this node has acknowledged since.
+    if (voter.consensus() == null || !log.outline().holds(anchor.position())) {
+      voter.restartAt(anchor);
+      matched = anchor.index();
+    }
+  }
+
+  void synced() {
+    if (term == log.ballot().term() && durablyMatched() > acknowledged) {
+      acknowledge();
+    }
+  }
+
+  /** Returns false, having told the sender so, if its term is over. */
+  private boolean follow(String from, int leaderTerm, long leaderSerial) {
+    voter.seeTerm(leaderTerm);
+    if (leaderTerm < log.ballot().term()) {
+      outbox.send(from, new Message.Reject(log.ballot().term(), 0, 0));
+      return false;
+    }
+    if (leaderTerm != term) {
+      leader = from;
+      term = leaderTerm;
+      serial = 0;
+      matched = 0;
+      acknowledged = 0;
+    }
+    serial = Math.max(serial, leaderSerial);
+    return true;
+  }
+
+  /** MicroRaft takes a committed prefix on trust, which a forced recovery can betray. */
+  private void requireSameHistory(Position previous) {
+    Anchor base = log.outline().base();
+    boolean forked =
+        previous.index() < base.index()
+            ? previous.term() > base.position().term()
+            : previous.index() <= log.commitIndex() && !log.outline().holds(previous);
+    Halt.check(
+        !forked,
+        "this node holds commands that its group has lost, as after `recover --force`."
+            + " Move its data directory aside for inspection, and start it with an empty one");
+  }
+
+  private long durablyMatched() {
+    return Math.min(matched, log.syncedIndex());
+  }
+
+  private void acknowledge() {
+    acknowledged = durablyMatched();
+    outbox.send(
+        leader,
+        new Message.Ack(
+            term,
+            serial,
+            acknowledged,
+            admission.boot(),
+            admission.admitted(),
+            whole.getAsBoolean()));
+  }
+}

@@ -1,0 +1,34 @@
+package org.tallyway.replication.engine;
+
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.tallyway.replication.leader.Leadership;
+import org.tallyway.replication.world.Tuning;
+
+/** A leader's wait for a successor, during which it takes no commands. */
+final class HandOver {
+  private static final int PATIENCE_TICKS = 2 * Tuning.TICKS_PER_TIMEOUT;
+
+  private final CompletableFuture<Void> done = new CompletableFuture<>();
+  private int ticks;
+  private boolean offered;
+
+  CompletableFuture<Void> done() {
+    return done;
+  }
+
+  void tick() {
+    ticks++;
+    offered = false;
+  }
+
+  /** Moves things on, and returns whether the wait is over. */
+  boolean advance(@Nullable Leadership leadership, Optional<String> leader) {
+    if (leadership == null) {
+      return leader.isPresent() || ticks > PATIENCE_TICKS;
+    }
+    offered = offered || leadership.offerHandOver();
+    return ticks > PATIENCE_TICKS || !leadership.hasSuccessor();
+  }
+}

@@ -1,0 +1,319 @@
+package org.tallyway.replication.engine;
+
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.tallyway.replication.Outcome;
+import org.tallyway.replication.Replica;
+import org.tallyway.replication.StateMachine;
+import org.tallyway.replication.consensus.Consensus;
+import org.tallyway.replication.copy.Donor;
+import org.tallyway.replication.copy.Repair;
+import org.tallyway.replication.leader.Leadership;
+import org.tallyway.replication.log.GroupLog;
+import org.tallyway.replication.machine.Applier;
+import org.tallyway.replication.machine.StateDirectories;
+import org.tallyway.replication.model.Payload;
+import org.tallyway.replication.wire.Links;
+import org.tallyway.replication.wire.Message;
+import org.tallyway.replication.world.Seat;
+import org.tallyway.replication.world.World;
+import org.tallyway.runtime.Halt;
+
+/**
+ * A replica on MicroRaft. Every input (a message, a sync, a tick) changes one of its parts, and is
+ * followed by {@link #settle}, which draws the consequences for all the others in a fixed order.
+ */
+public final class RaftReplica<R> implements Replica<R> {
+  private static final Duration CLOSE_LIMIT = Duration.ofSeconds(30);
+
+  private final Seat seat;
+  private final World world;
+  private final GroupLog log;
+  private final Links links;
+  private final Applier<R> applier;
+  private final Repair repair;
+  private final Admission admission;
+  private final Voter voter;
+  private final Follower follower;
+  private final Barriers barriers;
+  private final Submissions<R> submissions;
+  private final Standing standing;
+  private final GroupAdmin admin;
+  private final CompletableFuture<Void> closed = new CompletableFuture<>();
+  private @Nullable Leadership leadership;
+  private @Nullable HandOver handOver;
+  private boolean stopping;
+  private boolean stopped;
+
+  RaftReplica(
+      Seat seat, World world, GroupLog log, StateMachine.Factory<R> machines, Listener listener) {
+    this.seat = seat;
+    this.world = world;
+    this.log = log;
+    var directories = new StateDirectories(seat.dataDir());
+    standing = new Standing(listener);
+    submissions = new Submissions<>(world);
+    barriers = new Barriers(world, this::askCurrent);
+    links = new Links(seat, world, this::disconnected);
+    applier = new Applier<>(machines, directories, log, world, submissions::applied, this::settle);
+    repair = new Repair(seat, world, directories, applier);
+    admission = new Admission(seat, log, links, world.random());
+    voter =
+        new Voter(
+            seat.name(),
+            log,
+            world,
+            links,
+            admission,
+            () -> applier.whole() && !stopping,
+            this::settle);
+    follower = new Follower(log, voter, admission, applier::whole, links);
+    admin =
+        new GroupAdmin(seat, world, log, links, admission, voter, () -> leadership, this::handOver);
+  }
+
+  /** Runs on the loop, once. */
+  void start() {
+    applier.open();
+    if (!log.blank()) {
+      voter.start();
+    }
+    log.onSync(this::synced);
+    links.listen(this::receive);
+    admin.listen();
+    new Donor(seat, world, new StateDirectories(seat.dataDir()), applier).start();
+    ReplicaGauges.register(world.metrics(), log, applier, admission, standing);
+    tick();
+  }
+
+  public GroupAdmin admin() {
+    return admin;
+  }
+
+  @Override
+  public CompletableFuture<Outcome<R>> submit(byte[] command) {
+    Halt.check(command.length <= MAX_COMMAND_BYTES, "a command is over the size limit");
+    if (leadership == null || !standing.leading() || handOver != null || !leadership.hasRoom()) {
+      return CompletableFuture.completedFuture(
+          new Outcome.NotLeader<>(leader().filter(name -> !name.equals(seat.name()))));
+    }
+    return submissions.add(leadership.propose(new Payload.Command(command)));
+  }
+
+  @Override
+  public CompletableFuture<Boolean> awaitCurrent() {
+    return stopped ? CompletableFuture.completedFuture(false) : barriers.await();
+  }
+
+  @Override
+  public boolean leading() {
+    return standing.leading();
+  }
+
+  @Override
+  public Optional<String> leader() {
+    return standing.leader();
+  }
+
+  @Override
+  public boolean serving() {
+    return standing.serving();
+  }
+
+  @Override
+  public void reportDamage(String detail) {
+    world
+        .loop()
+        .execute(
+            () -> {
+              applier.reportDamage(detail);
+              settle();
+            });
+  }
+
+  @Override
+  public CompletableFuture<Void> handOver() {
+    if (handOver == null && leadership != null && leadership.hasSuccessor()) {
+      handOver = new HandOver();
+      world.loop().execute(this::settle);
+    }
+    return handOver == null ? CompletableFuture.completedFuture(null) : handOver.done();
+  }
+
+  /** Begins {@link #close} from any thread, and completes when it is done. */
+  public CompletableFuture<Void> stop() {
+    world
+        .loop()
+        .execute(
+            () -> {
+              if (!stopping) {
+                stopping = true;
+                handOver().thenRun(() -> world.loop().execute(this::shutDown));
+              }
+            });
+    return closed;
+  }
+
+  @Override
+  public void close() {
+    stop().copy().orTimeout(CLOSE_LIMIT.toMillis(), TimeUnit.MILLISECONDS).join();
+  }
+
+  private void shutDown() {
+    stopped = true;
+    voter.stop();
+    endLeadership();
+    standing.setServing(false);
+    barriers.failAll();
+    links.close();
+    repair.stop();
+    applier.close(() -> log.close(() -> closed.complete(null)));
+  }
+
+  private void receive(String from, Message message) {
+    switch (message) {
+      case Message.Append append -> follower.append(from, append);
+      case Message.Jump jump -> follower.jump(from, jump);
+      case Message.Election election -> voter.receive(from, election);
+      case Message.RollCall call -> admission.answer(from, call);
+      case Message.Report report -> admission.hear(from, report);
+      case Message.Current(long nonce, long index) -> barriers.answered(nonce, index);
+      case Message.Ack ack -> asLeader(leader -> leader.acknowledged(from, ack));
+      case Message.Reject reject -> {
+        voter.seeTerm(reject.term());
+        asLeader(leader -> leader.rejected(from, reject));
+      }
+      case Message.AskCurrent(long nonce) ->
+          asLeader(
+              leader ->
+                  leader.confirm(index -> links.send(from, new Message.Current(nonce, index))));
+    }
+    settle();
+  }
+
+  private void synced() {
+    follower.synced();
+    asLeader(Leadership::count);
+    settle();
+  }
+
+  private void disconnected(String node) {
+    voter.disconnected(node);
+  }
+
+  private void askCurrent(long nonce) {
+    if (leadership == null) {
+      voter.leader().ifPresent(leader -> links.send(leader, new Message.AskCurrent(nonce)));
+    } else {
+      leadership.confirm(index -> barriers.answered(nonce, index));
+      settle();
+    }
+  }
+
+  private void tick() {
+    if (stopped) {
+      return;
+    }
+    world.loop().schedule(world.tuning().tick(), this::tick);
+    admission.tick();
+    voter.tick();
+    asLeader(Leadership::tick);
+    if (handOver != null) {
+      handOver.tick();
+    }
+    settle();
+    barriers.tick();
+    applier.tick();
+    if (!log.blank()) {
+      log.trimDisk(applier.persisted(), heldByAll());
+      if (!applier.whole()) {
+        handOver();
+        repair.ensureRunning(log.outline(), voter.leader());
+      }
+    }
+  }
+
+  private void settle() {
+    if (stopped) {
+      return;
+    }
+    voter.seeTerm(admission.leastTerm());
+    standing.setLeader(voter.leader());
+    followElection();
+    applier.advance();
+    if (!applier.whole()) {
+      submissions.abandon();
+    }
+    log.trimHeap(Math.min(applier.applied(), heldByAll()));
+    advanceHandOver();
+    boolean serving = fitToServe();
+    standing.setServing(serving);
+    standing.setLeading(
+        serving
+            && handOver == null
+            && !stopping
+            && leadership != null
+            && applier.applied() >= leadership.firstIndex());
+    if (serving) {
+      barriers.release(applier.applied());
+    }
+  }
+
+  private void followElection() {
+    if (leadership != null && !leadership.current()) {
+      endLeadership();
+    }
+    Consensus consensus = voter.consensus();
+    if (leadership == null && consensus != null && consensus.leads()) {
+      Halt.check(
+          applier.applied() < log.last().index(),
+          "this node's state holds commands that its log has lost. Start it with an empty data directory");
+      leadership = new Leadership(seat.name(), log, consensus, links, world.loop());
+      world.metrics().counter("tallyway_raft_elections_won_total", "Elections won").increment();
+    }
+  }
+
+  private void endLeadership() {
+    if (leadership != null) {
+      leadership.end();
+      leadership = null;
+    }
+    standing.setLeading(false);
+    submissions.abandon();
+  }
+
+  private void advanceHandOver() {
+    HandOver waiting = handOver;
+    if (waiting != null && waiting.advance(leadership, voter.leader())) {
+      handOver = null;
+      waiting.done().complete(null);
+    }
+  }
+
+  /** A node begins to serve once it has applied what a leader of its own term has committed. */
+  private boolean fitToServe() {
+    if (!admission.caughtUp() || !applier.whole() || voter.consensus() == null) {
+      return false;
+    }
+    long commit = log.commitIndex();
+    return standing.serving()
+        || (voter.leader().isPresent()
+            && applier.applied() >= commit
+            && log.outline().at(commit).term() == log.ballot().term()
+            && commit >= follower.leaderCommit());
+  }
+
+  private long heldByAll() {
+    return leadership == null ? follower.heldByAll() : leadership.heldByAll();
+  }
+
+  private void asLeader(Consumer<Leadership> action) {
+    if (leadership != null && leadership.current()) {
+      action.accept(leadership);
+    }
+  }
+}

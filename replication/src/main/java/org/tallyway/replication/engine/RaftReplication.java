@@ -1,0 +1,75 @@
+package org.tallyway.replication.engine;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.tallyway.replication.GroupMarker;
+import org.tallyway.replication.Replica;
+import org.tallyway.replication.Replication;
+import org.tallyway.replication.StateMachine;
+import org.tallyway.replication.log.GroupLog;
+import org.tallyway.replication.machine.StateDirectories;
+import org.tallyway.replication.model.Anchor;
+import org.tallyway.replication.world.FileWork;
+import org.tallyway.replication.world.Seat;
+import org.tallyway.replication.world.World;
+
+/** The Raft engine for one seat, in a real or a simulated world. */
+public final class RaftReplication implements Replication {
+  private final Seat seat;
+  private final World world;
+  private volatile @Nullable RaftReplica<?> replica;
+
+  public RaftReplication(Seat seat, World world) {
+    this.seat = seat;
+    this.world = world;
+  }
+
+  /** Reads the log on the calling thread, and starts the replica in a task on the loop. */
+  @Override
+  public <R> RaftReplica<R> open(StateMachine.Factory<R> machines, Replica.Listener listener) {
+    GroupLog log;
+    try {
+      new StateDirectories(seat.dataDir()).prepare(world.disk());
+      log = GroupLog.recover(seat, world);
+    } catch (IOException e) {
+      throw new UncheckedIOException("could not read " + seat.dataDir(), e);
+    }
+    Path marker = GroupMarker.in(seat.dataDir());
+    boolean marked = Files.exists(marker);
+    var opened = new RaftReplica<>(seat, world, log, machines, listener);
+    world
+        .loop()
+        .execute(
+            () -> {
+              log.start();
+              if (marked) {
+                found(log, marker);
+              }
+              opened.start();
+            });
+    replica = opened;
+    return opened;
+  }
+
+  /** The operator's side of the replica, once that is open. */
+  public Optional<GroupAdmin> admin() {
+    return Optional.ofNullable(replica).map(RaftReplica::admin);
+  }
+
+  /** The marker goes only once the new log is durable, so a crash between them loses neither. */
+  private void found(GroupLog log, Path marker) {
+    if (log.blank()) {
+      log.jumpTo(Anchor.founding(seat.directory().get()));
+    }
+    log.afterSync(
+        () ->
+            world
+                .keeper()
+                .execute(
+                    () -> FileWork.orHalt("delete " + marker, () -> Files.deleteIfExists(marker))));
+  }
+}

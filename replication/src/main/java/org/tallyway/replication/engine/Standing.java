@@ -1,0 +1,58 @@
+package org.tallyway.replication.engine;
+
+import java.util.Optional;
+import org.tallyway.replication.Replica;
+
+/** What the role is told about its replica. Written on the loop, and read from any thread. */
+final class Standing {
+  private static final System.Logger LOG = System.getLogger(Standing.class.getName());
+
+  private final Replica.Listener listener;
+  private volatile Optional<String> leader = Optional.empty();
+  private volatile boolean leading;
+  private volatile boolean serving;
+
+  Standing(Replica.Listener listener) {
+    this.listener = listener;
+  }
+
+  Optional<String> leader() {
+    return leader;
+  }
+
+  boolean leading() {
+    return leading;
+  }
+
+  boolean serving() {
+    return serving;
+  }
+
+  void setLeader(Optional<String> now) {
+    leader = now;
+  }
+
+  void setServing(boolean now) {
+    if (serving != now) {
+      serving = now;
+      LOG.log(
+          System.Logger.Level.INFO,
+          now ? "The replica is serving" : "The replica has stopped serving");
+      listener.servingChanged(now);
+    }
+  }
+
+  void setLeading(boolean now) {
+    if (leading == now) {
+      return;
+    }
+    leading = now;
+    LOG.log(
+        System.Logger.Level.INFO, now ? "This node leads its group" : "This node no longer leads");
+    if (now) {
+      listener.leadershipGained();
+    } else {
+      listener.leadershipLost();
+    }
+  }
+}

@@ -1,0 +1,147 @@
+package org.tallyway.replication.engine;
+
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+import org.tallyway.replication.consensus.Consensus;
+import org.tallyway.replication.log.GroupLog;
+import org.tallyway.replication.model.Anchor;
+import org.tallyway.replication.model.Ballot;
+import org.tallyway.replication.wire.Message;
+import org.tallyway.replication.wire.Outbox;
+import org.tallyway.replication.world.World;
+
+/**
+ * This node's part in elections: MicroRaft, behind the filter of the safe restart. There is no
+ * MicroRaft node while the log is blank, and a new one after each jump.
+ */
+final class Voter {
+  /**
+   * How long a node that backed another's bid holds back its own, so that they do not split the
+   * vote.
+   */
+  private static final int YIELD_TICKS = 4;
+
+  private final String self;
+  private final GroupLog log;
+  private final World world;
+  private final Outbox outbox;
+  private final Admission admission;
+  private final BooleanSupplier fitToLead;
+  private final Runnable changed;
+  private @Nullable Consensus consensus;
+  private int biddingTicks;
+  private int yieldingTicks;
+
+  Voter(
+      String self,
+      GroupLog log,
+      World world,
+      Outbox outbox,
+      Admission admission,
+      BooleanSupplier fitToLead,
+      Runnable changed) {
+    this.self = self;
+    this.log = log;
+    this.world = world;
+    this.outbox = outbox;
+    this.admission = admission;
+    this.fitToLead = fitToLead;
+    this.changed = changed;
+  }
+
+  /** The MicroRaft node, unless the log is blank or this node was removed from the group. */
+  @Nullable Consensus consensus() {
+    return consensus != null && consensus.running() ? consensus : null;
+  }
+
+  Optional<String> leader() {
+    Consensus running = consensus();
+    return running == null ? Optional.empty() : running.leader();
+  }
+
+  /** Starts MicroRaft on the log as it is. */
+  void start() {
+    consensus = new Consensus(self, log, world, this::send, changed);
+  }
+
+  /** Gives up the log for a committed prefix, keeping the ballot. */
+  void restartAt(Anchor anchor) {
+    stop();
+    log.jumpTo(anchor);
+    start();
+  }
+
+  void stop() {
+    if (consensus != null) {
+      consensus.stop();
+    }
+  }
+
+  void tick() {
+    biddingTicks = Math.max(0, biddingTicks - 1);
+    yieldingTicks = Math.max(0, yieldingTicks - 1);
+    Consensus running = consensus();
+    if (running != null) {
+      running.tick();
+    }
+  }
+
+  void seeTerm(int term) {
+    Consensus running = consensus();
+    if (running != null) {
+      running.seeTerm(term);
+    } else if (term > log.ballot().term()) {
+      log.save(Ballot.unspent(term));
+    }
+  }
+
+  /** A broken connection to the leader most likely means that its process has died. */
+  void disconnected(String node) {
+    Consensus running = consensus();
+    if (running != null && running.leader().equals(Optional.of(node))) {
+      running.doubtLeader();
+    }
+  }
+
+  void receive(String from, Message.Election message) {
+    Consensus running = consensus();
+    if (running == null) {
+      return;
+    }
+    if (allows(message)) {
+      running.receive(from, message);
+    } else if (message instanceof Message.AskVote ask && ask.term() <= admission.leastTerm()) {
+      // The refusal carries this node's term, without which the candidate would ask for ever.
+      send(from, new Message.Vote(log.ballot().term(), ask.trial(), false));
+    }
+  }
+
+  private boolean allows(Message.Election message) {
+    return switch (message) {
+      case Message.AskVote ask -> admission.mayVoteFor(ask);
+      case Message.Vote vote -> mayStand() && !(vote.trial() && yieldingTicks > 0);
+      case Message.TakeOver _ -> mayStand();
+    };
+  }
+
+  private boolean mayStand() {
+    return admission.caughtUp()
+        && fitToLead.getAsBoolean()
+        && log.outline().members().voters().contains(self);
+  }
+
+  private void send(String node, Message.Election message) {
+    if (message instanceof Message.Vote vote) {
+      // Of two that bid at the same moment, the earlier name goes ahead.
+      if (vote.trial() && vote.granted() && (biddingTicks == 0 || node.compareTo(self) < 0)) {
+        yieldingTicks = YIELD_TICKS;
+      }
+    } else if (mayStand()) {
+      biddingTicks = YIELD_TICKS;
+    } else {
+      return;
+    }
+    log.afterSync(() -> outbox.send(node, message));
+  }
+}

@@ -1,0 +1,279 @@
+package org.tallyway.replication.leader;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.LongConsumer;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
+import org.tallyway.replication.consensus.Consensus;
+import org.tallyway.replication.log.GroupLog;
+import org.tallyway.replication.model.Anchor;
+import org.tallyway.replication.model.Entry;
+import org.tallyway.replication.model.Members;
+import org.tallyway.replication.model.Payload;
+import org.tallyway.replication.model.Position;
+import org.tallyway.replication.wire.Message;
+import org.tallyway.replication.wire.Outbox;
+import org.tallyway.runtime.Loop;
+
+/** One term in which this node leads. */
+public final class Leadership {
+  /** Under load the next append carries the commit index, so a message of its own can wait. */
+  private static final Duration COMMIT_NOTICE_DELAY = Duration.ofMillis(1);
+
+  /** A leader whose own disk is this far behind takes no more. */
+  private static final long MAX_UNSYNCED_BYTES = 64L << 20;
+
+  private static final int MAX_WAITING_READS = 4096;
+
+  private record Read(long afterSerial, long index, LongConsumer done) {}
+
+  private final String self;
+  private final GroupLog log;
+  private final Consensus consensus;
+  private final Outbox outbox;
+  private final Loop loop;
+  private final int term;
+  private final long firstIndex;
+  private final Map<String, Feed> feeds = new TreeMap<>();
+  private final ArrayDeque<Read> reads = new ArrayDeque<>();
+  private final Feed.Sender sender = new Sender();
+  private long serial;
+  private long membersIndex;
+  private boolean membersSettled;
+  private boolean commitNoticeScheduled;
+  private boolean heartbeatScheduled;
+
+  /** Begins as soon as the election is won, when the log ends with the term's first entry. */
+  public Leadership(String self, GroupLog log, Consensus consensus, Outbox outbox, Loop loop) {
+    this.self = self;
+    this.log = log;
+    this.consensus = consensus;
+    this.outbox = outbox;
+    this.loop = loop;
+    term = log.ballot().term();
+    firstIndex = log.last().index();
+    openFeeds();
+    feeds.values().forEach(Feed::pump);
+  }
+
+  /** Whether this term is still the one in which this node leads. */
+  public boolean current() {
+    return consensus.leads() && log.ballot().term() == term;
+  }
+
+  /** The index of the term's first entry. Once it is applied, so is all of earlier terms. */
+  public long firstIndex() {
+    return firstIndex;
+  }
+
+  public boolean hasRoom() {
+    return log.last().index() - log.commitIndex() < Consensus.MAX_PENDING_ENTRIES
+        && log.unsyncedBytes() < MAX_UNSYNCED_BYTES;
+  }
+
+  /** Appends an entry and sends it at once, while this node's own sync runs. */
+  public long propose(Payload payload) {
+    long index = consensus.propose(payload);
+    if (payload instanceof Payload.Reconfigure) {
+      openFeeds();
+    }
+    feeds.values().forEach(Feed::pump);
+    return index;
+  }
+
+  public void acknowledged(String from, Message.Ack ack) {
+    Feed feed = feeds.get(from);
+    if (feed == null || ack.term() != term || !feed.acknowledged(ack)) {
+      return;
+    }
+    if (ack.counts()) {
+      consensus.heardFrom(from);
+    }
+    // Even a life that the roll call admitted is named, so that any other copy learns of it.
+    if (hasRoom() && feed.beginJoin(ack.boot())) {
+      propose(new Payload.Join(from, ack.boot()));
+    }
+    feed.pump();
+    count();
+  }
+
+  public void rejected(String from, Message.Reject reject) {
+    Feed feed = feeds.get(from);
+    if (feed != null && reject.term() == term) {
+      feed.rejected(reject);
+    }
+  }
+
+  /** Commits what a majority now holds, and answers the reads that a majority has confirmed. */
+  public void count() {
+    long held = reachedByMajority(log.syncedIndex(), Feed::match);
+    if (held > log.commitIndex() && held >= firstIndex) {
+      consensus.majorityHolds(held);
+      scheduleCommitNotice();
+    }
+    if (!membersSettled && log.commitIndex() >= Math.max(membersIndex, firstIndex)) {
+      membersSettled = true;
+      closeFeedsOfFormerMembers();
+    }
+    if (!reads.isEmpty()) {
+      long confirmed = reachedByMajority(Long.MAX_VALUE, Feed::countedSerial);
+      while (!reads.isEmpty() && reads.getFirst().afterSerial() < confirmed) {
+        Read read = reads.remove();
+        read.done().accept(read.index());
+      }
+    }
+  }
+
+  public void tick() {
+    feeds.values().forEach(Feed::tick);
+  }
+
+  /**
+   * Calls back with an index that covers all that is committed now, once a majority has shown that
+   * this node still leads. It never calls back if they do not.
+   */
+  public void confirm(LongConsumer done) {
+    if (reads.size() < MAX_WAITING_READS) {
+      reads.add(new Read(serial, Math.max(firstIndex, log.commitIndex()), done));
+    }
+    if (!heartbeatScheduled) {
+      heartbeatScheduled = true;
+      loop.execute(
+          () -> {
+            heartbeatScheduled = false;
+            feeds.values().forEach(feed -> feed.heartbeat(true));
+          });
+    }
+    count();
+  }
+
+  /** The index through which every member holds the log. */
+  public long heldByAll() {
+    long held = log.commitIndex();
+    for (Feed feed : feeds.values()) {
+      held = Math.min(held, feed.held());
+    }
+    return held;
+  }
+
+  /** Whether a member is admitted, has its state, and has answered lately. */
+  public boolean healthy(String node) {
+    Feed feed = feeds.get(node);
+    return node.equals(self) || (feed != null && feed.healthy());
+  }
+
+  /** Whether a member is healthy and could join a quorum without holding it up. */
+  boolean keepsUp(String node) {
+    Feed feed = feeds.get(node);
+    return feed != null
+        && feed.healthy()
+        && log.commitIndex() - feed.match() < Consensus.MAX_PENDING_ENTRIES;
+  }
+
+  /** Whether the last change of members and an entry of this term are committed. */
+  boolean membersSettled() {
+    return membersSettled;
+  }
+
+  /** Whether any other voter is fit to lead. */
+  public boolean hasSuccessor() {
+    return successors().findAny().isPresent();
+  }
+
+  /** Tells a voter to take over, if one holds the whole log and all of it is committed. */
+  public boolean offerHandOver() {
+    long last = log.last().index();
+    Optional<Feed> successor =
+        successors().filter(feed -> feed.match() == last && log.commitIndex() == last).findFirst();
+    successor.ifPresent(
+        feed -> {
+          feeds.values().forEach(Feed::tellCommit);
+          outbox.send(feed.node, new Message.TakeOver(term, log.last()));
+        });
+    return successor.isPresent();
+  }
+
+  public void end() {
+    feeds.values().forEach(Feed::close);
+    feeds.clear();
+    reads.clear();
+  }
+
+  private Stream<Feed> successors() {
+    List<String> voters = log.outline().members().voters();
+    return feeds.values().stream().filter(feed -> feed.healthy() && voters.contains(feed.node));
+  }
+
+  private long reachedByMajority(long own, ToLongFunction<Feed> progress) {
+    Members members = log.outline().members();
+    long[] reached = new long[members.voters().size()];
+    for (int i = 0; i < reached.length; i++) {
+      Feed feed = feeds.get(members.voters().get(i));
+      if (feed != null) {
+        reached[i] = progress.applyAsLong(feed);
+      } else if (members.voters().get(i).equals(self)) {
+        reached[i] = own;
+      }
+    }
+    Arrays.sort(reached);
+    return reached[reached.length - members.quorum()];
+  }
+
+  private void openFeeds() {
+    Anchor end = log.outline().anchorAt(log.last().index());
+    membersIndex = end.membersIndex();
+    membersSettled = false;
+    for (String node : end.members().all()) {
+      if (!node.equals(self)) {
+        feeds.computeIfAbsent(node, _ -> new Feed(node, log, sender, end.index()));
+      }
+    }
+  }
+
+  /** A last message tells a removed node so, if it is listening, and it stops serving. */
+  private void closeFeedsOfFormerMembers() {
+    for (Feed feed : List.copyOf(feeds.values())) {
+      if (!log.outline().members().contains(feed.node)) {
+        feed.tellCommit();
+        feed.close();
+        feeds.remove(feed.node);
+      }
+    }
+  }
+
+  private void scheduleCommitNotice() {
+    if (!commitNoticeScheduled) {
+      commitNoticeScheduled = true;
+      loop.schedule(
+          COMMIT_NOTICE_DELAY,
+          () -> {
+            commitNoticeScheduled = false;
+            feeds.values().forEach(Feed::tellCommit);
+          });
+    }
+  }
+
+  private final class Sender implements Feed.Sender {
+    @Override
+    public long append(String node, long previous, List<Entry> entries, boolean urgent) {
+      Position at = log.outline().at(previous);
+      outbox.send(
+          node,
+          new Message.Append(term, ++serial, at, log.commitIndex(), heldByAll(), urgent, entries));
+      return serial;
+    }
+
+    @Override
+    public long jump(String node) {
+      outbox.send(
+          node, new Message.Jump(term, ++serial, log.outline().anchorAt(log.commitIndex())));
+      return serial;
+    }
+  }
+}

@@ -1,0 +1,91 @@
+package org.tallyway.replication.leader;
+
+import java.util.List;
+import org.tallyway.replication.model.Members;
+import org.tallyway.replication.model.Payload;
+import org.tallyway.replication.model.Progress;
+import org.tallyway.replication.world.Seat;
+
+/**
+ * The leader's next step towards adding or removing one member. It keeps no state: the operator
+ * asks again until the change is done, so a change outlives any failover.
+ */
+public final class MemberChanges {
+  private final Seat seat;
+  private final Leadership leadership;
+  private final Members members;
+
+  public MemberChanges(Seat seat, Leadership leadership, Members members) {
+    this.seat = seat;
+    this.leadership = leadership;
+    this.members = members;
+  }
+
+  /** A new node is a learner until it has caught up, so it never weakens the quorum. */
+  public Progress add(String node) {
+    if (!seat.lists(node)) {
+      return Progress.refused(
+          "The trust file of the leader, %s, does not list %s in this group. Give every member the new trust file."
+              .formatted(seat.name(), node));
+    }
+    if (busy()) {
+      return committing();
+    }
+    if (members.voters().contains(node)) {
+      return Progress.done(node + " is a voter. " + voters());
+    }
+    if (!members.contains(node)) {
+      return members.all().size() < Members.MAX_COUNT
+          ? change(members.withLearner(node))
+          : Progress.refused("A group has at most " + Members.MAX_COUNT + " members.");
+    }
+    return leadership.keepsUp(node)
+        ? change(members.withVoter(node))
+        : Progress.waiting(node + " has no vote until it is running and has caught up.");
+  }
+
+  /** The leader passes leadership on, with {@code handOver}, rather than remove itself. */
+  public Progress remove(String node, Runnable handOver) {
+    if (busy()) {
+      return committing();
+    }
+    if (!members.contains(node)) {
+      return seat.lists(node)
+          ? Progress.done(node + " is not a member. " + voters())
+          : Progress.refused("This group has no node called " + node + ". " + voters());
+    }
+    Members rest = members.without(node);
+    if (rest.voters().isEmpty()) {
+      return Progress.refused(node + " is the only voter.");
+    }
+    List<String> unfit =
+        rest.voters().stream().filter(voter -> !leadership.healthy(voter)).toList();
+    if (rest.voters().size() - unfit.size() < rest.quorum()) {
+      return Progress.waiting(
+          "Without %s the group would have no quorum, since %s is down or catching up."
+              .formatted(node, String.join(", ", unfit)));
+    }
+    if (node.equals(seat.name())) {
+      handOver.run();
+      return Progress.waiting(node + " is handing over leadership.");
+    }
+    return change(rest);
+  }
+
+  private boolean busy() {
+    return !leadership.membersSettled() || !leadership.hasRoom();
+  }
+
+  private Progress change(Members next) {
+    leadership.propose(new Payload.Reconfigure(next));
+    return committing();
+  }
+
+  private String voters() {
+    return "The voters are " + String.join(", ", members.voters()) + ".";
+  }
+
+  private static Progress committing() {
+    return Progress.waiting("A change of members is being committed.");
+  }
+}

@@ -1,0 +1,232 @@
+package org.tallyway.replication.log;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Collection;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.tallyway.replication.model.Anchor;
+import org.tallyway.replication.model.Ballot;
+import org.tallyway.replication.model.Entry;
+import org.tallyway.replication.model.Position;
+import org.tallyway.replication.wal.Frame;
+import org.tallyway.replication.wal.WriteAheadLog;
+import org.tallyway.replication.world.Seat;
+import org.tallyway.replication.world.Tuning;
+import org.tallyway.replication.world.World;
+import org.tallyway.runtime.Halt;
+import org.tallyway.runtime.metrics.Counter;
+import org.tallyway.runtime.store.DamagedException;
+
+/**
+ * This node's copy of the group's log. Entries that are uncommitted or not yet durable are always
+ * on the heap; older ones are read back from disk. A log is <em>blank</em> until it is given a
+ * base, which is how a lost disk differs from a new group.
+ */
+public final class GroupLog {
+  private static final System.Logger LOG = System.getLogger(GroupLog.class.getName());
+
+  private final WriteAheadLog wal;
+  private final Tuning tuning;
+  private final Counter damage;
+  private final RecentEntries recent = new RecentEntries();
+  private @Nullable Outline outline;
+  private long commit;
+
+  private GroupLog(WriteAheadLog wal, World world) {
+    this.wal = wal;
+    tuning = world.tuning();
+    damage = world.metrics().counter("tallyway_raft_damage_total", "Damage found", "in", "log");
+  }
+
+  /** Reads the log's files on the calling thread. Call {@link #start} on the loop next. */
+  public static GroupLog recover(Seat seat, World world) throws IOException {
+    Path directory = Files.createDirectories(seat.dataDir().resolve("raft"));
+    world.disk().syncDirectory(seat.dataDir());
+    var log = new GroupLog(new WriteAheadLog(directory, world), world);
+    boolean intact = log.wal.recover(log::replay);
+    if (log.outline != null && log.outline.base().index() > log.commit) {
+      // Damage took the entries before an uncommitted one, so the rest cannot be trusted.
+      log.outline = null;
+      intact = false;
+    }
+    if (!intact) {
+      if (seat.others().isEmpty()) {
+        throw new DamagedException(
+            "The replication log in %s is damaged, and the node has no peer. Restore a backup."
+                .formatted(directory));
+      }
+      log.damage.increment();
+      LOG.log(System.Logger.Level.WARNING, "The replication log is damaged; peers will refill it");
+    }
+    return log;
+  }
+
+  private void replay(Frame frame) {
+    frame.start().ifPresent(this::replayStart);
+    frame.entries().forEach(this::remember);
+    wal.save(frame.ballot());
+    commit = Math.min(Math.max(commit, frame.commit()), last().index());
+    recent.shrink(commit, 0);
+  }
+
+  private void replayStart(Anchor start) {
+    if (outline != null && outline.holds(start.position())) {
+      outline.cutAfter(start.index());
+      recent.cutAfter(start.index());
+    } else {
+      outline = new Outline(start);
+      recent.cutAfter(0);
+    }
+  }
+
+  /** Begins writing, in a new segment that leaves any torn write behind. */
+  public void start() {
+    if (!blank()) {
+      wal.noteCommit(commit);
+      roll();
+    }
+  }
+
+  /** Sets what runs after every sync. */
+  public void onSync(Runnable listener) {
+    wal.onSync(listener);
+  }
+
+  public boolean blank() {
+    return outline == null;
+  }
+
+  /** The log's shape. The log must not be blank. */
+  public Outline outline() {
+    return Objects.requireNonNull(outline, "the log is blank");
+  }
+
+  public Position last() {
+    return outline == null ? Position.START : outline.last();
+  }
+
+  public Ballot ballot() {
+    return wal.ballot();
+  }
+
+  public long commitIndex() {
+    return blank() ? 0 : commit;
+  }
+
+  public long syncedIndex() {
+    return wal.syncedIndex();
+  }
+
+  public long unsyncedBytes() {
+    return wal.unsyncedBytes();
+  }
+
+  public long bytesOnDisk() {
+    return wal.bytesOnDisk();
+  }
+
+  public void save(Ballot ballot) {
+    wal.save(ballot);
+  }
+
+  /** Runs a task once the log and ballot, as they are now, are durable. */
+  public void afterSync(Runnable task) {
+    wal.afterSync(task);
+  }
+
+  public void append(Entry entry) {
+    if (!wal.fits(entry)) {
+      roll();
+    }
+    remember(entry);
+    wal.append(entry);
+  }
+
+  public void cutAfter(long index) {
+    Halt.check(index >= commit, "a committed entry was about to be overwritten");
+    outline().cutAfter(index);
+    recent.cutAfter(index);
+    roll();
+  }
+
+  /** Gives up every entry, and goes on from a committed prefix that this node does not hold. */
+  public void jumpTo(Anchor anchor) {
+    outline = new Outline(anchor);
+    recent.cutAfter(0);
+    commit = anchor.index();
+    wal.noteCommit(commit);
+    wal.startSegment(anchor, 0);
+  }
+
+  public void commitThrough(long index) {
+    if (index > commit) {
+      commit = index;
+      wal.noteCommit(index);
+    }
+  }
+
+  /** An entry, if it is on the heap. */
+  public @Nullable Entry cached(long index) {
+    return recent.get(index);
+  }
+
+  /** The entries on the heap after an index, in order. The view must not outlive the task. */
+  public Collection<Entry> cachedAfter(long index) {
+    return recent.after(index);
+  }
+
+  /**
+   * Reads some entries from an index after the base that is not on the heap. If they are damaged,
+   * the callback gets none and the base moves past them.
+   */
+  public void read(long first, Consumer<List<Entry>> done) {
+    wal.read(
+        first,
+        recent.firstIndex(last().index() + 1) - 1,
+        entries -> {
+          if (entries.isEmpty() && first > outline().base().index()) {
+            damage.increment();
+            LOG.log(System.Logger.Level.WARNING, "Dropping a damaged part of the replication log");
+            outline().forgetThrough(commit);
+            roll();
+          }
+          done.accept(entries);
+        });
+  }
+
+  /** Frees the heap of entries that nobody needs, and of the oldest others if there are many. */
+  public void trimHeap(long unneededThrough) {
+    long onDisk = Math.min(commit, wal.syncedIndex());
+    recent.shrink(Math.min(onDisk, unneededThrough), 0);
+    recent.shrink(onDisk, tuning.cachedBytes());
+  }
+
+  /**
+   * Frees the disk of entries that the machine has persisted and that every member holds. A member
+   * that is too far behind is given up on, and will copy a peer's state.
+   */
+  public void trimDisk(long persistedThrough, long heldByAll) {
+    long unwanted = Math.max(heldByAll, wal.indexLeaving(tuning.retainedBytes()));
+    long through = Math.max(outline().base().index(), Math.min(persistedThrough, unwanted));
+    outline().forgetThrough(wal.recycleThrough(through));
+  }
+
+  /** Stops writing. The task runs, on another thread, once the files are let go. */
+  public void close(Runnable done) {
+    wal.close(done);
+  }
+
+  private void remember(Entry entry) {
+    outline().append(entry);
+    recent.add(entry);
+  }
+
+  private void roll() {
+    long last = last().index();
+    wal.startSegment(outline().anchorAt(last), last);
+  }
+}

@@ -1,0 +1,285 @@
+package org.tallyway.replication.machine;
+
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.tallyway.replication.DamagedStateException;
+import org.tallyway.replication.StateMachine;
+import org.tallyway.replication.log.GroupLog;
+import org.tallyway.replication.model.Entry;
+import org.tallyway.replication.model.Payload;
+import org.tallyway.replication.world.FileWork;
+import org.tallyway.replication.world.World;
+import org.tallyway.runtime.Halt;
+import org.tallyway.runtime.metrics.Counter;
+import org.tallyway.runtime.store.DamagedException;
+
+/** Feeds committed entries to the role's machine, in slices that leave the loop responsive. */
+public final class Applier<R> {
+  private static final System.Logger LOG = System.getLogger(Applier.class.getName());
+  private static final int SLICE_BYTES = 1 << 20;
+  private static final int SLICE_ENTRIES = 256;
+
+  /** Takes the result of each command. */
+  @FunctionalInterface
+  public interface Results<R> {
+    void applied(long index, R result);
+  }
+
+  private final StateMachine.Factory<R> factory;
+  private final StateDirectories directories;
+  private final GroupLog log;
+  private final World world;
+  private final Results<R> results;
+  private final Runnable changed;
+  private final Counter damageFound;
+  private final ArrayDeque<Entry> readAhead = new ArrayDeque<>();
+
+  /** Persists, exports and closes, of which only the first is running. */
+  private final ArrayDeque<Runnable> chores = new ArrayDeque<>();
+
+  private @Nullable StateMachine<R> machine;
+  private boolean damaged;
+  private boolean paused;
+  private long applied;
+  private long persisted;
+  private long unpersistedBytes;
+  private long lastPersistNanos;
+
+  /**
+   * @param changed runs after anything has changed in a task of the applier's own
+   */
+  public Applier(
+      StateMachine.Factory<R> factory,
+      StateDirectories directories,
+      GroupLog log,
+      World world,
+      Results<R> results,
+      Runnable changed) {
+    this.factory = factory;
+    this.directories = directories;
+    this.log = log;
+    this.world = world;
+    this.results = results;
+    this.changed = changed;
+    damageFound =
+        world.metrics().counter("tallyway_raft_damage_total", "Damage found", "in", "state");
+  }
+
+  public void open() {
+    damaged = false;
+    readAhead.clear();
+    unpersistedBytes = 0;
+    lastPersistNanos = world.loop().nanoTime();
+    try {
+      machine = factory.open(directories.live());
+      applied = machine.appliedIndex();
+      persisted = 0;
+    } catch (RuntimeException e) {
+      failed("open", e);
+    }
+  }
+
+  /** Whether the machine is sound and holds every command that the log no longer has. */
+  public boolean whole() {
+    return machine != null
+        && !damaged
+        && !log.blank()
+        && applied >= log.outline().base().lastCommand();
+  }
+
+  /** The index through which the log is in the machine. */
+  public long applied() {
+    return applied;
+  }
+
+  /** The index through which the log is no longer needed after a crash. */
+  public long persisted() {
+    return persisted;
+  }
+
+  public void reportDamage(String detail) {
+    if (!damaged) {
+      damaged = true;
+      damageFound.increment();
+      LOG.log(
+          System.Logger.Level.WARNING, "The state is damaged and will be replaced: {0}", detail);
+    }
+  }
+
+  /** Applies one slice of what is committed, and arranges for the rest. */
+  public void advance() {
+    int bytes = 0;
+    for (int count = 0; !paused && whole() && applied < log.commitIndex(); count++) {
+      if (count == SLICE_ENTRIES || bytes >= SLICE_BYTES) {
+        paused = true;
+        world.loop().execute(this::resume);
+      } else if (applied < log.outline().base().index()) {
+        applied = log.outline().base().index();
+      } else {
+        bytes += applyNext();
+      }
+    }
+  }
+
+  /** Starts a persist if one is due. */
+  public void tick() {
+    long since = world.loop().nanoTime() - lastPersistNanos;
+    boolean due =
+        unpersistedBytes >= world.tuning().persistBytes()
+            || since >= world.tuning().persistInterval().toNanos();
+    if (due && applied > persisted && chores.isEmpty()) {
+      persist();
+    }
+  }
+
+  /** Fills a directory with the machine's files, and says whether that worked. */
+  public void export(Path target, Consumer<Boolean> done) {
+    chore(() -> run("export", sound -> sound.export(target), done));
+  }
+
+  /** Closes the machine, puts the incoming files in its place, and opens them. */
+  public void replaceFiles(Runnable done) {
+    chore(
+        () -> {
+          closeMachine();
+          world.mover().execute(() -> swapThen(done));
+        });
+  }
+
+  /** Persists and closes the machine. */
+  public void close(Runnable done) {
+    persist();
+    chore(
+        () -> {
+          closeMachine();
+          done.run();
+        });
+  }
+
+  /** Returns the entry's size, or 0 if it has to be fetched first. */
+  private int applyNext() {
+    while (!readAhead.isEmpty() && readAhead.getFirst().index() <= applied) {
+      readAhead.removeFirst();
+    }
+    Entry entry = readAhead.isEmpty() ? log.cached(applied + 1) : readAhead.removeFirst();
+    if (entry == null) {
+      fetch();
+      return 0;
+    }
+    Halt.check(entry.index() == applied + 1, "an entry was about to be applied out of order");
+    if (entry.payload() instanceof Payload.Command(byte[] command)) {
+      R result;
+      try {
+        result = Objects.requireNonNull(machine).apply(entry.index(), command);
+      } catch (RuntimeException e) {
+        failed("apply a command to", e);
+        return 0;
+      }
+      results.applied(entry.index(), result);
+    }
+    applied = entry.index();
+    unpersistedBytes += entry.bytes();
+    return entry.bytes();
+  }
+
+  private void fetch() {
+    paused = true;
+    long first = applied + 1;
+    log.read(
+        first,
+        entries -> {
+          if (first == applied + 1) {
+            readAhead.addAll(entries);
+          }
+          resume();
+        });
+  }
+
+  private void resume() {
+    paused = false;
+    changed.run();
+  }
+
+  private void persist() {
+    chore(
+        () -> {
+          long through = applied;
+          unpersistedBytes = 0;
+          lastPersistNanos = world.loop().nanoTime();
+          run("persist", StateMachine::persist, worked -> persisted = worked ? through : persisted);
+        });
+  }
+
+  private void swapThen(Runnable done) {
+    FileWork.orHalt("replace the state", () -> directories.swap(world.disk()));
+    world
+        .loop()
+        .execute(
+            () -> {
+              open();
+              done.run();
+              choreDone();
+            });
+    FileWork.orHalt("delete the old state", () -> FileWork.deleteTree(directories.discarded()));
+  }
+
+  private void closeMachine() {
+    if (machine != null) {
+      machine.close();
+      machine = null;
+    }
+  }
+
+  private void chore(Runnable work) {
+    chores.add(work);
+    if (chores.size() == 1) {
+      work.run();
+    }
+  }
+
+  private void choreDone() {
+    chores.removeFirst();
+    if (!chores.isEmpty()) {
+      chores.getFirst().run();
+    }
+    changed.run();
+  }
+
+  private void run(
+      String what,
+      Function<StateMachine<R>, CompletableFuture<Void>> work,
+      Consumer<Boolean> done) {
+    StateMachine<R> sound = damaged ? null : machine;
+    CompletableFuture<Void> running =
+        sound == null
+            ? CompletableFuture.completedFuture(null)
+            : CompletableFuture.completedFuture(sound).thenCompose(work);
+    running.whenComplete(
+        (_, failure) ->
+            world
+                .loop()
+                .execute(
+                    () -> {
+                      if (failure != null) {
+                        failed(what, failure);
+                      }
+                      done.accept(sound != null && failure == null);
+                      choreDone();
+                    }));
+  }
+
+  private void failed(String what, Throwable failure) {
+    for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
+      if (cause instanceof DamagedStateException || cause instanceof DamagedException) {
+        reportDamage(String.valueOf(cause.getMessage()));
+        return;
+      }
+    }
+    throw Halt.because("could not " + what + " the replicated state", failure);
+  }
+}

@@ -1,0 +1,49 @@
+package org.tallyway.replication.machine;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.HexFormat;
+import org.tallyway.replication.world.Disk;
+import org.tallyway.replication.world.FileWork;
+
+/** Where a machine's files live, and where copies of them are gathered. */
+public record StateDirectories(Path dataDir) {
+  public Path live() {
+    return dataDir.resolve("state");
+  }
+
+  /** Everything in here is deleted at start. */
+  Path scratch() {
+    return dataDir.resolve("transfer");
+  }
+
+  public Path incoming() {
+    return scratch().resolve("incoming");
+  }
+
+  public Path export(long id) {
+    return scratch().resolve("export-" + HexFormat.of().toHexDigits(id));
+  }
+
+  Path discarded() {
+    return scratch().resolve("discarded");
+  }
+
+  /** Clears away what an earlier life left unfinished. */
+  public void prepare(Disk disk) throws IOException {
+    FileWork.deleteTree(scratch());
+    Files.createDirectories(scratch());
+    Files.createDirectories(live());
+    disk.syncDirectory(dataDir);
+  }
+
+  /** Puts the incoming files in place. A crash between the renames leaves no state, never a mix. */
+  void swap(Disk disk) throws IOException {
+    FileWork.deleteTree(discarded());
+    Files.move(live(), discarded(), StandardCopyOption.ATOMIC_MOVE);
+    Files.move(incoming(), live(), StandardCopyOption.ATOMIC_MOVE);
+    disk.syncDirectory(dataDir);
+  }
+}

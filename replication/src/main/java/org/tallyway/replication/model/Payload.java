@@ -1,0 +1,15 @@
+package org.tallyway.replication.model;
+
+/** What an entry says. Only commands reach the role's machine. */
+public sealed interface Payload {
+  record Command(byte[] bytes) implements Payload {}
+
+  /** A leader's first entry. No other entry changes the term. */
+  record NewTerm() implements Payload {}
+
+  /** Admits one life of a node, once the others have committed it. */
+  record Join(String node, long boot) implements Payload {}
+
+  /** Sets the members, from the moment it is in a log. */
+  record Reconfigure(Members members) implements Payload {}
+}

@@ -1,0 +1,166 @@
+package org.tallyway.replication.restart;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.tallyway.replication.model.Position;
+import org.tallyway.replication.wire.Message;
+
+/**
+ * Decides when one life of a node may vote, stand and acknowledge. A node cannot tell that its disk
+ * is old, so every start is suspect. The rule holds while at most n − q nodes have lost state and
+ * not yet caught up.
+ *
+ * <p>There are two ways in. <em>Join</em>: the others commit an entry that names this life's boot
+ * id. <em>Roll call</em>: all other voters report in two successive rounds with unchanged boot ids,
+ * and the newest log reported becomes this node's floor.
+ *
+ * <p>It does no I/O and keeps no time. The caller repeats the roll call until {@link #caughtUp},
+ * and raises its term to {@link #spentTerm}.
+ */
+public final class SafeRestart {
+  private final String self;
+  private final RandomGenerator random;
+  private final Map<String, Message.Report> reports = new TreeMap<>();
+  private Map<String, Long> earlierBoots = Map.of();
+  private Set<String> excused = Set.of();
+  private long boot;
+  private long nonce;
+  private boolean admitted;
+  private Position floor = Position.START;
+  private int spentTerm;
+  private long admittedAt;
+
+  public SafeRestart(String self, RandomGenerator random) {
+    this.self = self;
+    this.random = random;
+    beginLife();
+  }
+
+  public long boot() {
+    return boot;
+  }
+
+  /** The nonce of the current round of the roll call. */
+  public long nonce() {
+    return nonce;
+  }
+
+  /** Whether acknowledgements count. */
+  public boolean admitted() {
+    return admitted;
+  }
+
+  /** Whether a node whose log ends here may stand and serve. */
+  public boolean caughtUp(Position own) {
+    return admitted && own.reaches(floor);
+  }
+
+  /** The highest term in which an earlier life may have voted. */
+  public int spentTerm() {
+    return spentTerm;
+  }
+
+  public boolean mayVoteFor(int term, Position candidate) {
+    return admitted && term > spentTerm && candidate.reaches(floor);
+  }
+
+  /**
+   * Takes note of the newest entry in the log that admits any life of this node.
+   *
+   * @param term this node's current term
+   */
+  public void seeJoin(long index, long joinerBoot, boolean committed, int term) {
+    if (!admitted && joinerBoot == boot && committed) {
+      admit(term, Position.START, index);
+    } else if (admitted && joinerBoot != boot && index > admittedAt) {
+      // Another copy of this node has run since, and may have promised things that this one lacks.
+      beginLife();
+    }
+  }
+
+  /** Takes in an answer to the roll call. Call {@link #closeRound} next. */
+  public void hear(String from, Message.Report report) {
+    if (report.nonce() == nonce) {
+      reports.put(from, report);
+    }
+  }
+
+  /**
+   * Ends the round if everybody has answered, and admits the node if it was the second such round.
+   *
+   * @param own what this node would report itself
+   * @return whether a new round has begun
+   */
+  public boolean closeRound(Message.Report own) {
+    if (caughtUp(own.last()) || !excused.containsAll(missing(own))) {
+      return false;
+    }
+    Map<String, Long> boots = new TreeMap<>();
+    int term = own.term();
+    Position newest = Position.START;
+    for (String voter : roster(own)) {
+      Message.Report report = reports.get(voter);
+      if (report != null) {
+        boots.put(voter, report.boot());
+        term = Math.max(term, report.term());
+        newest = newest.reaches(report.last()) ? newest : report.last();
+      }
+    }
+    if (boots.equals(earlierBoots)) {
+      admit(term, newest, Math.max(newest.index(), own.last().index()));
+    }
+    earlierBoots = boots;
+    beginRound();
+    return true;
+  }
+
+  /** The other voters, going by the newest change of members that anybody knows to be committed. */
+  public SortedSet<String> roster(Message.Report own) {
+    List<Message.Report> all = Stream.concat(Stream.of(own), reports.values().stream()).toList();
+    long newest = all.stream().mapToLong(Message.Report::rosterIndex).max().orElseThrow();
+    return all.stream()
+        .filter(report -> report.rosterIndex() == newest)
+        .flatMap(report -> report.roster().stream())
+        .filter(voter -> !voter.equals(self))
+        .collect(Collectors.toCollection(TreeSet::new));
+  }
+
+  /** The voters that the current round still waits for. */
+  public SortedSet<String> missing(Message.Report own) {
+    SortedSet<String> missing = roster(own);
+    missing.removeAll(reports.keySet());
+    return missing;
+  }
+
+  /** The override: roll calls of this life stop waiting for these voters, whatever they held. */
+  public void excuse(Set<String> voters) {
+    excused = Set.copyOf(voters);
+  }
+
+  private void admit(int term, Position newFloor, long index) {
+    admitted = true;
+    floor = newFloor;
+    spentTerm = Math.max(spentTerm, term);
+    admittedAt = index;
+  }
+
+  private void beginLife() {
+    boot = random.nextLong();
+    admitted = false;
+    earlierBoots = Map.of();
+    excused = Set.of();
+    beginRound();
+  }
+
+  private void beginRound() {
+    nonce = random.nextLong();
+    reports.clear();
+  }
+}

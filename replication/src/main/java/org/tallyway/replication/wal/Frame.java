@@ -1,0 +1,102 @@
+package org.tallyway.replication.wal;
+
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Optional;
+import java.util.zip.CRC32C;
+import org.tallyway.protocol.wire.Decoder;
+import org.tallyway.protocol.wire.Encoder;
+import org.tallyway.replication.model.Anchor;
+import org.tallyway.replication.model.Ballot;
+import org.tallyway.replication.model.Entry;
+import org.tallyway.replication.model.Members;
+
+/**
+ * What one sync writes. A frame is only begun once the one before it is durable, so a good frame
+ * after a bad one proves damage, and a bad last frame is a torn write.
+ *
+ * @param commit an index known to be committed when the frame was written
+ * @param start in a segment's first frame, the prefix that the segment's entries follow
+ */
+public record Frame(
+    Frame.Stamp stamp, Ballot ballot, long commit, Optional<Anchor> start, List<Entry> entries) {
+  /** Frames start on a sector, so that a torn write cannot spoil an earlier frame. */
+  static final int SECTOR_BYTES = 512;
+
+  /** The most that a frame takes beyond its entries. */
+  static final int MAX_OVERHEAD_BYTES = Members.MAX_BYTES + 2 * SECTOR_BYTES;
+
+  private static final int MAGIC = 0x5457_414c;
+  private static final int VERSION = 1;
+  private static final int CHECKSUM_AT = Integer.BYTES;
+  private static final int LENGTH_AT = 2 * Integer.BYTES;
+  private static final int HEADER_BYTES = 3 * Integer.BYTES;
+
+  /**
+   * One use of a file. The random salt tells its frames from those left by an earlier use, and from
+   * look-alikes inside a command.
+   */
+  public record Stamp(long sequence, long salt) {}
+
+  static int alignUp(int bytes, int unit) {
+    return Math.ceilDiv(bytes, unit) * unit;
+  }
+
+  /** Writes the frame at the start of a cleared buffer. */
+  void write(ByteBuffer out) {
+    byte[] body =
+        new Encoder(Entry.totalBytes(entries) + SECTOR_BYTES)
+            .u8(VERSION)
+            .number(stamp.sequence())
+            .i64(stamp.salt())
+            .put(ballot)
+            .number(commit)
+            .optional(start)
+            .list(entries)
+            .toArray();
+    out.putInt(MAGIC).putInt(0).putInt(HEADER_BYTES + body.length).put(body);
+    out.putInt(CHECKSUM_AT, checksum(out, 0, out.position()));
+  }
+
+  /**
+   * Reads the frame at a heap buffer's position and moves to the sector after it. If there is no
+   * good frame there, it moves on by one sector.
+   */
+  static Optional<Frame> next(ByteBuffer in) {
+    int at = in.position();
+    int length =
+        in.remaining() > HEADER_BYTES && in.getInt(at) == MAGIC ? in.getInt(at + LENGTH_AT) : 0;
+    boolean good =
+        length > HEADER_BYTES
+            && length <= in.remaining()
+            && in.getInt(at + CHECKSUM_AT) == checksum(in, at, length);
+    in.position(Math.min(in.limit(), at + alignUp(good ? length : 1, SECTOR_BYTES)));
+    return good
+        ? Optional.of(
+            decode(
+                new Decoder(
+                    in.array(), in.arrayOffset() + at + HEADER_BYTES, length - HEADER_BYTES)))
+        : Optional.empty();
+  }
+
+  private static Frame decode(Decoder in) {
+    int version = in.u8();
+    if (version != VERSION) {
+      throw new IllegalStateException(
+          "The replication log has format %d, and this release reads format %d. Run the release that wrote it."
+              .formatted(version, VERSION));
+    }
+    return new Frame(
+        new Stamp(in.number(), in.i64()),
+        Ballot.decode(in),
+        in.number(),
+        in.optional(Anchor::decode),
+        in.list(Integer.MAX_VALUE, Entry::decode));
+  }
+
+  private static int checksum(ByteBuffer buffer, int at, int length) {
+    var crc = new CRC32C();
+    crc.update(buffer.slice(at + LENGTH_AT, length - LENGTH_AT));
+    return (int) crc.getValue();
+  }
+}

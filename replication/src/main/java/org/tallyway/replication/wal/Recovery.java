@@ -1,0 +1,99 @@
+package org.tallyway.replication.wal;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.tallyway.replication.world.FileWork;
+import org.tallyway.replication.world.World;
+
+/** Reads the log's files at start. */
+final class Recovery {
+  private final World world;
+  private final SegmentFiles files;
+  private final Shelf shelf;
+  private ByteBuffer buffer = ByteBuffer.allocate(0);
+  private long sequence;
+  private boolean endDamaged;
+
+  Recovery(World world, SegmentFiles files, Shelf shelf) {
+    this.world = world;
+    this.files = files;
+    this.shelf = shelf;
+  }
+
+  /** Replays the newest unbroken run of segments, each as far as its first bad frame. */
+  void replay(Consumer<Frame> frames) throws IOException {
+    List<Segment> found = new ArrayList<>();
+    List<Path> headless = new ArrayList<>();
+    for (Path file : files.list()) {
+      Frame.next(load(file))
+          .flatMap(first -> first.start().map(at -> new Segment(file, first.stamp(), at.index())))
+          .ifPresentOrElse(found::add, () -> headless.add(file));
+    }
+    found.sort(Comparator.comparingLong(segment -> segment.stamp.sequence()));
+    int first = Math.max(0, found.size() - 1);
+    while (first > 0
+        && found.get(first - 1).stamp.sequence() + 1 == found.get(first).stamp.sequence()) {
+      first--;
+    }
+    for (Segment segment : found.subList(first, found.size())) {
+      replay(segment, frames);
+    }
+    found.subList(0, first).forEach(stale -> files.recycle(stale.file));
+    for (Path file : headless) {
+      endDamaged |= holdsFrame(load(file), stamp -> stamp.sequence() > sequence);
+      files.recycle(file);
+    }
+  }
+
+  /** The sequence number of the newest segment. */
+  long sequence() {
+    return sequence;
+  }
+
+  /** Whether frames that were once durable are missing from the end of what was replayed. */
+  boolean endDamaged() {
+    return endDamaged;
+  }
+
+  private void replay(Segment segment, Consumer<Frame> frames) throws IOException {
+    // A killed process can leave frames that are readable but not yet durable.
+    try (FileChannel channel = SegmentFiles.openForWriting(segment.file)) {
+      world.disk().sync(channel);
+    }
+    ByteBuffer bytes = load(segment.file);
+    Optional<Frame> frame = Frame.next(bytes);
+    while (frame.isPresent() && frame.get().stamp().equals(segment.stamp)) {
+      shelf.add(segment, frame.get(), bytes.position());
+      frames.accept(frame.get());
+      frame = Frame.next(bytes);
+    }
+    endDamaged = holdsFrame(bytes, segment.stamp::equals);
+    sequence = segment.stamp.sequence();
+  }
+
+  private static boolean holdsFrame(ByteBuffer bytes, Predicate<Frame.Stamp> wanted) {
+    while (bytes.hasRemaining()) {
+      if (Frame.next(bytes).map(Frame::stamp).filter(wanted).isPresent()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private ByteBuffer load(Path file) throws IOException {
+    int size = Math.toIntExact(Files.size(file));
+    if (size > buffer.capacity()) {
+      buffer = ByteBuffer.allocate(size);
+    }
+    return FileWork.read(file, 0, buffer.clear().limit(size));
+  }
+}

@@ -1,0 +1,251 @@
+package org.tallyway.replication.wal;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.tallyway.replication.model.Anchor;
+import org.tallyway.replication.model.Ballot;
+import org.tallyway.replication.model.Entry;
+import org.tallyway.replication.world.FileWork;
+import org.tallyway.replication.world.World;
+import org.tallyway.runtime.metrics.Histogram;
+
+/**
+ * Makes entries and ballots durable without blocking the loop. Whatever gathers during one sync
+ * goes into the next. Nothing is ever rewritten: to cut the log back, or jump ahead, start a new
+ * segment, which overrules what came before it.
+ */
+public final class WriteAheadLog {
+  private static final int MAX_FRAME_ENTRY_BYTES = 2 << 20;
+
+  /** A frame that is still gathering entries, or being written. */
+  private static final class Draft {
+    final Segment segment;
+    final Optional<Anchor> start;
+    final List<Entry> entries = new ArrayList<>();
+    final List<Runnable> waiting = new ArrayList<>();
+    int bytes;
+
+    /** How far the log is durable once this frame is. */
+    long covers;
+
+    Draft(Segment segment, Optional<Anchor> start, long covers) {
+      this.segment = segment;
+      this.start = start;
+      this.covers = covers;
+    }
+  }
+
+  private final World world;
+  private final SegmentFiles files;
+  private final Shelf shelf;
+  private final FrameWriter writer;
+  private final Histogram syncTime;
+  private final ArrayDeque<Draft> drafts = new ArrayDeque<>();
+  private Runnable onSync = () -> {};
+  private @Nullable Segment current;
+  private @Nullable Draft writing;
+  private Ballot ballot = Ballot.unspent(0);
+  private long sequence;
+  private long segmentFill;
+  private long lastIndex;
+  private long commit;
+  private long syncedIndex;
+  private long syncedCommit;
+  private long unsyncedBytes;
+  private boolean writeScheduled;
+  private boolean closed;
+
+  public WriteAheadLog(Path directory, World world) {
+    this.world = world;
+    files = new SegmentFiles(directory, world);
+    shelf = new Shelf(world, files);
+    writer = new FrameWriter(directory, world.disk());
+    syncTime =
+        world.metrics().histogram("tallyway_raft_sync_seconds", "Time to write and sync one frame");
+  }
+
+  /**
+   * Replays the files, on the calling thread. Returns false if damage has cost the end of the log;
+   * a torn last write is no damage. Follow it with {@link #startSegment} before any other write.
+   */
+  public boolean recover(Consumer<Frame> frames) throws IOException {
+    var recovery = new Recovery(world, files, shelf);
+    recovery.replay(frames);
+    sequence = recovery.sequence();
+    files.prepare();
+    return !recovery.endDamaged();
+  }
+
+  /** Sets what runs after every sync. */
+  public void onSync(Runnable listener) {
+    onSync = listener;
+  }
+
+  /**
+   * Makes the next entry follow {@code anchor}.
+   *
+   * @param keepThrough the last of the entries appended so far that still stands
+   */
+  public void startSegment(Anchor anchor, long keepThrough) {
+    syncedIndex = Math.min(syncedIndex, keepThrough);
+    for (Draft draft : drafts) {
+      draft.covers = Math.min(draft.covers, keepThrough);
+    }
+    if (writing != null) {
+      writing.covers = Math.min(writing.covers, keepThrough);
+    }
+    var stamp = new Frame.Stamp(++sequence, world.random().nextLong());
+    current = new Segment(files.take(), stamp, anchor.index());
+    lastIndex = anchor.index();
+    segmentFill = Frame.MAX_OVERHEAD_BYTES;
+    enqueue(new Draft(current, Optional.of(anchor), lastIndex));
+  }
+
+  /** Whether the entry should go into the current segment, rather than begin another. */
+  public boolean fits(Entry entry) {
+    return segmentFill + entry.bytes() + Frame.MAX_OVERHEAD_BYTES <= world.tuning().segmentBytes();
+  }
+
+  public void append(Entry entry) {
+    Draft draft = openDraft();
+    draft.entries.add(entry);
+    draft.bytes += entry.bytes();
+    draft.covers = entry.index();
+    lastIndex = entry.index();
+    segmentFill += entry.bytes();
+    unsyncedBytes += entry.bytes();
+  }
+
+  /** Saves the ballot: now, or with the first segment if there is none yet. */
+  public void save(Ballot newBallot) {
+    ballot = newBallot;
+    if (current != null) {
+      openDraft();
+    }
+  }
+
+  public Ballot ballot() {
+    return ballot;
+  }
+
+  /** Notes a commit index, to go out with the next frame. It causes no write. */
+  public void noteCommit(long index) {
+    commit = index;
+  }
+
+  /** Runs a task once all that was appended or saved so far is durable, possibly at once. */
+  public void afterSync(Runnable task) {
+    Draft newest = drafts.isEmpty() ? writing : drafts.getLast();
+    if (newest == null) {
+      task.run();
+    } else {
+      newest.waiting.add(task);
+    }
+  }
+
+  public long syncedIndex() {
+    return syncedIndex;
+  }
+
+  public long unsyncedBytes() {
+    return unsyncedBytes;
+  }
+
+  /** Reads some durable entries from {@code first} on. The callback gets none for damage. */
+  public void read(long first, long last, Consumer<List<Entry>> done) {
+    shelf.read(first, last, done);
+  }
+
+  /**
+   * Frees files that hold nothing after {@code index}, and returns the last index lost. It stays
+   * behind the commit index on disk, so that a recovered log always begins at a committed entry.
+   */
+  public long recycleThrough(long index) {
+    return shelf.recycleThrough(Math.min(index, syncedCommit));
+  }
+
+  /** The index to recycle through in order to keep about this many bytes. */
+  public long indexLeaving(long bytes) {
+    return shelf.indexLeaving(bytes);
+  }
+
+  public long bytesOnDisk() {
+    return shelf.bytes();
+  }
+
+  /** Stops writing, and runs the task on the writer's thread once the file is closed. */
+  public void close(Runnable done) {
+    closed = true;
+    world
+        .writer()
+        .execute(
+            () -> {
+              FileWork.orHalt("close the replication log", writer::close);
+              done.run();
+            });
+  }
+
+  private Draft openDraft() {
+    if (drafts.isEmpty() || drafts.getLast().bytes >= MAX_FRAME_ENTRY_BYTES) {
+      segmentFill += 2 * Frame.SECTOR_BYTES;
+      enqueue(new Draft(Objects.requireNonNull(current), Optional.empty(), lastIndex));
+    }
+    return drafts.getLast();
+  }
+
+  private void enqueue(Draft draft) {
+    drafts.add(draft);
+    if (writing == null && !writeScheduled) {
+      writeScheduled = true;
+      world.loop().execute(this::writeNext);
+    }
+  }
+
+  private void writeNext() {
+    writeScheduled = false;
+    if (closed || writing != null || drafts.isEmpty()) {
+      return;
+    }
+    Draft draft = drafts.remove();
+    writing = draft;
+    long covered = Math.min(commit, draft.covers);
+    var frame = new Frame(draft.segment.stamp, ballot, covered, draft.start, draft.entries);
+    int offset = draft.segment.end;
+    world
+        .writer()
+        .execute(
+            () -> FileWork.orHalt("sync the replication log", () -> write(draft, frame, offset)));
+  }
+
+  private void write(Draft draft, Frame frame, int offset) throws IOException {
+    long began = world.loop().nanoTime();
+    int end = writer.write(draft.segment.file, offset, frame);
+    syncTime.recordNanos(world.loop().nanoTime() - began);
+    world.loop().execute(() -> written(draft, frame, end));
+  }
+
+  private void written(Draft draft, Frame frame, int end) {
+    if (closed) {
+      return;
+    }
+    shelf.add(draft.segment, frame, end);
+    // The estimate allows for the worst padding; without this, files would end half empty.
+    if (draft.segment.equals(current)) {
+      segmentFill = end + (unsyncedBytes - draft.bytes) + drafts.size() * 2L * Frame.SECTOR_BYTES;
+    }
+    syncedIndex = Math.max(syncedIndex, draft.covers);
+    syncedCommit = Math.max(syncedCommit, frame.commit());
+    unsyncedBytes -= draft.bytes;
+    writing = null;
+    writeNext();
+    draft.waiting.forEach(Runnable::run);
+    onSync.run();
+  }
+}

@@ -1,0 +1,82 @@
+package org.tallyway.replication.wire;
+
+import java.util.List;
+import org.tallyway.replication.model.Anchor;
+import org.tallyway.replication.model.Entry;
+import org.tallyway.replication.model.Position;
+
+/** A one-way message between two replicas. Answers go to the sender's listed address. */
+public sealed interface Message {
+  /** A message of the election, which MicroRaft handles. */
+  sealed interface Election extends Message {}
+
+  /**
+   * Entries from the leader, or a heartbeat.
+   *
+   * @param serial rises with each message of one leadership, and is echoed in the answer
+   * @param heldByAll the index through which no member needs the log any more
+   * @param urgent whether to answer at once, without waiting for a sync
+   */
+  record Append(
+      int term,
+      long serial,
+      Position previous,
+      long commit,
+      long heldByAll,
+      boolean urgent,
+      List<Entry> entries)
+      implements Message {}
+
+  /**
+   * Tells a follower whose next entry the leader no longer has to go on from a committed prefix.
+   */
+  record Jump(int term, long serial, Anchor anchor) implements Message {}
+
+  /**
+   * The follower's log matches the leader's, durably, through {@code index}.
+   *
+   * @param admitted whether this life of the follower has passed the safe restart
+   * @param whole whether its machine holds everything before its log
+   */
+  record Ack(int term, long serial, long index, long boot, boolean admitted, boolean whole)
+      implements Message {
+    /** Whether it counts towards a quorum. Otherwise it only paces the leader. */
+    public boolean counts() {
+      return admitted && whole;
+    }
+  }
+
+  /** The append did not connect. The leader should go on after {@code hint}. */
+  record Reject(int term, long serial, long hint) implements Message {
+    /** The hint of a follower that has no log to go on from. */
+    public static final long BLANK = -1;
+  }
+
+  /**
+   * @param trial a pre-vote, which changes nobody's term
+   * @param sticky whether a node that still hears a leader should refuse
+   */
+  record AskVote(int term, Position last, boolean trial, boolean sticky) implements Election {}
+
+  record Vote(int term, boolean trial, boolean granted) implements Election {}
+
+  /** Tells a follower that holds the whole log to stand at once. */
+  record TakeOver(int term, Position last) implements Election {}
+
+  record RollCall(long nonce) implements Message {}
+
+  /**
+   * The answer to a roll call.
+   *
+   * @param rosterIndex the index of the newest change of members known to be committed
+   * @param roster the voters after that change, and after any later one in the log
+   */
+  record Report(
+      long nonce, long boot, int term, Position last, long rosterIndex, List<String> roster)
+      implements Message {}
+
+  /** Asks the leader for an index that covers everything committed so far. */
+  record AskCurrent(long nonce) implements Message {}
+
+  record Current(long nonce, long index) implements Message {}
+}

@@ -1,0 +1,119 @@
+package org.tallyway.replication.wire;
+
+import org.tallyway.protocol.wire.Decoder;
+import org.tallyway.protocol.wire.Encoder;
+import org.tallyway.protocol.wire.InvalidException;
+import org.tallyway.replication.model.Anchor;
+import org.tallyway.replication.model.Entry;
+import org.tallyway.replication.model.Members;
+import org.tallyway.replication.model.Position;
+
+/** Messages as bytes: a version, a kind, then the fields in order. */
+public final class MessageCodec {
+  private static final int VERSION = 1;
+  private static final int USUAL_BYTES = 64;
+
+  /** The ordinal is the number on the wire, so new kinds go last. */
+  private enum Kind {
+    APPEND,
+    JUMP,
+    ACK,
+    REJECT,
+    ASK_VOTE,
+    VOTE,
+    TAKE_OVER,
+    ROLL_CALL,
+    REPORT,
+    ASK_CURRENT,
+    CURRENT
+  }
+
+  private static final Kind[] KINDS = Kind.values();
+
+  private MessageCodec() {}
+
+  public static byte[] encode(Message message) {
+    int entryBytes =
+        message instanceof Message.Append append ? Entry.totalBytes(append.entries()) : 0;
+    Encoder out = new Encoder(USUAL_BYTES + entryBytes).u8(VERSION);
+    switch (message) {
+      case Message.Append append ->
+          out.choice(Kind.APPEND)
+              .i32(append.term())
+              .number(append.serial())
+              .put(append.previous())
+              .number(append.commit())
+              .number(append.heldByAll())
+              .bool(append.urgent())
+              .list(append.entries());
+      case Message.Jump(int term, long serial, Anchor anchor) ->
+          out.choice(Kind.JUMP).i32(term).number(serial).put(anchor);
+      case Message.Ack ack ->
+          out.choice(Kind.ACK)
+              .i32(ack.term())
+              .number(ack.serial())
+              .number(ack.index())
+              .i64(ack.boot())
+              .bool(ack.admitted())
+              .bool(ack.whole());
+      case Message.Reject(int term, long serial, long hint) ->
+          out.choice(Kind.REJECT).i32(term).number(serial).i64(hint);
+      case Message.AskVote(int term, Position last, boolean trial, boolean sticky) ->
+          out.choice(Kind.ASK_VOTE).i32(term).put(last).bool(trial).bool(sticky);
+      case Message.Vote(int term, boolean trial, boolean granted) ->
+          out.choice(Kind.VOTE).i32(term).bool(trial).bool(granted);
+      case Message.TakeOver(int term, Position last) ->
+          out.choice(Kind.TAKE_OVER).i32(term).put(last);
+      case Message.RollCall(long nonce) -> out.choice(Kind.ROLL_CALL).i64(nonce);
+      case Message.Report report ->
+          out.choice(Kind.REPORT)
+              .i64(report.nonce())
+              .i64(report.boot())
+              .i32(report.term())
+              .put(report.last())
+              .i64(report.rosterIndex())
+              .list(report.roster(), Encoder::text);
+      case Message.AskCurrent(long nonce) -> out.choice(Kind.ASK_CURRENT).i64(nonce);
+      case Message.Current(long nonce, long index) ->
+          out.choice(Kind.CURRENT).i64(nonce).number(index);
+    }
+    return out.toArray();
+  }
+
+  /**
+   * @throws InvalidException if the bytes are malformed or of another version
+   */
+  public static Message decode(byte[] bytes) {
+    var in = new Decoder(bytes);
+    int version = in.u8();
+    if (version != VERSION) {
+      throw new InvalidException(
+          "it speaks version %d of replication, and this release speaks %d"
+              .formatted(version, VERSION));
+    }
+    return switch (in.choice(KINDS)) {
+      case APPEND ->
+          new Message.Append(
+              in.i32(),
+              in.number(),
+              Position.decode(in),
+              in.number(),
+              in.number(),
+              in.bool(),
+              in.list(Integer.MAX_VALUE, Entry::decode));
+      case JUMP -> new Message.Jump(in.i32(), in.number(), Anchor.decode(in));
+      case ACK ->
+          new Message.Ack(in.i32(), in.number(), in.number(), in.i64(), in.bool(), in.bool());
+      case REJECT -> new Message.Reject(in.i32(), in.number(), in.i64());
+      case ASK_VOTE -> new Message.AskVote(in.i32(), Position.decode(in), in.bool(), in.bool());
+      case VOTE -> new Message.Vote(in.i32(), in.bool(), in.bool());
+      case TAKE_OVER -> new Message.TakeOver(in.i32(), Position.decode(in));
+      case ROLL_CALL -> new Message.RollCall(in.i64());
+      case REPORT ->
+          new Message.Report(
+              in.i64(), in.i64(), in.i32(), Position.decode(in), in.i64(), Members.decodeNames(in));
+      case ASK_CURRENT -> new Message.AskCurrent(in.i64());
+      case CURRENT -> new Message.Current(in.i64(), in.number());
+    };
+  }
+}

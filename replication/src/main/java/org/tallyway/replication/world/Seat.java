@@ -1,0 +1,23 @@
+package org.tallyway.replication.world;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.Supplier;
+import org.tallyway.runtime.config.Role;
+
+/**
+ * One node's place in its group.
+ *
+ * @param directory the nodes that may belong to this group now, this one included. They are the
+ *     voters of a brand-new group; afterwards the log says who is a member. No other node is
+ *     listened to.
+ */
+public record Seat(String name, Role role, Supplier<List<String>> directory, Path dataDir) {
+  public boolean lists(String node) {
+    return directory.get().contains(node);
+  }
+
+  public List<String> others() {
+    return directory.get().stream().filter(node -> !node.equals(name)).toList();
+  }
+}

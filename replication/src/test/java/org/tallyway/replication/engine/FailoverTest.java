@@ -1,0 +1,149 @@
+package org.tallyway.replication.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.tallyway.replication.Outcome;
+import org.tallyway.replication.rig.Life;
+import org.tallyway.replication.rig.Rig;
+import org.tallyway.replication.rig.Worlds;
+
+class FailoverTest {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 5, 7})
+  void aGroupAppliesTheSameCommandsEverywhereAndSurvivesAPowerCut(int size) {
+    Rig rig = Rig.running(size, size);
+    rig.commit(150);
+    rig.listed.forEach(rig::kill);
+    rig.listed.forEach(rig::start);
+    rig.assertAllHoldEverything();
+  }
+
+  @Test
+  void aFollowerRefusesCommandsAndNamesTheLeader() {
+    Rig rig = Rig.running(3, 1);
+    Life follower = rig.life(rig.followers().getFirst());
+    assertThat(rig.clock.await(rig.submit(follower)))
+        .isEqualTo(new Outcome.NotLeader<>(Optional.of(rig.awaitLeader().name)));
+  }
+
+  @Test
+  void aCommandIsNotConfirmedBeforeAQuorumHasSyncedIt() {
+    Rig rig = Rig.running(3, 2);
+    Life leader = rig.awaitLeader();
+    rig.followers().forEach(name -> rig.life(name).syncTime = Duration.ofSeconds(4));
+    var outcome = rig.submit(leader);
+    rig.clock.runFor(Duration.ofMillis(1900));
+    assertThat(outcome).isNotDone();
+    assertThat(rig.clock.await(outcome))
+        .as("stalled disks cause no election")
+        .isInstanceOf(Outcome.Applied.class);
+  }
+
+  @Test
+  void aLeaderDoesNotCountItsOwnUnsyncedEntry() {
+    Rig rig = Rig.running(3, 3);
+    Life leader = rig.awaitLeader();
+    leader.syncTime = Duration.ofSeconds(4);
+    assertThat(rig.clock.runUntil(rig.submit(leader)::isDone, Duration.ofMillis(10)))
+        .as("two followers suffice")
+        .isTrue();
+    rig.kill(rig.followers().getFirst());
+    assertThat(rig.clock.runUntil(rig.submit(leader)::isDone, Duration.ofMillis(1900))).isFalse();
+  }
+
+  @Test
+  void aKilledLeaderIsReplacedBeforeTheTimeout() {
+    Rig rig = Rig.running(3, 4);
+    rig.kill(rig.awaitLeader().name);
+    assertThat(rig.clock.runUntil(() -> !rig.leaders().isEmpty(), Duration.ofMillis(100))).isTrue();
+  }
+
+  @Test
+  void aFrozenLeaderIsReplacedAndConfirmsNothingWhenItWakes() {
+    Rig rig = Rig.running(3, 5);
+    Life frozen = rig.awaitLeader();
+    frozen.loop.pause();
+    var late = rig.submit(frozen);
+    assertThat(rig.clock.runUntil(() -> rig.leaders().size() == 2, Duration.ofMillis(400)))
+        .isTrue();
+    frozen.loop.resume();
+    assertThat(rig.clock.await(late)).isEqualTo(new Outcome.Unknown<>());
+    rig.assertAllHoldEverything();
+  }
+
+  @Test
+  void aCutOffLeaderStepsDownAndCannotClaimToBeCurrent() {
+    Rig rig = Rig.running(5, 6);
+    Life leader = rig.awaitLeader();
+    rig.isolate(leader.name, rig.followers().getFirst());
+    var stranded = rig.submit(leader);
+    assertThat(rig.clock.await(leader.replica.awaitCurrent())).isFalse();
+    assertThat(stranded).isCompletedWithValue(new Outcome.Unknown<>());
+    assertThat(leader.toldLeading).isFalse();
+    rig.commit(3);
+    rig.heal();
+    rig.assertAllHoldEverything();
+  }
+
+  @Test
+  void aFollowerThatWasCutOffOrFrozenDoesNotUnseatTheLeader() {
+    Rig rig = Rig.running(3, 7);
+    long term = rig.awaitLeader().metric("term");
+    Life follower = rig.life(rig.followers().getFirst());
+    rig.isolate(follower.name);
+    rig.clock.runFor(Duration.ofSeconds(3));
+    rig.heal();
+    follower.loop.pause();
+    rig.clock.runFor(Duration.ofSeconds(3));
+    follower.loop.resume();
+    rig.assertAllHoldEverything();
+    assertThat(follower.metric("term")).isEqualTo(term);
+  }
+
+  @Test
+  void aFollowerIsCurrentOnlyOnceItHoldsWhatWasConfirmed() {
+    Rig rig = Rig.running(3, 8);
+    Life follower = rig.life(rig.followers().getFirst());
+    rig.isolate(follower.name);
+    rig.commit(20);
+    rig.heal();
+    assertThat(rig.clock.await(follower.replica.awaitCurrent())).isTrue();
+    assertThat(follower.tape().numbers()).isEqualTo(rig.confirmed);
+  }
+
+  @Test
+  void aStoppingLeaderFinishesItsCommandsAndHandsOverWithinATick() {
+    Rig rig = Rig.running(3, 9);
+    rig.commit(5);
+    Life leader = rig.awaitLeader();
+    var inFlight = rig.submit(leader);
+    var stopped = leader.replica.stop();
+    assertThat(
+            rig.clock.runUntil(
+                () -> rig.leaders().stream().anyMatch(life -> !life.equals(leader)),
+                Worlds.SMALL.tick()))
+        .isTrue();
+    assertThat(inFlight.join()).isInstanceOf(Outcome.Applied.class);
+    rig.clock.await(stopped);
+    rig.kill(leader.name);
+    rig.start(leader.name);
+    rig.assertAllHoldEverything();
+  }
+
+  @Test
+  void commandsAreSentAheadOfTheAnswers() {
+    Rig rig = Rig.running(3, 10);
+    rig.network.setConditions(Duration.ofMillis(15), Duration.ofMillis(15), 0);
+    Life leader = rig.awaitLeader();
+    rig.submit(leader);
+    rig.clock.runFor(Duration.ofMillis(2));
+    assertThat(rig.clock.runUntil(rig.submit(leader)::isDone, Duration.ofMillis(33)))
+        .as("one round trip")
+        .isTrue();
+  }
+}

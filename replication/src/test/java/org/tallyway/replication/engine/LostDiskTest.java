@@ -1,0 +1,214 @@
+package org.tallyway.replication.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.tallyway.replication.GroupMarker;
+import org.tallyway.replication.Outcome;
+import org.tallyway.replication.machine.StateDirectories;
+import org.tallyway.replication.rig.Life;
+import org.tallyway.replication.rig.Rig;
+import org.tallyway.replication.rig.Tape;
+import org.tallyway.replication.rig.Worlds;
+import org.tallyway.replication.world.FileWork;
+
+class LostDiskTest {
+  /** Enough commands to outrun the log that is kept for an absent member. */
+  private static final int MANY = 600;
+
+  @Test
+  void aRestartedFollowerCatchesUpFromTheLogWithoutACopy() {
+    Rig rig = Rig.running(3, 1);
+    rig.commit(MANY);
+    String name = rig.followers().getFirst();
+    rig.kill(name);
+    rig.commit(100);
+    rig.clock.runFor(Duration.ofSeconds(2));
+    Life back = rig.start(name);
+    rig.assertAllHoldEverything();
+    assertThat(back.metric("copies_total")).isZero();
+  }
+
+  @Test
+  void aFollowerThatWasAwayTooLongCopiesAPeerAndTheLogStaysBounded() {
+    Rig rig = Rig.running(3, 2);
+    String name = rig.followers().getFirst();
+    rig.kill(name);
+    rig.commit(MANY);
+    assertThat(rig.awaitLeader().metric("log_bytes")).isLessThan(2 * Worlds.SMALL.retainedBytes());
+    Life back = rig.start(name);
+    rig.commit(MANY);
+    rig.assertAllHoldEverything();
+    assertThat(back.metric("copies_total")).isOne();
+  }
+
+  @Test
+  void anEmptiedFollowerRejoinsUnderTheSameLeader() {
+    Rig rig = Rig.running(3, 3);
+    rig.commit(50);
+    Life leader = rig.awaitLeader();
+    String name = rig.followers().getFirst();
+    rig.kill(name);
+    rig.wipe(name);
+    rig.start(name);
+    rig.assertAllHoldEverything();
+    assertThat(leader.metric("elections_won_total")).isOne();
+    assertThat(leader.replica.leading()).isTrue();
+    rig.kill(rig.followers().getLast());
+    rig.assertAllHoldEverything();
+  }
+
+  @Test
+  void anOldDiskDoesNotHelpElectALeaderThatLacksConfirmedCommands() {
+    Rig rig = Rig.running(3, 4);
+    String leader = rig.awaitLeader().name;
+    String behind = rig.followers().getFirst();
+    String restored = rig.followers().getLast();
+    Path backup = rig.backUp(restored);
+    rig.isolate(behind);
+    rig.commit(10);
+    rig.kill(leader);
+    rig.kill(restored);
+    rig.restore(restored, backup);
+    rig.start(restored);
+    rig.heal();
+    assertThat(
+            rig.clock.runUntil(
+                () -> !rig.leaders().isEmpty() || rig.life(restored).replica.serving(),
+                Duration.ofSeconds(5)))
+        .isFalse();
+    rig.start(leader);
+    rig.assertAllHoldEverything();
+  }
+
+  @Test
+  void aNodeThatIsNotAdmittedDoesNotCompleteAQuorum() {
+    Rig rig = Rig.running(3, 5);
+    Life leader = rig.awaitLeader();
+    List<String> followers = rig.followers();
+    followers.forEach(rig::kill);
+    rig.start(followers.getFirst());
+    assertThat(rig.clock.await(rig.submit(leader))).isEqualTo(new Outcome.Unknown<>());
+  }
+
+  @Test
+  void aRestartWithOneOfFiveDeadGetsInByJoining() {
+    Rig rig = Rig.running(5, 6);
+    List<String> followers = rig.followers();
+    rig.kill(followers.get(0));
+    rig.kill(followers.get(1));
+    rig.wipe(followers.get(1));
+    rig.start(followers.get(1));
+    rig.awaitAllServing();
+    rig.kill(rig.awaitLeader().name);
+    rig.assertAllHoldEverything();
+  }
+
+  @Test
+  void emptyDisksWithoutTheMarkerNeverBecomeANewGroup() {
+    Rig rig = Rig.running(3, 7);
+    rig.commit(3);
+    assertThat(GroupMarker.in(rig.dataDir("n0"))).doesNotExist();
+    rig.listed.forEach(rig::kill);
+    rig.listed.forEach(rig::wipe);
+    rig.listed.forEach(rig::start);
+    rig.clock.runFor(Duration.ofSeconds(5));
+    assertThat(rig.lives.values())
+        .noneMatch(life -> life.replica.serving() || life.replica.leader().isPresent());
+  }
+
+  @Test
+  void aBackupTakenBeforeTheFirstStartIsJustAnOldDisk() {
+    var rig = new Rig(3, 8);
+    Path backup = rig.backUp("n1");
+    rig.listed.forEach(rig::start);
+    rig.awaitAllServing();
+    rig.commit(20);
+    rig.listed.forEach(rig::kill);
+    rig.restore("n1", backup);
+    rig.listed.forEach(rig::start);
+    rig.assertAllHoldEverything();
+  }
+
+  @Test
+  void aSecondCopyThatIsNotAtTheListedAddressNeverServesAndDisturbsNobody() {
+    Rig rig = Rig.running(3, 9);
+    rig.commit(5);
+    Life leader = rig.awaitLeader();
+    Life twin = rig.startOn(leader.name, rig.backUp(leader.name));
+    rig.network.readdress(leader.name, leader.rpc);
+    rig.clock.runFor(Duration.ofSeconds(3));
+    rig.assertAllHoldEverything();
+    assertThat(twin.replica.serving()).isFalse();
+    assertThat(leader.metric("elections_won_total")).isOne();
+    assertThat(leader.replica.leading()).isTrue();
+  }
+
+  @Test
+  void aNodeMustBeAdmittedAgainAfterAnotherCopyOfItHasRun() {
+    Rig rig = Rig.running(3, 10);
+    Life leader = rig.awaitLeader();
+    Life first = rig.life(rig.followers().getFirst());
+    String other = rig.followers().getLast();
+    Life twin = rig.startOn(first.name, rig.backUp(first.name));
+    rig.await("the twin serves", twin.replica::serving);
+    rig.kill(other);
+    rig.commit(5);
+    twin.loop.crash();
+    rig.network.readdress(first.name, first.rpc);
+    assertThat(rig.clock.await(rig.submit(leader))).isEqualTo(new Outcome.Unknown<>());
+    assertThat(first.replica.serving()).isFalse();
+    rig.start(other);
+    rig.assertAllHoldEverything();
+  }
+
+  @Test
+  void aLeaderThatReportsDamageHandsOverAndIsRepaired() {
+    Rig rig = Rig.running(3, 11);
+    rig.commit(30);
+    Life leader = rig.awaitLeader();
+    leader.tape().numbers().clear();
+    leader.replica.reportDamage("a page fails its checksum");
+    rig.clock.settle();
+    assertThat(leader.replica.serving()).isFalse();
+    assertThat(rig.awaitLeader()).isNotEqualTo(leader);
+    rig.assertAllHoldEverything();
+    assertThat(leader.metric("copies_total")).isOne();
+  }
+
+  @Test
+  void stateThatIsDamagedAtOpenIsReplaced() {
+    Rig rig = Rig.running(3, 12);
+    rig.commit(MANY);
+    rig.kill("n0");
+    Worlds.flipByte(Tape.file(new StateDirectories(rig.dataDir("n0")).live()), 18);
+    Life back = rig.start("n0");
+    rig.assertAllHoldEverything();
+    assertThat(back.metric("damage_total{in=\"state\"}")).isOne();
+  }
+
+  @Test
+  void aLeaderWhoseOldEntriesHaveRottedSendsACopyInstead() throws IOException {
+    Rig rig = Rig.running(3, 13);
+    String name = rig.followers().getFirst();
+    rig.kill(name);
+    rig.commit(100);
+    Life leader = rig.awaitLeader();
+    for (Path file : FileWork.walk(rig.dataDir(leader.name).resolve("raft"))) {
+      if (Files.isRegularFile(file)) {
+        Worlds.flipByte(file, 2068);
+      }
+    }
+    rig.start(name);
+    rig.assertAllHoldEverything();
+    assertThat(leader.metric("damage_total{in=\"log\"}")).isOne();
+    rig.listed.forEach(rig::kill);
+    rig.listed.forEach(rig::start);
+    rig.assertAllHoldEverything();
+  }
+}

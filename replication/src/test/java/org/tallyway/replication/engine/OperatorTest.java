@@ -1,0 +1,170 @@
+package org.tallyway.replication.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.tallyway.replication.model.Progress;
+import org.tallyway.replication.rig.Life;
+import org.tallyway.replication.rig.Rig;
+import org.tallyway.runtime.Loop;
+
+class OperatorTest {
+  @Test
+  void everyFounderCanBeReplacedWhileCommandsFlow() {
+    Rig rig = Rig.running(3, 1);
+    Loop client = rig.clock.newLoop();
+    Loop.Timer load = client.every(Duration.ofMillis(5), () -> rig.leaders().forEach(rig::submit));
+    for (int i = 0; i < 3; i++) {
+      add(rig, "m" + i);
+      remove(rig, "n" + i);
+    }
+    load.cancel();
+    rig.assertAllHoldEverything();
+    assertThat(rig.awaitLeader().replica.admin().members().all()).containsExactly("m0", "m1", "m2");
+    List.of("m0", "m1", "m2").forEach(rig::kill);
+    rig.wipe("m1");
+    List.of("m0", "m1", "m2").forEach(rig::start);
+    rig.assertAllHoldEverything();
+  }
+
+  @Test
+  void aLoneNodeGrowsIntoAGroupAndShrinksBack() {
+    Rig rig = Rig.running(1, 2);
+    rig.commit(100);
+    add(rig, "m0");
+    add(rig, "m1");
+    remove(rig, "n0");
+    remove(rig, "m0");
+    rig.assertAllHoldEverything();
+  }
+
+  @Test
+  void aRemovedNodeStopsServingAndCanBeAddedAgain() {
+    Rig rig = Rig.running(3, 3);
+    assertThat(rig.repeat("n0", (admin, done) -> admin.remove("n2", done)).stage())
+        .isEqualTo(Progress.Stage.DONE);
+    assertThat(rig.life("n2").replica.serving()).isFalse();
+    rig.commit(10);
+    assertThat(rig.repeat("n0", (admin, done) -> admin.add("n2", done)).stage())
+        .isEqualTo(Progress.Stage.DONE);
+    rig.assertAllHoldEverything();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {4, 6})
+  void halfOfAnEvenGroupCommitsNothing(int size) {
+    Rig rig = Rig.running(size, size);
+    Life leader = rig.awaitLeader();
+    rig.isolate(rig.followers().subList(0, size / 2).toArray(String[]::new));
+    assertThat(rig.clock.runUntil(rig.submit(leader)::isDone, Duration.ofMillis(250))).isFalse();
+  }
+
+  @Test
+  void aNodeThatIsNotRunningGetsNoVote() {
+    Rig rig = Rig.running(3, 4);
+    rig.listed.add("m0");
+    assertThat(rig.repeat("n0", (admin, done) -> admin.add("m0", done)).detail())
+        .contains("m0 has no vote");
+    rig.kill(rig.followers().getFirst());
+    rig.commit(3);
+  }
+
+  @Test
+  void changesThatWouldCostTheQuorumOrNameAStrangerAreNotMade() {
+    Rig rig = Rig.running(3, 5);
+    String leader = rig.awaitLeader().name;
+    List<String> followers = rig.followers();
+    rig.kill(followers.getFirst());
+    rig.clock.runFor(Duration.ofSeconds(1));
+    assertThat(
+            rig.repeat(leader, (admin, done) -> admin.remove(followers.getLast(), done)).detail())
+        .contains("no quorum");
+    assertThat(rig.repeat(leader, (admin, done) -> admin.add("stranger", done)).stage())
+        .isEqualTo(Progress.Stage.REFUSED);
+    assertThat(rig.life(leader).replica.admin().members().all()).hasSize(3);
+  }
+
+  @Test
+  void withThreeOfSevenDeadARestartWaitsForTheOverrideAndLosesNothing() {
+    Rig rig = Rig.running(7, 6);
+    rig.commit(20);
+    List.of("n0", "n1", "n2", "n3").forEach(rig::kill);
+    rig.start("n3");
+    rig.clock.runFor(Duration.ofSeconds(3));
+    Progress warning = recover(rig, "n3", false);
+    assertThat(warning.stage()).isEqualTo(Progress.Stage.REFUSED);
+    assertThat(warning.detail()).contains("no answer from n0, n1, n2", "none if 4 of them");
+    rig.clock.runFor(Duration.ofSeconds(3));
+    assertThat(rig.leaders()).isEmpty();
+    recover(rig, "n3", true);
+    rig.assertAllHoldEverything();
+    rig.start("n0");
+    rig.assertAllHoldEverything();
+    assertThat(recover(rig, "n3", true).detail()).contains("nothing to force");
+  }
+
+  @Test
+  void oneSurvivorRebuildsItsGroupOnlyByForce() {
+    Rig rig = Rig.running(3, 7);
+    rig.commit(400);
+    rig.assertAllHoldEverything();
+    List<String> lost = List.of("n1", "n2");
+    lost.forEach(rig::kill);
+    lost.forEach(rig::wipe);
+    rig.clock.runFor(Duration.ofSeconds(1));
+    lost.forEach(rig::start);
+    rig.clock.runFor(Duration.ofSeconds(3));
+    assertThat(rig.leaders()).isEmpty();
+    lost.forEach(name -> recover(rig, name, true));
+    rig.assertAllHoldEverything();
+  }
+
+  @Test
+  void aNodeHoldingCommandsThatAForcedRecoveryLostHaltsRatherThanServeThem() {
+    Rig rig = Rig.running(3, 8);
+    String leader = rig.awaitLeader().name;
+    String behind = rig.followers().getFirst();
+    String wiped = rig.followers().getLast();
+    rig.isolate(behind);
+    rig.commit(10);
+    rig.kill(leader);
+    rig.kill(wiped);
+    rig.wipe(wiped);
+    rig.forgetAfter(0);
+    rig.heal();
+    rig.start(wiped);
+    rig.clock.runFor(Duration.ofSeconds(1));
+    recover(rig, wiped, true);
+    rig.awaitAllServing();
+    rig.commit(30);
+    rig.forgetAfter(0);
+    rig.start(leader);
+    assertThatThrownBy(() -> rig.clock.runFor(Duration.ofSeconds(3)))
+        .hasMessageContaining("commands that its group has lost");
+  }
+
+  private static Progress recover(Rig rig, String name, boolean force) {
+    return rig.repeat(name, (admin, done) -> done.accept(admin.recover(force)));
+  }
+
+  private static void add(Rig rig, String name) {
+    String via = rig.awaitLeader().name;
+    rig.listed.add(name);
+    rig.start(name);
+    assertThat(rig.repeat(via, (admin, done) -> admin.add(name, done)).detail())
+        .contains(name + " is a voter");
+  }
+
+  private static void remove(Rig rig, String name) {
+    String via =
+        rig.lives.keySet().stream().filter(each -> !each.equals(name)).findFirst().orElseThrow();
+    assertThat(rig.repeat(via, (admin, done) -> admin.remove(name, done)).detail())
+        .contains(name + " is not a member");
+    rig.kill(name);
+  }
+}

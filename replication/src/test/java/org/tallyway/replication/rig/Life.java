@@ -1,0 +1,96 @@
+package org.tallyway.replication.rig;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.Objects;
+import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
+import java.util.function.LongSupplier;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.tallyway.replication.Replica;
+import org.tallyway.replication.engine.RaftReplica;
+import org.tallyway.replication.engine.RaftReplication;
+import org.tallyway.replication.world.Seat;
+import org.tallyway.replication.world.World;
+import org.tallyway.runtime.metrics.Metrics;
+import org.tallyway.runtime.rpc.Rpc;
+import org.tallyway.testkit.SimulatedLoop;
+
+/** One run of one node's process. */
+public final class Life implements Replica.Listener {
+  public final String name;
+  public final SimulatedLoop loop;
+  public final Rpc rpc;
+  public final Metrics metrics = new Metrics();
+  public final RaftReplica<Long> replica;
+
+  /** How long each write of the log takes, at most. */
+  public Duration syncTime = Duration.ofMillis(1);
+
+  public boolean toldLeading;
+  private @Nullable Tape tape;
+
+  Life(
+      Seat seat,
+      SimulatedLoop loop,
+      Rpc rpc,
+      RandomGenerator random,
+      BiConsumer<Long, Long> witness) {
+    name = seat.name();
+    this.loop = loop;
+    this.rpc = rpc;
+    LongSupplier quick = () -> random.nextLong(Duration.ofMillis(2).toNanos());
+    Executor writer =
+        Worlds.worker(loop, () -> random.nextLong(syncTime.toNanos() / 2, syncTime.toNanos()));
+    Executor flusher = Worlds.worker(loop, quick);
+    var world =
+        new World(
+            loop,
+            loop,
+            writer,
+            Worlds.worker(loop, quick),
+            Worlds.worker(loop, quick),
+            rpc,
+            Worlds.NO_SYNC,
+            random,
+            metrics,
+            Worlds.SMALL);
+    replica =
+        new RaftReplication(seat, world)
+            .open(
+                directory -> {
+                  tape = new Tape(directory, flusher, witness);
+                  return tape;
+                },
+                this);
+  }
+
+  public Tape tape() {
+    return Objects.requireNonNull(tape);
+  }
+
+  /** A series of this life's metrics, or 0 if there is none. */
+  public long metric(String series) {
+    String prefix = "tallyway_raft_" + series + " ";
+    return metrics
+        .scrape()
+        .lines()
+        .filter(line -> line.startsWith(prefix))
+        .mapToLong(line -> Long.parseLong(line.substring(prefix.length())))
+        .sum();
+  }
+
+  @Override
+  public void leadershipGained() {
+    assertThat(toldLeading).isFalse();
+    toldLeading = true;
+  }
+
+  @Override
+  public void leadershipLost() {
+    assertThat(toldLeading).isTrue();
+    toldLeading = false;
+  }
+}

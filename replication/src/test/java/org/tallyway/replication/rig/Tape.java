@@ -1,0 +1,96 @@
+package org.tallyway.replication.rig;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
+import org.tallyway.replication.DamagedStateException;
+import org.tallyway.replication.StateMachine;
+import org.tallyway.replication.world.FileWork;
+
+/** A machine whose state is every number it was given, with the index, in one checksummed file. */
+public final class Tape implements StateMachine<Long> {
+  private static final String FILE = "nested/tape";
+
+  private final Path directory;
+  private final Executor background;
+  private final BiConsumer<Long, Long> witness;
+  private final NavigableMap<Long, Long> numbers = new TreeMap<>();
+
+  Tape(Path directory, Executor background, BiConsumer<Long, Long> witness) {
+    this.directory = directory;
+    this.background = background;
+    this.witness = witness;
+    if (Files.exists(file(directory))) {
+      FileWork.orHalt("read the tape", () -> load(Files.readAllBytes(file(directory))));
+    }
+  }
+
+  public static Path file(Path directory) {
+    return directory.resolve(FILE);
+  }
+
+  public static byte[] command(long number, int bytes) {
+    return ByteBuffer.allocate(bytes).putLong(number).array();
+  }
+
+  /** The numbers by the index of their command. */
+  public NavigableMap<Long, Long> numbers() {
+    return numbers;
+  }
+
+  @Override
+  public long appliedIndex() {
+    return numbers.isEmpty() ? 0 : numbers.lastKey();
+  }
+
+  @Override
+  public Long apply(long index, byte[] command) {
+    assertThat(index).isGreaterThan(appliedIndex());
+    long number = ByteBuffer.wrap(command).getLong();
+    numbers.put(index, number);
+    witness.accept(index, number);
+    return index;
+  }
+
+  @Override
+  public CompletableFuture<Void> persist() {
+    return export(directory);
+  }
+
+  @Override
+  public CompletableFuture<Void> export(Path target) {
+    ByteBuffer bytes = ByteBuffer.allocate(Integer.BYTES + 2 * Long.BYTES * numbers.size());
+    bytes.putInt(numbers.hashCode());
+    numbers.forEach((index, number) -> bytes.putLong(index).putLong(number));
+    return CompletableFuture.runAsync(
+        () ->
+            FileWork.orHalt(
+                "write the tape",
+                () -> {
+                  Files.createDirectories(file(target).getParent());
+                  Files.write(file(target), bytes.array());
+                }),
+        background);
+  }
+
+  @Override
+  public void close() {}
+
+  private void load(byte[] file) {
+    ByteBuffer bytes = ByteBuffer.wrap(file);
+    int checksum = bytes.getInt();
+    while (bytes.hasRemaining()) {
+      numbers.put(bytes.getLong(), bytes.getLong());
+    }
+    if (checksum != numbers.hashCode()) {
+      throw new DamagedStateException("the tape fails its checksum");
+    }
+  }
+}

@@ -1,0 +1,86 @@
+package org.tallyway.replication.rig;
+
+import com.google.common.jimfs.Configuration;
+import com.google.common.jimfs.Jimfs;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
+import java.util.logging.Level;
+import java.util.logging.Logger;
+import org.tallyway.replication.world.Disk;
+import org.tallyway.replication.world.FileWork;
+import org.tallyway.replication.world.Tuning;
+import org.tallyway.runtime.Loop;
+
+/** The parts of a simulated world. */
+public final class Worlds {
+  /** Small enough that a few hundred commands roll, recycle and outrun the log. */
+  public static final Tuning SMALL =
+      new Tuning(
+          Duration.ofMillis(300),
+          16 << 10,
+          4 << 10,
+          128 << 10,
+          8 << 10,
+          Duration.ofMillis(500),
+          1 << 20);
+
+  /** A write is durable once its task has run, and a crash drops the tasks that have not. */
+  public static final Disk NO_SYNC =
+      new Disk() {
+        @Override
+        public void sync(FileChannel file) {}
+
+        @Override
+        public void syncDirectory(Path directory) {}
+      };
+
+  private static final Logger MODULE_LOG = Logger.getLogger("org.tallyway.replication");
+
+  static {
+    MODULE_LOG.setLevel(Level.SEVERE);
+  }
+
+  private Worlds() {}
+
+  public static Path memoryDirectory() {
+    return Jimfs.newFileSystem(Configuration.unix()).getPath("/work");
+  }
+
+  /** A thread on which each task takes as long as the supplier says. */
+  public static Executor worker(Loop loop, LongSupplier nanos) {
+    return new Executor() {
+      private long freeAt;
+
+      @Override
+      public void execute(Runnable task) {
+        freeAt = Math.max(freeAt, loop.nanoTime()) + nanos.getAsLong();
+        loop.schedule(Duration.ofNanos(freeAt - loop.nanoTime()), task);
+      }
+    };
+  }
+
+  public static void copyTree(Path from, Path to) {
+    FileWork.orHalt(
+        "copy " + from,
+        () -> {
+          FileWork.deleteTree(to);
+          for (Path path : FileWork.walk(from)) {
+            Files.copy(path, to.resolve(from.relativize(path)));
+          }
+        });
+  }
+
+  public static void flipByte(Path file, int offset) {
+    FileWork.orHalt(
+        "damage " + file,
+        () -> {
+          byte[] bytes = Files.readAllBytes(file);
+          bytes[offset] ^= 1;
+          Files.write(file, bytes);
+        });
+  }
+}

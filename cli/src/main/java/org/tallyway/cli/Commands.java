@@ -8,6 +8,7 @@ import org.tallyway.cli.deploy.InitCommand;
 import org.tallyway.cli.deploy.NodeCommand;
 import org.tallyway.cli.deploy.RestoreCommand;
 import org.tallyway.cli.deploy.RotateCommand;
+import org.tallyway.cli.local.DemoCommand;
 import org.tallyway.cli.local.DownCommand;
 import org.tallyway.cli.local.UpCommand;
 import org.tallyway.cli.status.StatusCommand;
@@ -34,6 +35,7 @@ final class Commands {
 
   static {
     // Try it
+    add(Section.TRY, "demo", DemoCommand.class);
     add(Section.TRY, "up", UpCommand.class);
     add(Section.TRY, "down", DownCommand.class);
     add(Section.TRY, "status", StatusCommand.class);

@@ -48,7 +48,8 @@ public final class UpCommand extends Subcommand {
       description = "Give up after this long with no progress. Default: 120")
   private int timeoutSeconds = 120;
 
-  private record Report(String fingerprint, int nodes, int started, String dir) {}
+  private record Report(
+      String fingerprint, int nodes, int started, boolean suspended, String dir) {}
 
   @Override
   protected Exit run() throws IOException, InterruptedException {
@@ -57,13 +58,24 @@ public final class UpCommand extends Subcommand {
       LocalCluster cluster = where.open(chooseCrooked());
       Trust trust = cluster.trust();
       int started;
+      boolean suspended;
       try (var network = new Network(() -> trust)) {
-        started =
-            new Startup(cluster, network.loop(), network.http(), Duration.ofSeconds(timeoutSeconds))
-                .run();
+        var startup =
+            new Startup(
+                cluster, network.loop(), network.http(), Duration.ofSeconds(timeoutSeconds));
+        started = startup.run();
+        suspended = cluster.whole() && startup.suspended();
+      }
+      if (suspended) {
+        err().println("The operator is suspended, and issues nothing until `tallyway bond post`.");
       }
       report(
-          new Report(trust.fingerprint(), cluster.nodes().size(), started, where.dir().toString()),
+          new Report(
+              trust.fingerprint(),
+              cluster.nodes().size(),
+              started,
+              suspended,
+              where.dir().toString()),
           """
           %d nodes are up, %d of them started now.
             log        %s

@@ -80,13 +80,8 @@ public final class Startup {
     long began = System.nanoTime();
     while (true) {
       Optional<LogState> state = cluster.logAdmin(http).resume(BETWEEN_LOOKS);
-      if (state.filter(LogState::issuing).isPresent()) {
+      if (state.filter(LogState::issuing).isPresent() || suspended()) {
         return;
-      }
-      if (suspended()) {
-        throw new ClusterException(
-            "the nodes are up, but the operator is suspended and can issue nothing",
-            "Run `tallyway bond post`.");
       }
       if (System.nanoTime() - began > patience.toNanos()) {
         String why =
@@ -101,7 +96,8 @@ public final class Startup {
     }
   }
 
-  private boolean suspended() {
+  /** Whether the operator is suspended, so that no wait would let it issue a receipt. */
+  public boolean suspended() {
     return board
         .status(0, false)
         .thenApply(reply -> reply.status().standing() == Standing.SUSPENDED)

@@ -1,0 +1,90 @@
+package org.tallyway.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine;
+
+class MainTest {
+  @Test
+  void everyCommandHasHelpWithAnExample() {
+    for (Commands.Entry entry : Commands.all()) {
+      assertThat(run(0, "--help")).contains("  " + entry.name() + " ");
+      assertThat(run(0, entry.name(), "--help")).containsPattern("Example:\\n  .*tallyway ");
+      for (String inner : new CommandLine(entry.type()).getSubcommands().keySet()) {
+        assertThat(run(0, "help", entry.name(), inner)).containsPattern("Example:\\n  .*tallyway ");
+      }
+    }
+  }
+
+  @Test
+  void badUsageIsOneLineThatSaysWhatToDoNext(@TempDir Path empty) {
+    String dir = "--dir=" + empty;
+    assertThat(run(2, "frobnicate")).hasLineCount(1).contains("tallyway --help");
+    assertThat(run(2, "init")).hasLineCount(1).contains("tallyway init --help");
+    assertThat(run(2, "up", "--gateways", "many")).hasLineCount(1).contains("tallyway up --help");
+    assertThat(run(2, "up", "--replicas", "0", dir)).hasLineCount(1).contains("Give 1 to 7");
+    assertThat(run(2, "status", dir)).hasLineCount(1).contains("tallyway up");
+    assertThat(run(2, "init", "party", "--name", "Acme Ltd", dir))
+        .hasLineCount(1)
+        .contains("lower-case");
+    assertThat(run(2, "init", "party", "--name=a", "--node=log=a:1", dir))
+        .hasLineCount(1)
+        .contains("log-0-a");
+  }
+
+  @Test
+  void onlyTheFirstPackCanFoundAGroupAndNoBackupCan(@TempDir Path temporary) throws IOException {
+    String dir = "--dir=" + temporary.resolve("all");
+    Path backup = temporary.resolve("backup");
+    run(0, "init", "sandbox", "--hosts", "a.invalid", dir);
+    Files.writeString(temporary.resolve("all/parties/operator/data/log-0-0/state"), "kept");
+    run(0, "backup", "log-0-0", "--to=" + backup, dir);
+    run(0, "init", "pack", "log-0-0", "--out=" + temporary.resolve("first"), dir);
+    run(0, "init", "pack", "log-0-0", "--out=" + temporary.resolve("second"), dir);
+
+    assertThat(temporary.resolve("first/data/log-0-0")).isNotEmptyDirectory();
+    assertThat(temporary.resolve("second/data/log-0-0")).doesNotExist();
+    assertThat(names(backup.resolve("data"))).containsExactly("state");
+  }
+
+  @Test
+  void aDamagedOrForeignBackupRestoresNothing(@TempDir Path temporary) throws IOException {
+    String dir = "--dir=" + temporary.resolve("all");
+    Path data = temporary.resolve("all/parties/payments/data/watch-0");
+    Path backup = temporary.resolve("backup");
+    run(0, "init", "sandbox", "--hosts", "a.invalid", dir);
+    Files.writeString(data.resolve("state"), "kept");
+    run(0, "backup", "watch-0", "--to=" + backup, dir);
+    Files.delete(data.resolve("state"));
+
+    assertThat(run(2, "restore", "watch-1", "--from=" + backup, dir)).contains("is of watch-0");
+    Files.writeString(backup.resolve("data/state"), "kepT");
+    assertThat(run(1, "restore", "watch-0", "--from=" + backup, dir)).contains("damaged");
+    assertThat(data).isEmptyDirectory();
+    Files.writeString(backup.resolve("data/state"), "kept");
+    run(0, "restore", "watch-0", "--from=" + backup, dir);
+    assertThat(data.resolve("state")).hasContent("kept");
+  }
+
+  private static List<String> names(Path directory) throws IOException {
+    try (Stream<Path> files = Files.list(directory)) {
+      return files.map(file -> file.getFileName().toString()).toList();
+    }
+  }
+
+  private static String run(int expectedCode, String... arguments) {
+    var output = new StringWriter();
+    var writer = new PrintWriter(output, true);
+    assertThat(Main.run(writer, writer, arguments)).as("%s", output).isEqualTo(expectedCode);
+    return output.toString();
+  }
+}

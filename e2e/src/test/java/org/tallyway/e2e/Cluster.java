@@ -1,0 +1,94 @@
+package org.tallyway.e2e;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import org.tallyway.runtime.config.Role;
+import org.tallyway.runtime.config.Token;
+import org.tallyway.sandbox.cluster.LocalNode;
+import org.tallyway.sandbox.cluster.Shell;
+import org.tallyway.sandbox.cluster.Throwaway;
+
+/**
+ * A real cluster for a test, started by {@code ./tallyway up}. Starting one takes some seconds, so
+ * let the tests of a class share it.
+ */
+final class Cluster implements AutoCloseable {
+  static final Path LAUNCHER = Path.of(System.getProperty("tallyway.root"), "tallyway");
+
+  private final Throwaway trial;
+
+  private Cluster(Throwaway trial) {
+    this.trial = trial;
+  }
+
+  static Cluster up(String... options) throws IOException, InterruptedException {
+    var trial = new Throwaway(LAUNCHER);
+    try {
+      trial.up(options);
+    } catch (RuntimeException e) {
+      trial.close();
+      throw e;
+    }
+    return new Cluster(trial);
+  }
+
+  /** Runs a {@code tallyway} command against this cluster. */
+  Shell.Output run(String... arguments) throws IOException, InterruptedException {
+    return trial.shell().run(arguments);
+  }
+
+  /** A place for the test's own files, which commands find by their bare names. */
+  Path file(String name) {
+    return trial.scratch().resolve(name);
+  }
+
+  Path dir() {
+    return trial.dir();
+  }
+
+  Payroll payroll() {
+    return new Payroll(trial.shell(), trial.scratch(), List.of(), List.of());
+  }
+
+  String token(Token kind) {
+    return trial.cluster().token(kind);
+  }
+
+  List<LocalNode> nodes(Role role) {
+    return trial.cluster().nodes(role);
+  }
+
+  LocalNode node(String name) {
+    return trial.cluster().nodes().stream()
+        .filter(local -> local.node().name().equals(name))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  /** A running node of the role that says it leads its group. */
+  Optional<LocalNode> leader(Role role) {
+    return nodes(role).stream()
+        .filter(
+            local ->
+                local.running() && Web.get(local.node().url(), "/health", "").json().bool("leader"))
+        .findFirst();
+  }
+
+  /** Ends a node with SIGKILL. Running {@code up} brings it back. */
+  void kill(LocalNode node) throws InterruptedException {
+    node.process().orElseThrow().destroyForcibly();
+    Web.until(node.node().name() + " ends", () -> !node.running());
+  }
+
+  /** The id of every hand-over that the sandbox bank executed, repeats included. */
+  List<String> paidIds() {
+    return Payroll.paidIds(node("bank").node().url(), token(Token.SANDBOX));
+  }
+
+  @Override
+  public void close() {
+    trial.close();
+  }
+}

@@ -1,0 +1,150 @@
+package org.tallyway.e2e;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.tallyway.runtime.config.Role;
+import org.tallyway.runtime.config.Token;
+import org.tallyway.runtime.json.JsonValue;
+import org.tallyway.runtime.store.FileTrees;
+import org.tallyway.sandbox.cluster.ClusterFile;
+import org.tallyway.sandbox.cluster.LocalNode;
+import org.tallyway.sandbox.cluster.Shell;
+
+/** The main job, and the commands that look after a cluster. Each test leaves every node up. */
+@SuppressWarnings("NullAway.Init")
+class LocalClusterTest {
+  private static Cluster cluster;
+
+  @BeforeAll
+  static void up() throws Exception {
+    cluster = Cluster.up("--gateways", "2");
+  }
+
+  @AfterAll
+  static void remove() {
+    cluster.close();
+  }
+
+  @Test
+  void aFileSentAgainAfterDownAndUpGetsTheSameReceiptsAndPaysNobodyTwice() throws Exception {
+    Payroll payroll = cluster.payroll();
+    List<String> ids = Payroll.ids("again", 200);
+    Shell.Output first = payroll.decide(ids);
+    assertThat(Payroll.field(payroll.pay(first), "status")).containsOnly("executed");
+
+    assertThat(cluster.run("down", "--json").expect(0).json().bool("sealed")).isTrue();
+    assertThat(cluster.nodes(Role.LOG)).noneMatch(LocalNode::running);
+    assertThat(cluster.run("status").expect(1).out()).contains("tallyway up");
+    cluster.run("up").expect(0);
+
+    Shell.Output second = payroll.decide(ids);
+    assertThat(Payroll.field(second, "receipt")).isEqualTo(Payroll.field(first, "receipt"));
+    assertThat(Payroll.field(payroll.pay(second), "status")).containsOnly("already_spent");
+    assertThat(cluster.paidIds()).containsOnlyOnceElementsOf(ids);
+    assertThat(cluster.run("status", "--json").expect(0).json().get("board").number("convictions"))
+        .isZero();
+  }
+
+  @Test
+  void aStatementListsAClawBackThatTheWorkerWasNeverToldOf() throws Exception {
+    Payroll payroll = cluster.payroll();
+    payroll.pay(
+        payroll.decideLines(
+            List.of(
+                Payroll.decision("told", "pay", "WORKER1"),
+                Payroll.decision("untold", "clawback", "WORKER1"))));
+    String passbook =
+        cluster
+            .run("passbook", "--bank", "bank-3", "--account", "worker 1")
+            .expect(0)
+            .out()
+            .strip();
+
+    JsonValue statement =
+        cluster
+            .run("statement", "--passbook", passbook, "--json", "--out", "saved.json")
+            .expect(0)
+            .json();
+
+    assertThat(statement.bool("complete")).isTrue();
+    assertThat(statement.list("entries", entry -> entry.text("id")))
+        .containsExactly("told", "untold");
+    cluster.run("verify", "saved.json").expect(0);
+  }
+
+  @Test
+  void upNamesATakenPortAndThenStartsOnlyWhatIsNotRunning() throws Exception {
+    LocalNode gateway = cluster.node("gateway-1");
+    cluster.kill(gateway);
+    int port = gateway.node().url().getPort();
+    try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+      assertThat(cluster.run("up").expect(2).err()).contains("port " + port);
+    }
+
+    assertThat(cluster.run("up", "--json").expect(0).json().number("started")).isEqualTo(1);
+    assertThat(entry("gateway-1").pid()).isEqualTo(gateway.process().orElseThrow().pid());
+    assertThat(cluster.run("node", "gateway-1").expect(2).err()).contains("it is running");
+    assertThat(cluster.run("up", "--lanes", "2").expect(2).err()).contains("--lanes 1");
+  }
+
+  @Test
+  void aReplicaRestoredFromAnOldBackupCatchesUp() throws Exception {
+    Payroll payroll = cluster.payroll();
+    LocalNode replica = cluster.node("ledger-0-1");
+    assertThat(cluster.run("backup", "ledger-0-1", "--to", "backup").expect(2).err())
+        .contains("running");
+    cluster.kill(replica);
+    cluster.run("backup", "ledger-0-1", "--to", "backup").expect(0);
+    cluster.run("up").expect(0);
+    List<String> ids = Payroll.ids("since-backup", 50);
+    Shell.Output receipts = payroll.decide(ids);
+    payroll.pay(receipts);
+
+    cluster.kill(replica);
+    assertThat(cluster.run("restore", "ledger-0-1", "--from", "backup").expect(2).err())
+        .contains("not empty");
+    FileTrees.delete(Path.of(entry("ledger-0-1").dataDir()));
+    cluster.run("restore", "ledger-0-1", "--from", "backup").expect(0);
+    cluster.run("up").expect(0);
+    cluster.kill(cluster.node("ledger-0-0"));
+
+    assertThat(Payroll.field(payroll.pay(receipts), "status")).containsOnly("already_spent");
+    assertThat(cluster.paidIds()).containsOnlyOnceElementsOf(ids);
+    cluster.run("up").expect(0);
+  }
+
+  @Test
+  void anOldTokenWorksUntilItIsRetired() throws Exception {
+    URI gateway = cluster.node("gateway-0").node().url();
+    String old = cluster.token(Token.GATEWAY);
+
+    cluster.run("rotate", "token", "gateway").expect(0);
+    String fresh = ClusterFile.read(cluster.dir()).tokens().getOrDefault("gateway", old);
+    assertThat(fresh).isNotEqualTo(old);
+    Web.until("the new token works", () -> Web.get(gateway, "/v1/banks", fresh).status() == 200);
+    assertThat(Web.get(gateway, "/v1/banks", old).status()).isEqualTo(200);
+
+    cluster.run("rotate", "token", "gateway", "--retire").expect(0);
+    for (LocalNode each : cluster.nodes(Role.GATEWAY)) {
+      Web.until(
+          "the old token fails",
+          () -> Web.get(each.node().url(), "/v1/banks", old).status() == 401);
+      assertThat(Web.get(each.node().url(), "/v1/banks", fresh).status()).isEqualTo(200);
+    }
+  }
+
+  private static ClusterFile.Entry entry(String name) {
+    return ClusterFile.read(cluster.dir()).nodes().stream()
+        .filter(node -> node.name().equals(name))
+        .findFirst()
+        .orElseThrow();
+  }
+}

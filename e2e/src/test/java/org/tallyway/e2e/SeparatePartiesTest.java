@@ -1,0 +1,182 @@
+package org.tallyway.e2e;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.contentOf;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.tallyway.cli.Main;
+import org.tallyway.runtime.config.Node;
+import org.tallyway.runtime.config.Role;
+import org.tallyway.runtime.config.Trust;
+import org.tallyway.sandbox.cluster.Shell;
+import org.tallyway.sandbox.cluster.Throwaway;
+
+/** Follows the operator's manual, with a directory for each party and for each machine. */
+@SuppressWarnings("NullAway.Init")
+class SeparatePartiesTest {
+  private static final int REPLICAS = 5;
+
+  @TempDir Path temporary;
+  private Path root;
+  private final Map<String, List<String>> parties = new LinkedHashMap<>();
+  private final Map<String, Shell.Running> running = new LinkedHashMap<>();
+
+  @Test
+  void partiesWhoShareNoKeyFoundADeploymentAndPayThroughARotationAndRestarts() throws Exception {
+    root = Files.createDirectory(temporary.resolve("with a space"));
+    Trust trust = found(Throwaway.freePorts());
+    try (var shell = new Shell(Cluster.LAUNCHER, root)) {
+      for (Role role :
+          List.of(Role.LOG, Role.LEDGER, Role.BANK, Role.BOARD, Role.WATCH, Role.GATEWAY)) {
+        for (Node node : trust.nodes(role)) {
+          pack(node);
+          start(shell, node);
+        }
+      }
+      for (Node node : trust.nodes()) {
+        awaitReady(node);
+      }
+      var payroll = new Payroll(shell, root, List.of("--dir", "acme"), List.of("--dir", "payer"));
+      List<String> before = Payroll.ids("before", 300);
+      payroll.pay(payroll.decide(before));
+
+      tallyway("rotate", "certificates", "--dir", at("acme"));
+      for (Node node : trust.nodes(Role.LOG)) {
+        pack(node);
+      }
+      Node restarted = trust.nodes(Role.LOG).getFirst();
+      Shell.Running old = Objects.requireNonNull(running.remove(restarted.name()));
+      old.process().destroy();
+      old.await();
+      start(shell, restarted);
+      awaitReady(restarted);
+      List<String> after = Payroll.ids("after", 300);
+      payroll.pay(payroll.decide(after));
+
+      String token = Files.readString(root.resolve("banks/keys/sandbox.token")).strip();
+      assertThat(Payroll.paidIds(trust.nodes(Role.BANK).getFirst().url(), token))
+          .containsExactlyInAnyOrderElementsOf(
+              Stream.concat(before.stream(), after.stream()).toList());
+      assertThat(
+              shell
+                  .run("status", "--json", "--trust", "guild-0/trust.json")
+                  .json()
+                  .get("board")
+                  .number("convictions"))
+          .isZero();
+    }
+    assertThat(root.resolve("machines/log-0-0/offline")).doesNotExist();
+    assertThat(root.resolve("machines/watch-payer/keys/banks")).doesNotExist();
+  }
+
+  private Trust found(int port) throws IOException {
+    IntStream.range(0, 7)
+        .forEach(i -> parties.put("guild-" + i, List.of(node("board-" + i, port + i, 10))));
+    parties.put("acme", replicas("log", port + 100));
+    List<String> payer = new ArrayList<>(replicas("ledger", port + 300));
+    payer.addAll(List.of(node("gateway-0", port + 500, 1), node("watch-payer", port + 20, 1)));
+    parties.put("payer", payer);
+    parties.put("union", List.of(node("watch-union", port + 21, 1)));
+    parties.put("banks", List.of(node("bank", port + 30, 1), "--bank=bank-3"));
+
+    parties.forEach(
+        (party, options) ->
+            tallyway(options, "init", "party", "--name", party, "--dir", at(party)));
+    for (String party : List.of("acme", "payer")) {
+      Files.createDirectories(root.resolve(party + "/keys/banks"));
+      Files.copy(
+          root.resolve("banks/keys/banks/bank-3.key"),
+          root.resolve(party + "/keys/banks/bank-3.key"));
+    }
+    Files.copy(root.resolve("banks/keys/sandbox.token"), root.resolve("payer/keys/sandbox.token"));
+    List<String> cards = parties.keySet().stream().map(party -> at(party + "/card.json")).toList();
+    parties.keySet().forEach(party -> tallyway(cards, "init", "genesis", "--dir", at(party)));
+    Trust agreed = Trust.read(root.resolve("union/trust.json"));
+    for (String party : parties.keySet()) {
+      tallyway(
+          "init",
+          "join",
+          "--fingerprint",
+          agreed.fingerprint(),
+          "--pin",
+          "watch-payer,watch-union",
+          "--dir",
+          at(party));
+    }
+    return agreed;
+  }
+
+  private static List<String> replicas(String role, int port) {
+    return IntStream.range(0, REPLICAS)
+        .mapToObj(i -> node(role + "-0-" + i, port + i, 100))
+        .toList();
+  }
+
+  private static String node(String name, int port, int peerOffset) {
+    return "--node=%s=127.0.0.1:%d/%d".formatted(name, port, port + peerOffset);
+  }
+
+  private void pack(Node node) {
+    tallyway(
+        "init",
+        "pack",
+        node.name(),
+        "--dir",
+        at(node.party()),
+        "--out",
+        at("machines/" + node.name()));
+  }
+
+  private void start(Shell shell, Node node) throws IOException {
+    running.put(
+        node.name(), shell.start(List.of("node", node.name(), "--dir", "machines/" + node.name())));
+  }
+
+  private void awaitReady(Node node) throws InterruptedException {
+    Web.until(
+        node.name() + " is ready",
+        () -> {
+          running
+              .values()
+              .forEach(
+                  each ->
+                      assertThat(each.process().isAlive())
+                          .as(() -> contentOf(each.err().toFile()))
+                          .isTrue());
+          return Web.get(node.url(), "/health", "").status() == 200;
+        });
+  }
+
+  private String at(String path) {
+    return root.resolve(path).toString();
+  }
+
+  private static void tallyway(String... arguments) {
+    tallyway(List.of(), arguments);
+  }
+
+  /** Runs a command that only works on files, in this process. */
+  private static void tallyway(List<String> more, String... arguments) {
+    var output = new StringWriter();
+    var writer = new PrintWriter(output, true);
+    int code =
+        Main.run(
+            writer,
+            writer,
+            Stream.concat(Stream.of(arguments), more.stream()).toArray(String[]::new));
+    assertThat(code).as("%s", output).isZero();
+  }
+}

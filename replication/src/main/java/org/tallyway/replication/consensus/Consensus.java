@@ -107,7 +107,7 @@ public final class Consensus {
     publishCommit();
   }
 
-  /** Stops waiting for the leader, unless it is heard from before the next tick. */
+  /** Makes the next tick stop waiting for the leader. */
   public void doubtLeader() {
     executor.expire();
   }

@@ -13,11 +13,11 @@ import java.util.function.Consumer;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.replication.machine.Applier;
 import org.tallyway.replication.machine.StateDirectories;
-import org.tallyway.replication.world.FileWork;
 import org.tallyway.replication.world.Seat;
 import org.tallyway.replication.world.World;
 import org.tallyway.runtime.rpc.RpcMethod;
 import org.tallyway.runtime.rpc.RpcRequest;
+import org.tallyway.runtime.store.FileWork;
 
 /** Lends this node's files to peers. Its state lives on the bulk loop. */
 public final class Donor {

@@ -10,12 +10,12 @@ import java.util.function.Consumer;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.InvalidException;
 import org.tallyway.protocol.wire.Wire;
-import org.tallyway.replication.world.FileWork;
 import org.tallyway.replication.world.World;
 import org.tallyway.runtime.metrics.Counter;
 import org.tallyway.runtime.rpc.RpcMethod;
 import org.tallyway.runtime.rpc.RpcPeer;
 import org.tallyway.runtime.rpc.RpcResult;
+import org.tallyway.runtime.store.FileWork;
 
 /** One attempt to copy one peer's files. Its state lives on the bulk loop. */
 final class Download {

@@ -9,7 +9,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.List;
 import org.tallyway.protocol.wire.InvalidException;
 import org.tallyway.replication.world.Disk;
-import org.tallyway.replication.world.FileWork;
+import org.tallyway.runtime.store.FileWork;
 
 /** The files of an offer as they arrive. Used by the mover's thread alone. */
 final class IncomingFiles {

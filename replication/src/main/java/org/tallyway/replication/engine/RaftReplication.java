@@ -13,9 +13,9 @@ import org.tallyway.replication.StateMachine;
 import org.tallyway.replication.log.GroupLog;
 import org.tallyway.replication.machine.StateDirectories;
 import org.tallyway.replication.model.Anchor;
-import org.tallyway.replication.world.FileWork;
 import org.tallyway.replication.world.Seat;
 import org.tallyway.replication.world.World;
+import org.tallyway.runtime.store.FileWork;
 
 /** The Raft engine for one seat, in a real or a simulated world. */
 public final class RaftReplication implements Replication {

@@ -30,6 +30,7 @@ final class Voter {
   private final BooleanSupplier fitToLead;
   private final Runnable changed;
   private @Nullable Consensus consensus;
+  private Optional<String> hungUp = Optional.empty();
   private int biddingTicks;
   private int yieldingTicks;
 
@@ -83,8 +84,12 @@ final class Voter {
     yieldingTicks = Math.max(0, yieldingTicks - 1);
     Consensus running = consensus();
     if (running != null) {
+      if (hungUp.isPresent() && hungUp.equals(running.leader())) {
+        running.doubtLeader();
+      }
       running.tick();
     }
+    hungUp = Optional.empty();
   }
 
   void seeTerm(int term) {
@@ -96,11 +101,13 @@ final class Voter {
     }
   }
 
-  /** A broken connection to the leader most likely means that its process has died. */
+  /**
+   * A broken connection to the leader most likely means that its process has died. It is acted on
+   * at the next tick, when the leader's last messages are in.
+   */
   void disconnected(String node) {
-    Consensus running = consensus();
-    if (running != null && running.leader().equals(Optional.of(node))) {
-      running.doubtLeader();
+    if (leader().equals(Optional.of(node))) {
+      hungUp = leader();
     }
   }
 

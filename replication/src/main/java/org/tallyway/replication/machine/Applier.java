@@ -12,11 +12,11 @@ import org.tallyway.replication.StateMachine;
 import org.tallyway.replication.log.GroupLog;
 import org.tallyway.replication.model.Entry;
 import org.tallyway.replication.model.Payload;
-import org.tallyway.replication.world.FileWork;
 import org.tallyway.replication.world.World;
 import org.tallyway.runtime.Halt;
 import org.tallyway.runtime.metrics.Counter;
 import org.tallyway.runtime.store.DamagedException;
+import org.tallyway.runtime.store.FileWork;
 
 /** Feeds committed entries to the role's machine, in slices that leave the loop responsive. */
 public final class Applier<R> {

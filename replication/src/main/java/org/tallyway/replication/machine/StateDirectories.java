@@ -6,7 +6,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.HexFormat;
 import org.tallyway.replication.world.Disk;
-import org.tallyway.replication.world.FileWork;
+import org.tallyway.runtime.store.FileWork;
 
 /** Where a machine's files live, and where copies of them are gathered. */
 public record StateDirectories(Path dataDir) {

@@ -7,7 +7,7 @@ import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.replication.model.Entry;
 import org.tallyway.replication.world.Disk;
-import org.tallyway.replication.world.FileWork;
+import org.tallyway.runtime.store.FileWork;
 
 /** Writes and syncs frames. Used by the writer's thread alone. */
 final class FrameWriter {

@@ -11,8 +11,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import org.tallyway.replication.world.FileWork;
 import org.tallyway.replication.world.World;
+import org.tallyway.runtime.store.FileWork;
 
 /** Reads the log's files at start. */
 final class Recovery {

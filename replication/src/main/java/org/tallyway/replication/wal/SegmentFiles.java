@@ -9,8 +9,8 @@ import java.nio.file.StandardOpenOption;
 import java.util.ArrayDeque;
 import java.util.HexFormat;
 import java.util.List;
-import org.tallyway.replication.world.FileWork;
 import org.tallyway.replication.world.World;
+import org.tallyway.runtime.store.FileWork;
 
 /**
  * Hands out files whose blocks are already written, so that a sync changes no metadata and commits

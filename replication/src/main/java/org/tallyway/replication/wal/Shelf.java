@@ -10,8 +10,8 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.tallyway.replication.model.Entry;
-import org.tallyway.replication.world.FileWork;
 import org.tallyway.replication.world.World;
+import org.tallyway.runtime.store.FileWork;
 
 /** The segments on disk, with a sparse index from which old entries are read back. */
 final class Shelf {

@@ -12,9 +12,9 @@ import org.jspecify.annotations.Nullable;
 import org.tallyway.replication.model.Anchor;
 import org.tallyway.replication.model.Ballot;
 import org.tallyway.replication.model.Entry;
-import org.tallyway.replication.world.FileWork;
 import org.tallyway.replication.world.World;
 import org.tallyway.runtime.metrics.Histogram;
+import org.tallyway.runtime.store.FileWork;
 
 /**
  * Makes entries and ballots durable without blocking the loop. Whatever gathers during one sync

@@ -15,7 +15,7 @@ import org.tallyway.replication.rig.Life;
 import org.tallyway.replication.rig.Rig;
 import org.tallyway.replication.rig.Tape;
 import org.tallyway.replication.rig.Worlds;
-import org.tallyway.replication.world.FileWork;
+import org.tallyway.runtime.store.FileWork;
 
 class LostDiskTest {
   /** Enough commands to outrun the log that is kept for an absent member. */

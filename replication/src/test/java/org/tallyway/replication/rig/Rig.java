@@ -21,9 +21,9 @@ import org.tallyway.replication.GroupMarker;
 import org.tallyway.replication.Outcome;
 import org.tallyway.replication.engine.GroupAdmin;
 import org.tallyway.replication.model.Progress;
-import org.tallyway.replication.world.FileWork;
 import org.tallyway.replication.world.Seat;
 import org.tallyway.runtime.config.Role;
+import org.tallyway.runtime.store.FileWork;
 import org.tallyway.testkit.SimulatedClock;
 import org.tallyway.testkit.SimulatedNetwork;
 

@@ -12,7 +12,7 @@ import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import org.tallyway.replication.DamagedStateException;
 import org.tallyway.replication.StateMachine;
-import org.tallyway.replication.world.FileWork;
+import org.tallyway.runtime.store.FileWork;
 
 /** A machine whose state is every number it was given, with the index, in one checksummed file. */
 public final class Tape implements StateMachine<Long> {

@@ -11,9 +11,9 @@ import java.util.function.LongSupplier;
 import java.util.logging.Level;
 import java.util.logging.Logger;
 import org.tallyway.replication.world.Disk;
-import org.tallyway.replication.world.FileWork;
 import org.tallyway.replication.world.Tuning;
 import org.tallyway.runtime.Loop;
+import org.tallyway.runtime.store.FileWork;
 
 /** The parts of a simulated world. */
 public final class Worlds {

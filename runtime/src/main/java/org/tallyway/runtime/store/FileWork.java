@@ -1,4 +1,4 @@
-package org.tallyway.replication.world;
+package org.tallyway.runtime.store;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;

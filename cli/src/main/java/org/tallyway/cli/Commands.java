@@ -11,6 +11,8 @@ import org.tallyway.cli.deploy.RotateCommand;
 import org.tallyway.cli.local.DemoCommand;
 import org.tallyway.cli.local.DownCommand;
 import org.tallyway.cli.local.UpCommand;
+import org.tallyway.cli.log.PauseCommand;
+import org.tallyway.cli.log.ResumeCommand;
 import org.tallyway.cli.status.StatusCommand;
 
 /** Every command. Only the one that is run gets inspected, which keeps the start quick. */
@@ -42,6 +44,8 @@ final class Commands {
     // Decide and pay
     // Check the operator
     // Run a real deployment
+    add(Section.OPERATE, "pause", PauseCommand.class);
+    add(Section.OPERATE, "resume", ResumeCommand.class);
     add(Section.OPERATE, "init", InitCommand.class);
     add(Section.OPERATE, "node", NodeCommand.class);
     add(Section.OPERATE, "rotate", RotateCommand.class);

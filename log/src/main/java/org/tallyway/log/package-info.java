@@ -1,2 +1,2 @@
-/** The operator's log: slots, receipts and seals. */
+/** The operator's log: it gives decisions their slots, signs receipts, and seals its windows. */
 package org.tallyway.log;

@@ -175,7 +175,7 @@ public final class ArchiveRoutes {
   }
 
   /** The page, and beside it what a reader needs to ask for the next. */
-  private static Response describe(StatementPage page, long nextOrdinal) {
+  public static Response describe(StatementPage page, long nextOrdinal) {
     Status status = page.certificate().status();
     long count = page.count().map(proven -> proven.proof().count()).orElse(0L);
     return Response.json(

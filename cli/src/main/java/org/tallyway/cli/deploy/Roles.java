@@ -1,5 +1,6 @@
 package org.tallyway.cli.deploy;
 
+import org.tallyway.log.node.LogNode;
 import org.tallyway.runtime.NodeContext;
 import org.tallyway.runtime.RunningNode;
 
@@ -11,7 +12,7 @@ public final class Roles {
     return switch (context.config().role()) {
       case BOARD -> throw new UnsupportedOperationException();
 
-      case LOG -> throw new UnsupportedOperationException();
+      case LOG -> LogNode.start(context);
 
       case LEDGER -> throw new UnsupportedOperationException();
 

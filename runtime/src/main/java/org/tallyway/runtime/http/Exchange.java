@@ -1,6 +1,7 @@
 package org.tallyway.runtime.http;
 
 import java.lang.System.Logger.Level;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.protocol.wire.InvalidException;
 import org.tallyway.runtime.Loop;
@@ -24,6 +25,11 @@ public interface Exchange {
 
   /** Sends the answer. Only the first counts. */
   void respond(Response response);
+
+  /** The same exchange, with a last say over whatever answer it is given. */
+  default Exchange amending(UnaryOperator<Response> amendment) {
+    return new AmendedExchange(this, amendment);
+  }
 
   /** A parameter that must be a whole number, zero or more. Anything else is a 400. */
   default long number(String name) {

@@ -1,0 +1,2 @@
+/** The operator's commands to its running log. */
+package org.tallyway.cli.log;

@@ -1,0 +1,104 @@
+package org.tallyway.log;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.tallyway.client.log.LogState;
+import org.tallyway.client.log.LogState.LaneState;
+import org.tallyway.log.issue.Leaders;
+import org.tallyway.log.state.Command;
+import org.tallyway.log.state.Lane;
+import org.tallyway.log.state.LaneMachine;
+import org.tallyway.log.state.Schedule;
+import org.tallyway.log.windows.Obstacle;
+import org.tallyway.log.windows.WindowKeeper;
+import org.tallyway.protocol.wire.Decoder;
+import org.tallyway.protocol.wire.Encoder;
+import org.tallyway.protocol.wire.Wire;
+import org.tallyway.replication.Outcome;
+import org.tallyway.runtime.Loop;
+import org.tallyway.runtime.config.Role;
+import org.tallyway.runtime.json.Json;
+import org.tallyway.runtime.rpc.RpcMethod;
+import org.tallyway.runtime.rpc.RpcRequest;
+import org.tallyway.runtime.rpc.RpcResult;
+
+/** Gives the operator's orders to the leader of every lane. */
+public final class Control {
+  private static final RpcMethod ORDER = RpcMethod.of("log.order", Role.LOG);
+
+  /** What each leader does before it says where its lane stands. */
+  public enum Order implements Wire {
+    LOOK,
+    PAUSE,
+    RESUME;
+
+    @Override
+    public void encode(Encoder out) {
+      out.choice(this);
+    }
+  }
+
+  private final String name;
+  private final int lanes;
+  private final Lane lane;
+  private final WindowKeeper keeper;
+  private final Leaders leaders;
+
+  Control(String name, int lanes, Lane lane, WindowKeeper keeper, Leaders leaders, Loop loop) {
+    this.name = name;
+    this.lanes = lanes;
+    this.lane = lane;
+    this.keeper = keeper;
+    this.leaders = leaders;
+    leaders.serve(ORDER, request -> loop.execute(() -> obey(request)));
+  }
+
+  /** Empty if some lane has no leader; the others may have obeyed. Any thread. */
+  public CompletableFuture<Optional<LogState>> give(Order order) {
+    List<CompletableFuture<Optional<LaneState>>> replies =
+        IntStream.range(0, lanes).mapToObj(number -> give(order, number)).toList();
+    return CompletableFuture.allOf(replies.toArray(CompletableFuture[]::new))
+        .thenApply(_ -> replies.stream().flatMap(reply -> reply.join().stream()).toList())
+        .thenApply(all -> all.size() == lanes ? Optional.of(new LogState(all)) : Optional.empty());
+  }
+
+  private CompletableFuture<Optional<LaneState>> give(Order order, int number) {
+    var state = new CompletableFuture<Optional<LaneState>>();
+    leaders.call(
+        number,
+        ORDER,
+        order.toBytes(),
+        result ->
+            state.complete(
+                result instanceof RpcResult.Reply(byte[] body)
+                    ? Optional.of(LaneState.read(Json.parse(body)))
+                    : Optional.empty()));
+    return state;
+  }
+
+  private void obey(RpcRequest request) {
+    Order order = Decoder.parse(request.body(), in -> in.choice(Order.values()));
+    CompletableFuture<Boolean> current =
+        order == Order.LOOK
+            ? lane.replica().awaitCurrent()
+            : lane.replica()
+                .submit(new Command.SetPaused(order == Order.PAUSE).toBytes())
+                .thenApply(Outcome.Applied.class::isInstance);
+    current.thenAccept(
+        done -> {
+          Optional<LaneMachine> machine = lane.machine().filter(_ -> done);
+          // An empty reply sends the caller to look for the new leader.
+          request.reply(machine.map(ours -> describe(ours.schedule())).orElse(new byte[0]));
+        });
+  }
+
+  private byte[] describe(Schedule schedule) {
+    boolean sealed =
+        keeper.outlook().filter(seen -> schedule.drained(seen.status(), lane.number())).isPresent();
+    String obstacle = keeper.obstacle(schedule).map(Obstacle::detail).orElse("");
+    return Json.write(
+        new LaneState(lane.number(), name, schedule.paused(), sealed, obstacle), LaneState::write);
+  }
+}

@@ -1,0 +1,117 @@
+package org.tallyway.log;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import org.tallyway.client.board.BoardApi;
+import org.tallyway.client.board.StatusFeed;
+import org.tallyway.log.issue.Decisions;
+import org.tallyway.log.issue.Issuer;
+import org.tallyway.log.issue.Leaders;
+import org.tallyway.log.issue.Router;
+import org.tallyway.log.state.Lane;
+import org.tallyway.log.state.Operator;
+import org.tallyway.log.store.LaneStore;
+import org.tallyway.log.windows.WindowKeeper;
+import org.tallyway.replication.Replication;
+import org.tallyway.runtime.Loop;
+import org.tallyway.runtime.metrics.Metrics;
+import org.tallyway.runtime.rpc.Rpc;
+
+/** All of a log node's behaviour, put together from the world that it is handed. */
+public final class LogCore {
+  /**
+   * Where work runs. A simulation may give one loop for all of them.
+   *
+   * @param replica the loop of the state machine, the windows and the board client
+   * @param forwarding the loop for decisions to and from other log nodes
+   * @param workers encrypt and sign for long requests
+   * @param readers read the disk for decisions that are sent again
+   * @param publisher mirrors the board's records and answers its demands
+   */
+  public record Threads(
+      Loop replica, Loop forwarding, Executor workers, Executor readers, Executor publisher) {}
+
+  /**
+   * @param nodesOfLane the names of a lane's replicas
+   * @param stores opens the lane's files in a directory
+   * @param recentIds how many of the newest ids to keep in memory; a power of two
+   */
+  public record World(
+      String name,
+      int lane,
+      Operator operator,
+      Threads threads,
+      Rpc rpc,
+      IntFunction<List<String>> nodesOfLane,
+      Replication replication,
+      Function<Path, LaneStore> stores,
+      int recentIds,
+      BoardApi board,
+      BooleanSupplier diskLow,
+      Metrics metrics) {}
+
+  private final Loop loop;
+  private final Lane lane;
+  private final StatusFeed feed;
+  private final WindowKeeper keeper;
+  private final Decisions decisions;
+  private final Control control;
+  private final Publishing publishing;
+
+  public LogCore(World world) {
+    Threads threads = world.threads();
+    Operator operator = world.operator();
+    int lanes = operator.genesis().lanes();
+    loop = threads.replica();
+    lane = new Lane(world.lane(), loop, world.replication(), world.stores(), world.recentIds());
+    feed = new StatusFeed(world.board(), loop, StatusFeed.Pace.EVERY_BLOCK);
+    keeper =
+        new WindowKeeper(
+            lane,
+            operator,
+            new WindowKeeper.Surroundings(
+                loop, world.rpc(), world.board(), feed, () -> peers(world), world.diskLow()));
+    var leaders =
+        new Leaders(
+            threads.forwarding(), world.rpc(), lanes, world.nodesOfLane(), lane.replica()::leading);
+    var issuer = new Issuer(lane, operator, keeper, loop, threads.readers());
+    var readings = new Readings(world.metrics(), lane, keeper, loop);
+    decisions =
+        readings.counting(
+            Router.open(operator.genesis(), lane, issuer, leaders, threads.workers()));
+    control = new Control(world.name(), lanes, lane, keeper, leaders, loop);
+    publishing = new Publishing(world, lane, feed);
+    keeper.start();
+  }
+
+  /** Takes decisions for any lane. */
+  public Decisions decisions() {
+    return decisions;
+  }
+
+  public Control control() {
+    return control;
+  }
+
+  public Lane lane() {
+    return lane;
+  }
+
+  /** Hands over, persists and stops. Blocks, so not on the loop. */
+  public void close() {
+    lane.replica().close();
+    feed.close();
+    loop.execute(keeper::close);
+    loop.execute(publishing::close);
+  }
+
+  private static List<String> peers(World world) {
+    return world.nodesOfLane().apply(world.lane()).stream()
+        .filter(name -> !name.equals(world.name()))
+        .toList();
+  }
+}

@@ -1,0 +1,67 @@
+package org.tallyway.log.ids;
+
+import java.util.ArrayDeque;
+import java.util.List;
+
+/**
+ * Knows which ids have a slot. Used on the replica's loop.
+ *
+ * <p>The front threads look an id up on disk, and its command says below which slot they found
+ * nothing. That leaves only the newest ids to check here, and those are in memory. A follower gets
+ * the same command, so it reads no disk either.
+ */
+public final class IdIndex {
+  /** The ids with slots from {@code firstSlot} up to the next generation's. */
+  private record Generation(long firstSlot, IdSet ids) {}
+
+  private final StoredIds stored;
+  private final int generationSize;
+  private final ArrayDeque<Generation> generations = new ArrayDeque<>();
+
+  /** {@code generationSize} is a power of two. At least that many ids stay in memory. */
+  public IdIndex(StoredIds stored, int generationSize) {
+    this.stored = stored;
+    this.generationSize = generationSize;
+    generations.add(new Generation(stored.completeBelow(), new IdSet(generationSize)));
+  }
+
+  /**
+   * Gives the id this slot, unless it has one.
+   *
+   * @param absentBelow the id is known to have no slot below this one
+   */
+  public boolean claim(IdKey id, long slot, long absentBelow) {
+    for (Generation generation : generations) {
+      if (generation.ids().contains(id)) {
+        return false;
+      }
+    }
+    long remembered = generations.getFirst().firstSlot();
+    if (absentBelow < remembered && stored.find(List.of(id), remembered).getFirst().isPresent()) {
+      return false;
+    }
+    if (generations.getLast().ids().full()) {
+      generations.add(new Generation(slot, emptySet()));
+    }
+    generations.getLast().ids().add(id);
+    return true;
+  }
+
+  /** Forgets old generations that are wholly on disk, and reuses the memory of one. */
+  private IdSet emptySet() {
+    IdSet spare = null;
+    while (generations.size() > 1) {
+      Generation oldest = generations.removeFirst();
+      if (generations.getFirst().firstSlot() > stored.completeBelow()) {
+        generations.addFirst(oldest);
+        break;
+      }
+      spare = oldest.ids();
+    }
+    if (spare == null) {
+      return new IdSet(generationSize);
+    }
+    spare.clear();
+    return spare;
+  }
+}

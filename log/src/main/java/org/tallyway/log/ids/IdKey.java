@@ -1,0 +1,27 @@
+package org.tallyway.log.ids;
+
+import org.tallyway.protocol.crypto.Hash;
+import org.tallyway.protocol.wire.Decoder;
+import org.tallyway.protocol.wire.Encoder;
+import org.tallyway.protocol.wire.Wire;
+
+/**
+ * The first 128 bits of an id's hash. Two ids that shared them would meet as an id conflict, never
+ * as one receipt, because a repeat must also match the commitment.
+ */
+public record IdKey(long high, long low) implements Wire {
+  public static final int BYTES = 2 * Long.BYTES;
+
+  public static IdKey of(Hash idHash) {
+    return new IdKey(idHash.w0(), idHash.w1());
+  }
+
+  public static IdKey decode(Decoder in) {
+    return new IdKey(in.i64(), in.i64());
+  }
+
+  @Override
+  public void encode(Encoder out) {
+    out.i64(high).i64(low);
+  }
+}

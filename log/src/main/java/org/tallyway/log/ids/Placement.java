@@ -1,0 +1,27 @@
+package org.tallyway.log.ids;
+
+import org.tallyway.protocol.receipt.BatchHeader;
+import org.tallyway.protocol.wire.Decoder;
+import org.tallyway.protocol.wire.Encoder;
+import org.tallyway.protocol.wire.Wire;
+
+/**
+ * Where a decision sits, and in which signed batch: what it takes to make its receipt again.
+ *
+ * @param position how many leaves of its batch come before it
+ */
+public record Placement(long batchStart, int batchSize, int position) implements Wire {
+  static Placement decode(Decoder in) {
+    return new Placement(
+        in.number(), in.number(BatchHeader.MAX_COUNT), in.number(BatchHeader.MAX_COUNT - 1));
+  }
+
+  @Override
+  public void encode(Encoder out) {
+    out.number(batchStart).number(batchSize).number(position);
+  }
+
+  public long slot() {
+    return batchStart + position;
+  }
+}

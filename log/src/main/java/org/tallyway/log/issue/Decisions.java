@@ -1,0 +1,19 @@
+package org.tallyway.log.issue;
+
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.tallyway.client.log.DecisionResult;
+import org.tallyway.protocol.decision.Decision;
+
+/** Something that answers decisions. */
+public interface Decisions {
+  /**
+   * Calls back once, on any thread, with a result for each decision, in order. Safe to repeat.
+   *
+   * @param decisions at least one
+   * @param front runs the caller's thread, which is not the replica's loop. Encrypting and signing
+   *     are done there.
+   */
+  void decide(List<Decision> decisions, Executor front, Consumer<List<DecisionResult>> done);
+}

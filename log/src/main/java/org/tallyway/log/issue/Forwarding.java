@@ -1,0 +1,55 @@
+package org.tallyway.log.issue;
+
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.tallyway.client.log.DecisionResult;
+import org.tallyway.client.log.DecisionResultJson;
+import org.tallyway.protocol.decision.Decision;
+import org.tallyway.protocol.wire.Decoder;
+import org.tallyway.protocol.wire.Wire;
+import org.tallyway.runtime.config.Role;
+import org.tallyway.runtime.http.ListRequest;
+import org.tallyway.runtime.http.Results;
+import org.tallyway.runtime.json.Json;
+import org.tallyway.runtime.rpc.RpcMethod;
+import org.tallyway.runtime.rpc.RpcResult;
+
+/** Has one lane's decisions answered by its leader, over the peer port. */
+record Forwarding(Leaders leaders, int lane) implements Decisions {
+  private static final RpcMethod DECIDE = RpcMethod.of("log.decide", Role.LOG);
+
+  /** Answers other nodes' forwarded decisions. */
+  static void serve(Leaders leaders, Decisions issuer) {
+    leaders.serve(
+        DECIDE,
+        request ->
+            issuer.decide(
+                Decoder.parse(
+                    request.body(), in -> in.list(ListRequest.MAX_ITEMS, Decision::decode)),
+                leaders.loop(),
+                results ->
+                    request.reply(
+                        Json.list(ListRequest.RESULTS, results, DecisionResultJson::write))));
+  }
+
+  @Override
+  public void decide(
+      List<Decision> decisions, Executor front, Consumer<List<DecisionResult>> done) {
+    Wire request = out -> out.list(decisions);
+    leaders.call(
+        lane,
+        DECIDE,
+        request.toBytes(),
+        reply -> front.execute(() -> done.accept(results(decisions, reply))));
+  }
+
+  private static List<DecisionResult> results(List<Decision> decisions, RpcResult reply) {
+    return switch (reply) {
+      case RpcResult.Reply(byte[] body) ->
+          Results.read(body, decisions.size(), DecisionResultJson::read);
+      case RpcResult.NotDone _ -> Setbacks.forAll(decisions, Setbacks::noLeader);
+      case RpcResult.Unknown _ -> Setbacks.forAll(decisions, Setbacks::leaderChanged);
+    };
+  }
+}

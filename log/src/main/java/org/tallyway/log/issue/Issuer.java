@@ -1,0 +1,188 @@
+package org.tallyway.log.issue;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.tallyway.client.log.DecisionResult;
+import org.tallyway.log.state.Command;
+import org.tallyway.log.state.Draft;
+import org.tallyway.log.state.Fate;
+import org.tallyway.log.state.Lane;
+import org.tallyway.log.state.LaneMachine;
+import org.tallyway.log.state.Operator;
+import org.tallyway.log.store.LaneStore;
+import org.tallyway.log.windows.Obstacle;
+import org.tallyway.log.windows.WindowKeeper;
+import org.tallyway.protocol.decision.BankKey;
+import org.tallyway.protocol.decision.Decision;
+import org.tallyway.replication.Batcher;
+import org.tallyway.replication.Outcome;
+import org.tallyway.runtime.Loop;
+
+/**
+ * Issues receipts for the lane that this node leads. A front thread encrypts and looks the ids up,
+ * the loop replicates whatever has arrived, and the front thread signs. It can sign only what
+ * applying a command returned, so no receipt leaves before a quorum has synced its decision.
+ */
+public final class Issuer implements Decisions {
+  /** New decisions from one request, none of whose ids has a slot below {@code absentBelow}. */
+  private record Submission(List<Ticket> tickets, int bytes, long absentBelow, Executor front) {}
+
+  private final Lane lane;
+  private final Operator operator;
+  private final WindowKeeper keeper;
+  private final Loop loop;
+  private final Repeats repeats;
+  private final Batcher<Submission, List<Fate>> batcher;
+
+  /** {@code readers} run the work that may wait for the disk. */
+  public Issuer(Lane lane, Operator operator, WindowKeeper keeper, Loop loop, Executor readers) {
+    this.lane = lane;
+    this.operator = operator;
+    this.keeper = keeper;
+    this.loop = loop;
+    repeats = new Repeats(operator, readers);
+    batcher = new Batcher<>(loop, lane.replica(), Batcher.Limits.DEFAULT, new Commands());
+  }
+
+  @Override
+  public void decide(
+      List<Decision> decisions, Executor front, Consumer<List<DecisionResult>> done) {
+    var answers = new Answers(decisions.size(), done);
+    List<Ticket> tickets = new ArrayList<>(decisions.size());
+    for (int i = 0; i < decisions.size(); i++) {
+      Decision decision = decisions.get(i);
+      Optional<BankKey> bank = operator.bankKey(decision.bank());
+      if (bank.isPresent()) {
+        tickets.add(Ticket.prepare(decision, bank.get(), answers, i));
+      } else {
+        answers.set(i, Setbacks.unknownBank(decision.id()));
+      }
+    }
+    if (!tickets.isEmpty()) {
+      lane.machine()
+          .ifPresentOrElse(
+              machine -> sort(machine.store(), tickets, front),
+              () -> finish(tickets, Setbacks::noLeader));
+    }
+  }
+
+  /** Sends known ids to be repeated, and the others to the loop. */
+  private void sort(LaneStore store, List<Ticket> tickets, Executor front) {
+    long below = store.ids().completeBelow();
+    var found = repeats.find(store, tickets, below);
+    if (found.isEmpty()) {
+      finish(tickets, Setbacks::noLeader);
+      return;
+    }
+    List<Ticket> fresh = new ArrayList<>(tickets.size());
+    List<Ticket> known = new ArrayList<>();
+    int bytes = 0;
+    for (int i = 0; i < tickets.size(); i++) {
+      if (found.get().get(i).isPresent()) {
+        known.add(tickets.get(i));
+      } else {
+        fresh.add(tickets.get(i));
+        bytes += tickets.get(i).draft().size();
+      }
+    }
+    if (!fresh.isEmpty()) {
+      var submission = new Submission(fresh, bytes, below, front);
+      loop.execute(() -> admit(submission));
+    }
+    if (!known.isEmpty()) {
+      repeats.answer(store, known, Setbacks::noLeader);
+    }
+  }
+
+  private void admit(Submission submission) {
+    Optional<LaneMachine> machine = lane.machine();
+    if (machine.isEmpty() || !lane.replica().leading()) {
+      finishLater(submission, Setbacks::noLeader);
+    } else if (keeper.obstacle(machine.get().schedule()).isPresent()) {
+      passOver(submission.tickets());
+    } else if (machine.get().store().behind() || !batcher.offer(submission)) {
+      finishLater(submission, Setbacks::overloaded);
+    }
+  }
+
+  /** For tickets that got no slot: an earlier request may have, too lately for the look-up. */
+  private void passOver(List<Ticket> tickets) {
+    Optional<LaneMachine> machine = lane.machine();
+    if (machine.isEmpty()) {
+      finish(tickets, Setbacks::noLeader);
+      return;
+    }
+    LaneStore store = machine.get().store();
+    Obstacle obstacle = keeper.obstacle(machine.get().schedule()).orElse(Obstacle.NO_WINDOW);
+    store.whenWritten(() -> repeats.answer(store, tickets, id -> Setbacks.blocked(id, obstacle)));
+  }
+
+  private void applied(Submission submission, List<Fate> fates) {
+    List<Ticket> tickets = submission.tickets();
+    submission
+        .front()
+        .execute(
+            () -> {
+              List<Ticket> passed = new ArrayList<>();
+              for (int i = 0; i < tickets.size(); i++) {
+                Ticket ticket = tickets.get(i);
+                switch (fates.get(i)) {
+                  case Fate.Placed(var batch, int position) ->
+                      ticket.finish(ticket.resultAt(batch, position, operator));
+                  case Fate.Passed _ -> passed.add(ticket);
+                }
+              }
+              if (!passed.isEmpty()) {
+                loop.execute(() -> passOver(passed));
+              }
+            });
+  }
+
+  private static void finishLater(Submission submission, Function<String, DecisionResult> result) {
+    submission.front().execute(() -> finish(submission.tickets(), result));
+  }
+
+  private static void finish(List<Ticket> tickets, Function<String, DecisionResult> result) {
+    tickets.forEach(ticket -> ticket.finish(result.apply(ticket.id())));
+  }
+
+  private final class Commands implements Batcher.Codec<Submission, List<Fate>> {
+    @Override
+    public int size(Submission submission) {
+      return submission.bytes();
+    }
+
+    @Override
+    public byte[] encode(List<Submission> submissions) {
+      List<Draft> drafts = new ArrayList<>();
+      long absentBelow = Long.MAX_VALUE;
+      for (Submission submission : submissions) {
+        absentBelow = Math.min(absentBelow, submission.absentBelow());
+        submission.tickets().forEach(ticket -> drafts.add(ticket.draft()));
+      }
+      // A replica without a machine does not lead, so its command goes nowhere.
+      long usableFrom =
+          lane.machine().map(machine -> keeper.usableFrom(machine.schedule())).orElse(0L);
+      return new Command.Issue(usableFrom, absentBelow, drafts).toBytes();
+    }
+
+    @Override
+    public void complete(List<Submission> submissions, Outcome<List<Fate>> outcome) {
+      int first = 0;
+      for (Submission submission : submissions) {
+        int end = first + submission.tickets().size();
+        switch (outcome) {
+          case Outcome.Applied<List<Fate>>(var fates) ->
+              applied(submission, fates.subList(first, end));
+          case Outcome.NotLeader<List<Fate>> _ -> finishLater(submission, Setbacks::noLeader);
+          case Outcome.Unknown<List<Fate>> _ -> finishLater(submission, Setbacks::leaderChanged);
+        }
+        first = end;
+      }
+    }
+  }
+}

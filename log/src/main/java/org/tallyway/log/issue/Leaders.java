@@ -1,0 +1,87 @@
+package org.tallyway.log.issue;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import org.tallyway.runtime.Loop;
+import org.tallyway.runtime.config.Role;
+import org.tallyway.runtime.rpc.LeaderCalls;
+import org.tallyway.runtime.rpc.Rpc;
+import org.tallyway.runtime.rpc.RpcMethod;
+import org.tallyway.runtime.rpc.RpcRequest;
+import org.tallyway.runtime.rpc.RpcResult;
+
+/** Calls from any log node to the leader of any lane, which may be itself. Any thread may call. */
+public final class Leaders {
+  private static final RpcMethod LEADS = RpcMethod.of("log.leads", Role.LOG);
+
+  /** Calls under way when a lane gets other replicas have ended after this long. */
+  private static final Duration LINGER = Duration.ofSeconds(10);
+
+  private record Group(List<String> nodes, LeaderCalls calls) {}
+
+  private final Loop loop;
+  private final Rpc rpc;
+  private final IntFunction<List<String>> nodesOfLane;
+  private final BooleanSupplier leading;
+  private final Map<Integer, Group> groups = new HashMap<>();
+
+  /** {@code loop} carries these calls in both directions, and should not be the replica's. */
+  public Leaders(
+      Loop loop,
+      Rpc rpc,
+      int lanes,
+      IntFunction<List<String>> nodesOfLane,
+      BooleanSupplier leading) {
+    this.loop = loop;
+    this.rpc = rpc;
+    this.nodesOfLane = nodesOfLane;
+    this.leading = leading;
+    serve(LEADS, request -> request.reply(new byte[0]));
+    for (int lane = 0; lane < lanes; lane++) {
+      int connected = lane;
+      loop.execute(() -> callsTo(connected));
+    }
+  }
+
+  public Loop loop() {
+    return loop;
+  }
+
+  /** Serves a method on {@link #loop}, while this node leads its lane. */
+  public void serve(RpcMethod method, Consumer<RpcRequest> handler) {
+    rpc.serve(
+        method,
+        loop,
+        request -> {
+          if (leading.getAsBoolean()) {
+            handler.accept(request);
+          } else {
+            request.decline("this node does not lead");
+          }
+        });
+  }
+
+  /** The call must be safe to repeat. The callback runs on {@link #loop}. */
+  public void call(int lane, RpcMethod method, byte[] body, Consumer<RpcResult> done) {
+    loop.dispatch(() -> callsTo(lane).call(method, body, done));
+  }
+
+  private LeaderCalls callsTo(int lane) {
+    List<String> nodes = nodesOfLane.apply(lane);
+    Group group = groups.get(lane);
+    if (group == null || !group.nodes().equals(nodes)) {
+      if (group != null) {
+        loop.schedule(LINGER, group.calls()::close);
+      }
+      var peers = nodes.stream().map(node -> rpc.connect(node, loop)).toList();
+      group = new Group(nodes, new LeaderCalls(loop, peers, LEADS));
+      groups.put(lane, group);
+    }
+    return group.calls();
+  }
+}

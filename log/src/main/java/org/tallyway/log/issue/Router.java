@@ -1,0 +1,105 @@
+package org.tallyway.log.issue;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.tallyway.client.log.DecisionResult;
+import org.tallyway.log.state.Lane;
+import org.tallyway.protocol.decision.Decision;
+import org.tallyway.protocol.genesis.Genesis;
+
+/** Takes each decision to the leader of its lane, and rides out an election on the way. */
+public final class Router {
+  /** An election that follows a hand-over or a crash is over well within this. */
+  private static final long PATIENCE_NANOS = Duration.ofSeconds(1).toNanos();
+
+  private static final Duration PAUSE = Duration.ofMillis(5);
+
+  private final Genesis genesis;
+  private final Lane own;
+  private final Decisions issuer;
+  private final Leaders leaders;
+
+  private Router(Genesis genesis, Lane own, Decisions issuer, Leaders leaders) {
+    this.genesis = genesis;
+    this.own = own;
+    this.issuer = issuer;
+    this.leaders = leaders;
+  }
+
+  /** Returns the node's front door, and starts serving what other nodes forward to it. */
+  public static Decisions open(
+      Genesis genesis, Lane own, Decisions issuer, Leaders leaders, Executor workers) {
+    Forwarding.serve(leaders, new Intake(issuer, workers));
+    return new Intake(new Router(genesis, own, issuer, leaders)::route, workers);
+  }
+
+  private void route(
+      List<Decision> decisions, Executor front, Consumer<List<DecisionResult>> done) {
+    long deadline = leaders.loop().nanoTime() + PATIENCE_NANOS;
+    if (genesis.lanes() == 1) {
+      send(0, decisions, deadline, front, done);
+      return;
+    }
+    Map<Integer, List<Integer>> byLane = new TreeMap<>();
+    for (int i = 0; i < decisions.size(); i++) {
+      int lane = genesis.laneOf(Decision.hashOfId(decisions.get(i).id()));
+      byLane.computeIfAbsent(lane, _ -> new ArrayList<>()).add(i);
+    }
+    var answers = new Answers(decisions.size(), done);
+    byLane.forEach(
+        (lane, places) ->
+            send(
+                lane,
+                places.stream().map(decisions::get).toList(),
+                deadline,
+                front,
+                results -> answers.setAll(places::get, results)));
+  }
+
+  private void send(
+      int lane,
+      List<Decision> decisions,
+      long deadline,
+      Executor front,
+      Consumer<List<DecisionResult>> done) {
+    Decisions leader =
+        lane == own.number() && own.replica().leading() ? issuer : new Forwarding(leaders, lane);
+    leader.decide(
+        decisions,
+        front,
+        results -> {
+          if (results.stream().noneMatch(Setbacks::cameOfAnElection)
+              || leaders.loop().nanoTime() - deadline >= 0) {
+            done.accept(results);
+          } else {
+            Runnable again =
+                () ->
+                    send(
+                        lane,
+                        decisions,
+                        deadline,
+                        front,
+                        later -> done.accept(merge(results, later)));
+            leaders.loop().schedule(PAUSE, () -> front.execute(again));
+          }
+        });
+  }
+
+  /** "Nothing was done" is true of two tries only if it is true of both. */
+  private static List<DecisionResult> merge(
+      List<DecisionResult> first, List<DecisionResult> later) {
+    return IntStream.range(0, first.size())
+        .mapToObj(
+            i ->
+                later.get(i).isFinal() || first.get(i) instanceof DecisionResult.Retry
+                    ? later.get(i)
+                    : first.get(i))
+        .toList();
+  }
+}

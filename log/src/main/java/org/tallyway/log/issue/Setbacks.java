@@ -1,0 +1,64 @@
+package org.tallyway.log.issue;
+
+import java.util.List;
+import java.util.function.Function;
+import org.tallyway.client.log.DecisionResult;
+import org.tallyway.client.log.DecisionResult.Delay;
+import org.tallyway.client.log.DecisionResult.Refusal;
+import org.tallyway.log.windows.Obstacle;
+import org.tallyway.protocol.decision.Decision;
+
+/** The results that carry no receipt. */
+final class Setbacks {
+  private static final long SOON_MILLIS = 50;
+  private static final long LATER_MILLIS = 250;
+  private static final String LEADER_CHANGED = "leader_changed";
+
+  private Setbacks() {}
+
+  static List<DecisionResult> forAll(
+      List<Decision> decisions, Function<String, DecisionResult> setback) {
+    return decisions.stream().map(Decision::id).map(setback).toList();
+  }
+
+  static DecisionResult unknownBank(String id) {
+    return new DecisionResult.Refused(
+        id, Refusal.INVALID, "bank must be one of this deployment's banks");
+  }
+
+  static DecisionResult conflict(String id) {
+    return new DecisionResult.Refused(
+        id, Refusal.ID_CONFLICT, "This id is taken by a different decision.");
+  }
+
+  static DecisionResult overloaded(String id) {
+    return new DecisionResult.Retry(
+        id, Delay.OVERLOADED, "The log has more decisions in hand than it may queue.", SOON_MILLIS);
+  }
+
+  static DecisionResult noLeader(String id) {
+    return new DecisionResult.Retry(
+        id, Delay.NO_LEADER, "The decision's lane has no leader just now.", SOON_MILLIS);
+  }
+
+  static DecisionResult blocked(String id, Obstacle obstacle) {
+    return new DecisionResult.Retry(id, obstacle.reason(), obstacle.detail(), LATER_MILLIS);
+  }
+
+  static DecisionResult leaderChanged(String id) {
+    return new DecisionResult.Unknown(
+        id, LEADER_CHANGED, "The lane's leader was lost before it answered. Send the same again.");
+  }
+
+  static DecisionResult keyMissing(String id) {
+    return new DecisionResult.Unknown(
+        id, "key_missing", "The decision has its slot, but this node lacks that window's key.");
+  }
+
+  /** Whether the lane's next leader is likely to give a better result. */
+  static boolean cameOfAnElection(DecisionResult result) {
+    return (result instanceof DecisionResult.Retry retry && retry.reason() == Delay.NO_LEADER)
+        || (result instanceof DecisionResult.Unknown unknown
+            && unknown.reason().equals(LEADER_CHANGED));
+  }
+}

@@ -1,0 +1,45 @@
+package org.tallyway.log.issue;
+
+import java.util.Optional;
+import org.tallyway.client.log.DecisionResult;
+import org.tallyway.log.ids.IdKey;
+import org.tallyway.log.state.Draft;
+import org.tallyway.log.state.LeafBatch;
+import org.tallyway.log.state.Operator;
+import org.tallyway.protocol.decision.BankKey;
+import org.tallyway.protocol.decision.Body;
+import org.tallyway.protocol.decision.Decision;
+import org.tallyway.protocol.decision.KeyedBody;
+import org.tallyway.protocol.decision.Passbook;
+import org.tallyway.protocol.receipt.PublicPart;
+import org.tallyway.protocol.receipt.Receipt;
+
+/** One encrypted decision, waiting for its result. Its key stays here, and is never replicated. */
+record Ticket(String id, KeyedBody body, Draft draft, Answers answers, int index) {
+  static Ticket prepare(Decision decision, BankKey bank, Answers answers, int index) {
+    Passbook passbook = bank.passbook(decision.account());
+    KeyedBody body = passbook.encrypt(decision);
+    Body published = body.published();
+    IdKey id = IdKey.of(Decision.hashOfId(decision.id()));
+    var draft = new Draft(id, passbook.tag(), published.commitment(), published);
+    return new Ticket(decision.id(), body, draft, answers, index);
+  }
+
+  void finish(DecisionResult result) {
+    answers.set(index, result);
+  }
+
+  /** Answers from the leaf that holds this id, whichever request put it there. */
+  DecisionResult resultAt(LeafBatch batch, int position, Operator operator) {
+    if (!batch.leaf(position).commitment().equals(draft.commitment())) {
+      return Setbacks.conflict(id);
+    }
+    Optional<PublicPart> signed = batch.publicPart(position, operator);
+    if (signed.isEmpty()) {
+      return Setbacks.keyMissing(id);
+    }
+    PublicPart part = signed.get();
+    return new DecisionResult.Issued(
+        id, part.lane(), part.slot(), part.window(), new Receipt(part, body).format());
+  }
+}

@@ -1,0 +1,85 @@
+package org.tallyway.log.issue;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import org.tallyway.client.log.DecisionJson;
+import org.tallyway.client.log.DecisionResultJson;
+import org.tallyway.log.state.Command;
+import org.tallyway.log.state.Draft;
+import org.tallyway.log.state.LeafBatch;
+import org.tallyway.log.state.Operator;
+import org.tallyway.protocol.crypto.Hash;
+import org.tallyway.protocol.crypto.SigningKey;
+import org.tallyway.protocol.decision.BankKey;
+import org.tallyway.protocol.decision.Decision;
+import org.tallyway.protocol.decision.Kind;
+import org.tallyway.protocol.genesis.Genesis;
+import org.tallyway.protocol.receipt.Leaf;
+import org.tallyway.protocol.window.ReservedWindow;
+import org.tallyway.protocol.wire.Decoder;
+import org.tallyway.runtime.http.ListRequest;
+import org.tallyway.runtime.json.Json;
+
+/**
+ * Takes made-up decisions from JSON to receipts, under keys of its own, so that the compiler has
+ * done its work before the first real one. A follower needs this most: it meets the front's code
+ * only when it takes over, under full load.
+ */
+public final class WarmUp {
+  private static final int LONG_REQUEST = 40;
+  private static final int ONE_LONG_IN = 32;
+
+  private final SplittableRandom random = new SplittableRandom(0);
+  private final BankKey bank = new BankKey(Hash.random(random));
+  private final Operator operator;
+  private final ReservedWindow window;
+
+  public WarmUp(Genesis genesis) {
+    SigningKey key = SigningKey.generate(random);
+    operator = new Operator(genesis, List.of(key), Map.of());
+    window = new ReservedWindow(0, 0, Hash.ZERO, key.publicKey(), 1, 0, 0);
+  }
+
+  public void run(long requests) {
+    for (long i = 0; i < requests; i++) {
+      request(i % ONE_LONG_IN == 0 ? LONG_REQUEST : 1);
+    }
+  }
+
+  private void request(int size) {
+    List<Decision> sent = random.longs(size, 1, 1L << 40).mapToObj(WarmUp::madeUp).toList();
+    var answers =
+        new Answers(
+            size, results -> Json.list(ListRequest.RESULTS, results, DecisionResultJson::write));
+    List<Ticket> tickets = new ArrayList<>();
+    Json.readList(
+        Json.list("decisions", sent, DecisionJson::write),
+        "decisions",
+        item ->
+            tickets.add(Ticket.prepare(DecisionJson.read(item), bank, answers, tickets.size())));
+    var command = new Command.Issue(0, 0, tickets.stream().map(Ticket::draft).toList());
+    List<Leaf> leaves = new ArrayList<>();
+    for (Draft draft :
+        ((Command.Issue) Decoder.parse(command.toBytes(), Command::decode)).drafts()) {
+      leaves.add(new Leaf(leaves.size(), draft.tag(), 1, draft.commitment()));
+    }
+    var batch = new LeafBatch(window, leaves);
+    tickets.forEach(ticket -> ticket.finish(ticket.resultAt(batch, ticket.index(), operator)));
+  }
+
+  private static Decision madeUp(long n) {
+    return new Decision(
+        "id-" + n,
+        "w-" + n,
+        Kind.PAY,
+        n,
+        "EUR",
+        "bank",
+        "DE" + n,
+        n % 2 == 0 ? "trips" : null,
+        null,
+        null);
+  }
+}

@@ -1,0 +1,179 @@
+package org.tallyway.log.node;
+
+import java.lang.System.Logger.Level;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.tallyway.archive.Archive;
+import org.tallyway.archive.serve.ArchiveRoutes;
+import org.tallyway.client.board.BoardApi;
+import org.tallyway.client.board.BoardClient;
+import org.tallyway.log.LogCore;
+import org.tallyway.log.issue.WarmUp;
+import org.tallyway.log.state.Lane;
+import org.tallyway.log.state.Operator;
+import org.tallyway.log.store.Bookkeeper;
+import org.tallyway.log.store.LaneStore;
+import org.tallyway.replication.DamagedStateException;
+import org.tallyway.replication.Replications;
+import org.tallyway.runtime.Health;
+import org.tallyway.runtime.Loop;
+import org.tallyway.runtime.NodeContext;
+import org.tallyway.runtime.RunningNode;
+import org.tallyway.runtime.config.ConfigException;
+import org.tallyway.runtime.config.Node;
+import org.tallyway.runtime.config.NodeConfig;
+import org.tallyway.runtime.config.Role;
+import org.tallyway.runtime.config.Token;
+import org.tallyway.runtime.http.Routes;
+import org.tallyway.runtime.store.DamagedException;
+import org.tallyway.runtime.store.KeyValue;
+import org.tallyway.runtime.store.RocksKeyValue;
+
+/** One replica of one lane, as a process. */
+public final class LogNode {
+  private static final System.Logger LOG = System.getLogger(LogNode.class.getName());
+  private static final Duration HOUSEKEEPING_PERIOD = Duration.ofMillis(500);
+  private static final int CORES = Runtime.getRuntime().availableProcessors();
+
+  /** Covers the time from a look-up to its command's turn, at any rate. Two sets take 8 MB. */
+  private static final int RECENT_IDS = 1 << 17;
+
+  /** The optimising compiler wants about 10,000 calls. A small machine should not wait for that. */
+  private static final int WARM_UP_REQUESTS = Math.min(12_000, 600 * CORES);
+
+  /** The parts of a node that a program embedding it may wrap. */
+  public interface Parts {
+    default BoardApi board(BoardApi client) {
+      return client;
+    }
+
+    default Bookkeeper bookkeeper(Archive archive) {
+      return Bookkeeper.of(archive);
+    }
+
+    default Routes routes(Routes server, LogCore core) {
+      return server;
+    }
+  }
+
+  private LogNode() {}
+
+  public static RunningNode start(NodeContext context) {
+    return start(context, new Parts() {});
+  }
+
+  public static RunningNode start(NodeContext context, Parts parts) {
+    NodeConfig config = context.config();
+    var operator = new Operator(config.trust().genesis(), config.signingKeys(), config.bankKeys());
+    var disk =
+        new DiskGauge(
+            config.dataDir(), config.limit("disk_reserve_bytes", DiskGauge.DEFAULT_RESERVE_BYTES));
+    context
+        .metrics()
+        .gauge("tallyway_log_disk_free_bytes", "Room left for the data.", disk::freeBytes);
+    keepHouse(context, operator, disk);
+
+    Loop loop = context.loop();
+    var threads =
+        new LogCore.Threads(
+            loop,
+            context.newLoop("log-forward"),
+            context.newWorkers("log-work", Math.clamp(CORES / 3, 1, 12)),
+            context.newWorkers("log-read", Math.clamp(CORES / 4, 2, 8)),
+            context.newWorker("log-publish"));
+    CompletableFuture<Void> warm =
+        CompletableFuture.runAsync(
+            () ->
+                new WarmUp(operator.genesis())
+                    .run(config.limit("warm_up_requests", WARM_UP_REQUESTS)),
+            context.newWorker("log-warm-up"));
+    IntFunction<List<String>> nodesOfLane =
+        lane -> context.trust().group(Role.LOG, lane).stream().map(Node::name).toList();
+    var core =
+        new LogCore(
+            new LogCore.World(
+                config.name(),
+                config.group(),
+                operator,
+                threads,
+                context.rpc(),
+                nodesOfLane,
+                Replications.forNode(context, loop),
+                stores(context, parts),
+                RECENT_IDS,
+                parts.board(BoardClient.overPeerPort(config.trust(), loop, context.rpc())),
+                disk::low,
+                context.metrics()));
+    serve(context, core, parts, warm);
+    return core::close;
+  }
+
+  private static void serve(
+      NodeContext context, LogCore core, Parts parts, CompletableFuture<?> warm) {
+    Lane lane = core.lane();
+    ArchiveRoutes proofs =
+        ArchiveRoutes.forNode(
+            context,
+            number -> lane.archive().filter(_ -> number == lane.number()),
+            damage -> lane.reportDamage(String.valueOf(damage.getMessage())));
+    context.serveHttp(
+        Token.LOG,
+        () -> health(lane, warm.isDone()),
+        server -> {
+          Routes routes = parts.routes(server, core);
+          LogRoutes.addTo(routes, core);
+          proofs.addTo(routes);
+        },
+        IntStream.range(0, Math.clamp(CORES / 8, 1, 8))
+            .mapToObj(i -> context.newLoop("log-front-" + i))
+            .toList());
+  }
+
+  /** A node without a window is ready all the same: the log starts before the board does. */
+  private static Health health(Lane lane, boolean warm) {
+    String lacking =
+        lane.machine().isEmpty() ? "catching up with its lane" : warm ? "" : "warming up";
+    return new Health(lacking.isEmpty(), lane.replica().leading(), lacking);
+  }
+
+  private static Function<Path, LaneStore> stores(NodeContext context, Parts parts) {
+    Executor indexWriter = context.newWorker("log-ids");
+    Executor archiveWriter = context.newWorker("log-archive");
+    Executor sealers = context.newWorkers("log-seal", 2);
+    return directory -> {
+      KeyValue index = null;
+      try {
+        index = RocksKeyValue.open(directory.resolve(LaneStore.IDS), RocksKeyValue.Memory.LARGE);
+        Archive archive =
+            Archive.openOnDisk(
+                context.config().group(), directory.resolve(LaneStore.ARCHIVE), sealers);
+        return new LaneStore(archive, index, parts.bookkeeper(archive), indexWriter, archiveWriter);
+      } catch (DamagedException damage) {
+        if (index != null) {
+          index.close();
+        }
+        throw new DamagedStateException("the lane's files are damaged", damage);
+      }
+    };
+  }
+
+  private static void keepHouse(NodeContext context, Operator operator, DiskGauge disk) {
+    Executor worker = context.newWorker("log-house");
+    Runnable round =
+        () -> {
+          disk.measure();
+          try {
+            operator.update(context.config().signingKeys(), context.config().bankKeys());
+          } catch (ConfigException unreadable) {
+            LOG.log(Level.WARNING, "Keeping the keys read before. " + unreadable.getMessage());
+          }
+        };
+    context.loop().every(HOUSEKEEPING_PERIOD, () -> worker.execute(round));
+  }
+}

@@ -1,0 +1,61 @@
+package org.tallyway.log.node;
+
+import java.util.Optional;
+import org.tallyway.client.log.DecisionJson;
+import org.tallyway.client.log.DecisionResult;
+import org.tallyway.client.log.DecisionResultJson;
+import org.tallyway.log.Control;
+import org.tallyway.log.LogCore;
+import org.tallyway.protocol.decision.Decision;
+import org.tallyway.replication.Replica;
+import org.tallyway.runtime.http.Exchange;
+import org.tallyway.runtime.http.ListRequest;
+import org.tallyway.runtime.http.Problem;
+import org.tallyway.runtime.http.Response;
+import org.tallyway.runtime.http.Routes;
+import org.tallyway.runtime.http.Routes.Access;
+
+/** The engine's and the operator's HTTP API. */
+public final class LogRoutes {
+  public static final String DECISIONS_PATH = "/v1/decisions";
+
+  /** How a request of decisions is read and answered. */
+  public static final ListRequest.Form<Decision, DecisionResult> DECISIONS =
+      new ListRequest.Form<>(
+          "decisions", DecisionJson::read, DecisionResultJson::invalid, DecisionResultJson::write);
+
+  private static final String LEADER_HEADER = "tallyway-leader";
+
+  private LogRoutes() {}
+
+  static void addTo(Routes routes, LogCore core) {
+    routes.post(DECISIONS_PATH, Access.TOKEN, exchange -> decide(exchange, core));
+    routes.get("/v1/lanes", Access.TOKEN, exchange -> give(Control.Order.LOOK, exchange, core));
+    routes.post("/v1/pause", Access.TOKEN, exchange -> give(Control.Order.PAUSE, exchange, core));
+    routes.post("/v1/resume", Access.TOKEN, exchange -> give(Control.Order.RESUME, exchange, core));
+  }
+
+  private static void decide(Exchange exchange, LogCore core) {
+    Replica<?> replica = core.lane().replica();
+    Optional<String> leader = replica.leading() ? Optional.empty() : replica.leader();
+    DECISIONS
+        .handler((decisions, done) -> core.decisions().decide(decisions, exchange.loop(), done))
+        .accept(leader.map(name -> naming(name, exchange)).orElse(exchange));
+  }
+
+  /** A follower tells the client who leads its lane, which saves the next request a hop. */
+  private static Exchange naming(String leader, Exchange exchange) {
+    return exchange.amending(response -> response.withHeader(LEADER_HEADER, leader));
+  }
+
+  private static void give(Control.Order order, Exchange exchange, LogCore core) {
+    core.control()
+        .give(order)
+        .thenAccept(
+            state ->
+                exchange.respond(
+                    state
+                        .map(all -> Response.json(all::writeFields))
+                        .orElseGet(() -> Problem.unavailable("A lane has no leader.").response())));
+  }
+}

@@ -1,0 +1,71 @@
+package org.tallyway.log.state;
+
+import java.util.List;
+import org.tallyway.protocol.board.LaneStatus;
+import org.tallyway.protocol.window.ReservedWindow;
+import org.tallyway.protocol.wire.Decoder;
+import org.tallyway.protocol.wire.Encoder;
+import org.tallyway.protocol.wire.InvalidException;
+import org.tallyway.protocol.wire.Wire;
+
+/** What a lane's leader replicates. Each is safe to apply twice. */
+public sealed interface Command extends Wire {
+  static Command decode(Decoder in) {
+    return switch (in.u8()) {
+      case Issue.KIND ->
+          new Issue(in.number(), in.number(), in.list(Integer.MAX_VALUE, Draft::decode));
+      case Steer.KIND ->
+          new Steer(
+              in.list(LaneStatus.MAX_OPEN_WINDOWS, ReservedWindow::decode),
+              in.number(),
+              Grant.decode(in));
+      case SetPaused.KIND -> new SetPaused(in.bool());
+      default -> throw new InvalidException("a log command's kind is unknown");
+    };
+  }
+
+  /**
+   * Gives a slot to each draft whose id has none.
+   *
+   * @param usableFrom the windows before this one may no longer be used, and are closed first
+   * @param absentBelow none of the ids has a slot below this one
+   */
+  record Issue(long usableFrom, long absentBelow, List<Draft> drafts) implements Command {
+    private static final int KIND = 0;
+    private static final int HEAD_BYTES = 32;
+
+    @Override
+    public void encode(Encoder out) {
+      out.u8(KIND).number(usableFrom).number(absentBelow).list(drafts);
+    }
+
+    @Override
+    public byte[] toBytes() {
+      int size = HEAD_BYTES;
+      for (Draft draft : drafts) {
+        size += draft.size();
+      }
+      return new Encoder(size).u8(VERSION).put(this).toArray();
+    }
+  }
+
+  /** Takes up windows that the board confirmed, closes old ones, and extends the grant. */
+  record Steer(List<ReservedWindow> confirmed, long closeBelow, Grant grant) implements Command {
+    private static final int KIND = 1;
+
+    @Override
+    public void encode(Encoder out) {
+      out.u8(KIND).list(confirmed).number(closeBelow).put(grant);
+    }
+  }
+
+  /** While paused, the lane issues nothing and its grant does not grow. */
+  record SetPaused(boolean paused) implements Command {
+    private static final int KIND = 2;
+
+    @Override
+    public void encode(Encoder out) {
+      out.u8(KIND).bool(paused);
+    }
+  }
+}

@@ -1,0 +1,68 @@
+package org.tallyway.log.state;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.tallyway.archive.Archive;
+import org.tallyway.log.store.LaneStore;
+import org.tallyway.replication.Replica;
+import org.tallyway.replication.Replication;
+import org.tallyway.runtime.Loop;
+
+/** This node's replica of one lane, whose machine is replaced when its files are repaired. */
+public final class Lane {
+  private final int number;
+  private final Replica<List<Fate>> replica;
+  private volatile @Nullable LaneMachine newest;
+  private volatile Runnable onSeal = () -> {};
+
+  /** {@code recentIds}, a power of two, is how many of the newest ids are kept in memory. */
+  public Lane(
+      int number,
+      Loop loop,
+      Replication replication,
+      Function<Path, LaneStore> stores,
+      int recentIds) {
+    this.number = number;
+    replica =
+        replication.open(
+            directory -> {
+              LaneStore store = stores.apply(directory);
+              store.listen(() -> loop.execute(() -> onSeal.run()), this::reportDamage);
+              var machine = new LaneMachine(store, recentIds);
+              newest = machine;
+              return machine;
+            },
+            Replica.Listener.NONE);
+  }
+
+  public int number() {
+    return number;
+  }
+
+  public Replica<List<Fate>> replica() {
+    return replica;
+  }
+
+  /** Empty while the replica is catching up or being repaired. Any thread. */
+  public Optional<LaneMachine> machine() {
+    return replica.serving() ? Optional.ofNullable(newest) : Optional.empty();
+  }
+
+  /** The machine's archive, on the same terms. */
+  public Optional<Archive> archive() {
+    return machine().map(machine -> machine.store().archive());
+  }
+
+  /** Has this replica's files replaced by a peer's. Any thread. */
+  public void reportDamage(String detail) {
+    replica.reportDamage(detail);
+  }
+
+  /** Sets what runs on the loop whenever this replica has computed a seal. */
+  public void onSeal(Runnable listener) {
+    onSeal = listener;
+  }
+}

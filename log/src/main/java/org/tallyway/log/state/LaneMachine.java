@@ -1,0 +1,154 @@
+package org.tallyway.log.state;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.tallyway.log.ids.IdIndex;
+import org.tallyway.log.store.LaneStore;
+import org.tallyway.log.store.Run;
+import org.tallyway.protocol.receipt.BatchHeader;
+import org.tallyway.protocol.receipt.Leaf;
+import org.tallyway.protocol.window.ReservedWindow;
+import org.tallyway.protocol.window.Windows;
+import org.tallyway.protocol.wire.Decoder;
+import org.tallyway.protocol.wire.Encoder;
+import org.tallyway.protocol.wire.Wire;
+import org.tallyway.replication.DamagedStateException;
+import org.tallyway.replication.StateMachine;
+import org.tallyway.runtime.store.DamagedException;
+
+/**
+ * Gives each new id the next slot and its account's next ordinal. Hashing, signing, writing and
+ * sealing all happen on other threads.
+ */
+public final class LaneMachine implements StateMachine<List<Fate>> {
+  /** What the store keeps for the machine at each durable point. */
+  private record Marker(long appliedIndex, Schedule schedule) implements Wire {
+    static Marker decode(Decoder in) {
+      return new Marker(in.number(), Schedule.decode(in));
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      out.number(appliedIndex).put(schedule);
+    }
+  }
+
+  private final LaneStore store;
+  private final IdIndex ids;
+  private long appliedIndex;
+  private Schedule schedule;
+  private long nextSlot;
+
+  LaneMachine(LaneStore store, int recentIds) {
+    this.store = store;
+    ids = new IdIndex(store.ids(), recentIds);
+    Marker marker =
+        store
+            .marker()
+            .map(bytes -> Decoder.parse(bytes, Marker::decode))
+            .orElse(new Marker(0, Schedule.NEW));
+    appliedIndex = marker.appliedIndex();
+    schedule = marker.schedule();
+    nextSlot = store.archive().nextSlot();
+  }
+
+  /** Read it on the replica's loop. */
+  public Schedule schedule() {
+    return schedule;
+  }
+
+  public LaneStore store() {
+    return store;
+  }
+
+  @Override
+  public long appliedIndex() {
+    return appliedIndex;
+  }
+
+  @Override
+  public List<Fate> apply(long index, byte[] bytes) {
+    appliedIndex = index;
+    try {
+      switch (Decoder.parse(bytes, Command::decode)) {
+        case Command.Issue issue -> {
+          return issue(issue);
+        }
+        case Command.Steer steer -> {
+          steer.confirmed().forEach(window -> schedule = schedule.taking(window));
+          closeBelow(steer.closeBelow());
+          schedule = schedule.granting(steer.grant());
+        }
+        case Command.SetPaused(boolean paused) -> schedule = schedule.pausing(paused);
+      }
+      return List.of();
+    } catch (DamagedException damage) {
+      throw new DamagedStateException("the lane's files are damaged", damage);
+    }
+  }
+
+  private List<Fate> issue(Command.Issue command) {
+    closeBelow(command.usableFrom());
+    List<Draft> drafts = command.drafts();
+    List<Fate> fates = new ArrayList<>(drafts.size());
+    while (fates.size() < drafts.size() && !schedule.paused() && !schedule.inHand().isEmpty()) {
+      fillBatch(command, fates);
+    }
+    fates.addAll(Collections.nCopies(drafts.size() - fates.size(), Fate.Passed.OVER));
+    return fates;
+  }
+
+  /** Settles the next drafts, until they run out or the batch or its window is full. */
+  private void fillBatch(Command.Issue command, List<Fate> fates) {
+    ReservedWindow window = schedule.inHand().getFirst();
+    long windowEnd = Windows.firstSlot(window.window() + 1);
+    long batchEnd = Math.min(windowEnd, nextSlot + BatchHeader.MAX_COUNT);
+    var run = new Run(window);
+    var batch = new LeafBatch(window, run.leaves());
+    while (fates.size() < command.drafts().size() && nextSlot < batchEnd) {
+      Draft draft = command.drafts().get(fates.size());
+      if (ids.claim(draft.id(), nextSlot, command.absentBelow())) {
+        fates.add(new Fate.Placed(batch, run.size()));
+        long ordinal = store.nextOrdinal(window.window(), draft.tag(), draft.commitment());
+        run.add(
+            draft.id(),
+            new Leaf(nextSlot++, draft.tag(), ordinal, draft.commitment()),
+            draft.body());
+      } else {
+        fates.add(Fate.Passed.OVER);
+      }
+    }
+    if (run.size() > 0) {
+      store.add(run);
+    }
+    if (nextSlot == windowEnd) {
+      closeBelow(window.window() + 1);
+    }
+  }
+
+  private void closeBelow(long window) {
+    while (schedule.closed() < window && !schedule.inHand().isEmpty()) {
+      schedule = schedule.closingOne();
+      nextSlot = Windows.firstSlot(schedule.closed());
+      store.closeWindow();
+    }
+  }
+
+  @Override
+  public CompletableFuture<Void> persist() {
+    return store.persist(new Marker(appliedIndex, schedule).toBytes());
+  }
+
+  @Override
+  public CompletableFuture<Void> export(Path target) {
+    return store.export(new Marker(appliedIndex, schedule).toBytes(), target);
+  }
+
+  @Override
+  public void close() {
+    store.close();
+  }
+}

@@ -1,0 +1,55 @@
+package org.tallyway.log.state;
+
+import static java.util.stream.Collectors.toUnmodifiableMap;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.tallyway.protocol.crypto.PublicKey;
+import org.tallyway.protocol.crypto.SigningKey;
+import org.tallyway.protocol.decision.BankKey;
+import org.tallyway.protocol.genesis.Genesis;
+import org.tallyway.protocol.genesis.Signable;
+import org.tallyway.protocol.genesis.Signed;
+
+/** The operator's secrets, as this node has them. Any thread may use it. */
+public final class Operator {
+  private final Genesis genesis;
+  private volatile Map<PublicKey, SigningKey> signingKeys = Map.of();
+  private volatile Map<String, BankKey> bankKeys = Map.of();
+
+  public Operator(Genesis genesis, List<SigningKey> signingKeys, Map<String, BankKey> bankKeys) {
+    this.genesis = genesis;
+    update(signingKeys, bankKeys);
+  }
+
+  /** Takes in a rotation or a new bank. Old signing keys are needed to repeat old receipts. */
+  public void update(List<SigningKey> signing, Map<String, BankKey> banks) {
+    Map<PublicKey, SigningKey> prepared = signingKeys;
+    signingKeys =
+        signing.stream()
+            .collect(
+                toUnmodifiableMap(
+                    SigningKey::publicKey,
+                    key -> prepared.getOrDefault(key.publicKey(), key),
+                    (first, _) -> first));
+    bankKeys = Map.copyOf(banks);
+  }
+
+  public Genesis genesis() {
+    return genesis;
+  }
+
+  public Optional<BankKey> bankKey(String bank) {
+    return Optional.ofNullable(bankKeys.get(bank));
+  }
+
+  public boolean holds(PublicKey key) {
+    return signingKeys.containsKey(key);
+  }
+
+  /** Empty if this node lacks the key. */
+  public <T extends Signable> Optional<Signed<T>> sign(T message, PublicKey key) {
+    return Optional.ofNullable(signingKeys.get(key)).map(own -> Signed.sign(message, genesis, own));
+  }
+}

@@ -1,0 +1,235 @@
+package org.tallyway.log.store;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
+import org.tallyway.archive.Archive;
+import org.tallyway.log.ids.StoredIds;
+import org.tallyway.protocol.archive.RawEntry;
+import org.tallyway.protocol.board.LaneStatus;
+import org.tallyway.protocol.crypto.Hash;
+import org.tallyway.protocol.receipt.Leaf;
+import org.tallyway.protocol.window.ReservedWindow;
+import org.tallyway.protocol.window.Seal;
+import org.tallyway.protocol.wire.Decoder;
+import org.tallyway.protocol.wire.Encoder;
+import org.tallyway.replication.DamagedStateException;
+import org.tallyway.runtime.store.Batch;
+import org.tallyway.runtime.store.DamagedException;
+import org.tallyway.runtime.store.KeyValue;
+
+/**
+ * One replica's archive and id index. The replica's loop adds to it without waiting, and other
+ * threads read it through {@link #read}.
+ *
+ * <p>The archive's durable point is the lane's. The index is flushed before each, and whatever it
+ * holds beyond one is ignored until it has been written again.
+ */
+public final class LaneStore {
+  /** The subdirectories of a lane's state. */
+  public static final String ARCHIVE = "archive";
+
+  public static final String IDS = "ids";
+
+  /** Decisions go to the writers in lots of this many, so that no command has to wake a thread. */
+  private static final int LOT = 512;
+
+  /** Decisions that may wait for the writers. Beyond this the loop waits too. */
+  private static final int MAX_UNWRITTEN = 1 << 19;
+
+  private static final int WINDOW_PREFIX = 'w';
+
+  private final Archive archive;
+  private final KeyValue index;
+  private final Bookkeeper bookkeeper;
+  private final Pipeline pipeline;
+  private final StoredIds ids;
+  private final Semaphore room = new Semaphore(MAX_UNWRITTEN);
+  private volatile Runnable onSeal = () -> {};
+  private volatile CompletableFuture<?> sealing = CompletableFuture.completedFuture(null);
+  private List<Run> lot = new ArrayList<>();
+  private int lotSize;
+  private long indexedWindow = -1;
+
+  /** Takes over both stores. Each writer runs its tasks one at a time, in order. */
+  public LaneStore(
+      Archive archive,
+      KeyValue index,
+      Bookkeeper bookkeeper,
+      Executor indexWriter,
+      Executor archiveWriter) {
+    this.archive = archive;
+    this.index = index;
+    this.bookkeeper = bookkeeper;
+    pipeline = new Pipeline(indexWriter, archiveWriter);
+    ids = new StoredIds(index, archive.nextSlot());
+  }
+
+  /** Both listeners run on any thread. */
+  public void listen(Runnable sealListener, Consumer<String> damageListener) {
+    onSeal = sealListener;
+    pipeline.onDamage(damageListener);
+  }
+
+  public Archive archive() {
+    return archive;
+  }
+
+  public StoredIds ids() {
+    return ids;
+  }
+
+  /** What was given to {@link #persist} at the point where the store opened, unless it is new. */
+  public Optional<byte[]> marker() {
+    return Optional.of(archive.marker()).filter(marker -> marker.length > 0);
+  }
+
+  public long nextOrdinal(long window, Hash tag, Hash commitment) {
+    return bookkeeper.ordinal(window, tag, commitment);
+  }
+
+  public void add(Run run) {
+    lot.add(run);
+    lotSize += run.size();
+    if (lotSize >= LOT) {
+      writeLot();
+    }
+  }
+
+  public void closeWindow() {
+    writeLot();
+    pipeline.add(
+        () -> {},
+        () -> {
+          CompletableFuture<Boolean> sealed = pipeline.succeeded(archive.closeWindow());
+          sealing = sealed;
+          ids.completedBelow(archive.nextSlot());
+          sealed.thenRun(onSeal);
+        },
+        _ -> {});
+  }
+
+  /** Runs a task, on a writer, once all that was added can be read or the store has failed. */
+  public void whenWritten(Runnable task) {
+    writeLot();
+    pipeline.add(() -> {}, () -> {}, _ -> task.run());
+  }
+
+  /** Whether the writers are so far behind that the leader should take no more decisions. */
+  public boolean behind() {
+    return room.availablePermits() < MAX_UNWRITTEN / 2;
+  }
+
+  public CompletableFuture<Void> persist(byte[] marker) {
+    return save(index::flush, () -> archive.persist(marker));
+  }
+
+  public CompletableFuture<Void> export(byte[] marker, Path target) {
+    return save(
+        () -> index.checkpoint(target.resolve(IDS)),
+        () -> archive.export(marker, target.resolve(ARCHIVE)));
+  }
+
+  /** Empty if the store is closed, or turns out to be damaged, which it then reports. */
+  public <T> Optional<T> read(Supplier<T> reader) {
+    return pipeline.read(reader);
+  }
+
+  /** The seals computed so far, from a window on. */
+  public List<Seal> seals(long from) {
+    long end = Math.min(archive.sealedWindows(), from + LaneStatus.MAX_OPEN_WINDOWS);
+    return read(() -> LongStream.range(from, end).mapToObj(archive::seal).toList())
+        .orElse(List.of());
+  }
+
+  /** The reservation of a window that holds a decision. Call it inside {@link #read}. */
+  public ReservedWindow window(long number) {
+    byte[] stored = index.get(windowKey(number));
+    if (stored == null) {
+      throw new DamagedException("The id index lacks window " + number + ".");
+    }
+    return Decoder.parse(stored, ReservedWindow::decode);
+  }
+
+  /** The leaves of one batch whose ids are stored. Call it inside {@link #read}. */
+  public List<Leaf> leaves(long firstSlot, int count) {
+    List<RawEntry> entries = archive.entries(firstSlot, count);
+    if (entries.size() != count) {
+      throw new DamagedException("The archive lacks the batch at slot " + firstSlot + ".");
+    }
+    return entries.stream().map(raw -> Decoder.parse(raw.leaf().array(), Leaf::decode)).toList();
+  }
+
+  /** Drops what is not written yet, which the replica's log still holds. */
+  public void close() {
+    pipeline.close();
+    sealing.whenComplete((_, _) -> archive.close());
+    index.close();
+  }
+
+  private void writeLot() {
+    if (lot.isEmpty()) {
+      return;
+    }
+    List<Run> runs = lot;
+    int size = lotSize;
+    lot = new ArrayList<>();
+    lotSize = 0;
+    room.acquireUninterruptibly(size);
+    pipeline.add(() -> index(runs), () -> append(runs, size), _ -> room.release(size));
+  }
+
+  private void index(List<Run> runs) {
+    var write = new Batch();
+    for (Run run : runs) {
+      if (run.window().window() != indexedWindow) {
+        indexedWindow = run.window().window();
+        write.put(windowKey(indexedWindow), run.window().toBytes());
+      }
+      StoredIds.place(write, run.firstSlot(), run.ids());
+    }
+    index.write(write);
+  }
+
+  private void append(List<Run> runs, int size) {
+    List<RawEntry> entries = new ArrayList<>(size);
+    for (Run run : runs) {
+      for (int i = 0; i < run.size(); i++) {
+        entries.add(new RawEntry(run.leaves().get(i).bytes(), Optional.of(run.bodies().get(i))));
+      }
+    }
+    bookkeeper.append(entries);
+    ids.completedBelow(archive.nextSlot());
+  }
+
+  private CompletableFuture<Void> save(
+      Runnable onIndex, Supplier<CompletableFuture<Void>> onArchive) {
+    writeLot();
+    var saved = new CompletableFuture<Boolean>();
+    pipeline.add(
+        onIndex,
+        () -> pipeline.succeeded(onArchive.get()).thenAccept(saved::complete),
+        begun -> {
+          if (!begun) {
+            saved.complete(false);
+          }
+        });
+    return saved.thenAccept(
+        done -> {
+          if (!done) {
+            throw new DamagedStateException("the lane's files are damaged");
+          }
+        });
+  }
+
+  private static byte[] windowKey(long window) {
+    return new Encoder().u8(WINDOW_PREFIX).i64(window).toArray();
+  }
+}

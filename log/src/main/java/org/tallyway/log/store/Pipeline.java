@@ -1,0 +1,94 @@
+package org.tallyway.log.store;
+
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.tallyway.runtime.Halt;
+import org.tallyway.runtime.store.DamagedException;
+
+/**
+ * Two writing threads, one after the other: each step does its part on the id index, and then its
+ * part on the archive. So the archive never gets ahead of the index, in memory or on disk. It also
+ * keeps all threads off the files once they are closed, and stops writing once they are damaged.
+ */
+final class Pipeline {
+  private final Executor indexWriter;
+  private final Executor archiveWriter;
+  private final ReentrantReadWriteLock open = new ReentrantReadWriteLock();
+  private volatile Consumer<String> onDamage = _ -> {};
+  private volatile boolean broken;
+  private boolean closed;
+
+  Pipeline(Executor indexWriter, Executor archiveWriter) {
+    this.indexWriter = indexWriter;
+    this.archiveWriter = archiveWriter;
+  }
+
+  void onDamage(Consumer<String> listener) {
+    onDamage = listener;
+  }
+
+  /** {@code after} runs last, and is told whether both parts were done. */
+  void add(Runnable onIndex, Runnable onArchive, Consumer<Boolean> after) {
+    indexWriter.execute(
+        () -> {
+          boolean indexed = write(onIndex);
+          archiveWriter.execute(() -> after.accept(indexed && write(onArchive)));
+        });
+  }
+
+  /** Empty if the files are closed, or turn out to be damaged. Any thread. */
+  <T> Optional<T> read(Supplier<T> reader) {
+    open.readLock().lock();
+    try {
+      return closed ? Optional.empty() : Optional.of(reader.get());
+    } catch (DamagedException damage) {
+      damaged(damage);
+      return Optional.empty();
+    } finally {
+      open.readLock().unlock();
+    }
+  }
+
+  /** The archive's background work either succeeds, finds damage, or halts the node. */
+  CompletableFuture<Boolean> succeeded(CompletableFuture<?> work) {
+    return work.handle(
+        (_, thrown) -> {
+          Throwable failure = thrown instanceof CompletionException ? thrown.getCause() : thrown;
+          if (failure instanceof DamagedException damage) {
+            damaged(damage);
+          } else if (failure != null) {
+            throw Halt.because("the archive failed", failure);
+          }
+          return failure == null;
+        });
+  }
+
+  /** Waits for the threads that are using the files, and lets no other begin. */
+  void close() {
+    open.writeLock().lock();
+    try {
+      closed = true;
+    } finally {
+      open.writeLock().unlock();
+    }
+  }
+
+  private boolean write(Runnable part) {
+    return !broken
+        && read(() -> {
+              part.run();
+              return true;
+            })
+            .isPresent();
+  }
+
+  private void damaged(DamagedException damage) {
+    broken = true;
+    onDamage.accept(String.valueOf(damage.getMessage()));
+  }
+}

@@ -1,0 +1,28 @@
+package org.tallyway.log.windows;
+
+import org.tallyway.client.log.DecisionResult.Delay;
+
+/** Why a lane's leader gives out no slots. */
+public enum Obstacle {
+  NO_WINDOW(Delay.NO_WINDOW, "The board has confirmed no window that can still be used."),
+  PAUSED(Delay.NO_WINDOW, "The log is paused. The operator runs `tallyway resume` to go on."),
+  NO_KEY(Delay.NO_WINDOW, "This node lacks the signing key that the board names."),
+  SUSPENDED(Delay.SUSPENDED, "The operator is suspended until it posts a new bond."),
+  DISK_LOW(Delay.DISK_LOW, "The log's disks are nearly full.");
+
+  private final Delay reason;
+  private final String detail;
+
+  Obstacle(Delay reason, String detail) {
+    this.reason = reason;
+    this.detail = detail;
+  }
+
+  public Delay reason() {
+    return reason;
+  }
+
+  public String detail() {
+    return detail;
+  }
+}

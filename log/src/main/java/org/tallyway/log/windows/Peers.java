@@ -1,0 +1,117 @@
+package org.tallyway.log.windows;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.tallyway.protocol.genesis.Genesis;
+import org.tallyway.protocol.window.Seal;
+import org.tallyway.protocol.wire.Decoder;
+import org.tallyway.runtime.Loop;
+import org.tallyway.runtime.config.Role;
+import org.tallyway.runtime.rpc.Rpc;
+import org.tallyway.runtime.rpc.RpcMethod;
+import org.tallyway.runtime.rpc.RpcPeer;
+import org.tallyway.runtime.rpc.RpcResult;
+
+/** What the lane's other replicas last reported. Used on the replica's loop. */
+final class Peers {
+  static final RpcMethod REPORT = RpcMethod.of("log.report", Role.LOG);
+  private static final Duration TIMEOUT = Duration.ofMillis(500);
+
+  private static final class Peer {
+    final RpcPeer link;
+    boolean asked;
+    @Nullable Report report;
+    long askedAtNanos;
+
+    Peer(RpcPeer link) {
+      this.link = link;
+    }
+  }
+
+  private final Loop loop;
+  private final Rpc rpc;
+  private final Genesis genesis;
+  private final Supplier<List<String>> names;
+  private final Runnable onReport;
+  private final Map<String, Peer> peers = new TreeMap<>();
+  private boolean quorumShortOfDisk;
+
+  Peers(Loop loop, Rpc rpc, Genesis genesis, Supplier<List<String>> names, Runnable onReport) {
+    this.loop = loop;
+    this.rpc = rpc;
+    this.genesis = genesis;
+    this.names = names;
+    this.onReport = onReport;
+  }
+
+  /** Asks each peer that does not owe an answer already. */
+  void ask(Report.Ask ask) {
+    for (String name : names.get()) {
+      Peer peer = peers.computeIfAbsent(name, _ -> new Peer(rpc.connect(name, loop)));
+      if (!peer.asked) {
+        peer.asked = true;
+        long now = loop.nanoTime();
+        peer.link.call(REPORT, ask.toBytes(), TIMEOUT, result -> heard(peer, now, result));
+      }
+    }
+  }
+
+  private void heard(Peer peer, long askedAtNanos, RpcResult result) {
+    peer.asked = false;
+    peer.report = null;
+    if (result instanceof RpcResult.Reply(byte[] body)) {
+      Report report = Decoder.parse(body, Report::decode);
+      report.outlook().ifPresent(outlook -> outlook.certificate().verify(genesis));
+      peer.report = report;
+      peer.askedAtNanos = askedAtNanos;
+    }
+    int replicas = names.get().size() + 1;
+    quorumShortOfDisk =
+        replicas - reports().stream().filter(Report::diskLow).count() <= replicas / 2;
+    if (peer.report != null) {
+      onReport.run();
+    }
+  }
+
+  /** Whether the lane has no second replica. */
+  boolean none() {
+    return names.get().isEmpty();
+  }
+
+  /** The seals that peers computed for a window, one for each peer that has reported one. */
+  List<Seal> seals(long window) {
+    return reports().stream()
+        .flatMap(report -> report.seals().stream())
+        .filter(seal -> seal.window() == window)
+        .toList();
+  }
+
+  /** Whether so many peers are short of disk that the rest could not form a quorum. */
+  boolean quorumShortOfDisk() {
+    return quorumShortOfDisk;
+  }
+
+  /** The peers' views of the board, aged by the time since they were asked for. */
+  List<Outlook> outlooks() {
+    List<Outlook> outlooks = new ArrayList<>();
+    for (Peer peer : peers.values()) {
+      long sinceMs = Duration.ofNanos(loop.nanoTime() - peer.askedAtNanos).toMillis();
+      Optional.ofNullable(peer.report)
+          .flatMap(Report::outlook)
+          .ifPresent(seen -> outlooks.add(new Outlook(seen.certificate(), seen.ageMs() + sinceMs)));
+    }
+    return outlooks;
+  }
+
+  private List<Report> reports() {
+    return peers.values().stream()
+        .flatMap(peer -> Optional.ofNullable(peer.report).stream())
+        .toList();
+  }
+}

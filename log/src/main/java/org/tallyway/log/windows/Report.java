@@ -1,0 +1,41 @@
+package org.tallyway.log.windows;
+
+import java.util.List;
+import java.util.Optional;
+import org.tallyway.protocol.board.LaneStatus;
+import org.tallyway.protocol.window.Seal;
+import org.tallyway.protocol.wire.Decoder;
+import org.tallyway.protocol.wire.Encoder;
+import org.tallyway.protocol.wire.Wire;
+
+/**
+ * What one replica tells another of its lane.
+ *
+ * @param seals those that it has computed, from the window asked about
+ * @param outlook its view of the board, if that was asked for
+ */
+record Report(boolean diskLow, List<Seal> seals, Optional<Outlook> outlook) implements Wire {
+  /** The question that a report answers. */
+  record Ask(long sealsFrom, boolean wantsOutlook) implements Wire {
+    static Ask decode(Decoder in) {
+      return new Ask(in.number(), in.bool());
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      out.number(sealsFrom).bool(wantsOutlook);
+    }
+  }
+
+  static Report decode(Decoder in) {
+    return new Report(
+        in.bool(),
+        in.list(LaneStatus.MAX_OPEN_WINDOWS, Seal::decode),
+        in.optional(Outlook::decode));
+  }
+
+  @Override
+  public void encode(Encoder out) {
+    out.bool(diskLow).list(seals).optional(outlook);
+  }
+}

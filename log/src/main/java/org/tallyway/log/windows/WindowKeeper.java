@@ -1,0 +1,196 @@
+package org.tallyway.log.windows;
+
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.tallyway.client.board.BoardApi;
+import org.tallyway.client.board.StatusFeed;
+import org.tallyway.log.state.Lane;
+import org.tallyway.log.state.LaneMachine;
+import org.tallyway.log.state.Operator;
+import org.tallyway.log.state.Schedule;
+import org.tallyway.protocol.board.Status;
+import org.tallyway.protocol.window.Seal;
+import org.tallyway.protocol.wire.Decoder;
+import org.tallyway.runtime.Loop;
+import org.tallyway.runtime.rpc.Rpc;
+import org.tallyway.runtime.rpc.RpcRequest;
+
+/**
+ * Minds a lane's windows on one replica, on its loop. It remembers nothing that matters: each
+ * review compares the board's status with the replicated schedule and acts on the difference, so a
+ * new leader or a restarted node carries on where another left off.
+ */
+public final class WindowKeeper implements AutoCloseable {
+  private static final Duration REVIEW_PERIOD = Duration.ofMillis(50);
+  private static final long WINDOW_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final long CENSUS_NANOS = Duration.ofMillis(400).toNanos();
+
+  /** A peer computes a seal at about the same moment, so it is worth asking again soon. */
+  private static final Duration AGREEMENT_PAUSE = Duration.ofMillis(10);
+
+  /**
+   * The keeper's world, besides its lane.
+   *
+   * @param peers the names of the lane's other replicas
+   * @param diskLow whether this node's disk is nearly full
+   */
+  public record Surroundings(
+      Loop loop,
+      Rpc rpc,
+      BoardApi board,
+      StatusFeed feed,
+      Supplier<List<String>> peers,
+      BooleanSupplier diskLow) {}
+
+  private final Lane lane;
+  private final Operator operator;
+  private final Surroundings around;
+  private final Loop loop;
+  private final Peers peers;
+  private final Relay relay;
+  private volatile Loop.Timer reviews = () -> {};
+  private boolean steering;
+  private boolean askingAgain;
+  private long filling = -1;
+  private long fillingSinceNanos;
+  private long askedAtNanos;
+
+  public WindowKeeper(Lane lane, Operator operator, Surroundings around) {
+    this.lane = lane;
+    this.operator = operator;
+    this.around = around;
+    loop = around.loop();
+    peers = new Peers(loop, around.rpc(), operator.genesis(), around.peers(), this::heardFromPeer);
+    relay =
+        new Relay(lane.number(), loop, operator, peers, around.board()::write, lane::reportDamage);
+    askedAtNanos = loop.nanoTime();
+  }
+
+  /** Begins the reviews, and the reports to peers. Any thread. */
+  public void start() {
+    around.rpc().serve(Peers.REPORT, loop, this::report);
+    around.feed().onRise(_ -> review());
+    lane.onSeal(this::review);
+    reviews = loop.every(REVIEW_PERIOD, this::review);
+  }
+
+  /** Why this leader may give out no slot now, if so. */
+  public Optional<Obstacle> obstacle(Schedule schedule) {
+    return policy(schedule)
+        .map(WindowPolicy::obstacle)
+        .orElse(Optional.of(schedule.paused() ? Obstacle.PAUSED : Obstacle.NO_WINDOW));
+  }
+
+  /** The first window that may be filled now. */
+  public long usableFrom(Schedule schedule) {
+    return policy(schedule).map(WindowPolicy::usableFrom).orElse(schedule.known());
+  }
+
+  /** The freshest view of the board: this node's own, or a peer's if it is cut off. */
+  public Optional<Outlook> outlook() {
+    Optional<Outlook> own = ownOutlook();
+    return own.filter(Outlook::fresh).isPresent()
+        ? own
+        : Stream.concat(own.stream(), peers.outlooks().stream())
+            .max(
+                Comparator.comparingLong((Outlook seen) -> seen.status().height())
+                    .thenComparingLong(seen -> -seen.ageMs()));
+  }
+
+  /** Does whatever is due. */
+  public void review() {
+    lane.machine().ifPresent(this::review);
+  }
+
+  @Override
+  public void close() {
+    reviews.cancel();
+  }
+
+  private void review(LaneMachine machine) {
+    boolean leading = lane.replica().leading();
+    if (leading) {
+      steer(machine.schedule());
+    }
+    if (relay(machine) || (leading && loop.nanoTime() - askedAtNanos >= CENSUS_NANOS)) {
+      askedAtNanos = loop.nanoTime();
+      long sealed = outlook().map(seen -> firstUnsealed(seen.status())).orElse(0L);
+      peers.ask(new Report.Ask(sealed, ownOutlook().filter(Outlook::fresh).isEmpty()));
+    }
+  }
+
+  private void heardFromPeer() {
+    if (lane.machine().filter(this::relay).isPresent() && !askingAgain) {
+      askingAgain = true;
+      loop.schedule(AGREEMENT_PAUSE, this::askAgain);
+    }
+  }
+
+  private void askAgain() {
+    askingAgain = false;
+    review();
+  }
+
+  /** Returns whether a seal still waits for a peer. */
+  private boolean relay(LaneMachine machine) {
+    Optional<Status> status = outlook().map(Outlook::status);
+    return status.isPresent()
+        && relay.review(
+            status.get(),
+            machine.schedule(),
+            machine.store().seals(firstUnsealed(status.get())),
+            lane.replica().leading());
+  }
+
+  private void steer(Schedule schedule) {
+    long current = schedule.inHand().isEmpty() ? -1 : schedule.closed();
+    if (current != filling) {
+      filling = current;
+      fillingSinceNanos = loop.nanoTime();
+    }
+    if (steering) {
+      return;
+    }
+    boolean ripe = current >= 0 && loop.nanoTime() - fillingSinceNanos >= WINDOW_NANOS;
+    policy(schedule)
+        .flatMap(policy -> policy.steer(ripe))
+        .ifPresent(
+            command -> {
+              steering = true;
+              lane.replica().submit(command.toBytes()).thenRun(() -> loop.execute(this::steered));
+            });
+  }
+
+  private void steered() {
+    steering = false;
+    review();
+  }
+
+  private void report(RpcRequest request) {
+    Report.Ask ask = Decoder.parse(request.body(), Report.Ask::decode);
+    List<Seal> seals =
+        lane.machine().map(machine -> machine.store().seals(ask.sealsFrom())).orElse(List.of());
+    Optional<Outlook> outlook = ask.wantsOutlook() ? ownOutlook() : Optional.empty();
+    request.reply(new Report(around.diskLow().getAsBoolean(), seals, outlook).toBytes());
+  }
+
+  private Optional<WindowPolicy> policy(Schedule schedule) {
+    boolean diskLow = around.diskLow().getAsBoolean() || peers.quorumShortOfDisk();
+    return outlook()
+        .map(seen -> new WindowPolicy(lane.number(), operator, schedule, seen, diskLow));
+  }
+
+  private Optional<Outlook> ownOutlook() {
+    StatusFeed feed = around.feed();
+    return feed.latest().map(seen -> new Outlook(seen.certificate(), feed.age().toMillis()));
+  }
+
+  private long firstUnsealed(Status status) {
+    return status.lane(lane.number()).sealedWindows();
+  }
+}

@@ -1,0 +1,108 @@
+package org.tallyway.log.windows;
+
+import java.util.List;
+import java.util.Optional;
+import org.tallyway.log.state.Command;
+import org.tallyway.log.state.Grant;
+import org.tallyway.log.state.Operator;
+import org.tallyway.log.state.Schedule;
+import org.tallyway.protocol.board.LaneStatus;
+import org.tallyway.protocol.board.Standing;
+import org.tallyway.protocol.board.Status;
+import org.tallyway.protocol.window.ReservedWindow;
+
+/** The leader's rules for windows, as functions of what it knows at one moment. */
+record WindowPolicy(
+    int lane, Operator operator, Schedule schedule, Outlook outlook, boolean diskLow) {
+  /** The window being filled, and two ahead. */
+  static final int WINDOWS_IN_HAND = 3;
+
+  /** If sealing falls this far behind, reserving more would only add deadlines to miss. */
+  static final int MAX_UNSEALED = 6;
+
+  /** A grant lasts this share of the seal deadline: 5 s. A pause may have to wait one out. */
+  private static final int GRANTS_IN_A_DEADLINE = 6;
+
+  /** Why no decision may have a slot now, if so. */
+  Optional<Obstacle> obstacle() {
+    Optional<Obstacle> stop = reasonToStop();
+    if (stop.isPresent() || usableFrom() < schedule.known()) {
+      return stop;
+    }
+    boolean hasKey = operator.holds(outlook.status().keys().keyFor(lane, schedule.known()));
+    return Optional.of(hasKey ? Obstacle.NO_WINDOW : Obstacle.NO_KEY);
+  }
+
+  /** The first window that may be filled. All before it must close. */
+  long usableFrom() {
+    if (reasonToStop().isPresent()) {
+      return schedule.known();
+    }
+    long from = schedule.closed();
+    for (ReservedWindow window : schedule.inHand()) {
+      if (!usable(window)) {
+        from = window.window() + 1;
+      }
+    }
+    return from;
+  }
+
+  /**
+   * The command that brings the schedule up to date, if it needs one.
+   *
+   * @param ripe whether the window being filled has had its time
+   */
+  Optional<Command.Steer> steer(boolean ripe) {
+    // This is how a reservation that an earlier leader made, and never heard back on, gets sealed.
+    List<ReservedWindow> confirmed =
+        onBoard().open().stream().filter(open -> open.window() >= schedule.known()).toList();
+    if (!confirmed.isEmpty() && confirmed.getFirst().window() != schedule.known()) {
+      return Optional.empty();
+    }
+    long closeBelow = usableFrom();
+    // The last window in hand stays open until its margin, so that a stalled board refuses nobody.
+    if (ripe
+        && closeBelow == schedule.closed()
+        && schedule.known() + confirmed.size() > closeBelow + 1) {
+      closeBelow++;
+    }
+    Grant grant = grantAfter(closeBelow);
+    boolean idle =
+        confirmed.isEmpty() && closeBelow == schedule.closed() && grant.equals(schedule.grant());
+    return idle ? Optional.empty() : Optional.of(new Command.Steer(confirmed, closeBelow, grant));
+  }
+
+  private Grant grantAfter(long closeBelow) {
+    Grant old = schedule.grant();
+    long below = Math.min(closeBelow + WINDOWS_IN_HAND, onBoard().sealedWindows() + MAX_UNSEALED);
+    if (reasonToStop().isPresent() || !outlook.fresh() || below <= onBoard().reservedWindows()) {
+      return old;
+    }
+    long lifeMs = operator.genesis().timing().sealMs() / GRANTS_IN_A_DEADLINE;
+    long nowMs = outlook.status().timeMs();
+    boolean serves = old.below() >= below && old.expiresAtMs() > nowMs + lifeMs / 2;
+    return serves ? old : new Grant(below, nowMs + lifeMs);
+  }
+
+  private Optional<Obstacle> reasonToStop() {
+    if (outlook.status().standing() == Standing.SUSPENDED) {
+      return Optional.of(Obstacle.SUSPENDED);
+    }
+    if (schedule.paused()) {
+      return Optional.of(Obstacle.PAUSED);
+    }
+    return diskLow ? Optional.of(Obstacle.DISK_LOW) : Optional.empty();
+  }
+
+  private boolean usable(ReservedWindow window) {
+    Status status = outlook.status();
+    return outlook.boardNowMs() < window.deadlineMs() - operator.genesis().timing().marginMs()
+        && window.window() >= onBoard().sealedWindows()
+        && operator.holds(window.signingKey())
+        && window.bond() >= status.bondNumber();
+  }
+
+  private LaneStatus onBoard() {
+    return outlook.status().lane(lane);
+  }
+}

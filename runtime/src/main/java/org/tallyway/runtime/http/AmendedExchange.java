@@ -1,0 +1,38 @@
+package org.tallyway.runtime.http;
+
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+import org.tallyway.runtime.Loop;
+
+/** An exchange whose answer is changed on its way out. */
+record AmendedExchange(Exchange inner, UnaryOperator<Response> amendment) implements Exchange {
+  @Override
+  public Loop loop() {
+    return inner.loop();
+  }
+
+  @Override
+  public String remoteAddress() {
+    return inner.remoteAddress();
+  }
+
+  @Override
+  public byte[] body() {
+    return inner.body();
+  }
+
+  @Override
+  public @Nullable String parameter(String name) {
+    return inner.parameter(name);
+  }
+
+  @Override
+  public @Nullable String header(String name) {
+    return inner.header(name);
+  }
+
+  @Override
+  public void respond(Response response) {
+    inner.respond(amendment.apply(response));
+  }
+}

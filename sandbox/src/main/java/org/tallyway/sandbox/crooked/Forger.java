@@ -1,0 +1,134 @@
+package org.tallyway.sandbox.crooked;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+import org.tallyway.client.log.DecisionResult;
+import org.tallyway.client.log.DecisionResult.Issued;
+import org.tallyway.log.issue.Decisions;
+import org.tallyway.log.state.LeafBatch;
+import org.tallyway.log.state.Operator;
+import org.tallyway.protocol.board.LaneStatus;
+import org.tallyway.protocol.board.Status;
+import org.tallyway.protocol.crypto.Hash;
+import org.tallyway.protocol.decision.Decision;
+import org.tallyway.protocol.decision.KeyedBody;
+import org.tallyway.protocol.decision.Passbook;
+import org.tallyway.protocol.receipt.Leaf;
+import org.tallyway.protocol.receipt.PublicPart;
+import org.tallyway.protocol.receipt.Receipt;
+import org.tallyway.protocol.window.ReservedWindow;
+import org.tallyway.protocol.window.Windows;
+
+/** Answers an armed decision, signing with the operator's real key whatever its cheat calls for. */
+final class Forger {
+  /** Days ahead, so that the window is not reserved while the evidence is on its way. */
+  private static final long UNRESERVED_LEAD = 1_000_000;
+
+  private final Operator operator;
+  private final Plot plot;
+  private final Decisions honest;
+  private final Supplier<Optional<Status>> status;
+  private final Map<String, Issued> unlogged = new ConcurrentHashMap<>();
+  private final Map<String, String> secondReceipts = new ConcurrentHashMap<>();
+
+  Forger(Operator operator, Plot plot, Decisions honest, Supplier<Optional<Status>> status) {
+    this.operator = operator;
+    this.plot = plot;
+    this.honest = honest;
+    this.status = status;
+  }
+
+  Optional<String> secondReceipt(String id) {
+    return Optional.ofNullable(secondReceipts.get(id));
+  }
+
+  CompletableFuture<DecisionResult> decide(Decision decision, Executor front) {
+    Cheat cheat = plot.armedFor(decision.id()).orElse(null);
+    int lane = operator.genesis().laneOf(Decision.hashOfId(decision.id()));
+    Optional<LaneStatus> onBoard =
+        status.get().map(seen -> seen.lane(lane)).filter(seen -> !seen.open().isEmpty());
+    if (cheat == null || onBoard.isEmpty() || operator.bankKey(decision.bank()).isEmpty()) {
+      return log(decision, front);
+    }
+    ReservedWindow newest = onBoard.get().open().getLast();
+    return switch (cheat) {
+      case VOID_RECEIPTED -> signUnlogged(decision, lane, newest.window(), newest.blockHash());
+      case OUTSIDE_WINDOW ->
+          signUnlogged(decision, lane, newest.window() + UNRESERVED_LEAD, newest.blockHash());
+      case ALTER_LEAF ->
+          log(altered(decision, decision.id()), front)
+              .thenApply(
+                  result -> result instanceof Issued real ? signOver(real, decision) : result);
+      case DOUBLE_RECEIPT ->
+          log(decision, front).thenApply(result -> withSecondReceipt(result, decision));
+      case SKIP_SEAL, IGNORE_DEMANDS, HIDE_ENTRY, UNDERCOUNT, REUSE_ORDINAL, WITHHOLD_DATA ->
+          plot.mark(cheat, passbook(decision).encrypt(decision).published().commitment())
+              .thenComposeAsync(_ -> log(decision, front), front);
+    };
+  }
+
+  private CompletableFuture<DecisionResult> log(Decision decision, Executor front) {
+    var result = new CompletableFuture<DecisionResult>();
+    honest.decide(List.of(decision), front, results -> result.complete(results.getFirst()));
+    return result;
+  }
+
+  /** Takes a slot from the window's far end, which the lane will not reach. */
+  private synchronized CompletableFuture<DecisionResult> signUnlogged(
+      Decision decision, int lane, long window, Hash blockHash) {
+    long slot = Windows.firstSlot(window + 1) - 1 - unlogged.size();
+    return CompletableFuture.completedFuture(
+        unlogged.computeIfAbsent(decision.id(), _ -> sign(decision, lane, slot, blockHash, 1)));
+  }
+
+  private DecisionResult withSecondReceipt(DecisionResult result, Decision decision) {
+    if (result instanceof Issued real) {
+      String twin = Decision.hashOfId(decision.id()).hex();
+      secondReceipts.put(decision.id(), signOver(real, altered(decision, twin)).receipt());
+    }
+    return result;
+  }
+
+  /** A receipt for another decision, in the place of a real one. */
+  private Issued signOver(Issued real, Decision decision) {
+    PublicPart part = Receipt.publicPartOf(real.receipt());
+    return sign(
+        decision, part.lane(), part.slot(), part.header().blockHash(), part.leaf().ordinal());
+  }
+
+  private Issued sign(Decision decision, int lane, long slot, Hash blockHash, long ordinal) {
+    long window = Windows.windowOf(slot);
+    var key = status.get().orElseThrow().keys().keyFor(lane, window);
+    Passbook passbook = passbook(decision);
+    KeyedBody body = passbook.encrypt(decision);
+    var leaf = new Leaf(slot, passbook.tag(), ordinal, body.published().commitment());
+    var batch =
+        new LeafBatch(new ReservedWindow(lane, window, blockHash, key, 0, 0, 0), List.of(leaf));
+    var receipt = new Receipt(batch.publicPart(0, operator).orElseThrow(), body);
+    return new Issued(decision.id(), lane, slot, window, receipt.format());
+  }
+
+  private Passbook passbook(Decision decision) {
+    return operator.bankKey(decision.bank()).orElseThrow().passbook(decision.account());
+  }
+
+  /** The same decision with another amount: half, where that is one. */
+  private static Decision altered(Decision real, String id) {
+    return new Decision(
+        id,
+        real.worker(),
+        real.kind(),
+        real.amountMinor() == 1 ? 2 : real.amountMinor() / 2,
+        real.currency(),
+        real.bank(),
+        real.account(),
+        real.reason(),
+        real.payeeName(),
+        real.ref());
+  }
+}

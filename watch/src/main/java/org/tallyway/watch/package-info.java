@@ -1,2 +1,5 @@
-/** An independent mirror that audits every seal and files what it finds. */
+/**
+ * The watch: it mirrors the log, audits it from scratch, vouches for what passes, and files what
+ * does not.
+ */
 package org.tallyway.watch;

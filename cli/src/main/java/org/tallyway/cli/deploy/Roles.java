@@ -3,6 +3,7 @@ package org.tallyway.cli.deploy;
 import org.tallyway.log.node.LogNode;
 import org.tallyway.runtime.NodeContext;
 import org.tallyway.runtime.RunningNode;
+import org.tallyway.watch.node.WatchNode;
 
 /** The one place that knows every role's program. */
 public final class Roles {
@@ -18,7 +19,7 @@ public final class Roles {
 
       case GATEWAY -> throw new UnsupportedOperationException();
 
-      case WATCH -> throw new UnsupportedOperationException();
+      case WATCH -> WatchNode.start(context);
 
       case BANK -> context::close;
     };

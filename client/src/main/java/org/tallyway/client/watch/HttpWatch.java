@@ -16,6 +16,7 @@ import org.tallyway.runtime.json.Json;
 /** A watch behind its public HTTP routes. */
 public record HttpWatch(HttpClient http, URI url) implements WatchApi {
   public static final String AUDIT_PATH = "/v1/audit";
+  public static final String CLEAR_PATH = "/v1/clear";
 
   /** The longest that a watch holds back an answer while it has no news. */
   public static final Duration LONG_POLL = Duration.ofSeconds(3);

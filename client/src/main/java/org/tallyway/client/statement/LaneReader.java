@@ -1,0 +1,144 @@
+package org.tallyway.client.statement;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.tallyway.protocol.crypto.Hash;
+import org.tallyway.protocol.decision.Passbook;
+import org.tallyway.protocol.wire.InvalidException;
+
+/** Reads one lane's entries in order, taking each from the first source that has a true one. */
+final class LaneReader {
+  /** A source that fails this often in a row is asked no more. */
+  private static final int MAX_FAILURES = 3;
+
+  /** How long to wait for the sources' word on entries beyond the count. */
+  private static final Duration CROSS_CHECK_PATIENCE = Duration.ofSeconds(2);
+
+  private static final int CROSS_CHECK_ENTRIES = 16;
+
+  private final AccountHistory history;
+  private final Passbook passbook;
+  private final int lane;
+  private final long count;
+  private final List<Feed> feeds;
+  private final List<CompletableFuture<Optional<List<CertifiedEntry>>>> beyondCount;
+  private long ordinal = 1;
+
+  /**
+   * @param witnesses asked for entries that the count leaves out
+   */
+  LaneReader(
+      AccountHistory history,
+      Passbook passbook,
+      CertifiedCount counted,
+      List<HistorySource> sources,
+      List<HistorySource> witnesses) {
+    this.history = history;
+    this.passbook = passbook;
+    lane = counted.window().lane();
+    count = counted.count().proof().count();
+    feeds = sources.stream().map(Feed::new).toList();
+    beyondCount =
+        witnesses.stream()
+            .map(
+                source ->
+                    source
+                        .entries(count + 1, CROSS_CHECK_ENTRIES)
+                        .completeOnTimeout(
+                            Optional.empty(),
+                            CROSS_CHECK_PATIENCE.toMillis(),
+                            TimeUnit.MILLISECONDS))
+            .toList();
+  }
+
+  /** The next entry that any source can prove. Those that none can are left as gaps. */
+  Optional<StatementEntry> next() {
+    while (ordinal <= count && feeds.stream().anyMatch(Feed::isAlive)) {
+      long wanted = ordinal++;
+      for (Feed feed : feeds) {
+        Optional<StatementEntry> entry = feed.take(wanted).flatMap(this::accept);
+        if (entry.isPresent()) {
+          return entry;
+        }
+      }
+      ordinal = feeds.stream().mapToLong(feed -> feed.mayHaveAfter(wanted)).min().orElseThrow();
+    }
+    return nextUncounted();
+  }
+
+  private Optional<StatementEntry> nextUncounted() {
+    for (var reply : beyondCount) {
+      for (CertifiedEntry offered : reply.join().orElse(List.of())) {
+        Optional<StatementEntry> entry = accept(offered);
+        if (entry.isPresent()) {
+          return entry;
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  private Optional<StatementEntry> accept(CertifiedEntry offered) {
+    if (offered.entry().window().lane() != lane) {
+      return Optional.empty();
+    }
+    try {
+      Hash key = passbook.bodyKey(offered.entry().body().salt());
+      return Optional.of(history.accept(offered, Optional.of(key)));
+    } catch (InvalidException falseOrTooNew) {
+      return Optional.empty();
+    }
+  }
+
+  /** One source, and the last page that it gave. */
+  private final class Feed {
+    private final HistorySource source;
+    private final NavigableMap<Long, CertifiedEntry> page = new TreeMap<>();
+    private long pageEnd = 1;
+    private int failures;
+
+    Feed(HistorySource source) {
+      this.source = source;
+    }
+
+    boolean isAlive() {
+      return failures < MAX_FAILURES;
+    }
+
+    Optional<CertifiedEntry> take(long wanted) {
+      while (wanted >= pageEnd && isAlive()) {
+        fetchFrom(wanted);
+      }
+      return Optional.ofNullable(page.remove(wanted));
+    }
+
+    long mayHaveAfter(long wanted) {
+      Long held = page.higherKey(wanted);
+      return held != null ? held : isAlive() ? Math.max(wanted + 1, pageEnd) : Long.MAX_VALUE;
+    }
+
+    private void fetchFrom(long first) {
+      int limit = (int) Math.min(source.pageSize(), count - first + 1);
+      page.clear();
+      try {
+        for (CertifiedEntry entry :
+            source.entries(first, limit).join().orElseThrow(LaneReader::noAnswer)) {
+          page.put(entry.leaf().ordinal(), entry);
+        }
+        pageEnd = first + limit;
+        failures = 0;
+      } catch (InvalidException silentOrMalformed) {
+        failures++;
+      }
+    }
+  }
+
+  private static InvalidException noAnswer() {
+    return new InvalidException("the source did not answer");
+  }
+}

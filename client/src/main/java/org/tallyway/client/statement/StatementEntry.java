@@ -1,0 +1,48 @@
+package org.tallyway.client.statement;
+
+import java.time.Instant;
+import java.util.Comparator;
+import java.util.Optional;
+import org.tallyway.protocol.crypto.Hash;
+import org.tallyway.protocol.decision.Decision;
+import org.tallyway.protocol.receipt.Leaf;
+import org.tallyway.protocol.receipt.Reference;
+import org.tallyway.protocol.window.WindowRecord;
+
+/**
+ * One verified line of a statement.
+ *
+ * @param opened empty if the operator sealed a body that the passbook does not open
+ * @param counted false if the operator sealed it and left it out of the account's count
+ */
+public record StatementEntry(
+    CertifiedEntry proof, Leaf leaf, Optional<Opened> opened, boolean counted) {
+  /** The order of a statement: by the time of sealing, then by lane and slot. */
+  static final Comparator<StatementEntry> ORDER =
+      Comparator.<StatementEntry>comparingLong(entry -> entry.window().sealedAtMs())
+          .thenComparingInt(StatementEntry::lane)
+          .thenComparingLong(entry -> entry.leaf().slot());
+
+  /** A decision, and the key that opens it and no other. */
+  public record Opened(Hash key, Decision decision) {}
+
+  public WindowRecord window() {
+    return proof.entry().window();
+  }
+
+  public int lane() {
+    return window().lane();
+  }
+
+  public Reference reference() {
+    return new Reference(lane(), leaf.slot());
+  }
+
+  public Instant sealedAt() {
+    return Instant.ofEpochMilli(window().sealedUtcMs());
+  }
+
+  public Optional<Decision> decision() {
+    return opened.map(Opened::decision);
+  }
+}

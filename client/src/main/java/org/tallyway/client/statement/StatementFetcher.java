@@ -1,0 +1,177 @@
+package org.tallyway.client.statement;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.PriorityQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.tallyway.protocol.board.Certificate;
+import org.tallyway.protocol.decision.Passbook;
+import org.tallyway.protocol.genesis.Genesis;
+import org.tallyway.protocol.wire.InvalidException;
+
+/**
+ * Fetches and verifies an account's whole history, over all lanes, holding about a page of each in
+ * memory. It trusts no server: what one hides or falsifies is asked of the next. It blocks.
+ */
+public final class StatementFetcher {
+  private static final Duration RETRY_PAUSE = Duration.ofMillis(50);
+
+  /**
+   * Where one lane's history can be had.
+   *
+   * @param watches asked first, and asked too for entries that the count leaves out
+   * @param lastResort asked only for what no server gives
+   */
+  public record Sources(
+      List<HistorySource> watches, List<HistorySource> logs, Optional<HistorySource> lastResort) {
+    List<HistorySource> servers() {
+      return Stream.concat(watches.stream(), logs.stream()).toList();
+    }
+  }
+
+  private record Counted(CertifiedCount count, HistorySource by) {
+    long windows() {
+      return count.window().window() + 1;
+    }
+  }
+
+  private record Head(StatementEntry entry, LaneReader rest) {}
+
+  private final Genesis genesis;
+  private final Passbook passbook;
+  private final List<Sources> lanes;
+  private final Duration patience;
+
+  /**
+   * @param patience how long servers get to catch up with the board
+   */
+  public StatementFetcher(
+      Genesis genesis, Passbook passbook, List<Sources> lanes, Duration patience) {
+    this.genesis = genesis;
+    this.passbook = passbook;
+    this.lanes = lanes;
+    this.patience = patience;
+  }
+
+  /** A certificate that the servers have caught up with, for when the board is out of reach. */
+  public Optional<Certificate> certificateFromServers() {
+    return IntStream.range(0, lanes.size())
+        .mapToObj(lane -> askServers(lane, Long.MAX_VALUE))
+        .flatMap(Optional::stream)
+        .map(counted -> counted.count().certificate())
+        .min(Comparator.comparingLong(certificate -> certificate.status().height()));
+  }
+
+  /**
+   * Streams the statement to {@code sink}. It is complete only if it is as new as {@code board}.
+   */
+  public Verdict fetch(Certificate board, StatementSink sink) throws IOException {
+    long deadlineNanos = System.nanoTime() + patience.toNanos();
+    List<Counted> counts = new ArrayList<>();
+    for (int lane = 0; lane < lanes.size(); lane++) {
+      long sealed = board.status().lane(lane).sealedWindows();
+      if (sealed > 0) {
+        count(lane, sealed, deadlineNanos).ifPresent(counts::add);
+      }
+    }
+    var history =
+        new AccountHistory(
+            genesis, passbook.tag(), board, counts.stream().map(Counted::count).toList());
+    sink.begin(history);
+    merge(counts.stream().map(counted -> reader(history, counted)).toList(), sink);
+    Verdict verdict = history.verdict();
+    sink.end(verdict);
+    return verdict;
+  }
+
+  private static void merge(List<LaneReader> readers, StatementSink sink) throws IOException {
+    var heads = new PriorityQueue<Head>(Comparator.comparing(Head::entry, StatementEntry.ORDER));
+    Consumer<LaneReader> advance =
+        reader -> reader.next().ifPresent(entry -> heads.add(new Head(entry, reader)));
+    readers.forEach(advance);
+    for (Head head = heads.poll(); head != null; head = heads.poll()) {
+      sink.entry(head.entry());
+      advance.accept(head.rest());
+    }
+  }
+
+  private LaneReader reader(AccountHistory history, Counted counted) {
+    Sources sources = lanes.get(counted.count().window().lane());
+    List<HistorySource> inOrder = new ArrayList<>(sources.servers());
+    // The server that gave the count is known to be up and up to date.
+    if (inOrder.remove(counted.by())) {
+      inOrder.addFirst(counted.by());
+    }
+    sources.lastResort().ifPresent(inOrder::add);
+    return new LaneReader(history, passbook, counted.count(), inOrder, sources.watches());
+  }
+
+  private Optional<Counted> count(int lane, long sealedWindows, long deadlineNanos) {
+    Optional<Counted> best = askServers(lane, sealedWindows);
+    while (!covers(best, sealedWindows) && System.nanoTime() - deadlineNanos < 0) {
+      LockSupport.parkNanos(RETRY_PAUSE.toNanos());
+      best = newer(best, askServers(lane, sealedWindows));
+    }
+    if (!covers(best, sealedWindows)) {
+      best = newer(best, lanes.get(lane).lastResort().flatMap(its -> ask(its, lane).join()));
+    }
+    return best;
+  }
+
+  /** Asks all at once, so that a silent one costs nothing, and takes the first that will do. */
+  private Optional<Counted> askServers(int lane, long sealedWindows) {
+    var replies = new LinkedBlockingQueue<Optional<Counted>>();
+    List<HistorySource> servers = lanes.get(lane).servers();
+    for (HistorySource server : servers) {
+      var _ = ask(server, lane).thenAccept(replies::add);
+    }
+    Optional<Counted> best = Optional.empty();
+    try {
+      for (int i = 0; i < servers.size() && !covers(best, sealedWindows); i++) {
+        best = newer(best, replies.take());
+      }
+    } catch (InterruptedException stop) {
+      Thread.currentThread().interrupt();
+      throw new CompletionException(stop);
+    }
+    return best;
+  }
+
+  private CompletableFuture<Optional<Counted>> ask(HistorySource source, int lane) {
+    return source
+        .count()
+        .thenApply(
+            reply ->
+                reply
+                    .filter(count -> isTrue(count, lane))
+                    .map(count -> new Counted(count, source)));
+  }
+
+  private boolean isTrue(CertifiedCount count, int lane) {
+    try {
+      AccountHistory.check(count, lane, passbook.tag(), genesis);
+      return true;
+    } catch (InvalidException falseCount) {
+      return false;
+    }
+  }
+
+  private static boolean covers(Optional<Counted> count, long sealedWindows) {
+    return count.filter(counted -> counted.windows() >= sealedWindows).isPresent();
+  }
+
+  private static Optional<Counted> newer(Optional<Counted> one, Optional<Counted> other) {
+    return Stream.concat(one.stream(), other.stream())
+        .max(Comparator.comparingLong(Counted::windows));
+  }
+}

@@ -1,0 +1,138 @@
+package org.tallyway.client.statement;
+
+import static org.tallyway.protocol.wire.InvalidException.require;
+
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.tallyway.client.saved.SavedJson;
+import org.tallyway.protocol.board.Certificate;
+import org.tallyway.protocol.crypto.Hash;
+import org.tallyway.protocol.genesis.Genesis;
+import org.tallyway.protocol.statement.ProvenEntry;
+import org.tallyway.protocol.wire.InvalidException;
+
+/**
+ * Checks a saved statement offline. It reads the file twice, first without the entries and then
+ * those alone, so neither the file's length nor the order of its fields matters.
+ */
+public final class StatementFile {
+  /** The field that holds the entries. Leave it unread until {@link #verify}. */
+  public static final String ENTRIES = StatementFields.ENTRIES;
+
+  private final AccountHistory history;
+  private final Map<Integer, Certificate> inForce = new HashMap<>();
+  private @Nullable StatementEntry last;
+
+  private StatementFile(AccountHistory history) {
+    this.history = history;
+  }
+
+  /** Whether a JSON object sets out to be a statement. */
+  public static boolean isStatement(JsonNode object) {
+    return object.has(ENTRIES) || object.path("format").asText().equals(StatementFields.FORMAT);
+  }
+
+  /**
+   * Checks every proof and every readable field, or refuses the file with an {@link
+   * InvalidException}. The verdict may still be that the statement, as saved, was not whole.
+   */
+  public static Verdict verify(Path file, Genesis genesis, StatementSink sink) throws IOException {
+    JsonNode outline = readOutline(file);
+    AccountHistory history = readCounts(outline, genesis);
+    sink.begin(history);
+    new StatementFile(history).readEntries(file, sink);
+    Verdict verdict = history.verdict();
+    if (!verdict.complete() && outline.path("complete").asBoolean()) {
+      throw new InvalidException(
+          "it claims to be complete, and is not: " + String.join(" ", verdict.faults()));
+    }
+    SavedJson.requireSame(
+        outline,
+        out -> {
+          StatementFields.head(out, history);
+          out.writeArrayFieldStart(ENTRIES);
+          out.writeEndArray();
+          StatementFields.verdict(out, verdict);
+        });
+    sink.end(verdict);
+    return verdict;
+  }
+
+  private static JsonNode readOutline(Path file) throws IOException {
+    try (JsonParser in = SavedJson.parser(file)) {
+      require(in.nextToken() == JsonToken.START_OBJECT, "a statement is one JSON object");
+      JsonNode outline = SavedJson.readWithout(in, ENTRIES);
+      require(in.nextToken() == null, "there is more after the statement's end");
+      require(outline.path(ENTRIES).isArray(), "'entries' is missing");
+      return outline;
+    }
+  }
+
+  private static AccountHistory readCounts(JsonNode outline, Genesis genesis) {
+    require(
+        outline.path("version").asLong() <= StatementFields.VERSION,
+        "the statement is in a newer format; upgrade Tallyway to check it");
+    require(
+        SavedJson.text(outline, "deployment").equals(genesis.fingerprint().hex()),
+        "the statement is from another deployment than the trust file's");
+    return new AccountHistory(
+        genesis,
+        Hash.fromBase64(SavedJson.text(outline, "tag")),
+        SavedJson.decode(outline, "certificate", Certificate::decode),
+        outline
+            .path("lanes")
+            .valueStream()
+            .map(lane -> SavedJson.decode(lane, "proof", CertifiedCount::decode))
+            .toList());
+  }
+
+  private void readEntries(Path file, StatementSink sink) throws IOException {
+    try (JsonParser in = SavedJson.parser(file)) {
+      in.nextToken();
+      while (!in.nextFieldName().equals(ENTRIES)) {
+        in.nextToken();
+        in.skipChildren();
+      }
+      in.nextToken();
+      for (long position = 1; in.nextToken() != JsonToken.END_ARRAY; position++) {
+        try {
+          sink.entry(check(in.readValueAsTree()));
+        } catch (InvalidException wrong) {
+          throw new InvalidException("at entry " + position + ", " + wrong.getMessage());
+        }
+      }
+    }
+  }
+
+  private StatementEntry check(JsonNode saved) {
+    ProvenEntry proof = SavedJson.decode(saved, "proof", ProvenEntry::decode);
+    int lane = proof.window().lane();
+    boolean hasCertificate = saved.has("certificate");
+    if (hasCertificate) {
+      inForce.put(lane, SavedJson.decode(saved, "certificate", Certificate::decode));
+    }
+    Certificate certificate = inForce.get(lane);
+    if (certificate == null) {
+      throw new InvalidException("the lane's first entry, which holds its certificate, is missing");
+    }
+    Optional<Hash> key =
+        saved.has("key")
+            ? Optional.of(Hash.fromBase64(SavedJson.text(saved, "key")))
+            : Optional.empty();
+    StatementEntry entry = history.accept(new CertifiedEntry(certificate, proof), key);
+    require(
+        last == null || StatementEntry.ORDER.compare(last, entry) < 0,
+        "the entries are not in the order in which they were sealed");
+    last = entry;
+    SavedJson.requireSame(
+        saved, out -> StatementFields.entry(out, entry, hasCertificate, history.genesis()));
+    return entry;
+  }
+}

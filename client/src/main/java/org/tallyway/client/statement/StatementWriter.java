@@ -1,0 +1,48 @@
+package org.tallyway.client.statement;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import java.io.IOException;
+import java.io.Writer;
+import java.util.HashMap;
+import java.util.Map;
+import org.tallyway.client.saved.SavedJson;
+import org.tallyway.protocol.board.Certificate;
+import org.tallyway.protocol.genesis.Genesis;
+
+/** Writes a statement as one JSON object that {@link StatementFile} can check offline. */
+public final class StatementWriter implements StatementSink {
+  private final JsonGenerator out;
+  private final Genesis genesis;
+  private final Map<Integer, Certificate> inForce = new HashMap<>();
+
+  /** The caller closes {@code out}. */
+  public StatementWriter(Writer out, Genesis genesis) throws IOException {
+    this.out = SavedJson.generator(out);
+    this.genesis = genesis;
+  }
+
+  @Override
+  public void begin(AccountHistory history) throws IOException {
+    out.writeStartObject();
+    StatementFields.head(out, history);
+    out.writeArrayFieldStart(StatementFields.ENTRIES);
+  }
+
+  @Override
+  public void entry(StatementEntry entry) throws IOException {
+    Certificate certificate = entry.proof().certificate();
+    boolean changed = !certificate.equals(inForce.put(entry.lane(), certificate));
+    out.writeStartObject();
+    StatementFields.entry(out, entry, changed, genesis);
+    out.writeEndObject();
+  }
+
+  @Override
+  public void end(Verdict verdict) throws IOException {
+    out.writeEndArray();
+    StatementFields.verdict(out, verdict);
+    out.writeEndObject();
+    out.writeRaw('\n');
+    out.flush();
+  }
+}

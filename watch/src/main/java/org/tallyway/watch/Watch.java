@@ -1,0 +1,218 @@
+package org.tallyway.watch;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.DoubleSupplier;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.tallyway.archive.Answerer;
+import org.tallyway.client.archive.ArchiveApi;
+import org.tallyway.client.archive.RecordFollower;
+import org.tallyway.client.board.BoardApi;
+import org.tallyway.client.board.StatusFeed;
+import org.tallyway.client.demand.DemandResponder;
+import org.tallyway.client.ledger.ClaimAudit;
+import org.tallyway.protocol.board.Status;
+import org.tallyway.protocol.crypto.SigningKey;
+import org.tallyway.protocol.demand.Answer;
+import org.tallyway.protocol.demand.OpenDemand;
+import org.tallyway.protocol.genesis.Genesis;
+import org.tallyway.protocol.genesis.Signed;
+import org.tallyway.protocol.window.Vouch;
+import org.tallyway.runtime.Loop;
+import org.tallyway.runtime.metrics.Metrics;
+import org.tallyway.runtime.store.AppendFile;
+import org.tallyway.watch.audit.ArchiveStore;
+import org.tallyway.watch.audit.LaneWatch;
+import org.tallyway.watch.audit.SpentCheck;
+import org.tallyway.watch.audit.Surroundings;
+import org.tallyway.watch.board.BoardAccount;
+import org.tallyway.watch.board.Deadlines;
+import org.tallyway.watch.board.ForkAlarm;
+import org.tallyway.watch.board.Prosecutor;
+import org.tallyway.watch.mirror.Sources;
+
+/** A whole watch, handed its world: every lane's audit, and all its dealings with the board. */
+public final class Watch {
+  private static final double MS_PER_SECOND = 1000;
+
+  /**
+   * What a watch is handed.
+   *
+   * @param loop the one that {@code board} and {@code claims} run on
+   * @param readers for reading the mirrors
+   * @param claims empty for a watch that the ledger does not let in
+   * @param alarmFile where conflicting certificates are kept
+   */
+  public record World(
+      Genesis genesis,
+      SigningKey vouchKey,
+      Optional<BoardAccount> account,
+      Loop loop,
+      RandomGenerator random,
+      Executor readers,
+      BoardApi board,
+      Optional<ClaimAudit> claims,
+      AppendFile alarmFile,
+      List<Lane> lanes,
+      Metrics metrics) {}
+
+  /**
+   * What a watch is handed for one lane.
+   *
+   * @param loop the lane's own, since writing the mirror keeps it busy
+   * @param sources one for each node that may have the lane's entries
+   */
+  public record Lane(Loop loop, ArchiveStore store, Supplier<List<ArchiveApi>> sources) {}
+
+  private final World world;
+  private final StatusFeed feed;
+  private final Prosecutor prosecutor;
+  private final ForkAlarm alarm;
+  private final List<LaneWatch> lanes = new ArrayList<>();
+  private final List<Runnable> listeners = new ArrayList<>();
+
+  /** Opens the mirrors, which blocks, and starts. */
+  public Watch(World world) {
+    this.world = world;
+    feed = new StatusFeed(world.board(), world.loop(), StatusFeed.Pace.EVERY_BLOCK);
+    prosecutor =
+        new Prosecutor(
+            world.genesis(), world.account(), world.board(), feed, world.loop(), world.metrics());
+    alarm = new ForkAlarm(world.genesis(), world.alarmFile());
+    world.lanes().forEach(lane -> lanes.add(open(lane)));
+    world.loop().execute(this::start);
+  }
+
+  public List<LaneWatch> lanes() {
+    return lanes;
+  }
+
+  /** The board's newest status, if it has been heard from. */
+  public Optional<Status> boardStatus() {
+    return feed.latest().map(StatusFeed.Reading::status);
+  }
+
+  public Prosecutor prosecutor() {
+    return prosecutor;
+  }
+
+  public ForkAlarm alarm() {
+    return alarm;
+  }
+
+  /** The newest vouch of each lane that has one. */
+  public List<Signed<Vouch>> vouches() {
+    return lanes.stream().flatMap(lane -> lane.report().vouch().stream()).toList();
+  }
+
+  /** Tells {@code listener}, on the loop, whenever a lane's report has changed. */
+  public void onReport(Runnable listener) {
+    world.loop().execute(() -> listeners.add(listener));
+  }
+
+  /** A person's word that vouching may go on. Call it on the loop; completes once it is durable. */
+  public CompletableFuture<Void> clear() {
+    alarm.clear();
+    return forAllLanes(LaneWatch::clear);
+  }
+
+  /** Stops following the board, and completes once the mirrors are saved. */
+  public CompletableFuture<Void> stop() {
+    feed.close();
+    return forAllLanes(LaneWatch::stop);
+  }
+
+  private CompletableFuture<Void> forAllLanes(Function<LaneWatch, CompletableFuture<Void>> step) {
+    return CompletableFuture.allOf(lanes.stream().map(step).toArray(CompletableFuture[]::new));
+  }
+
+  private LaneWatch open(Lane lane) {
+    var surroundings =
+        new Surroundings(
+            world.genesis(),
+            world.vouchKey(),
+            lane.loop(),
+            new SplittableRandom(world.random().nextLong()),
+            new Sources(lane.sources()),
+            prosecutor,
+            () -> alarm.raised().isEmpty(),
+            () -> world.loop().execute(() -> listeners.forEach(Runnable::run)),
+            world.metrics());
+    return new LaneWatch(surroundings, lane.store());
+  }
+
+  private void start() {
+    feed.onRise(reading -> alarm.observe(reading.certificate()));
+    new Deadlines(world.board(), feed, prosecutor, world.loop()).start();
+    var _ = new DemandResponder(world.board(), feed, world.loop(), world.readers(), this::answer);
+    world
+        .metrics()
+        .gauge(
+            "tallyway_watch_board_forked",
+            "1 once two conflicting certificates have been seen.",
+            () -> alarm.raised().isPresent() ? 1 : 0);
+    IntStream.range(0, lanes.size()).forEach(this::start);
+  }
+
+  private void start(int number) {
+    LaneWatch lane = lanes.get(number);
+    var _ =
+        new RecordFollower(
+            world.board(),
+            feed,
+            world.loop(),
+            world.lanes().get(number).loop(),
+            number,
+            () -> Optional.of(lane.archive().mirroredWindows()),
+            lane::mirror);
+    gauge(
+        number,
+        "tallyway_watch_audit_lag_seconds",
+        "How long the oldest sealed window has waited for a vouch.",
+        () -> boardStatus().map(lane.report()::lagMs).orElse(0L) / MS_PER_SECOND);
+    gauge(
+        number,
+        "tallyway_watch_audited_windows",
+        "The windows that the newest vouch spans.",
+        () -> lane.report().auditedWindows());
+    gauge(
+        number,
+        "tallyway_watch_stopped",
+        "1 while a wrong root stops the vouching.",
+        () -> lane.report().stoppedAt().isPresent() ? 1 : 0);
+    world.claims().ifPresent(claims -> checkClaims(number, claims));
+  }
+
+  private void checkClaims(int number, ClaimAudit claims) {
+    var check =
+        new SpentCheck(
+            number, lanes.get(number), claims, prosecutor, world.loop(), world.readers());
+    check.start();
+    gauge(
+        number,
+        "tallyway_watch_spent_checked_windows",
+        "The windows whose spent receipts have been compared with the seal.",
+        check::checkedWindows);
+  }
+
+  private void gauge(int lane, String name, String help, DoubleSupplier value) {
+    world.metrics().gauge(name, help, value, "lane", String.valueOf(lane));
+  }
+
+  private Optional<Answer> answer(OpenDemand open) {
+    if (open.demand().lane() >= lanes.size()) {
+      return Optional.empty();
+    }
+    return lanes
+        .get(open.demand().lane())
+        .read(archive -> new Answerer(archive).answer(open))
+        .flatMap(answer -> answer);
+  }
+}

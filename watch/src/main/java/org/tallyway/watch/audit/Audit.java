@@ -1,0 +1,242 @@
+package org.tallyway.watch.audit;
+
+import java.lang.System.Logger;
+import java.lang.System.Logger.Level;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.tallyway.archive.Archive;
+import org.tallyway.protocol.archive.RawEntry;
+import org.tallyway.protocol.board.Certificate;
+import org.tallyway.protocol.evidence.Evidence;
+import org.tallyway.protocol.genesis.Signed;
+import org.tallyway.protocol.receipt.Leaf;
+import org.tallyway.protocol.window.Seal;
+import org.tallyway.protocol.window.Vouch;
+import org.tallyway.protocol.window.WindowRecord;
+import org.tallyway.protocol.wire.InvalidException;
+import org.tallyway.runtime.metrics.Counter;
+import org.tallyway.runtime.store.DamagedException;
+import org.tallyway.watch.mirror.Download;
+
+/**
+ * Fills one archive with a lane's sealed windows, and vouches for those that pass. A window passes
+ * when every leaf is well formed, has its body and carries its tag's next ordinal, both rebuilt
+ * roots are the board's, and all of it is synced to this watch's disk.
+ */
+final class Audit {
+  private static final Logger LOG = System.getLogger(Audit.class.getName());
+
+  /** Windows that are closed and not yet compared. Each holds its counts in memory. */
+  private static final int MAX_SEALING = 2;
+
+  private final Surroundings world;
+  private final Steps steps;
+  private final Archive archive;
+  private final Consumer<LaneReport> publish;
+  private final Findings findings;
+  private final Download download;
+  private final SuspectCases cases;
+  private final CountProbe probe;
+  private final Counter mirrored;
+  private Optional<Signed<Vouch>> vouch = Optional.empty();
+  private long durableWindows;
+  private int saving;
+  private boolean pumping;
+  private boolean resumed;
+
+  Audit(Surroundings world, Steps steps, Archive archive, Consumer<LaneReport> publish) {
+    this.world = world;
+    this.steps = steps;
+    this.archive = archive;
+    this.publish = publish;
+    findings = Findings.read(archive.marker());
+    download =
+        new Download(world.loop(), world.sources(), world.prosecutor(), archive, this::pumpSoon);
+    cases = new SuspectCases(world.prosecutor(), steps, archive, findings);
+    probe = new CountProbe(world, steps, archive);
+    mirrored =
+        world
+            .metrics()
+            .counter(
+                "tallyway_watch_entries_total",
+                "Entries mirrored and checked.",
+                "lane",
+                String.valueOf(archive.lane()));
+    durableWindows = archive.sealedWindows();
+  }
+
+  /** Takes the board's verified records. Nothing is filed or vouched for before the first call. */
+  void mirror(Certificate certificate, String checkpoint, List<WindowRecord> records) {
+    if (!records.isEmpty() && records.getFirst().window() > archive.mirroredWindows()) {
+      // They were fetched for a mirror that has since been thrown away.
+      return;
+    }
+    if (!resumed) {
+      resumed = true;
+      resume();
+    }
+    try {
+      archive.mirror(certificate, checkpoint, records);
+    } catch (InvalidException twoHistories) {
+      stopAt(findings.checkedWindows(), "the board has certified two histories");
+    }
+    for (WindowRecord record : records) {
+      if (record.sealedAtMs() > record.reserved().deadlineMs()) {
+        var _ = world.prosecutor().report(new Evidence.MissedSeal(record.lane(), record.window()));
+      }
+    }
+    advance();
+  }
+
+  /** Picks up the comparisons and the search that a restart cut short. */
+  private void resume() {
+    long newest = findings.checkedWindows() - 1;
+    if (findings.stoppedAt().isPresent() && newest >= 0) {
+      probe.checked(newest, archive.seal(newest).countsRoot().equals(record(newest).countsRoot()));
+    }
+    compareUpTo(archive.sealedWindows() - 1);
+  }
+
+  /** Lets vouching go on, and completes once that is durable. */
+  CompletableFuture<Void> clear() {
+    findings.clear();
+    probe.cleared();
+    return save();
+  }
+
+  /** Stops writing, and completes once the archive is saved and idle. */
+  CompletableFuture<Void> stop() {
+    steps.end();
+    download.abandon();
+    return archive.persist(findings.toBytes());
+  }
+
+  private void advance() {
+    pumpSoon();
+    cases.open();
+    report();
+  }
+
+  /** One chunk a task, so that a long catch-up does not keep the loop from anything else. */
+  private void pumpSoon() {
+    if (!pumping) {
+      pumping = true;
+      steps.soon(this::pump);
+    }
+  }
+
+  private void pump() {
+    pumping = false;
+    if (archive.openWindow() - findings.checkedWindows() < MAX_SEALING) {
+      download.poll().ifPresent(this::append);
+    }
+  }
+
+  private void append(Download.Chunk chunk) {
+    long slot = archive.nextSlot();
+    for (RawEntry entry : chunk.entries()) {
+      if (Leaf.wellFormed(entry.leaf(), slot).isEmpty()) {
+        findings.suspect(Suspect.malformed(slot));
+      }
+      slot++;
+    }
+    if (!chunk.entries().isEmpty()) {
+      archive.append(chunk.entries()).forEach(found -> findings.suspect(Suspect.of(found)));
+      mirrored.add(chunk.entries().size());
+    }
+    if (chunk.endsWindow()) {
+      // Seals finish in order, but their futures' callbacks need not reach the loop in order.
+      steps.after(
+          archive.closeWindow(),
+          seal -> {
+            compareUpTo(seal.window());
+            advance();
+          });
+      saveIfIdle();
+    }
+    pumpSoon();
+  }
+
+  private void compareUpTo(long window) {
+    while (findings.checkedWindows() <= window) {
+      compare(archive.seal(findings.checkedWindows()));
+    }
+  }
+
+  private void compare(Seal rebuilt) {
+    WindowRecord sealed = record(rebuilt.window());
+    if (!rebuilt.root().equals(sealed.root())) {
+      // Every entry was proven against that root on arrival, so the fault is this watch's own.
+      throw new DamagedException(
+          "The mirrored leaves do not give the root they were proven under.");
+    }
+    boolean countsAgree = rebuilt.countsRoot().equals(sealed.countsRoot());
+    if (!countsAgree) {
+      stopAt(sealed.window(), "the sealed counts root is wrong");
+    }
+    findings.checked(countsAgree);
+    probe.checked(sealed.window(), countsAgree);
+  }
+
+  private void stopAt(long window, String why) {
+    if (findings.stoppedAt().isEmpty()) {
+      LOG.log(
+          Level.ERROR,
+          "Lane %s, window %s: %s. No more is vouched for until `tallyway watch clear`."
+              .formatted(archive.lane(), window, why));
+      findings.stopAt(window);
+    }
+  }
+
+  private void saveIfIdle() {
+    if (saving == 0 && durableWindows < archive.openWindow()) {
+      var _ = save();
+    }
+  }
+
+  private CompletableFuture<Void> save() {
+    saving++;
+    long closedWindows = archive.openWindow();
+    CompletableFuture<Void> saved = archive.persist(findings.toBytes());
+    steps.after(
+        saved,
+        _ -> {
+          saving--;
+          durableWindows = Math.max(durableWindows, closedWindows);
+          report();
+          saveIfIdle();
+        });
+    return saved;
+  }
+
+  private void report() {
+    long held = Math.min(durableWindows, findings.checkedWindows());
+    long passed = Math.min(held, findings.stoppedAt().orElse(held));
+    long vouched = vouch.map(signed -> signed.message().window() + 1).orElse(0L);
+    if (passed > vouched && world.mayVouch().getAsBoolean()) {
+      vouch = Optional.of(sign(record(passed - 1)));
+      vouched = passed;
+    }
+    OptionalLong waitingSinceMs =
+        archive.record(vouched).stream().mapToLong(WindowRecord::sealedAtMs).findFirst();
+    publish.accept(new LaneReport(held, vouch, findings.stoppedAt(), waitingSinceMs));
+  }
+
+  private Signed<Vouch> sign(WindowRecord last) {
+    var message =
+        new Vouch(
+            last.lane(),
+            last.window(),
+            last.root(),
+            last.countsRoot(),
+            findings.excludedUpTo(last.window()));
+    return Signed.sign(message, world.genesis(), world.vouchKey());
+  }
+
+  private WindowRecord record(long window) {
+    return archive.record(window).orElseThrow();
+  }
+}

@@ -1,0 +1,128 @@
+package org.tallyway.watch.audit;
+
+import java.lang.System.Logger;
+import java.lang.System.Logger.Level;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.tallyway.archive.Archive;
+import org.tallyway.protocol.board.Certificate;
+import org.tallyway.protocol.window.WindowRecord;
+import org.tallyway.runtime.metrics.Counter;
+import org.tallyway.runtime.store.DamagedException;
+
+/**
+ * Keeps one lane under audit. If its mirror is ever found damaged, it is thrown away and copied
+ * afresh. Any thread may call.
+ */
+public final class LaneWatch {
+  private static final Logger LOG = System.getLogger(LaneWatch.class.getName());
+
+  private record Running(Archive archive, Steps steps, Audit audit) {}
+
+  private final Surroundings world;
+  private final ArchiveStore store;
+  private final Counter discarded;
+  private volatile Running running;
+  private volatile LaneReport report = LaneReport.NONE;
+
+  /** Opens the mirror, which blocks. */
+  public LaneWatch(Surroundings world, ArchiveStore store) {
+    this.world = world;
+    this.store = store;
+    discarded =
+        world
+            .metrics()
+            .counter("tallyway_watch_mirrors_discarded_total", "Damaged mirrors copied afresh.");
+    running = open();
+  }
+
+  /** The mirror as it is now. Ask again for each use. */
+  public Archive archive() {
+    return running.archive();
+  }
+
+  /** Reads the mirror on the caller's thread. Empty if it is new, or is damaged and so replaced. */
+  public <T> Optional<T> read(Function<Archive, T> reader) {
+    Archive archive = archive();
+    try {
+      return archive.prove(_ -> Optional.of(reader.apply(archive)));
+    } catch (DamagedException damage) {
+      damaged(archive, damage);
+      return Optional.empty();
+    }
+  }
+
+  public LaneReport report() {
+    return report;
+  }
+
+  /** Takes the board's verified records, on the lane's loop. */
+  public void mirror(Certificate certificate, String checkpoint, List<WindowRecord> records) {
+    running.steps().run(() -> running.audit().mirror(certificate, checkpoint, records));
+  }
+
+  /** Lets vouching go on after a wrong root, and completes once that is durable. */
+  public CompletableFuture<Void> clear() {
+    return CompletableFuture.supplyAsync(() -> running.audit().clear(), world.loop())
+        .thenCompose(saved -> saved);
+  }
+
+  /** For a reader that met damage in {@code archive}, which may have been replaced by now. */
+  public void damaged(Archive archive, DamagedException damage) {
+    world
+        .loop()
+        .execute(
+            () ->
+                running
+                    .steps()
+                    .run(
+                        () -> {
+                          if (archive.equals(archive())) {
+                            throw damage;
+                          }
+                        }));
+  }
+
+  /** Stops writing, and completes once the archive may be closed. */
+  public CompletableFuture<Void> stop() {
+    return CompletableFuture.supplyAsync(() -> running.audit().stop(), world.loop())
+        .thenCompose(saved -> saved);
+  }
+
+  private Running open() {
+    Archive archive;
+    try {
+      archive = store.open();
+    } catch (DamagedException damage) {
+      discard(damage);
+      archive = store.open();
+    }
+    var steps = new Steps(world.loop(), this::startAfresh);
+    return new Running(archive, steps, new Audit(world, steps, archive, this::publish));
+  }
+
+  private void startAfresh(DamagedException damage) {
+    publish(LaneReport.NONE);
+    Runnable replace =
+        () -> {
+          discard(damage);
+          running = open();
+        };
+    var _ = running.audit().stop().whenComplete((_, _) -> world.loop().execute(replace));
+  }
+
+  private void discard(DamagedException damage) {
+    LOG.log(Level.ERROR, "A mirror is damaged, and will be copied afresh: " + damage.getMessage());
+    discarded.increment();
+    store.discard();
+  }
+
+  private void publish(LaneReport newer) {
+    if (!newer.equals(report)) {
+      report = newer;
+      world.onReport().run();
+    }
+  }
+}

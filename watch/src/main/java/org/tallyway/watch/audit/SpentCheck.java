@@ -1,0 +1,146 @@
+package org.tallyway.watch.audit;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+import org.tallyway.archive.Archive;
+import org.tallyway.client.ledger.ClaimAudit;
+import org.tallyway.protocol.archive.RawEntry;
+import org.tallyway.protocol.crypto.Hash;
+import org.tallyway.protocol.evidence.Evidence;
+import org.tallyway.protocol.evidence.Judge;
+import org.tallyway.protocol.merkle.Merkle;
+import org.tallyway.protocol.receipt.PublicPart;
+import org.tallyway.protocol.window.Windows;
+import org.tallyway.runtime.Loop;
+import org.tallyway.watch.board.Prosecutor;
+
+/**
+ * Has the ledger's claims in one lane compared with the mirror, and files each spent receipt that
+ * the seal contradicts. It runs on the ledger client's loop.
+ */
+public final class SpentCheck {
+  private static final Duration PERIOD = Duration.ofSeconds(1);
+  private static final Duration LONGEST_PAUSE = Duration.ofSeconds(8);
+
+  /**
+   * Once a window's check begins, a claim in it needs a proof. Waiting this many periods keeps that
+   * from slowing the payments that were on their way when it was sealed.
+   */
+  private static final int PERIODS_OF_GRACE = 2;
+
+  /** Slots this close together are read in one go. */
+  private static final int READ_SPAN = 1024;
+
+  private final int lane;
+  private final LaneWatch watch;
+  private final ClaimAudit claims;
+  private final Prosecutor prosecutor;
+  private final Loop loop;
+  private final Executor readers;
+  private final Deque<Long> recentlyMirrored = new ArrayDeque<>();
+  private Duration pause = PERIOD;
+  private long checkedWindows;
+
+  public SpentCheck(
+      int lane,
+      LaneWatch watch,
+      ClaimAudit claims,
+      Prosecutor prosecutor,
+      Loop loop,
+      Executor readers) {
+    this.lane = lane;
+    this.watch = watch;
+    this.claims = claims;
+    this.prosecutor = prosecutor;
+    this.loop = loop;
+    this.readers = readers;
+  }
+
+  public void start() {
+    loop.schedule(pause, this::check);
+  }
+
+  /** How many windows' claims this watch has seen checked. */
+  public long checkedWindows() {
+    return checkedWindows;
+  }
+
+  private void check() {
+    long mirrored = watch.report().mirroredWindows();
+    recentlyMirrored.add(mirrored);
+    long windows =
+        recentlyMirrored.size() > PERIODS_OF_GRACE
+            ? Math.min(mirrored, recentlyMirrored.remove())
+            : 0;
+    if (windows <= checkedWindows) {
+      start();
+      return;
+    }
+    var _ =
+        claims
+            .check(
+                lane, windows, slots -> read(archive -> sealedHashes(archive, slots)), this::file)
+            .whenComplete((_, failure) -> loop.execute(() -> ended(windows, failure == null)));
+  }
+
+  private void ended(long windows, boolean checked) {
+    checkedWindows = checked ? windows : checkedWindows;
+    pause = checked ? PERIOD : Collections.min(List.of(pause.multipliedBy(2), LONGEST_PAUSE));
+    start();
+  }
+
+  /** Fails for a window that the mirror lacks, as while it is copied afresh. */
+  private static List<Hash> sealedHashes(Archive archive, long[] slots) {
+    List<Hash> hashes = new ArrayList<>(slots.length);
+    while (hashes.size() < slots.length) {
+      int from = hashes.size();
+      long first = slots[from];
+      long window = Windows.windowOf(first);
+      Objects.checkIndex(window, archive.sealedWindows());
+      long limit = Math.min(first + READ_SPAN, Windows.firstSlot(window + 1));
+      int to = from + 1;
+      while (to < slots.length && slots[to] < limit) {
+        to++;
+      }
+      long usedEnd = Windows.firstSlot(window) + archive.record(window).orElseThrow().used();
+      int used = Math.clamp(usedEnd - first, 0, (int) (slots[to - 1] - first + 1));
+      List<RawEntry> run = used == 0 ? List.of() : archive.entries(first, used);
+      for (int i = from; i < to; i++) {
+        hashes.add(
+            slots[i] < usedEnd
+                ? Merkle.leaf(run.get((int) (slots[i] - first)).leaf().array())
+                : Windows.voidSubtree(0));
+      }
+    }
+    return hashes;
+  }
+
+  private CompletableFuture<?> file(List<PublicPart> contradicted) {
+    return read(archive -> contradicted.stream().map(part -> evidence(archive, part)).toList())
+        .thenCompose(
+            all ->
+                CompletableFuture.allOf(
+                    all.stream().map(prosecutor::report).toArray(CompletableFuture[]::new)));
+  }
+
+  private static Evidence evidence(Archive archive, PublicPart part) {
+    return Judge.provenByReceipt(part, archive.record(part.window()).orElseThrow())
+        .orElseGet(
+            () ->
+                new Evidence.ReceiptContradictsSeal(
+                    part, Optional.of(Witnesses.leaf(archive, part.slot()).orElseThrow().proof())));
+  }
+
+  private <T> CompletableFuture<T> read(Function<Archive, T> reader) {
+    return CompletableFuture.supplyAsync(() -> watch.read(reader).orElseThrow(), readers);
+  }
+}

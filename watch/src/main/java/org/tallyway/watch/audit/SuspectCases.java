@@ -1,0 +1,78 @@
+package org.tallyway.watch.audit;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.util.HashSet;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.tallyway.archive.Archive;
+import org.tallyway.client.board.Progress;
+import org.tallyway.protocol.demand.Answer;
+import org.tallyway.protocol.demand.Demand;
+import org.tallyway.protocol.evidence.Evidence;
+import org.tallyway.protocol.evidence.Witness;
+import org.tallyway.protocol.receipt.Leaf;
+import org.tallyway.watch.board.Prosecutor;
+
+/** Brings each suspect leaf before the board, and forgets it once it is judged. */
+final class SuspectCases {
+  private final Prosecutor prosecutor;
+  private final Steps steps;
+  private final Archive archive;
+  private final Findings findings;
+  private final Set<Suspect> underWay = new HashSet<>();
+
+  SuspectCases(Prosecutor prosecutor, Steps steps, Archive archive, Findings findings) {
+    this.prosecutor = prosecutor;
+    this.steps = steps;
+    this.archive = archive;
+    this.findings = findings;
+  }
+
+  /** Opens a case for each suspect that can be proven by now. */
+  void open() {
+    for (Suspect suspect : findings.suspects()) {
+      if (!underWay.contains(suspect)) {
+        Witnesses.leaf(archive, suspect.slot()).ifPresent(leaf -> open(suspect, leaf));
+      }
+    }
+  }
+
+  private void open(Suspect suspect, Witness.SealedLeaf leaf) {
+    underWay.add(suspect);
+    CompletableFuture<Progress> judged =
+        switch (suspect.flaw()) {
+          case MALFORMED -> prosecutor.report(new Evidence.MalformedLeaf(leaf));
+          case REUSED_ORDINAL ->
+              prosecutor.report(
+                  new Evidence.OrdinalMisuse(
+                      Witnesses.leaf(archive, suspect.otherSlot()).orElseThrow(), leaf));
+          case SKIPPED_ORDINAL -> demandSkipped(leaf);
+        };
+    steps.after(
+        judged,
+        _ -> {
+          findings.judged(suspect);
+          underWay.remove(suspect);
+        });
+  }
+
+  /**
+   * The operator has no good answer. Silence convicts, so does a count below this leaf's ordinal,
+   * and an entry sealed later to fill the gap is a reused ordinal, which the audit will meet.
+   */
+  private CompletableFuture<Progress> demandSkipped(Witness.SealedLeaf after) {
+    if (!prosecutor.canDemand()) {
+      return completedFuture(new Progress.Refused("this watch has no board account"));
+    }
+    Leaf leaf = after.leaf();
+    return prosecutor
+        .demand(
+            new Demand.NthEntry(after.lane(), leaf.tag(), leaf.ordinal() - 1, after.window() + 1))
+        .thenCompose(
+            news ->
+                news.value() instanceof Progress.Answered(Answer.Count count, _)
+                    ? prosecutor.report(new Evidence.CountTooLow(Witnesses.count(count), after))
+                    : completedFuture(news.value()));
+  }
+}

@@ -1,0 +1,110 @@
+package org.tallyway.watch.board;
+
+import java.lang.System.Logger;
+import java.lang.System.Logger.Level;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.tallyway.protocol.board.Certificate;
+import org.tallyway.protocol.genesis.Genesis;
+import org.tallyway.protocol.wire.Bytes;
+import org.tallyway.protocol.wire.Decoder;
+import org.tallyway.protocol.wire.Encoder;
+import org.tallyway.protocol.wire.InvalidException;
+import org.tallyway.protocol.wire.Wire;
+import org.tallyway.runtime.store.AppendFile;
+
+/**
+ * Compares the certificates that different board nodes show. Two that differ at one height name a
+ * party that signed both. The pair is kept on disk until a person clears the alarm.
+ */
+public final class ForkAlarm {
+  private static final Logger LOG = System.getLogger(ForkAlarm.class.getName());
+
+  /** Several minutes of blocks. */
+  private static final int REMEMBERED_HEIGHTS = 4096;
+
+  /** Two verified certificates that differ at one height. */
+  public record Fork(Certificate first, Certificate second) implements Wire {
+    static Fork decode(Decoder in) {
+      return new Fork(Certificate.decode(in), Certificate.decode(in));
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      out.put(first).put(second);
+    }
+
+    public List<String> doubleSigners(Genesis genesis) {
+      return first.doubleSigners(second).stream()
+          .map(party -> genesis.parties().get(party).name())
+          .toList();
+    }
+  }
+
+  private final Genesis genesis;
+  private final AppendFile file;
+  private final NavigableMap<Long, Certificate> seen = new TreeMap<>();
+  private volatile @Nullable Fork fork;
+
+  public ForkAlarm(Genesis genesis, AppendFile file) {
+    this.genesis = genesis;
+    this.file = file;
+    file.truncate(file.soundSize(0));
+    if (file.size() > 0) {
+      fork = Decoder.parse(file.read(0), Fork::decode);
+    }
+  }
+
+  /** The pair that raised the alarm, if it is raised. Any thread may ask. */
+  public Optional<Fork> raised() {
+    return Optional.ofNullable(fork);
+  }
+
+  /** Takes a certificate from anywhere, on one loop. One that does not verify is ignored. */
+  public void observe(Certificate certificate) {
+    long height = certificate.status().height();
+    Certificate known = seen.get(height);
+    if ((known != null && known.status().equals(certificate.status())) || !isTrue(certificate)) {
+      return;
+    }
+    if (known == null) {
+      seen.put(height, certificate);
+      if (seen.size() > REMEMBERED_HEIGHTS) {
+        seen.pollFirstEntry();
+      }
+    } else if (fork == null) {
+      raise(new Fork(known, certificate));
+    }
+  }
+
+  /** Lowers the alarm. The log keeps both certificates. */
+  public void clear() {
+    file.truncate(0);
+    fork = null;
+  }
+
+  private void raise(Fork found) {
+    fork = found;
+    LOG.log(
+        Level.ERROR,
+        "The board has forked at height %s: %s signed both of these certificates: %s"
+            .formatted(
+                found.first().status().height(),
+                found.doubleSigners(genesis),
+                Bytes.wrap(found.toBytes()).base64()));
+    file.append(found.toBytes());
+    file.sync();
+  }
+
+  private boolean isTrue(Certificate certificate) {
+    try {
+      certificate.verify(genesis);
+      return true;
+    } catch (InvalidException forged) {
+      return false;
+    }
+  }
+}

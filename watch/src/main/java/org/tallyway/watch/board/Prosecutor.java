@@ -1,0 +1,104 @@
+package org.tallyway.watch.board;
+
+import java.lang.System.Logger;
+import java.lang.System.Logger.Level;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import org.tallyway.client.board.BoardApi;
+import org.tallyway.client.board.Certified;
+import org.tallyway.client.board.Progress;
+import org.tallyway.client.board.Report;
+import org.tallyway.client.board.StatusFeed;
+import org.tallyway.client.demand.Errands;
+import org.tallyway.protocol.board.Status;
+import org.tallyway.protocol.crypto.Hash;
+import org.tallyway.protocol.demand.Demand;
+import org.tallyway.protocol.demand.Filing;
+import org.tallyway.protocol.evidence.Conviction;
+import org.tallyway.protocol.evidence.Evidence;
+import org.tallyway.protocol.genesis.Genesis;
+import org.tallyway.runtime.Loop;
+import org.tallyway.runtime.metrics.Counter;
+import org.tallyway.runtime.metrics.Metrics;
+
+/** Takes a watch's evidence and demands to the board. Any thread may call. */
+public final class Prosecutor {
+  private static final Logger LOG = System.getLogger(Prosecutor.class.getName());
+
+  /** Long enough to wait in the board's queue, too short to be worth replaying. */
+  private static final long FILING_LIFE_MS = 60_000;
+
+  private final Genesis genesis;
+  private final Optional<BoardAccount> account;
+  private final Supplier<Status> newest;
+  private final Errands<Report> reports;
+  private final Errands<Filing> demands;
+  private final Counter convictions;
+  private final Map<Hash, CompletableFuture<Progress>> cases = new ConcurrentHashMap<>();
+
+  public Prosecutor(
+      Genesis genesis,
+      Optional<BoardAccount> account,
+      BoardApi board,
+      StatusFeed feed,
+      Loop loop,
+      Metrics metrics) {
+    this.genesis = genesis;
+    this.account = account;
+    newest = () -> feed.latest().orElseThrow().status();
+    reports = Errands.reports(board, loop);
+    demands = Errands.demands(board, loop);
+    convictions =
+        metrics.counter(
+            "tallyway_watch_convictions_total", "Convictions that this watch's filings led to.");
+  }
+
+  /** Without an account, a watch can file evidence, but no entry or range demand. */
+  public boolean canDemand() {
+    return account.isPresent();
+  }
+
+  /** Completes once the board has convicted or refused. A case under way is not filed again. */
+  public CompletableFuture<Progress> report(Evidence evidence) {
+    Hash id = evidence.caseId();
+    var report = new Report(evidence, account.map(BoardAccount::name).orElse(null));
+    var judged = cases.computeIfAbsent(id, _ -> reports.settle(() -> report).thenApply(this::note));
+    return judged.whenComplete((_, _) -> cases.remove(id));
+  }
+
+  /**
+   * Files a demand in the account's turn, and completes once it is answered, convicted or refused.
+   * Cancelling the future stops following it.
+   */
+  public CompletableFuture<Certified<Progress>> demand(Demand demand) {
+    return demands.settle(() -> sign(demand), this::note);
+  }
+
+  /** A filing in the account's name. Call it only if {@link #canDemand} and a status is known. */
+  public Filing sign(Demand demand) {
+    BoardAccount own = account.orElseThrow();
+    return Filing.byAccount(
+        demand, own.name(), newest.get().timeMs() + FILING_LIFE_MS, own.key(), genesis);
+  }
+
+  private Progress note(Certified<Progress> news) {
+    if (news.value() instanceof Progress.Convicted(var proven)) {
+      Conviction conviction = proven.item();
+      convictions.increment();
+      // The thousands of victims of one voided window would drown the log.
+      LOG.log(
+          conviction.forfeited() > 0 ? Level.WARNING : Level.DEBUG,
+          "The operator is convicted of %s in lane %s, window %s"
+              .formatted(
+                  conviction.evidence().offence().code(),
+                  conviction.charge().lane(),
+                  conviction.charge().window()));
+    } else if (news.value() instanceof Progress.Refused(String detail)) {
+      LOG.log(Level.WARNING, "The board refused a filing: " + detail);
+    }
+    return news.value();
+  }
+}

@@ -1,0 +1,2 @@
+/** The watch's dealings with the board. */
+package org.tallyway.watch.board;

@@ -1,0 +1,211 @@
+package org.tallyway.watch.mirror;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+import org.tallyway.client.board.Certified;
+import org.tallyway.client.board.Progress;
+import org.tallyway.protocol.archive.EntryPage;
+import org.tallyway.protocol.archive.RawEntry;
+import org.tallyway.protocol.demand.Answer;
+import org.tallyway.protocol.demand.Demand;
+import org.tallyway.protocol.window.WindowRecord;
+import org.tallyway.runtime.Loop;
+import org.tallyway.watch.board.Prosecutor;
+
+/**
+ * Gets one run of a sealed window's entries, whatever the sources do. It moves on from one that
+ * fails, stalls or drips, and in the end demands the entries on the board, where silence convicts.
+ * Every entry that it takes has been proven against the certified root.
+ */
+final class ChunkFetch {
+  /** A source that has not answered by now is raced by the next. */
+  private static final Duration HEDGE_AFTER = Duration.ofSeconds(1);
+
+  /** Sources learn of a seal when this watch does, so the first try is often a moment early. */
+  private static final Duration FIRST_PAUSE = Duration.ofMillis(5);
+
+  private static final Duration LONGEST_PAUSE = Duration.ofMillis(500);
+
+  /** Longer than a failover, so that an honest log is seldom troubled with a demand. */
+  static final Duration DEMAND_AFTER = Duration.ofSeconds(5);
+
+  /** A source may refuse a page for the sake of one entry, so failed pages shrink by this. */
+  private static final int SHRINK = 8;
+
+  private static final int ROUNDS_BEFORE_SHRINKING = 5;
+
+  private final Loop loop;
+  private final Sources sources;
+  private final Prosecutor prosecutor;
+  private final WindowRecord window;
+  private final int first;
+  private final int end;
+  private final Runnable onDone;
+  private final List<RawEntry> entries = new ArrayList<>();
+  private int source;
+  private int limit = EntryPage.MAX_ENTRIES;
+  private int failures;
+
+  /** Numbers the tries, so that only the newest one's ending starts another. */
+  private long attempt;
+
+  private boolean abandoned;
+  private @Nullable CompletableFuture<Certified<Progress>> demand;
+
+  ChunkFetch(
+      Loop loop,
+      Sources sources,
+      Prosecutor prosecutor,
+      WindowRecord window,
+      int first,
+      Runnable onDone) {
+    this.loop = loop;
+    this.sources = sources;
+    this.prosecutor = prosecutor;
+    this.window = window;
+    this.first = first;
+    this.onDone = onDone;
+    end = Math.min(window.used(), first + EntryPage.MAX_ENTRIES);
+    source = sources.preferred();
+  }
+
+  void start() {
+    if (isWanted()) {
+      ask();
+      loop.schedule(DEMAND_AFTER, this::demandNext);
+    }
+  }
+
+  void abandon() {
+    abandoned = true;
+    stopDemanding();
+  }
+
+  boolean isDone() {
+    return next() == end;
+  }
+
+  boolean endsWindow() {
+    return end == window.used();
+  }
+
+  WindowRecord window() {
+    return window;
+  }
+
+  int end() {
+    return end;
+  }
+
+  List<RawEntry> entries() {
+    return entries;
+  }
+
+  private int next() {
+    return first + entries.size();
+  }
+
+  private boolean isWanted() {
+    return !abandoned && !isDone();
+  }
+
+  private void ask() {
+    if (!isWanted()) {
+      return;
+    }
+    long thisAttempt = ++attempt;
+    int from = next();
+    int wanted = Math.min(limit, end - from);
+    Loop.Timer hedge = loop.schedule(HEDGE_AFTER, this::askAnother);
+    BiConsumer<Optional<EntryPage>, Boolean> ended =
+        (page, newest) -> {
+          hedge.cancel();
+          page.ifPresent(got -> take(from, got.entries()));
+          if (newest) {
+            goOn(page.map(got -> got.bodies().size()).orElse(0), wanted);
+          }
+        };
+    var _ =
+        sources
+            .get(source)
+            .entries(window, from, wanted)
+            .thenAccept(page -> loop.execute(() -> ended.accept(page, thisAttempt == attempt)));
+  }
+
+  private void goOn(int received, int wanted) {
+    if (received > 0) {
+      failures = 0;
+      limit = EntryPage.MAX_ENTRIES;
+      if (received == wanted) {
+        sources.servedWell(source);
+        ask();
+      } else {
+        askAnother();
+      }
+    } else if (++failures % sources.size() != 0) {
+      askAnother();
+    } else {
+      int rounds = failures / sources.size();
+      if (rounds >= ROUNDS_BEFORE_SHRINKING) {
+        limit = limit == 1 ? EntryPage.MAX_ENTRIES : Math.max(1, wanted / SHRINK);
+      }
+      Duration pause = FIRST_PAUSE.multipliedBy((long) rounds * rounds);
+      loop.schedule(Collections.min(List.of(pause, LONGEST_PAUSE)), this::askAnother);
+    }
+  }
+
+  private void askAnother() {
+    source = (source + 1) % sources.size();
+    ask();
+  }
+
+  /** Takes what is new in a run that starts at or before the next index. */
+  private void take(int from, List<RawEntry> run) {
+    int known = next() - from;
+    if (isWanted() && known < run.size()) {
+      entries.addAll(run.subList(known, run.size()));
+      if (isDone()) {
+        stopDemanding();
+        onDone.run();
+      }
+    }
+  }
+
+  private void demandNext() {
+    if (isWanted() && prosecutor.canDemand()) {
+      int from = next();
+      int count = Math.min(Demand.Range.MAX_SLOTS, end - from);
+      demand = prosecutor.demand(new Demand.Range(window.lane(), window.firstSlot() + from, count));
+      var _ = demand.thenAccept(news -> loop.execute(() -> takeAnswer(from, count, news.value())));
+    }
+  }
+
+  /** After a conviction only the sources are asked: the operator may yet publish the entries. */
+  private void takeAnswer(int from, int count, Progress settled) {
+    if (settled instanceof Progress.Answered(Answer.Entries answer, _)) {
+      long firstSlot = window.firstSlot() + from;
+      take(
+          from,
+          answer.entries().stream()
+              .filter(entry -> entry.leaf().slot() >= firstSlot)
+              .limit(count)
+              .map(RawEntry::of)
+              .toList());
+      demandNext();
+    } else if (settled instanceof Progress.Refused) {
+      loop.schedule(DEMAND_AFTER, this::demandNext);
+    }
+  }
+
+  private void stopDemanding() {
+    if (demand != null) {
+      demand.cancel(false);
+    }
+  }
+}

@@ -1,0 +1,67 @@
+package org.tallyway.watch.mirror;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import org.tallyway.archive.Archive;
+import org.tallyway.protocol.archive.RawEntry;
+import org.tallyway.protocol.window.WindowRecord;
+import org.tallyway.runtime.Loop;
+import org.tallyway.watch.board.Prosecutor;
+
+/** Hands over a lane's sealed entries in order, while fetching some way ahead. For one loop. */
+public final class Download {
+  /** Enough to keep a source, the checks and the writer all busy, in about 20 MB. */
+  private static final int CHUNKS_AHEAD = 8;
+
+  /** The next entries of a window, which may be none. */
+  public record Chunk(WindowRecord window, List<RawEntry> entries, boolean endsWindow) {}
+
+  private final Loop loop;
+  private final Sources sources;
+  private final Prosecutor prosecutor;
+  private final Archive archive;
+  private final Runnable onReady;
+  private final Deque<ChunkFetch> ahead = new ArrayDeque<>();
+  private long nextWindow;
+  private int nextIndex;
+
+  /** Starts where the archive ends. {@code onReady} runs when {@link #poll} may have more. */
+  public Download(
+      Loop loop, Sources sources, Prosecutor prosecutor, Archive archive, Runnable onReady) {
+    this.loop = loop;
+    this.sources = sources;
+    this.prosecutor = prosecutor;
+    this.archive = archive;
+    this.onReady = onReady;
+    nextWindow = archive.openWindow();
+    nextIndex = archive.used();
+  }
+
+  /** The next chunk, if it has arrived. Call it again whenever more records are mirrored. */
+  public Optional<Chunk> poll() {
+    fetchAhead();
+    if (ahead.isEmpty() || !ahead.getFirst().isDone()) {
+      return Optional.empty();
+    }
+    ChunkFetch done = ahead.removeFirst();
+    fetchAhead();
+    return Optional.of(new Chunk(done.window(), done.entries(), done.endsWindow()));
+  }
+
+  public void abandon() {
+    ahead.forEach(ChunkFetch::abandon);
+  }
+
+  private void fetchAhead() {
+    while (ahead.size() < CHUNKS_AHEAD && nextWindow < archive.mirroredWindows()) {
+      WindowRecord window = archive.record(nextWindow).orElseThrow();
+      var fetch = new ChunkFetch(loop, sources, prosecutor, window, nextIndex, onReady);
+      ahead.add(fetch);
+      nextWindow += fetch.endsWindow() ? 1 : 0;
+      nextIndex = fetch.endsWindow() ? 0 : fetch.end();
+      fetch.start();
+    }
+  }
+}

@@ -1,0 +1,34 @@
+package org.tallyway.watch.mirror;
+
+import java.util.List;
+import java.util.function.Supplier;
+import org.tallyway.client.archive.ArchiveApi;
+
+/** The servers that may have a lane's entries, and which of them to ask first. For one loop. */
+public final class Sources {
+  private final Supplier<List<ArchiveApi>> servers;
+  private int preferred;
+
+  /** Each of {@code servers} stands for one node, and there is at least one. */
+  public Sources(Supplier<List<ArchiveApi>> servers) {
+    this.servers = servers;
+  }
+
+  int size() {
+    return servers.get().size();
+  }
+
+  int preferred() {
+    return preferred;
+  }
+
+  ArchiveApi get(int position) {
+    List<ArchiveApi> now = servers.get();
+    return now.get(position % now.size());
+  }
+
+  /** Notes a server that gave a whole page, and promptly. */
+  void servedWell(int position) {
+    preferred = position % size();
+  }
+}

@@ -1,0 +1,169 @@
+package org.tallyway.watch.node;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import java.io.IOException;
+import java.lang.System.Logger;
+import java.lang.System.Logger.Level;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import org.tallyway.client.watch.HttpWatch;
+import org.tallyway.client.watch.WatchApi;
+import org.tallyway.protocol.board.Status;
+import org.tallyway.protocol.crypto.PublicKey;
+import org.tallyway.protocol.genesis.Genesis;
+import org.tallyway.protocol.genesis.Signed;
+import org.tallyway.protocol.window.Vouch;
+import org.tallyway.runtime.Loop;
+import org.tallyway.runtime.http.Exchange;
+import org.tallyway.runtime.http.Problem;
+import org.tallyway.runtime.http.Response;
+import org.tallyway.runtime.http.Routes;
+import org.tallyway.runtime.json.Json;
+import org.tallyway.watch.Watch;
+import org.tallyway.watch.audit.LaneReport;
+import org.tallyway.watch.board.ForkAlarm;
+
+/** The audit's progress and vouches, and the route by which a person clears a stop. */
+final class AuditRoutes {
+  private static final Logger LOG = System.getLogger(AuditRoutes.class.getName());
+
+  /** Many times the gateways of a large deployment. Beyond it, a request is answered at once. */
+  private static final int MAX_WAITING = 8192;
+
+  private record Waiting(long knownWindows, Loop.Timer timeout) {}
+
+  private final Watch watch;
+  private final Genesis genesis;
+  private final PublicKey key;
+  private final Loop loop;
+  private final Map<Exchange, Waiting> waiting = new LinkedHashMap<>();
+
+  AuditRoutes(Watch watch, Genesis genesis, PublicKey key, Loop loop) {
+    this.watch = watch;
+    this.genesis = genesis;
+    this.key = key;
+    this.loop = loop;
+    watch.onReport(this::release);
+  }
+
+  void addTo(Routes routes) {
+    routes.on(loop).get(HttpWatch.AUDIT_PATH, Routes.Access.PUBLIC, this::audit);
+    routes.on(loop).post(HttpWatch.CLEAR_PATH, Routes.Access.ADMIN, this::clear);
+  }
+
+  private void audit(Exchange exchange) {
+    long known = exchange.number("after", -1);
+    // Gateways follow any change, since a watch that mirrors afresh starts again from nothing.
+    if (known != WatchApi.windowsIn(watch.vouches()) || waiting.size() >= MAX_WAITING) {
+      exchange.respond(report());
+      return;
+    }
+    Loop.Timer timeout =
+        loop.schedule(
+            HttpWatch.LONG_POLL,
+            () -> {
+              waiting.remove(exchange);
+              exchange.respond(report());
+            });
+    waiting.put(exchange, new Waiting(known, timeout));
+  }
+
+  private void release() {
+    long windows = WatchApi.windowsIn(watch.vouches());
+    List<Exchange> due =
+        waiting.entrySet().stream()
+            .filter(each -> each.getValue().knownWindows() != windows)
+            .map(Map.Entry::getKey)
+            .toList();
+    if (!due.isEmpty()) {
+      Response report = report();
+      for (Exchange exchange : due) {
+        Objects.requireNonNull(waiting.remove(exchange)).timeout().cancel();
+        exchange.respond(report);
+      }
+    }
+  }
+
+  private void clear(Exchange exchange) {
+    boolean stopped =
+        watch.alarm().raised().isPresent()
+            || watch.lanes().stream().anyMatch(lane -> lane.report().stoppedAt().isPresent());
+    if (stopped) {
+      LOG.log(Level.WARNING, "A person has cleared this watch's stop.");
+    }
+    var _ =
+        watch
+            .clear()
+            .whenComplete(
+                (_, failure) ->
+                    exchange.respond(
+                        failure == null
+                            ? Response.json(out -> out.writeBooleanField("was_stopped", stopped))
+                            : Problem.unavailable("The mirror is damaged. Try again.").response()));
+  }
+
+  private Response report() {
+    return Response.json(
+        out -> {
+          out.writeStringField("key", key.base64());
+          out.writeArrayFieldStart("lanes");
+          for (int lane = 0; lane < watch.lanes().size(); lane++) {
+            out.writeStartObject();
+            writeLane(out, lane, watch.lanes().get(lane).report());
+            out.writeEndObject();
+          }
+          out.writeEndArray();
+          Optional<ForkAlarm.Fork> fork = watch.alarm().raised();
+          if (fork.isPresent()) {
+            writeFork(out, fork.get());
+          }
+        });
+  }
+
+  private void writeLane(JsonGenerator out, int lane, LaneReport report) throws IOException {
+    out.writeNumberField("lane", lane);
+    out.writeNumberField("audited_windows", report.auditedWindows());
+    out.writeNumberField("mirrored_windows", report.mirroredWindows());
+    Optional<Status> board = watch.boardStatus();
+    if (board.isPresent()) {
+      out.writeNumberField("sealed_windows", board.get().lane(lane).sealedWindows());
+      out.writeNumberField("lag_ms", report.lagMs(board.get()));
+    }
+    if (report.stoppedAt().isPresent()) {
+      out.writeNumberField("stopped_at_window", report.stoppedAt().getAsLong());
+    }
+    if (report.vouch().isPresent()) {
+      writeVouch(out, report.vouch().get());
+    }
+  }
+
+  private static void writeVouch(JsonGenerator out, Signed<Vouch> signed) throws IOException {
+    Vouch vouch = signed.message();
+    out.writeObjectFieldStart("vouch");
+    out.writeNumberField("window", vouch.window());
+    out.writeStringField("root", vouch.root().base64());
+    out.writeStringField("counts_root", vouch.countsRoot().base64());
+    Json.writeList(
+        out,
+        "excluded",
+        vouch.excluded(),
+        (each, span) -> each.writeArray(new long[] {span.first(), span.last()}, 0, 2));
+    out.writeBinaryField("signed", signed.toBytes());
+    out.writeEndObject();
+  }
+
+  private void writeFork(JsonGenerator out, ForkAlarm.Fork fork) throws IOException {
+    out.writeObjectFieldStart("fork");
+    out.writeNumberField("height", fork.first().status().height());
+    Json.writeList(out, "double_signers", fork.doubleSigners(genesis), JsonGenerator::writeString);
+    Json.writeList(
+        out,
+        "certificates",
+        List.of(fork.first(), fork.second()),
+        (each, certificate) -> each.writeBinary(certificate.toBytes()));
+    out.writeEndObject();
+  }
+}

@@ -1,0 +1,118 @@
+package org.tallyway.watch.node;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.net.URI;
+import java.net.URLEncoder;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.tallyway.runtime.Loop;
+import org.tallyway.runtime.http.Exchange;
+import org.tallyway.runtime.http.HttpClient;
+import org.tallyway.runtime.http.HttpResult;
+import org.tallyway.runtime.http.Problem;
+import org.tallyway.runtime.http.Request;
+import org.tallyway.runtime.http.Response;
+import org.tallyway.runtime.http.Routes;
+
+/**
+ * Passes the board's public routes through under {@code /board}, so that a page from this watch can
+ * reach them. It adds no trust: the page checks the board's certificates itself.
+ */
+final class BoardRelay {
+  private static final String PREFIX = "/board";
+  private static final List<String> QUERY = List.of("from", "limit", "local");
+  private static final Pattern PARAMETER = Pattern.compile("\\{(\\w+)}");
+  private static final Duration TIMEOUT = Duration.ofSeconds(8);
+  private static final int MAX_BODY_BYTES = 256 << 10;
+  private static final int MAX_UNDER_WAY = 128;
+
+  /** The board limits each address, and the crowd must not use up what the audit needs. */
+  private static final int MAX_PER_SECOND = 1000;
+
+  private final HttpClient http;
+  private final Loop loop;
+  private final List<URI> nodes;
+  private int preferred;
+  private int underWay;
+  private int thisSecond;
+
+  /** {@code http} runs on {@code loop}. */
+  BoardRelay(HttpClient http, Loop loop, List<URI> nodes) {
+    this.http = http;
+    this.loop = loop;
+    this.nodes = nodes;
+    loop.every(Duration.ofSeconds(1), () -> thisSecond = 0);
+  }
+
+  void addTo(Routes routes) {
+    for (String path :
+        List.of("/v1/status", "/v1/windows/{lane}/{n}", "/v1/convictions", "/v1/blocks")) {
+      routes.on(loop).get(PREFIX + path, Routes.Access.PUBLIC, call -> relay("GET", path, call));
+    }
+    for (String path : List.of("/v1/demands", "/v1/evidence", "/v1/calls/{name}")) {
+      routes.on(loop).post(PREFIX + path, Routes.Access.PUBLIC, call -> relay("POST", path, call));
+    }
+  }
+
+  private void relay(String method, String route, Exchange exchange) {
+    if (exchange.body().length > MAX_BODY_BYTES) {
+      throw Problem.tooLarge("Send a request of over 256 KiB to a board node itself.");
+    }
+    if (underWay >= MAX_UNDER_WAY || thisSecond >= MAX_PER_SECOND) {
+      throw new Problem(429, "overloaded", "This watch is busy. Try again, or ask a board node.");
+    }
+    underWay++;
+    thisSecond++;
+    String path =
+        PARAMETER.matcher(route).replaceAll(name -> encoded(exchange, name.group(1)))
+            + QUERY.stream()
+                .filter(name -> exchange.parameter(name) != null)
+                .map(name -> name + "=" + encoded(exchange, name))
+                .collect(Collectors.joining("&", "?", ""));
+    String type = route.contains("/calls/") ? "application/octet-stream" : "application/json";
+    ask(
+        exchange,
+        node ->
+            new Request(method, node, path, Map.of("content-type", type), exchange.body(), TIMEOUT),
+        preferred,
+        nodes.size());
+  }
+
+  private static String encoded(Exchange exchange, String parameter) {
+    return URLEncoder.encode(String.valueOf(exchange.parameter(parameter)), UTF_8)
+        .replace(".", "%2E");
+  }
+
+  /** Every one of these requests is safe to repeat. */
+  private void ask(Exchange exchange, Function<URI, Request> request, int node, int triesLeft) {
+    http.send(
+        request.apply(nodes.get(node)),
+        result -> {
+          if (result instanceof HttpResult.Answered(Response reply) && reply.status() < 500) {
+            preferred = node;
+            finish(exchange, inert(reply));
+          } else if (triesLeft > 1) {
+            ask(exchange, request, (node + 1) % nodes.size(), triesLeft - 1);
+          } else {
+            finish(exchange, Problem.unavailable("No board node answered this watch.").response());
+          }
+        });
+  }
+
+  /** A board node must not be able to serve a page, or set a header, under the watch's origin. */
+  private static Response inert(Response reply) {
+    return "application/octet-stream".equals(reply.header("content-type"))
+        ? Response.of(reply.status(), "application/octet-stream", reply.body())
+        : Response.json(reply.status(), reply.body());
+  }
+
+  private void finish(Exchange exchange, Response response) {
+    underWay--;
+    exchange.respond(response);
+  }
+}

@@ -1,0 +1,49 @@
+package org.tallyway.watch.node;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+import org.tallyway.archive.Archive;
+import org.tallyway.runtime.store.FileWork;
+import org.tallyway.watch.audit.ArchiveStore;
+
+/** One lane's mirror, in a directory of its own. */
+final class DiskStore implements ArchiveStore, AutoCloseable {
+  private final int lane;
+  private final Path directory;
+  private final Path discarded;
+  private final Executor background;
+  private volatile @Nullable Archive archive;
+
+  DiskStore(int lane, Path dataDir, Executor background) {
+    this.lane = lane;
+    this.background = background;
+    directory = dataDir.resolve("lane-" + lane);
+    discarded = dataDir.resolve("lane-" + lane + ".discarded");
+  }
+
+  @Override
+  public Archive open() {
+    FileWork.orHalt("delete a damaged mirror", () -> FileWork.deleteTree(discarded));
+    Archive opened = Archive.openOnDisk(lane, directory, background);
+    archive = opened;
+    return opened;
+  }
+
+  /** One rename, so that a crash cannot leave half a mirror in place. */
+  @Override
+  public void discard() {
+    close();
+    FileWork.orHalt("set a damaged mirror aside", () -> Files.move(directory, discarded));
+  }
+
+  @Override
+  public void close() {
+    Archive open = archive;
+    archive = null;
+    if (open != null) {
+      open.close();
+    }
+  }
+}

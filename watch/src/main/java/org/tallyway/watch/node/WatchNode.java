@@ -1,0 +1,164 @@
+package org.tallyway.watch.node;
+
+import java.nio.file.Files;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.tallyway.archive.serve.ArchiveRoutes;
+import org.tallyway.client.archive.ArchiveApi;
+import org.tallyway.client.archive.HttpArchive;
+import org.tallyway.client.board.BoardApi;
+import org.tallyway.client.board.BoardClient;
+import org.tallyway.client.board.wire.BoardTransport;
+import org.tallyway.client.ledger.ClaimAudit;
+import org.tallyway.client.ledger.LedgerClient;
+import org.tallyway.protocol.board.Status;
+import org.tallyway.runtime.Health;
+import org.tallyway.runtime.Loop;
+import org.tallyway.runtime.NodeContext;
+import org.tallyway.runtime.RunningNode;
+import org.tallyway.runtime.config.Node;
+import org.tallyway.runtime.config.NodeConfig;
+import org.tallyway.runtime.config.PrivateFiles;
+import org.tallyway.runtime.config.Role;
+import org.tallyway.runtime.config.Token;
+import org.tallyway.runtime.config.Trust;
+import org.tallyway.runtime.http.HttpClient;
+import org.tallyway.runtime.store.AppendFile;
+import org.tallyway.runtime.store.DiskAppendFile;
+import org.tallyway.watch.Watch;
+import org.tallyway.watch.board.BoardAccount;
+
+/** Gives a {@link Watch} its real disk, threads and sockets. */
+public final class WatchNode {
+  /** A watch further behind than this is not ready. */
+  private static final Duration READY_LAG = Duration.ofSeconds(30);
+
+  /** One for seals and one for syncs, so that neither delays the other. */
+  private static final int ARCHIVE_THREADS = 2;
+
+  private static final int READER_THREADS = 2;
+
+  private WatchNode() {}
+
+  public static RunningNode start(NodeContext node) {
+    NodeConfig config = node.config();
+    Trust trust = config.trust();
+    Loop loop = node.loop();
+    HttpClient http = node.httpClient(loop);
+    PrivateFiles.createDirectory(config.dataDir());
+    List<DiskStore> stores = new ArrayList<>();
+    List<Watch.Lane> lanes = new ArrayList<>();
+    for (int lane = 0; lane < trust.lanes(); lane++) {
+      stores.add(
+          new DiskStore(lane, config.dataDir(), node.newWorkers("seal-" + lane, ARCHIVE_THREADS)));
+      lanes.add(
+          new Watch.Lane(node.newLoop("audit-" + lane), stores.getLast(), sources(node, lane)));
+    }
+    BoardApi board = BoardClient.overHttp(trust, loop, http);
+    AppendFile alarmFile = DiskAppendFile.open(config.dataDir().resolve("fork"));
+    var watch =
+        new Watch(
+            new Watch.World(
+                trust.genesis(),
+                config.nodeKey(),
+                account(config),
+                loop,
+                new SecureRandom(),
+                node.newWorkers("readers", READER_THREADS),
+                board,
+                claims(node),
+                alarmFile,
+                lanes,
+                node.metrics()));
+    BoardSurvey.start(BoardTransport.overHttp(trust, http), loop, watch.alarm());
+    serve(node, watch);
+    return () -> {
+      watch.stop().exceptionally(damaged -> null).join();
+      stores.forEach(DiskStore::close);
+      alarmFile.close();
+    };
+  }
+
+  private static void serve(NodeContext node, Watch watch) {
+    Trust trust = node.config().trust();
+    Loop front = node.newLoop("public");
+    var audit =
+        new AuditRoutes(watch, trust.genesis(), node.config().self().publicKey(), node.loop());
+    var relay =
+        new BoardRelay(
+            node.httpClient(front),
+            front,
+            trust.nodes(Role.BOARD).stream().map(Node::url).toList());
+    var archives =
+        ArchiveRoutes.forNode(
+            node,
+            lane -> Optional.of(watch.lanes().get(lane).archive()),
+            damage -> watch.lanes().forEach(lane -> lane.damaged(lane.archive(), damage)));
+    node.serveHttp(
+        Token.ADMIN,
+        () -> health(watch),
+        routes -> {
+          audit.addTo(routes);
+          relay.addTo(routes);
+          archives.addTo(routes);
+        },
+        List.of(front));
+  }
+
+  private static Health health(Watch watch) {
+    Optional<Status> board = watch.boardStatus();
+    String fault;
+    if (watch.alarm().raised().isPresent()) {
+      fault = "The board has signed two conflicting certificates. See GET /v1/audit.";
+    } else if (board.isEmpty()) {
+      fault = "No board node has answered yet.";
+    } else if (watch.lanes().stream().anyMatch(lane -> lane.report().stoppedAt().isPresent())) {
+      // Ready all the same: it still mirrors, answers demands and serves proofs.
+      return new Health(
+          true, false, "A wrong root stopped the vouching. See `tallyway watch clear`.");
+    } else if (watch.lanes().stream()
+        .anyMatch(lane -> lane.report().lagMs(board.get()) > READY_LAG.toMillis())) {
+      fault = "The mirror is behind the board.";
+    } else {
+      fault = "";
+    }
+    return new Health(fault.isEmpty(), false, fault);
+  }
+
+  /** The lane's log nodes, then the other watches. Pages are checked on a thread of their own. */
+  private static Supplier<List<ArchiveApi>> sources(NodeContext node, int lane) {
+    HttpClient http = node.httpClient(node.newLoop("download-" + lane));
+    return () -> {
+      Trust trust = node.trust();
+      return Stream.concat(
+              trust.group(Role.LOG, lane).reversed().stream(), trust.nodes(Role.WATCH).stream())
+          .filter(other -> !other.name().equals(node.config().name()))
+          .<ArchiveApi>map(
+              other -> new HttpArchive(http, trust.genesis(), _ -> List.of(other.url())))
+          .toList();
+    };
+  }
+
+  private static Optional<BoardAccount> account(NodeConfig config) {
+    return config
+        .trust()
+        .genesis()
+        .account(config.self().party())
+        .map(account -> new BoardAccount(account.name(), config.accountKey()));
+  }
+
+  /** Only a watch with a certificate from one of the deployment's parties can call the ledger. */
+  private static Optional<ClaimAudit> claims(NodeContext node) {
+    NodeConfig config = node.config();
+    if (!Files.exists(config.files().credentials(config.name()))) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        new ClaimAudit(node.loop(), LedgerClient.connect(node.rpc(), node.loop(), node.trust())));
+  }
+}

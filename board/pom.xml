@@ -18,8 +18,13 @@
       <artifactId>tallyway-replication</artifactId>
     </dependency>
     <dependency>
+      <groupId>org.rocksdb</groupId>
+      <artifactId>rocksdbjni</artifactId>
+    </dependency>
+    <dependency>
       <groupId>org.tallyway</groupId>
-      <artifactId>tallyway-archive</artifactId>
+      <artifactId>tallyway-testkit</artifactId>
+      <scope>test</scope>
     </dependency>
   </dependencies>
 </project>

@@ -1,5 +1,6 @@
 package org.tallyway.cli.deploy;
 
+import org.tallyway.board.BoardNode;
 import org.tallyway.log.node.LogNode;
 import org.tallyway.runtime.NodeContext;
 import org.tallyway.runtime.RunningNode;
@@ -11,7 +12,7 @@ public final class Roles {
 
   public static RunningNode start(NodeContext context) {
     return switch (context.config().role()) {
-      case BOARD -> throw new UnsupportedOperationException();
+      case BOARD -> BoardNode.start(context);
 
       case LOG -> LogNode.start(context);
 

@@ -29,9 +29,9 @@ public record BoardCall<Q, R>(String name, Duration patience, Codec<Q> request, 
     return "/v1/calls/" + name;
   }
 
-  /** The call on the peer port: for the log, and for a follower that forwards to its leader. */
+  /** The call on the peer port, where only the log may make it. */
   public RpcMethod method() {
-    return RpcMethod.of("board." + name, Role.LOG, Role.BOARD);
+    return RpcMethod.of("board." + name, Role.LOG);
   }
 
   public Codec<Asked<Q>> asked() {

@@ -1,0 +1,184 @@
+package org.tallyway.board;
+
+import static java.util.Objects.requireNonNull;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.tallyway.board.block.Block;
+import org.tallyway.board.certify.Certifier;
+import org.tallyway.board.certify.Tip;
+import org.tallyway.board.certify.Tips;
+import org.tallyway.board.lead.Intake;
+import org.tallyway.board.lead.Proposer;
+import org.tallyway.board.serve.BoardService;
+import org.tallyway.board.serve.Desk;
+import org.tallyway.board.serve.Peers;
+import org.tallyway.board.serve.Relay;
+import org.tallyway.board.serve.Submissions;
+import org.tallyway.board.state.BoardStore;
+import org.tallyway.board.state.Head;
+import org.tallyway.protocol.crypto.SigningKey;
+import org.tallyway.protocol.genesis.Genesis;
+import org.tallyway.replication.Replica;
+import org.tallyway.replication.Replication;
+import org.tallyway.runtime.Health;
+import org.tallyway.runtime.Loop;
+import org.tallyway.runtime.metrics.Metrics;
+import org.tallyway.runtime.rpc.Rpc;
+import org.tallyway.runtime.store.KeyValue;
+
+/**
+ * One board node, handed its world: it replicates blocks, certifies them, leads in turn, and
+ * serves.
+ */
+public final class BoardCore implements Replica.Listener {
+  private static final Duration VOTE_REPEAT = Duration.ofMillis(250);
+
+  /** Where the state is kept. */
+  public interface Storage {
+    /** Opens or creates the store in a machine's directory. */
+    KeyValue open(Path directory);
+
+    /** Fills an empty directory so that {@link #open} finds a copy of the store there. */
+    void export(KeyValue store, Path directory);
+  }
+
+  /**
+   * What a node is given.
+   *
+   * @param names the board's nodes, in the order of the genesis
+   * @param key this node's own, which says which of them it is
+   * @param publicLoop carries the public's items between nodes; it may be the same loop
+   * @param random must be unguessable outside tests
+   * @param workers makes a named executor for work that must stay off the loop
+   * @param demandLineBytes the heap for demands that wait on the leader, for each kind of receipt
+   */
+  public record World(
+      Genesis genesis,
+      List<String> names,
+      SigningKey key,
+      Loop loop,
+      Loop publicLoop,
+      RandomGenerator random,
+      Replication replication,
+      Rpc rpc,
+      Storage storage,
+      Function<String, Executor> workers,
+      Metrics metrics,
+      long demandLineBytes) {}
+
+  private final World world;
+  private final Tips tips;
+  private final Certifier certifier;
+  private final BoardMetrics metrics;
+  private final Replica<Boolean> replica;
+  private final Proposer proposer;
+  private final BoardService service;
+  private final Loop.Timer repeats;
+  private volatile @Nullable BoardStore store;
+
+  /** Call it on the loop. */
+  public BoardCore(World world) {
+    this.world = world;
+    Loop loop = world.loop();
+    Executor disk = world.workers().apply("disk");
+    Peers peers =
+        new Peers(
+            world.names(),
+            Certifier.partyOf(world.key(), world.genesis()),
+            world.rpc(),
+            loop,
+            world.publicLoop());
+    Intake intake = new Intake(world.genesis(), world.demandLineBytes(), world.metrics());
+    tips = new Tips(loop);
+    certifier =
+        new Certifier(
+            world.genesis(), world.key(), loop, world.metrics(), peers::broadcast, this::certified);
+    replica =
+        world
+            .replication()
+            .open(
+                directory -> {
+                  var machine =
+                      new BoardMachine(
+                          world.genesis(), world.storage(), directory, disk, this::applied);
+                  store = machine.store();
+                  return machine;
+                },
+                this);
+    proposer = new Proposer(world.genesis(), loop, world.random(), replica, tips, intake);
+    Desk desk = new Desk(loop, replica, tips, () -> store, world.workers());
+    Relay relay = new Relay(desk, replica, intake, peers, () -> loop.execute(proposer::wake));
+    service = new BoardService(desk, new Submissions(world.genesis(), desk, relay), peers);
+    metrics = new BoardMetrics(world.metrics(), world.genesis(), tips, () -> requireNonNull(store));
+    peers.onVote(certifier::receive);
+    repeats = loop.every(VOTE_REPEAT, certifier::repeatIfQuiet);
+  }
+
+  public BoardService service() {
+    return service;
+  }
+
+  public Health health() {
+    boolean ready = replica.serving() && tips.newest().filter(tips::isFresh).isPresent();
+    String detail =
+        ready
+            ? ""
+            : replica.serving()
+                ? "no recent certificate: 4 board nodes must be in touch"
+                : "catching up with the other board nodes";
+    return new Health(ready, replica.leading(), detail);
+  }
+
+  /** Hands over, persists and stops. It blocks, so not on the loop. */
+  public void close() {
+    world.loop().execute(repeats::cancel);
+    replica.close();
+  }
+
+  @Override
+  public void leadershipGained() {
+    proposer.lead(requireNonNull(store));
+  }
+
+  @Override
+  public void leadershipLost() {
+    proposer.stop();
+  }
+
+  @Override
+  public void servingChanged(boolean serving) {
+    if (serving) {
+      certifier.sign(requireNonNull(store).head());
+    } else {
+      certifier.forget();
+      tips.withdraw();
+    }
+  }
+
+  private void applied(Head head, byte[] raw) {
+    proposer.committed();
+    metrics.count(Block.parse(raw));
+    if (replica.serving()) {
+      certifier.sign(head);
+    }
+  }
+
+  /** Later, so that no waiter and no proposal runs inside the replica's call to the machine. */
+  private void certified(Tip tip) {
+    world
+        .loop()
+        .execute(
+            () -> {
+              if (replica.serving()) {
+                tips.publish(tip);
+                proposer.wake();
+              }
+            });
+  }
+}

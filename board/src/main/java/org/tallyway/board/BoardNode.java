@@ -1,0 +1,63 @@
+package org.tallyway.board;
+
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.tallyway.board.http.BoardRoutes;
+import org.tallyway.replication.Replications;
+import org.tallyway.runtime.Loop;
+import org.tallyway.runtime.NodeContext;
+import org.tallyway.runtime.RunningNode;
+import org.tallyway.runtime.config.Node;
+import org.tallyway.runtime.config.NodeConfig;
+import org.tallyway.runtime.config.Token;
+import org.tallyway.runtime.store.KeyValue;
+import org.tallyway.runtime.store.RocksKeyValue;
+
+/** Runs a {@link BoardCore} on real disks, sockets and threads. */
+public final class BoardNode {
+  /** The state in RocksDB. */
+  public static final BoardCore.Storage ON_DISK =
+      new BoardCore.Storage() {
+        @Override
+        public KeyValue open(Path directory) {
+          return RocksKeyValue.open(directory.resolve("board"));
+        }
+
+        @Override
+        public void export(KeyValue store, Path directory) {
+          store.checkpoint(directory.resolve("board"));
+        }
+      };
+
+  private BoardNode() {}
+
+  public static RunningNode start(NodeContext context) {
+    NodeConfig config = context.config();
+    Loop loop = context.loop();
+    // Public connections get a loop of their own, so that a flood cannot delay a block.
+    Loop publicLoop = context.newLoop("public");
+    var world =
+        new BoardCore.World(
+            config.trust().genesis(),
+            config.members().stream().map(Node::name).toList(),
+            config.nodeKey(),
+            loop,
+            publicLoop,
+            new SecureRandom(),
+            Replications.forNode(context, loop),
+            context.rpc(),
+            ON_DISK,
+            context::newWorker,
+            context.metrics(),
+            config.limit("waiting_demand_bytes", Runtime.getRuntime().maxMemory() / 8));
+    BoardCore core = CompletableFuture.supplyAsync(() -> new BoardCore(world), loop).join();
+    context.serveHttp(
+        Token.ADMIN,
+        core::health,
+        new BoardRoutes(core.service(), world.genesis())::addTo,
+        List.of(publicLoop));
+    return core::close;
+  }
+}

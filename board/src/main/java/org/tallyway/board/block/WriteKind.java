@@ -1,0 +1,20 @@
+package org.tallyway.board.block;
+
+import java.util.Locale;
+
+/** What a block's items are. A block holds items of one kind. */
+public enum WriteKind {
+  EMPTY,
+  /** Seals and reservations. */
+  WINDOWS,
+  /** The operator's account orders: bonds and keys. */
+  ORDERS,
+  EVIDENCE,
+  ANSWERS,
+  DEMANDS;
+
+  /** The name used in JSON and metrics. */
+  public String code() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+}

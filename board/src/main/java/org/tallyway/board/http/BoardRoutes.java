@@ -1,0 +1,188 @@
+package org.tallyway.board.http;
+
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.Supplier;
+import org.tallyway.board.serve.BoardService;
+import org.tallyway.board.serve.Desk;
+import org.tallyway.board.serve.Priority;
+import org.tallyway.board.serve.Visit;
+import org.tallyway.client.board.Certified;
+import org.tallyway.client.board.Progress;
+import org.tallyway.protocol.genesis.Genesis;
+import org.tallyway.protocol.wire.InvalidException;
+import org.tallyway.runtime.http.Exchange;
+import org.tallyway.runtime.http.ListRequest;
+import org.tallyway.runtime.http.Problem;
+import org.tallyway.runtime.http.Response;
+import org.tallyway.runtime.http.Routes;
+import org.tallyway.runtime.json.Json;
+import org.tallyway.runtime.json.JsonException;
+import org.tallyway.runtime.json.JsonValue;
+
+/** The routes of the public port. None of a handler's work is done on the connection's loop. */
+public final class BoardRoutes {
+  private final BoardService service;
+  private final Desk desk;
+  private final Genesis genesis;
+
+  public BoardRoutes(BoardService service, Genesis genesis) {
+    this.service = service;
+    this.desk = service.desk();
+    this.genesis = genesis;
+  }
+
+  public void addTo(Routes routes) {
+    get(
+        routes,
+        "/v1/status",
+        Priority.STATUS,
+        (visit, _) -> out -> StatusJson.status(out, visit.tip(), genesis));
+    get(
+        routes,
+        "/v1/funds",
+        Priority.STATUS,
+        (visit, _) ->
+            out -> StatusJson.funds(out, visit.status(), visit.tip().head().funds(), genesis));
+    get(routes, "/v1/windows/{lane}/{window}", Priority.STATUS, RecordsJson::window);
+    get(routes, "/v1/convictions", Priority.PAGES, RecordsJson::convictions);
+    get(routes, "/v1/demands", Priority.PAGES, RecordsJson::openDemands);
+    get(routes, "/v1/blocks", Priority.PAGES, RecordsJson::blocks);
+    post(
+        routes,
+        "/v1/demands",
+        DemandJson.FORM,
+        (visit, request) -> service.submissions().demand(visit, request.items()));
+    post(
+        routes,
+        "/v1/evidence",
+        EvidenceJson.FORM,
+        (visit, request) ->
+            service.submissions().report(visit, EvidenceJson.reports(request, genesis)));
+    for (BoardService.Endpoint<?, ?> endpoint : service.endpoints()) {
+      endpoint
+          .publicPriority()
+          .ifPresent(
+              priority ->
+                  routes.post(
+                      endpoint.call().path(),
+                      Routes.Access.PUBLIC,
+                      exchange ->
+                          respond(
+                              exchange,
+                              service.handle(
+                                  endpoint,
+                                  priority.apply(exchange.body().length),
+                                  exchange.body()),
+                              "application/octet-stream")));
+    }
+  }
+
+  private void get(
+      Routes routes,
+      String path,
+      Priority priority,
+      BiFunction<Visit, Exchange, Json.Fields> page) {
+    routes.get(
+        path,
+        Routes.Access.PUBLIC,
+        exchange ->
+            json(
+                exchange,
+                priority,
+                () ->
+                    visit(exchange, priority)
+                        .thenApply(
+                            visit -> certified(visit.certify(page.apply(visit, exchange))))));
+  }
+
+  private <T> void post(
+      Routes routes,
+      String path,
+      ListRequest.Form<T, Progress> form,
+      BiFunction<Visit, ListRequest<T, Progress>, CompletableFuture<Certified<List<Progress>>>>
+          submit) {
+    routes.post(
+        path,
+        Routes.Access.PUBLIC,
+        exchange -> {
+          Priority priority = Priority.bySize(exchange.body().length);
+          json(
+              exchange,
+              priority,
+              () -> {
+                List<Optional<Progress>> refusals = new ArrayList<>();
+                ListRequest<T, Progress> request = form.read(exchange);
+                Json.readRequest(
+                    exchange.body(),
+                    form.field(),
+                    form.options(),
+                    item -> refusals.add(refusal(form, item)));
+                return visit(exchange, priority)
+                    .thenCompose(visit -> submit.apply(visit, request))
+                    .thenApply(
+                        results ->
+                            certified(
+                                new Certified<Json.Fields>(
+                                    results.certificate(),
+                                    out ->
+                                        Json.writeList(
+                                            out,
+                                            ListRequest.RESULTS,
+                                            merged(refusals, results.value()),
+                                            form.writer()))));
+              });
+        });
+  }
+
+  private static <T> Optional<Progress> refusal(
+      ListRequest.Form<T, Progress> form, JsonValue item) {
+    try {
+      var _ = form.reader().apply(item.sound());
+      return Optional.empty();
+    } catch (JsonException | InvalidException | IllegalArgumentException invalid) {
+      return Optional.of(new Progress.Refused(String.valueOf(invalid.getMessage())));
+    }
+  }
+
+  private static List<Progress> merged(List<Optional<Progress>> refusals, List<Progress> results) {
+    Iterator<Progress> next = results.iterator();
+    return refusals.stream().map(refusal -> refusal.orElseGet(next::next)).toList();
+  }
+
+  private CompletableFuture<Visit> visit(Exchange exchange, Priority priority) {
+    String local = exchange.parameter("local");
+    if (local != null && !local.equals("0") && !local.equals("1")) {
+      throw Problem.badRequest("'local' must be 0 or 1.");
+    }
+    return "1".equals(local) ? desk.local(priority) : desk.current(priority);
+  }
+
+  private void json(
+      Exchange exchange, Priority priority, Supplier<CompletableFuture<byte[]>> work) {
+    respond(exchange, desk.take(priority, exchange.body().length, work), "application/json");
+  }
+
+  private static byte[] certified(Certified<Json.Fields> page) {
+    return Json.object(
+        out -> {
+          page.value().write(out);
+          out.writeBinaryField("certificate", page.certificate().toBytes());
+        });
+  }
+
+  private static void respond(
+      Exchange exchange, CompletableFuture<byte[]> body, String contentType) {
+    body.whenComplete(
+        (bytes, failure) ->
+            exchange.respond(
+                failure instanceof Problem problem
+                    ? problem.response()
+                    : Response.of(200, contentType, bytes)
+                        .withHeader("cache-control", "no-store")));
+  }
+}

@@ -1,0 +1,90 @@
+package org.tallyway.board.lead;
+
+import static java.util.Objects.requireNonNull;
+import static org.tallyway.protocol.wire.InvalidException.require;
+
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import org.tallyway.board.block.WriteKind;
+import org.tallyway.board.rules.Execution;
+import org.tallyway.board.rules.Ruling;
+import org.tallyway.board.state.BoardStore;
+import org.tallyway.client.board.Progress;
+import org.tallyway.protocol.genesis.Genesis;
+import org.tallyway.protocol.wire.Bytes;
+import org.tallyway.protocol.wire.InvalidException;
+import org.tallyway.runtime.metrics.Metrics;
+
+/**
+ * The leader's door. It judges items on the caller's thread, against the newest committed state, so
+ * that forgeries cost the loop nothing and only valid items wait.
+ */
+public final class Intake {
+  private static final long OPERATOR_ROOM_BYTES = 1 << 20;
+  private static final long EVIDENCE_ROOM_BYTES = 16 << 20;
+
+  /**
+   * Holds the answers to a whole default allowance of demands, so the log's are never turned away.
+   */
+  private static final long ANSWER_ROOM_BYTES = 32 << 20;
+
+  private final Genesis genesis;
+  private final Map<WriteKind, WaitingRoom> rooms = new EnumMap<>(WriteKind.class);
+
+  /** {@code demandLineBytes} bounds the heap of the demands that wait with each kind of receipt. */
+  public Intake(Genesis genesis, long demandLineBytes, Metrics metrics) {
+    this.genesis = genesis;
+    rooms.put(WriteKind.WINDOWS, new WaitingRoom(OPERATOR_ROOM_BYTES));
+    rooms.put(WriteKind.ORDERS, new WaitingRoom(OPERATOR_ROOM_BYTES));
+    rooms.put(WriteKind.EVIDENCE, new WaitingRoom(EVIDENCE_ROOM_BYTES));
+    rooms.put(WriteKind.ANSWERS, new WaitingRoom(ANSWER_ROOM_BYTES));
+    rooms.put(WriteKind.DEMANDS, new WaitingRoom(demandLineBytes));
+    rooms.forEach(
+        (kind, room) ->
+            metrics.gauge(
+                "tallyway_board_waiting_items",
+                "Items that wait for a block on the leader.",
+                room::size,
+                "kind",
+                kind.code()));
+  }
+
+  /**
+   * Each item is queued, refused or turned away. One that the board has already counts as queued.
+   */
+  public List<Progress> admit(BoardStore store, WriteKind kind, List<Bytes> items) {
+    require(kind != WriteKind.EMPTY, "an empty block has no items");
+    Execution trial = Execution.trial(store, 0, genesis);
+    return items.stream().map(item -> admit(trial, kind, item)).toList();
+  }
+
+  private Progress admit(Execution trial, WriteKind kind, Bytes item) {
+    WaitingRoom room = room(kind);
+    try {
+      Ticket ticket = Ticket.of(kind, item);
+      // Seals and reservations build on each other, so even one that waits must count in the trial.
+      boolean chained = kind == WriteKind.WINDOWS;
+      WaitingRoom.Space space = room.spaceFor(ticket);
+      if ((space == WaitingRoom.Space.FREE || chained)
+          && trial.check(kind, item) instanceof Ruling.Accepted(Runnable effect)) {
+        if (chained) {
+          effect.run();
+        }
+        space = room.add(ticket);
+      }
+      return space == WaitingRoom.Space.FULL ? new Progress.Overloaded() : new Progress.Queued();
+    } catch (InvalidException invalid) {
+      return new Progress.Refused(invalid.getMessage());
+    }
+  }
+
+  WaitingRoom room(WriteKind kind) {
+    return requireNonNull(rooms.get(kind));
+  }
+
+  /** Senders repeat their items until they are certified, so a new leader needs none of these. */
+  void clear() {
+    rooms.values().forEach(WaitingRoom::clear);
+  }
+}

@@ -1,0 +1,134 @@
+package org.tallyway.board.lead;
+
+import java.time.Duration;
+import java.util.Optional;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.tallyway.board.block.Block;
+import org.tallyway.board.certify.Tips;
+import org.tallyway.board.state.BoardStore;
+import org.tallyway.board.state.MissingRecordException;
+import org.tallyway.protocol.board.Status;
+import org.tallyway.protocol.crypto.Hash;
+import org.tallyway.protocol.genesis.Genesis;
+import org.tallyway.protocol.wire.Decoder;
+import org.tallyway.replication.Replica;
+import org.tallyway.runtime.Loop;
+import org.tallyway.runtime.store.DamagedException;
+
+/** While this node leads, makes blocks: one at a time, as fast as the limit allows. On the loop. */
+public final class Proposer {
+  private static final int IDLE_GAP_MS = 250;
+
+  /** Board time may not run further ahead of the certificates, or a deadline could pass unseen. */
+  private static final int MAX_UNCERTIFIED_MS = 2000;
+
+  private final Loop loop;
+  private final RandomGenerator random;
+  private final Replica<Boolean> replica;
+  private final Tips tips;
+  private final Intake intake;
+  private final Bundler bundler;
+  private final Pacer pacer = new Pacer();
+  private @Nullable BoardStore store;
+  private Loop.@Nullable Timer timer;
+  private boolean inFlight;
+
+  public Proposer(
+      Genesis genesis,
+      Loop loop,
+      RandomGenerator random,
+      Replica<Boolean> replica,
+      Tips tips,
+      Intake intake) {
+    this.loop = loop;
+    this.random = random;
+    this.replica = replica;
+    this.tips = tips;
+    this.intake = intake;
+    this.bundler = new Bundler(genesis, intake);
+  }
+
+  /** Starts proposing on top of a store that holds everything committed so far. */
+  public void lead(BoardStore current) {
+    store = current;
+    pacer.tookOver(loop.nanoTime());
+    wake();
+  }
+
+  public void stop() {
+    store = null;
+    intake.clear();
+  }
+
+  /** Call for every block that this node applies, whoever proposed it. */
+  public void committed() {
+    pacer.committed(loop.nanoTime());
+  }
+
+  /** Call when an item or a certificate has arrived. */
+  public void wake() {
+    if (timer != null) {
+      timer.cancel();
+    }
+    if (store == null || inFlight) {
+      return;
+    }
+    try {
+      step(store);
+    } catch (DamagedException | MissingRecordException damage) {
+      stop();
+      replica.reportDamage(String.valueOf(damage.getMessage()));
+    }
+  }
+
+  private void step(BoardStore current) {
+    long now = loop.nanoTime();
+    if (!hasPassed(Block.MIN_GAP_MS, now)) {
+      return;
+    }
+    Status last = current.head().status();
+    long gapMs = pacer.gapMs(now);
+    if (tips.newest()
+        .filter(tip -> last.timeMs() + gapMs - tip.status().timeMs() <= MAX_UNCERTIFIED_MS)
+        .isEmpty()) {
+      return;
+    }
+    Optional<Bundler.Bundle> work = bundler.next(current, gapMs);
+    if (work.isPresent() || hasPassed(IDLE_GAP_MS, now)) {
+      Bundler.Bundle bundle = work.orElse(Bundler.Bundle.EMPTY);
+      pacer.proposed(now);
+      submit(
+          new Block(
+              last.height() + 1,
+              last.blockHash(),
+              last.timeMs() + gapMs,
+              Math.clamp(loop.utcMillis(), 0, Decoder.MAX_NUMBER),
+              Hash.random(random),
+              bundle.kind(),
+              bundle.count(),
+              bundle.packed()));
+    }
+  }
+
+  /** Whether a block may follow at that gap now. If not, arranges to wake when one may. */
+  private boolean hasPassed(int gapMs, long nowNanos) {
+    Duration left = pacer.untilNext(gapMs, nowNanos);
+    if (left.isPositive()) {
+      timer = loop.schedule(left, this::wake);
+    }
+    return !left.isPositive();
+  }
+
+  private void submit(Block block) {
+    inFlight = true;
+    replica
+        .submit(block.toBytes())
+        .thenRunAsync(
+            () -> {
+              inFlight = false;
+              wake();
+            },
+            loop);
+  }
+}

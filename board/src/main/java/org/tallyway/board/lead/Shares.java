@@ -1,0 +1,58 @@
+package org.tallyway.board.lead;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import org.tallyway.board.block.Block;
+import org.tallyway.board.block.WriteKind;
+
+/**
+ * Divides the writes between those who want one. Each gets at least its share, and what one leaves
+ * unused goes to the others. An idle claimant saves nothing up, but is served promptly.
+ */
+final class Shares {
+  /** A guaranteed part of every 20 writes. */
+  enum Share {
+    WINDOWS(4, WriteKind.WINDOWS),
+    EVIDENCE_AND_BONDS(1, WriteKind.ORDERS, WriteKind.EVIDENCE),
+    ANSWERS(10, WriteKind.ANSWERS),
+    DEMANDS(5, WriteKind.DEMANDS);
+
+    private final int stride;
+
+    @SuppressWarnings("ImmutableEnumChecker") // An unmodifiable list.
+    private final List<WriteKind> kinds;
+
+    Share(int writes, WriteKind... kinds) {
+      this.stride = Block.MAX_PER_SECOND / writes;
+      this.kinds = List.of(kinds);
+    }
+  }
+
+  /** When each share's next turn falls, on a clock that advances as turns are taken. */
+  private final long[] due = new long[Share.values().length];
+
+  private long now;
+
+  /** Takes the next turn among the kinds that want one. */
+  Optional<WriteKind> take(Predicate<WriteKind> wants) {
+    Share first = null;
+    WriteKind chosen = null;
+    for (Share share : Share.values()) {
+      Optional<WriteKind> kind = share.kinds.stream().filter(wants).findFirst();
+      if (kind.isPresent() && (first == null || turn(share) < turn(first))) {
+        first = share;
+        chosen = kind.get();
+      }
+    }
+    if (first != null) {
+      now = turn(first);
+      due[first.ordinal()] = now + first.stride;
+    }
+    return Optional.ofNullable(chosen);
+  }
+
+  private long turn(Share share) {
+    return Math.max(now, due[share.ordinal()]);
+  }
+}

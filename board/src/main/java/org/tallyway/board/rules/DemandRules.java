@@ -1,0 +1,94 @@
+package org.tallyway.board.rules;
+
+import static org.tallyway.protocol.wire.InvalidException.require;
+
+import java.util.Optional;
+import org.tallyway.board.state.BoardState;
+import org.tallyway.board.state.Docket;
+import org.tallyway.client.board.DemandAnswer;
+import org.tallyway.protocol.crypto.Hash;
+import org.tallyway.protocol.demand.Admission;
+import org.tallyway.protocol.demand.Answer;
+import org.tallyway.protocol.demand.Demand;
+import org.tallyway.protocol.demand.Filing;
+import org.tallyway.protocol.demand.OpenDemand;
+import org.tallyway.protocol.evidence.Evidence;
+import org.tallyway.protocol.evidence.Judge;
+import org.tallyway.protocol.genesis.Genesis;
+import org.tallyway.protocol.receipt.PublicPart;
+import org.tallyway.protocol.wire.InvalidException;
+
+/** Filing demands and taking their answers. */
+record DemandRules(BoardState state, Genesis genesis, Allowance allowance, EvidenceRules evidence) {
+
+  /** The verdict ignores the allowance, which decides only when a valid filing may take effect. */
+  Ruling check(Filing filing) {
+    Demand demand = filing.demand();
+    Hash id = demand.id();
+    if (state.dockets().find(id).isPresent()) {
+      return Ruling.REPEATED;
+    }
+    Admission.check(filing, state, genesis);
+    return new Ruling.Accepted(
+        () -> {
+          allowance.claim(demand);
+          long sealedWindows = state.lane(demand.lane()).sealedWindows();
+          state
+              .dockets()
+              .file(
+                  id,
+                  OpenDemand.confirmed(
+                      demand,
+                      state.bondNumber(),
+                      sealedWindows,
+                      state.timeMs(),
+                      state.height(),
+                      genesis.timing()),
+                  state.timeMs());
+          if (demand instanceof Demand.Inclusion(PublicPart part)) {
+            Judge.provenByReceipt(part, state.window(part.lane(), part.window()))
+                .ifPresent(proven -> evidence.convictThrough(id, proven));
+          }
+        });
+  }
+
+  Ruling check(DemandAnswer given) {
+    Hash id = given.demandId();
+    Answer answer = given.answer();
+    Docket docket =
+        state.dockets().find(id).orElseThrow(() -> new InvalidException("there is no such demand"));
+    if (!docket.isOpen()) {
+      return Ruling.REPEATED;
+    }
+    OpenDemand open = docket.demand();
+    require(
+        holdsNoMoreThanAsked(answer, open.demand()),
+        "the answer holds more than the demand asks for");
+    answer.check(state.sealed(answer.lane(), answer.window()));
+    require(answer.answers(open), "that is not the answer to this demand");
+    return new Ruling.Accepted(
+        () -> {
+          if (open.isOverdue(state.timeMs(), state.height())) {
+            evidence.convictThrough(id, new Evidence.MissedDemand(id));
+          }
+          if (open.demand() instanceof Demand.Inclusion(PublicPart part)
+              && answer instanceof Answer.Leaves leaves
+              && !leaves.proof().only().leaf().equals(part.leafBytes())) {
+            evidence.convictThrough(
+                id, new Evidence.ReceiptContradictsSeal(part, Optional.of(leaves.proof())));
+          }
+          state.dockets().answer(id, answer, state.timeMs());
+          allowance.release(open.demand());
+        });
+  }
+
+  /** Anyone may answer, so a padded answer could otherwise use up the space that the log needs. */
+  private static boolean holdsNoMoreThanAsked(Answer answer, Demand demand) {
+    int asked = demand instanceof Demand.Range range ? range.count() : 1;
+    return switch (answer) {
+      case Answer.Leaves leaves -> leaves.proof().leaves().size() <= asked;
+      case Answer.Entries entries -> entries.proof().leaves().size() <= asked;
+      case Answer.Count _ -> true;
+    };
+  }
+}

@@ -1,0 +1,61 @@
+package org.tallyway.board.rules;
+
+import static org.tallyway.protocol.wire.InvalidException.require;
+
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.tallyway.board.state.BoardState;
+import org.tallyway.board.state.Treasury;
+import org.tallyway.client.board.Funds;
+import org.tallyway.client.board.Report;
+import org.tallyway.protocol.crypto.Hash;
+import org.tallyway.protocol.evidence.Conviction;
+import org.tallyway.protocol.evidence.Evidence;
+import org.tallyway.protocol.genesis.Genesis;
+
+/** What a conviction costs. Whether there is one is for the {@link Judge} to say. */
+record EvidenceRules(BoardState state, Genesis genesis) {
+
+  Ruling check(Report report) {
+    if (report.reporter() != null) {
+      require(
+          genesis.account(report.reporter()).isPresent(),
+          "the reporter has no account on the board");
+    }
+    if (state.convictionOf(report.evidence().caseId()).isPresent()) {
+      return Ruling.REPEATED;
+    }
+    Conviction conviction = judge(report.evidence());
+    return new Ruling.Accepted(() -> sentence(conviction, report.reporter()));
+  }
+
+  /** Convicts on evidence that a demand brought to light, and closes the demand with it. */
+  void convictThrough(Hash demandId, Evidence evidence) {
+    state
+        .dockets()
+        .convict(
+            demandId,
+            state.convictionOf(evidence.caseId()).orElseGet(() -> sentence(judge(evidence), null)));
+  }
+
+  private Conviction judge(Evidence evidence) {
+    return Conviction.of(evidence, state, state.now().utcMs(), genesis);
+  }
+
+  /**
+   * A charge on a bond that is gone takes nothing, but is recorded, so each victim has a
+   * certificate.
+   */
+  private long sentence(Conviction conviction, @Nullable String reporter) {
+    Treasury treasury = state.treasury();
+    long forfeited = conviction.charge().bond() == treasury.bondNumber() ? treasury.bond() : 0;
+    if (forfeited > 0) {
+      treasury.forfeit(Optional.ofNullable(reporter).map(name -> Funds.position(name, genesis)));
+    }
+    long index = state.record(conviction.forfeiting(forfeited, reporter));
+    if (conviction.evidence() instanceof Evidence.MissedDemand(Hash demandId)) {
+      state.dockets().convict(demandId, index);
+    }
+    return index;
+  }
+}

@@ -1,0 +1,98 @@
+package org.tallyway.board.serve;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.IntFunction;
+import org.tallyway.client.board.Certified;
+import org.tallyway.client.board.wire.BoardCall;
+import org.tallyway.client.board.wire.BoardCalls;
+
+/** The binary calls, as the peer port and the public port both serve them. Any thread may call. */
+public final class BoardService {
+  /**
+   * A call and its handler.
+   *
+   * @param publicPriority by the request's size; empty if only the log may call
+   */
+  public record Endpoint<Q, R>(
+      BoardCall<Q, R> call,
+      Optional<IntFunction<Priority>> publicPriority,
+      BiFunction<Visit, Q, CompletableFuture<Certified<R>>> handler) {}
+
+  private final Desk desk;
+  private final Submissions submissions;
+  private final List<Endpoint<?, ?>> endpoints;
+
+  public BoardService(Desk desk, Submissions submissions, Peers peers) {
+    this.desk = desk;
+    this.submissions = submissions;
+    endpoints =
+        List.of(
+            read(
+                BoardCalls.STATUS,
+                Priority.STATUS,
+                (visit, notes) -> notes ? visit.tip().checkpoints() : List.of()),
+            read(BoardCalls.FUNDS, Priority.STATUS, (visit, _) -> visit.tip().head().funds()),
+            read(
+                BoardCalls.WINDOWS,
+                Priority.PAGES,
+                (visit, page) ->
+                    visit.state().lane(page.lane()).records().page(page.from(), page.max())),
+            read(
+                BoardCalls.CONVICTIONS,
+                Priority.PAGES,
+                (visit, page) -> visit.state().convictions().page(page.from(), page.max())),
+            read(
+                BoardCalls.OPEN_DEMANDS,
+                Priority.PAGES,
+                (visit, page) ->
+                    visit.store().openDemands(page.from(), page.max(), visit.status())),
+            new Endpoint<>(BoardCalls.WRITE, Optional.empty(), submissions::write),
+            new Endpoint<>(BoardCalls.ORDER, Optional.of(Priority::bySize), submissions::order),
+            new Endpoint<>(BoardCalls.DEMAND, Optional.of(Priority::bySize), submissions::demand),
+            new Endpoint<>(BoardCalls.ANSWER, Optional.of(Priority::bySize), submissions::answer),
+            new Endpoint<>(BoardCalls.REPORT, Optional.of(Priority::bySize), submissions::report));
+    endpoints.forEach(
+        endpoint ->
+            peers.serve(
+                endpoint.call().method(), true, body -> handle(endpoint, Priority.OPERATOR, body)));
+  }
+
+  public Desk desk() {
+    return desk;
+  }
+
+  public Submissions submissions() {
+    return submissions;
+  }
+
+  public List<Endpoint<?, ?>> endpoints() {
+    return endpoints;
+  }
+
+  /** The encoded reply. The future fails only with a {@link Problem}. */
+  public <Q, R> CompletableFuture<byte[]> handle(
+      Endpoint<Q, R> endpoint, Priority priority, byte[] body) {
+    return desk.take(
+        priority,
+        body.length,
+        () -> {
+          BoardCall.Asked<Q> asked = endpoint.call().asked().parse(body);
+          return desk.recent(priority, asked.leastHeight())
+              .thenCompose(visit -> endpoint.handler().apply(visit, asked.request()))
+              .thenApply(endpoint.call().answered()::toBytes);
+        });
+  }
+
+  private static <Q, R> Endpoint<Q, R> read(
+      BoardCall<Q, R> call, Priority priority, BiFunction<Visit, Q, R> reader) {
+    return new Endpoint<>(
+        call,
+        Optional.of(_ -> priority),
+        (visit, request) -> completedFuture(visit.certify(reader.apply(visit, request))));
+  }
+}

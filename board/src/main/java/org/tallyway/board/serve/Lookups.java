@@ -1,0 +1,97 @@
+package org.tallyway.board.serve;
+
+import java.util.Arrays;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.tallyway.board.state.BoardState;
+import org.tallyway.board.state.Docket;
+import org.tallyway.client.board.Progress;
+import org.tallyway.protocol.crypto.Hash;
+import org.tallyway.protocol.demand.Admission;
+import org.tallyway.protocol.demand.Answer;
+import org.tallyway.protocol.demand.Filing;
+import org.tallyway.protocol.evidence.Conviction;
+import org.tallyway.protocol.evidence.Evidence;
+import org.tallyway.protocol.evidence.Judge;
+import org.tallyway.protocol.genesis.Genesis;
+import org.tallyway.protocol.merkle.Proven;
+import org.tallyway.protocol.wire.InvalidException;
+import org.tallyway.protocol.wire.Wire;
+
+/** How a demand or a case stands under one certificate. Empty means that it is not there yet. */
+record Lookups(BoardState state, Genesis genesis) {
+
+  Optional<Progress> demand(Filing filing, Consumer<Hash> overdue) {
+    Hash id = filing.demand().id();
+    return state
+        .dockets()
+        .find(id)
+        .filter(docket -> isCertified(docket.filed()))
+        .map(
+            docket ->
+                refusalOfVariant(
+                        filing.demand(),
+                        docket.demand().demand(),
+                        () -> Admission.check(filing, state, genesis))
+                    .or(
+                        () ->
+                            docket
+                                .conviction()
+                                .flatMap(this::conviction)
+                                .map(Progress.Convicted::new))
+                    .or(
+                        () ->
+                            docket
+                                .answer()
+                                .filter(given -> isCertified(given.notice()))
+                                .map(this::answered))
+                    .orElseGet(
+                        () -> {
+                          if (docket.demand().isOverdue(state.timeMs(), state.height())) {
+                            overdue.accept(id);
+                          }
+                          return new Progress.Open(state.dockets().notices().prove(docket.filed()));
+                        }));
+  }
+
+  Optional<Progress> evidence(Evidence evidence) {
+    return state
+        .convictionOf(evidence.caseId())
+        .flatMap(this::conviction)
+        .map(
+            proven ->
+                refusalOfVariant(
+                        evidence,
+                        proven.item().evidence(),
+                        () -> new Judge(state, genesis).judge(evidence))
+                    .orElseGet(() -> new Progress.Convicted(proven)));
+  }
+
+  /** Ids leave signatures and proofs out, so a forgery can share its id with the real thing. */
+  private static Optional<Progress> refusalOfVariant(Wire sent, Wire recorded, Runnable check) {
+    try {
+      if (!Arrays.equals(sent.toBytes(), recorded.toBytes())) {
+        check.run();
+      }
+      return Optional.empty();
+    } catch (InvalidException invalid) {
+      return Optional.of(new Progress.Refused(invalid.getMessage()));
+    }
+  }
+
+  private Progress answered(Docket.Given given) {
+    Answer answer = given.answer();
+    return new Progress.Answered(
+        answer, state.lane(answer.lane()).records().prove(answer.window()));
+  }
+
+  private Optional<Proven<Conviction>> conviction(long index) {
+    return index < state.convictions().size()
+        ? Optional.of(state.convictions().prove(index))
+        : Optional.empty();
+  }
+
+  private boolean isCertified(long notice) {
+    return notice < state.dockets().notices().size();
+  }
+}

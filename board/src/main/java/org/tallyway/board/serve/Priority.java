@@ -1,0 +1,31 @@
+package org.tallyway.board.serve;
+
+import java.util.Locale;
+
+/**
+ * Whose work a request is. Each has its own thread and its own bound, so none can crowd out
+ * another.
+ */
+public enum Priority {
+  /** The log's calls, which arrive over the peer port. */
+  OPERATOR,
+  /** Reads of the status and other single records. */
+  STATUS,
+  /** Reads of lists. */
+  PAGES,
+  /** A few items from the public, such as one worker's demand. */
+  SMALL,
+  /** Many items from the public. */
+  BULK;
+
+  private static final int SMALL_BYTES = 32 << 10;
+
+  /** For a public request that carries items. */
+  public static Priority bySize(int bodyBytes) {
+    return bodyBytes <= SMALL_BYTES ? SMALL : BULK;
+  }
+
+  public String workerName() {
+    return "serve-" + name().toLowerCase(Locale.ROOT);
+  }
+}

@@ -1,0 +1,125 @@
+package org.tallyway.board.serve;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.tallyway.board.block.WriteKind;
+import org.tallyway.board.lead.Intake;
+import org.tallyway.client.board.Progress;
+import org.tallyway.client.board.wire.Codec;
+import org.tallyway.protocol.wire.Bytes;
+import org.tallyway.protocol.wire.Decoder;
+import org.tallyway.protocol.wire.Encoder;
+import org.tallyway.protocol.wire.Wire;
+import org.tallyway.replication.Replica;
+import org.tallyway.runtime.config.Role;
+import org.tallyway.runtime.http.ListRequest;
+import org.tallyway.runtime.http.Problem;
+import org.tallyway.runtime.rpc.RpcMethod;
+import org.tallyway.runtime.rpc.RpcResult;
+
+/** Gets items to the leader's {@link Intake}, on this node or another. */
+public final class Relay {
+  private static final RpcMethod OPERATOR_OFFER = RpcMethod.of("board.offer-operator", Role.BOARD);
+  private static final RpcMethod PUBLIC_OFFER = RpcMethod.of("board.offer-public", Role.BOARD);
+  private static final Duration TIMEOUT = Duration.ofSeconds(5);
+  private static final Codec<List<Progress>> RESULTS =
+      Codec.of(Progress::decode).list(ListRequest.MAX_ITEMS);
+
+  /**
+   * {@code leastHeight} keeps a deposed leader from refusing items by an older state than the
+   * sender's.
+   */
+  private record Offer(long leastHeight, WriteKind kind, List<Bytes> items) implements Wire {
+    static Offer decode(Decoder in) {
+      return new Offer(
+          in.number(),
+          in.choice(WriteKind.values()),
+          in.list(ListRequest.MAX_ITEMS, item -> item.bytes(ListRequest.MAX_BYTES)));
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      out.number(leastHeight).choice(kind).list(items, Encoder::bytes);
+    }
+  }
+
+  private final Desk desk;
+  private final Replica<?> replica;
+  private final Intake intake;
+  private final Peers peers;
+  private final Runnable onAdmitted;
+
+  public Relay(Desk desk, Replica<?> replica, Intake intake, Peers peers, Runnable onAdmitted) {
+    this.desk = desk;
+    this.replica = replica;
+    this.intake = intake;
+    this.peers = peers;
+    this.onAdmitted = onAdmitted;
+    peers.serve(OPERATOR_OFFER, true, body -> receive(Priority.OPERATOR, body));
+    peers.serve(PUBLIC_OFFER, false, body -> receive(Priority.bySize(body.length), body));
+  }
+
+  /** One result for each item, on the visit's thread. Without a leader, all are turned away. */
+  CompletableFuture<List<Progress>> offer(Visit visit, WriteKind kind, List<? extends Wire> items) {
+    if (items.isEmpty()) {
+      return completedFuture(List.of());
+    }
+    Offer offer =
+        new Offer(
+            visit.status().height(),
+            kind,
+            items.stream().map(item -> Bytes.wrap(item.toBytes())).toList());
+    if (replica.leading()) {
+      return completedFuture(admit(visit, offer));
+    }
+    boolean urgent = visit.priority() == Priority.OPERATOR;
+    var outcome = new CompletableFuture<RpcResult>();
+    replica
+        .leader()
+        .flatMap(leader -> peers.named(leader, urgent))
+        .ifPresentOrElse(
+            leader ->
+                leader.call(
+                    urgent ? OPERATOR_OFFER : PUBLIC_OFFER,
+                    offer.toBytes(),
+                    TIMEOUT,
+                    outcome::complete),
+            () -> outcome.complete(new RpcResult.NotDone("there is no leader")));
+    return outcome.thenApplyAsync(
+        result ->
+            switch (result) {
+              case RpcResult.Reply(byte[] body) -> RESULTS.parse(body);
+              case RpcResult.NotDone _ ->
+                  Collections.nCopies(items.size(), new Progress.Overloaded());
+              case RpcResult.Unknown _ -> Collections.nCopies(items.size(), new Progress.Queued());
+            },
+        desk.worker(visit));
+  }
+
+  private CompletableFuture<byte[]> receive(Priority priority, byte[] body) {
+    return desk.take(
+        priority,
+        body.length,
+        () -> {
+          Offer offer = Decoder.parse(body, Offer::decode);
+          return desk.recent(priority, offer.leastHeight())
+              .thenApply(
+                  visit -> {
+                    if (!replica.leading()) {
+                      throw Problem.unavailable("This board node does not lead.");
+                    }
+                    return RESULTS.toBytes(admit(visit, offer));
+                  });
+        });
+  }
+
+  private List<Progress> admit(Visit visit, Offer offer) {
+    List<Progress> results = intake.admit(visit.store(), offer.kind(), offer.items());
+    onAdmitted.run();
+    return results;
+  }
+}

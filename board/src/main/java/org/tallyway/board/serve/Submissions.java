@@ -1,0 +1,163 @@
+package org.tallyway.board.serve;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.tallyway.board.block.WriteKind;
+import org.tallyway.client.board.Certified;
+import org.tallyway.client.board.DemandAnswer;
+import org.tallyway.client.board.Funds;
+import org.tallyway.client.board.Progress;
+import org.tallyway.client.board.Report;
+import org.tallyway.client.board.WindowItem;
+import org.tallyway.client.board.WindowWrite;
+import org.tallyway.protocol.board.AccountOrder;
+import org.tallyway.protocol.crypto.Hash;
+import org.tallyway.protocol.demand.Filing;
+import org.tallyway.protocol.evidence.Evidence;
+import org.tallyway.protocol.genesis.Genesis;
+import org.tallyway.protocol.genesis.Signed;
+
+/**
+ * Requests that carry items. Any node reports what it has under a certificate, and relays the rest.
+ */
+public final class Submissions {
+  /** Within a caller's patience, so that it does not send the write to a second node. */
+  private static final Duration WINDOWS_WAIT = Duration.ofMillis(600);
+
+  private static final Duration CONFIRMATION_WAIT = Duration.ofSeconds(2);
+  private static final Duration WAIT_PER_REPORT = Duration.ofMillis(2);
+
+  private final Genesis genesis;
+  private final Desk desk;
+  private final Relay relay;
+
+  public Submissions(Genesis genesis, Desk desk, Relay relay) {
+    this.genesis = genesis;
+    this.desk = desk;
+    this.relay = relay;
+  }
+
+  CompletableFuture<Certified<List<Progress>>> write(Visit visit, WindowWrite write) {
+    List<WindowItem> items = write.items();
+    return relay
+        .offer(visit, WriteKind.WINDOWS, items)
+        .thenCompose(
+            offered ->
+                settle(
+                    visit,
+                    items,
+                    offered,
+                    WINDOWS_WAIT,
+                    later -> item -> confirmedIf(item.isShownBy(later.status()))));
+  }
+
+  CompletableFuture<Certified<Progress>> order(Visit visit, Signed<AccountOrder> order) {
+    List<Hash> hash = List.of(Funds.hashOf(order.message()));
+    return relay
+        .offer(visit, WriteKind.ORDERS, List.of(order))
+        .thenCompose(
+            offered ->
+                settle(
+                    visit,
+                    hash,
+                    offered,
+                    CONFIRMATION_WAIT,
+                    later ->
+                        own -> confirmedIf(own.equals(later.tip().head().funds().lastOrder()))))
+        .thenApply(settled -> new Certified<>(settled.certificate(), settled.value().getFirst()));
+  }
+
+  CompletableFuture<Certified<List<Progress>>> answer(Visit visit, List<DemandAnswer> answers) {
+    return relay.offer(visit, WriteKind.ANSWERS, answers).thenApply(visit::certify);
+  }
+
+  public CompletableFuture<Certified<List<Progress>>> demand(Visit visit, List<Filing> filings) {
+    Lookups lookups = new Lookups(visit.state(), genesis);
+    List<Report> missed = new ArrayList<>();
+    List<Optional<Progress>> known =
+        filings.stream()
+            .map(
+                filing ->
+                    lookups.demand(
+                        filing, id -> missed.add(new Report(new Evidence.MissedDemand(id), null))))
+            .toList();
+    List<Filing> unknown =
+        IntStream.range(0, filings.size())
+            .filter(i -> known.get(i).isEmpty())
+            .mapToObj(filings::get)
+            .toList();
+    return relay
+        .offer(visit, WriteKind.EVIDENCE, missed)
+        .thenCompose(_ -> relay.offer(visit, WriteKind.DEMANDS, unknown))
+        .thenApply(
+            offered -> {
+              Iterator<Progress> next = offered.iterator();
+              return visit.certify(
+                  known.stream().map(progress -> progress.orElseGet(next::next)).toList());
+            });
+  }
+
+  public CompletableFuture<Certified<List<Progress>>> report(Visit visit, List<Report> reports) {
+    Duration wait = CONFIRMATION_WAIT.plus(WAIT_PER_REPORT.multipliedBy(reports.size()));
+    List<Evidence> evidence = reports.stream().map(Report::evidence).toList();
+    return relay
+        .offer(visit, WriteKind.EVIDENCE, reports)
+        .thenCompose(
+            offered ->
+                settle(
+                    visit,
+                    evidence,
+                    offered,
+                    wait,
+                    later -> new Lookups(later.state(), genesis)::evidence));
+  }
+
+  /** Waits for the queued items to show, and reports them all under the last certificate seen. */
+  private <T> CompletableFuture<Certified<List<Progress>>> settle(
+      Visit visit,
+      List<T> items,
+      List<Progress> offered,
+      Duration wait,
+      Function<Visit, Function<T, Optional<Progress>>> outcomes) {
+    Deque<T> awaited =
+        IntStream.range(0, items.size())
+            .filter(i -> offered.get(i) instanceof Progress.Queued)
+            .mapToObj(items::get)
+            .collect(Collectors.toCollection(ArrayDeque::new));
+    Predicate<Visit> allShown =
+        later -> {
+          Function<T, Optional<Progress>> outcome = outcomes.apply(later);
+          while (!awaited.isEmpty() && outcome.apply(awaited.element()).isPresent()) {
+            awaited.remove();
+          }
+          return awaited.isEmpty();
+        };
+    return desk.until(visit, allShown, wait)
+        .thenApply(
+            last -> {
+              Function<T, Optional<Progress>> outcome = outcomes.apply(last);
+              return last.certify(
+                  IntStream.range(0, items.size())
+                      .mapToObj(
+                          i ->
+                              offered.get(i) instanceof Progress.Queued
+                                  ? outcome.apply(items.get(i)).orElse(offered.get(i))
+                                  : offered.get(i))
+                      .toList());
+            });
+  }
+
+  private static Optional<Progress> confirmedIf(boolean shown) {
+    return shown ? Optional.of(new Progress.Confirmed()) : Optional.empty();
+  }
+}

@@ -1,0 +1,2 @@
+/** Answering calls: reading under the newest certificate, and passing items on to the leader. */
+package org.tallyway.board.serve;

@@ -1,0 +1,178 @@
+package org.tallyway.board.state;
+
+import static org.tallyway.protocol.wire.InvalidException.require;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.tallyway.client.board.Funds;
+import org.tallyway.protocol.board.KeySchedule;
+import org.tallyway.protocol.board.LaneStatus;
+import org.tallyway.protocol.board.Status;
+import org.tallyway.protocol.crypto.Hash;
+import org.tallyway.protocol.crypto.PublicKey;
+import org.tallyway.protocol.demand.BoardFacts;
+import org.tallyway.protocol.demand.Notice;
+import org.tallyway.protocol.demand.OpenDemand;
+import org.tallyway.protocol.evidence.Conviction;
+import org.tallyway.protocol.genesis.Genesis;
+import org.tallyway.protocol.window.WindowRecord;
+import org.tallyway.protocol.window.WindowState;
+import org.tallyway.protocol.wire.Decoder;
+import org.tallyway.protocol.wire.Wire;
+
+/**
+ * A working copy of the state at one head, for one thread. Changes stay in it until {@link
+ * BoardStore#commit}, so a trial run or a read simply drops it.
+ */
+public final class BoardState implements BoardFacts {
+  private static final int CONVICTIONS_LIST = Genesis.MAX_LANES;
+  private static final int NOTICES_LIST = Genesis.MAX_LANES + 1;
+
+  /** Where in the chain the state stands. */
+  public record Moment(long height, Hash blockHash, long timeMs, long utcMs) {
+    public static Moment of(Status status) {
+      return new Moment(status.height(), status.blockHash(), status.timeMs(), status.utcMs());
+    }
+  }
+
+  final Draft draft;
+  private final Moment now;
+  private final Treasury treasury;
+  private final List<Lane> lanes = new ArrayList<>();
+  private final StoredList<Conviction> convictions;
+  private final Dockets dockets;
+  private KeySchedule keys;
+
+  BoardState(Draft draft, Head head, Moment now) {
+    Status status = head.status();
+    this.draft = draft;
+    this.now = now;
+    treasury = new Treasury(head.funds());
+    keys = status.keys();
+    for (int lane = 0; lane < status.lanes().size(); lane++) {
+      LaneStatus its = status.lane(lane);
+      lanes.add(
+          new Lane(
+              its,
+              head.logs().get(lane),
+              new StoredList<>(draft, lane, its.records(), WindowRecord::decode)));
+    }
+    convictions =
+        new StoredList<>(draft, CONVICTIONS_LIST, status.convictions(), Conviction::decode);
+    dockets =
+        new Dockets(
+            draft,
+            new StoredList<>(draft, NOTICES_LIST, status.notices(), Notice::decode),
+            status.openDemands());
+  }
+
+  public Moment now() {
+    return now;
+  }
+
+  public Treasury treasury() {
+    return treasury;
+  }
+
+  public Dockets dockets() {
+    return dockets;
+  }
+
+  public StoredList<Conviction> convictions() {
+    return convictions;
+  }
+
+  public KeySchedule keys() {
+    return keys;
+  }
+
+  /** Refuses a lane that does not exist. */
+  public Lane lane(int lane) {
+    require(lane >= 0 && lane < lanes.size(), "there is no such lane");
+    return lanes.get(lane);
+  }
+
+  public boolean allSealed() {
+    return lanes.stream().allMatch(lane -> lane.openWindows() == 0);
+  }
+
+  /** The key signs for every window that is not reserved yet. */
+  public void rotate(PublicKey key) {
+    keys = keys.rotated(key, lanes.stream().map(Lane::reservedWindows).toList());
+  }
+
+  /** The index of the case's conviction. It may be later than this state's head. */
+  public Optional<Long> convictionOf(Hash caseId) {
+    return draft.find(Table.CASES.key(caseId), Decoder::number);
+  }
+
+  /** Returns the conviction's index. */
+  public long record(Conviction conviction) {
+    long index = convictions.append(conviction);
+    Wire place = out -> out.number(index);
+    draft.put(Table.CASES.key(conviction.evidence().caseId()), place.toBytes());
+    return index;
+  }
+
+  public void keepBlock(byte[] raw) {
+    draft.put(Table.BLOCKS.key(now.height()), raw);
+  }
+
+  /** Returns the block's size. */
+  public int dropBlock(long height) {
+    int bytes =
+        draft.find(Table.BLOCKS.key(height)).orElseThrow(MissingRecordException::new).length;
+    draft.delete(Table.BLOCKS.key(height));
+    return bytes;
+  }
+
+  /** The head that describes this state. */
+  public Head head(long claimedBytes, Head.Kept kept) {
+    Funds funds = treasury.funds();
+    Status status =
+        new Status(
+            now.height(),
+            now.blockHash(),
+            now.timeMs(),
+            now.utcMs(),
+            treasury.standing(),
+            funds.bondNumber(),
+            funds.bond(),
+            funds.hash(),
+            keys,
+            lanes.stream().map(Lane::status).toList(),
+            convictions.head(),
+            dockets.notices().head(),
+            dockets.open());
+    return new Head(status, funds, lanes.stream().map(Lane::log).toList(), claimedBytes, kept);
+  }
+
+  @Override
+  public long timeMs() {
+    return now.timeMs();
+  }
+
+  @Override
+  public long height() {
+    return now.height();
+  }
+
+  @Override
+  public long bondNumber() {
+    return treasury.bondNumber();
+  }
+
+  @Override
+  public WindowState window(int lane, long window) {
+    require(window >= 0, "there is no such window");
+    return lane(lane)
+        .window(window)
+        .orElseGet(() -> new WindowState.Unreserved(lane, window, keys.keyFor(lane, window)));
+  }
+
+  @Override
+  public Optional<OpenDemand> openDemand(Hash id) {
+    return dockets.find(id).filter(Docket::isOpen).map(Docket::demand);
+  }
+}

@@ -13,6 +13,7 @@ import java.util.function.Supplier;
 import org.tallyway.archive.counts.CountsJournal;
 import org.tallyway.archive.counts.CountsMap;
 import org.tallyway.archive.counts.Tally;
+import org.tallyway.archive.store.Scrubber;
 import org.tallyway.archive.store.SegmentedFile;
 import org.tallyway.archive.store.Stored;
 import org.tallyway.archive.window.Misnumbered;
@@ -68,6 +69,7 @@ public final class Archive implements AutoCloseable {
   private final Ordinals ordinals;
   private final WindowWriter writer;
   private final List<Stored> stored;
+  private final Scrubber scrubber;
   private final ReadWriteLock inUse = new ReentrantReadWriteLock();
   private boolean closed;
   private CompletableFuture<?> sealing = CompletableFuture.completedFuture(null);
@@ -83,6 +85,7 @@ public final class Archive implements AutoCloseable {
     journal = new CountsJournal(directory, SegmentedFile.SMALL_SEGMENT_BYTES, manifest.counts());
     mirror = new Mirror(lane, directory, manifest.mirror());
     stored = List.of(windows, journal, mirror);
+    scrubber = new Scrubber(Stored.filesOf(List.of(mirror, windows)));
     long sealed = windows.sealedWindows();
     counts = new CountsMap(journal, sealed);
     if (sealed > 0 && !counts.root().equals(windows.sealed(sealed - 1).countsRoot())) {
@@ -260,6 +263,14 @@ public final class Archive implements AutoCloseable {
                 .certified()
                 .map(certified -> new Prover(lane, certified, mirror, windows, counts, byOrdinal))
                 .flatMap(request));
+  }
+
+  /**
+   * Checks about this many more bytes of history, and returns whether that ended a pass over all of
+   * it. For one thread at a time; it may race with {@link #close}.
+   */
+  public boolean scrub(long bytes) {
+    return whileOpen(() -> Optional.of(scrubber.check(bytes))).orElse(true);
   }
 
   /** Releases the files without persisting. No seal, persist or export may be running. */

@@ -1,5 +1,6 @@
 package org.tallyway.archive.counts;
 
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntConsumer;
 import org.tallyway.protocol.counts.CountsTree;
 
@@ -9,11 +10,14 @@ import org.tallyway.protocol.counts.CountsTree;
  * that gains a row is replaced whole.
  */
 final class Buckets {
+  /** Equal runs of buckets, each small enough to stay in a processor's cache while it is loaded. */
+  static final int PARTS = 256;
+
   private final SparseArray buckets = new SparseArray(CountsTree.BUCKETS);
-  private volatile long subjects;
+  private final AtomicLong subjects = new AtomicLong();
 
   long subjects() {
-    return subjects;
+    return subjects.get();
   }
 
   long[] get(int bucket) {
@@ -32,19 +36,41 @@ final class Buckets {
    * @param changed told of each bucket, in order, once it holds its new rows
    */
   void swap(long[] sorted, IntConsumer changed) {
-    long added = 0;
-    for (int from = 0, to = 0; from < sorted.length; from = to) {
-      int bucket = Rows.bucket(sorted, from);
-      while (to < sorted.length && Rows.bucket(sorted, to) == bucket) {
-        to += Rows.LONGS;
-      }
-      added += swap(bucket, sorted, from, to);
-      changed.accept(bucket);
-    }
-    subjects = subjects() + added;
+    swapBetween(sorted, 0, sorted.length, changed);
   }
 
-  private int swap(int bucket, long[] sorted, int from, int to) {
+  /** As {@link #swap} for the rows of one part alone. Parts may be set on different threads. */
+  void setPart(long[] sorted, int part) {
+    swapBetween(sorted, startOfPart(sorted, part), startOfPart(sorted, part + 1), _ -> {});
+  }
+
+  private static int startOfPart(long[] sorted, int part) {
+    int low = 0;
+    for (int high = sorted.length / Rows.LONGS; low < high; ) {
+      int middle = (low + high) >>> 1;
+      if (Rows.bucket(sorted, middle * Rows.LONGS) < part * (CountsTree.BUCKETS / PARTS)) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low * Rows.LONGS;
+  }
+
+  private void swapBetween(long[] sorted, int start, int end, IntConsumer changed) {
+    long added = 0;
+    for (int from = start, to = start; from < end; from = to) {
+      int bucket = Rows.bucket(sorted, from);
+      while (to < end && Rows.bucket(sorted, to) == bucket) {
+        to += Rows.LONGS;
+      }
+      added += swapInBucket(bucket, sorted, from, to);
+      changed.accept(bucket);
+    }
+    subjects.addAndGet(added);
+  }
+
+  private int swapInBucket(int bucket, long[] sorted, int from, int to) {
     long[] old = buckets.get(bucket);
     int added = 0;
     for (int at = from; at < to; at += Rows.LONGS) {

@@ -1,8 +1,10 @@
 package org.tallyway.archive.counts;
 
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.tallyway.archive.store.SegmentedFile;
 import org.tallyway.archive.store.Stored;
 import org.tallyway.protocol.counts.CountsTree;
@@ -39,6 +41,7 @@ public final class CountsJournal implements Stored {
   }
 
   private static final int RECORD_LONGS = 4096 * Rows.LONGS;
+  private static final long REPLAY_BATCH_BYTES = 64 << 20;
   private static final int SWEPT_ROWS_PER_CHANGE = 2;
 
   /** A journal this much longer than the map is left alone: a sweep would gain too little. */
@@ -72,12 +75,23 @@ public final class CountsJournal implements Stored {
   }
 
   void replay(Buckets buckets) {
+    var batch = new ArrayList<long[]>();
+    long batchStart = replayFrom;
     for (long position = replayFrom; position < file.size(); ) {
       byte[] record = file.read(position);
       position += SegmentedFile.span(record.length);
       long[] rows = new long[record.length / Long.BYTES];
       ByteBuffer.wrap(record).asLongBuffer().get(rows);
-      buckets.swap(rows, _ -> {});
+      batch.add(rows);
+      boolean full = position - batchStart >= REPLAY_BATCH_BYTES;
+      if (full || position == file.size()) {
+        IntStream parts = IntStream.range(0, Buckets.PARTS);
+        // The parts share nothing, so the result is the same on any number of threads.
+        (full ? parts.parallel() : parts)
+            .forEach(part -> batch.forEach(sorted -> buckets.setPart(sorted, part)));
+        batch.clear();
+        batchStart = position;
+      }
     }
   }
 

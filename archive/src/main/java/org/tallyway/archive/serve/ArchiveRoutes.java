@@ -24,6 +24,7 @@ import org.tallyway.protocol.window.Windows;
 import org.tallyway.protocol.wire.Bytes;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.Wire;
+import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.NodeContext;
 import org.tallyway.runtime.config.Node;
 import org.tallyway.runtime.config.Role;
@@ -52,8 +53,9 @@ public final class ArchiveRoutes {
   }
 
   /**
-   * The routes of a log node or a watch, with reader threads of their own. A log node forwards what
-   * it does not hold to the lane's other nodes. A watch answers only from its own copy.
+   * The routes of a log node or a watch, with reader threads of their own, which also scrub the
+   * files. A log node forwards what it does not hold to the lane's other nodes. A watch answers
+   * only from its own copy.
    *
    * @see Shelf#Shelf
    */
@@ -69,9 +71,11 @@ public final class ArchiveRoutes {
                 .filter(other -> self.role() == Role.LOG && !other.name().equals(self.name()))
                 .map(Node::url)
                 .toList();
-    return new ArchiveRoutes(
-        new Shelf(node.trust().lanes(), archives, node.newWorkers("proofs", threads), onDamage),
-        new Forwarder(node.httpClient(node.newLoop("proofs-forward")), others));
+    var shelf =
+        new Shelf(node.trust().lanes(), archives, node.newWorkers("proofs", threads), onDamage);
+    Loop loop = node.newLoop("proofs-relay");
+    new Scrub(loop, shelf).start();
+    return new ArchiveRoutes(shelf, new Forwarder(node.httpClient(loop), others));
   }
 
   public void addTo(Routes routes) {

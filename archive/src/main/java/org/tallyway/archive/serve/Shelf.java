@@ -49,6 +49,10 @@ public final class Shelf {
     return (int) number;
   }
 
+  int lanes() {
+    return lanes;
+  }
+
   Executor readers() {
     return readers;
   }
@@ -76,8 +80,12 @@ public final class Shelf {
 
   /** Empty if the lane is not here, cannot give this now, or turns out to be damaged. */
   <T> Optional<T> prove(int lane, Function<Prover, Optional<T>> request) {
+    return use(lane, archive -> archive.prove(request));
+  }
+
+  <T> Optional<T> use(int lane, Function<Archive, Optional<T>> read) {
     try {
-      return archives.apply(lane).flatMap(archive -> archive.prove(request));
+      return archives.apply(lane).flatMap(read);
     } catch (DamagedException damage) {
       onDamage.accept(damage);
       return Optional.empty();

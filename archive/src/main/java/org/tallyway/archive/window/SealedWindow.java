@@ -32,6 +32,12 @@ public record SealedWindow(int used, Hash root, Hash countsRoot, long tilesAt) {
     return used == record.used() && root.equals(record.root());
   }
 
+  /** How many tiers are stored for so many leaves: up to the first that fits in one tile. */
+  static int tiers(int used) {
+    int bits = Integer.SIZE - Integer.numberOfLeadingZeros(Math.max(1, used - 1));
+    return Math.ceilDiv(bits, Tile.HEIGHT);
+  }
+
   /** Where the record of one tile starts. */
   long tileAt(int tier, long index) {
     long position = tilesAt;

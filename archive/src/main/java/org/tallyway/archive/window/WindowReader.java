@@ -36,10 +36,7 @@ public final class WindowReader {
     this.used = used;
     this.entries = entries;
     this.records = records;
-    tree =
-        new TiledTree(
-            (tier, index) ->
-                SealedWindow.tile(tier, tier == 0 ? leafTile(index) : records.read(tier, index)));
+    tree = new TiledTree(this::tile);
   }
 
   /** What stands at an index, unless it is unused or only its hash is held. */
@@ -91,13 +88,19 @@ public final class WindowReader {
 
   /** A sealed window's frontier. */
   public Frontier frontier() {
-    // No tile stores level 20, which is the whole frontier of a full window.
-    return Frontier.of(
-        used,
-        (level, index) ->
-            level < Windows.BITS
-                ? tree.hash(level, index)
-                : Merkle.node(tree.hash(level - 1, 0), tree.hash(level - 1, 1)));
+    return Frontier.of(used, tree);
+  }
+
+  private Tile tile(int tier, long index) {
+    if (tier == 0) {
+      return SealedWindow.tile(tier, leafTile(index));
+    }
+    // Above the stored tiers there is only the root of the tile below, and voids.
+    return SealedWindow.tile(
+        tier,
+        tier < SealedWindow.tiers(used)
+            ? records.read(tier, index)
+            : tile(tier - 1, 0).root().raw());
   }
 
   private byte[] leafTile(long index) {

@@ -93,7 +93,9 @@ public final class WindowStore implements Stored {
             .mapToObj(closed::leafTile)
             .toList();
     for (int tier = 0; tier < SealedWindow.TIERS; tier++) {
-      tiles.append(records);
+      if (tier < SealedWindow.tiers(closed.used())) {
+        tiles.append(records);
+      }
       records = tierAbove(tier, records);
     }
     Hash root = records.isEmpty() ? Windows.voidSubtree(Windows.BITS) : Hash.of(records.getFirst());

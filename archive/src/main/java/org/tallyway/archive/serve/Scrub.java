@@ -1,0 +1,41 @@
+package org.tallyway.archive.serve;
+
+import java.time.Duration;
+import java.util.Optional;
+import org.tallyway.runtime.Loop;
+
+/** Has a node's archives check their files, slowly and for ever. */
+final class Scrub {
+  private static final Duration STEP_PAUSE = Duration.ofMillis(250);
+
+  /** At most 4 MiB a second, which reads a year of the design load in two weeks. */
+  private static final long STEP_BYTES = 1 << 20;
+
+  /** Keeps a small archive from being read all the time. */
+  private static final Duration PASS_PAUSE = Duration.ofSeconds(30);
+
+  private final Loop loop;
+  private final Shelf shelf;
+  private int lane;
+
+  Scrub(Loop loop, Shelf shelf) {
+    this.loop = loop;
+    this.shelf = shelf;
+  }
+
+  void start() {
+    after(STEP_PAUSE);
+  }
+
+  private void after(Duration pause) {
+    loop.schedule(pause, () -> shelf.readers().execute(this::step));
+  }
+
+  private void step() {
+    boolean done = shelf.use(lane, archive -> Optional.of(archive.scrub(STEP_BYTES))).orElse(true);
+    if (done) {
+      lane = (lane + 1) % shelf.lanes();
+    }
+    after(done && lane == 0 ? PASS_PAUSE : STEP_PAUSE);
+  }
+}

@@ -1,0 +1,59 @@
+package org.tallyway.archive.store;
+
+import java.util.List;
+import org.tallyway.runtime.store.DamagedException;
+
+/**
+ * Reads streams from end to end, a little at a time, so that damage to old data is found while a
+ * peer still has a sound copy. For one thread at a time, and for streams that drop nothing.
+ */
+public final class Scrubber {
+  private final List<SegmentedFile> files;
+  private int file;
+  private long position;
+
+  /** The size of the stream when its turn began, so that a growing one cannot hold the pass up. */
+  private long end = -1;
+
+  public Scrubber(List<SegmentedFile> files) {
+    this.files = files;
+  }
+
+  /**
+   * Checks about this many more bytes, and returns whether that ended a pass.
+   *
+   * @throws DamagedException at a bad record; the next call goes on with the next stream
+   */
+  public boolean check(long bytes) {
+    for (long left = bytes; file < files.size(); nextFile()) {
+      if (end < 0) {
+        end = files.get(file).size();
+      }
+      while (position < end) {
+        if (left <= 0) {
+          return false;
+        }
+        left -= checkRecord();
+      }
+    }
+    file = 0;
+    return true;
+  }
+
+  private int checkRecord() {
+    try {
+      int span = SegmentedFile.span(files.get(file).read(position).length);
+      position += span;
+      return span;
+    } catch (DamagedException damage) {
+      nextFile();
+      throw damage;
+    }
+  }
+
+  private void nextFile() {
+    file++;
+    position = 0;
+    end = -1;
+  }
+}

@@ -1,0 +1,81 @@
+package org.tallyway.archive;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.tallyway.archive.TestLane.tag;
+
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.tallyway.protocol.demand.Answer;
+import org.tallyway.protocol.demand.Demand;
+import org.tallyway.protocol.demand.OpenDemand;
+import org.tallyway.protocol.receipt.Entry;
+import org.tallyway.protocol.wire.Decoder;
+
+class AnswererTest {
+  private final TestLane lane = new TestLane(TestLane.inMemory(), 1);
+  private final Answerer answerer = new Answerer(lane.archive);
+
+  @BeforeEach
+  void sealTwoWindows() {
+    for (int window = 0; window < 2; window++) {
+      lane.fill(100, 10);
+      lane.seal();
+    }
+  }
+
+  @Test
+  void everyKindOfDemandGetsAnAnswerThatTheBoardAccepts() {
+    long count = lane.entriesOf(tag(0)).size();
+    assertThat(accepted(inclusion(lane.entries.get(150)))).isInstanceOf(Answer.Leaves.class);
+    assertThat(accepted(new Demand.NthEntry(0, tag(0), 1, 2))).isInstanceOf(Answer.Entries.class);
+    assertThat(accepted(new Demand.NthEntry(0, tag(0), count, 2)))
+        .isInstanceOf(Answer.Entries.class);
+    assertThat(accepted(new Demand.NthEntry(0, tag(0), count + 1, 2)))
+        .isInstanceOf(Answer.Count.class);
+    assertThat(accepted(new Demand.NthEntry(0, tag(77), Decoder.MAX_NUMBER, 2)))
+        .isInstanceOf(Answer.Count.class);
+    assertThat(accepted(new Demand.Range(0, 68, 32))).isInstanceOf(Answer.Entries.class);
+  }
+
+  @Test
+  void aReceiptForAVoidedSlotIsAnsweredWithTheVoid() {
+    var answer = (Answer.Leaves) accepted(inclusion(TestLane.entry(500, tag(1), 1)));
+    assertThat(answer.proof().only().isVoid()).isTrue();
+  }
+
+  @Test
+  void whatIsNotCertifiedHereYetWaits() {
+    lane.fill(1, 1);
+    lane.archive.closeWindow().join();
+    assertThat(answerer.answer(open(inclusion(lane.entries.getLast()), 2))).isEmpty();
+    assertThat(answerer.answer(open(new Demand.NthEntry(0, tag(77), 1, 3), 3))).isEmpty();
+    assertThat(answerer.answer(open(new Demand.NthEntry(1, tag(0), 1, 2), 2))).isEmpty();
+  }
+
+  @Test
+  void demandsInOneWindowShareAnswers() {
+    List<OpenDemand> demands =
+        lane.entries.stream().map(entry -> open(inclusion(entry), 2)).toList();
+    List<Answer> answers = answerer.answerAll(demands);
+    assertThat(answers).hasSize(8);
+    answers.forEach(answer -> answer.check(lane.board.record(answer.window())));
+    assertThat(demands).allMatch(open -> answers.stream().anyMatch(answer -> answer.answers(open)));
+  }
+
+  private Answer accepted(Demand demand) {
+    Answer answer = answerer.answer(open(demand, 2)).orElseThrow();
+    answer.check(lane.board.record(answer.window()));
+    assertThat(answer.answers(open(demand, 2))).isTrue();
+    assertThat(answer.toBytes().length).isLessThanOrEqualTo(demand.worstAnswerBytes());
+    return answer;
+  }
+
+  private static Demand inclusion(Entry entry) {
+    return new Demand.Inclusion(TestBoard.receipt(entry.leaf()));
+  }
+
+  private static OpenDemand open(Demand demand, long sealedWindows) {
+    return new OpenDemand(demand, 1, sealedWindows, 0, 0);
+  }
+}

@@ -1,0 +1,49 @@
+package org.tallyway.client.archive;
+
+import static org.tallyway.protocol.wire.InvalidException.require;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import java.io.IOException;
+import org.tallyway.protocol.archive.CertifiedLeaves;
+import org.tallyway.protocol.genesis.Genesis;
+import org.tallyway.protocol.receipt.PublicPart;
+import org.tallyway.protocol.receipt.Receipt;
+import org.tallyway.protocol.window.WindowRecord;
+import org.tallyway.protocol.wire.Bytes;
+import org.tallyway.protocol.wire.Decoder;
+
+/**
+ * A receipt with what the board sealed in its slot. It needs only the genesis to check.
+ *
+ * @param receipt with or without its private part
+ * @param sealed the one leaf in the receipt's slot
+ */
+public record ReceiptProof(String receipt, CertifiedLeaves sealed) {
+  public static final String STATUS = "proven";
+
+  /** Reads the two fields that all the others follow from. */
+  public static ReceiptProof of(String receipt, String proofBase64) {
+    return new ReceiptProof(
+        receipt, Decoder.parse(Bytes.fromBase64(proofBase64).array(), CertifiedLeaves::decode));
+  }
+
+  /** Refuses unless the operator signed the receipt and its leaf is sealed under a certificate. */
+  public WindowRecord verify(Genesis genesis) {
+    PublicPart part = Receipt.publicPartOf(receipt);
+    WindowRecord window = sealed.verify(genesis);
+    part.checkSignature(window.signingKey(), genesis);
+    require(sealed.leaves().includes(part), "the sealed leaf is not the receipt's");
+    return window;
+  }
+
+  /** Adds the saved form's fields to an open object. */
+  public void write(JsonGenerator out) throws IOException {
+    WindowRecord window = sealed.window();
+    out.writeStringField("status", STATUS);
+    out.writeNumberField("lane", window.lane());
+    out.writeNumberField("slot", window.firstSlot() + sealed.leaves().proof().only().index());
+    out.writeNumberField("window", window.window());
+    out.writeStringField("receipt", receipt);
+    out.writeStringField("proof", Bytes.wrap(sealed.toBytes()).base64());
+  }
+}

@@ -1,0 +1,147 @@
+// One tag's sealed entries in one lane, and whether they are all there.
+import { sha256 } from "@noble/hashes/sha2.js";
+import { concatBytes } from "@noble/hashes/utils.js";
+import {
+  type Certificate,
+  type Genesis,
+  readCertificate,
+  readProvenWindow,
+  type Status,
+  sealedUnder,
+  type WindowRecord,
+} from "./board.ts";
+import { checkBody, type Decision, openBody, readBody } from "./decision.ts";
+import { checkWindowProof, readWindowProof, rootFromPath, WINDOW_SIZE } from "./merkle.ts";
+import { type Leaf, leafAt } from "./receipt.ts";
+import { type Bytes, ensure, Invalid, parse, Reader, same, withRaw } from "./wire.ts";
+
+const BUCKETS = 2 ** 20;
+
+export function readCountProof(reader: Reader) {
+  return { tag: reader.hash(), rows: reader.sized(), path: reader.hashes() };
+}
+
+export function countUnder(
+  countsRoot: Bytes,
+  { tag, rows, path }: ReturnType<typeof readCountProof>,
+): number {
+  const bucket = new DataView(tag.buffer, tag.byteOffset).getUint32(0) >>> 12;
+  const root = rootFromPath(sha256(concatBytes(Uint8Array.of(2), rows)), bucket, BUCKETS, path);
+  ensure(same(root, countsRoot), "the count of your decisions is not the sealed one");
+  for (const reader = new Reader(rows); reader.remaining > 0; reader.take(8)) {
+    if (same(reader.hash(), tag)) return reader.i64();
+  }
+  return 0;
+}
+
+export function readProvenLeaves(reader: Reader) {
+  return { window: readProvenWindow(reader), proof: readWindowProof(reader) };
+}
+
+export function checkLeaves(
+  status: Status,
+  leaves: ReturnType<typeof readProvenLeaves>,
+): WindowRecord {
+  const window = sealedUnder(status, leaves.window);
+  checkWindowProof(leaves.proof, window);
+  return window;
+}
+
+export const readProvenCount = withRaw((reader) => ({
+  window: readProvenWindow(reader),
+  proof: readCountProof(reader),
+}));
+export const readProvenEntry = withRaw((reader) => ({
+  ...readProvenLeaves(reader),
+  body: readBody(reader),
+}));
+
+export type ProvenCount = ReturnType<typeof readProvenCount>;
+export type ProvenEntry = ReturnType<typeof readProvenEntry>;
+
+export function parsePage(bytes: Bytes, genesis: Genesis) {
+  return parse(bytes, (reader) => ({
+    certificate: readCertificate(reader, genesis),
+    lane: reader.number(),
+    count: reader.optional(readProvenCount),
+    entries: reader.list(readProvenEntry),
+  }));
+}
+
+/** A verified entry. It has no decision if the operator sealed one that its key does not open. */
+export interface Entry {
+  certificate: Certificate;
+  proven: ProvenEntry;
+  window: WindowRecord;
+  leaf: Leaf;
+  opened: { key: Bytes; decision: Decision } | undefined;
+}
+
+export interface Gap {
+  lane: number;
+  first: number;
+  last: number;
+}
+
+export class LaneHistory {
+  readonly window: WindowRecord;
+  readonly count: number;
+  /** By rising slot. One whose ordinal is above the count was sealed and left uncounted. */
+  readonly entries: Entry[] = [];
+
+  constructor(
+    readonly tag: Bytes,
+    readonly certificate: Certificate,
+    readonly proven: ProvenCount,
+  ) {
+    ensure(same(proven.proof.tag, tag), "the count is for another account");
+    this.window = sealedUnder(certificate.status, proven.window);
+    this.count = countUnder(this.window.countsRoot, proven.proof);
+  }
+
+  /** Takes an entry in any order, or refuses it and stays as it was. */
+  accept(certificate: Certificate, proven: ProvenEntry, key: Bytes | undefined): Entry {
+    const window = checkLeaves(certificate.status, proven);
+    const [placed, ...more] = proven.proof.leaves;
+    ensure(placed && more.length === 0, "the proof must hold exactly one leaf");
+    const leaf = leafAt(placed.leaf, window.window * WINDOW_SIZE + placed.index);
+    checkBody(proven.body, leaf.commitment);
+    ensure(
+      window.lane === this.window.lane && same(leaf.tag, this.tag),
+      "a decision is about another account",
+    );
+    ensure(window.window <= this.window.window, "a decision is not among those counted");
+    const at = this.entries.findLastIndex((other) => other.leaf.slot <= leaf.slot) + 1;
+    const [before, after] = [this.entries[at - 1], this.entries[at]];
+    ensure(
+      (before?.leaf.ordinal ?? 0) < leaf.ordinal &&
+        leaf.ordinal < (after?.leaf.ordinal ?? Infinity),
+      "a decision is repeated or out of order",
+    );
+    const entry = { certificate, proven, window, leaf, opened: key && tryOpen(proven, key) };
+    this.entries.splice(at, 0, entry);
+    return entry;
+  }
+
+  gaps(): Gap[] {
+    const shown = this.entries
+      .map((entry) => entry.leaf.ordinal)
+      .filter((ordinal) => ordinal <= this.count);
+    return [...shown, this.count + 1]
+      .map((ordinal, at) => ({
+        lane: this.window.lane,
+        first: (shown[at - 1] ?? 0) + 1,
+        last: ordinal - 1,
+      }))
+      .filter((gap) => gap.first <= gap.last);
+  }
+}
+
+function tryOpen(proven: ProvenEntry, key: Bytes): Entry["opened"] {
+  try {
+    return { key, decision: openBody(proven.body, key) };
+  } catch (error) {
+    if (error instanceof Invalid) return undefined;
+    throw error;
+  }
+}

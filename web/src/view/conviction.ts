@@ -1,0 +1,30 @@
+import { bytesToHex } from "@noble/hashes/utils.js";
+import type { Certificate, Genesis } from "../verify/board.ts";
+import type { readCertifiedConviction } from "../verify/conviction.ts";
+import { encoded } from "../verify/saved.ts";
+import { button, card, download } from "./dom.ts";
+import { OFFENCES, when } from "./words.ts";
+
+export function convictionCard(
+  genesis: Genesis,
+  certificate: Certificate,
+  proven: ReturnType<typeof readCertifiedConviction>,
+): HTMLElement {
+  const { evidence, lane, window, forfeited, utcMs } = proven.item;
+  const save = () =>
+    download(`conviction-${proven.index}.json`, {
+      deployment: bytesToHex(genesis.fingerprint),
+      proof: encoded(proven),
+      certificate: encoded(certificate),
+    });
+  return card(
+    "bad",
+    "The operator was convicted",
+    OFFENCES[evidence.offence],
+    forfeited > 0
+      ? `It lost its bond of ${forfeited.toLocaleString()}.`
+      : "That bond was already lost to an earlier conviction.",
+    `${evidence.offence}, lane ${lane}, window ${window}, ${when(utcMs)}`,
+    button("Save the conviction", save),
+  );
+}

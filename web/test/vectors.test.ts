@@ -1,0 +1,135 @@
+// Holds this verifier to the same golden vectors as the Java one.
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { base64 } from "@scure/base";
+import vectors from "../../docs/vectors.json" with { type: "json" };
+import { logId, parseCertificate, parseGenesis, referenceOf } from "../src/verify/board.ts";
+import { readCertifiedConviction } from "../src/verify/conviction.ts";
+import { parsePassbook } from "../src/verify/decision.ts";
+import { inclusionDemand } from "../src/verify/demand.ts";
+import { checkLeaves, LaneHistory, parsePage, readProvenLeaves } from "../src/verify/history.ts";
+import { voidSubtree } from "../src/verify/merkle.ts";
+import { checkReceipt } from "../src/verify/receipt.ts";
+import { encoded } from "../src/verify/saved.ts";
+import { type Bytes, fromBase64, Invalid, parse } from "../src/verify/wire.ts";
+import { money } from "../src/view/words.ts";
+
+const genesis = parseGenesis(fromBase64(vectors.genesis));
+const { status } = parseCertificate(fromBase64(vectors.certificate), genesis);
+const passbook = parsePassbook(vectors.subject.passbook, genesis);
+
+function checkProof(text: string): void {
+  checkLeaves(status, parse(fromBase64(text), readProvenLeaves));
+}
+
+function readHistory(bytes: Bytes): LaneHistory {
+  const page = parsePage(bytes, genesis);
+  if (!page.count || page.lane !== 0) throw new Invalid("not a page of lane 0");
+  const history = new LaneHistory(passbook.tag, page.certificate, page.count);
+  for (const entry of page.entries)
+    history.accept(page.certificate, entry, passbook.bodyKey(entry.body.salt));
+  return history;
+}
+
+test("names and secrets derive as in the vectors", () => {
+  assert.deepEqual(
+    [
+      genesis.fingerprint,
+      logId(genesis, 0),
+      voidSubtree(20),
+      passbook.lookupToken,
+      passbook.tag,
+    ].map((bytes) => base64.encode(bytes)),
+    [
+      vectors.fingerprint,
+      vectors.log_id_0,
+      vectors.void_window_root,
+      vectors.subject.lookup_token,
+      vectors.subject.tag,
+    ],
+  );
+});
+
+test("receipts open to their decisions and prove", () => {
+  for (const vector of vectors.receipts) {
+    const { part, leaf, decision } = checkReceipt(vector.receipt, genesis, status);
+    assert.deepEqual(
+      { ...decision, reason: decision.reason ?? null },
+      { ...vector.decision, payee_name: undefined, ref: undefined },
+    );
+    assert.deepEqual(
+      [
+        leaf.ordinal,
+        referenceOf(genesis, part.lane, part.slot),
+        base64.encode(inclusionDemand(part).id),
+      ],
+      [vector.ordinal, vector.reference, vector.demand_id],
+    );
+    checkProof(vector.proven_leaves);
+  }
+  checkProof(vectors.void_proof);
+});
+
+test("a statement shows exactly what is missing", () => {
+  for (const vector of vectors.statements) {
+    const history = readHistory(fromBase64(vector.page));
+    assert.deepEqual(
+      [history.count, history.gaps().map((gap) => gap.first)],
+      [vector.count, vector.missing],
+    );
+    assert.ok(history.entries.every((entry) => entry.opened?.decision.account === "ACCT1"));
+  }
+});
+
+test("a statement is refused with a byte changed", () => {
+  const page = fromBase64(vectors.statements[0]?.page ?? "");
+  for (let at = 0; at < page.length; at += 23) {
+    assert.throws(
+      () => readHistory(page.map((byte, index) => (index === at ? byte ^ 1 : byte))),
+      Invalid,
+      `byte ${at}`,
+    );
+  }
+});
+
+test("every case that must fail does", () => {
+  for (const vector of vectors.must_fail) {
+    assert.throws(
+      () => {
+        if (vector.certificate) parseCertificate(fromBase64(vector.certificate), genesis);
+        if (vector.receipt) checkReceipt(vector.receipt, genesis, status);
+        if (vector.proven_leaves) checkProof(vector.proven_leaves);
+      },
+      Invalid,
+      vector.about,
+    );
+  }
+});
+
+test("convictions are read and are under their certificates", () => {
+  for (const vector of vectors.convictions) {
+    const read = (under: typeof status) =>
+      parse(fromBase64(vector.proven_conviction), (reader) =>
+        readCertifiedConviction(reader, under),
+      );
+    const { evidence } = read(
+      parseCertificate(fromBase64(vector.certificate), genesis).status,
+    ).item;
+    assert.deepEqual([evidence.offence, encoded(evidence)], [vector.offence, vector.evidence]);
+    assert.throws(() => read(status), Invalid);
+  }
+});
+
+test("amounts keep every digit, in ISO 4217's minor units", () => {
+  const digits = (minor: number, currency: string) => money(minor, currency).replaceAll(",", "");
+  assert.deepEqual(
+    [
+      digits(12550, "EUR"),
+      digits(500, "JPY"),
+      digits(1, "IQD"),
+      digits(150, "HUF"),
+      digits(Number.MAX_SAFE_INTEGER, "EUR"),
+    ],
+    ["125.50 EUR", "500 JPY", "0.001 IQD", "1.50 HUF", "90071992547409.91 EUR"],
+  );
+});

@@ -29,5 +29,10 @@
       <groupId>org.tallyway</groupId>
       <artifactId>tallyway-watch</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.hdrhistogram</groupId>
+      <artifactId>HdrHistogram</artifactId>
+      <version>2.2.2</version>
+    </dependency>
   </dependencies>
 </project>

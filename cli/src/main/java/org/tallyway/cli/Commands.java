@@ -13,6 +13,9 @@ import org.tallyway.cli.local.DownCommand;
 import org.tallyway.cli.local.UpCommand;
 import org.tallyway.cli.log.PauseCommand;
 import org.tallyway.cli.log.ResumeCommand;
+import org.tallyway.cli.pay.BenchCommand;
+import org.tallyway.cli.pay.DecideCommand;
+import org.tallyway.cli.pay.PayCommand;
 import org.tallyway.cli.status.StatusCommand;
 
 /** Every command. Only the one that is run gets inspected, which keeps the start quick. */
@@ -40,8 +43,11 @@ final class Commands {
     add(Section.TRY, "demo", DemoCommand.class);
     add(Section.TRY, "up", UpCommand.class);
     add(Section.TRY, "down", DownCommand.class);
+    add(Section.TRY, "bench", BenchCommand.class);
     add(Section.TRY, "status", StatusCommand.class);
     // Decide and pay
+    add(Section.PAY, "decide", DecideCommand.class);
+    add(Section.PAY, "pay", PayCommand.class);
     // Check the operator
     // Run a real deployment
     add(Section.OPERATE, "pause", PauseCommand.class);

@@ -124,15 +124,20 @@ public final class ListRequest<T, R> {
     exchange.guard(() -> exchange.respond(encode(results)));
   }
 
-  private Response encode(List<R> results) {
-    List<R> all = results;
-    if (refusals.size() > results.size()) {
-      all = new ArrayList<>(refusals.size());
-      var handled = results.iterator();
-      for (R refusal : refusals) {
-        all.add(refusal == null ? handled.next() : refusal);
-      }
+  /** The results for {@link #items}, with the other items' refusals in their places. */
+  public List<R> withRefusals(List<R> results) {
+    if (refusals.size() == results.size()) {
+      return results;
     }
-    return Response.json(200, Json.list(RESULTS, all, form.writer()));
+    var all = new ArrayList<R>(refusals.size());
+    var handled = results.iterator();
+    for (R refusal : refusals) {
+      all.add(refusal == null ? handled.next() : refusal);
+    }
+    return all;
+  }
+
+  private Response encode(List<R> results) {
+    return Response.json(200, Json.list(RESULTS, withRefusals(results), form.writer()));
   }
 }

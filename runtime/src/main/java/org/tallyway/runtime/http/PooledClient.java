@@ -2,6 +2,7 @@ package org.tallyway.runtime.http;
 
 import io.netty.buffer.Unpooled;
 import io.netty.handler.ssl.OpenSsl;
+import io.netty.handler.ssl.util.TrustManagerFactoryWrapper;
 import io.vertx.core.AsyncResult;
 import io.vertx.core.http.HttpClientAgent;
 import io.vertx.core.http.HttpClientOptions;
@@ -88,7 +89,8 @@ final class PooledClient implements HttpClient {
       options.setSslEngineOptions(new OpenSSLEngineOptions());
     }
     if (tls && settings.trust() != null) {
-      options.setTrustOptions(TrustOptions.wrap(settings.trust()));
+      // Vert.x's own wrapper for a bare trust manager needs SLF4J.
+      options.setTrustOptions(TrustOptions.wrap(new TrustManagerFactoryWrapper(settings.trust())));
     }
     if (tls && settings.credentials() != null) {
       options.setKeyCertOptions(KeyCertOptions.wrap(Tls.presenting(settings.credentials())));

@@ -6,6 +6,9 @@ import org.tallyway.runtime.json.JsonException;
 
 /** The refusal of a whole request, sent as an RFC 9457 problem. */
 public final class Problem extends RuntimeException {
+  /** The reason given by a node that cannot answer now, and did nothing. */
+  public static final String UNAVAILABLE = "unavailable";
+
   private static final long serialVersionUID = 1;
 
   private final int status;
@@ -37,7 +40,7 @@ public final class Problem extends RuntimeException {
 
   /** The node cannot answer now, and did nothing. */
   public static Problem unavailable(String detail) {
-    return new Problem(503, "unavailable", detail);
+    return new Problem(503, UNAVAILABLE, detail);
   }
 
   /** The problem that a response reports, which a proxy may have sent in another form. */

@@ -1,0 +1,144 @@
+package org.tallyway.cli.pay;
+
+import java.time.Duration;
+import java.util.Optional;
+import java.util.OptionalDouble;
+import org.tallyway.cli.shell.Exit;
+import org.tallyway.cli.shell.Failure;
+import org.tallyway.cli.shell.Subcommand;
+import org.tallyway.cli.shell.Target;
+import org.tallyway.client.engine.Endpoints;
+import org.tallyway.runtime.config.Role;
+import org.tallyway.runtime.config.Token;
+import org.tallyway.runtime.http.ListRequest;
+import org.tallyway.runtime.http.Problem;
+import org.tallyway.sandbox.bench.Bench;
+import org.tallyway.sandbox.bench.BenchReport;
+import org.tallyway.sandbox.bench.Plan;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code tallyway bench}. */
+@Command(
+    name = "bench",
+    description = {
+      "Load a running cluster, and check every answer.",
+      "Each payment is timed from when it was due until its bank accepted it. It needs the sandbox"
+          + " bank, whose records are checked afterwards."
+    },
+    footer = "  tallyway bench --rate 6000 --seconds 60")
+@SuppressWarnings("NullAway.Init") // picocli fills the fields.
+public final class BenchCommand extends Subcommand {
+  private static final double MAX_RATE = 10_000_000;
+  private static final int MAX_SECONDS = 7 * 24 * 3600;
+
+  @Option(
+      names = "--rate",
+      order = 1,
+      paramLabel = "N|max",
+      description = "Payments a second, or max for as many as the cluster takes. Default: 6000")
+  String rate = "6000";
+
+  @Option(names = "--seconds", order = 2, paramLabel = "N", description = "How long. Default: 10")
+  int seconds = 10;
+
+  @Option(
+      names = "--batch",
+      order = 3,
+      paramLabel = "N",
+      description = "Payments a request. Default: 1")
+  int batch = 1;
+
+  @Option(
+      names = "--seed",
+      order = 4,
+      paramLabel = "N",
+      description = "Fixes the accounts, kinds and amounts. Ids are always fresh. Default: 1")
+  long seed = 1;
+
+  @Option(
+      names = "--warmup",
+      order = 5,
+      paramLabel = "SECONDS",
+      description = "Load that comes first, and is checked but not timed. Default: 0")
+  int warmupSeconds;
+
+  @Option(
+      names = "--concurrency",
+      order = 6,
+      paramLabel = "N",
+      description = "With --rate max, the requests kept out at once. Default: suits --batch")
+  int concurrency;
+
+  @Option(
+      names = "--timeout",
+      order = 7,
+      paramLabel = "SECONDS",
+      description = "How long to keep retrying each payment. Default: 60")
+  int timeoutSeconds = 60;
+
+  @Mixin Target target;
+
+  @Override
+  protected Exit run() {
+    Plan plan = plan();
+    if (target.trust().nodes(Role.BANK).isEmpty()) {
+      throw new Failure(
+          Exit.USAGE,
+          "this deployment has no sandbox bank, so the payments would be real",
+          "Start a cluster for trials with `tallyway up`.");
+    }
+    var endpoints =
+        new Endpoints(
+            Optional.of(target.trust()),
+            service(Role.LOG, Token.LOG),
+            service(Role.GATEWAY, Token.GATEWAY));
+    try {
+      BenchReport report = Bench.run(plan, endpoints, service(Role.BANK, Token.SANDBOX));
+      report(report, report.text());
+      return (report.wrong() + report.refused() > 0 ? Exit.REFUSED : Exit.DONE)
+          .and(report.unfinished() > 0 ? Exit.UNKNOWN : Exit.DONE);
+    } catch (Problem problem) {
+      throw new Failure(
+          problem.status() >= 500 ? Exit.UNKNOWN : Exit.USAGE,
+          "the run could not be made and checked (" + problem.detail() + ")",
+          "Check the tokens, and `tallyway status`.");
+    }
+  }
+
+  private Endpoints.Service service(Role role, Token token) {
+    return new Endpoints.Service(target.urls(role), target.token(token));
+  }
+
+  private Plan plan() {
+    require(seconds >= 1 && seconds <= MAX_SECONDS, "--seconds", "1 second to 7 days");
+    require(warmupSeconds >= 0 && warmupSeconds <= MAX_SECONDS, "--warmup", "0 seconds to 7 days");
+    require(timeoutSeconds >= 1, "--timeout", "1 second or more");
+    require(batch >= 1 && batch <= ListRequest.MAX_ITEMS, "--batch", "1 to 10000");
+    require(concurrency >= 0, "--concurrency", "1 or more");
+    return new Plan(
+        perSecond(),
+        Duration.ofSeconds(warmupSeconds),
+        Duration.ofSeconds(seconds),
+        batch,
+        concurrency > 0 ? concurrency : Plan.concurrencyFor(batch),
+        seed,
+        Duration.ofSeconds(timeoutSeconds));
+  }
+
+  private OptionalDouble perSecond() {
+    if (rate.equals("max")) {
+      return OptionalDouble.empty();
+    }
+    double perSecond = rate.matches("[0-9]+(\\.[0-9]+)?") ? Double.parseDouble(rate) : 0;
+    require(perSecond > 0 && perSecond <= MAX_RATE, "--rate", "a number up to 10000000, or max");
+    return OptionalDouble.of(perSecond);
+  }
+
+  private static void require(boolean valid, String option, String range) {
+    if (!valid) {
+      throw new Failure(Exit.USAGE, option + " is out of range", "Give " + range + ".");
+    }
+  }
+}

@@ -1,0 +1,141 @@
+package org.tallyway.cli.pay;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.tallyway.cli.shell.Exit;
+import org.tallyway.client.log.DecisionResult;
+import org.tallyway.client.log.DecisionResult.Refusal;
+import org.tallyway.protocol.decision.Decision;
+import org.tallyway.protocol.decision.Kind;
+import org.tallyway.runtime.json.Json;
+import org.tallyway.runtime.json.JsonValue;
+
+/** {@code decide --check}: every error by line, and totals. It contacts no node. */
+final class DryRun {
+  private record Heading(String currency, Kind kind) {}
+
+  private record Total(long count, BigInteger amountMinor) {
+    Total plus(Total other) {
+      return new Total(count + other.count, amountMinor.add(other.amountMinor));
+    }
+  }
+
+  private final Optional<List<String>> banks;
+  private final boolean json;
+  private final PrintWriter out;
+  private final SeenIds seen = new SeenIds();
+  private final Map<Heading, Total> totals =
+      new TreeMap<>(Comparator.comparing(Heading::currency).thenComparing(Heading::kind));
+  private long valid;
+  private long repeats;
+  private long errors;
+
+  DryRun(Optional<List<String>> banks, boolean json, PrintWriter out) {
+    this.banks = banks;
+    this.json = json;
+    this.out = out;
+  }
+
+  Exit run(Rows<Decision> rows) throws IOException {
+    for (Optional<Row<Decision>> row = rows.next(); row.isPresent(); row = rows.next()) {
+      switch (row.get()) {
+        case Row.Settled<Decision>(ResultLine refusal) -> report(refusal);
+        case Row.Send<Decision> send -> check(send.line(), send.item());
+      }
+    }
+    if (json) {
+      out.println(new String(Json.object(this::writeSummary), UTF_8));
+    } else {
+      printSummary();
+    }
+    return errors == 0 ? Exit.DONE : Exit.REFUSED;
+  }
+
+  private void check(long line, Decision decision) {
+    if (banks.isPresent() && !banks.get().contains(decision.bank())) {
+      refuse(
+          line, decision, Refusal.INVALID, "bank must be one of " + String.join(", ", banks.get()));
+      return;
+    }
+    switch (seen.add(decision)) {
+      case NEW -> {
+        valid++;
+        totals.merge(
+            new Heading(decision.currency(), decision.kind()),
+            new Total(1, BigInteger.valueOf(decision.amountMinor())),
+            Total::plus);
+      }
+      case REPEAT -> repeats++;
+      case CONFLICT ->
+          refuse(
+              line,
+              decision,
+              Refusal.ID_CONFLICT,
+              "an earlier line has this id with other content");
+    }
+  }
+
+  private void refuse(long line, Decision decision, Refusal reason, String detail) {
+    report(ResultLine.of(line, new DecisionResult.Refused(decision.id(), reason, detail)));
+  }
+
+  private void report(ResultLine refusal) {
+    errors++;
+    JsonValue fields = Json.parse(refusal.json().getBytes(UTF_8));
+    out.println(
+        json ? refusal.json() : "line " + fields.number("line") + ": " + fields.text("detail"));
+  }
+
+  private void printSummary() {
+    totals.forEach(
+        (heading, total) ->
+            out.printf(
+                Locale.ROOT,
+                "%s %-8s %20s in %,d%n",
+                heading.currency(),
+                heading.kind().code(),
+                major(heading, total),
+                total.count()));
+    out.printf(
+        Locale.ROOT,
+        "%,d valid, %,d repeated exactly and counted once, %,d with errors. Nothing was issued.%n",
+        valid,
+        repeats,
+        errors);
+  }
+
+  private void writeSummary(JsonGenerator summary) throws IOException {
+    summary.writeNumberField("valid", valid);
+    summary.writeNumberField("repeats", repeats);
+    summary.writeNumberField("errors", errors);
+    Json.writeList(
+        summary,
+        "totals",
+        totals.entrySet(),
+        (item, each) -> {
+          item.writeStartObject();
+          item.writeStringField("currency", each.getKey().currency());
+          item.writeStringField("kind", each.getKey().kind().code());
+          item.writeNumberField("count", each.getValue().count());
+          item.writeNumberField("amount_minor", each.getValue().amountMinor());
+          item.writeStringField("amount", major(each.getKey(), each.getValue()));
+          item.writeEndObject();
+        });
+  }
+
+  private static String major(Heading heading, Total total) {
+    return new BigDecimal(total.amountMinor(), Decision.decimalsOf(heading.currency()))
+        .toPlainString();
+  }
+}

@@ -1,0 +1,21 @@
+package org.tallyway.cli.pay;
+
+import org.tallyway.cli.shell.Exit;
+
+/** What became of one line, as the summary and the exit code count it. */
+enum Ending {
+  ISSUED("issued", Exit.DONE),
+  PAID("executed", Exit.DONE),
+  PAID_EARLIER("already spent", Exit.DONE),
+  REFUSED("refused", Exit.REFUSED),
+  UNVERIFIED("not verified", Exit.REFUSED),
+  UNSETTLED("not final", Exit.UNKNOWN);
+
+  final String words;
+  final Exit exit;
+
+  Ending(String words, Exit exit) {
+    this.words = words;
+    this.exit = exit;
+  }
+}

@@ -1,0 +1,196 @@
+package org.tallyway.cli.pay;
+
+import java.io.FilterInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.PrintWriter;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+import java.util.function.Function;
+import org.tallyway.cli.shell.Exit;
+import org.tallyway.cli.shell.Failure;
+import org.tallyway.client.engine.Outcome;
+import org.tallyway.runtime.http.Problem;
+
+/**
+ * Sends a file in overlapping chunks, and prints one result for each row, in the file's order. One
+ * thread reads and another prints, with a bounded queue between them.
+ */
+final class Pipeline<T, R> {
+  private static final int CHUNK_ROWS = 500;
+
+  /** Chunks with nothing answered yet: enough to keep every node busy, too few to swamp one. */
+  private static final int MAX_UNANSWERED_CHUNKS = 24;
+
+  /** Chunks not printed yet. A hold waits two seconds for its audit, and all behind it wait too. */
+  private static final int MAX_UNPRINTED_CHUNKS =
+      Math.clamp(Runtime.getRuntime().maxMemory() / (CHUNK_ROWS * 8192), 4, 512);
+
+  /** What a command does with its rows. */
+  interface Job<T, R> {
+    CompletableFuture<List<Outcome<R>>> send(List<T> items, Duration patience, Runnable underWay);
+
+    ResultLine line(Row.Send<T> row, R result);
+  }
+
+  private final Job<T, R> job;
+  private final Duration patience;
+  private final Semaphore unanswered = new Semaphore(MAX_UNANSWERED_CHUNKS);
+
+  /** An empty list marks the end. */
+  private final BlockingQueue<CompletableFuture<List<ResultLine>>> unprinted =
+      new ArrayBlockingQueue<>(MAX_UNPRINTED_CHUNKS);
+
+  /** The chunk that each id is out with. A repeat waits for it, so that the earlier line wins. */
+  private final ConcurrentHashMap<String, Chunk> idsOut = new ConcurrentHashMap<>();
+
+  private Chunk filling = new Chunk();
+
+  /** A whole chunk timed out, so later ones get one try each, rather than wait out hours. */
+  private volatile boolean stalled;
+
+  Pipeline(Job<T, R> job, Duration patience) {
+    this.job = job;
+    this.patience = patience;
+  }
+
+  Exit run(InputStream in, Function<InputStream, Rows<T>> format, PrintWriter out, PrintWriter err)
+      throws InterruptedException {
+    Thread.ofPlatform().daemon().name("reader").start(() -> read(in, format));
+    var tally = new Tally(err);
+    for (List<ResultLine> lines = take(); !lines.isEmpty(); lines = take()) {
+      for (ResultLine line : lines) {
+        out.append(line.json()).append('\n');
+        tally.count(line.ending());
+      }
+      // This also flushes. With nobody to see the results, nothing more should be done.
+      if (out.checkError()) {
+        return Exit.UNKNOWN;
+      }
+      tally.showProgress();
+    }
+    return tally.finish();
+  }
+
+  private List<ResultLine> take() throws InterruptedException {
+    try {
+      return unprinted.take().join();
+    } catch (CompletionException failed) {
+      if (failed.getCause() instanceof Problem problem) {
+        throw new Failure(
+            Exit.USAGE,
+            "a request was refused with HTTP " + problem.status() + " (" + problem.detail() + ")",
+            "Check the address and the token, then run the same file again.");
+      }
+      throw failed;
+    }
+  }
+
+  private void read(InputStream in, Function<InputStream, Rows<T>> format) {
+    CompletableFuture<List<ResultLine>> last = CompletableFuture.completedFuture(List.of());
+    try {
+      Rows<T> source = format.apply(new SendingBeforeItWaits(in));
+      for (Optional<Row<T>> row = source.next(); row.isPresent(); row = source.next()) {
+        add(row.get());
+      }
+    } catch (IOException | RuntimeException | Error failure) {
+      last = CompletableFuture.failedFuture(failure);
+    }
+    sendChunk();
+    queue(last);
+  }
+
+  private void add(Row<T> row) {
+    if (row instanceof Row.Send<T> send) {
+      Chunk earlier = send.id() == null ? null : idsOut.put(send.id(), filling);
+      if (earlier != null && !earlier.equals(filling)) {
+        earlier.results.join();
+      }
+      filling.items.add(send.item());
+    }
+    filling.rows.add(row);
+    if (filling.rows.size() == CHUNK_ROWS) {
+      sendChunk();
+    }
+  }
+
+  private void sendChunk() {
+    if (!filling.rows.isEmpty()) {
+      Chunk full = filling;
+      filling = new Chunk();
+      full.send();
+    }
+  }
+
+  /** Rows that travel together. */
+  private final class Chunk {
+    private final List<Row<T>> rows = new ArrayList<>();
+    private final List<T> items = new ArrayList<>();
+    private final CompletableFuture<List<ResultLine>> results = new CompletableFuture<>();
+
+    void send() {
+      if (!items.isEmpty()) {
+        unanswered.acquireUninterruptibly();
+      }
+      job.send(items, stalled ? Duration.ZERO : patience, unanswered::release)
+          .thenAccept(outcomes -> results.complete(merge(outcomes.iterator())))
+          .exceptionally(
+              failure -> {
+                results.completeExceptionally(failure);
+                return null;
+              });
+      queue(results);
+    }
+
+    private List<ResultLine> merge(Iterator<Outcome<R>> outcomes) {
+      var lines = new ArrayList<ResultLine>(rows.size());
+      for (Row<T> row : rows) {
+        switch (row) {
+          case Row.Settled<T>(ResultLine line) -> lines.add(line);
+          case Row.Send<T> send -> {
+            lines.add(ResultLine.of(send, outcomes.next(), result -> job.line(send, result)));
+            if (send.id() != null) {
+              idsOut.remove(send.id(), this);
+            }
+          }
+        }
+      }
+      stalled =
+          rows.size() == CHUNK_ROWS
+              && lines.stream().allMatch(line -> line.ending() == Ending.UNSETTLED);
+      return lines;
+    }
+  }
+
+  private void queue(CompletableFuture<List<ResultLine>> lines) {
+    try {
+      unprinted.put(lines);
+    } catch (InterruptedException nobodyDoes) {
+      throw new IllegalStateException(nobodyDoes);
+    }
+  }
+
+  /** Keeps a slow writer at the other end of a pipe from holding back the rows it has sent. */
+  private final class SendingBeforeItWaits extends FilterInputStream {
+    SendingBeforeItWaits(InputStream in) {
+      super(in);
+    }
+
+    @Override
+    public int read(byte[] into, int offset, int length) throws IOException {
+      if (in.available() == 0) {
+        sendChunk();
+      }
+      return in.read(into, offset, length);
+    }
+  }
+}

@@ -1,0 +1,46 @@
+package org.tallyway.client.engine;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.tallyway.runtime.http.Problem;
+
+/** Gathers a list's outcomes, in the list's order. */
+final class Collector<R> implements Progress<R> {
+  private final CompletableFuture<List<Outcome<R>>> all = new CompletableFuture<>();
+  private final List<Outcome<R>> outcomes;
+  private final Runnable underWay;
+  private int missing;
+
+  Collector(int items, Runnable underWay) {
+    this.underWay = underWay;
+    outcomes = new ArrayList<>(Collections.nCopies(items, new Outcome.Unknown<R>("still waiting")));
+    missing = items;
+    caughtUp();
+  }
+
+  CompletableFuture<List<Outcome<R>>> all() {
+    return all;
+  }
+
+  @Override
+  public void ended(int index, Outcome<R> outcome) {
+    outcomes.set(index, outcome);
+    if (missing-- == outcomes.size()) {
+      underWay.run();
+    }
+  }
+
+  @Override
+  public void rejected(Problem problem) {
+    all.completeExceptionally(problem);
+  }
+
+  @Override
+  public void caughtUp() {
+    if (missing == 0) {
+      all.complete(outcomes);
+    }
+  }
+}

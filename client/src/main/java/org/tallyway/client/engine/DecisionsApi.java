@@ -1,0 +1,94 @@
+package org.tallyway.client.engine;
+
+import java.net.URI;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.ToIntFunction;
+import java.util.stream.IntStream;
+import org.tallyway.client.log.DecisionJson;
+import org.tallyway.client.log.DecisionResult;
+import org.tallyway.client.log.DecisionResultJson;
+import org.tallyway.protocol.decision.Decision;
+import org.tallyway.runtime.config.Node;
+import org.tallyway.runtime.config.Role;
+import org.tallyway.runtime.config.Trust;
+import org.tallyway.runtime.http.Request;
+import org.tallyway.runtime.http.Response;
+import org.tallyway.runtime.json.Codes;
+import org.tallyway.runtime.json.Json;
+import org.tallyway.runtime.json.JsonValue;
+
+/** Sends each decision to its lane's leader. Any log node would do, at the cost of one more hop. */
+final class DecisionsApi implements ListApi<Decision, DecisionResult> {
+  private static final String LEADER_HEADER = "tallyway-leader";
+
+  private final String token;
+  private final Map<String, Server> byName = new HashMap<>();
+  private final List<Route> lanes;
+  private final ToIntFunction<Decision> laneOf;
+
+  DecisionsApi(List<Server> servers, String token, Optional<Trust> known) {
+    this.token = token;
+    List<Node> listed = known.map(trust -> trust.nodes(Role.LOG)).orElse(List.of());
+    for (Node node : listed) {
+      servers.stream()
+          .filter(server -> server.url().equals(node.url()))
+          .forEach(server -> byName.put(node.name(), server));
+    }
+    if (known.isPresent() && known.get().lanes() > 1 && byName.size() == listed.size()) {
+      Trust trust = known.get();
+      lanes = IntStream.range(0, trust.lanes()).mapToObj(lane -> route(trust, lane)).toList();
+      laneOf = decision -> trust.genesis().laneOf(Decision.hashOfId(decision.id()));
+    } else {
+      lanes = List.of(new Route(servers, 0));
+      laneOf = _ -> 0;
+    }
+  }
+
+  private Route route(Trust trust, int lane) {
+    return new Route(
+        trust.group(Role.LOG, lane).stream().map(Node::name).map(byName::get).toList(), 0);
+  }
+
+  @Override
+  public Route routeOf(Decision decision) {
+    return lanes.get(laneOf.applyAsInt(decision));
+  }
+
+  @Override
+  public Request request(URI server, List<Decision> decisions, Duration timeout) {
+    byte[] body = Json.list("decisions", decisions, DecisionJson::write);
+    return Request.post(server, "/v1/decisions", body, timeout).withToken(token);
+  }
+
+  @Override
+  public DecisionResult read(JsonValue result) {
+    return DecisionResultJson.read(result);
+  }
+
+  @Override
+  public Optional<Again> judge(Decision decision, DecisionResult result, Server from) {
+    return switch (result) {
+      case DecisionResult.Issued _, DecisionResult.Refused _ -> Optional.empty();
+      case DecisionResult.Unknown unknown -> Optional.of(new Again(unknown.reason(), 0, true));
+      case DecisionResult.Retry retry -> {
+        if (retry.reason() == DecisionResult.Delay.NO_LEADER) {
+          // It may be the one that is cut off.
+          from.avoid();
+        }
+        yield Optional.of(new Again(Codes.of(retry.reason()), retry.afterMillis(), false));
+      }
+    };
+  }
+
+  @Override
+  public void learn(Route route, Response response) {
+    Server leader = byName.get(response.header(LEADER_HEADER));
+    if (leader != null) {
+      route.follow(leader);
+    }
+  }
+}

@@ -1,0 +1,42 @@
+package org.tallyway.client.engine;
+
+import java.net.URI;
+import java.util.List;
+import java.util.Optional;
+import org.tallyway.runtime.config.Node;
+import org.tallyway.runtime.config.Role;
+import org.tallyway.runtime.config.Trust;
+import org.tallyway.runtime.http.HttpClient;
+
+/**
+ * Where decisions and payments go.
+ *
+ * @param trust without it, a receipt's content is checked but its signature cannot be
+ */
+public record Endpoints(Optional<Trust> trust, Service log, Service gateways) {
+  /** The nodes of one role, and the token that they take. */
+  public record Service(List<URI> urls, String token) {
+    /** For a caller that only decides, or only pays. */
+    public static final Service UNUSED = new Service(List.of(), "");
+
+    @Override
+    public String toString() {
+      return urls.toString();
+    }
+  }
+
+  /** Every log node and gateway that the trust file lists. */
+  public static Endpoints of(Trust trust, String logToken, String gatewayToken) {
+    return new Endpoints(
+        Optional.of(trust),
+        new Service(trust.nodes(Role.LOG).stream().map(Node::url).toList(), logToken),
+        new Service(trust.nodes(Role.GATEWAY).stream().map(Node::url).toList(), gatewayToken));
+  }
+
+  /** Over TLS, believe the deployment's authorities, or the system's if there is no trust file. */
+  public HttpClient.Settings httpSettings() {
+    return trust
+        .map(known -> HttpClient.Settings.forNodes(() -> known))
+        .orElse(HttpClient.Settings.DEFAULT);
+  }
+}

@@ -1,0 +1,31 @@
+package org.tallyway.client.engine;
+
+import java.net.URI;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import org.tallyway.runtime.http.Request;
+import org.tallyway.runtime.http.Response;
+import org.tallyway.runtime.json.JsonValue;
+
+/** One kind of list request that is safe to repeat: where its items go, and what answers mean. */
+interface ListApi<T, R> {
+  /**
+   * Why an item must be sent again.
+   *
+   * @param mayHaveHappened whether the answer itself says that the item may have taken effect
+   */
+  record Again(String reason, long afterMillis, boolean mayHaveHappened) {}
+
+  Route routeOf(T item);
+
+  Request request(URI server, List<T> items, Duration timeout);
+
+  R read(JsonValue result);
+
+  /** Empty if the result is final. */
+  Optional<Again> judge(T item, R result, Server from);
+
+  /** Lets an answer's headers steer later requests. */
+  default void learn(Route route, Response response) {}
+}

@@ -1,0 +1,83 @@
+package org.tallyway.client.engine;
+
+import java.net.URI;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.tallyway.client.gateway.PaymentJson;
+import org.tallyway.client.gateway.PaymentResult;
+import org.tallyway.protocol.receipt.Receipt;
+import org.tallyway.protocol.wire.InvalidException;
+import org.tallyway.runtime.http.Request;
+import org.tallyway.runtime.json.Codes;
+import org.tallyway.runtime.json.Json;
+import org.tallyway.runtime.json.JsonValue;
+
+/**
+ * Spreads receipts over the gateways. Once some gateway turns out not to serve some bank, receipts
+ * are sorted by bank, and each bank's route keeps the gateways that have not refused it.
+ */
+final class PaymentsApi implements ListApi<String, PaymentResult> {
+  private static final long IN_DOUBT_PAUSE_MILLIS = 50;
+
+  private final List<Server> servers;
+  private final String token;
+  private final Route anyGateway;
+  private final Map<String, Route> byBank = new HashMap<>();
+
+  PaymentsApi(List<Server> servers, String token, int firstTurn) {
+    this.servers = servers;
+    this.token = token;
+    anyGateway = new Route(servers, firstTurn);
+  }
+
+  boolean hasGateways() {
+    return !servers.isEmpty();
+  }
+
+  @Override
+  public Route routeOf(String receipt) {
+    return byBank.isEmpty() ? anyGateway : byBank.getOrDefault(bankOf(receipt), anyGateway);
+  }
+
+  @Override
+  public Request request(URI server, List<String> receipts, Duration timeout) {
+    byte[] body = Json.list("receipts", receipts, (out, receipt) -> out.writeString(receipt));
+    return Request.post(server, "/v1/payments", body, timeout).withToken(token);
+  }
+
+  @Override
+  public PaymentResult read(JsonValue result) {
+    return PaymentJson.read(result);
+  }
+
+  @Override
+  public Optional<Again> judge(String receipt, PaymentResult result, Server from) {
+    if (result instanceof PaymentResult.Retry retry) {
+      if (retry.reason() == PaymentResult.Delay.STALE_STATUS
+          || retry.reason() == PaymentResult.Delay.LEDGER_UNREACHABLE) {
+        // It may be the one that is cut off.
+        from.avoid();
+      }
+      return Optional.of(new Again(Codes.of(retry.reason()), retry.afterMillis(), false));
+    }
+    if (result instanceof PaymentResult.Refused refused
+        && refused.reason() == PaymentResult.Refusal.WRONG_BANK
+        && byBank.computeIfAbsent(bankOf(receipt), _ -> new Route(servers, 0)).drop(from)) {
+      return Optional.of(new Again(Codes.of(refused.reason()), 0, false));
+    }
+    return result.isFinal()
+        ? Optional.empty()
+        : Optional.of(new Again("in_doubt", IN_DOUBT_PAUSE_MILLIS, true));
+  }
+
+  private static String bankOf(String receipt) {
+    try {
+      return Receipt.parse(receipt).open().bank();
+    } catch (InvalidException forAGatewayToRefuse) {
+      return "";
+    }
+  }
+}

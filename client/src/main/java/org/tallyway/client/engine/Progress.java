@@ -1,0 +1,20 @@
+package org.tallyway.client.engine;
+
+import org.tallyway.runtime.http.Problem;
+
+/** Hears what becomes of a list of items, on the sender's loop. */
+public interface Progress<R> {
+  /** Called once for each item, unless the list is {@link #rejected} first. */
+  void ended(int index, Outcome<R> outcome);
+
+  /** A server refused the request as a whole, as for a wrong token. Nothing more follows. */
+  void rejected(Problem problem);
+
+  /**
+   * An attempt did not settle the item, for the reason with this code, and it will be sent again.
+   */
+  default void delayed(int index, String reason, boolean mayHaveHappened) {}
+
+  /** All that one answer said has been reported. */
+  default void caughtUp() {}
+}

@@ -1,0 +1,72 @@
+package org.tallyway.client.engine;
+
+import static org.tallyway.protocol.wire.InvalidException.require;
+
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.tallyway.client.log.DecisionResult;
+import org.tallyway.protocol.board.KeySchedule;
+import org.tallyway.protocol.board.Status;
+import org.tallyway.protocol.decision.Decision;
+import org.tallyway.protocol.genesis.Genesis;
+import org.tallyway.protocol.genesis.Signed;
+import org.tallyway.protocol.receipt.BatchHeader;
+import org.tallyway.protocol.receipt.PublicPart;
+import org.tallyway.protocol.receipt.Receipt;
+import org.tallyway.protocol.wire.InvalidException;
+
+/**
+ * Checks that a receipt is the operator's signed promise for exactly the decision that was sent. It
+ * proves no inclusion. For one thread at a time.
+ */
+public final class ReceiptCheck {
+  private final Optional<Genesis> genesis;
+  private final Optional<Status> status;
+
+  /** Each lane's receipts come in runs under one signature, which is checked once. */
+  private final @Nullable Object[] lastSigned = new Object[Genesis.MAX_LANES];
+
+  /**
+   * @param genesis without it the signature goes unchecked
+   * @param status gives the signing keys and open windows; without it the first key is assumed
+   */
+  public ReceiptCheck(Optional<Genesis> genesis, Optional<Status> status) {
+    this.genesis = genesis;
+    this.status = status;
+  }
+
+  /** Throws an {@link InvalidException} that says what is wrong, if anything is. */
+  public void check(Decision sent, DecisionResult.Issued issued) {
+    Receipt receipt = Receipt.parse(issued.receipt());
+    PublicPart part = receipt.publicPart();
+    require(receipt.open().equals(sent), "the receipt is for another decision");
+    require(
+        issued.id().equals(sent.id())
+            && issued.lane() == part.lane()
+            && issued.slot() == part.slot()
+            && issued.window() == part.window(),
+        "the answer names another id or slot than its receipt");
+    if (genesis.isPresent()) {
+      require(
+          part.lane() == genesis.get().laneOf(Decision.hashOfId(sent.id())),
+          "the receipt is not from its id's lane");
+      checkBatch(part, genesis.get());
+    }
+  }
+
+  private void checkBatch(PublicPart part, Genesis deployment) {
+    Signed<BatchHeader> batch = part.batch();
+    if (batch.equals(lastSigned[part.lane()])) {
+      return;
+    }
+    KeySchedule keys = status.map(Status::keys).orElseGet(() -> KeySchedule.initial(deployment));
+    part.checkSignature(keys.keyFor(part.lane(), part.window()), deployment);
+    require(
+        status
+            .flatMap(known -> known.lane(part.lane()).openWindow(part.window()))
+            .map(batch.message()::isWithin)
+            .orElse(true),
+        "the receipt is outside the window that the board reserved");
+    lastSigned[part.lane()] = batch;
+  }
+}

@@ -1,0 +1,53 @@
+package org.tallyway.client.engine;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The nodes that can take some items: the leader if one is known and up, or else each in turn. */
+final class Route {
+  private final List<Server> servers;
+  private @Nullable Server leader;
+  private int turn;
+
+  Route(List<Server> servers, int firstTurn) {
+    this.servers = new ArrayList<>(servers);
+    turn = firstTurn;
+  }
+
+  /** A node that is up if there is one, and any node otherwise. */
+  Server pick() {
+    if (leader != null && leader.isUp()) {
+      return leader;
+    }
+    for (int tried = 0; tried < servers.size(); tried++) {
+      Server server = next();
+      if (server.isUp()) {
+        return server;
+      }
+    }
+    return next();
+  }
+
+  boolean anyUp() {
+    return servers.stream().anyMatch(Server::isUp);
+  }
+
+  void follow(Server newLeader) {
+    leader = newLeader;
+  }
+
+  /** Stops using a node, and returns false if that cannot be done because it is the last. */
+  boolean drop(Server server) {
+    if (servers.equals(List.of(server))) {
+      return false;
+    }
+    servers.remove(server);
+    return true;
+  }
+
+  private Server next() {
+    turn = (turn + 1) % servers.size();
+    return servers.get(turn);
+  }
+}

@@ -1,0 +1,73 @@
+package org.tallyway.client.engine;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import org.tallyway.client.gateway.PaymentResult;
+import org.tallyway.client.log.DecisionResult;
+import org.tallyway.protocol.decision.Decision;
+import org.tallyway.runtime.Loop;
+import org.tallyway.runtime.http.HttpClient;
+
+/**
+ * Sends decisions and receipts from one loop, with retries and failover, and reports each item as
+ * it ends. Use it on that loop only. It checks no receipt: {@link TallywayClient} adds that.
+ */
+public final class Sender {
+  private final Loop loop;
+  private final DecisionsApi decisions;
+  private final PaymentsApi payments;
+
+  /** Both HTTP clients must be bound to the loop. The second is for health probes. */
+  public Sender(
+      Loop loop,
+      Endpoints endpoints,
+      HttpClient requests,
+      HttpClient probes,
+      RandomGenerator random) {
+    this.loop = loop;
+    decisions =
+        new DecisionsApi(
+            servers(endpoints.log(), loop, requests, probes),
+            endpoints.log().token(),
+            endpoints.trust());
+    payments =
+        new PaymentsApi(
+            servers(endpoints.gateways(), loop, requests, probes),
+            endpoints.gateways().token(),
+            random.nextInt(Short.MAX_VALUE));
+  }
+
+  /** A sender over real sockets. */
+  public static Sender open(Loop loop, Endpoints endpoints) {
+    HttpClient.Settings settings = endpoints.httpSettings();
+    return new Sender(
+        loop,
+        endpoints,
+        HttpClient.open(loop, settings),
+        HttpClient.open(loop, settings),
+        new SplittableRandom());
+  }
+
+  public Loop loop() {
+    return loop;
+  }
+
+  boolean canPay() {
+    return payments.hasGateways();
+  }
+
+  public void decide(List<Decision> batch, Duration patience, Progress<DecisionResult> progress) {
+    new Delivery<>(loop, decisions, patience, progress).start(batch);
+  }
+
+  public void pay(List<String> receipts, Duration patience, Progress<PaymentResult> progress) {
+    new Delivery<>(loop, payments, patience, progress).start(receipts);
+  }
+
+  private static List<Server> servers(
+      Endpoints.Service service, Loop loop, HttpClient requests, HttpClient probes) {
+    return service.urls().stream().map(url -> new Server(url, loop, requests, probes)).toList();
+  }
+}

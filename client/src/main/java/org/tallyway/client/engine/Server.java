@@ -1,0 +1,118 @@
+package org.tallyway.client.engine;
+
+import java.net.URI;
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.tallyway.runtime.Loop;
+import org.tallyway.runtime.http.HttpClient;
+import org.tallyway.runtime.http.HttpResult;
+import org.tallyway.runtime.http.Request;
+
+/**
+ * One node, and whether it is worth sending to. A request may rightly take seconds, as with a slow
+ * bank, so a short time-out cannot tell a busy node from a frozen one. A node that has gone quiet
+ * is asked for its health instead, and its requests are given up only if that goes unanswered too.
+ */
+final class Server {
+  private static final Duration QUIET = Duration.ofMillis(200);
+  private static final Duration PROBE_TIMEOUT = Duration.ofMillis(600);
+
+  /** A request that is out. */
+  private static final class Flight {
+    private final BooleanSupplier canGoElsewhere;
+    private final Consumer<HttpResult> done;
+
+    Flight(BooleanSupplier canGoElsewhere, Consumer<HttpResult> done) {
+      this.canGoElsewhere = canGoElsewhere;
+      this.done = done;
+    }
+  }
+
+  private final URI url;
+  private final Loop loop;
+  private final HttpClient requests;
+  private final HttpClient probes;
+  private final Set<Flight> flights = new LinkedHashSet<>();
+  private boolean up = true;
+  private boolean watching;
+  private boolean heard;
+
+  /** {@code probes} has connections of its own, so that a probe never waits behind requests. */
+  Server(URI url, Loop loop, HttpClient requests, HttpClient probes) {
+    this.url = url;
+    this.loop = loop;
+    this.requests = requests;
+    this.probes = probes;
+  }
+
+  URI url() {
+    return url;
+  }
+
+  boolean isUp() {
+    return up;
+  }
+
+  /**
+   * Sends a request, whose result is unknown at once if this node freezes and another can serve.
+   */
+  void send(Request request, BooleanSupplier canGoElsewhere, Consumer<HttpResult> done) {
+    var flight = new Flight(canGoElsewhere, done);
+    flights.add(flight);
+    watch();
+    requests.send(
+        request,
+        result -> {
+          if (flights.remove(flight)) {
+            if (result instanceof HttpResult.Answered) {
+              heard = true;
+            } else {
+              avoid();
+            }
+            done.accept(result);
+          }
+        });
+  }
+
+  /** Prefers other nodes, until this one reports that it is ready. */
+  void avoid() {
+    up = false;
+    watch();
+  }
+
+  private void watch() {
+    if (!watching && (!up || !flights.isEmpty())) {
+      watching = true;
+      heard = false;
+      loop.schedule(QUIET, this::look);
+    }
+  }
+
+  private void look() {
+    if (up && (heard || flights.isEmpty())) {
+      watching = false;
+      watch();
+    } else {
+      probes.send(Request.get(url, "/health", PROBE_TIMEOUT), this::probed);
+    }
+  }
+
+  private void probed(HttpResult health) {
+    if (health instanceof HttpResult.Answered answered) {
+      up = answered.response().status() == 200;
+    } else if (!heard) {
+      up = false;
+      for (Flight flight : List.copyOf(flights)) {
+        if (flight.canGoElsewhere.getAsBoolean() && flights.remove(flight)) {
+          flight.done.accept(new HttpResult.Unknown(url + ": it stopped answering"));
+        }
+      }
+    }
+    watching = false;
+    watch();
+  }
+}

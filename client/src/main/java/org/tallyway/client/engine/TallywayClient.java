@@ -1,0 +1,151 @@
+package org.tallyway.client.engine;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.tallyway.client.gateway.PaymentResult;
+import org.tallyway.client.log.DecisionResult;
+import org.tallyway.protocol.decision.Decision;
+import org.tallyway.protocol.wire.InvalidException;
+import org.tallyway.runtime.EventLoops;
+import org.tallyway.runtime.http.Problem;
+
+/**
+ * The payout engine's client. It routes to each lane's leader, fails over, retries until each item
+ * is final or time is up, and checks every receipt. Retrying is always safe, here or by the caller:
+ * an id gets one receipt for ever, and a receipt is paid at most once.
+ *
+ * <p>Any thread may use it. Futures complete on its own threads, so do not block in their
+ * callbacks. A future fails only with a {@link Problem}, when a server refuses the request as a
+ * whole, as for a wrong token; or by being cancelled, when the client is closed. Some of its items
+ * may have taken effect even so.
+ */
+public final class TallywayClient implements AutoCloseable {
+  /** Long enough for a failover, or for a hold to be sealed and audited. */
+  public static final Duration DEFAULT_PATIENCE = Duration.ofSeconds(60);
+
+  private static final int MAX_THREADS = 4;
+
+  private final EventLoops loops = new EventLoops();
+  private final List<Sender> senders;
+  private final Optional<KnownStatus> status;
+  private final AtomicInteger turn = new AtomicInteger();
+  private final Set<Runnable> unfinished = ConcurrentHashMap.newKeySet();
+  private volatile boolean closed;
+
+  public TallywayClient(Endpoints endpoints) {
+    int threads = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_THREADS);
+    senders =
+        IntStream.range(0, threads)
+            .mapToObj(i -> Sender.open(loops.newLoop("tallyway-client-" + i), endpoints))
+            .toList();
+    status =
+        endpoints.log().urls().isEmpty()
+            ? Optional.empty()
+            : Optional.of(new KnownStatus(senders.getFirst().loop(), endpoints));
+  }
+
+  /** Gets one decision's receipt. */
+  public CompletableFuture<Outcome<DecisionResult>> decide(Decision decision) {
+    return decide(List.of(decision), DEFAULT_PATIENCE).thenApply(List::getFirst);
+  }
+
+  /** Gets receipts for any number of decisions, with one outcome for each, in order. */
+  public CompletableFuture<List<Outcome<DecisionResult>>> decide(
+      List<Decision> decisions, Duration patience) {
+    return decide(decisions, patience, () -> {});
+  }
+
+  /** Also runs {@code underWay} when the first item ends, which lets a caller pace a long file. */
+  public CompletableFuture<List<Outcome<DecisionResult>>> decide(
+      List<Decision> decisions, Duration patience, Runnable underWay) {
+    KnownStatus known = status.orElseThrow(() -> new IllegalStateException("no log was given"));
+    List<Decision> sent = List.copyOf(decisions);
+    var collector = new Collector<DecisionResult>(sent.size(), underWay);
+    Sender sender = nextSender();
+    sender.loop().execute(() -> sender.decide(sent, patience, collector));
+    return tracked(
+        collector
+            .all()
+            .thenCombine(known.firstRead(), (outcomes, _) -> outcomes)
+            .thenCompose(outcomes -> verified(sent, outcomes, known)));
+  }
+
+  /** Pays one receipt. */
+  public CompletableFuture<Outcome<PaymentResult>> pay(String receipt) {
+    return pay(List.of(receipt), DEFAULT_PATIENCE).thenApply(List::getFirst);
+  }
+
+  /**
+   * Pays any number of receipts, with one outcome for each, in order. If an answer was lost on the
+   * way, a payment that this call made is reported as already spent.
+   */
+  public CompletableFuture<List<Outcome<PaymentResult>>> pay(
+      List<String> receipts, Duration patience) {
+    return pay(receipts, patience, () -> {});
+  }
+
+  /** Also runs {@code underWay} when the first item ends, which lets a caller pace a long file. */
+  public CompletableFuture<List<Outcome<PaymentResult>>> pay(
+      List<String> receipts, Duration patience, Runnable underWay) {
+    List<String> sent = List.copyOf(receipts);
+    var collector = new Collector<PaymentResult>(sent.size(), underWay);
+    Sender sender = nextSender();
+    if (!sender.canPay()) {
+      throw new IllegalStateException("no gateway was given");
+    }
+    sender.loop().execute(() -> sender.pay(sent, patience, collector));
+    return tracked(collector.all());
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    loops.close();
+    unfinished.forEach(Runnable::run);
+  }
+
+  private Sender nextSender() {
+    return senders.get(Math.floorMod(turn.getAndIncrement(), senders.size()));
+  }
+
+  private <T> CompletableFuture<T> tracked(CompletableFuture<T> future) {
+    Runnable cancel = () -> future.cancel(false);
+    unfinished.add(cancel);
+    future.whenComplete((_, _) -> unfinished.remove(cancel));
+    if (closed) {
+      cancel.run();
+    }
+    return future;
+  }
+
+  private static CompletableFuture<List<Outcome<DecisionResult>>> verified(
+      List<Decision> sent, List<Outcome<DecisionResult>> outcomes, KnownStatus known) {
+    List<Outcome<DecisionResult>> checked = checked(sent, outcomes, known.check());
+    return checked.stream().anyMatch(outcome -> outcome instanceof Outcome.Unverified)
+        ? known.refresh().thenApply(_ -> checked(sent, outcomes, known.check()))
+        : CompletableFuture.completedFuture(checked);
+  }
+
+  private static List<Outcome<DecisionResult>> checked(
+      List<Decision> sent, List<Outcome<DecisionResult>> outcomes, ReceiptCheck receipts) {
+    var checked = new ArrayList<>(outcomes);
+    for (int i = 0; i < sent.size(); i++) {
+      if (outcomes.get(i)
+          instanceof Outcome.Answered<DecisionResult>(DecisionResult.Issued issued)) {
+        try {
+          receipts.check(sent.get(i), issued);
+        } catch (InvalidException wrong) {
+          checked.set(i, new Outcome.Unverified<>(issued, wrong.getMessage()));
+        }
+      }
+    }
+    return checked;
+  }
+}

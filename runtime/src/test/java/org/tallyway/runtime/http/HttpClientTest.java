@@ -1,0 +1,122 @@
+package org.tallyway.runtime.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.tallyway.runtime.EventLoops;
+import org.tallyway.runtime.TestDeployment;
+import org.tallyway.runtime.config.Address;
+import org.tallyway.runtime.config.Credentials;
+import org.tallyway.runtime.config.Node;
+import org.tallyway.runtime.metrics.Metrics;
+
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class HttpClientTest {
+  private static final Duration LONG = Duration.ofMinutes(5);
+  private static final Response OK = Response.json(_ -> {});
+
+  private final EventLoops serverLoops = new EventLoops();
+  private final EventLoops loops = new EventLoops();
+  private final Address address = TestDeployment.freeAddress();
+  private final BlockingQueue<Exchange> arrived = new LinkedBlockingQueue<>();
+  private final HttpClient client = open(HttpClient.Settings.DEFAULT.withConnections(1));
+
+  @AfterEach
+  void stop() {
+    loops.close();
+    serverLoops.close();
+  }
+
+  @Test
+  void aRefusedConnectionIsNotSent() {
+    assertThat(client.send(transfer(1, LONG)).join()).isInstanceOf(HttpResult.NotSent.class);
+  }
+
+  @Test
+  void plainHttpIsForLoopbackOnly() {
+    var anyInterface = URI.create("http://0.0.0.0:" + address.port());
+    assertThat(client.send(Request.get(anyInterface, "/", LONG)).join().toString())
+        .contains("NotSent", "loopback only");
+  }
+
+  @Test
+  void aLostAnswerIsUnknownAndTheRequestIsNotRepeated() throws InterruptedException {
+    serve(address, null);
+    CompletableFuture<HttpResult> result = client.send(transfer(1, LONG));
+    arrived.take();
+    serverLoops.close();
+
+    assertThat(result.join()).isInstanceOf(HttpResult.Unknown.class);
+    assertThat(arrived).isEmpty();
+  }
+
+  @Test
+  void aRedirectIsHandedBackAndNotFollowed() throws InterruptedException {
+    serve(address, null);
+    CompletableFuture<HttpResult> result = client.send(transfer(1, LONG));
+    arrived.take().respond(new Response(307, Map.of("location", "/transfers"), new byte[0]));
+
+    assertThat(((HttpResult.Answered) result.join()).response().status()).isEqualTo(307);
+  }
+
+  @Test
+  void aRequestThatTimedOutWaitingForAConnectionNeverGoes() throws InterruptedException {
+    serve(address, null);
+    client.send(transfer(1, LONG));
+    Exchange first = arrived.take();
+
+    HttpResult second = client.send(transfer(2, Duration.ofMillis(1))).join();
+    client.send(transfer(3, LONG));
+    first.respond(OK);
+
+    assertThat(second).isInstanceOf(HttpResult.NotSent.class);
+    assertThat(arrived.take().body()).hasSize(3);
+  }
+
+  @Test
+  void overTlsOnlyTheListedNodeIsBelieved(@TempDir Path directory) throws InterruptedException {
+    var deployment = new TestDeployment(directory);
+    Node gateway = deployment.trust().node("gateway-0").orElseThrow();
+    HttpServer server = serve(gateway.httpAddress(), deployment.config("log-0-a").credentials());
+    HttpClient believer = open(HttpClient.Settings.forNodes(deployment::trust));
+    Request request = Request.post(TestDeployment.https(gateway), "/transfers", new byte[1], LONG);
+
+    assertThat(believer.send(request).join().toString()).contains("NotSent", "in place of");
+
+    server.present(deployment.config("gateway-0").credentials());
+    CompletableFuture<HttpResult> result = believer.send(request);
+    while (arrived.isEmpty()) {
+      result = result.isDone() ? believer.send(request) : result;
+    }
+    arrived.take().respond(OK);
+    assertThat(result.join()).isInstanceOf(HttpResult.Answered.class);
+    assertThat(client.send(request).join()).isInstanceOf(HttpResult.NotSent.class);
+  }
+
+  private HttpClient open(HttpClient.Settings settings) {
+    return HttpClient.open(loops.newLoop("client"), settings);
+  }
+
+  private HttpServer serve(Address at, @Nullable Credentials credentials) {
+    var server = new HttpServer(new Metrics(), 1000, _ -> _ -> true);
+    server.routes().post("/transfers", Routes.Access.PUBLIC, arrived::add);
+    server.listen(at, credentials, List.of(serverLoops.newLoop("server")));
+    return server;
+  }
+
+  private Request transfer(int bytes, Duration timeout) {
+    return Request.post(address.url(), "/transfers", new byte[bytes], timeout);
+  }
+}

@@ -1,0 +1,191 @@
+package org.tallyway.runtime.rpc;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.tallyway.runtime.Loop;
+import org.tallyway.runtime.NodeContext;
+import org.tallyway.runtime.TestDeployment;
+import org.tallyway.runtime.config.Credentials;
+import org.tallyway.runtime.config.Role;
+
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+@SuppressWarnings("NullAway.Init")
+class TlsRpcTest {
+  private static final String LEDGER = "ledger-0-a";
+  private static final RpcMethod CLAIM = RpcMethod.of("claim", Role.GATEWAY);
+  private static final Duration LONG = Duration.ofMinutes(5);
+
+  private static TestDeployment deployment;
+
+  @BeforeAll
+  static void found(@TempDir Path directory) {
+    deployment = new TestDeployment(directory);
+  }
+
+  @AfterEach
+  void stop() {
+    deployment.close();
+  }
+
+  @Test
+  void theHandlerRunsOnItsOwnLoopAndKnowsItsCaller() {
+    NodeContext ledger = deployment.start(LEDGER);
+    Loop other = ledger.newLoop("other");
+    ledger
+        .rpc()
+        .serve(
+            CLAIM,
+            other,
+            call ->
+                call.reply((call.caller() + call.callerRole() + other.inLoop()).getBytes(UTF_8)));
+
+    assertThat(reply(call(dialFrom("gateway-0"), new byte[0])))
+        .asString()
+        .isEqualTo("gateway-0GATEWAYtrue");
+  }
+
+  @Test
+  void smallAndLargeMessagesArriveWholeAndInOrder() {
+    List<byte[]> received = new CopyOnWriteArrayList<>();
+    serve(
+        call -> {
+          received.add(call.body());
+          call.reply(call.body());
+        });
+    RpcPeer peer = dialFrom("gateway-0");
+    var random = new Random(1);
+    var sent = new ArrayList<byte[]>();
+    for (int size : IntStream.range(0, 500).map(i -> i % 100 == 7 ? 1 << 20 : i * 50).toArray()) {
+      sent.add(new byte[size]);
+      random.nextBytes(sent.getLast());
+      peer.send(CLAIM, sent.getLast());
+    }
+    sent.add(new byte[] {42});
+
+    assertThat(reply(call(peer, sent.getLast()))).containsExactly(42);
+    assertThat(received).containsExactlyElementsOf(sent);
+  }
+
+  @Test
+  void theOperatorsKeysOpenNothingOnTheLedger() {
+    var served = new CompletableFuture<RpcRequest>();
+    serve(served::complete);
+    NodeContext log = deployment.start("log-0-a");
+    RpcPeer posingAsGateway =
+        new TlsRpc(
+                log.loop(), null, log::trust, constant(deployment.issue("operator", "gateway-0")))
+            .connect(LEDGER, log.loop());
+
+    assertThat(call(log.rpc().connect(LEDGER, log.loop()), new byte[0]).join())
+        .isEqualTo(new RpcResult.NotDone("a log node may not call claim"));
+    assertThat(call(posingAsGateway, new byte[0]).join()).isInstanceOf(RpcResult.NotDone.class);
+    assertThat(served).isNotDone();
+  }
+
+  @Test
+  void anotherNodeAtTheAddressIsSentNothing() {
+    var served = new CompletableFuture<RpcRequest>();
+    NodeContext other = deployment.start("ledger-0-b");
+    new TlsRpc(
+            other.loop(),
+            deployment.config(LEDGER).peerListen(),
+            other::trust,
+            constant(other.config().credentials()))
+        .serve(CLAIM, other.loop(), served::complete);
+
+    assertThat(call(dialFrom("gateway-0"), new byte[0]).join().toString())
+        .contains("NotDone", "answered in its place");
+    assertThat(served).isNotDone();
+  }
+
+  @Test
+  void aCallIsNotDoneBeforeTheNodeStartsAndUnknownWhenItDies() {
+    RpcPeer peer = dialFrom("gateway-0");
+    assertThat(call(peer, new byte[0]).join()).isInstanceOf(RpcResult.NotDone.class);
+
+    var served = new CompletableFuture<RpcRequest>();
+    NodeContext ledger = serve(served::complete);
+    while (!peer.connected()) {
+      LockSupport.parkNanos(1_000_000);
+    }
+    CompletableFuture<RpcResult> result = call(peer, new byte[0]);
+    served.join();
+    ledger.close();
+
+    assertThat(result.join()).isInstanceOf(RpcResult.Unknown.class);
+  }
+
+  @Test
+  void aFrozenNodeIsNoticedLongBeforeTheCallTimesOut() {
+    var thaw = new CompletableFuture<Void>();
+    serve(_ -> thaw.join());
+
+    RpcResult result = call(dialFrom("gateway-0"), new byte[0]).join();
+    thaw.complete(null);
+
+    assertThat(result).isEqualTo(new RpcResult.Unknown(LEDGER + ": the peer fell silent"));
+  }
+
+  @Test
+  void aCallThatTimedOutBeforeItWasSentNeverGoes() {
+    List<Integer> received = new CopyOnWriteArrayList<>();
+    NodeContext ledger =
+        serve(
+            call -> {
+              received.add(call.body().length);
+              call.reply(call.body());
+            });
+    var early = new CompletableFuture<RpcResult>();
+    ledger.loop().execute(early::join);
+    RpcPeer peer = dialFrom("gateway-0");
+
+    peer.call(CLAIM, new byte[1], Duration.ofMillis(1), early::complete);
+    reply(call(peer, new byte[2]));
+
+    assertThat(early.join()).isInstanceOf(RpcResult.NotDone.class);
+    assertThat(received).containsExactly(2);
+  }
+
+  private static NodeContext serve(Consumer<RpcRequest> handler) {
+    NodeContext ledger = deployment.start(LEDGER);
+    ledger.rpc().serve(CLAIM, ledger.loop(), handler);
+    return ledger;
+  }
+
+  private static RpcPeer dialFrom(String caller) {
+    NodeContext context = deployment.start(caller);
+    return context.rpc().connect(LEDGER, context.loop());
+  }
+
+  private static CompletableFuture<RpcResult> call(RpcPeer peer, byte[] body) {
+    var result = new CompletableFuture<RpcResult>();
+    peer.call(CLAIM, body, LONG, result::complete);
+    return result;
+  }
+
+  private static byte[] reply(CompletableFuture<RpcResult> result) {
+    assertThat(result.join()).isInstanceOf(RpcResult.Reply.class);
+    return ((RpcResult.Reply) result.join()).body();
+  }
+
+  private static Supplier<Credentials> constant(Credentials credentials) {
+    return () -> credentials;
+  }
+}

@@ -1,0 +1,60 @@
+package org.tallyway.sandbox.bench;
+
+import java.net.URI;
+import java.time.Duration;
+import java.util.function.Consumer;
+import org.tallyway.runtime.http.HttpClient;
+import org.tallyway.runtime.http.HttpResult;
+import org.tallyway.runtime.http.Problem;
+import org.tallyway.runtime.http.Request;
+import org.tallyway.runtime.http.Response;
+import org.tallyway.runtime.json.Json;
+import org.tallyway.runtime.json.JsonValue;
+
+/** Reads what a sandbox bank has executed. Its methods block, and throw a {@link Problem}. */
+record BankRecords(HttpClient http, URI url, String token) {
+  private static final Duration TIMEOUT = Duration.ofSeconds(60);
+
+  /** Past the end of any bank's list, and still exact in every JSON parser. */
+  private static final long PAST_THE_END = (1L << 53) - 1;
+
+  /** The number that the next transfer will get. */
+  long end() {
+    return page(PAST_THE_END, _ -> {});
+  }
+
+  /** Visits the transfers numbered from {@code from} up to but not {@code to}. */
+  void read(long from, long to, Consumer<JsonValue> visitor) {
+    for (long next = from; next < to; ) {
+      long[] number = {next};
+      long after =
+          page(
+              next,
+              transfer -> {
+                if (number[0]++ < to) {
+                  visitor.accept(transfer);
+                }
+              });
+      if (after <= next) {
+        throw Problem.unavailable(url + " has lost transfers that it had listed");
+      }
+      next = after;
+    }
+  }
+
+  private long page(long from, Consumer<JsonValue> visitor) {
+    Request request = Request.get(url, "/v1/transfers?from=" + from, TIMEOUT).withToken(token);
+    Response response =
+        switch (http.send(request).join()) {
+          case HttpResult.Answered(Response answer) -> answer;
+          case HttpResult.NotSent(String why) -> throw Problem.unavailable(why);
+          case HttpResult.Unknown(String why) -> throw Problem.unavailable(why);
+        };
+    if (response.status() != 200) {
+      throw Problem.from(response);
+    }
+    return Json.readList(response.body(), "transfers", visitor)
+        .getOrDefault("next", JsonValue.absent("next"))
+        .number();
+  }
+}

@@ -1,0 +1,106 @@
+package org.tallyway.sandbox.bench;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import java.util.Locale;
+import java.util.Map;
+import org.HdrHistogram.Histogram;
+import org.tallyway.protocol.decision.Kind;
+
+/**
+ * What a run measured and found. The figures at the top level are for {@code pay} decisions.
+ *
+ * @param paymentsPerS accepted payments of every kind, over the run's length or until the last
+ *     {@code pay} was accepted, whichever is longer
+ * @param refused payments turned away at least once, even if a retry got them through. A hold or
+ *     claw-back that waits for its audit is not refused.
+ * @param wrong answers, receipts and bank records that no correct cluster gives
+ * @param unfinished payments never known to be accepted
+ * @param receipt the wait for the receipt alone, for every kind
+ */
+public record BenchReport(
+    @JsonProperty("payments_per_s") double paymentsPerS,
+    double p50Ms,
+    double p99Ms,
+    double p999Ms,
+    double maxMs,
+    long refused,
+    long wrong,
+    long unfinished,
+    long sent,
+    Waits hold,
+    Waits clawback,
+    Waits receipt,
+    Map<String, Long> refusals,
+    Map<String, Long> faults) {
+
+  /** How long some payments waited. */
+  public record Waits(long count, double p50Ms, double p99Ms, double p999Ms, double maxMs) {
+    static Waits of(Histogram micros) {
+      return new Waits(
+          micros.getTotalCount(),
+          micros.getValueAtPercentile(50) / 1e3,
+          micros.getValueAtPercentile(99) / 1e3,
+          micros.getValueAtPercentile(99.9) / 1e3,
+          micros.getMaxValue() / 1e3);
+    }
+  }
+
+  static BenchReport of(Plan plan, Timings timings, Audit.Findings findings) {
+    double seconds = Math.max(plan.length().toNanos(), timings.lastPayNanos()) / 1e9;
+    Waits pay = Waits.of(timings.toBank(Kind.PAY));
+    return new BenchReport(
+        Math.rint(10 * timings.accepted() / seconds) / 10,
+        pay.p50Ms(),
+        pay.p99Ms(),
+        pay.p999Ms(),
+        pay.maxMs(),
+        total(findings.refusals()),
+        total(findings.faults()),
+        findings.unfinished(),
+        findings.sent(),
+        Waits.of(timings.toBank(Kind.HOLD)),
+        Waits.of(timings.toBank(Kind.CLAWBACK)),
+        Waits.of(timings.toReceipt()),
+        findings.refusals(),
+        findings.faults());
+  }
+
+  /** The report for a person. */
+  public String text() {
+    var text = new StringBuilder();
+    text.append(String.format(Locale.ROOT, "%,.0f payments a second%n%n", paymentsPerS));
+    text.append(
+        String.format("%-22s%10s%10s%10s%10s%n", "wait in ms", "p50", "p99", "p99.9", "max"));
+    row(text, "pay, to the bank", new Waits(sent, p50Ms, p99Ms, p999Ms, maxMs));
+    row(text, "hold", hold);
+    row(text, "claw-back", clawback);
+    row(text, "any, to its receipt", receipt);
+    text.append(
+        String.format(
+            Locale.ROOT,
+            "%n%,d sent and checked: %,d wrong, %,d refused, %,d unfinished",
+            sent,
+            wrong,
+            refused,
+            unfinished));
+    faults.forEach((what, count) -> text.append("\n  wrong, " + count + ": " + what));
+    refusals.forEach((why, count) -> text.append("\n  refused, " + count + ": " + why));
+    return text.toString();
+  }
+
+  private static void row(StringBuilder text, String name, Waits waits) {
+    text.append(
+        String.format(
+            Locale.ROOT,
+            "%-22s%10.2f%10.2f%10.2f%10.2f%n",
+            name,
+            waits.p50Ms(),
+            waits.p99Ms(),
+            waits.p999Ms(),
+            waits.maxMs()));
+  }
+
+  private static long total(Map<String, Long> counts) {
+    return counts.values().stream().mapToLong(Long::longValue).sum();
+  }
+}

@@ -1,0 +1,179 @@
+package org.tallyway.sandbox.bench;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.tallyway.client.engine.Sender;
+import org.tallyway.runtime.Loop;
+import org.tallyway.runtime.http.Problem;
+
+/**
+ * Sends one loop's share of a run. At a fixed rate each request has a time when it is due, and its
+ * wait counts from then, even if the driver or the cluster was too far behind to send it.
+ */
+final class Driver {
+  /** Payments are audited in lots, so that few of them pay for waking another thread. */
+  private static final int AUDIT_LOT = 128;
+
+  private static final Duration HELD_BACK_PAUSE = Duration.ofMillis(1);
+
+  /** Requests started in one turn, so that a backlog cannot keep the loop from reading answers. */
+  private static final int MAX_BURST = 64;
+
+  /** The requests numbered {@code index}, {@code index + of}, and so on. */
+  record Share(int index, int of) {}
+
+  private final Plan plan;
+  private final Share share;
+  private final Sender sender;
+  private final Loop loop;
+  private final Workload workload;
+  private final Audit audit;
+  private final long maxPaymentsOut;
+  private final Timings timings = new Timings();
+  private final CompletableFuture<Timings> done = new CompletableFuture<>();
+  private List<Payment> unaudited = new ArrayList<>();
+  private long startNanos;
+  private long nextRequest;
+  private long paymentsOut;
+  private int requestsOut;
+  private boolean waking;
+
+  Driver(Plan plan, Share share, Sender sender, Workload workload, Audit audit) {
+    this.plan = plan;
+    this.share = share;
+    this.sender = sender;
+    this.workload = workload;
+    this.audit = audit;
+    loop = sender.loop();
+    nextRequest = share.index();
+    // A payment on its way takes about 2 KiB, so these fill at most a quarter of the heap.
+    maxPaymentsOut = Math.min(Runtime.getRuntime().maxMemory() / 8192, 500_000) / share.of();
+  }
+
+  /** Runs from the given moment, and completes when every payment has ended. */
+  CompletableFuture<Timings> start(long atNanos) {
+    loop.execute(
+        () -> {
+          startNanos = atNanos;
+          wakeIn(Duration.ofNanos(atNanos - loop.nanoTime()));
+        });
+    return done;
+  }
+
+  Sender sender() {
+    return sender;
+  }
+
+  Duration patience() {
+    return plan.patience();
+  }
+
+  void receipted(long dueNanos) {
+    if (isTimed(dueNanos)) {
+      timings.receipted(now() - dueNanos);
+    }
+  }
+
+  void finished(Payment payment, long dueNanos) {
+    if (isTimed(dueNanos)) {
+      long now = now();
+      timings.waited(payment.decision.kind(), now - dueNanos);
+      if (payment.reference != null) {
+        timings.accepted(payment.decision.kind(), now - plan.warmup().toNanos());
+      }
+    }
+    unaudited.add(payment);
+    if (unaudited.size() == AUDIT_LOT) {
+      handOver();
+    }
+    if (--paymentsOut == 0) {
+      wakeIn(Duration.ZERO);
+    }
+  }
+
+  void requestDone() {
+    requestsOut--;
+    if (plan.perSecond().isEmpty()) {
+      wakeIn(Duration.ZERO);
+    }
+  }
+
+  void abort(Problem problem) {
+    done.completeExceptionally(problem);
+  }
+
+  private void wakeIn(Duration delay) {
+    if (!waking) {
+      waking = true;
+      loop.schedule(delay, this::sendWhatIsDue);
+    }
+  }
+
+  private void sendWhatIsDue() {
+    waking = false;
+    long endNanos = plan.warmup().plus(plan.length()).toNanos();
+    for (int burst = 0; burst < MAX_BURST && !done.isDone(); burst++) {
+      long now = now();
+      long due = plan.perSecond().isPresent() ? scheduled(nextRequest) : now;
+      if (due >= endNanos) {
+        finishIfIdle();
+        return;
+      } else if (due > now) {
+        wakeIn(Duration.ofNanos(due - now));
+        return;
+      } else if (now - due > plan.patience().toNanos()) {
+        nextPayments().forEach(payment -> finished(payment, due));
+      } else if (plan.perSecond().isEmpty()
+          && requestsOut * share.of() + share.index() >= plan.concurrency()) {
+        return;
+      } else if (paymentsOut >= maxPaymentsOut || audit.isBehind()) {
+        wakeIn(HELD_BACK_PAUSE);
+        return;
+      } else {
+        requestsOut++;
+        new Trip(this, nextPayments(), due).start();
+      }
+    }
+    if (!done.isDone()) {
+      wakeIn(Duration.ZERO);
+    }
+  }
+
+  private List<Payment> nextPayments() {
+    var payments = new ArrayList<Payment>(plan.batch());
+    for (int i = 0; i < plan.batch(); i++) {
+      long number = nextRequest * plan.batch() + i;
+      payments.add(new Payment(number, workload.decision(number)));
+    }
+    nextRequest += share.of();
+    paymentsOut += payments.size();
+    return payments;
+  }
+
+  private void finishIfIdle() {
+    if (paymentsOut == 0) {
+      handOver();
+      done.complete(timings);
+    }
+  }
+
+  private void handOver() {
+    audit.submit(unaudited);
+    unaudited = new ArrayList<>(AUDIT_LOT);
+  }
+
+  private long scheduled(long request) {
+    return (long) (request * 1e9 * plan.batch() / plan.perSecond().orElseThrow());
+  }
+
+  private boolean isTimed(long dueNanos) {
+    return dueNanos >= plan.warmup().toNanos();
+  }
+
+  /** The time since the run began. */
+  private long now() {
+    return loop.nanoTime() - startNanos;
+  }
+}

@@ -1,0 +1,29 @@
+package org.tallyway.sandbox.bench;
+
+import org.jspecify.annotations.Nullable;
+import org.tallyway.client.log.DecisionResult;
+import org.tallyway.protocol.decision.Decision;
+
+/** One payment on its way. Its driver fills it in, and then hands it to the audit. */
+final class Payment {
+  final long number;
+  final Decision decision;
+  DecisionResult.@Nullable Issued issued;
+
+  /** Set once a gateway has said that the bank accepted it. */
+  @Nullable String reference;
+
+  /** The code of the first answer that turned it away, if only for a while. */
+  @Nullable String refusal;
+
+  /** Whether some attempt's outcome was not learned, which excuses an {@code already_spent}. */
+  boolean doubted;
+
+  /** An answer that no correct cluster gives. */
+  @Nullable String fault;
+
+  Payment(long number, Decision decision) {
+    this.number = number;
+    this.decision = decision;
+  }
+}

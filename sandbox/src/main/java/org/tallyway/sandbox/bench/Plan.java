@@ -1,0 +1,28 @@
+package org.tallyway.sandbox.bench;
+
+import java.time.Duration;
+import java.util.OptionalDouble;
+
+/**
+ * What one run sends.
+ *
+ * @param perSecond payments a second, sent on schedule whatever the answers; or empty to keep
+ *     {@code concurrency} requests out at all times
+ * @param warmup load before the timed part, which is checked but not timed
+ * @param batch payments in a request
+ * @param patience how long each step of a payment is retried
+ */
+public record Plan(
+    OptionalDouble perSecond,
+    Duration warmup,
+    Duration length,
+    int batch,
+    int concurrency,
+    long seed,
+    Duration patience) {
+
+  /** Enough to fill every stage: 512 single payments, or about 10,000 in lists. */
+  public static int concurrencyFor(int batch) {
+    return Math.clamp(10_000 / batch, 16, 512);
+  }
+}

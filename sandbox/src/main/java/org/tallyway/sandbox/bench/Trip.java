@@ -1,0 +1,156 @@
+package org.tallyway.sandbox.bench;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.tallyway.client.engine.Outcome;
+import org.tallyway.client.engine.Progress;
+import org.tallyway.client.gateway.PaymentResult;
+import org.tallyway.client.log.DecisionResult;
+import org.tallyway.protocol.decision.Decision;
+import org.tallyway.protocol.decision.Kind;
+import org.tallyway.runtime.http.Problem;
+import org.tallyway.runtime.json.Codes;
+
+/**
+ * One request's payments, from the log to a gateway. Each goes on as soon as it has its receipt.
+ */
+final class Trip implements Progress<DecisionResult> {
+  private final Driver driver;
+  private final List<Payment> payments;
+  private final long dueNanos;
+  private List<Payment> receipted = new ArrayList<>();
+
+  /** Payments that still keep the cluster busy, as opposed to waiting for an audit. */
+  private int busy;
+
+  Trip(Driver driver, List<Payment> payments, long dueNanos) {
+    this.driver = driver;
+    this.payments = payments;
+    this.dueNanos = dueNanos;
+    busy = payments.size();
+  }
+
+  void start() {
+    var decisions = new ArrayList<Decision>(payments.size());
+    payments.forEach(payment -> decisions.add(payment.decision));
+    driver.sender().decide(decisions, driver.patience(), this);
+  }
+
+  @Override
+  public void ended(int index, Outcome<DecisionResult> outcome) {
+    Payment payment = payments.get(index);
+    if (outcome instanceof Outcome.Answered<DecisionResult>(DecisionResult.Issued issued)) {
+      payment.issued = issued;
+      receipted.add(payment);
+      driver.receipted(dueNanos);
+      return;
+    }
+    if (outcome instanceof Outcome.Answered<DecisionResult>(DecisionResult.Refused refused)) {
+      refuse(payment, Codes.of(refused.reason()));
+      payment.fault = "a fresh, valid decision was refused";
+    }
+    driver.finished(payment, dueNanos);
+    noLongerBusy();
+  }
+
+  @Override
+  public void delayed(int index, String reason, boolean mayHaveHappened) {
+    if (!mayHaveHappened) {
+      refuse(payments.get(index), reason);
+    }
+  }
+
+  @Override
+  public void caughtUp() {
+    if (!receipted.isEmpty()) {
+      var receipts = new ArrayList<String>(receipted.size());
+      receipted.forEach(payment -> receipts.add(requireNonNull(payment.issued).receipt()));
+      driver.sender().pay(receipts, driver.patience(), new Paying(receipted));
+      receipted = new ArrayList<>();
+    }
+  }
+
+  @Override
+  public void rejected(Problem problem) {
+    driver.abort(problem);
+  }
+
+  private void noLongerBusy() {
+    if (--busy == 0) {
+      driver.requestDone();
+    }
+  }
+
+  private static void refuse(Payment payment, String reason) {
+    if (payment.refusal == null) {
+      payment.refusal = reason;
+    }
+  }
+
+  private final class Paying implements Progress<PaymentResult> {
+    private static final String AWAITING_AUDIT = Codes.of(PaymentResult.Delay.AWAITING_AUDIT);
+
+    private final List<Payment> sent;
+    private final boolean[] parked;
+
+    Paying(List<Payment> sent) {
+      this.sent = sent;
+      parked = new boolean[sent.size()];
+    }
+
+    @Override
+    public void ended(int index, Outcome<PaymentResult> outcome) {
+      Payment payment = sent.get(index);
+      if (outcome instanceof Outcome.Answered<PaymentResult>(PaymentResult result)) {
+        note(payment, result);
+      }
+      driver.finished(payment, dueNanos);
+      park(index);
+    }
+
+    private static void note(Payment payment, PaymentResult result) {
+      switch (result) {
+        case PaymentResult.Executed(String reference) -> payment.reference = reference;
+        case PaymentResult.AlreadySpent(String reference) -> {
+          payment.reference = reference;
+          if (!payment.doubted) {
+            payment.fault = "a receipt that was never sent before was already spent";
+          }
+        }
+        case PaymentResult.Refused refused -> {
+          refuse(payment, Codes.of(refused.reason()));
+          payment.fault = "a genuine receipt was refused as " + Codes.of(refused.reason());
+        }
+        case PaymentResult.Cancelled _ ->
+            payment.fault = "a payment was answered as a cancellation";
+        case PaymentResult.InDoubt _, PaymentResult.Retry _ -> {}
+      }
+    }
+
+    @Override
+    public void delayed(int index, String reason, boolean mayHaveHappened) {
+      Payment payment = sent.get(index);
+      if (mayHaveHappened) {
+        payment.doubted = true;
+      } else if (reason.equals(AWAITING_AUDIT) && payment.decision.kind() != Kind.PAY) {
+        park(index);
+      } else {
+        refuse(payment, reason);
+      }
+    }
+
+    @Override
+    public void rejected(Problem problem) {
+      driver.abort(problem);
+    }
+
+    private void park(int index) {
+      if (!parked[index]) {
+        parked[index] = true;
+        noLongerBusy();
+      }
+    }
+  }
+}

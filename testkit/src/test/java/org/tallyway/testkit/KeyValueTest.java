@@ -1,0 +1,108 @@
+package org.tallyway.testkit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.tallyway.runtime.store.Batch;
+import org.tallyway.runtime.store.DamagedException;
+import org.tallyway.runtime.store.KeyValue;
+import org.tallyway.runtime.store.RocksKeyValue;
+
+class KeyValueTest {
+  private static final byte[] KEY = {1};
+
+  @Test
+  void theStoreInMemoryAnswersAsTheRealOneDoes(@TempDir Path directory) {
+    var random = new Random(1);
+    var memory = new MemoryKeyValue();
+    try (KeyValue real = RocksKeyValue.open(directory)) {
+      for (int step = 0; step < 500; step++) {
+        int first = random.nextInt(250);
+        byte[] from = {(byte) first};
+        byte[] to = {(byte) (first + 1 + random.nextInt(5))};
+        var batch =
+            new Batch()
+                .put(key(random), key(random))
+                .put(key(random), new byte[0])
+                .delete(key(random));
+        if (step % 20 == 0) {
+          real.flush();
+          batch.deleteRange(from, to);
+        }
+        real.write(batch);
+        memory.write(batch);
+
+        List<byte[]> keys = List.of(key(random), key(random));
+        assertThat(real.getAll(keys).toArray()).isEqualTo(memory.getAll(keys).toArray());
+        assertThat(scans(real, from, to)).isEqualTo(scans(memory, from, to));
+      }
+    }
+  }
+
+  @Test
+  void aCheckpointHoldsWhatWasWrittenBeforeItAndNothingLater(@TempDir Path directory) {
+    try (KeyValue store = RocksKeyValue.open(directory.resolve("live"))) {
+      store.write(new Batch().put(KEY, new byte[] {1}));
+      store.checkpoint(directory.resolve("copy"));
+      store.write(new Batch().put(KEY, new byte[] {2}));
+    }
+    try (KeyValue copy = RocksKeyValue.open(directory.resolve("copy"));
+        KeyValue reopened = RocksKeyValue.open(directory.resolve("live"))) {
+      assertThat(copy.get(KEY)).containsExactly(1);
+      assertThat(reopened.get(KEY)).containsExactly(2);
+    }
+  }
+
+  @Test
+  void aFlippedBitIsReportedAndNeverServed(@TempDir Path directory) throws IOException {
+    try (KeyValue store = RocksKeyValue.open(directory)) {
+      store.write(new Batch().put(KEY, new byte[1000]));
+    }
+    try (Stream<Path> files = Files.list(directory)) {
+      Path table = files.filter(file -> file.toString().endsWith(".sst")).findFirst().orElseThrow();
+      byte[] bytes = Files.readAllBytes(table);
+      bytes[500] ^= 1;
+      Files.write(table, bytes);
+    }
+    try (KeyValue store = RocksKeyValue.open(directory)) {
+      assertThatThrownBy(() -> store.get(KEY)).isInstanceOf(DamagedException.class);
+      assertThatThrownBy(store::verify).isInstanceOf(DamagedException.class);
+    }
+  }
+
+  @Test
+  void aSimulatedCrashLosesWhatWasNotFlushed() {
+    var store = new MemoryKeyValue();
+    store.write(new Batch().put(KEY, new byte[] {1}));
+    store.flush();
+    store.write(new Batch().put(KEY, new byte[] {2}));
+
+    assertThat(store.afterCrash().get(KEY)).containsExactly(1);
+  }
+
+  private static byte[] key(Random random) {
+    byte[] key = new byte[1 + random.nextInt(2)];
+    random.nextBytes(key);
+    return key;
+  }
+
+  private static List<String> scans(KeyValue store, byte[] from, byte[] to) {
+    var seen = new ArrayList<String>();
+    KeyValue.Visitor note =
+        (key, value) ->
+            seen.add(HexFormat.of().formatHex(key) + "=" + HexFormat.of().formatHex(value));
+    store.scan(from, to, note);
+    store.scanBackward(from, to, (key, value) -> note.visit(key, value) && seen.size() % 3 != 0);
+    return seen;
+  }
+}

@@ -13,5 +13,10 @@
       <groupId>org.tallyway</groupId>
       <artifactId>tallyway-client</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.tallyway</groupId>
+      <artifactId>tallyway-testkit</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -17,5 +17,14 @@
       <groupId>org.tallyway</groupId>
       <artifactId>tallyway-replication</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.rocksdb</groupId>
+      <artifactId>rocksdbjni</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.tallyway</groupId>
+      <artifactId>tallyway-testkit</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -34,5 +34,14 @@
       <artifactId>HdrHistogram</artifactId>
       <version>2.2.2</version>
     </dependency>
+    <dependency>
+      <groupId>org.rocksdb</groupId>
+      <artifactId>rocksdbjni</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.tallyway</groupId>
+      <artifactId>tallyway-testkit</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -1,9 +1,12 @@
 package org.tallyway.cli.deploy;
 
 import org.tallyway.board.BoardNode;
+import org.tallyway.gateway.GatewayNode;
+import org.tallyway.ledger.LedgerNode;
 import org.tallyway.log.node.LogNode;
 import org.tallyway.runtime.NodeContext;
 import org.tallyway.runtime.RunningNode;
+import org.tallyway.sandbox.bank.BankNode;
 import org.tallyway.watch.node.WatchNode;
 
 /** The one place that knows every role's program. */
@@ -16,13 +19,13 @@ public final class Roles {
 
       case LOG -> LogNode.start(context);
 
-      case LEDGER -> throw new UnsupportedOperationException();
+      case LEDGER -> LedgerNode.start(context);
 
-      case GATEWAY -> throw new UnsupportedOperationException();
+      case GATEWAY -> GatewayNode.start(context);
 
       case WATCH -> WatchNode.start(context);
 
-      case BANK -> context::close;
+      case BANK -> BankNode.start(context);
     };
   }
 }

@@ -11,6 +11,7 @@ import org.tallyway.client.gateway.PaymentResult.Refusal;
 import org.tallyway.client.gateway.PaymentResult.Refused;
 import org.tallyway.client.gateway.PaymentResult.Retry;
 import org.tallyway.runtime.http.Results;
+import org.tallyway.runtime.json.Codes;
 import org.tallyway.runtime.json.JsonException;
 import org.tallyway.runtime.json.JsonValue;
 

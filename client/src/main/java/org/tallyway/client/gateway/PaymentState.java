@@ -1,0 +1,37 @@
+package org.tallyway.client.gateway;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import java.io.IOException;
+import org.tallyway.client.ledger.SlotId;
+import org.tallyway.runtime.json.Codes;
+import org.tallyway.runtime.json.JsonValue;
+
+/** What became of one slot's payment, as {@code GET /v1/payments/LANE/SLOT} reports it. */
+public record PaymentState(SlotId slot, String reference, Status status) {
+  /** Where the payment stands. The last three are final. */
+  public enum Status {
+    UNCLAIMED,
+    IN_DOUBT,
+    EXECUTED,
+    BANK_REJECTED,
+    CANCELLED
+  }
+
+  public void writeFields(JsonGenerator out) throws IOException {
+    out.writeStringField("status", Codes.of(status));
+    out.writeNumberField("lane", slot.lane());
+    out.writeNumberField("slot", slot.slot());
+    out.writeStringField("reference", reference);
+    // "spendable": false invites a new payment, so one that may have been made never says it.
+    if (status != Status.EXECUTED && status != Status.IN_DOUBT) {
+      out.writeBooleanField("spendable", status == Status.UNCLAIMED);
+    }
+  }
+
+  public static PaymentState read(JsonValue json) {
+    return new PaymentState(
+        new SlotId(json.count("lane"), json.number("slot")),
+        json.text("reference"),
+        Codes.read(json, "status", Status.values()));
+  }
+}

@@ -1,0 +1,112 @@
+package org.tallyway.gateway;
+
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.tallyway.gateway.bank.Bank;
+import org.tallyway.gateway.bank.HttpBank;
+import org.tallyway.protocol.decision.Kind;
+import org.tallyway.protocol.wire.InvalidException;
+import org.tallyway.runtime.Loop;
+import org.tallyway.runtime.NodeContext;
+import org.tallyway.runtime.config.Address;
+import org.tallyway.runtime.config.BankSettings;
+import org.tallyway.runtime.config.ConfigException;
+import org.tallyway.runtime.config.Tokens;
+import org.tallyway.runtime.http.HttpClient;
+
+/** Builds the adapter that each bank's settings name. */
+final class BankAdapters {
+  /**
+   * Makes a bank's adapter for one loop, given its clients for the world and for this deployment.
+   */
+  interface Factory {
+    Bank on(Loop loop, HttpClient outside, HttpClient inside);
+  }
+
+  private final NodeContext context;
+  private final Map<Path, Supplier<Tokens>> tokenFiles = new HashMap<>();
+
+  BankAdapters(NodeContext context) {
+    this.context = context;
+  }
+
+  /** Reads a bank's settings, or throws the {@link ConfigException} that says what is wrong. */
+  Factory of(BankSettings bank) {
+    return switch (bank.adapter()) {
+      case "sandbox" -> {
+        HttpBank.Terms terms = httpTerms(bank, EnumSet.allOf(Kind.class), true);
+        yield (_, _, inside) -> new HttpBank(inside, terms);
+      }
+      case "http" -> {
+        HttpBank.Terms terms = httpTerms(bank, kinds(bank), fences(bank));
+        yield (_, outside, _) -> new HttpBank(outside, terms);
+      }
+      default -> throw wrong(bank, "adapter", "there is no such adapter", "Use http or sandbox.");
+    };
+  }
+
+  private HttpBank.Terms httpTerms(BankSettings bank, Set<Kind> kinds, boolean fences) {
+    Supplier<Tokens> tokens =
+        tokenFiles.computeIfAbsent(
+            context.config().resolve(bank.option("token_file")),
+            file -> context.reloaded(file, () -> Tokens.read(file)));
+    return new HttpBank.Terms(bank.name(), url(bank), () -> tokens.get().newest(), kinds, fences);
+  }
+
+  private static URI url(BankSettings bank) {
+    try {
+      URI url = URI.create(bank.option("url"));
+      if (url.getHost() != null
+          && ("https".equals(url.getScheme())
+              || ("http".equals(url.getScheme()) && Address.of(url).loopback()))) {
+        return url;
+      }
+    } catch (IllegalArgumentException malformed) {
+      // The same refusal as for any other unusable address.
+    }
+    throw wrong(
+        bank,
+        "options.url",
+        "it must be an https address, or http on loopback",
+        "Ask the bank for its address.");
+  }
+
+  private static Set<Kind> kinds(BankSettings bank) {
+    try {
+      return Arrays.stream(bank.option("kinds").split(",", -1))
+          .map(String::strip)
+          .map(Kind::of)
+          .collect(Collectors.toSet());
+    } catch (InvalidException unknown) {
+      throw wrong(
+          bank,
+          "options.kinds",
+          unknown.getMessage(),
+          "List the kinds that the bank carries, with commas.");
+    }
+  }
+
+  private static boolean fences(BankSettings bank) {
+    return switch (bank.option("fences")) {
+      case "true" -> true;
+      case "false" -> false;
+      default ->
+          throw wrong(
+              bank,
+              "options.fences",
+              "it must be true or false",
+              "Say true only if the bank has promised to fence.");
+    };
+  }
+
+  private static ConfigException wrong(BankSettings bank, String key, String problem, String fix) {
+    return new ConfigException("node.json: banks: " + bank.name() + ": " + key, problem, fix);
+  }
+}

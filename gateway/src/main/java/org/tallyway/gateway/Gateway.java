@@ -1,0 +1,27 @@
+package org.tallyway.gateway;
+
+import org.tallyway.gateway.doubt.Inquiries;
+import org.tallyway.gateway.doubt.Sweep;
+import org.tallyway.gateway.pay.Payments;
+import org.tallyway.gateway.pay.Settler;
+import org.tallyway.gateway.pay.World;
+
+/**
+ * A gateway's core. It keeps nothing that matters, so a process runs one on each of its loops, and
+ * they race each other as safely as separate gateways do.
+ */
+public record Gateway(World world, Payments payments, Inquiries inquiries, Settler settler) {
+  /**
+   * @param inHandLimit how many payments may be under way at once
+   */
+  public static Gateway of(World world, int inHandLimit) {
+    var settler = new Settler(world.loop(), world.ledger());
+    return new Gateway(
+        world, new Payments(world, settler, inHandLimit), new Inquiries(world, settler), settler);
+  }
+
+  /** Starts settling overdue claims. One core of each process is enough. Call it on the loop. */
+  public void sweepDoubts() {
+    Sweep.start(world, settler);
+  }
+}

@@ -1,0 +1,195 @@
+package org.tallyway.gateway;
+
+import java.net.URI;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.tallyway.client.archive.HttpArchive;
+import org.tallyway.client.board.BoardClient;
+import org.tallyway.client.ledger.LedgerClient;
+import org.tallyway.client.watch.HttpWatch;
+import org.tallyway.client.watch.VouchFeed;
+import org.tallyway.gateway.bank.BankDesk;
+import org.tallyway.gateway.outlook.Lookout;
+import org.tallyway.gateway.pay.ServedBank;
+import org.tallyway.gateway.pay.World;
+import org.tallyway.protocol.crypto.PublicKey;
+import org.tallyway.protocol.decision.BankKey;
+import org.tallyway.runtime.Health;
+import org.tallyway.runtime.Loop;
+import org.tallyway.runtime.NodeContext;
+import org.tallyway.runtime.RunningNode;
+import org.tallyway.runtime.config.BankSettings;
+import org.tallyway.runtime.config.Node;
+import org.tallyway.runtime.config.NodeConfig;
+import org.tallyway.runtime.config.Role;
+import org.tallyway.runtime.config.Token;
+import org.tallyway.runtime.config.Trust;
+import org.tallyway.runtime.http.HttpClient;
+import org.tallyway.runtime.http.ListRequest;
+import org.tallyway.runtime.metrics.Metrics;
+
+/** Runs a gateway as a process: a core on each of a few loops, behind one HTTP port. */
+public final class GatewayNode implements RunningNode {
+  /** One loop pays about 50,000 a second, and a machine usually has other work too. */
+  private static final int PROCESSORS_FOR_LOOP = 8;
+
+  /** A receipt's text, its parsed form and its share of the buffers, with room for garbage. */
+  private static final int HEAP_BYTES_FOR_PAYMENT = 6 << 10;
+
+  private static final Duration SETTLING_PATIENCE = Duration.ofSeconds(2);
+  private static final Duration SETTLING_REVIEW = Duration.ofMillis(20);
+
+  private final NodeContext context;
+  private final Map<Loop, Gateway> cores = new LinkedHashMap<>();
+  private final List<Lookout> lookouts = new ArrayList<>();
+
+  private GatewayNode(NodeContext context) {
+    this.context = context;
+  }
+
+  public static RunningNode start(NodeContext context) {
+    var node = new GatewayNode(context);
+    node.open();
+    return node;
+  }
+
+  private void open() {
+    NodeConfig config = context.config();
+    Runtime machine = Runtime.getRuntime();
+    int loops =
+        (int)
+            Math.max(1, config.limit("loops", machine.availableProcessors() / PROCESSORS_FOR_LOOP));
+    long inHand = config.limit("payments_in_hand", machine.maxMemory() / HEAP_BYTES_FOR_PAYMENT);
+    var adapters = new BankAdapters(context);
+    List<BankAdapters.Factory> banks = config.banks().stream().map(adapters::of).toList();
+    for (int i = 0; i < loops; i++) {
+      Loop loop = i == 0 ? context.loop() : context.newLoop("gateway-" + i);
+      cores.put(
+          loop,
+          Gateway.of(
+              world(loop, banks),
+              Math.clamp(inHand / loops, ListRequest.MAX_ITEMS, Integer.MAX_VALUE)));
+    }
+    Gateway first = cores.values().iterator().next();
+    context.loop().execute(first::sweepDoubts);
+    addGauges(first);
+    context.serveHttp(
+        Token.GATEWAY,
+        this::health,
+        new GatewayRoutes(cores, context.metrics())::addTo,
+        List.copyOf(cores.keySet()));
+  }
+
+  private World world(Loop loop, List<BankAdapters.Factory> adapters) {
+    NodeConfig config = context.config();
+    Trust trust = config.trust();
+    HttpClient inside = context.httpClient(loop);
+    HttpClient outside = HttpClient.open(loop, HttpClient.Settings.DEFAULT);
+    Set<PublicKey> pinned = config.pinnedWatches();
+    List<Node> watches =
+        trust.nodes(Role.WATCH).stream()
+            .filter(watch -> pinned.contains(watch.publicKey()))
+            .toList();
+    var lookout =
+        new Lookout(
+            loop,
+            trust.genesis(),
+            BoardClient.overHttp(trust, loop, inside),
+            watches.stream()
+                .map(
+                    watch ->
+                        new VouchFeed.Source(watch.publicKey(), new HttpWatch(inside, watch.url())))
+                .toList());
+    lookouts.add(lookout);
+
+    Map<String, BankKey> keys = config.bankKeys();
+    var banks = new LinkedHashMap<String, ServedBank>();
+    for (int i = 0; i < adapters.size(); i++) {
+      BankSettings bank = config.banks().get(i);
+      var desk = new BankDesk(loop, adapters.get(i).on(loop, outside, inside));
+      banks.put(
+          bank.name(),
+          new ServedBank(
+              bank.name(),
+              Objects.requireNonNull(keys.get(bank.name())),
+              bank.waitForSeal(),
+              desk));
+    }
+    var random = new SplittableRandom(new SecureRandom().nextLong());
+    var archive =
+        new HttpArchive(
+            inside, trust.genesis(), lane -> proofServers(watches, lane, context.trust()));
+    return new World(
+        trust.genesis(),
+        loop,
+        random,
+        lookout,
+        archive,
+        LedgerClient.connect(context.rpc(), loop, trust),
+        banks);
+  }
+
+  /** Watches come first, so that serving proofs does not slow the log's receipts. */
+  private static List<URI> proofServers(List<Node> watches, int lane, Trust trust) {
+    return Stream.concat(watches.stream(), trust.group(Role.LOG, lane).stream())
+        .map(Node::url)
+        .toList();
+  }
+
+  private Health health() {
+    if (!lookouts.stream().allMatch(Lookout::isFresh)) {
+      return new Health(false, false, "It has no status from the board under 15 s old.");
+    }
+    boolean ready = lookouts.getFirst().isReady();
+    return new Health(
+        ready,
+        false,
+        ready ? "" : "The audit is over 10 minutes behind, or no pinned watch answers.");
+  }
+
+  private void addGauges(Gateway first) {
+    Metrics metrics = context.metrics();
+    metrics.gauge(
+        "tallyway_gateway_status_age_seconds",
+        "Time since the board's height was last seen to rise.",
+        () -> lookouts.getFirst().statusAge().toMillis() / 1e3);
+    for (ServedBank bank : first.world().banks().values()) {
+      metrics.gauge(
+          "tallyway_gateway_bank_up",
+          "1 unless the bank is known to be down.",
+          () -> bank.desk().condition() == BankDesk.Condition.DOWN ? 0 : 1,
+          "bank",
+          bank.name());
+    }
+  }
+
+  /** Waits a moment for outcomes to reach the ledger, so that a planned stop leaves no doubts. */
+  @Override
+  public void close() {
+    cores.values().stream().map(GatewayNode::whenSettled).toList().forEach(CompletableFuture::join);
+    lookouts.forEach(Lookout::close);
+  }
+
+  private static CompletableFuture<Void> whenSettled(Gateway core) {
+    var settled = new CompletableFuture<Void>();
+    Loop loop = core.world().loop();
+    loop.schedule(SETTLING_PATIENCE, () -> settled.complete(null));
+    loop.every(
+        SETTLING_REVIEW,
+        () -> {
+          if (core.payments().inHand() == 0 && core.settler().unrecorded() == 0) {
+            settled.complete(null);
+          }
+        });
+    return settled;
+  }
+}

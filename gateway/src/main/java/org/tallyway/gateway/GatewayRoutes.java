@@ -1,0 +1,164 @@
+package org.tallyway.gateway;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.regex.Pattern;
+import org.tallyway.client.gateway.DoubtPage;
+import org.tallyway.client.gateway.PaymentJson;
+import org.tallyway.client.gateway.PaymentResult;
+import org.tallyway.client.gateway.Ruling;
+import org.tallyway.client.ledger.DoubtQuery;
+import org.tallyway.client.ledger.Settlement;
+import org.tallyway.client.ledger.SlotId;
+import org.tallyway.gateway.pay.ServedBank;
+import org.tallyway.protocol.decision.Kind;
+import org.tallyway.protocol.genesis.Genesis;
+import org.tallyway.runtime.Loop;
+import org.tallyway.runtime.http.Exchange;
+import org.tallyway.runtime.http.ListRequest;
+import org.tallyway.runtime.http.Problem;
+import org.tallyway.runtime.http.Response;
+import org.tallyway.runtime.http.Routes;
+import org.tallyway.runtime.http.Routes.Access;
+import org.tallyway.runtime.json.Codes;
+import org.tallyway.runtime.json.Json;
+import org.tallyway.runtime.json.JsonValue;
+import org.tallyway.runtime.metrics.Metrics;
+
+/** The gateway's HTTP API. A request is served by the core on its connection's loop. */
+final class GatewayRoutes {
+  private static final int DOUBTS_IN_PAGE = 1000;
+  private static final Pattern ATTEMPT = Pattern.compile("[0-9a-f]{16}");
+
+  private final Map<Loop, Gateway> cores;
+  private final ListRequest.Form<String, PaymentResult> paymentForm;
+  private final ListRequest.Form<String, PaymentResult> cancellationForm;
+
+  GatewayRoutes(Map<Loop, Gateway> cores, Metrics metrics) {
+    this.cores = cores;
+    paymentForm =
+        form(
+            new ResultCounts(
+                metrics, "tallyway_gateway_payments_total", "Receipts presented for payment."));
+    cancellationForm =
+        form(
+            new ResultCounts(
+                metrics,
+                "tallyway_gateway_cancellations_total",
+                "Receipts presented for cancellation."));
+  }
+
+  void addTo(Routes routes) {
+    routes.post(
+        "/v1/payments",
+        Access.TOKEN,
+        call -> paymentForm.handler(core(call).payments()::pay).accept(call));
+    routes.post(
+        "/v1/cancellations",
+        Access.TOKEN,
+        call -> cancellationForm.handler(core(call).payments()::cancel).accept(call));
+    routes.get("/v1/payments/{lane}/{slot}", Access.TOKEN, this::state);
+    routes.get("/v1/banks", Access.TOKEN, this::banks);
+    routes.get("/v1/doubts", Access.TOKEN, this::doubts);
+    // The operator's engine holds the gateway token, and a false ruling is a second payment.
+    routes.post("/v1/doubts/{lane}/{slot}", Access.ADMIN, this::rule);
+  }
+
+  private static ListRequest.Form<String, PaymentResult> form(ResultCounts counts) {
+    return new ListRequest.Form<>(
+        "receipts",
+        JsonValue::text,
+        (_, detail) ->
+            new PaymentResult.Refused(PaymentResult.Refusal.INVALID_RECEIPT, detail, true),
+        (out, result) -> {
+          counts.count(result);
+          PaymentJson.write(out, result);
+        });
+  }
+
+  private void state(Exchange call) {
+    core(call)
+        .inquiries()
+        .state(slot(call), state -> answer(call, state.map(known -> known::writeFields)));
+  }
+
+  private void banks(Exchange call) {
+    Collection<ServedBank> banks = core(call).world().banks().values();
+    call.respond(Response.json(200, Json.list("banks", banks, GatewayRoutes::writeBank)));
+  }
+
+  private static void writeBank(JsonGenerator out, ServedBank bank) throws IOException {
+    out.writeStartObject();
+    out.writeStringField("bank", bank.name());
+    out.writeStringField("condition", Codes.of(bank.desk().condition()));
+    List<String> kinds =
+        Arrays.stream(Kind.values()).filter(bank.desk()::carries).map(Kind::code).toList();
+    Json.writeList(out, "kinds", kinds, JsonGenerator::writeString);
+    out.writeBooleanField("can_fence", bank.desk().canFence());
+    out.writeBooleanField("waits_for_seal", bank.waitForSeal());
+    out.writeEndObject();
+  }
+
+  private void doubts(Exchange call) {
+    Genesis genesis = core(call).world().genesis();
+    var from = new SlotId(lane(call, call.number("lane", 0)), call.number("slot", 0));
+    core(call)
+        .inquiries()
+        .list(
+            new DoubtQuery(List.of(), from, DOUBTS_IN_PAGE),
+            page ->
+                answer(
+                    call,
+                    page.map(
+                        doubts -> DoubtPage.of(doubts, DOUBTS_IN_PAGE, genesis)::writeFields)));
+  }
+
+  private void rule(Exchange call) {
+    JsonValue body = Json.parse(call.body()).only(Set.of("attempt", "outcome"));
+    if (!ATTEMPT.matcher(body.text("attempt")).matches()) {
+      throw Problem.badRequest(
+          "'attempt' must be the 16 hex digits that the list of doubts shows.");
+    }
+    var ruling =
+        new Settlement(
+            slot(call),
+            HexFormat.fromHexDigitsToLong(body.text("attempt")),
+            Codes.read(body, "outcome", Ruling.values()).ending());
+    core(call)
+        .inquiries()
+        .rule(ruling, state -> answer(call, state.map(known -> known::writeFields)));
+  }
+
+  private static void answer(Exchange call, Optional<Json.Fields> fields) {
+    call.respond(
+        fields
+            .map(Response::json)
+            .orElseGet(
+                () ->
+                    Problem.unavailable("This gateway cannot reach the ledger's quorum.")
+                        .response()));
+  }
+
+  private SlotId slot(Exchange call) {
+    return new SlotId(lane(call, call.number("lane")), call.number("slot"));
+  }
+
+  private int lane(Exchange call, long lane) {
+    if (lane >= core(call).world().genesis().lanes()) {
+      throw Problem.notFound("There is no such lane.");
+    }
+    return (int) lane;
+  }
+
+  private Gateway core(Exchange call) {
+    return Objects.requireNonNull(cores.get(call.loop()));
+  }
+}

@@ -1,0 +1,150 @@
+package org.tallyway.gateway.doubt;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.tallyway.client.gateway.PaymentState;
+import org.tallyway.client.gateway.PaymentState.Status;
+import org.tallyway.client.ledger.Doubt;
+import org.tallyway.client.ledger.DoubtQuery;
+import org.tallyway.client.ledger.Fate;
+import org.tallyway.client.ledger.Settlement;
+import org.tallyway.client.ledger.SlotId;
+import org.tallyway.client.ledger.SlotState;
+import org.tallyway.gateway.bank.Attempt;
+import org.tallyway.gateway.bank.BankAnswer;
+import org.tallyway.gateway.flow.Countdown;
+import org.tallyway.gateway.pay.ServedBank;
+import org.tallyway.gateway.pay.Settler;
+import org.tallyway.gateway.pay.World;
+
+/**
+ * What people ask about payments. An empty answer means that the ledger is out of reach. Used on
+ * one loop.
+ */
+public final class Inquiries {
+  /** By now a gateway that still holds the grant has sent the transfer, or has given it up. */
+  public static final long RULING_AGE_MILLIS = 10_000;
+
+  private final World world;
+  private final Settler settler;
+
+  public Inquiries(World world, Settler settler) {
+    this.world = world;
+    this.settler = settler;
+  }
+
+  /** A slot's state, without paying or fencing anything. */
+  public void state(SlotId slot, Consumer<Optional<PaymentState>> done) {
+    world
+        .ledger()
+        .look(
+            slot,
+            reply -> {
+              if (reply.orElse(null) instanceof SlotState.Held(Doubt doubt)) {
+                // The ledger hears of an execution a moment after the client does.
+                askBank(
+                    doubt,
+                    false,
+                    answer ->
+                        done.accept(
+                            Optional.of(
+                                stateOf(
+                                    slot,
+                                    answer == BankAnswer.EXECUTED
+                                        ? Status.EXECUTED
+                                        : Status.IN_DOUBT))));
+              } else {
+                done.accept(reply.map(state -> stateOf(slot, statusOf(state))));
+              }
+            });
+  }
+
+  /** The overdue claims of all shards, in slot order. */
+  public void list(DoubtQuery query, Consumer<Optional<List<Doubt>>> done) {
+    var pages = new ArrayList<List<Doubt>>();
+    int shards = world.ledger().shards();
+    Runnable merge =
+        Countdown.of(
+            shards,
+            () ->
+                done.accept(
+                    pages.size() < shards
+                        ? Optional.empty()
+                        : Optional.of(
+                            pages.stream()
+                                .flatMap(List::stream)
+                                .sorted(Comparator.comparing(Doubt::slot))
+                                .limit(query.limit())
+                                .toList())));
+    for (int shard = 0; shard < shards; shard++) {
+      world
+          .ledger()
+          .doubts(
+              shard,
+              query,
+              reply -> {
+                reply.ifPresent(pages::add);
+                merge.run();
+              });
+    }
+  }
+
+  /**
+   * Records what a person has found out from the bank, and gives the slot's state afterwards. It
+   * does nothing unless the ruling names the attempt that is held, and that is old enough. The bank
+   * is asked once more, and if it has an answer, that wins.
+   */
+  public void rule(Settlement ruling, Consumer<Optional<PaymentState>> done) {
+    world
+        .ledger()
+        .look(
+            ruling.slot(),
+            reply -> {
+              if (reply.orElse(null) instanceof SlotState.Held(Doubt doubt)
+                  && doubt.attempt() == ruling.attempt()
+                  && doubt.ageMillis() >= RULING_AGE_MILLIS) {
+                askBank(
+                    doubt,
+                    true,
+                    answer ->
+                        settler.now(
+                            new Settlement(
+                                doubt.slot(),
+                                doubt.attempt(),
+                                Settler.endingOf(answer).orElse(ruling.ending())),
+                            _ -> state(doubt.slot(), done)));
+              } else {
+                state(ruling.slot(), done);
+              }
+            });
+  }
+
+  private void askBank(Doubt doubt, boolean fence, Consumer<BankAnswer> done) {
+    ServedBank bank = world.banks().get(doubt.bank());
+    if (bank == null) {
+      done.accept(BankAnswer.UNKNOWN);
+    } else {
+      bank.desk()
+          .enquire(
+              new Attempt(doubt.slot().reference(world.genesis()), doubt.attempt()), fence, done);
+    }
+  }
+
+  private PaymentState stateOf(SlotId slot, Status status) {
+    return new PaymentState(slot, slot.reference(world.genesis()), status);
+  }
+
+  private static Status statusOf(SlotState state) {
+    if (!(state instanceof SlotState.Settled(Fate fate))) {
+      return Status.UNCLAIMED;
+    }
+    return switch (fate) {
+      case EXECUTED -> Status.EXECUTED;
+      case REJECTED -> Status.BANK_REJECTED;
+      case CANCELLED -> Status.CANCELLED;
+    };
+  }
+}

@@ -1,0 +1,109 @@
+package org.tallyway.gateway.doubt;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.tallyway.client.ledger.Doubt;
+import org.tallyway.client.ledger.DoubtQuery;
+import org.tallyway.client.ledger.Settlement;
+import org.tallyway.client.ledger.SlotId;
+import org.tallyway.gateway.bank.Attempt;
+import org.tallyway.gateway.bank.BankDesk;
+import org.tallyway.gateway.pay.ServedBank;
+import org.tallyway.gateway.pay.Settler;
+import org.tallyway.gateway.pay.World;
+
+/**
+ * Settles overdue claims, whichever gateway made them, by asking their banks and fencing the
+ * attempts. It pays nothing: a released receipt is paid when its holder presents it again.
+ */
+public final class Sweep {
+  /** With the ledger's grace, a dead gateway's claims settle in about 3 s. */
+  private static final Duration PERIOD = Duration.ofSeconds(1);
+
+  private static final Duration PAUSE_BETWEEN_PAGES = Duration.ofMillis(100);
+  private static final int PAGE_LIMIT = 2000;
+
+  private final World world;
+  private final Settler settler;
+  private final int shard;
+  private final List<ServedBank> banks;
+
+  /** By bank, the enquiries that are still out. The sweep goes on without a bank that has any. */
+  private final Map<String, Integer> awaited = new HashMap<>();
+
+  private Sweep(World world, Settler settler, int shard, List<ServedBank> banks) {
+    this.world = world;
+    this.settler = settler;
+    this.shard = shard;
+    this.banks = banks;
+  }
+
+  /**
+   * Sweeps every shard from now on. Banks that cannot fence get a sweep of their own, because their
+   * claims may rightly stay held for hours, by the million.
+   */
+  public static void start(World world, Settler settler) {
+    for (boolean fencing : List.of(true, false)) {
+      List<ServedBank> banks =
+          world.banks().values().stream()
+              .filter(bank -> bank.desk().canFence() == fencing)
+              .toList();
+      for (int shard = 0; shard < world.ledger().shards() && !banks.isEmpty(); shard++) {
+        Duration stagger = Duration.ofMillis(world.random().nextLong(PERIOD.toMillis()));
+        new Sweep(world, settler, shard, banks).pageAfter(stagger, SlotId.FIRST);
+      }
+    }
+  }
+
+  private void pageAfter(Duration pause, SlotId from) {
+    world.loop().schedule(pause, () -> page(from));
+  }
+
+  private void page(SlotId from) {
+    List<String> free =
+        banks.stream()
+            .filter(
+                bank ->
+                    bank.desk().condition() != BankDesk.Condition.DOWN
+                        && !awaited.containsKey(bank.name()))
+            .map(ServedBank::name)
+            .toList();
+    if (free.isEmpty()) {
+      pageAfter(PERIOD, from);
+      return;
+    }
+    world
+        .ledger()
+        .doubts(
+            shard,
+            new DoubtQuery(free, from, PAGE_LIMIT),
+            reply -> {
+              List<Doubt> doubts = reply.orElse(List.of());
+              doubts.forEach(this::askBank);
+              if (doubts.size() == PAGE_LIMIT) {
+                pageAfter(PAUSE_BETWEEN_PAGES, doubts.getLast().slot().next());
+              } else {
+                pageAfter(PERIOD, SlotId.FIRST);
+              }
+            });
+  }
+
+  private void askBank(Doubt doubt) {
+    awaited.merge(doubt.bank(), 1, Integer::sum);
+    Objects.requireNonNull(world.banks().get(doubt.bank()))
+        .desk()
+        .enquire(
+            new Attempt(doubt.slot().reference(world.genesis()), doubt.attempt()),
+            true,
+            answer -> {
+              awaited.computeIfPresent(doubt.bank(), (_, count) -> count == 1 ? null : count - 1);
+              Settler.endingOf(answer)
+                  .ifPresent(
+                      ending ->
+                          settler.soon(new Settlement(doubt.slot(), doubt.attempt(), ending)));
+            });
+  }
+}

@@ -1,0 +1,36 @@
+package org.tallyway.gateway.outlook;
+
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.tallyway.protocol.board.Status;
+import org.tallyway.protocol.evidence.Evidence;
+
+/**
+ * What one gateway knows of the board and the audit. Used on one loop, which its callbacks run on.
+ */
+public interface Outlook {
+  /** The newest certified status, however old. */
+  Optional<Status> status();
+
+  /** Whether the status is under 15 s old. */
+  boolean isFresh();
+
+  /** Reads the status again, and soon says whether a newer one came. */
+  void refresh(Consumer<Boolean> rose);
+
+  Audit audit(int lane, long window);
+
+  /** Files evidence against the operator, and keeps trying for a while. */
+  void report(Evidence evidence);
+
+  /** Where a window stands with the pinned watches. */
+  enum Audit {
+    VOUCHED,
+    /** Not audited yet, and the audit is under 10 minutes behind. */
+    EXPECTED,
+    /** Not audited yet, and the audit is further behind, or the gateway cannot tell. */
+    OVERDUE,
+    /** Audited, and not vouched for. */
+    FAILED
+  }
+}

@@ -1,0 +1,78 @@
+package org.tallyway.gateway.pay;
+
+import org.tallyway.client.gateway.PaymentResult.Delay;
+import org.tallyway.client.gateway.PaymentResult.Refusal;
+import org.tallyway.client.gateway.PaymentResult.Refused;
+import org.tallyway.client.gateway.PaymentResult.Retry;
+
+/** Every refusal and delay that a gateway gives, in its words. */
+final class Answers {
+  static final Retry STALE_STATUS =
+      new Retry(
+          Delay.STALE_STATUS, "This gateway has no status from the board under 15 s old.", 500);
+  static final Retry WINDOW_NOT_SHOWN =
+      new Retry(
+          Delay.STALE_STATUS, "The board's status does not show this receipt's window yet.", 250);
+  static final Retry SUSPENDED =
+      new Retry(
+          Delay.SUSPENDED,
+          "The operator is suspended, so the receipt must wait for its window's seal.",
+          1000);
+  static final Retry AWAITING_SEAL =
+      new Retry(Delay.AWAITING_AUDIT, "The receipt must wait for its window's seal.", 400);
+  static final Retry AWAITING_VOUCH =
+      new Retry(
+          Delay.AWAITING_AUDIT, "No pinned watch has vouched for this receipt's window yet.", 150);
+  static final Retry AUDIT_OVERDUE =
+      new Retry(
+          Delay.AWAITING_AUDIT, "The audit is over 10 minutes behind. Check the watches.", 1000);
+  static final Retry AUDIT_FAILED =
+      new Retry(
+          Delay.AWAITING_AUDIT,
+          "This receipt's window failed its audit. Cancel the receipt to issue it anew.",
+          5000);
+  static final Retry NO_PROOF =
+      new Retry(
+          Delay.AWAITING_AUDIT, "No watch or log node gave a proof for this receipt's slot.", 250);
+  static final Retry LEDGER_UNREACHABLE =
+      new Retry(Delay.LEDGER_UNREACHABLE, "This gateway cannot reach the ledger's quorum.", 100);
+  static final Retry BANK_DOWN =
+      new Retry(Delay.BANK_DOWN, "The bank is not taking transfers.", 500);
+  static final Retry BANK_BACKED_UP =
+      new Retry(Delay.BANK_DOWN, "The bank is too slow to take more transfers now.", 500);
+  static final Retry NOT_TAKEN =
+      new Retry(Delay.BANK_DOWN, "The bank did not take the transfer, and it was withdrawn.", 100);
+  static final Retry OVERLOADED =
+      new Retry(Delay.OVERLOADED, "This gateway has too many payments in hand.", 100);
+
+  static final Refused OUTSIDE_WINDOW =
+      new Refused(
+          Refusal.OUTSIDE_WINDOW,
+          "The receipt is not in a window that the board confirmed before it.",
+          true);
+  static final Refused NOT_IN_LOG =
+      new Refused(Refusal.NOT_IN_LOG, "The seal holds something else in this slot.", true);
+  static final Refused UNSERVED_BANK =
+      new Refused(Refusal.WRONG_BANK, "This gateway does not serve the receipt's bank.", true);
+  static final Refused UNCARRIED_KIND =
+      new Refused(
+          Refusal.WRONG_BANK,
+          "This gateway's rail to the bank cannot carry this kind of decision.",
+          true);
+
+  // The rest repeat what the ledger has recorded.
+  static final Refused SLOT_CONFLICT =
+      new Refused(Refusal.SLOT_CONFLICT, "A different receipt has claimed this slot.", false);
+  static final Refused BARRED = new Refused(Refusal.NOT_IN_LOG, NOT_IN_LOG.detail(), false);
+  static final Refused BANK_REJECTED =
+      new Refused(Refusal.BANK_REJECTED, "The bank rejected the transfer.", false);
+  static final Refused CANCELLED =
+      new Refused(Refusal.CANCELLED, "The receipt was cancelled.", false);
+
+  private Answers() {}
+
+  /** A damaged copy says nothing about the original, which may well be payable. */
+  static Refused invalid(String why) {
+    return new Refused(Refusal.INVALID_RECEIPT, "The receipt is not valid: " + why + ".", true);
+  }
+}

@@ -1,0 +1,154 @@
+package org.tallyway.gateway.pay;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.tallyway.client.gateway.PaymentResult;
+import org.tallyway.protocol.decision.Decision;
+import org.tallyway.protocol.receipt.Receipt;
+import org.tallyway.protocol.wire.InvalidException;
+import org.tallyway.runtime.Loop;
+
+/** Takes clients' lists of receipts, and answers each list once. Used on one loop. */
+public final class Payments {
+  /** About 2 ms of checking, after which other requests get a turn. */
+  private static final int RECEIPTS_IN_TURN = 256;
+
+  private static final Duration SLOW_BANK_REVIEW = Duration.ofMillis(25);
+
+  private final World world;
+  private final Payer payer;
+  private final int inHandLimit;
+  private int inHand;
+
+  /**
+   * @param inHandLimit how many payments may be under way at once
+   */
+  public Payments(World world, Settler settler, int inHandLimit) {
+    this.world = world;
+    this.inHandLimit = inHandLimit;
+    payer = new Payer(world, settler);
+  }
+
+  /** Pays each receipt at most once across all gateways. Gives their results in order. */
+  public void pay(List<String> receipts, Consumer<List<PaymentResult>> done) {
+    new Order(Payment.Goal.PAY, receipts, done).start();
+  }
+
+  /** Spends each receipt without paying it, unless it is paid already. */
+  public void cancel(List<String> receipts, Consumer<List<PaymentResult>> done) {
+    new Order(Payment.Goal.CANCEL, receipts, done).start();
+  }
+
+  /** How many payments are under way. */
+  public int inHand() {
+    return inHand;
+  }
+
+  /** Checks all that needs no status: the form, the commitment, and that the worker can read it. */
+  private Payment read(Payment.Goal goal, String text, Consumer<PaymentResult> done) {
+    Receipt receipt = Receipt.parse(text);
+    InvalidException.require(
+        receipt.publicPart().lane() < world.genesis().lanes(), "there is no such lane");
+    Decision decision = receipt.open();
+    ServedBank bank = world.banks().get(decision.bank());
+    if (goal == Payment.Goal.PAY && bank != null) {
+      receipt.checkReadableBy(bank.key().passbook(decision.account()));
+    }
+    return new Payment(goal, receipt.publicPart(), decision, world.genesis(), done);
+  }
+
+  /** One client's list. */
+  private final class Order {
+    private final Payment.Goal goal;
+    private final List<String> receipts;
+    private final Consumer<List<PaymentResult>> done;
+    private final PaymentResult[] results;
+    private final @Nullable Payment[] underWay;
+    private int started;
+    private int finished;
+    private boolean answered;
+    private Loop.@Nullable Timer review;
+
+    Order(Payment.Goal goal, List<String> receipts, Consumer<List<PaymentResult>> done) {
+      this.goal = goal;
+      this.receipts = receipts;
+      this.done = done;
+      results = new PaymentResult[receipts.size()];
+      underWay = new Payment[receipts.size()];
+    }
+
+    void start() {
+      if (receipts.isEmpty() || inHand + receipts.size() > inHandLimit) {
+        done.accept(Collections.nCopies(receipts.size(), Answers.OVERLOADED));
+        return;
+      }
+      inHand += receipts.size();
+      if (receipts.size() > 1) {
+        review = world.loop().every(SLOW_BANK_REVIEW, this::leaveSlowBanksBehind);
+      }
+      startSome();
+    }
+
+    private void startSome() {
+      int end = Math.min(receipts.size(), started + RECEIPTS_IN_TURN);
+      while (started < end) {
+        startOne(started++);
+      }
+      if (started < receipts.size()) {
+        world.loop().execute(this::startSome);
+      }
+    }
+
+    private void startOne(int index) {
+      Payment payment;
+      try {
+        payment = read(goal, receipts.get(index), result -> finish(index, result));
+      } catch (InvalidException invalid) {
+        finish(index, Answers.invalid(invalid.getMessage()));
+        return;
+      }
+      underWay[index] = payment;
+      payer.advance(payment);
+    }
+
+    private void finish(int index, PaymentResult result) {
+      inHand--;
+      underWay[index] = null;
+      results[index] = result;
+      if (++finished == results.length) {
+        answer(Arrays.asList(results));
+      }
+    }
+
+    /** A slow bank's payments go on, but are reported in doubt rather than hold up the rest. */
+    private void leaveSlowBanksBehind() {
+      if (finished == 0 || started < results.length) {
+        return;
+      }
+      var soFar = new ArrayList<PaymentResult>();
+      for (int i = 0; i < results.length; i++) {
+        Payment payment = underWay[i];
+        if (payment != null && !payment.awaitsSlowBank()) {
+          return;
+        }
+        soFar.add(payment == null ? results[i] : new PaymentResult.InDoubt(payment.reference));
+      }
+      answer(soFar);
+    }
+
+    private void answer(List<PaymentResult> all) {
+      if (review != null) {
+        review.cancel();
+      }
+      if (!answered) {
+        answered = true;
+        done.accept(all);
+      }
+    }
+  }
+}

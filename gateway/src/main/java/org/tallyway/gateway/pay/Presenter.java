@@ -1,0 +1,89 @@
+package org.tallyway.gateway.pay;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.tallyway.client.ledger.Bundle;
+import org.tallyway.client.ledger.LedgerApi;
+import org.tallyway.client.ledger.PackedReceipts;
+import org.tallyway.client.ledger.Presentation;
+import org.tallyway.client.ledger.SlotState;
+import org.tallyway.gateway.flow.Conveyor;
+import org.tallyway.protocol.receipt.PublicPart;
+import org.tallyway.runtime.Loop;
+
+/** Takes payments to their shards of the ledger, in batches. */
+final class Presenter {
+  /** Receipts that share no header take 550 bytes each, so a batch stays near 1 MB. */
+  private static final int BATCH_LIMIT = 2000;
+
+  private static final int BATCHES_IN_FLIGHT = 8;
+
+  private record Waiting(
+      Payment payment, Presentation.Intent intent, Consumer<Optional<SlotState>> done) {}
+
+  private final LedgerApi ledger;
+  private final List<Conveyor<Waiting>> shards;
+
+  Presenter(Loop loop, LedgerApi ledger) {
+    this.ledger = ledger;
+    shards =
+        IntStream.range(0, ledger.shards())
+            .mapToObj(
+                shard ->
+                    new Conveyor<Waiting>(
+                        loop,
+                        BATCH_LIMIT,
+                        BATCHES_IN_FLIGHT,
+                        (batch, returned) -> send(shard, batch, returned)))
+            .toList();
+  }
+
+  /** Calls back with nothing if the ledger is out of reach, and may or may not have acted. */
+  void present(Payment payment, Presentation.Intent intent, Consumer<Optional<SlotState>> done) {
+    shards.get(payment.slot.run().shard(shards.size())).add(new Waiting(payment, intent, done));
+  }
+
+  private void send(int shard, List<Waiting> batch, Runnable returned) {
+    var bundles = new ArrayList<Bundle>();
+    int start = 0;
+    for (int i = 1; i <= batch.size(); i++) {
+      if (i == batch.size()
+          || !belongTogether(batch.get(start).payment(), batch.get(i).payment())) {
+        bundles.add(bundle(batch.subList(start, i)));
+        start = i;
+      }
+    }
+    ledger.present(
+        shard,
+        bundles,
+        reply -> {
+          returned.run();
+          List<SlotState> states = reply.orElse(null);
+          for (int i = 0; i < batch.size(); i++) {
+            batch
+                .get(i)
+                .done()
+                .accept(states == null ? Optional.empty() : Optional.of(states.get(i)));
+          }
+        });
+  }
+
+  private static boolean belongTogether(Payment one, Payment other) {
+    return one.slot.run().equals(other.slot.run()) && one.part.header().equals(other.part.header());
+  }
+
+  private static Bundle bundle(List<Waiting> together) {
+    var presentations = new ArrayList<Presentation>(together.size());
+    var parts = new ArrayList<PublicPart>(together.size());
+    for (Waiting waiting : together) {
+      Payment payment = waiting.payment();
+      presentations.add(
+          new Presentation(payment.slot, payment.leaf, payment.sealCheck(), waiting.intent()));
+      parts.add(payment.part);
+    }
+    return new Bundle(presentations, PackedReceipts.pack(parts));
+  }
+}

@@ -1,0 +1,190 @@
+package org.tallyway.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.tallyway.client.ledger.Bundle;
+import org.tallyway.client.ledger.Check;
+import org.tallyway.client.ledger.Doubt;
+import org.tallyway.client.ledger.DoubtQuery;
+import org.tallyway.client.ledger.Fate;
+import org.tallyway.client.ledger.LedgerWire;
+import org.tallyway.client.ledger.Presentation;
+import org.tallyway.client.ledger.Presentation.SealCheck;
+import org.tallyway.client.ledger.Run;
+import org.tallyway.client.ledger.Settlement;
+import org.tallyway.client.ledger.Settlement.Ending;
+import org.tallyway.client.ledger.SlotId;
+import org.tallyway.client.ledger.SlotState;
+import org.tallyway.protocol.crypto.Hash;
+import org.tallyway.protocol.window.Windows;
+import org.tallyway.runtime.Loop;
+import org.tallyway.runtime.store.KeyValue;
+import org.tallyway.testkit.MemoryKeyValue;
+import org.tallyway.testkit.SimulatedClock;
+
+class LedgerMachineTest {
+  private static final SlotState GRANTED = new SlotState.Granted();
+  private static final SlotState EXECUTED = new SlotState.Settled(Fate.EXECUTED);
+
+  private final SimulatedClock clock = new SimulatedClock();
+  private final Loop loop = clock.newLoop();
+  private final List<byte[]> log = new ArrayList<>();
+  private MemoryKeyValue files = new MemoryKeyValue();
+  private LedgerMachine machine = open(files, new Ledger.Shard(0, 1));
+
+  @Test
+  void aRepeatedClaimIsGrantedAgainAndARivalIsNot() {
+    assertThat(claim(5, 1, SealCheck.NOT_MADE)).isEqualTo(GRANTED);
+    assertThat(claim(5, 1, SealCheck.NOT_MADE)).isEqualTo(GRANTED);
+    assertThat(claim(5, 2, SealCheck.NOT_MADE))
+        .isEqualTo(new SlotState.Held(new Doubt(new SlotId(0, 5), "bank-0", 1, 0)));
+  }
+
+  @Test
+  void aLateReleaseOfAnOldAttemptFreesNothing() {
+    claim(5, 1, SealCheck.NOT_MADE);
+    settle(5, 1, Ending.RELEASED);
+    assertThat(claim(5, 2, SealCheck.NOT_MADE)).isEqualTo(GRANTED);
+    settle(5, 1, Ending.RELEASED);
+    assertThat(claim(5, 3, SealCheck.NOT_MADE)).isInstanceOf(SlotState.Held.class);
+    settle(5, 2, Ending.EXECUTED);
+    settle(5, 2, Ending.RELEASED);
+    assertThat(claim(5, 3, SealCheck.NOT_MADE)).isEqualTo(EXECUTED);
+  }
+
+  @Test
+  void aClaimThatIsHeldThroughItsCheckShrinksWhenItSettles() {
+    claim(5, 1, SealCheck.NOT_MADE);
+    check(1);
+    assertThat(claim(6, 1, SealCheck.NOT_MADE)).isEqualTo(new SlotState.NeedsProof());
+    assertThat(claim(5, 2, SealCheck.MATCHES)).isInstanceOf(SlotState.Held.class);
+    settle(5, 1, Ending.EXECUTED);
+    assertThat(claim(5, 2, SealCheck.NOT_MADE)).isEqualTo(new SlotState.NeedsProof());
+    assertThat(claim(5, 2, SealCheck.MATCHES)).isEqualTo(EXECUTED);
+  }
+
+  @Test
+  void aSettledClaimEndsUpInUnderHalfAByte() {
+    int windows = 20;
+    int used = 6000;
+    for (int window = 0; window < windows; window++) {
+      long first = Windows.firstSlot(window);
+      for (long slot = first; slot < first + used; slot++) {
+        claim(slot, slot, SealCheck.NOT_MADE);
+        settle(slot, slot, Ending.EXECUTED);
+      }
+      check(window + 1);
+    }
+    machine.persist().join();
+    assertThat(stored(files).stream().mapToInt(hex -> hex.length() / 2).sum())
+        .isLessThan(windows * used / 2);
+    assertThat(machine.store().uncheckedRuns()).isZero();
+    assertThat(claim(4321, 1, SealCheck.MATCHES)).isEqualTo(EXECUTED);
+  }
+
+  @Test
+  void replayingTheLogAfterAnyCrashGivesTheSameStore() {
+    var random = new SplittableRandom(4);
+    for (int step = 1; step <= 20_000; step++) {
+      // More runs than the cache holds, so that pages are evicted and read back.
+      long slot =
+          Windows.firstSlot(random.nextInt(20 + step / 10)) + random.nextInt(3) * (Run.SLOTS - 1L);
+      switch (random.nextInt(200) / 66) {
+        case 0, 1 -> claim(slot, random.nextInt(2), SealCheck.values()[random.nextInt(2)]);
+        case 2 -> settle(slot, random.nextInt(2), Ending.values()[random.nextInt(3)]);
+        default -> check(step / 15);
+      }
+      if (step % 1999 == 0) {
+        machine.persist().join();
+      } else if (step % 1500 == 0) {
+        files = files.afterCrash(random);
+        machine = replayed(files);
+      }
+    }
+    var neverCrashed = new MemoryKeyValue();
+    LedgerMachine reference = replayed(neverCrashed);
+    reference.persist().join();
+    machine.persist().join();
+    assertThat(stored(files)).isEqualTo(stored(neverCrashed));
+
+    clock.runFor(Duration.ofSeconds(3));
+    var query = new DoubtQuery(List.of(), SlotId.FIRST, DoubtQuery.MAX_LIMIT);
+    List<Doubt> doubts = machine.spending().doubts(query);
+    assertThat(doubts).isNotEmpty().isEqualTo(reference.spending().doubts(query));
+    assertThat(machine.store().heldSince(loop.nanoTime())).isEqualTo(doubts.size());
+  }
+
+  @Test
+  void aMalformedOrMisdirectedCommandChangesNothing() {
+    machine = open(files, new Ledger.Shard(1, 2));
+    byte[] otherShards = LedgerWire.BUNDLES.encode(List.of(bundle(5, 1, SealCheck.NOT_MADE)));
+    assertThat(apply(Command.Type.PRESENT, otherShards)).isEmpty();
+    for (Command.Type type : Command.Type.values()) {
+      assertThat(apply(type, new byte[] {1, 9})).isEmpty();
+    }
+    assertThat(machine.store().uncheckedRuns()).isZero();
+  }
+
+  private LedgerMachine open(KeyValue store, Ledger.Shard shard) {
+    return new LedgerMachine(shard, store, loop, Runnable::run);
+  }
+
+  private LedgerMachine replayed(KeyValue store) {
+    LedgerMachine opened = open(store, new Ledger.Shard(0, 1));
+    for (long index = opened.appliedIndex() + 1; index <= log.size(); index++) {
+      opened.apply(index, log.get((int) index - 1));
+    }
+    return opened;
+  }
+
+  private static Bundle bundle(long slot, long attempt, SealCheck seal) {
+    var claim =
+        new Presentation(
+            new SlotId(0, slot),
+            new Hash(slot, 0, 0, 0),
+            seal,
+            new Presentation.Claim("bank-0", attempt));
+    return new Bundle(List.of(claim), new byte[20]);
+  }
+
+  private SlotState claim(long slot, long attempt, SealCheck seal) {
+    byte[] request = LedgerWire.BUNDLES.encode(List.of(bundle(slot, attempt, seal)));
+    return LedgerWire.STATES.decode(apply(Command.Type.PRESENT, request).orElseThrow()).getFirst();
+  }
+
+  private void settle(long slot, long attempt, Ending ending) {
+    apply(
+        Command.Type.SETTLE,
+        LedgerWire.SETTLEMENTS.encode(
+            List.of(new Settlement(new SlotId(0, slot), attempt, ending))));
+  }
+
+  private void check(long windows) {
+    apply(Command.Type.BEGIN_CHECK, LedgerWire.BEGIN_CHECK.encode(new Check.Begin(0, windows)));
+    apply(
+        Command.Type.FINISH_CHECK,
+        LedgerWire.FINISH_CHECK.encode(new Check.Finish(0, Run.firstOf(windows), List.of())));
+  }
+
+  private Optional<byte[]> apply(Command.Type type, byte[] body) {
+    log.add(Command.join(List.of(new Command(type, body))));
+    return machine.apply(log.size(), log.getLast()).getFirst();
+  }
+
+  private static List<String> stored(KeyValue store) {
+    var records = new ArrayList<String>();
+    HexFormat hex = HexFormat.of();
+    store.scan(
+        new byte[0],
+        new byte[] {-1},
+        (key, value) -> records.add(hex.formatHex(key) + hex.formatHex(value)));
+    return records;
+  }
+}

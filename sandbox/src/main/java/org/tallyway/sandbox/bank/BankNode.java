@@ -1,0 +1,63 @@
+package org.tallyway.sandbox.bank;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.tallyway.runtime.Health;
+import org.tallyway.runtime.NodeContext;
+import org.tallyway.runtime.RunningNode;
+import org.tallyway.runtime.config.NodeConfig;
+import org.tallyway.runtime.config.Token;
+import org.tallyway.runtime.store.AppendFile;
+import org.tallyway.runtime.store.DiskAppendFile;
+import org.tallyway.runtime.store.KeyValue;
+import org.tallyway.runtime.store.RocksKeyValue;
+
+/** Runs all the sandbox's banks as one process. */
+public final class BankNode {
+  private static final int PROCESSORS_FOR_LOOP = 8;
+
+  private BankNode() {}
+
+  public static RunningNode start(NodeContext context) {
+    NodeConfig config = context.config();
+    Path data = config.dataDir();
+    try {
+      Files.createDirectories(data);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    AppendFile journal = DiskAppendFile.open(data.resolve("journal"));
+    KeyValue index = RocksKeyValue.open(data.resolve("index"));
+    Executor clerk = context.newWorker("bank-clerk");
+    var books = new Books(journal, index, clerk);
+    context
+        .metrics()
+        .gauge(
+            "tallyway_bank_transfers",
+            "Transfers executed, repeats included.",
+            () -> (double) books.executionCount());
+
+    var loops = new ArrayList<>(List.of(context.loop()));
+    while (loops.size()
+        < config.limit("loops", Runtime.getRuntime().availableProcessors() / PROCESSORS_FOR_LOOP)) {
+      loops.add(context.newLoop("bank-" + loops.size()));
+    }
+    var routes =
+        new BankRoutes(config.trust().bankNames(), books, context.newWorker("bank-reader"));
+    context.serveHttp(Token.SANDBOX, () -> new Health(true, false), routes::addTo, loops);
+    return () ->
+        CompletableFuture.runAsync(
+                () -> {
+                  index.close();
+                  journal.close();
+                },
+                clerk)
+            .join();
+  }
+}

@@ -1,0 +1,173 @@
+package org.tallyway.sandbox.bank;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.tallyway.runtime.http.Exchange;
+import org.tallyway.runtime.http.ListRequest;
+import org.tallyway.runtime.http.Problem;
+import org.tallyway.runtime.http.Response;
+import org.tallyway.runtime.http.Routes;
+import org.tallyway.runtime.http.Routes.Access;
+import org.tallyway.runtime.json.Codes;
+import org.tallyway.runtime.json.Json;
+import org.tallyway.runtime.json.JsonValue;
+
+/** The sandbox bank's HTTP API: the HTTP adapter's protocol, the list of transfers, and faults. */
+public final class BankRoutes {
+  private static final Duration SLOWNESS = Duration.ofSeconds(2);
+  private static final int TRANSFERS_IN_PAGE = 10_000;
+  private static final Set<String> FAULT_FIELDS = Set.of("bank", "mode");
+  private static final Response NOT_TAKEN =
+      new Problem(503, "not_taken", "The bank is down, and did nothing.").response();
+  private static final Response REPLY_LOST =
+      new Problem(504, "reply_lost", "The bank's reply was lost.").response();
+
+  private enum Mode {
+    UP,
+    /** Takes nothing, and says so. */
+    DOWN,
+    /** Sits on each transfer and enquiry before it acts. */
+    SLOW,
+    /** Acts on each transfer and enquiry, and answers as a proxy would that gave up waiting. */
+    LOSE_REPLIES
+  }
+
+  private final Books books;
+  private final Executor reader;
+  private final Map<String, Mode> modes = new ConcurrentHashMap<>();
+
+  /**
+   * @param reader reads the journal for the list of transfers
+   */
+  public BankRoutes(List<String> banks, Books books, Executor reader) {
+    this.books = books;
+    this.reader = reader;
+    banks.forEach(bank -> modes.put(bank, Mode.UP));
+  }
+
+  public void addTo(Routes routes) {
+    routes.get("/v1/banks/{bank}", Access.TOKEN, this::probe);
+    routes.post("/v1/banks/{bank}/transfers", Access.TOKEN, this::handOver);
+    routes.post("/v1/banks/{bank}/enquiries", Access.TOKEN, this::enquire);
+    routes.get("/v1/transfers", Access.TOKEN, this::list);
+    routes.post("/v1/faults", Access.TOKEN, this::setFault);
+  }
+
+  private void probe(Exchange call) {
+    call.respond(
+        mode(bank(call)) == Mode.DOWN
+            ? NOT_TAKEN
+            : Response.json(out -> out.writeStringField("status", "up")));
+  }
+
+  private void handOver(Exchange call) {
+    String bank = bank(call);
+    var transfers = new ArrayList<Books.HandOver>();
+    Json.readList(
+        call.body(),
+        "transfers",
+        item ->
+            transfers.add(
+                new Books.HandOver(AttemptId.read(item.sound()), Instruction.read(item, bank))));
+    serve(call, done -> books.handOver(transfers, done));
+  }
+
+  private void enquire(Exchange call) {
+    JsonValue body = Json.parse(call.body());
+    List<AttemptId> attempts = body.list("attempts", AttemptId::read);
+    boolean fence = body.bool("fence");
+    serve(call, done -> books.enquire(attempts, fence, done));
+  }
+
+  private void serve(Exchange call, Predicate<Consumer<List<Verdict>>> offer) {
+    Mode mode = mode(bank(call));
+    Consumer<List<Verdict>> answer =
+        verdicts ->
+            call.loop()
+                .execute(
+                    () -> call.respond(mode == Mode.LOSE_REPLIES ? REPLY_LOST : results(verdicts)));
+    Runnable act =
+        () -> {
+          if (mode == Mode.DOWN || !offer.test(answer)) {
+            call.respond(NOT_TAKEN);
+          }
+        };
+    if (mode == Mode.SLOW) {
+      call.loop().schedule(SLOWNESS, act);
+    } else {
+      act.run();
+    }
+  }
+
+  private static Response results(List<Verdict> verdicts) {
+    return Response.json(
+        200,
+        Json.list(
+            ListRequest.RESULTS,
+            verdicts,
+            (out, verdict) -> {
+              out.writeStartObject();
+              out.writeStringField("status", Codes.of(verdict));
+              out.writeEndObject();
+            }));
+  }
+
+  private void list(Exchange call) {
+    long from = call.number("from", 0);
+    reader.execute(
+        () -> {
+          long total = books.executionCount();
+          List<Line> lines = books.executions(from, TRANSFERS_IN_PAGE);
+          call.respond(
+              Response.json(
+                  out -> {
+                    Json.writeList(out, "transfers", lines, BankRoutes::writeExecution);
+                    out.writeNumberField(
+                        "next", lines.isEmpty() ? Math.min(from, total) : from + lines.size());
+                  }));
+        });
+  }
+
+  private static void writeExecution(JsonGenerator out, Line line) throws IOException {
+    out.writeStartObject();
+    out.writeStringField("reference", line.attempt().reference());
+    line.instruction().orElseThrow().writeFields(out);
+    out.writeEndObject();
+  }
+
+  private void setFault(Exchange call) {
+    JsonValue body = Json.parse(call.body()).only(FAULT_FIELDS);
+    String bank = body.text("bank");
+    Mode mode = Codes.read(body, "mode", Mode.values());
+    if (modes.replace(bank, mode) == null) {
+      throw Problem.badRequest("'bank' is not one of this sandbox's banks.");
+    }
+    call.respond(
+        Response.json(
+            out -> {
+              out.writeStringField("bank", bank);
+              out.writeStringField("mode", Codes.of(mode));
+            }));
+  }
+
+  private Mode mode(String bank) {
+    Mode mode = modes.get(bank);
+    if (mode == null) {
+      throw Problem.notFound("There is no such bank.");
+    }
+    return mode;
+  }
+
+  private static String bank(Exchange call) {
+    return String.valueOf(call.parameter("bank"));
+  }
+}

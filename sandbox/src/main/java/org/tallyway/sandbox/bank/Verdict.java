@@ -1,0 +1,9 @@
+package org.tallyway.sandbox.bank;
+
+/** What the sandbox bank says of an attempt. */
+public enum Verdict {
+  EXECUTED,
+  REJECTED,
+  FENCED,
+  NOT_SEEN
+}

@@ -1,0 +1,136 @@
+package org.tallyway.sandbox.payments;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.Collections;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import org.tallyway.gateway.bank.Attempt;
+import org.tallyway.gateway.bank.Bank;
+import org.tallyway.gateway.bank.BankAnswer;
+import org.tallyway.gateway.bank.Transfer;
+import org.tallyway.protocol.decision.Decision;
+import org.tallyway.protocol.decision.Kind;
+import org.tallyway.runtime.Loop;
+import org.tallyway.sandbox.bank.AttemptId;
+import org.tallyway.sandbox.bank.Books;
+import org.tallyway.sandbox.bank.Instruction;
+import org.tallyway.sandbox.bank.Verdict;
+
+/** The way to one sandbox bank, on which requests and replies can be held up or lost. */
+final class BankLine {
+  private static final Duration TIMEOUT = Duration.ofSeconds(5);
+
+  boolean down;
+  boolean fences = true;
+  Set<Kind> kinds = EnumSet.allOf(Kind.class);
+  double requestLoss;
+  double replyLoss;
+
+  /** How long each request takes to arrive. It arrives even if its sender has given up or died. */
+  Supplier<Duration> delay = () -> Duration.ofMillis(1);
+
+  private final Loop wire;
+  private final Books books;
+  private final RandomGenerator random;
+
+  BankLine(Loop wire, Books books, RandomGenerator random) {
+    this.wire = wire;
+    this.books = books;
+    this.random = random;
+  }
+
+  Bank adapterOn(Loop loop) {
+    return new Bank() {
+      @Override
+      public boolean carries(Kind kind) {
+        return kinds.contains(kind);
+      }
+
+      @Override
+      public boolean canFence() {
+        return fences;
+      }
+
+      @Override
+      public void probe(Consumer<Boolean> up) {
+        loop.execute(() -> up.accept(!down));
+      }
+
+      @Override
+      public void handOver(List<Transfer> transfers, Consumer<List<BankAnswer>> answers) {
+        if (down) {
+          loop.execute(
+              () -> answers.accept(Collections.nCopies(transfers.size(), BankAnswer.NOT_EXECUTED)));
+        } else {
+          send(
+              loop,
+              transfers.size(),
+              done -> books.handOver(transfers.stream().map(BankLine::handOverOf).toList(), done),
+              answers);
+        }
+      }
+
+      @Override
+      public void enquire(
+          List<Attempt> attempts, boolean fence, Consumer<List<BankAnswer>> answers) {
+        assertThat(fence && !fences).as("a fence asked of a bank that cannot").isFalse();
+        send(
+            loop,
+            attempts.size(),
+            done -> books.enquire(attempts.stream().map(BankLine::idOf).toList(), fence, done),
+            answers);
+      }
+    };
+  }
+
+  private void send(
+      Loop loop,
+      int count,
+      Consumer<Consumer<List<Verdict>>> request,
+      Consumer<List<BankAnswer>> answers) {
+    var reply = new CompletableFuture<List<BankAnswer>>();
+    reply.thenAccept(all -> loop.execute(() -> answers.accept(all)));
+    wire.schedule(TIMEOUT, () -> reply.complete(Collections.nCopies(count, BankAnswer.UNKNOWN)));
+    if (down || random.nextDouble() < requestLoss) {
+      return;
+    }
+    boolean replyLost = random.nextDouble() < replyLoss;
+    wire.schedule(
+        delay.get(),
+        () ->
+            request.accept(
+                verdicts ->
+                    reply.complete(
+                        verdicts.stream()
+                            .map(verdict -> replyLost ? BankAnswer.UNKNOWN : answerOf(verdict))
+                            .toList())));
+  }
+
+  private static BankAnswer answerOf(Verdict verdict) {
+    return verdict == Verdict.FENCED ? BankAnswer.NOT_EXECUTED : BankAnswer.valueOf(verdict.name());
+  }
+
+  private static AttemptId idOf(Attempt attempt) {
+    return new AttemptId(attempt.reference(), attempt.number());
+  }
+
+  private static Books.HandOver handOverOf(Transfer transfer) {
+    Decision decision = transfer.decision();
+    return new Books.HandOver(
+        idOf(transfer.attempt()),
+        new Instruction(
+            decision.id(),
+            decision.kind().code(),
+            decision.amountMinor(),
+            decision.currency(),
+            decision.bank(),
+            decision.account()));
+  }
+}

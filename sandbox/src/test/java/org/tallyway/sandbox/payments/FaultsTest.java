@@ -1,0 +1,175 @@
+package org.tallyway.sandbox.payments;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.tallyway.client.gateway.PaymentResult;
+import org.tallyway.client.gateway.PaymentState;
+import org.tallyway.client.gateway.Ruling;
+import org.tallyway.client.ledger.Bundle;
+import org.tallyway.client.ledger.Check;
+import org.tallyway.client.ledger.Doubt;
+import org.tallyway.client.ledger.Presentation;
+import org.tallyway.client.ledger.Settlement;
+import org.tallyway.client.ledger.SlotId;
+import org.tallyway.protocol.crypto.Hash;
+import org.tallyway.protocol.decision.Kind;
+import org.tallyway.protocol.receipt.Receipt;
+import org.tallyway.runtime.config.Role;
+
+/** Payments while gateways, banks and ledger nodes fail. All times are simulated. */
+class FaultsTest {
+  private final PaymentSide side = new PaymentSide(2);
+  private final BankLine bank = side.line("bank-0");
+  private final Receipt receipt = side.issue(Kind.PAY, "bank-0");
+
+  @Test
+  void aLostReplyIsResolvedByAskingAndNeverBySendingAgain() {
+    bank.replyLoss = 1;
+    assertThat(side.pay(0, receipt)).isEqualTo("in_doubt");
+    side.runFor(Duration.ofSeconds(3));
+    assertThat(side.pay(1, receipt)).isEqualTo("in_doubt");
+    assertThat(side.cancel(1, receipt)).isEqualTo("in_doubt");
+    assertThat(side.doubts()).hasSize(1);
+    bank.replyLoss = 0;
+    side.runFor(Duration.ofSeconds(2));
+    assertThat(side.doubts()).isEmpty();
+    assertThat(side.pay(1, receipt)).isEqualTo("already_spent");
+    assertThat(side.executed()).hasSize(1);
+  }
+
+  @Test
+  void aDeadGatewaysClaimIsReleasedWithinFiveSecondsWithNobodyAsking() {
+    claimAndDie();
+    side.runFor(Duration.ofSeconds(4));
+    assertThat(side.state(receipt)).isEqualTo(PaymentState.Status.UNCLAIMED);
+    assertThat(side.pay(1, receipt)).isEqualTo("executed");
+  }
+
+  @Test
+  void aTransferThatArrivesAfterItsAttemptWasFencedIsNotExecuted() {
+    bank.delay = () -> Duration.ofSeconds(30);
+    var first = side.send(0, List.of(receipt));
+    side.runFor(Duration.ofMillis(100));
+    side.loopOf(0).pause();
+    bank.delay = () -> Duration.ofMillis(1);
+    assertThat(side.pay(1, receipt)).isEqualTo("in_doubt");
+    side.runFor(Duration.ofMillis(Doubt.GRACE_MILLIS));
+    assertThat(side.pay(1, receipt)).isEqualTo("executed");
+    side.runFor(Duration.ofSeconds(40));
+    side.loopOf(0).resume();
+    assertThat(PaymentSide.describe(side.clock.await(first).getFirst())).isEqualTo("already_spent");
+    assertThat(side.executed()).hasSize(1);
+  }
+
+  @Test
+  void whereTheBankCannotFenceADoubtWaitsForAPerson() {
+    bank.fences = false;
+    claimAndDie();
+    side.runFor(Duration.ofSeconds(3));
+    long attempt = side.doubts().getFirst().attempt();
+    assertThat(release(attempt)).as("too young").isEqualTo(PaymentState.Status.IN_DOUBT);
+    side.runFor(Duration.ofMinutes(1));
+    assertThat(side.pay(1, receipt)).isEqualTo("in_doubt");
+    assertThat(release(attempt + 1)).as("another attempt").isEqualTo(PaymentState.Status.IN_DOUBT);
+    assertThat(release(attempt)).isEqualTo(PaymentState.Status.UNCLAIMED);
+    assertThat(side.pay(1, receipt)).isEqualTo("executed");
+  }
+
+  @Test
+  void theBanksAnswerOverrulesAPerson() {
+    bank.replyLoss = 1;
+    assertThat(side.pay(0, receipt)).isEqualTo("in_doubt");
+    side.runFor(Duration.ofSeconds(11));
+    long attempt = side.doubts().getFirst().attempt();
+    bank.replyLoss = 0;
+    assertThat(release(attempt)).isEqualTo(PaymentState.Status.EXECUTED);
+  }
+
+  @Test
+  void nothingStaysClaimedForABankThatIsDown() {
+    bank.down = true;
+    assertThat(side.pay(0, receipt)).isEqualTo("retry bank_down");
+    assertThat(side.state(receipt)).isEqualTo(PaymentState.Status.UNCLAIMED);
+    assertThat(side.pay(0, side.issue(Kind.PAY, "bank-1"))).isEqualTo("executed");
+    bank.down = false;
+    side.runFor(Duration.ofMillis(500));
+    assertThat(side.pay(0, receipt)).isEqualTo("executed");
+  }
+
+  @Test
+  void aSlowBankHoldsUpNeitherAnotherBanksPaymentNorItsAnswer() {
+    bank.delay = () -> Duration.ofSeconds(2);
+    assertThat(side.pay(0, receipt)).isEqualTo("executed");
+    var mixed =
+        side.send(0, List.of(side.issue(Kind.PAY, "bank-0"), side.issue(Kind.PAY, "bank-1")));
+    assertThat(side.clock.runUntil(mixed::isDone, Duration.ofMillis(50))).isTrue();
+    assertThat(mixed.join().stream().map(PaymentSide::describe))
+        .containsExactly("in_doubt", "executed");
+    side.runFor(Duration.ofSeconds(3));
+    assertThat(side.executed()).hasSize(3).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void aLeaderThatFallsSilentCostsOnlyTheElection() {
+    side.cutOff.add(PaymentSide.replica(0, 0));
+    var result = side.send(0, List.of(receipt));
+    side.runFor(Duration.ofMillis(300));
+    side.groups.getFirst().elect(PaymentSide.replica(0, 2));
+    assertThat(side.clock.runUntil(result::isDone, Duration.ofMillis(50))).isTrue();
+    assertThat(result.join().getFirst()).isInstanceOf(PaymentResult.Executed.class);
+  }
+
+  @Test
+  void aCutOffGatewayOnlyDelays() {
+    side.cutOff.add("gateway-0");
+    assertThat(side.pay(0, receipt)).isEqualTo("retry ledger_unreachable");
+    assertThat(side.executed()).isEmpty();
+    side.cutOff.clear();
+    assertThat(side.pay(0, receipt)).isEqualTo("executed");
+  }
+
+  @Test
+  void onlyGatewaysClaimAndOnlyPinnedWatchesCheck() {
+    var claim =
+        new Presentation(
+            SlotId.FIRST, Hash.ZERO, Presentation.SealCheck.NOT_MADE, new Presentation.Cancel());
+    var answered = new ArrayList<Boolean>();
+    for (Role role : List.of(Role.LOG, Role.WATCH)) {
+      side.ledgerAs("other-" + role, role)
+          .present(
+              0,
+              List.of(new Bundle(List.of(claim), new byte[0])),
+              reply -> answered.add(reply.isPresent()));
+    }
+    for (Role role : List.of(Role.LOG, Role.WATCH, Role.GATEWAY)) {
+      side.ledgerAs("unpinned-" + role, role)
+          .beginCheck(0, new Check.Begin(0, 5), reply -> answered.add(reply.isPresent()));
+    }
+    side.runFor(Duration.ofSeconds(2));
+    assertThat(answered).hasSize(5).containsOnly(false);
+    assertThat(side.pay(0, receipt)).isEqualTo("executed");
+  }
+
+  private void claimAndDie() {
+    bank.requestLoss = 1;
+    side.send(0, List.of(receipt));
+    side.runFor(Duration.ofMillis(100));
+    side.loopOf(0).crash();
+    bank.requestLoss = 0;
+    assertThat(side.state(receipt)).isEqualTo(PaymentState.Status.IN_DOUBT);
+  }
+
+  private PaymentState.Status release(long attempt) {
+    var ruling =
+        new Settlement(SlotId.of(receipt.publicPart()), attempt, Ruling.NOT_EXECUTED.ending());
+    CompletableFuture<Optional<PaymentState>> after =
+        side.on(1, (core, done) -> core.inquiries().rule(ruling, done));
+    return side.clock.await(after).orElseThrow().status();
+  }
+}

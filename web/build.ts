@@ -1,8 +1,10 @@
-// Builds each page into one self-contained file in dist/, which the watch serves as it is.
+// Builds each page into one self-contained file, which the watch serves as it is.
 import { createHash } from "node:crypto";
 import { mkdirSync, readFileSync, writeFileSync } from "node:fs";
 import { buildSync } from "esbuild";
 
+/** Committed, so that building and running Tallyway needs no Node.js. */
+const SERVED = "../watch/src/main/resources/org/tallyway/watch/web";
 const PAGES = [
   { name: "worker", title: "Your statement", connect: "https: http:" },
   { name: "dashboard", title: "Tallyway dashboard", connect: "'self'" },
@@ -24,13 +26,13 @@ function allowed(inline: string): string {
   return `'sha256-${createHash("sha256").update(inline).digest("base64")}'`;
 }
 
-mkdirSync("dist", { recursive: true });
+mkdirSync(SERVED, { recursive: true });
 const style = bundle("src/view/style.css");
 for (const { name, title, connect } of PAGES) {
   const script = bundle(`src/${name}/main.ts`);
   const policy = `default-src 'none'; script-src ${allowed(script)}; style-src ${allowed(style)}; img-src data:; connect-src ${connect}; form-action 'none'; base-uri 'none'`;
   writeFileSync(
-    `dist/${name}.html`,
+    `${SERVED}/${name}.html`,
     `<!doctype html>
 <!-- Built from web/src by "npm run build". Its libraries are under the MIT licence: see NOTICE. -->
 <html lang="en">

@@ -52,7 +52,7 @@ export class Watch {
   ): Promise<T> {
     const anyHeight = encodeNumber(0);
     const reply = await send(
-      new URL(`/v1/calls/${call}`, this.origin),
+      new URL(`/board/v1/calls/${call}`, this.origin),
       new Uint8Array(versioned(anyHeight, ...request)),
     );
     return parse(new Uint8Array(await reply.arrayBuffer()), (reader) =>

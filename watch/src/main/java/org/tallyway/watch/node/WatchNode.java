@@ -32,6 +32,7 @@ import org.tallyway.runtime.store.AppendFile;
 import org.tallyway.runtime.store.DiskAppendFile;
 import org.tallyway.watch.Watch;
 import org.tallyway.watch.board.BoardAccount;
+import org.tallyway.watch.web.WebRoutes;
 
 /** Gives a {@link Watch} its real disk, threads and sockets. */
 public final class WatchNode {
@@ -105,6 +106,7 @@ public final class WatchNode {
         routes -> {
           audit.addTo(routes);
           relay.addTo(routes);
+          new WebRoutes(trust, front, node.httpClient(front)).addTo(routes);
           archives.addTo(routes);
         },
         List.of(front));

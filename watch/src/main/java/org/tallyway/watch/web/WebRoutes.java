@@ -1,0 +1,106 @@
+package org.tallyway.watch.web;
+
+import static org.tallyway.runtime.http.Routes.Access.PUBLIC;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+import org.tallyway.runtime.Loop;
+import org.tallyway.runtime.config.Node;
+import org.tallyway.runtime.config.Role;
+import org.tallyway.runtime.config.Trust;
+import org.tallyway.runtime.http.HttpClient;
+import org.tallyway.runtime.http.HttpResult;
+import org.tallyway.runtime.http.Request;
+import org.tallyway.runtime.http.Response;
+import org.tallyway.runtime.http.Routes;
+import org.tallyway.runtime.json.Json;
+import org.tallyway.runtime.json.JsonException;
+
+/** Serves the two pages byte for byte as built, so that anyone can compare their hashes. */
+public final class WebRoutes {
+  private static final Duration HEALTH_PERIOD = Duration.ofSeconds(2);
+
+  private enum Health {
+    DOWN,
+    FOLLOWING,
+    LEADING
+  }
+
+  private final Trust trust;
+  private final Loop loop;
+  private final Map<String, Health> parties = new LinkedHashMap<>();
+
+  /** {@code http} runs on {@code loop}. */
+  public WebRoutes(Trust trust, Loop loop, HttpClient http) {
+    this.trust = trust;
+    this.loop = loop;
+    for (Node node : trust.nodes(Role.BOARD)) {
+      parties.put(node.party(), Health.DOWN);
+    }
+    loop.every(HEALTH_PERIOD, () -> askParties(http));
+  }
+
+  public void addTo(Routes routes) {
+    serve(routes, "/", page("worker.html"));
+    serve(routes, "/dashboard", page("dashboard.html"));
+    serve(
+        routes,
+        "/v1/genesis",
+        Response.json(out -> out.writeBinaryField("genesis", trust.genesis().toBytes())));
+    routes.on(loop).get("/v1/parties", PUBLIC, exchange -> exchange.respond(partiesHealth()));
+  }
+
+  private void askParties(HttpClient http) {
+    for (Node node : trust.nodes(Role.BOARD)) {
+      http.send(
+          Request.get(node.url(), "/health", HEALTH_PERIOD),
+          result -> parties.put(node.party(), healthIn(result)));
+    }
+  }
+
+  private static Health healthIn(HttpResult result) {
+    if (!(result instanceof HttpResult.Answered(Response reply)) || reply.status() != 200) {
+      return Health.DOWN;
+    }
+    try {
+      return Json.parse(reply.body()).bool("leader") ? Health.LEADING : Health.FOLLOWING;
+    } catch (JsonException garbled) {
+      return Health.DOWN;
+    }
+  }
+
+  private Response partiesHealth() {
+    return Response.json(
+        out ->
+            Json.writeList(
+                out,
+                "parties",
+                parties.entrySet(),
+                (item, party) -> {
+                  item.writeStartObject();
+                  item.writeStringField("name", party.getKey());
+                  item.writeBooleanField("ready", party.getValue() != Health.DOWN);
+                  item.writeBooleanField("leader", party.getValue() == Health.LEADING);
+                  item.writeEndObject();
+                }));
+  }
+
+  private static void serve(Routes routes, String path, Response response) {
+    routes.get(path, PUBLIC, exchange -> exchange.respond(response));
+  }
+
+  /** Each page carries the rest of its policy itself, so that it holds in the offline copy too. */
+  private static Response page(String name) {
+    try (InputStream built = Objects.requireNonNull(WebRoutes.class.getResourceAsStream(name))) {
+      return Response.of(200, "text/html; charset=utf-8", built.readAllBytes())
+          .withHeader("content-security-policy", "frame-ancestors 'none'");
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

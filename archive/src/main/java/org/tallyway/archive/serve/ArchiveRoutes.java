@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import org.tallyway.archive.Archive;
@@ -62,7 +62,7 @@ public final class ArchiveRoutes {
   public static ArchiveRoutes forNode(
       NodeContext node,
       IntFunction<Optional<Archive>> archives,
-      Consumer<DamagedException> onDamage) {
+      BiConsumer<Archive, DamagedException> onDamage) {
     Node self = node.config().self();
     int threads = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, 8);
     IntFunction<List<URI>> others =

@@ -5,6 +5,7 @@ import static org.tallyway.protocol.wire.InvalidException.require;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
@@ -25,7 +26,7 @@ public final class Shelf {
   private final int lanes;
   private final IntFunction<Optional<Archive>> archives;
   private final Executor readers;
-  private final Consumer<DamagedException> onDamage;
+  private final BiConsumer<Archive, DamagedException> onDamage;
   private final Semaphore room = new Semaphore(MAX_REQUESTS);
 
   /**
@@ -36,7 +37,7 @@ public final class Shelf {
       int lanes,
       IntFunction<Optional<Archive>> archives,
       Executor readers,
-      Consumer<DamagedException> onDamage) {
+      BiConsumer<Archive, DamagedException> onDamage) {
     this.lanes = lanes;
     this.archives = archives;
     this.readers = readers;
@@ -84,10 +85,11 @@ public final class Shelf {
   }
 
   <T> Optional<T> use(int lane, Function<Archive, Optional<T>> read) {
+    Optional<Archive> archive = archives.apply(lane);
     try {
-      return archives.apply(lane).flatMap(read);
+      return archive.flatMap(read);
     } catch (DamagedException damage) {
-      onDamage.accept(damage);
+      onDamage.accept(archive.orElseThrow(), damage);
       return Optional.empty();
     }
   }

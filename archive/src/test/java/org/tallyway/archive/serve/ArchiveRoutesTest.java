@@ -194,7 +194,10 @@ class ArchiveRoutesTest {
     var server = new HttpServer(new Metrics(), 100_000, _ -> _ -> true);
     var shelf =
         new Shelf(
-            TestBoard.LANES, number -> archive.filter(_ -> number == 0), readers, damage::add);
+            TestBoard.LANES,
+            number -> archive.filter(_ -> number == 0),
+            readers,
+            (_, found) -> damage.add(found));
     new ArchiveRoutes(shelf, new Forwarder(http, _ -> others)).addTo(server.routes());
     Address address = freeAddress();
     server.listen(address, null, List.of(loops.newLoop("server")));

@@ -4,7 +4,9 @@ import static org.tallyway.protocol.wire.InvalidException.require;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
+import java.util.Optional;
 import org.tallyway.protocol.archive.CertifiedLeaves;
+import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.receipt.PublicPart;
 import org.tallyway.protocol.receipt.Receipt;
@@ -33,13 +35,27 @@ public record ReceiptProof(String receipt, CertifiedLeaves sealed) {
     WindowRecord window = sealed.verify(genesis);
     part.checkSignature(window.signingKey(), genesis);
     require(sealed.leaves().includes(part), "the sealed leaf is not the receipt's");
+    decision();
     return window;
+  }
+
+  /**
+   * The decision, if the receipt has its private part. Refuses one that the leaf does not commit
+   * to.
+   */
+  public Optional<Decision> decision() {
+    boolean whole = receipt.indexOf('.') != receipt.lastIndexOf('.');
+    return whole ? Optional.of(Receipt.parse(receipt).open()) : Optional.empty();
   }
 
   /** Adds the saved form's fields to an open object. */
   public void write(JsonGenerator out) throws IOException {
-    WindowRecord window = sealed.window();
     out.writeStringField("status", STATUS);
+    writeProof(out);
+  }
+
+  void writeProof(JsonGenerator out) throws IOException {
+    WindowRecord window = sealed.window();
     out.writeNumberField("lane", window.lane());
     out.writeNumberField("slot", window.firstSlot() + sealed.leaves().proof().only().index());
     out.writeNumberField("window", window.window());

@@ -121,7 +121,7 @@ public final class LogNode {
         ArchiveRoutes.forNode(
             context,
             number -> lane.archive().filter(_ -> number == lane.number()),
-            damage -> lane.reportDamage(String.valueOf(damage.getMessage())));
+            (_, damage) -> lane.reportDamage(String.valueOf(damage.getMessage())));
     context.serveHttp(
         Token.LOG,
         () -> health(lane, warm.isDone()),

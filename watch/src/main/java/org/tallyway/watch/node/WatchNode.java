@@ -99,7 +99,7 @@ public final class WatchNode {
         ArchiveRoutes.forNode(
             node,
             lane -> Optional.of(watch.lanes().get(lane).archive()),
-            damage -> watch.lanes().forEach(lane -> lane.damaged(lane.archive(), damage)));
+            (archive, damage) -> watch.lanes().get(archive.lane()).damaged(archive, damage));
     node.serveHttp(
         Token.ADMIN,
         () -> health(watch),

@@ -60,7 +60,6 @@ public final class LogCore {
   private final WindowKeeper keeper;
   private final Decisions decisions;
   private final Control control;
-  private final Publishing publishing;
 
   public LogCore(World world) {
     Threads threads = world.threads();
@@ -84,7 +83,7 @@ public final class LogCore {
         readings.counting(
             Router.open(operator.genesis(), lane, issuer, leaders, threads.workers()));
     control = new Control(world.name(), lanes, lane, keeper, leaders, loop);
-    publishing = new Publishing(world, lane, feed);
+    Publishing.start(world, lane, feed);
     keeper.start();
   }
 
@@ -106,7 +105,6 @@ public final class LogCore {
     lane.replica().close();
     feed.close();
     loop.execute(keeper::close);
-    loop.execute(publishing::close);
   }
 
   private static List<String> peers(World world) {

@@ -2,11 +2,17 @@ package org.tallyway.log;
 
 import java.lang.System.Logger.Level;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import org.tallyway.archive.Answerer;
 import org.tallyway.archive.Archive;
 import org.tallyway.client.archive.RecordFollower;
 import org.tallyway.client.board.StatusFeed;
+import org.tallyway.client.demand.DemandResponder;
 import org.tallyway.log.state.Lane;
 import org.tallyway.protocol.board.Certificate;
+import org.tallyway.protocol.demand.Answer;
+import org.tallyway.protocol.demand.OpenDemand;
 import org.tallyway.protocol.window.WindowRecord;
 import org.tallyway.protocol.wire.InvalidException;
 import org.tallyway.runtime.store.DamagedException;
@@ -15,29 +21,75 @@ import org.tallyway.runtime.store.DamagedException;
 final class Publishing {
   private static final System.Logger LOG = System.getLogger(Publishing.class.getName());
 
-  private final Lane lane;
+  /** Each replica leaves a demand to the one before it for this share of the deadline: 3 s. */
+  private static final int TURNS_IN_A_DEADLINE = 200;
 
-  Publishing(LogCore.World world, Lane lane, StatusFeed feed) {
+  private final LogCore.World world;
+  private final Lane lane;
+  private final StatusFeed feed;
+
+  private Publishing(LogCore.World world, Lane lane, StatusFeed feed) {
+    this.world = world;
     this.lane = lane;
+    this.feed = feed;
+  }
+
+  /** It goes on until the feed is closed. */
+  static void start(LogCore.World world, Lane lane, StatusFeed feed) {
+    var publishing = new Publishing(world, lane, feed);
+    LogCore.Threads threads = world.threads();
     new RecordFollower(
         world.board(),
         feed,
-        world.threads().replica(),
-        world.threads().publisher(),
+        threads.replica(),
+        threads.publisher(),
         lane.number(),
         () -> lane.archive().map(Archive::mirroredWindows),
-        this::mirror);
+        publishing::mirror);
+    new DemandResponder(
+        world.board(), feed, threads.replica(), threads.publisher(), publishing::answer);
   }
-
-  void close() {}
 
   private void mirror(Certificate certificate, String checkpoint, List<WindowRecord> records) {
     try {
-      lane.archive().ifPresent(archive -> archive.mirror(certificate, checkpoint, records));
-    } catch (DamagedException damage) {
-      lane.reportDamage(String.valueOf(damage.getMessage()));
+      withArchive(
+          archive -> {
+            archive.mirror(certificate, checkpoint, records);
+            return Optional.empty();
+          });
     } catch (InvalidException contradiction) {
       LOG.log(Level.ERROR, "The board's records do not fit those held", contradiction);
+    }
+  }
+
+  private Optional<Answer> answer(OpenDemand open) {
+    return open.demand().lane() == lane.number() && hasComeToThisNode(open)
+        ? withArchive(archive -> new Answerer(archive).answer(open))
+        : Optional.empty();
+  }
+
+  /** Followers go first, by name, and the leader last, so that a flood does not slow receipts. */
+  private boolean hasComeToThisNode(OpenDemand open) {
+    String leader = lane.replica().leader().orElse("");
+    List<String> nodes = world.nodesOfLane().apply(lane.number());
+    long ahead =
+        leader.equals(world.name())
+            ? nodes.size() - 1
+            : nodes.stream()
+                .filter(node -> node.compareTo(world.name()) < 0 && !node.equals(leader))
+                .count();
+    long demandMs = world.operator().genesis().timing().demandMs();
+    long turnAtMs = open.deadlineMs() - demandMs + ahead * demandMs / TURNS_IN_A_DEADLINE;
+    return ahead == 0
+        || feed.latest().filter(seen -> seen.status().timeMs() >= turnAtMs).isPresent();
+  }
+
+  private <T> Optional<T> withArchive(Function<Archive, Optional<T>> use) {
+    try {
+      return lane.archive().flatMap(use);
+    } catch (DamagedException damage) {
+      lane.reportDamage(String.valueOf(damage.getMessage()));
+      return Optional.empty();
     }
   }
 }

@@ -1,0 +1,96 @@
+package org.tallyway.log;
+
+import java.nio.file.Path;
+import java.util.function.Function;
+import org.tallyway.archive.Archive;
+import org.tallyway.log.state.Operator;
+import org.tallyway.log.store.Bookkeeper;
+import org.tallyway.log.store.LaneStore;
+import org.tallyway.replication.memory.MemoryGroup;
+import org.tallyway.runtime.config.Role;
+import org.tallyway.runtime.metrics.Metrics;
+import org.tallyway.testkit.MemoryDirectory;
+import org.tallyway.testkit.MemoryKeyValue;
+import org.tallyway.testkit.SimulatedLoop;
+
+/** One simulated log node, whose disk outlives a crash. */
+final class RigNode {
+  /** So few that look-ups often have to go back to the stored index. */
+  private static final int RECENT_IDS = 4;
+
+  final String name;
+  final int lane;
+  final Operator operator;
+  final Metrics metrics = new Metrics();
+  boolean reachesBoard = true;
+  boolean diskLow;
+  Function<Archive, Bookkeeper> bookkeeper = Bookkeeper::of;
+  SimulatedLoop loop;
+  SimulatedLoop writers;
+  LogCore core;
+  private final Rig rig;
+  private final MemoryGroup group;
+  private MemoryDirectory files = new MemoryDirectory();
+  private MemoryKeyValue archiveIndex = new MemoryKeyValue();
+  private MemoryKeyValue ids = new MemoryKeyValue();
+
+  RigNode(Rig rig, MemoryGroup group, String name, int lane, Operator operator) {
+    this.rig = rig;
+    this.group = group;
+    this.name = name;
+    this.lane = lane;
+    this.operator = operator;
+    loop = rig.clock.newLoop();
+    writers = rig.clock.newLoop();
+    core = boot();
+  }
+
+  /** Loses a random part of what was not synced. */
+  void crash() {
+    files = files.afterCrash(rig.random);
+    archiveIndex = archiveIndex.afterCrash(rig.random);
+    ids = ids.afterCrash(rig.random);
+    loop.crash();
+    writers.crash();
+    rig.network.detach(name);
+    core.close();
+  }
+
+  void restart() {
+    loop = rig.clock.newLoop();
+    writers = rig.clock.newLoop();
+    core = boot();
+  }
+
+  void lead() {
+    group.elect(name);
+  }
+
+  void leaveLaneWithoutLeader() {
+    group.depose();
+  }
+
+  void persist() {
+    core.lane().machine().ifPresent(machine -> rig.clock.await(machine.persist()));
+  }
+
+  private LogCore boot() {
+    return new LogCore(
+        new LogCore.World(
+            name,
+            lane,
+            operator,
+            new LogCore.Threads(loop, loop, loop, loop, loop),
+            rig.network.attach(name, Role.LOG),
+            Rig::names,
+            group.seat(name, Path.of(name)),
+            _ -> {
+              Archive archive = Archive.open(lane, files, archiveIndex, writers);
+              return new LaneStore(archive, ids, bookkeeper.apply(archive), writers, writers);
+            },
+            RECENT_IDS,
+            rig.board.client(name, loop, () -> reachesBoard),
+            () -> diskLow,
+            metrics));
+  }
+}

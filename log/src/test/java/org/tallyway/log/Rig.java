@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -129,7 +130,7 @@ final class Rig {
       run(0.1);
     }
     for (int lane = 0; lane < board.lanes.size(); lane++) {
-      TreeMap<Long, Leaf> leaves = leavesOf(lane);
+      NavigableMap<Long, Leaf> leaves = leavesOf(lane);
       Map<Hash, Long> counts = new HashMap<>();
       leaves
           .values()
@@ -148,7 +149,7 @@ final class Rig {
     }
   }
 
-  private TreeMap<Long, Leaf> leavesOf(int lane) {
+  private NavigableMap<Long, Leaf> leavesOf(int lane) {
     var leaves = new TreeMap<Long, Leaf>();
     for (Issued issued : receipts.values()) {
       if (issued.lane() == lane) {

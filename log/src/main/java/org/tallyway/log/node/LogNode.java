@@ -110,12 +110,16 @@ public final class LogNode {
                 parts.board(BoardClient.overPeerPort(config.trust(), loop, context.rpc())),
                 disk::low,
                 context.metrics()));
-    serve(context, core, parts, warm);
+    serve(context, core, operator, parts, warm);
     return core::close;
   }
 
   private static void serve(
-      NodeContext context, LogCore core, Parts parts, CompletableFuture<?> warm) {
+      NodeContext context,
+      LogCore core,
+      Operator operator,
+      Parts parts,
+      CompletableFuture<?> warm) {
     Lane lane = core.lane();
     ArchiveRoutes proofs =
         ArchiveRoutes.forNode(
@@ -127,7 +131,7 @@ public final class LogNode {
         () -> health(lane, warm.isDone()),
         server -> {
           Routes routes = parts.routes(server, core);
-          LogRoutes.addTo(routes, core);
+          LogRoutes.addTo(routes, core, operator);
           proofs.addTo(routes);
         },
         IntStream.range(0, Math.clamp(CORES / 8, 1, 8))

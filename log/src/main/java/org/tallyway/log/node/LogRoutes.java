@@ -1,11 +1,13 @@
 package org.tallyway.log.node;
 
+import com.fasterxml.jackson.core.JsonGenerator;
 import java.util.Optional;
 import org.tallyway.client.log.DecisionJson;
 import org.tallyway.client.log.DecisionResult;
 import org.tallyway.client.log.DecisionResultJson;
 import org.tallyway.log.Control;
 import org.tallyway.log.LogCore;
+import org.tallyway.log.state.Operator;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.replication.Replica;
 import org.tallyway.runtime.http.Exchange;
@@ -14,6 +16,7 @@ import org.tallyway.runtime.http.Problem;
 import org.tallyway.runtime.http.Response;
 import org.tallyway.runtime.http.Routes;
 import org.tallyway.runtime.http.Routes.Access;
+import org.tallyway.runtime.json.Json;
 
 /** The engine's and the operator's HTTP API. */
 public final class LogRoutes {
@@ -28,7 +31,8 @@ public final class LogRoutes {
 
   private LogRoutes() {}
 
-  static void addTo(Routes routes, LogCore core) {
+  static void addTo(Routes routes, LogCore core, Operator operator) {
+    routes.get("/v1/keys", Access.TOKEN, exchange -> exchange.respond(keys(operator)));
     routes.post(DECISIONS_PATH, Access.TOKEN, exchange -> decide(exchange, core));
     routes.get("/v1/lanes", Access.TOKEN, exchange -> give(Control.Order.LOOK, exchange, core));
     routes.post("/v1/pause", Access.TOKEN, exchange -> give(Control.Order.PAUSE, exchange, core));
@@ -46,6 +50,11 @@ public final class LogRoutes {
   /** A follower tells the client who leads its lane, which saves the next request a hop. */
   private static Exchange naming(String leader, Exchange exchange) {
     return exchange.amending(response -> response.withHeader(LEADER_HEADER, leader));
+  }
+
+  /** A rotation waits until every node lists the new key. */
+  private static Response keys(Operator operator) {
+    return Response.json(200, Json.list("keys", operator.publicKeys(), JsonGenerator::writeString));
   }
 
   private static void give(Control.Order order, Exchange exchange, LogCore core) {

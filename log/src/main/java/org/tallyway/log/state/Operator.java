@@ -44,6 +44,11 @@ public final class Operator {
     return Optional.ofNullable(bankKeys.get(bank));
   }
 
+  /** The signing keys held, in base64 and sorted. */
+  public List<String> publicKeys() {
+    return signingKeys.keySet().stream().map(PublicKey::base64).sorted().toList();
+  }
+
   public boolean holds(PublicKey key) {
     return signingKeys.containsKey(key);
   }

@@ -8,12 +8,14 @@ import org.tallyway.cli.deploy.InitCommand;
 import org.tallyway.cli.deploy.NodeCommand;
 import org.tallyway.cli.deploy.RestoreCommand;
 import org.tallyway.cli.deploy.RotateCommand;
+import org.tallyway.cli.doubts.DoubtsCommand;
 import org.tallyway.cli.local.DemoCommand;
 import org.tallyway.cli.local.DownCommand;
 import org.tallyway.cli.local.UpCommand;
 import org.tallyway.cli.log.PauseCommand;
 import org.tallyway.cli.log.ResumeCommand;
 import org.tallyway.cli.pay.BenchCommand;
+import org.tallyway.cli.pay.CancelCommand;
 import org.tallyway.cli.pay.DecideCommand;
 import org.tallyway.cli.pay.PayCommand;
 import org.tallyway.cli.status.StatusCommand;
@@ -48,6 +50,8 @@ final class Commands {
     // Decide and pay
     add(Section.PAY, "decide", DecideCommand.class);
     add(Section.PAY, "pay", PayCommand.class);
+    add(Section.PAY, "cancel", CancelCommand.class);
+    add(Section.PAY, "doubts", DoubtsCommand.class);
     // Check the operator
     // Run a real deployment
     add(Section.OPERATE, "pause", PauseCommand.class);

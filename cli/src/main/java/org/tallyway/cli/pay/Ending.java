@@ -7,6 +7,8 @@ enum Ending {
   ISSUED("issued", Exit.DONE),
   PAID("executed", Exit.DONE),
   PAID_EARLIER("already spent", Exit.DONE),
+  CANCELLED("cancelled", Exit.DONE),
+  TOO_LATE("already spent, so not cancelled", Exit.REFUSED),
   REFUSED("refused", Exit.REFUSED),
   UNVERIFIED("not verified", Exit.REFUSED),
   UNSETTLED("not final", Exit.UNKNOWN);

@@ -1,17 +1,11 @@
 package org.tallyway.cli.pay;
 
-import java.io.IOException;
-import java.io.InputStream;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.tallyway.cli.shell.Exit;
-import org.tallyway.client.engine.Endpoints;
 import org.tallyway.client.engine.Outcome;
 import org.tallyway.client.engine.TallywayClient;
 import org.tallyway.client.gateway.PaymentResult;
-import org.tallyway.runtime.config.Role;
-import org.tallyway.runtime.config.Token;
 import picocli.CommandLine.Command;
 
 /** {@code tallyway pay}. */
@@ -23,16 +17,10 @@ import picocli.CommandLine.Command;
           + " file again is always safe."
     },
     footer = "  tallyway pay receipts.jsonl > paid.jsonl")
-public final class PayCommand extends StreamingCommand {
+public final class PayCommand extends ReceiptsCommand {
   @Override
-  protected Exit run() throws IOException, InterruptedException {
-    var gateways = new Endpoints.Service(target.urls(Role.GATEWAY), target.token(Token.GATEWAY));
-    var endpoints = new Endpoints(target.trustIfKnown(), Endpoints.Service.UNUSED, gateways);
-    try (InputStream in = open();
-        var client = new TallywayClient(endpoints)) {
-      return new Pipeline<>(new Paying(client), patience())
-          .run(in, ReceiptLines::new, out(), err());
-    }
+  Pipeline.Job<String, PaymentResult> job(TallywayClient client) {
+    return new Paying(client);
   }
 
   private record Paying(TallywayClient client) implements Pipeline.Job<String, PaymentResult> {

@@ -31,7 +31,7 @@ final class ReceiptLines implements Rows<String> {
       json = lines.json();
       return read(json.sound());
     } catch (JsonException unreadable) {
-      String detail = unreadable.detail() + " Give pay the lines that decide wrote.";
+      String detail = unreadable.detail() + " Give it the lines that decide wrote.";
       var refusal = new PaymentResult.Refused(PaymentResult.Refusal.INVALID_RECEIPT, detail, true);
       return new Row.Settled<>(
           ResultLine.of(lines.number(), json.peekText("id").orElse(null), refusal));

@@ -38,7 +38,8 @@ record ResultLine(String json, Ending ending) {
         switch (result) {
           case PaymentResult.Executed _ -> Ending.PAID;
           case PaymentResult.AlreadySpent _ -> Ending.PAID_EARLIER;
-          case PaymentResult.Refused _, PaymentResult.Cancelled _ -> Ending.REFUSED;
+          case PaymentResult.Cancelled _ -> Ending.CANCELLED;
+          case PaymentResult.Refused _ -> Ending.REFUSED;
           case PaymentResult.InDoubt _, PaymentResult.Retry _ -> Ending.UNSETTLED;
         };
     return of(line, id, ending, out -> PaymentJson.writeFields(out, result));

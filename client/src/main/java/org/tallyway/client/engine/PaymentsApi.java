@@ -22,12 +22,14 @@ import org.tallyway.runtime.json.JsonValue;
 final class PaymentsApi implements ListApi<String, PaymentResult> {
   private static final long IN_DOUBT_PAUSE_MILLIS = 50;
 
+  private final String path;
   private final List<Server> servers;
   private final String token;
   private final Route anyGateway;
   private final Map<String, Route> byBank = new HashMap<>();
 
-  PaymentsApi(List<Server> servers, String token, int firstTurn) {
+  PaymentsApi(String path, List<Server> servers, String token, int firstTurn) {
+    this.path = path;
     this.servers = servers;
     this.token = token;
     anyGateway = new Route(servers, firstTurn);
@@ -45,7 +47,7 @@ final class PaymentsApi implements ListApi<String, PaymentResult> {
   @Override
   public Request request(URI server, List<String> receipts, Duration timeout) {
     byte[] body = Json.list("receipts", receipts, (out, receipt) -> out.writeString(receipt));
-    return Request.post(server, "/v1/payments", body, timeout).withToken(token);
+    return Request.post(server, path, body, timeout).withToken(token);
   }
 
   @Override

@@ -18,6 +18,7 @@ public final class Sender {
   private final Loop loop;
   private final DecisionsApi decisions;
   private final PaymentsApi payments;
+  private final PaymentsApi cancellations;
 
   /** Both HTTP clients must be bound to the loop. The second is for health probes. */
   public Sender(
@@ -32,11 +33,11 @@ public final class Sender {
             servers(endpoints.log(), loop, requests, probes),
             endpoints.log().token(),
             endpoints.trust());
-    payments =
-        new PaymentsApi(
-            servers(endpoints.gateways(), loop, requests, probes),
-            endpoints.gateways().token(),
-            random.nextInt(Short.MAX_VALUE));
+    List<Server> gateways = servers(endpoints.gateways(), loop, requests, probes);
+    int firstTurn = random.nextInt(Short.MAX_VALUE);
+    payments = new PaymentsApi("/v1/payments", gateways, endpoints.gateways().token(), firstTurn);
+    cancellations =
+        new PaymentsApi("/v1/cancellations", gateways, endpoints.gateways().token(), firstTurn);
   }
 
   /** A sender over real sockets. */
@@ -64,6 +65,10 @@ public final class Sender {
 
   public void pay(List<String> receipts, Duration patience, Progress<PaymentResult> progress) {
     new Delivery<>(loop, payments, patience, progress).start(receipts);
+  }
+
+  public void cancel(List<String> receipts, Duration patience, Progress<PaymentResult> progress) {
+    new Delivery<>(loop, cancellations, patience, progress).start(receipts);
   }
 
   private static List<Server> servers(

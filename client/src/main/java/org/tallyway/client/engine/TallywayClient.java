@@ -94,13 +94,32 @@ public final class TallywayClient implements AutoCloseable {
   /** Also runs {@code underWay} when the first item ends, which lets a caller pace a long file. */
   public CompletableFuture<List<Outcome<PaymentResult>>> pay(
       List<String> receipts, Duration patience, Runnable underWay) {
+    return toGateways(
+        receipts, underWay, (sender, sent, progress) -> sender.pay(sent, patience, progress));
+  }
+
+  /**
+   * Spends receipts without paying them. Issue a payment anew only once it is reported cancelled.
+   */
+  public CompletableFuture<List<Outcome<PaymentResult>>> cancel(
+      List<String> receipts, Duration patience, Runnable underWay) {
+    return toGateways(
+        receipts, underWay, (sender, sent, progress) -> sender.cancel(sent, patience, progress));
+  }
+
+  private interface GatewayCall {
+    void start(Sender sender, List<String> receipts, Progress<PaymentResult> progress);
+  }
+
+  private CompletableFuture<List<Outcome<PaymentResult>>> toGateways(
+      List<String> receipts, Runnable underWay, GatewayCall call) {
     List<String> sent = List.copyOf(receipts);
     var collector = new Collector<PaymentResult>(sent.size(), underWay);
     Sender sender = nextSender();
     if (!sender.canPay()) {
       throw new IllegalStateException("no gateway was given");
     }
-    sender.loop().execute(() -> sender.pay(sent, patience, collector));
+    sender.loop().execute(() -> call.start(sender, sent, collector));
     return tracked(collector.all());
   }
 

@@ -1,0 +1,91 @@
+package org.tallyway.cli.doubts;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.time.Duration;
+import org.tallyway.cli.shell.Exit;
+import org.tallyway.cli.shell.Failure;
+import org.tallyway.cli.shell.Network;
+import org.tallyway.cli.shell.Subcommand;
+import org.tallyway.cli.shell.Target;
+import org.tallyway.client.gateway.DoubtPage;
+import org.tallyway.client.gateway.GatewayQueries;
+import org.tallyway.client.ledger.SlotId;
+import org.tallyway.runtime.config.Role;
+import org.tallyway.runtime.config.Token;
+import org.tallyway.runtime.http.Problem;
+import org.tallyway.runtime.json.Json;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+/** {@code tallyway doubts}. */
+@Command(
+    name = "doubts",
+    description = {
+      "List payments whose outcome at the bank is not known.",
+      "Gateways settle these by themselves once the bank answers. One that stays listed needs a person: ask the bank, then use `doubts settle`. Exits 3 if any is listed."
+    },
+    footer = "  tallyway doubts",
+    subcommands = SettleCommand.class)
+@SuppressWarnings("NullAway.Init") // picocli fills the fields.
+public final class DoubtsCommand extends Subcommand {
+  private static final String ROW = "%-28s  %-12s  %-16s  %s%n";
+
+  @Mixin Target target;
+
+  private long listed;
+
+  @Override
+  protected Exit run() {
+    try (var network = new Network(target::trust)) {
+      var gateways =
+          new GatewayQueries(
+              network.http(), target.urls(Role.GATEWAY), target.token(Token.GATEWAY));
+      DoubtPage page = gateways.doubts(SlotId.FIRST);
+      out().print(json ? "{\"doubts\":[" : "");
+      page.doubts().forEach(this::print);
+      while (page.more()) {
+        page = gateways.doubts(page.doubts().getLast().doubt().slot().next());
+        page.doubts().forEach(this::print);
+      }
+    } catch (Problem problem) {
+      throw failure(problem);
+    }
+    if (json) {
+      out().println("]}");
+    } else if (listed == 0) {
+      out().println("No payment is in doubt.");
+    } else {
+      out()
+          .println(
+              listed
+                  + " in doubt. Do not issue them anew. If one stays, ask its bank and run `tallyway doubts settle`.");
+    }
+    return listed == 0 ? Exit.DONE : Exit.UNKNOWN;
+  }
+
+  private void print(DoubtPage.Listed doubt) {
+    if (json) {
+      out().print((listed == 0 ? "" : ",") + new String(Json.object(doubt::writeFields), UTF_8));
+    } else {
+      if (listed == 0) {
+        out().printf(ROW, "REFERENCE", "BANK", "ATTEMPT", "HELD FOR AT LEAST");
+      }
+      out()
+          .printf(
+              ROW,
+              doubt.reference(),
+              doubt.doubt().bank(),
+              doubt.attempt(),
+              Duration.ofMillis(doubt.doubt().ageMillis()).toSeconds() + " s");
+    }
+    listed++;
+  }
+
+  static Failure failure(Problem problem) {
+    String detail = problem.detail().replaceFirst("\\.$", "");
+    return problem.status() == 503
+        ? new Failure(Exit.UNKNOWN, detail, "See `tallyway status`, then run this again.")
+        : new Failure(Exit.USAGE, detail, "Check the arguments and the token.");
+  }
+}

@@ -1,0 +1,2 @@
+/** Commands for payments in doubt. */
+package org.tallyway.cli.doubts;

@@ -1,0 +1,70 @@
+package org.tallyway.client.gateway;
+
+import java.net.URI;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Function;
+import org.tallyway.client.ledger.SlotId;
+import org.tallyway.runtime.http.HttpClient;
+import org.tallyway.runtime.http.HttpResult;
+import org.tallyway.runtime.http.Problem;
+import org.tallyway.runtime.http.Request;
+import org.tallyway.runtime.http.Response;
+import org.tallyway.runtime.json.Codes;
+import org.tallyway.runtime.json.Json;
+import org.tallyway.runtime.json.JsonValue;
+
+/**
+ * Asks gateways about payments, trying each in turn. Calls block, so make them on no loop. Each
+ * throws a {@link Problem} if a gateway refuses it, or a 503 if none can answer.
+ */
+public record GatewayQueries(HttpClient http, List<URI> gateways, String token) {
+  /** Longer than a gateway waits for the ledger and then for a bank. */
+  private static final Duration TIMEOUT = Duration.ofSeconds(15);
+
+  /** A payment's state. Nothing is paid. */
+  public PaymentState state(SlotId slot) {
+    return PaymentState.read(
+        ask(gateway -> Request.get(gateway, "/v1/payments" + path(slot), TIMEOUT)));
+  }
+
+  /** The next payments in doubt, from a slot on. */
+  public DoubtPage doubts(SlotId from) {
+    String path = "/v1/doubts?lane=" + from.lane() + "&slot=" + from.slot();
+    return DoubtPage.read(ask(gateway -> Request.get(gateway, path, TIMEOUT)));
+  }
+
+  /**
+   * Records a person's finding about one attempt, and gives the state afterwards. Needs the admin
+   * token.
+   */
+  public PaymentState rule(SlotId slot, String attempt, Ruling ruling) {
+    byte[] body =
+        Json.object(
+            out -> {
+              out.writeStringField("attempt", attempt);
+              out.writeStringField("outcome", Codes.of(ruling));
+            });
+    return PaymentState.read(
+        ask(gateway -> Request.post(gateway, "/v1/doubts" + path(slot), body, TIMEOUT)));
+  }
+
+  private JsonValue ask(Function<URI, Request> request) {
+    for (URI gateway : gateways) {
+      if (http.send(request.apply(gateway).withToken(token)).join()
+          instanceof HttpResult.Answered(Response response)) {
+        if (response.status() == 200) {
+          return Json.parse(response.body());
+        }
+        if (response.status() < 500) {
+          throw Problem.from(response);
+        }
+      }
+    }
+    throw Problem.unavailable("No gateway could reach the ledger.");
+  }
+
+  private static String path(SlotId slot) {
+    return "/" + slot.lane() + "/" + slot.slot();
+  }
+}

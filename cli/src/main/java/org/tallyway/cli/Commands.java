@@ -9,6 +9,8 @@ import org.tallyway.cli.deploy.NodeCommand;
 import org.tallyway.cli.deploy.RestoreCommand;
 import org.tallyway.cli.deploy.RotateCommand;
 import org.tallyway.cli.doubts.DoubtsCommand;
+import org.tallyway.cli.group.MemberCommand;
+import org.tallyway.cli.group.RecoverCommand;
 import org.tallyway.cli.local.DemoCommand;
 import org.tallyway.cli.local.DownCommand;
 import org.tallyway.cli.local.UpCommand;
@@ -58,6 +60,8 @@ final class Commands {
     add(Section.OPERATE, "resume", ResumeCommand.class);
     add(Section.OPERATE, "init", InitCommand.class);
     add(Section.OPERATE, "node", NodeCommand.class);
+    add(Section.OPERATE, "member", MemberCommand.class);
+    add(Section.OPERATE, "recover", RecoverCommand.class);
     add(Section.OPERATE, "rotate", RotateCommand.class);
     add(Section.OPERATE, "backup", BackupCommand.class);
     add(Section.OPERATE, "restore", RestoreCommand.class);

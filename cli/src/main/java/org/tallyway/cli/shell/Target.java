@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.runtime.config.Address;
 import org.tallyway.runtime.config.Node;
@@ -78,6 +79,13 @@ public final class Target extends Directory {
   /** The log, gateway or sandbox token. */
   public String token(Token token) {
     return token(party(party -> party.token(token)), token);
+  }
+
+  /** Whether the caller may have a node's admin token: it gave one, or DIR runs that node. */
+  public boolean commands(Node node) {
+    return tokenFile != null
+        || Stream.of(new PartyDirectory(dir()), PartyDirectory.within(dir(), node.party()))
+            .anyMatch(party -> Files.exists(party.settings(node.name())));
   }
 
   /** The token with which a node's own party commands it. */

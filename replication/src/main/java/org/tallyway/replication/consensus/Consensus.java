@@ -3,7 +3,7 @@ package org.tallyway.replication.consensus;
 import io.microraft.RaftConfig;
 import io.microraft.RaftEndpoint;
 import io.microraft.RaftNode;
-import io.microraft.RaftNodeStatus;
+import io.microraft.RaftRole;
 import io.microraft.impl.RaftNodeImpl;
 import io.microraft.impl.state.FollowerState;
 import io.microraft.impl.state.LeaderState;
@@ -15,8 +15,6 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Random;
 import java.util.function.BiConsumer;
-import java.util.logging.Level;
-import java.util.logging.Logger;
 import org.tallyway.replication.log.GroupLog;
 import org.tallyway.replication.model.Payload;
 import org.tallyway.replication.wire.Message;
@@ -34,15 +32,11 @@ public final class Consensus {
   /** How often MicroRaft lets go of committed entries, which bounds the heap that it holds. */
   private static final int ENTRIES_PER_SNAPSHOT = 64;
 
-  /** Held here because the JDK forgets the level of a logger that nobody refers to. */
-  private static final Logger LIBRARY_LOG = Logger.getLogger("io.microraft");
-
   static {
-    LIBRARY_LOG.setLevel(Level.SEVERE);
+    SwallowedFailures.haltOnThem();
   }
 
   private final GroupLog log;
-  private final Translation translation;
   private final TickExecutor executor;
   private final BiConsumer<String, Message.Election> elections;
   private final RaftNodeImpl node;
@@ -61,8 +55,7 @@ public final class Consensus {
       Runnable afterTimer) {
     this.log = log;
     this.elections = elections;
-    translation = new Translation(self);
-    executor = new TickExecutor(world.loop(), afterTimer);
+    executor = new TickExecutor(world.loop(), this::electionTimer, afterTimer);
     RaftConfig config =
         RaftConfig.newBuilder()
             .setLeaderHeartbeatPeriodSecs(1)
@@ -76,7 +69,7 @@ public final class Consensus {
         (RaftNodeImpl)
             RaftNode.newBuilder()
                 .setGroupId(Translation.GROUP)
-                .setRestoredState(translation.restoredState(log))
+                .setRestoredState(Translation.restoredState(self, log))
                 .setConfig(config)
                 .setExecutor(executor)
                 .setClock(executor.withZone(ZoneOffset.UTC))
@@ -89,13 +82,8 @@ public final class Consensus {
     publishCommit();
   }
 
-  /** False once it was stopped, or has applied its own removal from the group. */
-  public boolean running() {
-    return !RaftNodeStatus.isTerminal(node.getStatus());
-  }
-
   public boolean leads() {
-    return running() && node.state().leaderState() != null;
+    return node.state().leaderState() != null;
   }
 
   public Optional<String> leader() {
@@ -132,7 +120,7 @@ public final class Consensus {
   /** Returns how far the log now matches the leader's, or nothing if the entries do not connect. */
   public OptionalLong append(String from, Message.Append append) {
     matched = OptionalLong.empty();
-    node.handle(translation.inbound(from, append));
+    node.handle(Translation.inbound(from, append));
     publishCommit();
     return matched;
   }
@@ -140,7 +128,7 @@ public final class Consensus {
   /** Appends to the log of a leader with room for it, and returns the index. */
   public long propose(Payload payload) {
     long index = log.last().index() + 1;
-    node.replicate(translation.operation(payload));
+    node.replicate(Translation.operation(payload));
     Halt.check(log.last().index() == index, "the leader could not append");
     return index;
   }
@@ -169,6 +157,20 @@ public final class Consensus {
 
   public void stop() {
     node.terminate();
+  }
+
+  /**
+   * A candidate that times out goes back to asking for pre-votes. MicroRaft would stand again at
+   * once, so one that is cut off would raise its term without end and unseat the leader on return.
+   */
+  private Runnable electionTimer() {
+    int term = node.state().term();
+    return () -> {
+      if (node.state().role() == RaftRole.CANDIDATE && node.state().term() == term) {
+        node.toFollower(term);
+        node.runPreVote();
+      }
+    };
   }
 
   private void publishCommit() {

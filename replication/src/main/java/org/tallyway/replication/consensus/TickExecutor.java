@@ -2,10 +2,12 @@ package org.tallyway.replication.consensus;
 
 import io.microraft.executor.RaftNodeExecutor;
 import io.microraft.impl.task.HeartbeatTask;
+import io.microraft.impl.task.LeaderElectionTimeoutTask;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.tallyway.replication.world.Tuning;
 import org.tallyway.runtime.Loop;
 
@@ -16,11 +18,16 @@ import org.tallyway.runtime.Loop;
  */
 final class TickExecutor implements RaftNodeExecutor, InstantSource {
   private final Loop loop;
+  private final Supplier<Runnable> electionTimer;
   private final Runnable afterTimer;
   private Runnable heartbeat = () -> {};
   private long ticks = Tuning.TICKS_PER_TIMEOUT;
 
-  TickExecutor(Loop loop, Runnable afterTimer) {
+  /**
+   * @param electionTimer makes what is to run if the election that is starting times out
+   */
+  TickExecutor(Loop loop, Supplier<Runnable> electionTimer, Runnable afterTimer) {
+    this.electionTimer = electionTimer;
     this.loop = loop;
     this.afterTimer = afterTimer;
   }
@@ -60,10 +67,11 @@ final class TickExecutor implements RaftNodeExecutor, InstantSource {
     if (task instanceof HeartbeatTask) {
       heartbeat = task;
     } else if (unit == TimeUnit.MILLISECONDS) {
+      Runnable due = task instanceof LeaderElectionTimeoutTask ? electionTimer.get() : task;
       loop.schedule(
           Duration.ofMillis(delay),
           () -> {
-            task.run();
+            due.run();
             afterTimer.run();
           });
     }

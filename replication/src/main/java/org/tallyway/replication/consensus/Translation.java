@@ -39,11 +39,7 @@ final class Translation {
     }
   }
 
-  private final String self;
-
-  Translation(String self) {
-    this.self = self;
-  }
+  private Translation() {}
 
   static RaftEndpoint endpoint(String name) {
     return new Endpoint(name);
@@ -54,7 +50,7 @@ final class Translation {
   }
 
   /** The log as a snapshot without content at the commit index, and the entries after it. */
-  RestoredRaftState restoredState(GroupLog log) {
+  static RestoredRaftState restoredState(String self, GroupLog log) {
     Anchor committed = log.outline().anchorAt(log.commitIndex());
     Ballot ballot = log.ballot();
     return new RestoredRaftState(
@@ -79,20 +75,18 @@ final class Translation {
         logEntries(log.cachedAfter(committed.index())));
   }
 
-  Object operation(Payload payload) {
+  static Object operation(Payload payload) {
     if (!(payload instanceof Payload.Reconfigure(Members members))) {
       return payload;
     }
-    // MicroRaft reads the endpoint and mode only to learn whether its own node is leaving.
+    // MicroRaft reads the endpoint and mode only in order to stop a node that was removed. That
+    // would also stop one that replays its old removal after being added again.
     return MODELS
         .createUpdateRaftGroupMembersOpBuilder()
         .setMembers(endpoints(members.all()))
         .setVotingMembers(endpoints(members.voters()))
-        .setEndpoint(endpoint(self))
-        .setMode(
-            members.contains(self)
-                ? MembershipChangeMode.ADD_LEARNER
-                : MembershipChangeMode.REMOVE_MEMBER)
+        .setEndpoint(endpoint(GROUP))
+        .setMode(MembershipChangeMode.ADD_LEARNER)
         .build();
   }
 
@@ -110,7 +104,7 @@ final class Translation {
         entry.getIndex(), entry.getTerm(), new Payload.Reconfigure(new Members(voters, learners)));
   }
 
-  RaftMessage inbound(String from, Message.Append append) {
+  static RaftMessage inbound(String from, Message.Append append) {
     return MODELS
         .createAppendEntriesRequestBuilder()
         .setGroupId(GROUP)
@@ -194,7 +188,7 @@ final class Translation {
     };
   }
 
-  private List<LogEntry> logEntries(Collection<Entry> entries) {
+  private static List<LogEntry> logEntries(Collection<Entry> entries) {
     List<LogEntry> translated = new ArrayList<>();
     for (Entry entry : entries) {
       translated.add(

@@ -19,15 +19,18 @@ record CopyProtocol(RpcMethod offer, RpcMethod read, RpcMethod release) {
         RpcMethod.of("raft.copy.release", role));
   }
 
-  /** Asks for files that hold at least the command at this index. */
-  record Need(long command) implements Wire {
+  /**
+   * Asks for files that hold at least the command at this index. It is repeated, with the same id,
+   * until the answer holds an offer: an export can take longer than a call should.
+   */
+  record Need(long id, long command) implements Wire {
     @Override
     public void encode(Encoder out) {
-      out.number(command);
+      out.i64(id).number(command);
     }
 
     static Need decode(Decoder in) {
-      return new Need(in.number());
+      return new Need(in.i64(), in.number());
     }
   }
 
@@ -45,15 +48,15 @@ record CopyProtocol(RpcMethod offer, RpcMethod read, RpcMethod release) {
     }
   }
 
-  /** The files of one export, each directory before what it holds. */
-  record Offer(long id, List<Item> items) implements Wire {
+  /** The items of an export, from its root down; none while it is still being made. */
+  record Offer(List<Item> items) implements Wire {
     @Override
     public void encode(Encoder out) {
-      out.i64(id).list(items);
+      out.list(items);
     }
 
     static Offer decode(Decoder in) {
-      return new Offer(in.i64(), in.list(Integer.MAX_VALUE, Item::decode));
+      return new Offer(in.list(Integer.MAX_VALUE, Item::decode));
     }
   }
 

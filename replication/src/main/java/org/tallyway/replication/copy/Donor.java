@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.replication.machine.Applier;
 import org.tallyway.replication.machine.StateDirectories;
@@ -25,11 +26,16 @@ public final class Donor {
   private static final Duration IDLE_LIMIT = Duration.ofMinutes(1);
 
   private static final class Loan {
-    final CopyProtocol.Offer offer;
-    boolean read = true;
+    final long id;
 
-    Loan(CopyProtocol.Offer offer) {
-      this.offer = offer;
+    /** Empty until the export is made. */
+    List<CopyProtocol.Item> items = List.of();
+
+    @Nullable String refusal;
+    boolean used = true;
+
+    Loan(long id) {
+      this.id = id;
     }
   }
 
@@ -71,71 +77,73 @@ public final class Donor {
 
   private void offer(RpcRequest request) {
     var need = Decoder.parse(request.body(), CopyProtocol.Need::decode);
+    Loan loan = loans.get(request.caller());
+    if (loan == null || loan.id != need.id()) {
+      release(request.caller());
+      loan = new Loan(need.id());
+      loans.put(request.caller(), loan);
+      export(loan, need.command());
+    }
+    loan.used = true;
+    if (loan.refusal == null) {
+      request.reply(new CopyProtocol.Offer(loan.items).toBytes());
+    } else {
+      request.decline(loan.refusal);
+    }
+  }
+
+  private void export(Loan loan, long neededCommand) {
+    Path root = directories.export(loan.id);
     world
-        .loop()
+        .mover()
         .execute(
             () -> {
-              if (!applier.whole() || applier.applied() < need.command()) {
-                request.decline("its own state is not new enough");
-                return;
-              }
-              long id = world.random().nextLong();
-              Path root = directories.export(id);
+              FileWork.orHalt("create " + root, () -> Files.createDirectories(root));
               world
-                  .mover()
+                  .loop()
+                  .execute(
+                      () -> applier.export(root, neededCommand, worked -> exported(loan, worked)));
+            });
+  }
+
+  private void exported(Loan loan, boolean worked) {
+    world
+        .mover()
+        .execute(
+            () -> {
+              List<CopyProtocol.Item> items = new ArrayList<>();
+              FileWork.orHalt("list an export", () -> list(directories.export(loan.id), items));
+              world
+                  .bulkLoop()
                   .execute(
                       () -> {
-                        FileWork.orHalt("create " + root, () -> Files.createDirectories(root));
-                        world
-                            .loop()
-                            .execute(
-                                () ->
-                                    applier.export(root, worked -> exported(request, id, worked)));
+                        loan.items = items;
+                        loan.refusal = worked ? null : "its own state is damaged or too old";
+                        if (!loans.containsValue(loan)) {
+                          delete(loan.id);
+                        }
                       });
             });
   }
 
-  private void exported(RpcRequest request, long id, boolean worked) {
-    if (!worked) {
-      delete(id);
-      request.decline("its own state is damaged");
-      return;
-    }
-    world.mover().execute(() -> FileWork.orHalt("list an export", () -> lend(request, id)));
-  }
-
-  private void lend(RpcRequest request, long id) throws IOException {
-    Path root = directories.export(id);
-    List<CopyProtocol.Item> items = new ArrayList<>();
+  private static void list(Path root, List<CopyProtocol.Item> items) throws IOException {
     for (Path path : FileWork.walk(root)) {
       boolean directory = Files.isDirectory(path);
       items.add(
           new CopyProtocol.Item(
               root.relativize(path).toString(), directory, directory ? 0 : Files.size(path)));
     }
-    var offer = new CopyProtocol.Offer(id, items);
-    world
-        .bulkLoop()
-        .execute(
-            () -> {
-              release(request.caller());
-              loans.put(request.caller(), new Loan(offer));
-              request.reply(offer.toBytes());
-            });
   }
 
   private void read(RpcRequest request) {
     var chunk = Decoder.parse(request.body(), CopyProtocol.Chunk::decode);
     Loan loan = loans.get(request.caller());
-    if (loan == null
-        || loan.offer.id() != chunk.offer()
-        || chunk.item() >= loan.offer.items().size()) {
+    if (loan == null || loan.id != chunk.offer() || chunk.item() >= loan.items.size()) {
       request.decline("the offer has lapsed");
       return;
     }
-    loan.read = true;
-    Path file =
-        directories.export(chunk.offer()).resolve(loan.offer.items().get(chunk.item()).name());
+    loan.used = true;
+    Path file = directories.export(loan.id).resolve(loan.items.get(chunk.item()).name());
     world.mover().execute(() -> answer(request, file, chunk));
   }
 
@@ -154,8 +162,8 @@ public final class Donor {
 
   private void releaseIdle() {
     for (var loan : List.copyOf(loans.entrySet())) {
-      if (loan.getValue().read) {
-        loan.getValue().read = false;
+      if (loan.getValue().used) {
+        loan.getValue().used = false;
       } else {
         release(loan.getKey());
       }
@@ -164,8 +172,9 @@ public final class Donor {
 
   private void release(String borrower) {
     Loan loan = loans.remove(borrower);
-    if (loan != null) {
-      delete(loan.offer.id());
+    // An export that is still being made is deleted when it is done.
+    if (loan != null && !loan.items.isEmpty()) {
+      delete(loan.id);
     }
   }
 

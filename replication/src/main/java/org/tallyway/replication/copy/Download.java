@@ -21,10 +21,14 @@ import org.tallyway.runtime.store.FileWork;
 final class Download {
   private static final int CHUNKS_IN_FLIGHT = 8;
 
-  /** An export may have to flush the donor's machine first. */
-  private static final Duration OFFER_TIMEOUT = Duration.ofSeconds(60);
+  private static final Duration OFFER_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration OFFER_POLL = Duration.ofMillis(20);
+  private static final Duration CHUNK_TIMEOUT = Duration.ofSeconds(4);
 
-  private static final Duration CHUNK_TIMEOUT = Duration.ofSeconds(10);
+  /** A broken connection should not cost the gigabytes that are already here. */
+  private static final int ATTEMPTS = 4;
+
+  private static final Duration RETRY_PAUSE = Duration.ofMillis(250);
 
   private final World world;
   private final CopyProtocol protocol;
@@ -32,7 +36,8 @@ final class Download {
   private final Path target;
   private final Counter copied;
   private final Consumer<Optional<String>> done;
-  private CopyProtocol.Offer offer = new CopyProtocol.Offer(0, List.of());
+  private final CopyProtocol.Need need;
+  private List<CopyProtocol.Item> items = List.of();
   private int item;
   private long offset;
   private int inFlight;
@@ -47,8 +52,10 @@ final class Download {
       World world,
       CopyProtocol protocol,
       RpcPeer donor,
+      CopyProtocol.Need need,
       Path target,
       Consumer<Optional<String>> done) {
+    this.need = need;
     this.world = world;
     this.protocol = protocol;
     this.donor = donor;
@@ -57,22 +64,27 @@ final class Download {
     copied = world.metrics().counter("tallyway_raft_copied_bytes_total", "State copied from peers");
   }
 
-  void start(long neededCommand) {
+  void start() {
     call(
         protocol.offer(),
-        new CopyProtocol.Need(neededCommand),
+        need,
         OFFER_TIMEOUT,
+        1,
         answer -> {
-          offer = Decoder.parse(answer, CopyProtocol.Offer::decode);
-          var files = new IncomingFiles(target, world.disk(), offer.items());
+          items = Decoder.parse(answer, CopyProtocol.Offer::decode).items();
+          if (items.isEmpty()) {
+            world.bulkLoop().schedule(OFFER_POLL, this::start);
+            return;
+          }
+          var files = new IncomingFiles(target, world.disk(), items);
           nextChunkNanos = world.bulkLoop().nanoTime();
           onMover(files::create, () -> requestMore(files));
         });
   }
 
   private void requestMore(IncomingFiles files) {
-    while (!finished && !throttled && inFlight < CHUNKS_IN_FLIGHT && item < offer.items().size()) {
-      long left = offer.items().get(item).size() - offset;
+    while (!finished && !throttled && inFlight < CHUNKS_IN_FLIGHT && item < items.size()) {
+      long left = items.get(item).size() - offset;
       long wait = nextChunkNanos - world.bulkLoop().nanoTime();
       if (left == 0) {
         item++;
@@ -91,10 +103,10 @@ final class Download {
         request(
             files,
             new CopyProtocol.Chunk(
-                offer.id(), item, offset, (int) Math.min(left, CopyProtocol.CHUNK_BYTES)));
+                need.id(), item, offset, (int) Math.min(left, CopyProtocol.CHUNK_BYTES)));
       }
     }
-    if (!finished && inFlight == 0 && item == offer.items().size()) {
+    if (!finished && inFlight == 0 && item == items.size()) {
       onMover(files::makeDurable, () -> finish(Optional.empty()));
     }
   }
@@ -108,6 +120,7 @@ final class Download {
         protocol.read(),
         chunk,
         CHUNK_TIMEOUT,
+        ATTEMPTS,
         answer -> {
           if (answer.length != chunk.length() + Integer.BYTES
               || ByteBuffer.wrap(answer).getInt(chunk.length()) != chunk.checksum(answer)) {
@@ -123,26 +136,42 @@ final class Download {
         });
   }
 
-  private void call(RpcMethod method, Wire question, Duration timeout, Consumer<byte[]> answered) {
+  private void call(
+      RpcMethod method, Wire question, Duration timeout, int attempts, Consumer<byte[]> answered) {
     donor.call(
         method,
         question.toBytes(),
         timeout,
         result -> {
-          try {
-            switch (result) {
-              case RpcResult.Reply(byte[] body) -> {
-                if (!finished) {
-                  answered.accept(body);
-                }
-              }
-              case RpcResult.NotDone(String why) -> finish(Optional.of(why));
-              case RpcResult.Unknown(String why) -> finish(Optional.of(why));
-            }
-          } catch (InvalidException e) {
-            finish(Optional.of(String.valueOf(e.getMessage())));
+          if (finished) {
+            return;
+          }
+          Optional<String> failure = take(result, answered);
+          if (failure.isPresent() && attempts > 1) {
+            world
+                .bulkLoop()
+                .schedule(
+                    RETRY_PAUSE, () -> call(method, question, timeout, attempts - 1, answered));
+          } else if (failure.isPresent()) {
+            finish(failure);
           }
         });
+  }
+
+  /** Passes an answer on, or says why there is no good one. */
+  private static Optional<String> take(RpcResult result, Consumer<byte[]> answered) {
+    try {
+      return switch (result) {
+        case RpcResult.Reply(byte[] body) -> {
+          answered.accept(body);
+          yield Optional.empty();
+        }
+        case RpcResult.NotDone(String why) -> Optional.of(why);
+        case RpcResult.Unknown(String why) -> Optional.of(why);
+      };
+    } catch (InvalidException e) {
+      return Optional.of(String.valueOf(e.getMessage()));
+    }
   }
 
   private void onMover(FileWork.Task work, Runnable then) {

@@ -57,7 +57,7 @@ public final class Repair {
             .toList();
     String name = candidates.get(failures % candidates.size());
     RpcPeer donor = donors.computeIfAbsent(name, _ -> world.rpc().connect(name, world.bulkLoop()));
-    long needed = outline.base().lastCommand();
+    var need = new CopyProtocol.Need(world.random().nextLong(), outline.base().lastCommand());
     running = true;
     LOG.log(System.Logger.Level.INFO, "Copying the state of {0}", name);
     var download =
@@ -65,9 +65,10 @@ public final class Repair {
             world,
             CopyProtocol.of(seat.role()),
             donor,
+            need,
             directories.incoming(),
             failure -> world.loop().execute(() -> downloaded(name, failure)));
-    world.bulkLoop().execute(() -> download.start(needed));
+    world.bulkLoop().execute(download::start);
   }
 
   public void stop() {

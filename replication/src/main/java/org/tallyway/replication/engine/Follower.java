@@ -75,7 +75,7 @@ final class Follower {
       return;
     }
     // A late jump must not throw away entries that this node has acknowledged since.
-    if (voter.consensus() == null || !log.outline().holds(anchor.position())) {
+    if (log.blank() || !log.outline().holds(anchor.position())) {
       voter.restartAt(anchor);
       matched = anchor.index();
     }

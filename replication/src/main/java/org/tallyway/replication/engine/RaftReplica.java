@@ -43,6 +43,7 @@ public final class RaftReplica<R> implements Replica<R> {
   private final Submissions<R> submissions;
   private final Standing standing;
   private final GroupAdmin admin;
+  private final CompletableFuture<Void> filesClosed = new CompletableFuture<>();
   private final CompletableFuture<Void> closed = new CompletableFuture<>();
   private @Nullable Leadership leadership;
   private @Nullable HandOver handOver;
@@ -76,8 +77,9 @@ public final class RaftReplica<R> implements Replica<R> {
         new GroupAdmin(seat, world, log, links, admission, voter, () -> leadership, this::handOver);
   }
 
-  /** Runs on the loop, once. */
-  void start() {
+  /** Runs on the loop, once. {@code release} runs when the replica has let go of its files. */
+  void start(Runnable release) {
+    filesClosed.thenRun(release).thenRun(() -> closed.complete(null));
     applier.open();
     if (!log.blank()) {
       voter.start();
@@ -171,7 +173,7 @@ public final class RaftReplica<R> implements Replica<R> {
     barriers.failAll();
     links.close();
     repair.stop();
-    applier.close(() -> log.close(() -> closed.complete(null)));
+    applier.close(() -> log.close(() -> filesClosed.complete(null)));
   }
 
   private void receive(String from, Message message) {
@@ -296,7 +298,9 @@ public final class RaftReplica<R> implements Replica<R> {
 
   /** A node begins to serve once it has applied what a leader of its own term has committed. */
   private boolean fitToServe() {
-    if (!admission.caughtUp() || !applier.whole() || voter.consensus() == null) {
+    if (!admission.caughtUp()
+        || !applier.whole()
+        || !log.outline().members().contains(seat.name())) {
       return false;
     }
     long commit = log.commitIndex();

@@ -32,7 +32,9 @@ public final class RaftReplication implements Replication {
   @Override
   public <R> RaftReplica<R> open(StateMachine.Factory<R> machines, Replica.Listener listener) {
     GroupLog log;
+    Runnable unlock;
     try {
+      unlock = world.disk().lock(Files.createDirectories(seat.dataDir()));
       new StateDirectories(seat.dataDir()).prepare(world.disk());
       log = GroupLog.recover(seat, world);
     } catch (IOException e) {
@@ -49,7 +51,7 @@ public final class RaftReplication implements Replication {
               if (marked) {
                 found(log, marker);
               }
-              opened.start();
+              opened.start(unlock);
             });
     replica = opened;
     return opened;

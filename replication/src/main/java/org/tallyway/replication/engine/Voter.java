@@ -51,14 +51,13 @@ final class Voter {
     this.changed = changed;
   }
 
-  /** The MicroRaft node, unless the log is blank or this node was removed from the group. */
+  /** The MicroRaft node, unless the log is blank. */
   @Nullable Consensus consensus() {
-    return consensus != null && consensus.running() ? consensus : null;
+    return consensus;
   }
 
   Optional<String> leader() {
-    Consensus running = consensus();
-    return running == null ? Optional.empty() : running.leader();
+    return consensus == null ? Optional.empty() : consensus.leader();
   }
 
   /** Starts MicroRaft on the log as it is. */
@@ -81,21 +80,19 @@ final class Voter {
 
   void tick() {
     biddingTicks = Math.max(0, biddingTicks - 1);
-    yieldingTicks = Math.max(0, yieldingTicks - 1);
-    Consensus running = consensus();
-    if (running != null) {
-      if (hungUp.isPresent() && hungUp.equals(running.leader())) {
-        running.doubtLeader();
+    yieldingTicks = leader().isPresent() ? 0 : Math.max(0, yieldingTicks - 1);
+    if (consensus != null) {
+      if (hungUp.isPresent() && hungUp.equals(consensus.leader())) {
+        consensus.doubtLeader();
       }
-      running.tick();
+      consensus.tick();
     }
     hungUp = Optional.empty();
   }
 
   void seeTerm(int term) {
-    Consensus running = consensus();
-    if (running != null) {
-      running.seeTerm(term);
+    if (consensus != null) {
+      consensus.seeTerm(term);
     } else if (term > log.ballot().term()) {
       log.save(Ballot.unspent(term));
     }
@@ -112,12 +109,11 @@ final class Voter {
   }
 
   void receive(String from, Message.Election message) {
-    Consensus running = consensus();
-    if (running == null) {
+    if (consensus == null) {
       return;
     }
     if (allows(message)) {
-      running.receive(from, message);
+      consensus.receive(from, message);
     } else if (message instanceof Message.AskVote ask && ask.term() <= admission.leastTerm()) {
       // The refusal carries this node's term, without which the candidate would ask for ever.
       send(from, new Message.Vote(log.ballot().term(), ask.trial(), false));

@@ -134,7 +134,7 @@ final class Feed {
     held = Math.clamp(reject.hint(), 0, held);
     if (reject.hint() >= log.outline().base().index()) {
       rewind(Math.min(reject.hint(), log.last().index()));
-    } else if (log.outline().anchorAt(log.commitIndex()).members().contains(node)) {
+    } else {
       rewind(log.commitIndex());
       lastSerial = sender.jump(node);
       joining = OptionalLong.empty();

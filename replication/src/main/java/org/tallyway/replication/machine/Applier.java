@@ -137,9 +137,13 @@ public final class Applier<R> {
     }
   }
 
-  /** Fills a directory with the machine's files, and says whether that worked. */
-  public void export(Path target, Consumer<Boolean> done) {
-    chore(() -> run("export", sound -> sound.export(target), done));
+  /** Fills a directory with files that hold a given command, and says whether it could. */
+  public void export(Path target, long neededCommand, Consumer<Boolean> done) {
+    if (whole() && applied >= neededCommand) {
+      chore(() -> run("export", sound -> sound.export(target), done));
+    } else {
+      done.accept(false);
+    }
   }
 
   /** Closes the machine, puts the incoming files in its place, and opens them. */

@@ -8,6 +8,8 @@ import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.replication.Replica;
 import org.tallyway.replication.engine.RaftReplica;
@@ -53,7 +55,7 @@ public final class Life implements Replica.Listener {
             Worlds.worker(loop, quick),
             Worlds.worker(loop, quick),
             rpc,
-            Worlds.NO_SYNC,
+            new Worlds.NoSync(),
             random,
             metrics,
             Worlds.SMALL);
@@ -80,6 +82,22 @@ public final class Life implements Replica.Listener {
         .filter(line -> line.startsWith(prefix))
         .mapToLong(line -> Long.parseLong(line.substring(prefix.length())))
         .sum();
+  }
+
+  @Override
+  public String toString() {
+    return Stream.of(
+            "term",
+            "last_index",
+            "commit_index",
+            "applied_index",
+            "voters",
+            "admitted",
+            "serving",
+            "leading",
+            "copies_total")
+        .map(series -> series + "=" + metric(series))
+        .collect(Collectors.joining(" ", System.lineSeparator() + name + " ", ""));
   }
 
   @Override

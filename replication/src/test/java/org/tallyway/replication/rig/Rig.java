@@ -121,7 +121,7 @@ public final class Rig {
   }
 
   public void await(String what, BooleanSupplier condition) {
-    assertThat(clock.runUntil(condition, PATIENCE)).as(what).isTrue();
+    assertThat(clock.runUntil(condition, PATIENCE)).as(() -> what + ": " + lives.values()).isTrue();
   }
 
   public List<Life> leaders() {

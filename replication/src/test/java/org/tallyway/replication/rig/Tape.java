@@ -23,7 +23,7 @@ public final class Tape implements StateMachine<Long> {
   private final BiConsumer<Long, Long> witness;
   private final NavigableMap<Long, Long> numbers = new TreeMap<>();
 
-  Tape(Path directory, Executor background, BiConsumer<Long, Long> witness) {
+  public Tape(Path directory, Executor background, BiConsumer<Long, Long> witness) {
     this.directory = directory;
     this.background = background;
     this.witness = witness;

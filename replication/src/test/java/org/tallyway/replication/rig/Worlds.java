@@ -2,6 +2,7 @@ package org.tallyway.replication.rig;
 
 import com.google.common.jimfs.Configuration;
 import com.google.common.jimfs.Jimfs;
+import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -29,14 +30,18 @@ public final class Worlds {
           1 << 20);
 
   /** A write is durable once its task has run, and a crash drops the tasks that have not. */
-  public static final Disk NO_SYNC =
-      new Disk() {
-        @Override
-        public void sync(FileChannel file) {}
+  public static class NoSync implements Disk {
+    @Override
+    public void sync(FileChannel file) throws IOException {}
 
-        @Override
-        public void syncDirectory(Path directory) {}
-      };
+    @Override
+    public void syncDirectory(Path directory) {}
+
+    @Override
+    public Runnable lock(Path dataDir) {
+      return () -> {};
+    }
+  }
 
   private static final Logger MODULE_LOG = Logger.getLogger("org.tallyway.replication");
 

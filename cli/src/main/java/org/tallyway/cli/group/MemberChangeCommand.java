@@ -1,0 +1,73 @@
+package org.tallyway.cli.group;
+
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.tallyway.cli.shell.Exit;
+import org.tallyway.cli.shell.Failure;
+import org.tallyway.cli.shell.Subcommand;
+import org.tallyway.cli.shell.Target;
+import org.tallyway.replication.model.Progress;
+import org.tallyway.runtime.config.Node;
+import org.tallyway.runtime.json.Codes;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Asks a group for one change of members, again and again, until it is made. */
+abstract class MemberChangeCommand extends Subcommand {
+  private static final Duration PAUSE = Duration.ofMillis(200);
+
+  @Parameters(paramLabel = "NODE", description = "The node's name in the trust file.")
+  private String name = "";
+
+  @Option(
+      names = "--timeout",
+      paramLabel = "SECONDS",
+      description = "How long to wait. Default: 600")
+  private int timeoutSeconds = 600;
+
+  @Mixin private Target target = new Target();
+
+  private final String path;
+
+  MemberChangeCommand(String path) {
+    this.path = path;
+  }
+
+  @Override
+  protected Exit run() throws InterruptedException {
+    Node node = GroupCalls.replica(target, name);
+    long deadline = System.nanoTime() + Duration.ofSeconds(timeoutSeconds).toNanos();
+    Set<String> said = new HashSet<>();
+    try (var calls = new GroupCalls(target)) {
+      List<Node> own = calls.ownNodesBeside(node);
+      List<Node> others = own.stream().filter(each -> !each.equals(node)).toList();
+      List<Node> askable = others.isEmpty() ? own : others;
+      int turn = 0;
+      do {
+        Node via = askable.get(turn++ % askable.size());
+        Progress progress =
+            calls
+                .post(via, path, out -> out.writeStringField("node", name))
+                .orElse(Progress.waiting(via.name() + " does not answer."));
+        if (progress.stage() != Progress.Stage.WAITING) {
+          report(
+              Map.of("status", Codes.of(progress.stage()), "detail", progress.detail()),
+              progress.detail());
+          return progress.stage() == Progress.Stage.DONE ? Exit.DONE : Exit.REFUSED;
+        }
+        if (said.add(progress.detail())) {
+          err().println(progress.detail());
+        }
+        Thread.sleep(PAUSE);
+      } while (System.nanoTime() - deadline < 0);
+    }
+    throw new Failure(
+        Exit.UNKNOWN,
+        "the change is not finished after " + timeoutSeconds + " s",
+        "Run the same command again to go on.");
+  }
+}

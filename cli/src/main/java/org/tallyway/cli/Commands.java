@@ -20,6 +20,7 @@ import org.tallyway.cli.pay.BenchCommand;
 import org.tallyway.cli.pay.CancelCommand;
 import org.tallyway.cli.pay.DecideCommand;
 import org.tallyway.cli.pay.PayCommand;
+import org.tallyway.cli.pay.ProveCommand;
 import org.tallyway.cli.status.StatusCommand;
 
 /** Every command. Only the one that is run gets inspected, which keeps the start quick. */
@@ -55,6 +56,7 @@ final class Commands {
     add(Section.PAY, "cancel", CancelCommand.class);
     add(Section.PAY, "doubts", DoubtsCommand.class);
     // Check the operator
+    add(Section.CHECK, "prove", ProveCommand.class);
     // Run a real deployment
     add(Section.OPERATE, "pause", PauseCommand.class);
     add(Section.OPERATE, "resume", ResumeCommand.class);

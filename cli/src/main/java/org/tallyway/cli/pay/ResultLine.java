@@ -75,7 +75,7 @@ record ResultLine(String json, Ending ending) {
     };
   }
 
-  private static ResultLine of(long line, @Nullable String id, Ending ending, Json.Fields result) {
+  static ResultLine of(long line, @Nullable String id, Ending ending, Json.Fields result) {
     byte[] json =
         Json.object(
             out -> {

@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +30,8 @@ public final class TlsRpc implements Rpc, AutoCloseable {
   private final @Nullable Address listen;
   private final PeerTls tls;
   private final Map<Integer, Service> services = new ConcurrentHashMap<>();
-  private @Nullable Channel port;
+  private final AtomicBoolean opening = new AtomicBoolean();
+  private volatile @Nullable Channel port;
 
   /**
    * @param listen the peer port, or null for a node that only makes calls
@@ -48,12 +50,13 @@ public final class TlsRpc implements Rpc, AutoCloseable {
    * The first call opens the port. Make that one from no loop, so that it can throw if it fails.
    */
   @Override
-  public synchronized void serve(RpcMethod method, Loop loop, Consumer<RpcRequest> handler) {
+  public void serve(RpcMethod method, Loop loop, Consumer<RpcRequest> handler) {
     Service old = services.put(method.id(), new Service(method, loop, handler));
     if (old != null && !old.method().name().equals(method.name())) {
       throw new IllegalArgumentException(method + " and " + old.method() + " share a number");
     }
-    if (port == null) {
+    // No lock is held while the port opens: the loop that binds it may be serving a method too.
+    if (opening.compareAndSet(false, true)) {
       port = open(Objects.requireNonNull(listen, "this role has no peer port"));
     }
   }
@@ -64,9 +67,10 @@ public final class TlsRpc implements Rpc, AutoCloseable {
   }
 
   @Override
-  public synchronized void close() {
-    if (port != null) {
-      port.close();
+  public void close() {
+    Channel opened = port;
+    if (opened != null) {
+      opened.close();
     }
   }
 

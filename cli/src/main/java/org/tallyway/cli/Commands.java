@@ -13,6 +13,7 @@ import org.tallyway.cli.group.MemberCommand;
 import org.tallyway.cli.group.RecoverCommand;
 import org.tallyway.cli.local.DemoCommand;
 import org.tallyway.cli.local.DownCommand;
+import org.tallyway.cli.local.DrillCommand;
 import org.tallyway.cli.local.UpCommand;
 import org.tallyway.cli.log.PauseCommand;
 import org.tallyway.cli.log.ResumeCommand;
@@ -49,6 +50,7 @@ final class Commands {
     add(Section.TRY, "up", UpCommand.class);
     add(Section.TRY, "down", DownCommand.class);
     add(Section.TRY, "bench", BenchCommand.class);
+    add(Section.TRY, "drill", DrillCommand.class);
     add(Section.TRY, "status", StatusCommand.class);
     // Decide and pay
     add(Section.PAY, "decide", DecideCommand.class);

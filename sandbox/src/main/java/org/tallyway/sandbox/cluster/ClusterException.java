@@ -4,7 +4,7 @@ package org.tallyway.sandbox.cluster;
 public final class ClusterException extends RuntimeException {
   private static final long serialVersionUID = 1;
 
-  ClusterException(String problem, String next) {
+  public ClusterException(String problem, String next) {
     super(problem + ". " + next);
   }
 }

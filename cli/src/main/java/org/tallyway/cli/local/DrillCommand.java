@@ -1,0 +1,69 @@
+package org.tallyway.cli.local;
+
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.Iterator;
+import org.tallyway.cli.shell.Exit;
+import org.tallyway.cli.shell.Failure;
+import org.tallyway.cli.shell.Installation;
+import org.tallyway.cli.shell.Network;
+import org.tallyway.cli.shell.Subcommand;
+import org.tallyway.runtime.config.Trust;
+import org.tallyway.runtime.json.Codes;
+import org.tallyway.sandbox.cluster.Throwaway;
+import org.tallyway.sandbox.crooked.Cheat;
+import org.tallyway.sandbox.drill.Drill;
+import org.tallyway.sandbox.drill.Finding;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "drill",
+    description = {
+      "Let the operator cheat on a throwaway cluster, and see it caught.",
+      "It ends in a certified conviction and a forfeited bond. Nothing is left behind."
+    },
+    footer = "  tallyway drill double_receipt")
+public final class DrillCommand extends Subcommand {
+  @Parameters(
+      paramLabel = "NAME",
+      completionCandidates = Names.class,
+      description = "One of ${COMPLETION-CANDIDATES}.")
+  private String name = "";
+
+  static final class Names implements Iterable<String> {
+    @Override
+    public Iterator<String> iterator() {
+      return Arrays.stream(Cheat.values()).map(Codes::of).iterator();
+    }
+  }
+
+  @Override
+  protected Exit run() throws IOException, InterruptedException {
+    Cheat cheat =
+        Arrays.stream(Cheat.values())
+            .filter(known -> Codes.of(known).equals(name))
+            .findFirst()
+            .orElseThrow(
+                () ->
+                    new Failure(
+                        Exit.USAGE,
+                        "there is no drill of that name",
+                        "Choose one of " + String.join(", ", new Names()) + "."));
+    try (var trial = new Throwaway(Installation.launcher())) {
+      err().println("Starting a cluster whose log cheats. The drill takes up to a minute.");
+      err().flush();
+      trial.up(Drill.upOptions(cheat).toArray(String[]::new));
+      Finding finding = play(cheat, trial);
+      report(finding, finding.story());
+    }
+    return Exit.DONE;
+  }
+
+  static Finding play(Cheat cheat, Throwaway trial) throws IOException, InterruptedException {
+    Trust trust = trial.cluster().trust();
+    try (var network = new Network(() -> trust)) {
+      return new Drill(cheat, trial, network.loop(), network.http()).run();
+    }
+  }
+}

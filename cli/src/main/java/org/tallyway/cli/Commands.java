@@ -3,6 +3,9 @@ package org.tallyway.cli;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import org.tallyway.cli.board.BoardCommand;
+import org.tallyway.cli.board.BondCommand;
+import org.tallyway.cli.board.KeyCommand;
 import org.tallyway.cli.deploy.BackupCommand;
 import org.tallyway.cli.deploy.InitCommand;
 import org.tallyway.cli.deploy.NodeCommand;
@@ -67,6 +70,9 @@ final class Commands {
     add(Section.OPERATE, "member", MemberCommand.class);
     add(Section.OPERATE, "recover", RecoverCommand.class);
     add(Section.OPERATE, "rotate", RotateCommand.class);
+    add(Section.OPERATE, "bond", BondCommand.class);
+    add(Section.OPERATE, "key", KeyCommand.class);
+    add(Section.OPERATE, "board", BoardCommand.class);
     add(Section.OPERATE, "backup", BackupCommand.class);
     add(Section.OPERATE, "restore", RestoreCommand.class);
   }

@@ -1,9 +1,6 @@
 package org.tallyway.board.http;
 
-import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
@@ -13,16 +10,16 @@ import org.tallyway.board.serve.Priority;
 import org.tallyway.board.serve.Visit;
 import org.tallyway.client.board.Certified;
 import org.tallyway.client.board.Progress;
+import org.tallyway.client.board.json.CertifiedJson;
+import org.tallyway.client.board.json.DemandJson;
+import org.tallyway.client.board.json.EvidenceJson;
 import org.tallyway.protocol.genesis.Genesis;
-import org.tallyway.protocol.wire.InvalidException;
 import org.tallyway.runtime.http.Exchange;
 import org.tallyway.runtime.http.ListRequest;
 import org.tallyway.runtime.http.Problem;
 import org.tallyway.runtime.http.Response;
 import org.tallyway.runtime.http.Routes;
 import org.tallyway.runtime.json.Json;
-import org.tallyway.runtime.json.JsonException;
-import org.tallyway.runtime.json.JsonValue;
 
 /** The routes of the public port. None of a handler's work is done on the connection's loop. */
 public final class BoardRoutes {
@@ -97,7 +94,8 @@ public final class BoardRoutes {
                 () ->
                     visit(exchange, priority)
                         .thenApply(
-                            visit -> certified(visit.certify(page.apply(visit, exchange))))));
+                            visit ->
+                                CertifiedJson.object(visit.certify(page.apply(visit, exchange))))));
   }
 
   private <T> void post(
@@ -115,43 +113,12 @@ public final class BoardRoutes {
               exchange,
               priority,
               () -> {
-                List<Optional<Progress>> refusals = new ArrayList<>();
                 ListRequest<T, Progress> request = form.read(exchange);
-                Json.readRequest(
-                    exchange.body(),
-                    form.field(),
-                    form.options(),
-                    item -> refusals.add(refusal(form, item)));
                 return visit(exchange, priority)
                     .thenCompose(visit -> submit.apply(visit, request))
-                    .thenApply(
-                        results ->
-                            certified(
-                                new Certified<Json.Fields>(
-                                    results.certificate(),
-                                    out ->
-                                        Json.writeList(
-                                            out,
-                                            ListRequest.RESULTS,
-                                            merged(refusals, results.value()),
-                                            form.writer()))));
+                    .thenApply(results -> CertifiedJson.results(form, request, results));
               });
         });
-  }
-
-  private static <T> Optional<Progress> refusal(
-      ListRequest.Form<T, Progress> form, JsonValue item) {
-    try {
-      var _ = form.reader().apply(item.sound());
-      return Optional.empty();
-    } catch (JsonException | InvalidException | IllegalArgumentException invalid) {
-      return Optional.of(new Progress.Refused(String.valueOf(invalid.getMessage())));
-    }
-  }
-
-  private static List<Progress> merged(List<Optional<Progress>> refusals, List<Progress> results) {
-    Iterator<Progress> next = results.iterator();
-    return refusals.stream().map(refusal -> refusal.orElseGet(next::next)).toList();
   }
 
   private CompletableFuture<Visit> visit(Exchange exchange, Priority priority) {
@@ -165,14 +132,6 @@ public final class BoardRoutes {
   private void json(
       Exchange exchange, Priority priority, Supplier<CompletableFuture<byte[]>> work) {
     respond(exchange, desk.take(priority, exchange.body().length, work), "application/json");
-  }
-
-  private static byte[] certified(Certified<Json.Fields> page) {
-    return Json.object(
-        out -> {
-          page.value().write(out);
-          out.writeBinaryField("certificate", page.certificate().toBytes());
-        });
   }
 
   private static void respond(

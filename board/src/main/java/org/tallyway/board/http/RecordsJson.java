@@ -9,6 +9,7 @@ import org.tallyway.board.block.Block;
 import org.tallyway.board.serve.Visit;
 import org.tallyway.client.board.BoardApi;
 import org.tallyway.client.board.OpenDemands;
+import org.tallyway.client.board.json.ConvictionJson;
 import org.tallyway.protocol.board.LaneStatus;
 import org.tallyway.protocol.evidence.Conviction;
 import org.tallyway.protocol.merkle.Proven;
@@ -60,28 +61,12 @@ final class RecordsJson {
           page,
           (item, proven) -> {
             item.writeStartObject();
-            conviction(item, proven);
-            item.writeBinaryField("evidence", proven.item().evidence().toBytes());
+            ConvictionJson.write(item, proven);
             item.writeEndObject();
           });
       out.writeNumberField("next", from + page.size());
       out.writeNumberField("total", visit.status().convictions().size());
     };
-  }
-
-  static void conviction(JsonGenerator out, Proven<Conviction> proven) throws IOException {
-    Conviction conviction = proven.item();
-    out.writeNumberField("index", proven.index());
-    out.writeStringField("offence", conviction.evidence().offence().code());
-    out.writeNumberField("lane", conviction.charge().lane());
-    out.writeNumberField("window", conviction.charge().window());
-    out.writeNumberField("bond_number", conviction.charge().bond());
-    out.writeNumberField("forfeited", conviction.forfeited());
-    out.writeStringField("reporter", conviction.reporter());
-    out.writeNumberField("height", conviction.facts().height());
-    out.writeNumberField("time_ms", conviction.facts().timeMs());
-    out.writeNumberField("utc_ms", conviction.utcMs());
-    out.writeBinaryField("proof", proven.toBytes());
   }
 
   static Json.Fields openDemands(Visit visit, Exchange exchange) {

@@ -8,9 +8,12 @@ import org.tallyway.board.block.WriteKind;
 
 /**
  * Divides the writes between those who want one. Each gets at least its share, and what one leaves
- * unused goes to the others. An idle claimant saves nothing up, but is served promptly.
+ * unused goes to the others. One that was idle is served promptly.
  */
 final class Shares {
+  /** Lanes seal at about the same moment, so windows may take their turns of a second together. */
+  private static final int SAVED_WINDOW_TURNS = 3;
+
   /** A guaranteed part of every 20 writes. */
   enum Share {
     WINDOWS(4, WriteKind.WINDOWS),
@@ -46,13 +49,15 @@ final class Shares {
       }
     }
     if (first != null) {
-      now = turn(first);
-      due[first.ordinal()] = now + first.stride;
+      long turn = turn(first);
+      now = Math.max(now, turn);
+      due[first.ordinal()] = turn + first.stride;
     }
     return Optional.ofNullable(chosen);
   }
 
   private long turn(Share share) {
-    return Math.max(now, due[share.ordinal()]);
+    int savedUp = share == Share.WINDOWS ? SAVED_WINDOW_TURNS * share.stride : 0;
+    return Math.max(now - savedUp, due[share.ordinal()]);
   }
 }

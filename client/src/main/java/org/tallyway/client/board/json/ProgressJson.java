@@ -1,4 +1,4 @@
-package org.tallyway.board.http;
+package org.tallyway.client.board.json;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
@@ -11,16 +11,16 @@ import org.tallyway.runtime.http.Results;
 import org.tallyway.runtime.json.Json;
 
 /** The results of {@code POST /v1/demands} and {@code POST /v1/evidence}. */
-final class ProgressJson {
+public final class ProgressJson {
   private static final long RETRY_AFTER_MS = 2000;
 
   private ProgressJson() {}
 
-  static void writeForDemand(JsonGenerator out, Progress progress) throws IOException {
+  public static void writeForDemand(JsonGenerator out, Progress progress) throws IOException {
     write(out, progress, "invalid_receipt");
   }
 
-  static void writeForEvidence(JsonGenerator out, Progress progress) throws IOException {
+  public static void writeForEvidence(JsonGenerator out, Progress progress) throws IOException {
     if (progress instanceof Progress.Queued) {
       out.writeStartObject();
       Results.unknown(out, "not_certified", "The evidence has no certificate yet. Send it again.");
@@ -49,7 +49,7 @@ final class ProgressJson {
       case Progress.Answered(var answer, var window) -> answered(out, answer, window);
       case Progress.Convicted(var conviction) -> {
         out.writeStringField("status", "convicted");
-        RecordsJson.conviction(out, conviction);
+        ConvictionJson.write(out, conviction);
       }
     }
     out.writeEndObject();

@@ -1,4 +1,4 @@
-package org.tallyway.board.http;
+package org.tallyway.client.board.json;
 
 import static org.tallyway.protocol.wire.InvalidException.require;
 
@@ -24,10 +24,10 @@ import org.tallyway.runtime.http.ListRequest;
 import org.tallyway.runtime.json.JsonValue;
 
 /** The items of {@code POST /v1/evidence}. */
-final class EvidenceJson {
+public final class EvidenceJson {
   private static final String REPORTER = "reporter";
 
-  static final ListRequest.Form<Report, Progress> FORM =
+  public static final ListRequest.Form<Report, Progress> FORM =
       new ListRequest.Form<>(
           "evidence",
           Set.of(REPORTER),
@@ -38,7 +38,7 @@ final class EvidenceJson {
   private EvidenceJson() {}
 
   /** The request's items, with its reporter for those that name none of their own. */
-  static List<Report> reports(ListRequest<Report, Progress> request, Genesis genesis) {
+  public static List<Report> reports(ListRequest<Report, Progress> request, Genesis genesis) {
     if (!request.option(REPORTER).isPresent()) {
       return request.items();
     }

@@ -1,4 +1,4 @@
-package org.tallyway.board.http;
+package org.tallyway.client.board.json;
 
 import java.util.List;
 import java.util.Set;
@@ -15,8 +15,8 @@ import org.tallyway.runtime.http.ListRequest;
 import org.tallyway.runtime.json.JsonValue;
 
 /** The items of {@code POST /v1/demands}. */
-final class DemandJson {
-  static final ListRequest.Form<Filing, Progress> FORM =
+public final class DemandJson {
+  public static final ListRequest.Form<Filing, Progress> FORM =
       new ListRequest.Form<>(
           "demands",
           DemandJson::read,
@@ -26,6 +26,7 @@ final class DemandJson {
   private static final List<String> CREDENTIAL =
       List.of("receipt", "account", "expires_at_ms", "signature");
   private static final Set<String> INCLUSION = withCredential();
+  private static final Set<String> ENCODED = withCredential("demand");
   private static final Set<String> ENTRY =
       withCredential("lane", "tag", "ordinal", "sealed_windows");
   private static final Set<String> RANGE = withCredential("lane", "first_slot", "count");
@@ -39,7 +40,11 @@ final class DemandJson {
     return Decoder.parse(filing.toBytes(), Filing::decode);
   }
 
-  private static Demand demand(JsonValue item) {
+  /** What an item asks, whatever right to ask it gives. */
+  public static Demand demand(JsonValue item) {
+    if (item.has("demand")) {
+      return Decoder.parse(item.only(ENCODED).bytes("demand"), Demand::decode);
+    }
     if (item.has("tag")) {
       item.only(ENTRY);
       return new Demand.NthEntry(

@@ -1,0 +1,148 @@
+package org.tallyway.board.lead;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.tallyway.board.Cast;
+import org.tallyway.board.block.Block;
+import org.tallyway.board.block.ItemPacker;
+import org.tallyway.board.block.WriteKind;
+import org.tallyway.board.rules.Execution;
+import org.tallyway.board.state.BoardState;
+import org.tallyway.board.state.BoardStore;
+import org.tallyway.client.board.Funds;
+import org.tallyway.client.board.Progress;
+import org.tallyway.client.board.Report;
+import org.tallyway.client.board.WindowItem;
+import org.tallyway.protocol.board.AccountOrder;
+import org.tallyway.protocol.board.Status;
+import org.tallyway.protocol.crypto.Hash;
+import org.tallyway.protocol.evidence.Conviction;
+import org.tallyway.protocol.evidence.Evidence;
+import org.tallyway.protocol.genesis.Signed;
+import org.tallyway.protocol.genesis.Timing;
+import org.tallyway.protocol.window.Reservation;
+import org.tallyway.protocol.window.ReservedWindow;
+import org.tallyway.protocol.window.Seal;
+import org.tallyway.protocol.wire.Bytes;
+import org.tallyway.protocol.wire.Wire;
+import org.tallyway.runtime.metrics.Metrics;
+import org.tallyway.testkit.MemoryKeyValue;
+
+/** One node's store with the leader's intake and bundler, stepped a block at a time. */
+public final class Chain {
+  public final Cast cast;
+  public final MemoryKeyValue files = new MemoryKeyValue();
+  public final BoardStore store;
+  private final Intake intake;
+  private final Bundler bundler;
+
+  public Chain(long seed, Timing timing) {
+    this(seed, timing, 64 << 20);
+  }
+
+  public Chain(long seed, Timing timing, long demandLineBytes) {
+    cast = new Cast(seed, timing);
+    store = new BoardStore(files, cast.genesis);
+    intake = new Intake(cast.genesis, demandLineBytes, new Metrics());
+    bundler = new Bundler(cast.genesis, intake);
+  }
+
+  public Status status() {
+    return store.head().status();
+  }
+
+  public Funds funds() {
+    return store.head().funds();
+  }
+
+  public BoardState state() {
+    return store.at(store.head());
+  }
+
+  public List<Conviction> convictions() {
+    return state().convictions().page(0, Integer.MAX_VALUE).stream()
+        .map(proven -> Conviction.verify(proven, status(), cast.genesis))
+        .toList();
+  }
+
+  public List<Progress> admit(WriteKind kind, List<? extends Wire> items) {
+    return intake.admit(
+        store, kind, items.stream().map(item -> Bytes.wrap(item.toBytes())).toList());
+  }
+
+  /** Admits an item, and makes a block. Returns why it was refused, or "". */
+  public String send(WriteKind kind, Wire item) {
+    Progress progress = admit(kind, List.of(item)).getFirst();
+    step(Block.MIN_GAP_MS);
+    return progress instanceof Progress.Refused(String why) ? why : "";
+  }
+
+  public String order(AccountOrder.Action action) {
+    return send(WriteKind.ORDERS, cast.order(funds().orders(), action));
+  }
+
+  public String report(Evidence evidence) {
+    return send(WriteKind.EVIDENCE, new Report(evidence, "union"));
+  }
+
+  public String reserve(Signed<Reservation> reservation) {
+    return send(WriteKind.WINDOWS, new WindowItem.Reserve(reservation));
+  }
+
+  public ReservedWindow reserve() {
+    assertThat(reserve(cast.reservation(0, status().lane(0).reservedWindows()))).isEmpty();
+    return status().lane(0).open().getLast();
+  }
+
+  public String seal(Signed<Seal> seal) {
+    return send(WriteKind.WINDOWS, new WindowItem.Close(seal));
+  }
+
+  public Cast.Filled sealedWindow(int used) {
+    Cast.Filled window = cast.fill(reserve(), used);
+    assertThat(seal(window.seal())).isEmpty();
+    return window;
+  }
+
+  /** Makes the block that the leader would, and requires every item in it to take effect. */
+  public Block step(int gapMs) {
+    Bundler.Bundle bundle = bundler.next(store, gapMs).orElse(Bundler.Bundle.EMPTY);
+    Block block = next(gapMs, bundle.kind(), bundle.count(), bundle.packed());
+    assertThat(block.toBytes().length).isLessThanOrEqualTo(64 << 10);
+    assertThat(run(block.toBytes())).isZero();
+    return block;
+  }
+
+  public void idle(int blocks, int gapMs) {
+    for (int i = 0; i < blocks; i++) {
+      step(gapMs);
+    }
+  }
+
+  /** A block of unchecked items, as a lying leader might make it. */
+  public Block forge(int gapMs, WriteKind kind, List<byte[]> items) {
+    try (ItemPacker packer = new ItemPacker()) {
+      items.forEach(item -> packer.add(Bytes.wrap(item)));
+      return next(gapMs, kind, packer.count(), packer.packed());
+    }
+  }
+
+  /** Returns how many items were passed over. */
+  public int run(byte[] raw) {
+    return Execution.run(store, raw, status().height() + 1, cast.genesis);
+  }
+
+  private Block next(int gapMs, WriteKind kind, int count, Bytes packed) {
+    Status last = status();
+    return new Block(
+        last.height() + 1,
+        last.blockHash(),
+        last.timeMs() + gapMs,
+        0,
+        Hash.random(cast.random),
+        kind,
+        count,
+        packed);
+  }
+}

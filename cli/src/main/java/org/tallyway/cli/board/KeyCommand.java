@@ -1,0 +1,132 @@
+package org.tallyway.cli.board;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.tallyway.cli.shell.Exit;
+import org.tallyway.cli.shell.Failure;
+import org.tallyway.cli.shell.Group;
+import org.tallyway.cli.shell.Subcommand;
+import org.tallyway.cli.shell.Target;
+import org.tallyway.protocol.board.AccountOrder;
+import org.tallyway.protocol.board.KeySchedule;
+import org.tallyway.protocol.board.Status;
+import org.tallyway.protocol.crypto.PublicKey;
+import org.tallyway.runtime.config.KeyFiles;
+import org.tallyway.runtime.config.Node;
+import org.tallyway.runtime.config.PartyDirectory;
+import org.tallyway.runtime.config.Role;
+import org.tallyway.runtime.config.Token;
+import org.tallyway.runtime.http.HttpClient;
+import org.tallyway.runtime.http.HttpResult;
+import org.tallyway.runtime.http.Problem;
+import org.tallyway.runtime.http.Request;
+import org.tallyway.runtime.http.Response;
+import org.tallyway.runtime.json.Json;
+import org.tallyway.runtime.json.JsonValue;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The operator's signing key. */
+@Command(
+    name = "key",
+    description = "Replace the operator's signing key.",
+    footer = "  tallyway key rotate",
+    subcommands = KeyCommand.Rotate.class)
+public final class KeyCommand extends Group {
+
+  /** The key reaches every log node before the board hears of it, or the log could not reserve. */
+  @Command(
+      name = "rotate",
+      description = {
+        "Make a new signing key, and name it on the board once every log node has it.",
+        "Needs the operator's offline account key. Old keys stay, since a retry signs with them."
+      },
+      footer = "  tallyway key rotate")
+  static final class Rotate extends Subcommand {
+    private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(2);
+    private static final Duration POLL_PAUSE = Duration.ofMillis(200);
+
+    @Mixin Target target = new Target();
+
+    @Option(
+        names = "--timeout",
+        paramLabel = "SECONDS",
+        description = "How long to wait for the log nodes to have the key. Default: 10")
+    int timeoutSeconds = 10;
+
+    private record Rotated(String signingKey, List<Long> firstWindows) {}
+
+    @Override
+    protected Exit run() throws InterruptedException {
+      try (BoardSession board = new BoardSession(target)) {
+        var _ = board.accountKey();
+        PartyDirectory operator = target.party(PartyDirectory::operatorKey);
+        PublicKey key = unusedKey(operator, board.funds().status().keys());
+        List<Node> lacking = awaitOnEveryLogNode(key, board.http());
+        if (!lacking.isEmpty()) {
+          throw new Failure(
+              Exit.REFUSED,
+              "nothing was rotated, because the new key is not yet on "
+                  + lacking.stream().map(Node::name).collect(Collectors.joining(", ")),
+              "Copy the files in "
+                  + operator.signingKeys()
+                  + " to keys/signing there, make sure that those nodes run, and repeat this command.");
+        }
+        Status status =
+            board
+                .order(
+                    new AccountOrder.RotateKey(key),
+                    board.funds().value(),
+                    "The old key still signs.")
+                .status();
+        List<Long> firstWindows = status.keys().terms().getLast().firstWindows();
+        report(
+            new Rotated(key.base64(), firstWindows),
+            "The signing key is now "
+                + key.base64()
+                + ", from window "
+                + firstWindows
+                + " of each lane.");
+        return Exit.DONE;
+      }
+    }
+
+    /** The key that an earlier, unfinished rotation made, or else a new one. */
+    private static PublicKey unusedKey(PartyDirectory operator, KeySchedule named) {
+      return KeyFiles.signingKeys(operator).stream()
+          .filter(
+              own -> named.terms().stream().noneMatch(term -> term.key().equals(own.publicKey())))
+          .findFirst()
+          .orElseGet(() -> KeyFiles.addSigningKey(operator))
+          .publicKey();
+    }
+
+    /** Returns the nodes that still lack the key when the time is up. */
+    private List<Node> awaitOnEveryLogNode(PublicKey key, HttpClient http)
+        throws InterruptedException {
+      String token = target.token(Token.LOG);
+      List<Node> lacking = new ArrayList<>(target.trust().nodes(Role.LOG));
+      long deadline = System.nanoTime() + Duration.ofSeconds(timeoutSeconds).toNanos();
+      do {
+        Thread.sleep(POLL_PAUSE);
+        lacking.removeIf(node -> holds(node, key, http, token));
+      } while (!lacking.isEmpty() && System.nanoTime() - deadline < 0);
+      return lacking;
+    }
+
+    private static boolean holds(Node node, PublicKey key, HttpClient http, String token) {
+      Request request = Request.get(node.url(), "/v1/keys", REQUEST_TIMEOUT).withToken(token);
+      if (!(http.send(request).join() instanceof HttpResult.Answered(Response reply))
+          || reply.status() >= 500) {
+        return false;
+      }
+      if (reply.status() != 200) {
+        throw Problem.from(reply);
+      }
+      return Json.parse(reply.body()).list("keys", JsonValue::text).contains(key.base64());
+    }
+  }
+}

@@ -13,5 +13,9 @@
       <groupId>org.tallyway</groupId>
       <artifactId>tallyway-runtime</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.tallyway</groupId>
+      <artifactId>tallyway-testkit</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -164,6 +164,10 @@ final class ServerExchange implements Exchange {
     charge(response.body().length);
     connection.enter(Connection.Phase.WRITING);
     out.setStatusCode(response.status()).putHeader("x-content-type-options", "nosniff");
+    if (route != null && route.access() == Routes.Access.PUBLIC) {
+      // So that the verifier page works from a saved file.
+      out.putHeader("access-control-allow-origin", "*");
+    }
     response.headers().forEach(out::putHeader);
     out.end(BufferInternal.buffer(Unpooled.wrappedBuffer(response.body())))
         .onComplete(

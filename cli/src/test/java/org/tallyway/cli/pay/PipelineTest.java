@@ -1,0 +1,134 @@
+package org.tallyway.cli.pay;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.tallyway.cli.shell.Exit;
+import org.tallyway.client.engine.Outcome;
+import org.tallyway.client.log.DecisionResult;
+import org.tallyway.protocol.decision.Decision;
+import org.tallyway.runtime.json.Json;
+import org.tallyway.runtime.json.JsonValue;
+
+class PipelineTest {
+  private final StringWriter out = new StringWriter();
+
+  /** Answers the first chunk last, as a slow connection would. */
+  private static final class UnevenLog implements Pipeline.Job<Decision, DecisionResult> {
+    private final Map<String, Decision> byId = new ConcurrentHashMap<>();
+    private long delayMillis = 200;
+
+    @Override
+    public CompletableFuture<List<Outcome<DecisionResult>>> send(
+        List<Decision> items, Duration patience, Runnable underWay) {
+      var later = CompletableFuture.delayedExecutor(delayMillis, TimeUnit.MILLISECONDS);
+      delayMillis = 0;
+      underWay.run();
+      return CompletableFuture.supplyAsync(() -> items.stream().map(this::decide).toList(), later);
+    }
+
+    private Outcome<DecisionResult> decide(Decision decision) {
+      if (decision.id().equals("lost")) {
+        return new Outcome.Unknown<>("no answer");
+      }
+      return new Outcome.Answered<>(
+          byId.computeIfAbsent(decision.id(), _ -> decision).equals(decision)
+              ? new DecisionResult.Issued(decision.id(), 0, 0, 0, "tw1.a.b")
+              : new DecisionResult.Refused(decision.id(), DecisionResult.Refusal.ID_CONFLICT, ""));
+    }
+
+    @Override
+    public ResultLine line(Row.Send<Decision> row, DecisionResult result) {
+      return ResultLine.of(row.line(), result);
+    }
+  }
+
+  @Test
+  void resultsKeepTheFilesOrderAndTheEarlierOfTwoConflictingLinesWins()
+      throws InterruptedException {
+    String file =
+        IntStream.range(0, 2000).mapToObj(i -> line("d" + i, 1)).collect(Collectors.joining())
+            + line("d0", 2);
+
+    assertThat(decide(file)).isEqualTo(Exit.REFUSED);
+    assertThat(results())
+        .map(result -> result.number("line"))
+        .isEqualTo(LongStream.rangeClosed(1, 2001).boxed().toList());
+    assertThat(results().getFirst().text("status")).isEqualTo("issued");
+    assertThat(results().getLast().text("reason")).isEqualTo("id_conflict");
+  }
+
+  @Test
+  void payPassesOnWhatDecideCouldNotSettle() throws InterruptedException, IOException {
+    assertThat(decide("nonsense\n" + line("lost", 1) + line("good", 1))).isEqualTo(Exit.UNKNOWN);
+    List<String> decided = out.toString().lines().toList();
+
+    var rows = new ReceiptLines(stream("\n" + out));
+
+    assertThat(rows.next())
+        .contains(new Row.Settled<>(new ResultLine(decided.get(0), Ending.REFUSED)));
+    assertThat(rows.next())
+        .contains(new Row.Settled<>(new ResultLine(decided.get(1), Ending.UNSETTLED)));
+    assertThat(rows.next()).contains(new Row.Send<>(3, "good", "tw1.a.b"));
+  }
+
+  @Test
+  void aCheckCountsRepeatsOnceAndNamesEachErrorsLine() throws IOException {
+    long most = (1L << 53) - 1;
+    String file =
+        IntStream.range(0, 2000).mapToObj(i -> line("d" + i, most)).collect(Collectors.joining());
+    var check = new DryRun(Optional.of(List.of("bank-0")), false, new PrintWriter(out));
+
+    Exit exit =
+        check.run(
+            new DecisionLines(stream(file + line("d0", most) + line("d1", 1) + line("e", 0))));
+
+    assertThat(exit).isEqualTo(Exit.REFUSED);
+    assertThat(out.toString())
+        .contains(
+            "line 2002: an earlier line",
+            "line 2003: amount_minor",
+            "180143985094819820.00 in 2,000",
+            "1 repeated");
+  }
+
+  private Exit decide(String file) throws InterruptedException {
+    return new Pipeline<>(new UnevenLog(), Duration.ZERO)
+        .run(
+            stream(file),
+            DecisionLines::new,
+            new PrintWriter(out),
+            new PrintWriter(new StringWriter()));
+  }
+
+  private List<JsonValue> results() {
+    return out.toString().lines().map(line -> Json.parse(line.getBytes(UTF_8))).toList();
+  }
+
+  private static InputStream stream(String text) {
+    return new ByteArrayInputStream(text.getBytes(UTF_8));
+  }
+
+  private static String line(String id, long amount) {
+    return """
+        {"id":"%s","worker":"w","kind":"pay","amount_minor":%d,"currency":"EUR","bank":"bank-0","account":"A1"}
+        """
+        .formatted(id, amount);
+  }
+}

@@ -1,0 +1,154 @@
+package org.tallyway.client.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.net.URI;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
+import org.tallyway.client.gateway.PaymentJson;
+import org.tallyway.client.gateway.PaymentResult;
+import org.tallyway.runtime.http.HttpResult;
+import org.tallyway.runtime.http.Problem;
+import org.tallyway.runtime.http.Request;
+import org.tallyway.runtime.http.Response;
+import org.tallyway.runtime.json.Json;
+import org.tallyway.runtime.json.JsonValue;
+import org.tallyway.testkit.ScriptedHttp;
+import org.tallyway.testkit.SimulatedClock;
+import org.tallyway.testkit.SimulatedLoop;
+
+class SenderTest {
+  private static final URI A = URI.create("http://127.0.0.1:1");
+  private static final URI B = URI.create("http://127.0.0.1:2");
+  private static final PaymentResult PAID = new PaymentResult.Executed("R");
+  private static final PaymentResult LATER =
+      new PaymentResult.Retry(PaymentResult.Delay.BANK_DOWN, "", 100);
+  private static final Optional<HttpResult> HEALTHY = answer(Response.json(_ -> {}));
+  private static final Optional<HttpResult> SILENCE = Optional.empty();
+
+  private final SimulatedClock clock = new SimulatedClock();
+  private final SimulatedLoop loop = clock.newLoop();
+  private final Map<URI, Function<Request, Optional<HttpResult>>> gateways = new HashMap<>();
+  private final ScriptedHttp http =
+      new ScriptedHttp(
+          loop, request -> gateways.getOrDefault(request.server(), _ -> SILENCE).apply(request));
+
+  @Test
+  void onlyUnsettledItemsAreSentAgainAndResultsKeepTheirOrder() {
+    var answers =
+        new ArrayDeque<>(
+            List.of(results(LATER, PAID), results(new PaymentResult.AlreadySpent("S"))));
+    serve(A, answers::remove);
+
+    assertThat(pay(sender(A), "first", "second"))
+        .containsExactly(
+            new Outcome.Answered<>(new PaymentResult.AlreadySpent("S")),
+            new Outcome.Answered<>(PAID));
+    assertThat(Json.parse(http.posts().getLast().body()).list("receipts", JsonValue::text))
+        .containsExactly("first");
+  }
+
+  @Test
+  void aFrozenNodeCostsUnderASecondAndIsThenAvoided() {
+    serve(A, () -> results(PAID));
+    Sender sender = sender(A, B);
+
+    for (int i = 0; i < 10; i++) {
+      assertThat(pay(sender, "receipt")).containsExactly(new Outcome.Answered<>(PAID));
+    }
+
+    assertThat(Duration.ofNanos(clock.nanoTime())).isLessThan(Duration.ofSeconds(1));
+    assertThat(http.posts()).filteredOn(request -> request.server().equals(B)).hasSize(1);
+  }
+
+  @Test
+  void aSlowNodeThatIsAliveIsWaitedFor() {
+    serve(A, () -> SILENCE);
+    serve(B, () -> SILENCE);
+    sender(A, B).pay(List.of("receipt"), Duration.ofMinutes(1), new Collector<>(1, () -> {}));
+
+    clock.runFor(Duration.ofSeconds(20));
+
+    assertThat(http.posts()).hasSize(1);
+  }
+
+  @Test
+  void aRetryNeverHidesAnEarlierUnknown() {
+    var first = new ArrayDeque<>(List.of(Optional.<HttpResult>of(new HttpResult.Unknown("lost"))));
+    serve(A, () -> first.isEmpty() ? results(LATER) : first.remove());
+
+    assertThat(pay(sender(A), "receipt")).containsExactly(new Outcome.Unknown<>("lost"));
+    assertThat(pay(sender(A), "receipt")).containsExactly(new Outcome.Answered<>(LATER));
+  }
+
+  @Test
+  void onlyWhatNeverLeftOrWasTurnedAwayIsReportedAsNotSent() {
+    serve(A, () -> Optional.of(new HttpResult.NotSent("refused")));
+    assertThat(pay(sender(A), "receipt")).singleElement().isInstanceOf(Outcome.NotSent.class);
+
+    serve(A, () -> answer(Problem.unavailable("stopping").response()));
+    assertThat(pay(sender(A), "receipt")).singleElement().isInstanceOf(Outcome.NotSent.class);
+
+    serve(A, () -> answer(Response.of(503, "text/html", new byte[0])));
+    assertThat(pay(sender(A), "receipt")).singleElement().isInstanceOf(Outcome.Unknown.class);
+
+    serve(A, () -> results(PAID, PAID));
+    assertThat(pay(sender(A), "receipt")).singleElement().isInstanceOf(Outcome.Unknown.class);
+  }
+
+  @Test
+  void aWrongTokenFailsAtOnce() {
+    serve(A, () -> answer(new Problem(401, "unauthorized", "No.").response()));
+
+    assertThatThrownBy(() -> pay(sender(A), "receipt")).hasCauseInstanceOf(Problem.class);
+    assertThat(http.posts()).hasSize(1);
+  }
+
+  @Test
+  void aReceiptFindsTheGatewayThatServesItsBank() {
+    var wrongBank = new PaymentResult.Refused(PaymentResult.Refusal.WRONG_BANK, "", true);
+    serve(A, () -> results(wrongBank));
+    serve(B, () -> results(PAID));
+    Sender sender = sender(A, B);
+    for (int i = 0; i < 4; i++) {
+      assertThat(pay(sender, "receipt")).containsExactly(new Outcome.Answered<>(PAID));
+    }
+    assertThat(http.posts()).hasSize(5);
+
+    serve(B, () -> results(wrongBank));
+    assertThat(pay(sender, "receipt")).containsExactly(new Outcome.Answered<>(wrongBank));
+  }
+
+  private void serve(URI gateway, Supplier<Optional<HttpResult>> payments) {
+    gateways.put(gateway, request -> request.path().equals("/health") ? HEALTHY : payments.get());
+  }
+
+  private Sender sender(URI... urls) {
+    var service = new Endpoints.Service(List.of(urls), "token");
+    return new Sender(
+        loop, new Endpoints(Optional.empty(), service, service), http, http, new Random(1));
+  }
+
+  private List<Outcome<PaymentResult>> pay(Sender sender, String... receipts) {
+    var collector = new Collector<PaymentResult>(receipts.length, () -> {});
+    sender.pay(List.of(receipts), Duration.ofSeconds(5), collector);
+    return clock.await(collector.all());
+  }
+
+  private static Optional<HttpResult> results(PaymentResult... results) {
+    return answer(Response.json(200, Json.list("results", List.of(results), PaymentJson::write)));
+  }
+
+  private static Optional<HttpResult> answer(Response response) {
+    return Optional.of(new HttpResult.Answered(response));
+  }
+}

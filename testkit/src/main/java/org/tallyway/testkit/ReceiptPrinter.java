@@ -1,0 +1,60 @@
+package org.tallyway.testkit;
+
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.tallyway.protocol.crypto.Hash;
+import org.tallyway.protocol.crypto.SigningKey;
+import org.tallyway.protocol.decision.BankKey;
+import org.tallyway.protocol.decision.Decision;
+import org.tallyway.protocol.decision.KeyedBody;
+import org.tallyway.protocol.decision.Passbook;
+import org.tallyway.protocol.genesis.Genesis;
+import org.tallyway.protocol.genesis.Signed;
+import org.tallyway.protocol.genesis.Timing;
+import org.tallyway.protocol.merkle.MemoryTree;
+import org.tallyway.protocol.receipt.BatchHeader;
+import org.tallyway.protocol.receipt.Leaf;
+import org.tallyway.protocol.receipt.PublicPart;
+import org.tallyway.protocol.receipt.Receipt;
+
+/** Signs receipts for a made-up deployment of one lane, for tests of code that reads them. */
+public final class ReceiptPrinter {
+  private final SigningKey operator;
+  private final Genesis genesis;
+
+  /** Each seed gives another deployment. */
+  public ReceiptPrinter(long seed) {
+    var random = new Random(seed);
+    operator = SigningKey.generate(random);
+    genesis =
+        new Genesis(
+            IntStream.range(0, Genesis.PARTIES)
+                .mapToObj(
+                    i -> new Genesis.Party("party-" + i, SigningKey.generate(random).publicKey()))
+                .toList(),
+            List.of(new Genesis.Account("operator", operator.publicKey(), 1)),
+            new Genesis.Operator("operator", operator.publicKey(), 1),
+            1,
+            1,
+            Timing.DEFAULT,
+            operator.seed());
+  }
+
+  public Genesis genesis() {
+    return genesis;
+  }
+
+  /** A receipt for a slot of window 0. */
+  public String print(Decision decision, long slot) {
+    Hash anyHash = genesis.fingerprint();
+    Passbook passbook = new BankKey(anyHash).passbook(decision.account());
+    KeyedBody body = passbook.encrypt(decision);
+    var leaf = new Leaf(slot, passbook.tag(), 1, body.published().commitment());
+    var header = new BatchHeader(0, 0, anyHash, slot, 1, leaf.hash());
+    var tree = new MemoryTree().add(leaf.hash());
+    return new Receipt(
+            PublicPart.of(Signed.sign(header, genesis, operator), 0, leaf.bytes(), tree), body)
+        .format();
+  }
+}

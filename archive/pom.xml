@@ -22,5 +22,10 @@
       <artifactId>tallyway-testkit</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>org.tallyway</groupId>
+      <artifactId>tallyway-client</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

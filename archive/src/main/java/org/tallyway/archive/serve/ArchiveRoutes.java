@@ -44,18 +44,31 @@ public final class ArchiveRoutes {
   /** Far more than a statement request needs. */
   private static final int MAX_STATEMENT_REQUEST_BYTES = 4096;
 
+  /** A request for 10,000 proofs takes about 100 MB while it is answered. */
+  private static final long HEAP_PER_READER = 512 << 20;
+
+  private static final int MAX_READERS = 8;
+
   private final Shelf shelf;
   private final Forwarder forwarder;
+  private final Readers forJson;
+  private final Readers forBinary;
 
-  public ArchiveRoutes(Shelf shelf, Forwarder forwarder) {
+  /**
+   * The binary routes have readers of their own, so that no crowd of proof requests delays a
+   * payment or an audit.
+   */
+  public ArchiveRoutes(Shelf shelf, Forwarder forwarder, Readers forJson, Readers forBinary) {
+    this.forJson = forJson;
+    this.forBinary = forBinary;
     this.shelf = shelf;
     this.forwarder = forwarder;
   }
 
   /**
-   * The routes of a log node or a watch, with reader threads of their own, which also scrub the
-   * files. A log node forwards what it does not hold to the lane's other nodes. A watch answers
-   * only from its own copy.
+   * The routes of a log node or a watch, with threads of their own and a scrub of the files. A log
+   * node forwards what it does not hold to the lane's other nodes. A watch answers only from its
+   * own copy.
    *
    * @see Shelf#Shelf
    */
@@ -64,27 +77,35 @@ public final class ArchiveRoutes {
       IntFunction<Optional<Archive>> archives,
       BiConsumer<Archive, DamagedException> onDamage) {
     Node self = node.config().self();
-    int threads = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, 8);
+    Runtime machine = Runtime.getRuntime();
+    int threads =
+        Math.clamp(
+            Math.min(machine.availableProcessors() / 2, machine.maxMemory() / HEAP_PER_READER),
+            1,
+            MAX_READERS);
     IntFunction<List<URI>> others =
         lane ->
             node.trust().group(Role.LOG, lane).stream()
                 .filter(other -> self.role() == Role.LOG && !other.name().equals(self.name()))
                 .map(Node::url)
                 .toList();
-    var shelf =
-        new Shelf(node.trust().lanes(), archives, node.newWorkers("proofs", threads), onDamage);
+    var shelf = new Shelf(node.trust().lanes(), archives, onDamage);
     Loop loop = node.newLoop("proofs-relay");
-    new Scrub(loop, shelf).start();
-    return new ArchiveRoutes(shelf, new Forwarder(node.httpClient(loop), others));
+    new Scrub(loop, shelf, node.newWorker("scrub")).start();
+    return new ArchiveRoutes(
+        shelf,
+        new Forwarder(node.httpClient(loop), others),
+        new Readers(node.newWorkers("proofs", threads)),
+        new Readers(node.newWorkers("entries", Math.max(2, threads))));
   }
 
   public void addTo(Routes routes) {
-    var proofs = new ProofsRoute(shelf, forwarder);
-    routes.post(ArchivePaths.PROOFS, Routes.Access.PUBLIC, shelf.reading(proofs::handle));
-    routes.post(ArchivePaths.STATEMENTS, Routes.Access.PUBLIC, shelf.reading(this::statement));
-    routes.post(ArchivePaths.LEAVES, Routes.Access.PUBLIC, shelf.reading(this::leaves));
-    routes.get(ArchivePaths.ENTRIES, Routes.Access.PUBLIC, shelf.reading(this::entries));
-    routes.get(ArchivePaths.CONSISTENCY, Routes.Access.PUBLIC, shelf.reading(this::consistency));
+    var proofs = new ProofsRoute(shelf, forwarder, forJson.threads());
+    routes.post(ArchivePaths.PROOFS, Routes.Access.PUBLIC, forJson.running(proofs::handle));
+    routes.post(ArchivePaths.STATEMENTS, Routes.Access.PUBLIC, forJson.running(this::statement));
+    routes.post(ArchivePaths.LEAVES, Routes.Access.PUBLIC, forBinary.running(this::leaves));
+    routes.get(ArchivePaths.ENTRIES, Routes.Access.PUBLIC, forBinary.running(this::entries));
+    routes.get(ArchivePaths.CONSISTENCY, Routes.Access.PUBLIC, forJson.running(this::consistency));
   }
 
   private void statement(Exchange exchange) {
@@ -155,7 +176,7 @@ public final class ArchiveRoutes {
         shelf.holds(lane)
             ? CompletableFuture.completedFuture(shelf.prove(lane, here))
             : forwarder
-                .ask(exchange, lane, path, exchange.body())
+                .ask(exchange, lane, path, exchange.body(), StatementPage.MAX_ENTRIES)
                 .thenApply(ArchiveRoutes::relayed);
     reply.thenAccept(response -> exchange.respond(response.orElseGet(ArchiveRoutes::notNow)));
   }

@@ -20,11 +20,13 @@ public final class Forwarder {
   private static final String HEADER = "tallyway-forwarded";
 
   private static final Duration TIMEOUT = Duration.ofSeconds(3);
-  private static final int MAX_REQUESTS = 256;
+
+  /** Bounds the replies on their way to about 80 MB, counted in proofs of 2.5 KB. */
+  private static final int MAX_PROOFS = 32_000;
 
   private final HttpClient http;
   private final IntFunction<List<URI>> othersOfLane;
-  private final Semaphore room = new Semaphore(MAX_REQUESTS);
+  private final Semaphore room = new Semaphore(MAX_PROOFS);
   private final AtomicInteger lastAnswered = new AtomicInteger();
 
   public Forwarder(HttpClient http, IntFunction<List<URI>> othersOfLane) {
@@ -32,9 +34,14 @@ public final class Forwarder {
     this.othersOfLane = othersOfLane;
   }
 
-  /** The first 200 that another node gives, if any does. An empty body means a GET. */
-  CompletableFuture<Optional<Response>> ask(Exchange from, int lane, String path, byte[] body) {
-    if (from.header(HEADER) != null || !room.tryAcquire()) {
+  /**
+   * The first 200 that another node gives, if any does. An empty body means a GET.
+   *
+   * @param weight about how many proofs the reply is worth
+   */
+  CompletableFuture<Optional<Response>> ask(
+      Exchange from, int lane, String path, byte[] body, int weight) {
+    if (from.header(HEADER) != null || !room.tryAcquire(weight)) {
       return CompletableFuture.completedFuture(Optional.empty());
     }
     return Failover.first(
@@ -47,6 +54,6 @@ public final class Forwarder {
                         : Request.post(server, path, body, TIMEOUT))
                     .withHeader(HEADER, "1"),
             Optional::of)
-        .whenComplete((_, _) -> room.release());
+        .whenComplete((_, _) -> room.release(weight));
   }
 }

@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import org.tallyway.archive.SlotProof;
@@ -61,9 +62,11 @@ final class ProofsRoute {
 
   private final Shelf shelf;
   private final Forwarder forwarder;
+  private final Executor worker;
   private final ListRequest.Form<Slot, Result> form;
 
-  ProofsRoute(Shelf shelf, Forwarder forwarder) {
+  ProofsRoute(Shelf shelf, Forwarder forwarder, Executor worker) {
+    this.worker = worker;
     this.shelf = shelf;
     this.forwarder = forwarder;
     form =
@@ -87,7 +90,7 @@ final class ProofsRoute {
                 .gather(Gatherers.windowFixed(SLOTS_PER_PROVER))
                 .forEach(some -> proveHere(lane, some, results));
           } else {
-            forwarded.add(forward(exchange, lane, slots, results));
+            forwarded.add(forward(exchange, lane, slots, results, request.items().size()));
           }
         });
     CompletableFuture.allOf(forwarded.toArray(CompletableFuture[]::new))
@@ -115,7 +118,7 @@ final class ProofsRoute {
   }
 
   private CompletableFuture<?> forward(
-      Exchange exchange, int lane, List<Slot> slots, Map<Slot, Result> results) {
+      Exchange exchange, int lane, List<Slot> slots, Map<Slot, Result> results, int requestSlots) {
     byte[] body =
         Json.list(
             FIELD,
@@ -126,8 +129,10 @@ final class ProofsRoute {
               out.writeNumberField("slot", slot.slot());
               out.writeEndObject();
             });
+    // The request's other results wait in memory too, so each of its lanes is charged a share.
+    int weight = Math.max(slots.size(), requestSlots / shelf.lanes());
     return forwarder
-        .ask(exchange, lane, ArchivePaths.PROOFS, body)
+        .ask(exchange, lane, ArchivePaths.PROOFS, body, weight)
         .thenAcceptAsync(
             reply ->
                 reply.ifPresent(
@@ -138,7 +143,7 @@ final class ProofsRoute {
                         results.put(slots.get(i), theirs.get(i));
                       }
                     }),
-            shelf.readers());
+            worker);
   }
 
   private Slot readSlot(JsonValue item) {

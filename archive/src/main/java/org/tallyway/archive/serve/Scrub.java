@@ -2,6 +2,7 @@ package org.tallyway.archive.serve;
 
 import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.Executor;
 import org.tallyway.runtime.Loop;
 
 /** Has a node's archives check their files, slowly and for ever. */
@@ -16,9 +17,11 @@ final class Scrub {
 
   private final Loop loop;
   private final Shelf shelf;
+  private final Executor worker;
   private int lane;
 
-  Scrub(Loop loop, Shelf shelf) {
+  Scrub(Loop loop, Shelf shelf, Executor worker) {
+    this.worker = worker;
     this.loop = loop;
     this.shelf = shelf;
   }
@@ -28,7 +31,7 @@ final class Scrub {
   }
 
   private void after(Duration pause) {
-    loop.schedule(pause, () -> shelf.readers().execute(this::step));
+    loop.schedule(pause, () -> worker.execute(this::step));
   }
 
   private void step() {

@@ -4,18 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -38,35 +31,26 @@ import org.tallyway.protocol.statement.StatementPage;
 import org.tallyway.protocol.window.Windows;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.InvalidException;
-import org.tallyway.runtime.EventLoops;
-import org.tallyway.runtime.config.Address;
-import org.tallyway.runtime.http.HttpClient;
 import org.tallyway.runtime.http.HttpResult;
-import org.tallyway.runtime.http.HttpServer;
 import org.tallyway.runtime.http.Request;
 import org.tallyway.runtime.http.Response;
 import org.tallyway.runtime.json.Json;
 import org.tallyway.runtime.json.JsonValue;
-import org.tallyway.runtime.metrics.Metrics;
-import org.tallyway.runtime.store.DamagedException;
 import org.tallyway.testkit.MemoryDirectory;
 import org.tallyway.testkit.MemoryKeyValue;
 
 class ArchiveRoutesTest {
   private static final Duration PATIENCE = Duration.ofSeconds(30);
 
-  private final EventLoops loops = new EventLoops();
-  private final HttpClient http =
-      HttpClient.open(loops.newLoop("client"), HttpClient.Settings.DEFAULT);
-  private final ExecutorService readers = Executors.newFixedThreadPool(2);
+  private final TestServers servers = new TestServers();
   private final MemoryDirectory directory = new MemoryDirectory();
   private final TestLane lane =
       new TestLane(Archive.open(0, directory, new MemoryKeyValue(), Runnable::run), 1);
-  private final List<DamagedException> damage = new CopyOnWriteArrayList<>();
-  private final URI holder = serve(Optional.of(lane.archive), List.of());
 
-  /** Holds nothing, and knows of a dead node before the one that does. */
-  private final URI relay = serve(Optional.empty(), List.of(freeAddress().url(), holder));
+  private final URI holder = servers.serve(Optional.of(lane.archive), List.of());
+
+  /** Holds nothing, and knows of a failing node before the one that does. */
+  private final URI relay = servers.serve(Optional.empty(), List.of(servers.failing(), holder));
 
   @BeforeEach
   void sealThreeWindows() {
@@ -78,8 +62,7 @@ class ArchiveRoutesTest {
 
   @AfterEach
   void stop() {
-    loops.close();
-    readers.close();
+    servers.close();
   }
 
   @Test
@@ -182,34 +165,12 @@ class ArchiveRoutesTest {
   void damageIsReportedAndNotServed() {
     directory.open("entries-0000000000000000.seg").damage(40);
     assertThat(get(holder, ArchivePaths.entries(0, 0, 10)).status()).isEqualTo(503);
-    assertThat(damage).hasSize(1);
+    assertThat(servers.damage).hasSize(1);
     assertThat(get(holder, ArchivePaths.entries(0, Windows.SIZE, 10)).status()).isEqualTo(200);
   }
 
   private static List<Hash> path(JsonValue result) {
     return result.list("path", hash -> Hash.of(hash.bytes()));
-  }
-
-  private URI serve(Optional<Archive> archive, List<URI> others) {
-    var server = new HttpServer(new Metrics(), 100_000, _ -> _ -> true);
-    var shelf =
-        new Shelf(
-            TestBoard.LANES,
-            number -> archive.filter(_ -> number == 0),
-            readers,
-            (_, found) -> damage.add(found));
-    new ArchiveRoutes(shelf, new Forwarder(http, _ -> others)).addTo(server.routes());
-    Address address = freeAddress();
-    server.listen(address, null, List.of(loops.newLoop("server")));
-    return address.url();
-  }
-
-  private static Address freeAddress() {
-    try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      return new Address("127.0.0.1", socket.getLocalPort());
-    } catch (IOException failure) {
-      throw new UncheckedIOException(failure);
-    }
   }
 
   private Response post(URI server, String path, String body) {
@@ -221,6 +182,6 @@ class ArchiveRoutesTest {
   }
 
   private Response send(Request request) {
-    return ((HttpResult.Answered) http.send(request).join()).response();
+    return ((HttpResult.Answered) servers.http.send(request).join()).response();
   }
 }

@@ -11,6 +11,7 @@ public interface Directory {
   /** The names of the files, sorted. */
   List<String> names();
 
+  /** Deletes a file durably. */
   void delete(String name);
 
   /** Whether another directory holds the same file, so that writing to it would change both. */

@@ -42,6 +42,8 @@ public final class DiskDirectory implements Directory {
   @Override
   public void delete(String name) {
     orHalt(() -> Files.deleteIfExists(path.resolve(name)));
+    // A file that came back after a power cut would have sound checksums and stale records.
+    DiskAppendFile.syncDirectory(path);
   }
 
   @Override

@@ -1,0 +1,154 @@
+package org.tallyway.archive.serve;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.net.URI;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.tallyway.archive.TestBoard;
+import org.tallyway.archive.TestLane;
+import org.tallyway.client.archive.ArchiveApi;
+import org.tallyway.client.archive.HttpArchive;
+import org.tallyway.client.archive.ProofResult;
+import org.tallyway.client.archive.ReceiptProof;
+import org.tallyway.client.archive.ReceiptProver;
+import org.tallyway.protocol.archive.ArchivePaths;
+import org.tallyway.protocol.archive.CertifiedLeaves;
+import org.tallyway.protocol.archive.EntryPage;
+import org.tallyway.protocol.archive.LeavesRequest;
+import org.tallyway.protocol.board.Certificate;
+import org.tallyway.protocol.board.Status;
+import org.tallyway.protocol.crypto.Hash;
+import org.tallyway.protocol.crypto.SigningKey;
+import org.tallyway.protocol.genesis.Signed;
+import org.tallyway.protocol.receipt.PublicPart;
+import org.tallyway.protocol.statement.ProvenLeaves;
+import org.tallyway.protocol.statement.StatementPage;
+import org.tallyway.protocol.window.Windows;
+import org.tallyway.protocol.wire.Wire;
+import org.tallyway.runtime.http.Exchange;
+import org.tallyway.runtime.http.Response;
+import org.tallyway.runtime.http.Routes;
+import org.tallyway.runtime.json.Json;
+import org.tallyway.runtime.json.JsonValue;
+
+class ArchiveClientTest {
+  private final TestServers servers = new TestServers();
+  private final TestLane lane = new TestLane(TestLane.inMemory(), 1);
+  private final URI honest = servers.serve(Optional.of(lane.archive), List.of());
+
+  @BeforeEach
+  void sealTwoWindows() {
+    for (int window = 0; window < 2; window++) {
+      lane.fill(50, 5);
+      lane.seal();
+    }
+  }
+
+  @AfterEach
+  void stop() {
+    servers.close();
+  }
+
+  @Test
+  void aServerThatLiesIsPassedOver() {
+    Status status = lane.board.status();
+    ProvenLeaves slotFour =
+        lane.archive.prove(prover -> prover.leaves(0, List.of(4))).orElseThrow();
+    var unsigned = new CertifiedLeaves(new Certificate(status, List.of()), slotFour);
+    CertifiedLeaves otherSlot = client(honest).leaves(LeavesRequest.of(0, 5)).join().orElseThrow();
+    EntryPage otherWindow = client(honest).entries(lane.board.record(1), 0, 9).join().orElseThrow();
+    for (Wire lie : List.of(unsigned, otherSlot, otherWindow)) {
+      Consumer<Exchange> lying =
+          exchange -> exchange.respond(Response.of(200, ArchivePaths.BINARY, lie.toBytes()));
+      URI liar =
+          servers.serve(
+              routes -> {
+                routes.post(ArchivePaths.LEAVES, Routes.Access.PUBLIC, lying);
+                routes.get(ArchivePaths.ENTRIES, Routes.Access.PUBLIC, lying);
+              });
+      assertThat(client(liar).leaves(LeavesRequest.of(0, 4)).join()).isEmpty();
+      assertThat(client(liar).entries(lane.board.record(0), 0, 9).join()).isEmpty();
+      assertThat(
+              client(liar, honest)
+                  .leaves(LeavesRequest.of(0, 4))
+                  .join()
+                  .map(CertifiedLeaves::leaves))
+          .contains(slotFour);
+    }
+  }
+
+  @Test
+  void aStatementPageComesFromTheFirstServerThatHasOne() {
+    StatementPage page =
+        client(servers.failing(), honest)
+            .statement(TestLane.token(0), 0, 3, 2)
+            .join()
+            .orElseThrow();
+    assertThat(page.entries().stream().map(entry -> entry.verify(lane.board.status()).ordinal()))
+        .containsExactly(3L, 4L);
+  }
+
+  @Test
+  void eachReceiptGetsItsOwnVerdict() {
+    PublicPart sealed = TestBoard.receipt(lane.entries.get(70).leaf());
+    PublicPart unsealed = receiptAt(Windows.firstSlot(9));
+    List<ProofResult> results =
+        prove(
+            Duration.ZERO,
+            sealed.format(),
+            "tw1.junk",
+            receiptAt(60).format(),
+            unsealed.format(),
+            forged(sealed),
+            forged(unsealed),
+            sealed.format() + ".AAAA",
+            sealed.format());
+    assertThat(results.stream().map(result -> result.getClass().getSimpleName()))
+        .containsExactly(
+            "Proven", "Invalid", "NotInLog", "NotYet", "Invalid", "Invalid", "Invalid", "Proven");
+
+    JsonValue saved = Json.parse(Json.object(results.getFirst()::write));
+    assertThat(
+            ReceiptProof.of(saved.text("receipt"), saved.text("proof")).verify(TestBoard.GENESIS))
+        .isEqualTo(lane.board.record(1));
+    var another = ReceiptProof.of(receiptAt(Windows.SIZE + 20).format(), saved.text("proof"));
+    assertThatThrownBy(() -> another.verify(TestBoard.GENESIS))
+        .hasMessageContaining("not the receipt's");
+  }
+
+  @Test
+  void aReceiptInAnOpenWindowIsProvedOnceItSeals() {
+    lane.fill(1, 1);
+    String receipt = TestBoard.receipt(lane.entries.getLast().leaf()).format();
+    servers.loop.schedule(Duration.ofMillis(100), lane::seal);
+    assertThat(prove(Duration.ofMinutes(1), receipt))
+        .singleElement()
+        .isInstanceOf(ProofResult.Proven.class);
+  }
+
+  private List<ProofResult> prove(Duration patience, String... receipts) {
+    return new ReceiptProver(client(honest), servers.loop, TestBoard.GENESIS)
+        .prove(List.of(receipts), patience)
+        .join();
+  }
+
+  private static PublicPart receiptAt(long slot) {
+    return TestBoard.receipt(TestLane.entry(slot, TestLane.tag(77), 1).leaf());
+  }
+
+  private static String forged(PublicPart part) {
+    var batch = Signed.sign(part.header(), TestBoard.GENESIS, new SigningKey(Hash.ZERO));
+    return PublicPart.of(batch, 0, part.leafBytes(), List.<Hash>of()).format();
+  }
+
+  private ArchiveApi client(URI... urls) {
+    return new HttpArchive(servers.http, TestBoard.GENESIS, _ -> List.of(urls));
+  }
+}

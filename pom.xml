@@ -106,6 +106,11 @@
         <version>4.7.7</version>
       </dependency>
       <dependency>
+        <groupId>org.apache.commons</groupId>
+        <artifactId>commons-csv</artifactId>
+        <version>1.14.1</version>
+      </dependency>
+      <dependency>
         <groupId>org.tallyway</groupId>
         <artifactId>tallyway-protocol</artifactId>
         <version>${project.version}</version>

@@ -26,6 +26,12 @@ import org.tallyway.cli.pay.DecideCommand;
 import org.tallyway.cli.pay.PayCommand;
 import org.tallyway.cli.pay.ProveCommand;
 import org.tallyway.cli.status.StatusCommand;
+import org.tallyway.cli.watch.WatchCommand;
+import org.tallyway.cli.worker.DemandCommand;
+import org.tallyway.cli.worker.PassbookCommand;
+import org.tallyway.cli.worker.SlashCommand;
+import org.tallyway.cli.worker.StatementCommand;
+import org.tallyway.cli.worker.VerifyCommand;
 
 /** Every command. Only the one that is run gets inspected, which keeps the start quick. */
 final class Commands {
@@ -62,6 +68,12 @@ final class Commands {
     add(Section.PAY, "doubts", DoubtsCommand.class);
     // Check the operator
     add(Section.CHECK, "prove", ProveCommand.class);
+    add(Section.CHECK, "passbook", PassbookCommand.class);
+    add(Section.CHECK, "statement", StatementCommand.class);
+    add(Section.CHECK, "verify", VerifyCommand.class);
+    add(Section.CHECK, "demand", DemandCommand.class);
+    add(Section.CHECK, "slash", SlashCommand.class);
+    add(Section.CHECK, "watch", WatchCommand.class);
     // Run a real deployment
     add(Section.OPERATE, "pause", PauseCommand.class);
     add(Section.OPERATE, "resume", ResumeCommand.class);

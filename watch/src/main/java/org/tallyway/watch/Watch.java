@@ -34,6 +34,7 @@ import org.tallyway.watch.audit.SpentCheck;
 import org.tallyway.watch.audit.Surroundings;
 import org.tallyway.watch.board.BoardAccount;
 import org.tallyway.watch.board.Deadlines;
+import org.tallyway.watch.board.DemandDesk;
 import org.tallyway.watch.board.ForkAlarm;
 import org.tallyway.watch.board.Prosecutor;
 import org.tallyway.watch.mirror.Sources;
@@ -75,6 +76,7 @@ public final class Watch {
   private final StatusFeed feed;
   private final Prosecutor prosecutor;
   private final ForkAlarm alarm;
+  private final DemandDesk desk;
   private final List<LaneWatch> lanes = new ArrayList<>();
   private final List<Runnable> listeners = new ArrayList<>();
 
@@ -85,6 +87,7 @@ public final class Watch {
     prosecutor =
         new Prosecutor(
             world.genesis(), world.account(), world.board(), feed, world.loop(), world.metrics());
+    desk = new DemandDesk(world.board(), feed, prosecutor, world.loop());
     alarm = new ForkAlarm(world.genesis(), world.alarmFile());
     world.lanes().forEach(lane -> lanes.add(open(lane)));
     world.loop().execute(this::start);
@@ -99,8 +102,9 @@ public final class Watch {
     return feed.latest().map(StatusFeed.Reading::status);
   }
 
-  public Prosecutor prosecutor() {
-    return prosecutor;
+  /** Where workers' demands are filed. A watch with no board account has none. */
+  public Optional<DemandDesk> desk() {
+    return world.account().map(_ -> desk);
   }
 
   public ForkAlarm alarm() {

@@ -41,7 +41,7 @@ public final class Errands<T> {
   private final Deque<Errand<T>> due = new ArrayDeque<>();
   private boolean calling;
 
-  private Errands(Loop loop, Function<List<T>, CompletableFuture<Certified<List<Progress>>>> call) {
+  Errands(Loop loop, Function<List<T>, CompletableFuture<Certified<List<Progress>>>> call) {
     this.loop = loop;
     this.call = call;
   }

@@ -76,7 +76,8 @@ public final class AccountHistory {
     return board;
   }
 
-  List<CertifiedCount> counts() {
+  /** The count of each lane that has one. */
+  public List<CertifiedCount> counts() {
     return lanes.values().stream().map(lane -> lane.count).toList();
   }
 

@@ -12,6 +12,7 @@ import org.tallyway.runtime.http.HttpResult;
 import org.tallyway.runtime.http.Problem;
 import org.tallyway.runtime.http.Request;
 import org.tallyway.runtime.json.Json;
+import org.tallyway.runtime.json.JsonValue;
 
 /** A watch behind its public HTTP routes. */
 public record HttpWatch(HttpClient http, URI url) implements WatchApi {
@@ -29,14 +30,19 @@ public record HttpWatch(HttpClient http, URI url) implements WatchApi {
         .thenApply(HttpWatch::readVouches);
   }
 
-  private static List<Signed<Vouch>> readVouches(HttpResult result) {
+  /** The JSON of a watch's 200. Anything else is thrown as a {@link Problem}. */
+  public static JsonValue bodyOf(HttpResult result) {
     if (!(result instanceof HttpResult.Answered(var response))) {
       throw Problem.unavailable("The watch did not answer.");
     }
     if (response.status() != 200) {
       throw Problem.from(response);
     }
-    return Json.parse(response.body()).get("lanes").list().stream()
+    return Json.parse(response.body());
+  }
+
+  private static List<Signed<Vouch>> readVouches(HttpResult result) {
+    return bodyOf(result).get("lanes").list().stream()
         .filter(lane -> lane.has("vouch"))
         .map(lane -> lane.get("vouch").bytes("signed"))
         .map(bytes -> Decoder.parse(bytes, in -> Signed.decode(in, Vouch::decode)))

@@ -8,9 +8,9 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.tallyway.archive.Archive;
+import org.tallyway.client.demand.Overdue;
 import org.tallyway.protocol.archive.RawEntry;
 import org.tallyway.protocol.board.Certificate;
-import org.tallyway.protocol.evidence.Evidence;
 import org.tallyway.protocol.genesis.Signed;
 import org.tallyway.protocol.receipt.Leaf;
 import org.tallyway.protocol.window.Seal;
@@ -83,11 +83,7 @@ final class Audit {
     } catch (InvalidException twoHistories) {
       stopAt(findings.checkedWindows(), "the board has certified two histories");
     }
-    for (WindowRecord record : records) {
-      if (record.sealedAtMs() > record.reserved().deadlineMs()) {
-        var _ = world.prosecutor().report(new Evidence.MissedSeal(record.lane(), record.window()));
-      }
-    }
+    records.forEach(record -> Overdue.lateSeal(record).ifPresent(world.prosecutor()::report));
     advance();
   }
 

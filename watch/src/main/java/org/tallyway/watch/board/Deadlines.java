@@ -4,17 +4,13 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.tallyway.client.board.BoardApi;
-import org.tallyway.client.board.Certified;
-import org.tallyway.client.board.OpenDemands;
 import org.tallyway.client.board.StatusFeed;
-import org.tallyway.protocol.board.LaneStatus;
+import org.tallyway.client.demand.Overdue;
 import org.tallyway.protocol.board.Status;
 import org.tallyway.protocol.evidence.Evidence;
-import org.tallyway.protocol.window.ReservedWindow;
 import org.tallyway.runtime.Loop;
 
 /** Reports the deadlines that the board's own state shows to have passed. It runs on one loop. */
@@ -42,13 +38,10 @@ public final class Deadlines {
   }
 
   private void checkSeals(Status status) {
-    for (LaneStatus lane : status.lanes()) {
-      for (ReservedWindow open : lane.open()) {
-        if (status.timeMs() > open.deadlineMs()
-            && open.window() >= unreported.getOrDefault(open.lane(), 0L)) {
-          unreported.put(open.lane(), open.window() + 1);
-          var _ = prosecutor.report(new Evidence.MissedSeal(open.lane(), open.window()));
-        }
+    for (Evidence.MissedSeal missed : Overdue.seals(status)) {
+      if (missed.window() >= unreported.getOrDefault(missed.lane(), 0L)) {
+        unreported.put(missed.lane(), missed.window() + 1);
+        var _ = prosecutor.report(missed);
       }
     }
   }
@@ -68,22 +61,15 @@ public final class Deadlines {
             .openDemands(0, 1)
             .thenCompose(
                 oldest ->
-                    overdue(oldest).isEmpty()
+                    Overdue.demands(oldest).isEmpty()
                         ? completedFuture(oldest)
                         : board.openDemands(0, BoardApi.MAX_ITEMS))
             .thenCompose(
                 page ->
                     CompletableFuture.allOf(
-                        overdue(page).stream()
+                        Overdue.demands(page).stream()
                             .map(prosecutor::report)
                             .toArray(CompletableFuture[]::new)))
             .whenComplete((_, _) -> checkDemandsLater());
-  }
-
-  private static List<Evidence.MissedDemand> overdue(Certified<OpenDemands> page) {
-    return page.value().demands().stream()
-        .filter(open -> open.isOverdue(page.status().timeMs(), page.status().height()))
-        .map(open -> new Evidence.MissedDemand(open.demand().id()))
-        .toList();
   }
 }

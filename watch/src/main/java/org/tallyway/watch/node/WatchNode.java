@@ -105,6 +105,7 @@ public final class WatchNode {
         () -> health(watch),
         routes -> {
           audit.addTo(routes);
+          new DemandRoute(watch.desk(), node.loop()).addTo(routes);
           relay.addTo(routes);
           new WebRoutes(trust, front, node.httpClient(front)).addTo(routes);
           archives.addTo(routes);

@@ -55,7 +55,8 @@ public final class EvidenceJson {
         new Report(evidence(item), item.textOrNull(REPORTER)).toBytes(), Report::decode);
   }
 
-  private static Evidence evidence(JsonValue item) {
+  /** The evidence that an item names, or holds encoded. */
+  public static Evidence evidence(JsonValue item) {
     if (item.has("evidence")) {
       Evidence whole = Decoder.parse(only(item, "evidence").bytes("evidence"), Evidence::decode);
       require(

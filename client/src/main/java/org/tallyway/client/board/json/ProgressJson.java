@@ -17,22 +17,33 @@ public final class ProgressJson {
   private ProgressJson() {}
 
   public static void writeForDemand(JsonGenerator out, Progress progress) throws IOException {
-    write(out, progress, "invalid_receipt");
+    out.writeStartObject();
+    demandFields(out, progress);
+    out.writeEndObject();
   }
 
   public static void writeForEvidence(JsonGenerator out, Progress progress) throws IOException {
+    out.writeStartObject();
+    evidenceFields(out, progress);
+    out.writeEndObject();
+  }
+
+  /** Adds a demand's result to an open object. */
+  public static void demandFields(JsonGenerator out, Progress progress) throws IOException {
+    fields(out, progress, "invalid_receipt");
+  }
+
+  /** Adds the result for a piece of evidence to an open object. */
+  public static void evidenceFields(JsonGenerator out, Progress progress) throws IOException {
     if (progress instanceof Progress.Queued) {
-      out.writeStartObject();
       Results.unknown(out, "not_certified", "The evidence has no certificate yet. Send it again.");
-      out.writeEndObject();
     } else {
-      write(out, progress, "groundless");
+      fields(out, progress, "groundless");
     }
   }
 
-  private static void write(JsonGenerator out, Progress progress, String refusal)
+  private static void fields(JsonGenerator out, Progress progress, String refusal)
       throws IOException {
-    out.writeStartObject();
     switch (progress) {
       case Progress.Queued() -> out.writeStringField("status", "queued");
       case Progress.Overloaded() ->
@@ -52,7 +63,6 @@ public final class ProgressJson {
         ConvictionJson.write(out, conviction);
       }
     }
-    out.writeEndObject();
   }
 
   private static void answered(JsonGenerator out, Answer answer, Proven<WindowRecord> window)

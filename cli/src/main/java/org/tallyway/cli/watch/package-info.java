@@ -1,0 +1,2 @@
+/** The commands of whoever runs a watch. */
+package org.tallyway.cli.watch;

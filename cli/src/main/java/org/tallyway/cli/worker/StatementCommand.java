@@ -1,0 +1,225 @@
+package org.tallyway.cli.worker;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.tallyway.protocol.wire.InvalidException.require;
+
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+import org.tallyway.cli.shell.Exit;
+import org.tallyway.cli.shell.Failure;
+import org.tallyway.cli.shell.Subcommand;
+import org.tallyway.cli.shell.Target;
+import org.tallyway.client.board.Certified;
+import org.tallyway.client.board.Progress;
+import org.tallyway.client.board.json.ProgressJson;
+import org.tallyway.client.statement.HistorySource;
+import org.tallyway.client.statement.StatementFetcher;
+import org.tallyway.client.statement.StatementSink;
+import org.tallyway.client.statement.StatementWriter;
+import org.tallyway.client.statement.Verdict;
+import org.tallyway.protocol.board.Certificate;
+import org.tallyway.protocol.decision.Passbook;
+import org.tallyway.protocol.genesis.Genesis;
+import org.tallyway.protocol.receipt.PublicPart;
+import org.tallyway.protocol.receipt.Receipt;
+import org.tallyway.protocol.wire.InvalidException;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "statement",
+    description = {
+      "Fetch an account's whole history, and verify that nothing is left out.",
+      "The passbook is never sent. Exits 1 unless the history is complete."
+    },
+    footer = "  tallyway statement --trust trust.json --passbook twp1.… --out statement.json")
+public final class StatementCommand extends Subcommand {
+  /** Servers learn of a seal within a block or two. */
+  private static final Duration CATCH_UP_PATIENCE = Duration.ofSeconds(5);
+
+  @Option(
+      names = "--passbook",
+      required = true,
+      paramLabel = "P",
+      description = "The passbook or link from the bank, or - to read it from standard input.")
+  private String passbookText = "";
+
+  @Option(
+      names = "--out",
+      paramLabel = "FILE",
+      description = "Save it with its proofs, for `verify`.")
+  private @Nullable Path saved;
+
+  @Option(names = "--csv", paramLabel = "FILE", description = "Export it for a spreadsheet.")
+  private @Nullable Path csv;
+
+  @Option(
+      names = "--reference",
+      paramLabel = "R",
+      description = "Say whether this line of a bank statement is in it.")
+  private @Nullable String reference;
+
+  @Option(names = "--demand", description = "Take any gap to the board, and wait for the outcome.")
+  private boolean demand;
+
+  @Option(
+      names = "--receipt",
+      paramLabel = "R",
+      description = "With --demand: any receipt about the account, so that no watch is needed.")
+  private @Nullable String receipt;
+
+  @Option(
+      names = "--timeout",
+      paramLabel = "SECONDS",
+      description = "With --demand: how long to wait. Default: until past the deadline.")
+  private @Nullable Integer timeoutSeconds;
+
+  @Mixin private Target target = new Target();
+
+  @Override
+  protected Exit run() throws IOException {
+    Genesis genesis = target.trust().genesis();
+    Passbook passbook = passbook(genesis);
+    Optional<ReferenceSearch> search =
+        Optional.ofNullable(reference).map(text -> new ReferenceSearch(text, genesis));
+    try (var deployment = new Deployment(target);
+        Draft jsonFile = saved == null ? null : new Draft(saved);
+        Draft csvFile = csv == null ? null : new Draft(csv)) {
+      List<StatementSink> sinks = new ArrayList<>();
+      search.ifPresent(sinks::add);
+      if (json) {
+        sinks.add(new StatementWriter(out(), genesis));
+      } else if (search.isEmpty()) {
+        sinks.add(new StatementText(out(), genesis));
+      }
+      if (jsonFile != null) {
+        sinks.add(new StatementWriter(jsonFile.writer(), genesis));
+      }
+      if (csvFile != null) {
+        sinks.add(new StatementCsv(csvFile.writer(), genesis));
+      }
+      Exit exit = fetch(deployment, passbook, sinks, search);
+      if (jsonFile != null) {
+        jsonFile.publish();
+      }
+      if (csvFile != null) {
+        csvFile.publish();
+      }
+      return exit;
+    }
+  }
+
+  private Exit fetch(
+      Deployment deployment,
+      Passbook passbook,
+      List<StatementSink> sinks,
+      Optional<ReferenceSearch> search)
+      throws IOException {
+    Optional<Certificate> fresh = deployment.freshCertificate();
+    Certificate board =
+        fresh
+            .or(() -> fetcher(deployment, passbook, _ -> Optional.empty()).certificateFromServers())
+            .orElseThrow(Deployment::boardOutOfReach);
+    Optional<GapDemands> demands =
+        demand && fresh.isPresent()
+            ? Optional.of(
+                new GapDemands(
+                    deployment, receipt(passbook), deployment.patience(timeoutSeconds), err()))
+            : Optional.empty();
+    demands.map(GapDemands::sink).ifPresent(sinks::add);
+    Verdict verdict =
+        fetcher(
+                deployment,
+                passbook,
+                lane -> demands.map(its -> its.source(passbook.tag(), lane, board.status())))
+            .fetch(board, StatementSink.all(sinks));
+    Exit exit = verdict.complete() ? Exit.DONE : Exit.REFUSED;
+    if (search.isPresent()) {
+      (json ? err() : out()).println(search.get().sentence(verdict));
+      Words.verdict(verdict).forEach((json ? err() : out())::println);
+      exit = exit.and(search.get().isFound() ? Exit.DONE : Exit.REFUSED);
+    }
+    out().flush();
+    if (demands.isPresent()) {
+      saveConvictions(demands.get().convictions());
+      exit = exit.and(demands.get().exit());
+    } else if (fresh.isEmpty()) {
+      err().println("The board could not be reached, so there may be newer decisions than these.");
+      exit = Exit.UNKNOWN;
+    } else if (!verdict.complete()) {
+      err().println("Run the command again with --demand to take this to the board.");
+    }
+    return exit;
+  }
+
+  private void saveConvictions(List<Certified<Progress>> convictions) throws IOException {
+    if (saved != null && !convictions.isEmpty()) {
+      Path beside = Path.of(saved + ".convictions.jsonl");
+      try (var file = new Draft(beside)) {
+        for (Certified<Progress> conviction : convictions) {
+          file.writer()
+              .write(Outcomes.line(_ -> {}, conviction, ProgressJson::evidenceFields) + "\n");
+        }
+        file.publish();
+      }
+      err().println("The convictions are saved in " + beside + ".");
+    }
+  }
+
+  private static StatementFetcher fetcher(
+      Deployment deployment, Passbook passbook, IntFunction<Optional<HistorySource>> lastResort) {
+    List<StatementFetcher.Sources> lanes = new ArrayList<>();
+    for (int each = 0; each < deployment.genesis().lanes(); each++) {
+      int lane = each;
+      Function<List<URI>, List<HistorySource>> sources =
+          urls ->
+              urls.stream()
+                  .map(
+                      url ->
+                          HistorySource.of(deployment.archive(_ -> List.of(url)), passbook, lane))
+                  .toList();
+      lanes.add(
+          new StatementFetcher.Sources(
+              sources.apply(deployment.watchUrls()),
+              sources.apply(deployment.logUrls(lane)),
+              lastResort.apply(lane)));
+    }
+    return new StatementFetcher(deployment.genesis(), passbook, lanes, CATCH_UP_PATIENCE);
+  }
+
+  private Passbook passbook(Genesis genesis) throws IOException {
+    String text =
+        passbookText.equals("-")
+            ? new String(System.in.readNBytes(Receipt.MAX_CHARS), UTF_8)
+            : passbookText;
+    try {
+      return Passbook.parse(text.substring(text.lastIndexOf('#') + 1).strip(), genesis);
+    } catch (InvalidException mistyped) {
+      throw new Failure(
+          Exit.USAGE,
+          "this is not a passbook of this deployment",
+          "Check that it was copied whole.");
+    }
+  }
+
+  private Optional<PublicPart> receipt(Passbook passbook) {
+    try {
+      Optional<PublicPart> part = Optional.ofNullable(receipt).map(Receipt::publicPartOf);
+      require(
+          part.stream().allMatch(its -> its.leaf().tag().equals(passbook.tag())),
+          "the receipt is about another account");
+      return part;
+    } catch (InvalidException unusable) {
+      throw new Failure(Exit.USAGE, unusable.getMessage(), "Check --receipt.");
+    }
+  }
+}

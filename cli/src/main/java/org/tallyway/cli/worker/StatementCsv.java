@@ -1,0 +1,86 @@
+package org.tallyway.cli.worker;
+
+import java.io.IOException;
+import java.io.Writer;
+import java.math.BigDecimal;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.regex.Pattern;
+import org.apache.commons.csv.CSVFormat;
+import org.apache.commons.csv.CSVPrinter;
+import org.apache.commons.csv.QuoteMode;
+import org.jspecify.annotations.Nullable;
+import org.tallyway.client.statement.StatementEntry;
+import org.tallyway.client.statement.StatementSink;
+import org.tallyway.protocol.decision.Decision;
+import org.tallyway.protocol.genesis.Genesis;
+
+/** Writes a statement for a spreadsheet, where text must stay text and amounts be numbers. */
+final class StatementCsv implements StatementSink {
+  /** Tells a spreadsheet that the file is UTF-8. */
+  private static final char BYTE_ORDER_MARK = '\uFEFF';
+
+  /** What a spreadsheet could take for a formula, a number, a date or a truth value. */
+  private static final Pattern NOT_PLAIN_TEXT =
+      Pattern.compile(
+          "(?is)\\P{L}.*|true|false|(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*\\W*\\d.*");
+
+  private final CSVPrinter out;
+  private final Genesis genesis;
+
+  StatementCsv(Writer file, Genesis genesis) throws IOException {
+    file.write(BYTE_ORDER_MARK);
+    out =
+        new CSVPrinter(file, CSVFormat.RFC4180.builder().setQuoteMode(QuoteMode.NON_NUMERIC).get());
+    this.genesis = genesis;
+    out.printRecord(
+        "sealed_at",
+        "kind",
+        "amount",
+        "amount_minor",
+        "currency",
+        "reason",
+        "id",
+        "worker",
+        "payee_name",
+        "ref",
+        "bank",
+        "account",
+        "reference",
+        "lane",
+        "slot",
+        "ordinal");
+  }
+
+  /** The text, behind an apostrophe if a spreadsheet would otherwise make something else of it. */
+  static String asText(@Nullable String text) {
+    if (text == null) {
+      return "";
+    }
+    return NOT_PLAIN_TEXT.matcher(text).matches() ? "'" + text : text;
+  }
+
+  @Override
+  public void entry(StatementEntry entry) throws IOException {
+    Optional<Decision> decision = entry.decision();
+    Function<Function<Decision, @Nullable String>, String> text =
+        field -> decision.isPresent() ? asText(field.apply(decision.get())) : "";
+    out.printRecord(
+        entry.sealedAt().toString(),
+        decision.map(its -> its.kind().code()).orElse("unreadable"),
+        decision.flatMap(Words::majorUnits).<Object>map(BigDecimal::new).orElse(""),
+        decision.<Object>map(Decision::amountMinor).orElse(""),
+        text.apply(Decision::currency),
+        text.apply(Decision::reason),
+        text.apply(Decision::id),
+        text.apply(Decision::worker),
+        text.apply(Decision::payeeName),
+        text.apply(Decision::ref),
+        text.apply(Decision::bank),
+        text.apply(Decision::account),
+        entry.reference().format(genesis),
+        entry.lane(),
+        entry.leaf().slot(),
+        entry.leaf().ordinal());
+  }
+}

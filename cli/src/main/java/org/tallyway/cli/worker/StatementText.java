@@ -1,0 +1,40 @@
+package org.tallyway.cli.worker;
+
+import java.io.PrintWriter;
+import java.util.Objects;
+import org.tallyway.client.statement.StatementEntry;
+import org.tallyway.client.statement.StatementSink;
+import org.tallyway.client.statement.Verdict;
+import org.tallyway.protocol.genesis.Genesis;
+
+/** Prints a statement for a terminal, one entry a line. */
+record StatementText(PrintWriter out, Genesis genesis) implements StatementSink {
+  @Override
+  public void entry(StatementEntry entry) {
+    String what =
+        entry
+            .decision()
+            .map(
+                decision ->
+                    String.format(
+                        "%-8s %16s  %s",
+                        decision.kind().code(),
+                        Words.amount(decision),
+                        Objects.requireNonNullElse(decision.reason(), "")))
+            .orElse("an entry that the passbook does not open");
+    out.println(
+        Words.printable(
+                String.format(
+                    "%s  %-24s %s%s",
+                    Words.time(entry.sealedAt()),
+                    entry.reference().format(genesis),
+                    what,
+                    entry.counted() ? "" : "  (HIDDEN from the count)"))
+            .stripTrailing());
+  }
+
+  @Override
+  public void end(Verdict verdict) {
+    Words.verdict(verdict).forEach(out::println);
+  }
+}

@@ -1,0 +1,203 @@
+package org.tallyway.cli.worker;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.tallyway.cli.shell.Exit;
+import org.tallyway.cli.shell.Failure;
+import org.tallyway.cli.shell.Subcommand;
+import org.tallyway.cli.shell.Target;
+import org.tallyway.client.saved.ItemVerifier;
+import org.tallyway.client.saved.Verified;
+import org.tallyway.client.statement.StatementEntry;
+import org.tallyway.client.statement.StatementFile;
+import org.tallyway.client.statement.Verdict;
+import org.tallyway.protocol.decision.Decision;
+import org.tallyway.protocol.genesis.Genesis;
+import org.tallyway.protocol.receipt.PublicPart;
+import org.tallyway.protocol.receipt.Reference;
+import org.tallyway.protocol.wire.InvalidException;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "verify",
+    description = {
+      "Check receipts, proofs, a statement or a conviction, offline.",
+      "It needs only the trust file. Exits 1 if anything is false, or a statement is not complete."
+    },
+    footer = "  tallyway verify statement.json --trust trust.json --report report.html")
+public final class VerifyCommand extends Subcommand {
+  private static final String FAILED = "failed";
+
+  @Parameters(
+      paramLabel = "FILE",
+      description =
+          "What `decide`, `prove`, `demand`, `slash` or `statement --out` wrote; - for standard input.")
+  private String file = "";
+
+  @Option(
+      names = "--report",
+      arity = "0..1",
+      fallbackValue = "report.html",
+      paramLabel = "FILE",
+      description = "Write a printable page saying what is and is not proved. Default: report.html")
+  private @Nullable Path reportFile;
+
+  @Mixin private Target target = new Target();
+
+  /** One line of the JSON output. */
+  record Result(long line, boolean verified, String status, String detail) {}
+
+  private final Map<String, Long> tally = new TreeMap<>();
+  private final List<String> statementVerdict = new ArrayList<>();
+  private @Nullable PrintableReport page;
+  private Exit exit = Exit.DONE;
+
+  @Override
+  protected Exit run() throws IOException {
+    Genesis genesis = target.trust().genesis();
+    var verifier = new ItemVerifier(genesis);
+    try (var input = new Input(file);
+        PrintableReport opened =
+            reportFile == null
+                ? null
+                : new PrintableReport(reportPath(reportFile, input), genesis)) {
+      page = opened;
+      input.forEach(
+          (item, line) -> {
+            try {
+              if (StatementFile.isStatement(item)) {
+                checkStatement(input.path(), line, genesis);
+              } else {
+                describe(verifier.verify(item), line, genesis);
+              }
+            } catch (InvalidException wrong) {
+              record(new Result(line, false, FAILED, wrong.getMessage()), null);
+            }
+          });
+      if (opened != null) {
+        opened.publish(statementVerdict.isEmpty() ? List.of(summary()) : statementVerdict);
+      }
+    }
+    out().flush();
+    if (statementVerdict.isEmpty()) {
+      err().println(summary());
+    }
+    return exit;
+  }
+
+  private static Path reportPath(Path report, Input input) throws IOException {
+    if (Files.exists(report) && Files.isSameFile(report, input.path())) {
+      throw new Failure(
+          Exit.USAGE,
+          "the report would replace the file being checked",
+          "Give --report another name.");
+    }
+    return report;
+  }
+
+  private String summary() {
+    return tally.entrySet().stream()
+        .map(each -> each.getValue() + " " + each.getKey())
+        .collect(
+            Collectors.joining(", ", exit == Exit.DONE ? "Verified: " : "NOT VERIFIED: ", "."));
+  }
+
+  private void checkStatement(Path path, long line, Genesis genesis) throws IOException {
+    Verdict verdict;
+    try {
+      verdict = StatementFile.verify(path, genesis, entry -> addRow(entry, genesis));
+    } catch (InvalidException wrong) {
+      if (page != null) {
+        page.dropRows();
+      }
+      throw wrong;
+    }
+    statementVerdict.addAll(Words.verdict(verdict));
+    String status = verdict.complete() ? Claim.STATEMENT.code : "incomplete";
+    record(
+        new Result(line, verdict.complete(), status, String.join(" ", statementVerdict)),
+        Claim.STATEMENT);
+  }
+
+  private void addRow(StatementEntry entry, Genesis genesis) throws IOException {
+    if (page != null) {
+      page.row(
+          entry.reference().format(genesis),
+          "sealed "
+              + Words.time(entry.sealedAt())
+              + (entry.counted() ? "" : ", HIDDEN from the count"),
+          entry.decision().map(Words::decision).orElse("It cannot be read."));
+    }
+  }
+
+  private void describe(Verified item, long line, Genesis genesis) throws IOException {
+    switch (item) {
+      case Verified.SignedReceipt(var part, var decision) ->
+          passed(
+              line,
+              Claim.SIGNED,
+              receipt(part, decision, genesis) + " (no proof that it is sealed)");
+      case Verified.SealedReceipt(var part, var decision, var window) ->
+          passed(
+              line,
+              Claim.PROVEN,
+              receipt(part, decision, genesis)
+                  + " (sealed "
+                  + Words.time(Instant.ofEpochMilli(window.sealedUtcMs()))
+                  + ")");
+      case Verified.FiledDemand(var part, var notice) ->
+          passed(
+              line,
+              Claim.FILED,
+              receipt(part, Optional.empty(), genesis)
+                  + " (due at board time "
+                  + notice.deadlineMs()
+                  + " ms)");
+      case Verified.Convicted(var conviction) ->
+          passed(
+              line,
+              Claim.CONVICTED,
+              "at "
+                  + Words.time(Instant.ofEpochMilli(conviction.utcMs()))
+                  + " "
+                  + Words.conviction(conviction));
+    }
+  }
+
+  private static String receipt(PublicPart part, Optional<Decision> decision, Genesis genesis) {
+    return new Reference(part.lane(), part.slot()).format(genesis)
+        + decision.map(its -> ", " + Words.decision(its)).orElse("");
+  }
+
+  private void passed(long line, Claim claim, String detail) throws IOException {
+    record(new Result(line, true, claim.code, detail), claim);
+  }
+
+  private void record(Result result, @Nullable Claim checked) throws IOException {
+    tally.merge(result.status(), 1L, Long::sum);
+    exit = exit.and(result.verified() ? Exit.DONE : Exit.REFUSED);
+    String text =
+        checked == Claim.STATEMENT
+            ? result.detail()
+            : "line %s: %s: %s".formatted(result.line(), result.status(), result.detail());
+    report(result, Words.printable(text));
+    if (page != null && checked != null) {
+      page.passed(checked);
+    }
+    if (page != null && checked != Claim.STATEMENT) {
+      page.row("line " + result.line(), result.status(), result.detail());
+    }
+  }
+}

@@ -1,0 +1,138 @@
+package org.tallyway.client.saved;
+
+import static org.tallyway.protocol.wire.InvalidException.require;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.tallyway.client.archive.ReceiptProof;
+import org.tallyway.client.board.Progress;
+import org.tallyway.client.board.ReplyChecks;
+import org.tallyway.client.demand.DemandOutcome;
+import org.tallyway.client.log.DecisionJson;
+import org.tallyway.client.log.DecisionResultJson;
+import org.tallyway.protocol.board.Certificate;
+import org.tallyway.protocol.board.Status;
+import org.tallyway.protocol.decision.Decision;
+import org.tallyway.protocol.demand.Answer;
+import org.tallyway.protocol.demand.Demand;
+import org.tallyway.protocol.evidence.Conviction;
+import org.tallyway.protocol.genesis.Genesis;
+import org.tallyway.protocol.genesis.Signed;
+import org.tallyway.protocol.merkle.Proven;
+import org.tallyway.protocol.receipt.BatchHeader;
+import org.tallyway.protocol.receipt.PublicPart;
+import org.tallyway.protocol.receipt.Receipt;
+import org.tallyway.protocol.statement.ProvenLeaves;
+import org.tallyway.protocol.window.WindowRecord;
+import org.tallyway.protocol.wire.InvalidException;
+
+/** Checks saved receipts, proofs, demands and convictions with nothing but the genesis. */
+public final class ItemVerifier {
+  private final Genesis genesis;
+  private @Nullable Certificate lastCertificate;
+  private @Nullable Signed<BatchHeader> lastBatch;
+
+  public ItemVerifier(Genesis genesis) {
+    this.genesis = genesis;
+  }
+
+  /**
+   * Refuses, with an {@link InvalidException}, an item whose proofs or readable fields are false.
+   */
+  public Verified verify(JsonNode item) {
+    if (item.has("offence") || item.path("status").asText().equals("convicted")) {
+      return conviction(item);
+    }
+    require(item.has("receipt"), "it holds no receipt, proof, statement or conviction");
+    if (item.has("progress")) {
+      return demand(item);
+    }
+    return item.has("proof") ? proof(item) : receipt(item);
+  }
+
+  private Verified conviction(JsonNode item) {
+    Proven<Conviction> proven =
+        SavedJson.decode(item, "proof", in -> Proven.decode(in, Conviction::decode));
+    Status status = status(item);
+    Conviction conviction = Conviction.verify(proven, status, genesis);
+    var progress = new Progress.Convicted(proven);
+    SavedJson.requireAgrees(item, out -> DemandOutcome.writeFields(out, progress));
+    if (item.has("receipt")) {
+      ReplyChecks.demand(new Demand.Inclusion(partOf(item)), progress, status, genesis);
+      var _ = decision(item);
+    }
+    return new Verified.Convicted(conviction);
+  }
+
+  private Verified demand(JsonNode item) {
+    PublicPart part = partOf(item);
+    Progress progress = SavedJson.decode(item, "progress", Progress::decode);
+    ReplyChecks.demand(new Demand.Inclusion(part), progress, status(item), genesis);
+    SavedJson.requireAgrees(item, out -> DemandOutcome.writeFields(out, progress));
+    Optional<Decision> decision = decision(item);
+    return switch (progress) {
+      case Progress.Open(var filed) -> new Verified.FiledDemand(part, filed.item());
+      case Progress.Answered(Answer.Leaves leaves, var window) -> {
+        part.checkSignature(window.item().signingKey(), genesis);
+        require(
+            new ProvenLeaves(window, leaves.proof()).includes(part),
+            "the sealed leaf is not the receipt's");
+        yield new Verified.SealedReceipt(part, decision, window.item());
+      }
+      default -> throw new InvalidException("the demand was never filed");
+    };
+  }
+
+  private Verified proof(JsonNode item) {
+    var proof = ReceiptProof.of(SavedJson.text(item, "receipt"), SavedJson.text(item, "proof"));
+    WindowRecord window = proof.verify(genesis);
+    SavedJson.requireAgrees(item, proof::write);
+    return new Verified.SealedReceipt(partOf(item), decision(item), window);
+  }
+
+  private Verified receipt(JsonNode item) {
+    PublicPart part = partOf(item);
+    if (!part.batch().equals(lastBatch)) {
+      require(
+          part.lane() < genesis.lanes()
+              && part.batch().isSignedBy(genesis.operator().signingKey(), genesis),
+          "it is not signed by the operator's key in the trust file; if the operator has changed keys, verify the output of `tallyway prove`");
+      lastBatch = part.batch();
+    }
+    SavedJson.requireAgrees(item, out -> out.writeStringField("status", DecisionResultJson.ISSUED));
+    return new Verified.SignedReceipt(part, decision(item));
+  }
+
+  /** The decision, if the receipt has its private part. It also checks the fields beside it. */
+  private static Optional<Decision> decision(JsonNode item) {
+    String text = SavedJson.text(item, "receipt");
+    PublicPart part = partOf(item);
+    SavedJson.requireAgrees(
+        item,
+        out -> {
+          out.writeNumberField("lane", part.lane());
+          out.writeNumberField("slot", part.slot());
+          out.writeNumberField("window", part.window());
+        });
+    if (text.indexOf('.') == text.lastIndexOf('.')) {
+      return Optional.empty();
+    }
+    Decision decision = Receipt.parse(text).open();
+    SavedJson.requireAgrees(item, out -> DecisionJson.writeFields(out, decision));
+    return Optional.of(decision);
+  }
+
+  private static PublicPart partOf(JsonNode item) {
+    return Receipt.publicPartOf(SavedJson.text(item, "receipt"));
+  }
+
+  private Status status(JsonNode item) {
+    Certificate certificate = SavedJson.decode(item, "certificate", Certificate::decode);
+    if (!certificate.equals(lastCertificate)) {
+      certificate.verify(genesis);
+      lastCertificate = certificate;
+    }
+    return certificate.status();
+  }
+}

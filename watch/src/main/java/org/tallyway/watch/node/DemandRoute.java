@@ -1,0 +1,94 @@
+package org.tallyway.watch.node;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import org.tallyway.client.board.Certified;
+import org.tallyway.client.board.Progress;
+import org.tallyway.client.board.json.DemandJson;
+import org.tallyway.client.demand.DemandOutcome;
+import org.tallyway.client.demand.WatchedDemands;
+import org.tallyway.protocol.demand.Demand;
+import org.tallyway.protocol.wire.Decoder;
+import org.tallyway.runtime.Loop;
+import org.tallyway.runtime.http.Exchange;
+import org.tallyway.runtime.http.ListRequest;
+import org.tallyway.runtime.http.Problem;
+import org.tallyway.runtime.http.Response;
+import org.tallyway.runtime.http.Routes;
+import org.tallyway.runtime.json.Json;
+import org.tallyway.runtime.json.JsonValue;
+import org.tallyway.watch.board.DemandDesk;
+
+/** {@code POST /v1/demands}: the board's request, with no credential needed. */
+final class DemandRoute {
+  private static final ListRequest.Form<Demand, Progress> FORM =
+      new ListRequest.Form<>(
+          "demands",
+          DemandRoute::read,
+          (_, detail) -> new Progress.Refused(detail),
+          (out, progress) -> {
+            out.writeStartObject();
+            DemandOutcome.writeFields(out, progress);
+            out.writeEndObject();
+          });
+
+  /** Room for a thousand receipts, which is far more than one caller may have waiting. */
+  private static final int MAX_BODY_BYTES = 1 << 20;
+
+  /** The groups of an IPv6 address that name one subscriber. */
+  private static final int IPV6_PREFIX_GROUPS = 4;
+
+  private final Optional<DemandDesk> desk;
+  private final Loop loop;
+
+  DemandRoute(Optional<DemandDesk> desk, Loop loop) {
+    this.desk = desk;
+    this.loop = loop;
+  }
+
+  void addTo(Routes routes) {
+    routes.post(WatchedDemands.PATH, Routes.Access.PUBLIC, this::file);
+  }
+
+  private static Demand read(JsonValue item) {
+    // A number that the byte format cannot hold is this item's fault alone.
+    return Decoder.parse(DemandJson.demand(item).toBytes(), Demand::decode);
+  }
+
+  private void file(Exchange exchange) {
+    DemandDesk open =
+        desk.orElseThrow(
+            () -> new Problem(403, "no_account", "This watch has no board account. Ask another."));
+    if (exchange.body().length > MAX_BODY_BYTES) {
+      throw Problem.tooLarge("Send a request of over 1 MiB to a board node itself.");
+    }
+    ListRequest<Demand, Progress> request = FORM.read(exchange);
+    String caller =
+        Arrays.stream(exchange.remoteAddress().split(":", -1))
+            .limit(IPV6_PREFIX_GROUPS)
+            .collect(Collectors.joining(":"));
+    var _ =
+        CompletableFuture.supplyAsync(() -> open.submit(caller, request.items()), loop)
+            .thenCompose(results -> results)
+            .whenCompleteAsync(
+                (results, _) ->
+                    exchange.respond(
+                        results == null
+                            ? Problem.unavailable("This watch cannot reach the board.").response()
+                            : response(request, results)),
+                exchange.loop());
+  }
+
+  private static Response response(
+      ListRequest<Demand, Progress> request, Certified<List<Progress>> results) {
+    return Response.json(
+        out -> {
+          Json.writeList(
+              out, ListRequest.RESULTS, request.withRefusals(results.value()), FORM.writer());
+          out.writeBinaryField("certificate", results.certificate().toBytes());
+        });
+  }
+}

@@ -43,9 +43,7 @@ const readEvidence = withRaw((reader) => {
   return { offence };
 });
 
-const skipCitedFacts = fields(
-  number,
-  number,
+const skipOtherFacts = fields(
   number,
   (reader) => reader.list(windowState),
   (reader) => reader.optional(fields(skipDemand, number, number, number, number)),
@@ -53,9 +51,11 @@ const skipCitedFacts = fields(
 
 function readConviction(reader: Reader) {
   const evidence = readEvidence(reader);
-  skipCitedFacts(reader);
+  const judged = { timeMs: reader.number(), height: reader.number() };
+  skipOtherFacts(reader);
   return {
     evidence,
+    ...judged,
     lane: reader.number(),
     window: reader.number(),
     bond: reader.number(),

@@ -1,23 +1,24 @@
 // What a worker can ask of the board, and the replies that prove themselves.
-import { concatBytes } from "@noble/hashes/utils.js";
+import { base64, base64urlnopad } from "@scure/base";
 import { hashIn } from "./crypto.ts";
 import { readBody } from "./decision.ts";
 import { readCountProof } from "./history.ts";
 import { readWindowProof } from "./merkle.ts";
 import { type PublicPart, readPublicPart } from "./receipt.ts";
-import { type Bytes, encodeNumber, type Read, type Reader } from "./wire.ts";
+import { type Bytes, encodeNumber, type Read, type Reader, versioned } from "./wire.ts";
 
 export interface Demand {
   id: Bytes;
-  fields: Bytes;
+  /** As `POST /v1/demands` takes it. */
+  item: object;
 }
 
+/** Only the receipt's public part is sent. */
 export function inclusionDemand(part: PublicPart): Demand {
-  const kind = Uint8Array.of(0);
   const question = [part.lane, part.slot, part.leaf.length].map(encodeNumber);
   return {
-    id: hashIn("demand", kind, ...question, part.leaf),
-    fields: concatBytes(kind, part.raw),
+    id: hashIn("demand", Uint8Array.of(0), ...question, part.leaf),
+    item: { receipt: `tw1.${base64urlnopad.encode(versioned(part.raw))}` },
   };
 }
 
@@ -27,14 +28,17 @@ export function entryDemand(
   ordinal: number,
   sealedWindows: number,
 ): Demand {
-  const fields = concatBytes(
-    Uint8Array.of(1),
-    encodeNumber(lane),
-    tag,
-    encodeNumber(ordinal),
-    encodeNumber(sealedWindows),
-  );
-  return { id: hashIn("demand", fields), fields };
+  return {
+    id: hashIn(
+      "demand",
+      Uint8Array.of(1),
+      encodeNumber(lane),
+      tag,
+      encodeNumber(ordinal),
+      encodeNumber(sealedWindows),
+    ),
+    item: { lane, tag: base64.encode(tag), ordinal, sealed_windows: sealedWindows },
+  };
 }
 
 export function skipDemand(reader: Reader): void {
@@ -54,15 +58,16 @@ export function readNotice(reader: Reader) {
   };
 }
 
-export function readAnswer(reader: Reader) {
-  const kind = reader.choice(["leaves", "entries", "count"] as const);
+/** The answer to an entry demand: that entry, or a count that is lower. */
+export function readEntryAnswer(reader: Reader) {
+  const kind = reader.choice([undefined, "entries", "count"] as const);
   const place = { lane: reader.number(), window: reader.number() };
-  switch (kind) {
-    case "leaves":
-      return { kind, ...place, proof: readWindowProof(reader) };
-    case "entries":
-      return { kind, ...place, proof: readWindowProof(reader), bodies: reader.list(readBody) };
-    case "count":
-      return { kind, ...place, proof: readCountProof(reader) };
-  }
+  return kind === "count"
+    ? { kind, ...place, proof: readCountProof(reader) }
+    : {
+        kind: "entries" as const,
+        ...place,
+        proof: readWindowProof(reader),
+        bodies: reader.list(readBody),
+      };
 }

@@ -1,19 +1,27 @@
-import { bytesToHex } from "@noble/hashes/utils.js";
-import type { Certificate, Genesis } from "../verify/board.ts";
+import type { Certificate } from "../verify/board.ts";
 import type { readCertifiedConviction } from "../verify/conviction.ts";
 import { encoded } from "../verify/saved.ts";
 import { button, card, download } from "./dom.ts";
 import { OFFENCES, when } from "./words.ts";
 
 export function convictionCard(
-  genesis: Genesis,
   certificate: Certificate,
   proven: ReturnType<typeof readCertifiedConviction>,
 ): HTMLElement {
-  const { evidence, lane, window, forfeited, utcMs } = proven.item;
+  const { evidence, lane, window, bond, forfeited, reporter, height, timeMs, utcMs } = proven.item;
   const save = () =>
     download(`conviction-${proven.index}.json`, {
-      deployment: bytesToHex(genesis.fingerprint),
+      index: proven.index,
+      offence: evidence.offence,
+      lane,
+      window,
+      bond_number: bond,
+      forfeited,
+      reporter: reporter ?? null,
+      height,
+      time_ms: timeMs,
+      utc_ms: utcMs,
+      evidence: encoded(evidence),
       proof: encoded(proven),
       certificate: encoded(certificate),
     });

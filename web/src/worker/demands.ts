@@ -1,9 +1,10 @@
 // Filing a demand from the page, and showing how it goes.
 import type { Passbook } from "../verify/decision.ts";
-import { type Demand, entryDemand, inclusionDemand } from "../verify/demand.ts";
+import { type Demand, entryDemand, inclusionDemand, readEntryAnswer } from "../verify/demand.ts";
 import { countUnder, type LaneHistory, readProvenEntry } from "../verify/history.ts";
-import { checkWindowProof, WINDOW_SIZE } from "../verify/merkle.ts";
+import { leafHash, rootFromPath, WINDOW_SIZE } from "../verify/merkle.ts";
 import type { Receipt } from "../verify/receipt.ts";
+import { bytesOf } from "../verify/saved.ts";
 import type { Statement } from "../verify/statement.ts";
 import { ensure, parse, same, versioned } from "../verify/wire.ts";
 import { convictionCard } from "../view/conviction.ts";
@@ -39,7 +40,7 @@ async function follow(
     out,
     settled.state === "refused"
       ? card("warn", "The demand was refused", settled.detail)
-      : convictionCard(watch.genesis, settled.certificate, settled.conviction),
+      : convictionCard(settled.certificate, settled.conviction),
   );
   return undefined;
 }
@@ -51,16 +52,20 @@ export async function demandInclusion(
 ): Promise<void> {
   const answered = await follow(watch, inclusionDemand(part), out);
   if (!answered) return;
-  const { answer, window } = answered;
-  ensure(answer.kind === "leaves" && answer.lane === part.lane, "the answer is to another demand");
-  checkWindowProof(answer.proof, window.item);
+  const { result, window } = answered;
   ensure(
-    answer.proof.leaves.some(
-      ({ index, leaf }) =>
-        answer.window * WINDOW_SIZE + index === part.slot && same(leaf, part.leaf),
-    ),
-    "the answer does not show your receipt",
+    window.item.lane === part.lane &&
+      window.item.window === Math.floor(part.slot / WINDOW_SIZE) &&
+      Array.isArray(result.path),
+    "the answer is to another demand",
   );
+  const root = rootFromPath(
+    leafHash(part.leaf),
+    part.slot % WINDOW_SIZE,
+    WINDOW_SIZE,
+    result.path.map(bytesOf),
+  );
+  ensure(same(root, window.item.root), "the answer does not show your receipt");
   fill(
     out,
     card(
@@ -100,13 +105,16 @@ export async function demandMissing(
 
 function addAnswer(
   history: LaneHistory,
-  { answer, window, certificate }: Answered,
+  { result, window, certificate }: Answered,
   passbook: Passbook,
   out: HTMLElement,
 ): boolean {
+  const answer = parse(bytesOf(result.answer), readEntryAnswer);
   if (answer.kind === "count") {
     ensure(
       same(answer.proof.tag, passbook.tag) &&
+        window.item.lane === history.window.lane &&
+        window.item.window >= history.window.window &&
         countUnder(window.item.countsRoot, answer.proof) < history.count,
       "the answer is to another demand",
     );
@@ -120,7 +128,6 @@ function addAnswer(
     );
     return false;
   }
-  ensure(answer.kind === "entries", "the answer is to another demand");
   const [body] = answer.bodies;
   ensure(body, "the answer is empty");
   history.accept(

@@ -81,13 +81,7 @@ async function listConvictions(watch: Watch, from: number, to: number): Promise<
   const page = [0, from, to - from].map(encodeNumber);
   return watch.askBoard("convictions", page, (reader, certificate) =>
     reader
-      .list(() =>
-        convictionCard(
-          watch.genesis,
-          certificate,
-          readCertifiedConviction(reader, certificate.status),
-        ),
-      )
+      .list(() => convictionCard(certificate, readCertifiedConviction(reader, certificate.status)))
       .reverse(),
   );
 }

@@ -1,17 +1,76 @@
 package org.tallyway.cli;
 
+import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.Writer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.jar.JarEntry;
+import java.util.jar.JarFile;
+import org.tallyway.cli.deploy.Roles;
+import org.tallyway.protocol.genesis.Timing;
+import org.tallyway.runtime.NodeContext;
+import org.tallyway.runtime.ceremony.Terms;
+import org.tallyway.runtime.config.Node;
+import org.tallyway.runtime.config.NodeConfig;
+import org.tallyway.runtime.config.PartyDirectory;
+import org.tallyway.runtime.store.FileTrees;
+import org.tallyway.sandbox.cluster.Hosts;
+import org.tallyway.sandbox.cluster.LocalCluster;
+import org.tallyway.sandbox.cluster.Shape;
+import org.tallyway.sandbox.cluster.Throwaway;
 
 /** The run from which Java builds its ahead-of-time cache: it loads what real runs will load. */
 public final class Training {
+  private static final PrintWriter NOWHERE = new PrintWriter(Writer.nullWriter());
+  private static final String CLASS = ".class";
+
   private Training() {}
 
-  public static void main(String[] args) {
-    PrintWriter nowhere = new PrintWriter(Writer.nullWriter());
-    Main.run(nowhere, nowhere, "--help");
+  public static void main(String[] args) throws Exception {
+    loadOwnClasses();
+    Main.run(NOWHERE, NOWHERE, "--help");
     for (Commands.Entry entry : Commands.all()) {
-      Main.run(nowhere, nowhere, entry.name(), "--help");
+      Main.run(NOWHERE, NOWHERE, entry.name(), "--help");
+    }
+    Path directory = Files.createTempDirectory("tallyway-");
+    try {
+      runSmallDeployment(directory);
+    } finally {
+      FileTrees.delete(directory);
+    }
+    System.exit(0);
+  }
+
+  private static void loadOwnClasses() throws IOException, ClassNotFoundException {
+    try (var jar = new JarFile(System.getProperty("java.class.path"))) {
+      for (String file : jar.stream().map(JarEntry::getName).toList()) {
+        if (file.startsWith("org/tallyway/") && file.endsWith(CLASS)) {
+          String name = file.substring(0, file.length() - CLASS.length()).replace('/', '.');
+          Class.forName(name, false, Training.class.getClassLoader());
+        }
+      }
+    }
+  }
+
+  /** Starts every role in this process, on loopback, and asks after them as a user would. */
+  private static void runSmallDeployment(Path directory) throws Exception {
+    var shape = new Shape(Throwaway.freePorts(), 1, 1, 1, 1);
+    Deque<AutoCloseable> opened = new ArrayDeque<>();
+    for (Node node :
+        LocalCluster.create(directory, shape, Hosts.LOOPBACK, Terms.standard(Timing.DEFAULT))
+            .nodes()) {
+      var context =
+          new NodeContext(
+              NodeConfig.load(PartyDirectory.within(directory, node.party()), node.name()));
+      opened.push(context);
+      opened.push(Roles.start(context));
+    }
+    Main.run(NOWHERE, NOWHERE, "status", "--json", "--dir", directory.toString());
+    for (AutoCloseable each : opened) {
+      each.close();
     }
   }
 }

@@ -1,6 +1,5 @@
 package org.tallyway.replication.engine;
 
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.replication.leader.Leadership;
@@ -23,10 +22,14 @@ final class HandOver {
     offered = false;
   }
 
-  /** Moves things on, and returns whether the wait is over. */
-  boolean advance(@Nullable Leadership leadership, Optional<String> leader) {
+  /**
+   * Moves things on, and returns whether the wait is over.
+   *
+   * @param succeeded whether a leader of the current term has committed, and so can do without us
+   */
+  boolean advance(@Nullable Leadership leadership, boolean succeeded) {
     if (leadership == null) {
-      return leader.isPresent() || ticks > PATIENCE_TICKS;
+      return succeeded || ticks > PATIENCE_TICKS;
     }
     offered = offered || leadership.offerHandOver();
     return ticks > PATIENCE_TICKS || !leadership.hasSuccessor();

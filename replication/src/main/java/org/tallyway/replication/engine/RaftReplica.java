@@ -177,6 +177,7 @@ public final class RaftReplica<R> implements Replica<R> {
   }
 
   private void receive(String from, Message message) {
+
     switch (message) {
       case Message.Append append -> follower.append(from, append);
       case Message.Jump jump -> follower.jump(from, jump);
@@ -290,7 +291,7 @@ public final class RaftReplica<R> implements Replica<R> {
 
   private void advanceHandOver() {
     HandOver waiting = handOver;
-    if (waiting != null && waiting.advance(leadership, voter.leader())) {
+    if (waiting != null && waiting.advance(leadership, termHasCommitted())) {
       handOver = null;
       waiting.done().complete(null);
     }
@@ -303,12 +304,14 @@ public final class RaftReplica<R> implements Replica<R> {
         || !log.outline().members().contains(seat.name())) {
       return false;
     }
-    long commit = log.commitIndex();
     return standing.serving()
-        || (voter.leader().isPresent()
-            && applier.applied() >= commit
-            && log.outline().at(commit).term() == log.ballot().term()
-            && commit >= follower.leaderCommit());
+        || (termHasCommitted()
+            && applier.applied() >= Math.max(log.commitIndex(), follower.leaderCommit()));
+  }
+
+  private boolean termHasCommitted() {
+    return voter.leader().isPresent()
+        && log.outline().at(log.commitIndex()).term() == log.ballot().term();
   }
 
   private long heldByAll() {

@@ -16,12 +16,6 @@ import org.tallyway.replication.world.World;
  * MicroRaft node while the log is blank, and a new one after each jump.
  */
 final class Voter {
-  /**
-   * How long a node that backed another's bid holds back its own, so that they do not split the
-   * vote.
-   */
-  private static final int YIELD_TICKS = 4;
-
   private final String self;
   private final GroupLog log;
   private final World world;
@@ -29,10 +23,9 @@ final class Voter {
   private final Admission admission;
   private final BooleanSupplier fitToLead;
   private final Runnable changed;
+  private final Courtesy courtesy;
   private @Nullable Consensus consensus;
   private Optional<String> hungUp = Optional.empty();
-  private int biddingTicks;
-  private int yieldingTicks;
 
   Voter(
       String self,
@@ -49,6 +42,7 @@ final class Voter {
     this.admission = admission;
     this.fitToLead = fitToLead;
     this.changed = changed;
+    courtesy = new Courtesy(self);
   }
 
   /** The MicroRaft node, unless the log is blank. */
@@ -79,8 +73,7 @@ final class Voter {
   }
 
   void tick() {
-    biddingTicks = Math.max(0, biddingTicks - 1);
-    yieldingTicks = leader().isPresent() ? 0 : Math.max(0, yieldingTicks - 1);
+    courtesy.tick(log.ballot().term(), leader().isPresent());
     if (consensus != null) {
       if (hungUp.isPresent() && hungUp.equals(consensus.leader())) {
         consensus.doubtLeader();
@@ -123,7 +116,8 @@ final class Voter {
   private boolean allows(Message.Election message) {
     return switch (message) {
       case Message.AskVote ask -> admission.mayVoteFor(ask);
-      case Message.Vote vote -> mayStand() && !(vote.trial() && yieldingTicks > 0);
+      case Message.Vote vote ->
+          mayStand() && !(vote.trial() && courtesy.yields(log.ballot().term()));
       case Message.TakeOver _ -> mayStand();
     };
   }
@@ -136,12 +130,11 @@ final class Voter {
 
   private void send(String node, Message.Election message) {
     if (message instanceof Message.Vote vote) {
-      // Of two that bid at the same moment, the earlier name goes ahead.
-      if (vote.trial() && vote.granted() && (biddingTicks == 0 || node.compareTo(self) < 0)) {
-        yieldingTicks = YIELD_TICKS;
+      if (vote.trial() && vote.granted()) {
+        courtesy.backed(node);
       }
     } else if (mayStand()) {
-      biddingTicks = YIELD_TICKS;
+      courtesy.bid();
     } else {
       return;
     }

@@ -136,6 +136,20 @@ class FailoverTest {
   }
 
   @Test
+  void aHandOverTakesOneElectionWhereverItFallsBetweenTicks() {
+    Rig rig = Rig.running(3, 11);
+    rig.lives.values().forEach(life -> life.syncTime = Duration.ofMillis(15));
+    for (int i = 0; i < 100; i++) {
+      rig.clock.runFor(Duration.ofMillis(rig.random.nextInt(300, 400)));
+      Life leader = rig.awaitLeader();
+      long term = leader.metric("term");
+      rig.clock.await(leader.replica.handOver());
+      rig.clock.runFor(Duration.ofMillis(100));
+      assertThat(rig.awaitLeader().metric("term")).isEqualTo(term + 1);
+    }
+  }
+
+  @Test
   void commandsAreSentAheadOfTheAnswers() {
     Rig rig = Rig.running(3, 10);
     rig.network.setConditions(Duration.ofMillis(15), Duration.ofMillis(15), 0);

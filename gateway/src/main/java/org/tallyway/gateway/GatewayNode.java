@@ -20,6 +20,7 @@ import org.tallyway.client.watch.VouchFeed;
 import org.tallyway.gateway.bank.BankDesk;
 import org.tallyway.gateway.outlook.Lookout;
 import org.tallyway.gateway.pay.ServedBank;
+import org.tallyway.gateway.pay.WarmUp;
 import org.tallyway.gateway.pay.World;
 import org.tallyway.protocol.crypto.PublicKey;
 import org.tallyway.protocol.decision.BankKey;
@@ -44,6 +45,11 @@ public final class GatewayNode implements RunningNode {
 
   /** A receipt's text, its parsed form and its share of the buffers, with room for garbage. */
   private static final int HEAP_BYTES_FOR_PAYMENT = 6 << 10;
+
+  /** The optimising compiler wants about 10,000 calls. A small process should not wait for that. */
+  private static final int WARM_UP_REQUESTS = 10_000;
+
+  private static final int WARM_UP_REQUESTS_FOR_PROCESSOR = 400;
 
   private static final Duration SETTLING_PATIENCE = Duration.ofSeconds(2);
   private static final Duration SETTLING_REVIEW = Duration.ofMillis(20);
@@ -82,6 +88,9 @@ public final class GatewayNode implements RunningNode {
     Gateway first = cores.values().iterator().next();
     context.loop().execute(first::sweepDoubts);
     addGauges(first);
+    long warmUp =
+        Math.min(WARM_UP_REQUESTS, WARM_UP_REQUESTS_FOR_PROCESSOR * machine.availableProcessors());
+    new WarmUp(config.trust().genesis()).run(config.limit("warm_up_requests", warmUp));
     context.serveHttp(
         Token.GATEWAY,
         this::health,

@@ -15,6 +15,7 @@ import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.receipt.PublicPart;
 import org.tallyway.protocol.window.ReservedWindow;
 import org.tallyway.protocol.window.WindowRecord;
+import org.tallyway.protocol.window.Windows;
 
 /** The rules for when a receipt may be claimed. It decides from what is known, and does nothing. */
 final class Admission {
@@ -78,7 +79,7 @@ final class Admission {
     Optional<ReservedWindow> open = lane.openWindow(part.window());
     return open.isPresent()
         ? inOpenWindow(payment, open.get(), status, bank)
-        : inSealedWindow(payment);
+        : inSealedWindow(payment, lane);
   }
 
   /**
@@ -122,10 +123,15 @@ final class Admission {
     return audit == Audit.EXPECTED ? spendAt(bank) : awaitAudit(audit);
   }
 
-  /** Spares the watches a proof for a hold that has to wait anyway. */
-  private Verdict inSealedWindow(Payment payment) {
+  private Verdict inSealedWindow(Payment payment, LaneStatus lane) {
+    if (Windows.windowOf(payment.slot.slot()) != payment.part.window()) {
+      return outside(payment);
+    }
+    // Spares the watches a proof for a hold that has to wait anyway.
     boolean early = payment.decision.kind() != Kind.PAY && audit(payment) == Audit.EXPECTED;
-    return early ? new Answer(Answers.AWAITING_VOUCH) : new CompareWithSeal();
+    return early
+        ? new Answer(Answers.awaitingVouch(lane.sealedWindows() - payment.part.window()))
+        : new CompareWithSeal();
   }
 
   private Verdict compared(Payment payment, WindowRecord window, ServedBank bank) {
@@ -148,7 +154,7 @@ final class Admission {
   private Verdict awaitAudit(Audit audit) {
     return new AnswerIfUnspent(
         switch (audit) {
-          case VOUCHED, EXPECTED -> Answers.AWAITING_VOUCH;
+          case VOUCHED, EXPECTED -> Answers.awaitingVouch(1);
           case OVERDUE -> outlook.isFresh() ? Answers.AUDIT_OVERDUE : Answers.STALE_STATUS;
           case FAILED -> Answers.AUDIT_FAILED;
         });

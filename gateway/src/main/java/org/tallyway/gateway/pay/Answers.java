@@ -20,9 +20,7 @@ final class Answers {
           1000);
   static final Retry AWAITING_SEAL =
       new Retry(Delay.AWAITING_AUDIT, "The receipt must wait for its window's seal.", 400);
-  static final Retry AWAITING_VOUCH =
-      new Retry(
-          Delay.AWAITING_AUDIT, "No pinned watch has vouched for this receipt's window yet.", 150);
+
   static final Retry AUDIT_OVERDUE =
       new Retry(
           Delay.AWAITING_AUDIT, "The audit is over 10 minutes behind. Check the watches.", 1000);
@@ -69,7 +67,20 @@ final class Answers {
   static final Refused CANCELLED =
       new Refused(Refusal.CANCELLED, "The receipt was cancelled.", false);
 
+  private static final long VOUCH_MILLIS = 150;
+  private static final long LONGEST_WAIT_MILLIS = 5000;
+
   private Answers() {}
+
+  /**
+   * The wait grows with the window's age, or holds would pile up into a storm while no watch runs.
+   */
+  static Retry awaitingVouch(long windowsSealedSince) {
+    return new Retry(
+        Delay.AWAITING_AUDIT,
+        "No pinned watch has vouched for this receipt's window yet.",
+        Math.min(VOUCH_MILLIS * windowsSealedSince, LONGEST_WAIT_MILLIS));
+  }
 
   /** A damaged copy says nothing about the original, which may well be payable. */
   static Refused invalid(String why) {

@@ -1,18 +1,23 @@
 package org.tallyway.gateway.pay;
 
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.client.gateway.PaymentResult;
+import org.tallyway.client.ledger.Presentation;
 import org.tallyway.client.ledger.Presentation.SealCheck;
 import org.tallyway.client.ledger.SlotId;
 import org.tallyway.gateway.bank.BankDesk;
 import org.tallyway.protocol.crypto.Hash;
+import org.tallyway.protocol.decision.BankKey;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.evidence.Evidence;
 import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.merkle.Merkle;
 import org.tallyway.protocol.receipt.PublicPart;
+import org.tallyway.protocol.receipt.Receipt;
 import org.tallyway.protocol.window.WindowRecord;
+import org.tallyway.protocol.wire.InvalidException;
 
 /** One receipt that a client has presented, and how far it has got. */
 final class Payment {
@@ -47,7 +52,7 @@ final class Payment {
   /** The bank that it was last handed to, or asked about at. */
   @Nullable BankDesk awaitedBank;
 
-  Payment(
+  private Payment(
       Goal goal,
       PublicPart part,
       Decision decision,
@@ -62,7 +67,32 @@ final class Payment {
     reference = slot.reference(genesis);
   }
 
-  SealCheck sealCheck() {
+  /**
+   * Checks all that needs no status: the form, the commitment, and that the worker can find and
+   * read what would be paid. Refuses with an {@link InvalidException}.
+   */
+  static Payment read(
+      Goal goal,
+      String text,
+      Genesis genesis,
+      Function<String, @Nullable BankKey> bankKeys,
+      Consumer<PaymentResult> done) {
+    Receipt receipt = Receipt.parse(text);
+    InvalidException.require(
+        receipt.publicPart().lane() < genesis.lanes(), "there is no such lane");
+    Decision decision = receipt.open();
+    BankKey key = bankKeys.apply(decision.bank());
+    if (goal == Goal.PAY && key != null) {
+      receipt.checkReadableBy(key.passbook(decision.account()));
+    }
+    return new Payment(goal, receipt.publicPart(), decision, genesis, done);
+  }
+
+  Presentation presentation(Presentation.Intent intent) {
+    return new Presentation(slot, leaf, sealCheck(), intent);
+  }
+
+  private SealCheck sealCheck() {
     if (sealedIn == null) {
       return SealCheck.NOT_MADE;
     }

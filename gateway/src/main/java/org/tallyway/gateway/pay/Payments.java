@@ -8,8 +8,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.client.gateway.PaymentResult;
-import org.tallyway.protocol.decision.Decision;
-import org.tallyway.protocol.receipt.Receipt;
+import org.tallyway.protocol.decision.BankKey;
 import org.tallyway.protocol.wire.InvalidException;
 import org.tallyway.runtime.Loop;
 
@@ -49,17 +48,9 @@ public final class Payments {
     return inHand;
   }
 
-  /** Checks all that needs no status: the form, the commitment, and that the worker can read it. */
-  private Payment read(Payment.Goal goal, String text, Consumer<PaymentResult> done) {
-    Receipt receipt = Receipt.parse(text);
-    InvalidException.require(
-        receipt.publicPart().lane() < world.genesis().lanes(), "there is no such lane");
-    Decision decision = receipt.open();
-    ServedBank bank = world.banks().get(decision.bank());
-    if (goal == Payment.Goal.PAY && bank != null) {
-      receipt.checkReadableBy(bank.key().passbook(decision.account()));
-    }
-    return new Payment(goal, receipt.publicPart(), decision, world.genesis(), done);
+  private @Nullable BankKey keyOf(String bank) {
+    ServedBank served = world.banks().get(bank);
+    return served == null ? null : served.key();
   }
 
   /** One client's list. */
@@ -107,7 +98,13 @@ public final class Payments {
     private void startOne(int index) {
       Payment payment;
       try {
-        payment = read(goal, receipts.get(index), result -> finish(index, result));
+        payment =
+            Payment.read(
+                goal,
+                receipts.get(index),
+                world.genesis(),
+                Payments.this::keyOf,
+                result -> finish(index, result));
       } catch (InvalidException invalid) {
         finish(index, Answers.invalid(invalid.getMessage()));
         return;

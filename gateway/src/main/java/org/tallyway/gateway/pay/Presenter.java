@@ -80,8 +80,7 @@ final class Presenter {
     var parts = new ArrayList<PublicPart>(together.size());
     for (Waiting waiting : together) {
       Payment payment = waiting.payment();
-      presentations.add(
-          new Presentation(payment.slot, payment.leaf, payment.sealCheck(), waiting.intent()));
+      presentations.add(payment.presentation(waiting.intent()));
       parts.add(payment.part);
     }
     return new Bundle(presentations, PackedReceipts.pack(parts));

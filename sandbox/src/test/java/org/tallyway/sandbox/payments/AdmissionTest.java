@@ -269,6 +269,22 @@ class AdmissionTest {
   }
 
   @Test
+  void aReceiptWithAnyOneCharacterChangedIsInvalid() {
+    String good = side.issue(Kind.PAY, "bank-0").format();
+    List<String> altered =
+        IntStream.range(0, good.length())
+            .mapToObj(
+                at ->
+                    good.substring(0, at)
+                        + (good.charAt(at) == 'B' ? 'C' : 'B')
+                        + good.substring(at + 1))
+            .toList();
+    List<PaymentResult> results =
+        side.clock.await(side.on(0, (core, done) -> core.payments().pay(altered, done)));
+    assertThat(results.stream().map(PaymentSide::describe)).containsOnly("refused invalid_receipt");
+  }
+
+  @Test
   void aGatewayWithTooMuchInHandTakesNoMore() {
     Receipt receipt = side.issue(Kind.PAY, "bank-0");
     var many = side.send(0, Collections.nCopies(PaymentSide.IN_HAND_LIMIT, receipt));

@@ -1,0 +1,109 @@
+package org.tallyway.gateway.bank;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.net.URI;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.tallyway.protocol.decision.Decision;
+import org.tallyway.protocol.decision.Kind;
+import org.tallyway.runtime.http.HttpClient;
+import org.tallyway.runtime.http.HttpResult;
+import org.tallyway.runtime.http.Request;
+import org.tallyway.runtime.http.Response;
+import org.tallyway.runtime.json.Json;
+import org.tallyway.runtime.json.JsonValue;
+
+/** How the HTTP adapter reads a bank's replies. Only proof may free a claim. */
+class HttpBankTest {
+  private final List<Request> sent = new ArrayList<>();
+
+  @Test
+  void onlyARequestThatProvablyDidNothingIsNotExecuted() {
+    assertThat(handOver(new HttpResult.NotSent("refused"))).isEqualTo(BankAnswer.NOT_EXECUTED);
+    assertThat(handOver(answered(503, "{'reason':'not_taken','detail':'down'}")))
+        .isEqualTo(BankAnswer.NOT_EXECUTED);
+  }
+
+  @Test
+  void everyOtherFailureIsUnknownAndNothingIsSentAgain() {
+    List<HttpResult> failures =
+        List.of(
+            new HttpResult.Unknown("timed out"),
+            answered(503, "<html>Service Unavailable</html>"),
+            answered(503, "{'reason':'unavailable','detail':'busy'}"),
+            answered(500, ""),
+            answered(401, ""),
+            answered(307, ""),
+            answered(200, "{'results':[]}"),
+            answered(200, "{'results':[{'status':'done'}]}"));
+    assertThat(failures.stream().map(this::handOver)).containsOnly(BankAnswer.UNKNOWN);
+    assertThat(sent).hasSameSizeAs(failures);
+  }
+
+  @Test
+  void anEnquiryThatWasNeverTakenProvesNothingAboutItsAttempt() {
+    var answers = new ArrayList<BankAnswer>();
+    for (HttpResult result :
+        List.of(
+            new HttpResult.NotSent("refused"),
+            answered(503, "{'reason':'not_taken','detail':'down'}"))) {
+      bankAnswering(result).enquire(List.of(new Attempt("TW-1", 1)), true, answers::addAll);
+    }
+    assertThat(answers).containsExactly(BankAnswer.UNKNOWN, BankAnswer.UNKNOWN);
+  }
+
+  @Test
+  void aTransferCarriesItsAttemptAndAnIdempotencyKeyButNotTheReason() {
+    assertThat(handOver(answered(200, "{'results':[{'status':'executed'}]}")))
+        .isEqualTo(BankAnswer.EXECUTED);
+    assertThat(sent.getFirst().headers()).containsEntry("idempotency-key", "TW-1.00000000000000ff");
+    JsonValue transfer = Json.parse(sent.getFirst().body()).get("transfers").list().getFirst();
+    assertThat(transfer.names())
+        .containsExactly(
+            "reference",
+            "attempt",
+            "id",
+            "kind",
+            "amount_minor",
+            "currency",
+            "account",
+            "payee_name");
+    assertThat(transfer.text("payee_name")).isEqualTo("Zoë \"Z\"");
+  }
+
+  private BankAnswer handOver(HttpResult result) {
+    var decision =
+        new Decision("d", "w", Kind.PAY, 5, "EUR", "bank", "A1", "trips", "Zoë \"Z\"", null);
+    var answers = new ArrayList<BankAnswer>();
+    bankAnswering(result)
+        .handOver(List.of(new Transfer(new Attempt("TW-1", 255), decision)), answers::addAll);
+    return answers.getFirst();
+  }
+
+  private Bank bankAnswering(HttpResult result) {
+    var http =
+        new HttpClient() {
+          @Override
+          public void send(Request request, Consumer<HttpResult> done) {
+            sent.add(request);
+            done.accept(result);
+          }
+
+          @Override
+          public void close() {}
+        };
+    return new HttpBank(
+        http,
+        new HttpBank.Terms(
+            "bank", URI.create("http://127.0.0.1"), () -> "token", Set.of(Kind.PAY), true));
+  }
+
+  private static HttpResult answered(int status, String body) {
+    return new HttpResult.Answered(Response.json(status, body.replace('\'', '"').getBytes(UTF_8)));
+  }
+}

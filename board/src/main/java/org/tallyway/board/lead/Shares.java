@@ -1,6 +1,10 @@
 package org.tallyway.board.lead;
 
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
 import org.tallyway.board.block.Block;
@@ -39,21 +43,20 @@ final class Shares {
 
   /** Takes the next turn among the kinds that want one. */
   Optional<WriteKind> take(Predicate<WriteKind> wants) {
-    Share first = null;
-    WriteKind chosen = null;
+    Map<Share, WriteKind> claims = new EnumMap<>(Share.class);
     for (Share share : Share.values()) {
-      Optional<WriteKind> kind = share.kinds.stream().filter(wants).findFirst();
-      if (kind.isPresent() && (first == null || turn(share) < turn(first))) {
-        first = share;
-        chosen = kind.get();
-      }
+      share.kinds.stream().filter(wants).findFirst().ifPresent(kind -> claims.put(share, kind));
     }
-    if (first != null) {
-      long turn = turn(first);
-      now = Math.max(now, turn);
-      due[first.ordinal()] = turn + first.stride;
+    if (claims.keySet().stream().allMatch(Share.WINDOWS::equals)) {
+      // Nobody else waits, so windows owe nothing for this write, and meet a flood rested.
+      now += Block.MAX_PER_SECOND;
+      return claims.values().stream().findFirst();
     }
-    return Optional.ofNullable(chosen);
+    Share first = Collections.min(claims.keySet(), Comparator.comparingLong(this::turn));
+    long turn = turn(first);
+    now = Math.max(now, turn);
+    due[first.ordinal()] = turn + first.stride;
+    return Optional.ofNullable(claims.get(first));
   }
 
   private long turn(Share share) {

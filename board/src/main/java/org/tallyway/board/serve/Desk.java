@@ -23,6 +23,7 @@ import org.tallyway.protocol.wire.InvalidException;
 import org.tallyway.replication.Replica;
 import org.tallyway.runtime.Halt;
 import org.tallyway.runtime.Loop;
+import org.tallyway.runtime.http.ListRequest;
 import org.tallyway.runtime.http.Problem;
 import org.tallyway.runtime.json.JsonException;
 import org.tallyway.runtime.store.DamagedException;
@@ -37,6 +38,7 @@ public final class Desk {
   /** The least that a request counts as, which bounds their number. */
   private static final int LEAST_REQUEST_BYTES = 8 << 10;
 
+  private static final int ITEM_HEAP_BYTES = 200;
   private static final Duration CERTIFICATE_WAIT = Duration.ofSeconds(1);
 
   private record Queue(Executor worker, Semaphore bytes) {}
@@ -70,7 +72,7 @@ public final class Desk {
   public <T> CompletableFuture<T> take(
       Priority priority, int requestBytes, Supplier<CompletableFuture<T>> work) {
     Queue queue = queue(priority);
-    int bytes = Math.max(requestBytes, LEAST_REQUEST_BYTES);
+    int bytes = heapOf(requestBytes);
     if (!queue.bytes().tryAcquire(bytes)) {
       return CompletableFuture.failedFuture(
           new Problem(429, "overloaded", "This board node has too many requests in hand."));
@@ -143,6 +145,13 @@ public final class Desk {
 
   Executor worker(Visit visit) {
     return queue(visit.priority()).worker();
+  }
+
+  /** A request of tiny items swells most when it is read, up to what a full list of them takes. */
+  private static int heapOf(int requestBytes) {
+    long swollen =
+        Math.min(64L * requestBytes, (long) requestBytes + ITEM_HEAP_BYTES * ListRequest.MAX_ITEMS);
+    return Math.clamp(swollen, LEAST_REQUEST_BYTES, MAX_BYTES_IN_HAND);
   }
 
   private BoardStore store() {

@@ -18,10 +18,27 @@ import org.tallyway.protocol.merkle.Proven;
 import org.tallyway.protocol.wire.InvalidException;
 import org.tallyway.protocol.wire.Wire;
 
-/** How a demand or a case stands under one certificate. Empty means that it is not there yet. */
-record Lookups(BoardState state, Genesis genesis) {
+/**
+ * How a demand or a case stands under one certificate, for one reply. Empty means that it is not
+ * there yet.
+ */
+final class Lookups {
+  /** A short item can ask for a long record. This holds a full list of inclusion answers. */
+  private static final int MAX_RECORD_BYTES = 16 << 20;
+
+  private final BoardState state;
+  private final Genesis genesis;
+  private long recordBytes;
+
+  Lookups(BoardState state, Genesis genesis) {
+    this.state = state;
+    this.genesis = genesis;
+  }
 
   Optional<Progress> demand(Filing filing, Consumer<Hash> overdue) {
+    if (recordBytes > MAX_RECORD_BYTES) {
+      return Optional.of(new Progress.Overloaded());
+    }
     Hash id = filing.demand().id();
     return state
         .dockets()
@@ -55,6 +72,9 @@ record Lookups(BoardState state, Genesis genesis) {
   }
 
   Optional<Progress> evidence(Evidence evidence) {
+    if (recordBytes > MAX_RECORD_BYTES) {
+      return Optional.of(new Progress.Overloaded());
+    }
     return state
         .convictionOf(evidence.caseId())
         .flatMap(this::conviction)
@@ -80,15 +100,20 @@ record Lookups(BoardState state, Genesis genesis) {
   }
 
   private Progress answered(Docket.Given given) {
-    Answer answer = given.answer();
+    Answer answer = counted(given.answer());
     return new Progress.Answered(
         answer, state.lane(answer.lane()).records().prove(answer.window()));
   }
 
   private Optional<Proven<Conviction>> conviction(long index) {
     return index < state.convictions().size()
-        ? Optional.of(state.convictions().prove(index))
+        ? Optional.of(counted(state.convictions().prove(index)))
         : Optional.empty();
+  }
+
+  private <T extends Wire> T counted(T record) {
+    recordBytes += record.toBytes().length;
+    return record;
   }
 
   private boolean isCertified(long notice) {

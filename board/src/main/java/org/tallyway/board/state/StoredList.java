@@ -1,10 +1,10 @@
 package org.tallyway.board.state;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
-import java.util.stream.LongStream;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.merkle.Merkle;
 import org.tallyway.protocol.merkle.Proven;
@@ -15,6 +15,8 @@ import org.tallyway.protocol.wire.Wire;
 /** An append-only list on disk, which proves any item under any of its past heads. */
 public final class StoredList<T extends Wire> {
   private static final int MAX_REMEMBERED_HASHES = 4096;
+
+  private static final int MAX_PAGE_BYTES = 4 << 20;
 
   private final Draft draft;
   private final int id;
@@ -54,9 +56,17 @@ public final class StoredList<T extends Wire> {
     return new Proven<>(get(index), index, Merkle.inclusionPath(index, size, this::subtree));
   }
 
-  /** Up to {@code max} items from {@code from} on; none if that is past the end. */
+  /**
+   * Up to {@code max} items from {@code from} on, fewer if they are large; none if that is past the
+   * end.
+   */
   public List<Proven<T>> page(long from, int max) {
-    return LongStream.range(from, size).limit(max).mapToObj(this::prove).toList();
+    List<Proven<T>> page = new ArrayList<>();
+    for (long bytes = 0; page.size() < Math.min(max, size - from) && bytes < MAX_PAGE_BYTES; ) {
+      page.add(prove(from + page.size()));
+      bytes += page.getLast().item().toBytes().length;
+    }
+    return page;
   }
 
   /** Returns the item's index. */

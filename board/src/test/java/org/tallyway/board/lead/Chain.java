@@ -3,6 +3,7 @@ package org.tallyway.board.lead;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.stream.LongStream;
 import org.tallyway.board.Cast;
 import org.tallyway.board.block.Block;
 import org.tallyway.board.block.ItemPacker;
@@ -61,7 +62,8 @@ public final class Chain {
   }
 
   public List<Conviction> convictions() {
-    return state().convictions().page(0, Integer.MAX_VALUE).stream()
+    return LongStream.range(0, status().convictions().size())
+        .mapToObj(state().convictions()::prove)
         .map(proven -> Conviction.verify(proven, status(), cast.genesis))
         .toList();
   }

@@ -27,11 +27,11 @@ import org.tallyway.protocol.wire.Wire;
 public final class ReplyChecks {
   private ReplyChecks() {}
 
-  /** Refuses a page that is not exactly the stretch that was asked for. */
+  /** Refuses a page that does not begin the stretch that was asked for. */
   static <T extends Wire> void page(List<Proven<T>> items, BoardCalls.Page asked, TreeHead list) {
+    int most = Math.clamp(list.size() - asked.from(), 0, asked.max());
     require(
-        items.size() == Math.clamp(list.size() - asked.from(), 0, asked.max()),
-        "the page has the wrong length");
+        items.size() <= most && items.isEmpty() == (most == 0), "the page has the wrong length");
     long index = asked.from();
     for (Proven<T> item : items) {
       require(item.index() == index++, "the page is out of order");

@@ -6,14 +6,18 @@ import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Function;
 import org.tallyway.cli.shell.Exit;
 import org.tallyway.cli.shell.Failure;
 import org.tallyway.cli.shell.Installation;
 import org.tallyway.cli.shell.Subcommand;
+import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.json.JsonValue;
 import org.tallyway.sandbox.cluster.Shell;
+import org.tallyway.sandbox.cluster.Shutdown;
 import org.tallyway.sandbox.cluster.Throwaway;
+import org.tallyway.sandbox.crooked.Cheat;
 import picocli.CommandLine.Command;
 
 @Command(
@@ -45,6 +49,7 @@ public final class DemoCommand extends Subcommand {
               + " nodes are up: a board of 7, the log, the ledger, gateways, watches and a bank.");
       pay(trial);
       readStatement(trial.shell());
+      catchCheat(trial);
       step("Seal what is open, and stop.", "down");
       show(trial.shell().run("down").expect(0).out());
     }
@@ -97,6 +102,16 @@ public final class DemoCommand extends Subcommand {
         "Anyone can check that statement offline, with only the public trust file.",
         "verify " + STATEMENT);
     show(shell.run("verify", STATEMENT).expect(0).out());
+  }
+
+  private void catchCheat(Throwaway trial) throws IOException, InterruptedException {
+    step(
+        "Now the operator swaps its log for one that cheats. To see this step alone:",
+        "drill double_receipt");
+    trial.shell().run("pause").expect(0);
+    Shutdown.stop(trial.cluster(), Set.of(Role.LOG));
+    trial.up("--crooked");
+    show(DrillCommand.play(Cheat.DOUBLE_RECEIPT, trial).story());
   }
 
   private void step(String story, String command) {

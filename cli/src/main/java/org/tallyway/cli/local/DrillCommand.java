@@ -1,8 +1,11 @@
 package org.tallyway.cli.local;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.tallyway.cli.shell.Exit;
 import org.tallyway.cli.shell.Failure;
 import org.tallyway.cli.shell.Installation;
@@ -15,6 +18,7 @@ import org.tallyway.sandbox.crooked.Cheat;
 import org.tallyway.sandbox.drill.Drill;
 import org.tallyway.sandbox.drill.Finding;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
@@ -30,6 +34,12 @@ public final class DrillCommand extends Subcommand {
       completionCandidates = Names.class,
       description = "One of ${COMPLETION-CANDIDATES}.")
   private String name = "";
+
+  @Option(
+      names = "--port",
+      paramLabel = "BASE",
+      description = "Uses ports BASE to BASE+999. Default: any that are free")
+  private @Nullable Integer port;
 
   static final class Names implements Iterable<String> {
     @Override
@@ -53,7 +63,11 @@ public final class DrillCommand extends Subcommand {
     try (var trial = new Throwaway(Installation.launcher())) {
       err().println("Starting a cluster whose log cheats. The drill takes up to a minute.");
       err().flush();
-      trial.up(Drill.upOptions(cheat).toArray(String[]::new));
+      List<String> options = new ArrayList<>(Drill.upOptions(cheat));
+      if (port != null) {
+        options.addAll(List.of("--port", port.toString()));
+      }
+      trial.up(options.toArray(String[]::new));
       Finding finding = play(cheat, trial);
       report(finding, finding.story());
     }

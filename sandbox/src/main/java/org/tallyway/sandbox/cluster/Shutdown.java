@@ -50,7 +50,8 @@ public final class Shutdown {
     return 2 * nodes.stream().filter(LocalNode::running).count() > nodes.size();
   }
 
-  private static void stop(LocalCluster cluster, Set<Role> roles) throws InterruptedException {
+  /** Asks the nodes of these roles to stop, and waits until they have. */
+  public static void stop(LocalCluster cluster, Set<Role> roles) throws InterruptedException {
     List<LocalNode> nodes =
         cluster.nodes().stream().filter(local -> roles.contains(local.node().role())).toList();
     nodes.forEach(local -> local.process().ifPresent(ProcessHandle::destroy));

@@ -45,9 +45,7 @@ public final class CrookedLog implements LogNode.Parts {
 
   @Override
   public BoardApi board(BoardApi client) {
-    var twoFaced =
-        new TwoFacedBoard(
-            client, lane, operator, plot, window -> books().flatMap(own -> own.falseCount(window)));
+    var twoFaced = new TwoFacedBoard(client, lane, operator, plot, this::falseCounts);
     board = twoFaced;
     return twoFaced;
   }
@@ -72,10 +70,10 @@ public final class CrookedLog implements LogNode.Parts {
         lane,
         plot,
         forger,
-        page -> books().map(own -> FalseStatements.doctor(page, plot, own)).orElse(page));
+        page -> falseCounts().map(counts -> FalseStatements.doctor(page, counts)).orElse(page));
   }
 
-  private Optional<CookedBooks> books() {
-    return Optional.ofNullable(books);
+  private Optional<FalseCounts> falseCounts() {
+    return Optional.ofNullable(books).flatMap(CookedBooks::falseCounts);
   }
 }

@@ -16,27 +16,27 @@ import org.tallyway.runtime.json.Json;
 final class FalseStatements {
   private FalseStatements() {}
 
-  static Response doctor(Response honest, Plot plot, CookedBooks books) {
-    Optional<Plot.Deed> hiding = plot.deed(Cheat.HIDE_ENTRY);
-    if (honest.status() != 200 || hiding.isEmpty()) {
+  static Response doctor(Response honest, FalseCounts counts) {
+    if (honest.status() != 200 || counts.deed().cheat() != Cheat.HIDE_ENTRY) {
       return honest;
     }
     StatementPage page =
         Decoder.parse(Json.parse(honest.body()).bytes("page"), StatementPage::decode);
-    if (page.lane() != books.archive().lane()
-        || page.count().filter(count -> count.proof().tag().equals(hiding.get().tag())).isEmpty()) {
+    boolean victims =
+        page.count().filter(count -> count.proof().tag().equals(counts.deed().tag())).isPresent();
+    if (!victims || page.lane() != counts.archive().lane()) {
       return honest;
     }
-    return books
+    return counts
         .archive()
-        .prove(prover -> falsePage(prover, books))
+        .prove(prover -> falsePage(prover, counts))
         .map(lie -> ArchiveRoutes.describe(lie, Long.MAX_VALUE))
         .orElse(honest);
   }
 
-  private static Optional<StatementPage> falsePage(Prover prover, CookedBooks books) {
+  private static Optional<StatementPage> falsePage(Prover prover, FalseCounts counts) {
     long newest = prover.provableWindows() - 1;
-    Optional<CountProof> count = books.falseCount(newest);
+    Optional<CountProof> count = counts.proof(counts.deed().tag(), newest);
     if (count.isEmpty()) {
       return Optional.empty();
     }
@@ -45,10 +45,7 @@ final class FalseStatements {
         shown == 0 ? List.of() : prover.entries(count.get().tag(), 1, shown);
     return prover
         .leaves(newest, List.of(0))
-        .map(leaves -> new ProvenCount(leaves.window(), count.get()))
-        .map(
-            lie ->
-                new StatementPage(
-                    prover.certificate(), books.archive().lane(), Optional.of(lie), entries));
+        .map(leaves -> Optional.of(new ProvenCount(leaves.window(), count.get())))
+        .map(lie -> new StatementPage(prover.certificate(), counts.archive().lane(), lie, entries));
   }
 }

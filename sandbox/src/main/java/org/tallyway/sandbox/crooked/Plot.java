@@ -28,7 +28,7 @@ final class Plot {
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
   /** A cheat whose decision has got its slot in this node's lane. */
-  record Deed(Cheat cheat, long window, Hash tag, Hash commitment) {}
+  record Deed(Cheat cheat, long window, Hash tag) {}
 
   /** A cheat, and the hash of an id or a commitment that it is meant for. */
   private record Order(Cheat cheat, Hash target) implements Wire {
@@ -73,7 +73,7 @@ final class Plot {
   /** Begins the cheat that this entry is marked for, if any. */
   Optional<Cheat> entered(long window, Hash tag, Hash commitment) {
     Optional<Cheat> cheat = Optional.ofNullable(byCommitment.remove(commitment));
-    cheat.ifPresent(marked -> deeds.add(new Deed(marked, window, tag, commitment)));
+    cheat.ifPresent(marked -> deeds.add(new Deed(marked, window, tag)));
     return cheat;
   }
 

@@ -5,7 +5,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.LongFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.client.board.BoardApi;
 import org.tallyway.client.board.Certified;
@@ -18,8 +18,8 @@ import org.tallyway.client.board.WindowWrite;
 import org.tallyway.log.state.Operator;
 import org.tallyway.protocol.board.AccountOrder;
 import org.tallyway.protocol.board.Status;
-import org.tallyway.protocol.counts.CountProof;
 import org.tallyway.protocol.demand.Answer;
+import org.tallyway.protocol.demand.Demand;
 import org.tallyway.protocol.demand.Filing;
 import org.tallyway.protocol.demand.OpenDemand;
 import org.tallyway.protocol.evidence.Conviction;
@@ -34,7 +34,7 @@ final class TwoFacedBoard implements BoardApi {
   private final int lane;
   private final Operator operator;
   private final Plot plot;
-  private final LongFunction<Optional<CountProof>> falseCounts;
+  private final Supplier<Optional<FalseCounts>> falseCounts;
   private volatile @Nullable Status latest;
 
   TwoFacedBoard(
@@ -42,7 +42,7 @@ final class TwoFacedBoard implements BoardApi {
       int lane,
       Operator operator,
       Plot plot,
-      LongFunction<Optional<CountProof>> falseCounts) {
+      Supplier<Optional<FalseCounts>> falseCounts) {
     this.board = board;
     this.lane = lane;
     this.operator = operator;
@@ -89,10 +89,7 @@ final class TwoFacedBoard implements BoardApi {
         .thenApply(
             page -> {
               long window = page.status().lane(lane).sealedWindows() - 1;
-              falseCounts
-                  .apply(window)
-                  .ifPresent(
-                      count -> answerWith(new Answer.Count(lane, window, count), page.value()));
+              falseCounts.get().ifPresent(counts -> answerFrom(counts, window, page.value()));
               return page;
             });
   }
@@ -107,17 +104,22 @@ final class TwoFacedBoard implements BoardApi {
 
   private Optional<Signed<Seal>> falsified(Seal seal) {
     return falseCounts
-        .apply(seal.window())
-        .map(count -> new Seal(lane, seal.window(), seal.frontier(), CookedBooks.rootOf(count)))
+        .get()
+        .flatMap(counts -> counts.root(seal.window()))
+        .map(root -> new Seal(lane, seal.window(), seal.frontier(), root))
         .flatMap(
             lie -> operator.sign(lie, latest().orElseThrow().keys().keyFor(lane, lie.window())));
   }
 
-  private void answerWith(Answer lie, OpenDemands page) {
+  private void answerFrom(FalseCounts counts, long window, OpenDemands page) {
     List<DemandAnswer> answers = new ArrayList<>();
     for (OpenDemand open : page.demands()) {
-      if (lie.answers(open)) {
-        answers.add(new DemandAnswer(open.demand().id(), lie));
+      if (open.demand() instanceof Demand.NthEntry asked) {
+        counts
+            .proof(asked.tag(), window)
+            .map(count -> new Answer.Count(lane, window, count))
+            .filter(lie -> lie.answers(open))
+            .ifPresent(lie -> answers.add(new DemandAnswer(asked.id(), lie)));
       }
     }
     if (!answers.isEmpty()) {

@@ -13,7 +13,6 @@ import org.tallyway.protocol.decision.Kind;
 import org.tallyway.protocol.evidence.Conviction;
 import org.tallyway.protocol.merkle.Proven;
 import org.tallyway.runtime.Loop;
-import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.http.HttpClient;
 import org.tallyway.runtime.json.Codes;
 import org.tallyway.sandbox.cluster.Shell;
@@ -54,7 +53,7 @@ public final class Drill {
     String honest = stage.decide(decision("drill-honest", Kind.PAY)).getFirst();
     shell.run("pay", stage.save(honest)).expect(0);
     if (script.needsNoWatch()) {
-      stage.stop(Role.WATCH);
+      stage.stopWatches();
     }
     stage.arm(cheat, CHEATED_ID);
     List<String> receipts = stage.decide(decision(CHEATED_ID, script.kind()));

@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.tallyway.client.log.DecisionJson;
 import org.tallyway.client.log.DecisionResultJson;
 import org.tallyway.log.node.LogRoutes;
@@ -24,7 +25,7 @@ import org.tallyway.runtime.json.Json;
 import org.tallyway.runtime.json.JsonValue;
 import org.tallyway.sandbox.cluster.ClusterException;
 import org.tallyway.sandbox.cluster.LocalCluster;
-import org.tallyway.sandbox.cluster.LocalNode;
+import org.tallyway.sandbox.cluster.Shutdown;
 import org.tallyway.sandbox.cluster.Throwaway;
 import org.tallyway.sandbox.crooked.Cheat;
 import org.tallyway.sandbox.crooked.CrookedLog;
@@ -115,10 +116,8 @@ final class Stage {
     return Json.parse(page).list("transfers", transfer -> transfer.text("reference"));
   }
 
-  void stop(Role role) throws IOException, InterruptedException {
-    List<LocalNode> nodes = cluster.nodes(role);
-    nodes.forEach(node -> node.process().ifPresent(ProcessHandle::destroy));
-    await("nodes to stop", () -> nodes.stream().noneMatch(LocalNode::running));
+  void stopWatches() throws InterruptedException {
+    Shutdown.stop(cluster, Set.of(Role.WATCH));
   }
 
   private JsonValue ask(Decision decision) {

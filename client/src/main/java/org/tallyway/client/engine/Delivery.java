@@ -78,6 +78,11 @@ final class Delivery<T, R> {
         });
   }
 
+  /** Not part of {@link Attempt}, so that the timer does not keep the settled items in memory. */
+  private void sendAfter(Duration pause, List<Item> items, int round) {
+    loop.schedule(pause, () -> send(items, round));
+  }
+
   /** One request. */
   private final class Attempt {
     private final Route route;
@@ -188,9 +193,7 @@ final class Delivery<T, R> {
       }
       long backoffMillis = Math.min(MAX_BACKOFF_MILLIS, 5L * round * round);
       long pauseNanos = Duration.ofMillis(Math.max(pauseMillis, backoffMillis)).toNanos();
-      loop.schedule(
-          Duration.ofNanos(Math.min(pauseNanos, leftNanos)),
-          () -> Delivery.this.send(unsettled, round + 1));
+      sendAfter(Duration.ofNanos(Math.min(pauseNanos, leftNanos)), unsettled, round + 1);
     }
   }
 }

@@ -15,6 +15,9 @@ import org.tallyway.runtime.http.HttpClient;
  * it ends. Use it on that loop only. It checks no receipt: {@link TallywayClient} adds that.
  */
 public final class Sender {
+  /** One request a connection: at 6,000 a second, this many outlast a stall of 170 ms. */
+  private static final int CONNECTIONS_PER_NODE = 1024;
+
   private final Loop loop;
   private final DecisionsApi decisions;
   private final PaymentsApi payments;
@@ -42,7 +45,7 @@ public final class Sender {
 
   /** A sender over real sockets. */
   public static Sender open(Loop loop, Endpoints endpoints) {
-    HttpClient.Settings settings = endpoints.httpSettings();
+    HttpClient.Settings settings = endpoints.httpSettings().withConnections(CONNECTIONS_PER_NODE);
     return new Sender(
         loop,
         endpoints,

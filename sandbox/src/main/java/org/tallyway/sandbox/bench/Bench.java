@@ -4,6 +4,8 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.OptionalDouble;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
@@ -11,6 +13,7 @@ import java.util.concurrent.Executors;
 import java.util.stream.IntStream;
 import org.tallyway.client.engine.Endpoints;
 import org.tallyway.client.engine.KnownStatus;
+import org.tallyway.client.engine.ReceiptCheck;
 import org.tallyway.client.engine.Sender;
 import org.tallyway.runtime.EventLoops;
 import org.tallyway.runtime.Loop;
@@ -21,13 +24,20 @@ import org.tallyway.runtime.http.Problem;
 /** One run against a running cluster: the load, then the check of the banks' records. */
 public final class Bench {
   private static final int CORES = Runtime.getRuntime().availableProcessors();
-  private static final int MAX_DRIVERS = Math.clamp(CORES / 4, 1, 8);
+  private static final int MAX_DRIVERS = Math.clamp(CORES / 3, 1, 8);
   private static final int CHECKERS = Math.clamp(CORES / 3, 1, 8);
 
-  /** What one driver can send with time to spare. */
-  private static final double REQUESTS_PER_DRIVER = 10_000;
+  /** What one driver can send in a quarter of its time, so that it adds no queue of its own. */
+  private static final double REQUESTS_PER_DRIVER = 3000;
 
-  private static final double PAYMENTS_PER_DRIVER = 60_000;
+  private static final double PAYMENTS_PER_DRIVER = 40_000;
+  private static final Duration LIMBERING_ROUND = Duration.ofMillis(500);
+  private static final long MAX_LIMBERING_ROUNDS = 10;
+
+  /** Several times the calls after which the optimising compiler takes a method. */
+  private static final long LIMBERING_REQUESTS = 30_000;
+
+  private static final double LIMBERING_RATE = 5000;
   private static final Duration LEAD_TIME = Duration.ofMillis(20);
 
   private final Plan plan;
@@ -66,13 +76,18 @@ public final class Bench {
             .map(url -> new BankRecords(http, url, bankService.token()))
             .toList();
     List<Long> firstTransfers = banks.stream().map(BankRecords::end).toList();
+    List<Sender> senders =
+        IntStream.range(0, driverCount())
+            .mapToObj(i -> Sender.open(loops.newLoop("bench-" + i), endpoints))
+            .toList();
     status.firstRead().join();
+    limberUp();
 
     Audit audit;
     Timings timings;
     try (ExecutorService checkers = checkers()) {
       audit = new Audit(trust.genesis(), workload, status::check, checkers);
-      timings = drive(audit);
+      timings = drive(plan, senders, audit);
     }
     for (int i = 0; i < banks.size(); i++) {
       readBank(banks.get(i), firstTransfers.get(i), audit);
@@ -80,19 +95,50 @@ public final class Bench {
     return BenchReport.of(plan, timings, audit.conclude());
   }
 
-  private Timings drive(Audit audit) {
-    int count = driverCount();
-    var drivers = new ArrayList<Driver>();
-    for (int i = 0; i < count; i++) {
-      Sender sender = Sender.open(loops.newLoop("bench-" + i), endpoints);
-      drivers.add(new Driver(plan, new Driver.Share(i, count), sender, workload, audit));
+  /** Runs the generator's own code until it is compiled, without touching the cluster. */
+  private void limberUp() {
+    try (var own = new EventLoops()) {
+      Endpoints treadmill = Treadmill.start(List.of(own.newLoop("bench-treadmill")));
+      List<Sender> sender = List.of(Sender.open(own.newLoop("bench-limber"), treadmill));
+      var unread =
+          new Audit(
+              trust.genesis(),
+              workload,
+              () -> new ReceiptCheck(Optional.empty(), Optional.empty()),
+              Runnable::run);
+      Plan flatOut = limbering(OptionalDouble.empty());
+      long rounds = Math.min(MAX_LIMBERING_ROUNDS, plan.length().toSeconds());
+      for (long requests = 0; requests < LIMBERING_REQUESTS && rounds > 0; rounds--) {
+        requests += drive(flatOut, sender, unread).accepted() / flatOut.batch();
+      }
+      if (plan.perSecond().isPresent()) {
+        // Code compiled for one way of pacing is thrown away when it first meets the other.
+        drive(limbering(OptionalDouble.of(LIMBERING_RATE)), sender, unread);
+      }
     }
+  }
+
+  private Plan limbering(OptionalDouble perSecond) {
+    Duration length = LIMBERING_ROUND;
+    return new Plan(
+        perSecond,
+        length.dividedBy(10),
+        length,
+        Math.min(plan.batch(), 100),
+        8,
+        plan.seed(),
+        length);
+  }
+
+  private Timings drive(Plan load, List<Sender> senders, Audit audit) {
     long start = System.nanoTime() + LEAD_TIME.toNanos();
+    var runs = new ArrayList<CompletableFuture<Timings>>();
+    for (Sender sender : senders) {
+      var share = new Driver.Share(runs.size(), senders.size());
+      runs.add(new Driver(load, share, sender, workload, audit).start(start));
+    }
     var all = new Timings();
-    drivers.stream()
-        .map(driver -> driver.start(start))
-        .toList()
-        .forEach(run -> all.add(run.join()));
+    runs.forEach(run -> all.add(run.join()));
     return all;
   }
 

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.tallyway.client.engine.Outcome;
 import org.tallyway.client.engine.Progress;
 import org.tallyway.client.gateway.PaymentResult;
@@ -18,7 +19,10 @@ import org.tallyway.runtime.json.Codes;
  */
 final class Trip implements Progress<DecisionResult> {
   private final Driver driver;
-  private final List<Payment> payments;
+
+  /** An entry is cleared as it ends, so that one waiting hold keeps no neighbour in memory. */
+  private final List<@Nullable Payment> payments;
+
   private final long dueNanos;
   private List<Payment> receipted = new ArrayList<>();
 
@@ -27,20 +31,20 @@ final class Trip implements Progress<DecisionResult> {
 
   Trip(Driver driver, List<Payment> payments, long dueNanos) {
     this.driver = driver;
-    this.payments = payments;
+    this.payments = new ArrayList<>(payments);
     this.dueNanos = dueNanos;
     busy = payments.size();
   }
 
   void start() {
     var decisions = new ArrayList<Decision>(payments.size());
-    payments.forEach(payment -> decisions.add(payment.decision));
+    payments.forEach(payment -> decisions.add(requireNonNull(payment).decision));
     driver.sender().decide(decisions, driver.patience(), this);
   }
 
   @Override
   public void ended(int index, Outcome<DecisionResult> outcome) {
-    Payment payment = payments.get(index);
+    Payment payment = requireNonNull(payments.set(index, null));
     if (outcome instanceof Outcome.Answered<DecisionResult>(DecisionResult.Issued issued)) {
       payment.issued = issued;
       receipted.add(payment);
@@ -58,7 +62,7 @@ final class Trip implements Progress<DecisionResult> {
   @Override
   public void delayed(int index, String reason, boolean mayHaveHappened) {
     if (!mayHaveHappened) {
-      refuse(payments.get(index), reason);
+      refuse(requireNonNull(payments.get(index)), reason);
     }
   }
 
@@ -92,17 +96,17 @@ final class Trip implements Progress<DecisionResult> {
   private final class Paying implements Progress<PaymentResult> {
     private static final String AWAITING_AUDIT = Codes.of(PaymentResult.Delay.AWAITING_AUDIT);
 
-    private final List<Payment> sent;
+    private final List<@Nullable Payment> sent;
     private final boolean[] parked;
 
     Paying(List<Payment> sent) {
-      this.sent = sent;
+      this.sent = new ArrayList<>(sent);
       parked = new boolean[sent.size()];
     }
 
     @Override
     public void ended(int index, Outcome<PaymentResult> outcome) {
-      Payment payment = sent.get(index);
+      Payment payment = requireNonNull(sent.set(index, null));
       if (outcome instanceof Outcome.Answered<PaymentResult>(PaymentResult result)) {
         note(payment, result);
       }
@@ -131,7 +135,7 @@ final class Trip implements Progress<DecisionResult> {
 
     @Override
     public void delayed(int index, String reason, boolean mayHaveHappened) {
-      Payment payment = sent.get(index);
+      Payment payment = requireNonNull(sent.get(index));
       if (mayHaveHappened) {
         payment.doubted = true;
       } else if (reason.equals(AWAITING_AUDIT) && payment.decision.kind() != Kind.PAY) {

@@ -3,10 +3,6 @@ package org.tallyway.archive;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.SortedSet;
-import java.util.TreeMap;
-import java.util.TreeSet;
-import java.util.stream.Gatherers;
 import org.tallyway.protocol.archive.RawEntry;
 import org.tallyway.protocol.decision.Body;
 import org.tallyway.protocol.demand.Answer;
@@ -18,9 +14,6 @@ import org.tallyway.protocol.window.Windows;
 
 /** Builds the answers to one lane's demands. It reads the disk, so keep it off a loop. */
 public final class Answerer {
-  /** Keeps an answer for scattered slots well inside one board write. */
-  private static final int MAX_LEAVES = 32;
-
   private final Archive archive;
 
   public Answerer(Archive archive) {
@@ -32,52 +25,23 @@ public final class Answerer {
     return archive.prove(prover -> answer(prover, open));
   }
 
-  /**
-   * Answers for as many of the demands as can be answered now. Inclusion demands in one window
-   * share an answer, and so their path: ask {@link Answer#answers} which demands one covers.
-   */
-  public List<Answer> answerAll(List<OpenDemand> demands) {
-    return archive.prove(prover -> Optional.of(answerAll(prover, demands))).orElse(List.of());
-  }
-
-  private List<Answer> answerAll(Prover prover, List<OpenDemand> demands) {
-    var answers = new ArrayList<Answer>();
-    var indexesByWindow = new TreeMap<Long, SortedSet<Integer>>();
-    for (OpenDemand open : demands) {
-      if (open.demand() instanceof Demand.Inclusion(PublicPart part)
-          && part.lane() == archive.lane()) {
-        indexesByWindow
-            .computeIfAbsent(Windows.windowOf(part.slot()), _ -> new TreeSet<>())
-            .add(Windows.indexOf(part.slot()));
-      } else {
-        answer(prover, open).ifPresent(answers::add);
-      }
-    }
-    indexesByWindow.forEach(
-        (window, indexes) ->
-            indexes.stream()
-                .gather(Gatherers.windowFixed(MAX_LEAVES))
-                .forEach(some -> leaves(prover, window, some).ifPresent(answers::add)));
-    return answers;
-  }
-
   private Optional<Answer> answer(Prover prover, OpenDemand open) {
     if (open.demand().lane() != archive.lane()) {
       return Optional.empty();
     }
     Optional<Answer> answer =
         switch (open.demand()) {
-          case Demand.Inclusion(PublicPart part) ->
-              leaves(prover, Windows.windowOf(part.slot()), List.of(Windows.indexOf(part.slot())));
+          case Demand.Inclusion(PublicPart part) -> leaf(prover, part.slot());
           case Demand.NthEntry asked -> entry(prover, asked).or(() -> count(prover, asked));
           case Demand.Range asked -> range(prover, asked);
         };
     return answer.filter(built -> built.answers(open));
   }
 
-  private Optional<Answer> leaves(Prover prover, long window, List<Integer> indexes) {
+  private Optional<Answer> leaf(Prover prover, long slot) {
+    long window = Windows.windowOf(slot);
     return prover
-        .leaves(window, indexes)
+        .leaves(window, List.of(Windows.indexOf(slot)))
         .map(leaves -> new Answer.Leaves(archive.lane(), window, leaves.proof()));
   }
 

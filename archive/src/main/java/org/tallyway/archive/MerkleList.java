@@ -30,13 +30,18 @@ import org.tallyway.runtime.store.Directory;
  *
  * <p>One thread at a time may append; any may read. Reads throw {@link DamagedException}.
  */
-public final class MerkleList<T extends Wire> implements Stored {
+final class MerkleList<T extends Wire> implements Stored {
   private final Function<Decoder, T> read;
   private final Table ends;
   private final SegmentedFile records;
   private final HashList tree;
 
-  private MerkleList(
+  /**
+   * Opens the list of that name, and drops every record beyond {@code size}.
+   *
+   * @throws DamagedException if the files hold fewer records
+   */
+  MerkleList(
       Directory directory, String name, long segmentBytes, long size, Function<Decoder, T> read) {
     this.read = read;
     ends = new Table(directory, name + "-ends", segmentBytes, Long.BYTES, size);
@@ -44,30 +49,8 @@ public final class MerkleList<T extends Wire> implements Stored {
     tree = new HashList(directory, name + "-tier", segmentBytes, size);
   }
 
-  /**
-   * Opens the list of that name, and drops every record beyond {@code size}. Many lists may share a
-   * directory.
-   *
-   * @throws DamagedException if the files hold fewer records
-   */
-  public static <T extends Wire> MerkleList<T> open(
-      Directory directory, String name, long size, Function<Decoder, T> read) {
-    return new MerkleList<>(directory, name, SegmentedFile.LARGE_SEGMENT_BYTES, size, read);
-  }
-
-  /** As {@link #open}, in files of the given size, for a list that will be pruned. */
-  public static <T extends Wire> MerkleList<T> openPrunable(
-      Directory directory, String name, long segmentBytes, long size, Function<Decoder, T> read) {
-    return new MerkleList<>(directory, name, segmentBytes, size, read);
-  }
-
-  public long size() {
+  long size() {
     return tree.size();
-  }
-
-  /** The current size and root, with no read. */
-  public TreeHead head() {
-    return headWith(List.of());
   }
 
   /** The head as it would be with more records. */
@@ -77,13 +60,7 @@ public final class MerkleList<T extends Wire> implements Stored {
     return new TreeHead(frontier.size(), frontier.root());
   }
 
-  /** Appends a record, and returns its index. */
-  public long append(T item) {
-    appendAll(List.of(item));
-    return size() - 1;
-  }
-
-  public void appendAll(List<T> items) {
+  void appendAll(List<T> items) {
     List<byte[]> encoded = items.stream().map(Wire::toBytes).toList();
     var rows = new ArrayList<byte[]>();
     long end = records.append(encoded);
@@ -95,39 +72,23 @@ public final class MerkleList<T extends Wire> implements Stored {
     tree.append(encoded.stream().map(Merkle::leaf).toList());
   }
 
-  public T get(long index) {
+  T get(long index) {
     return get(index, index + 1).getFirst();
   }
 
   /** The records from {@code from} up to but not {@code to}. */
-  public List<T> get(long from, long to) {
+  List<T> get(long from, long to) {
     Objects.checkFromToIndex(from, to, size());
     return records.readAll(startOf(from), startOf(to)).stream()
         .map(bytes -> Decoder.parse(bytes, read))
         .toList();
   }
 
-  /** A record with its path to the root of the first {@code size} records. */
-  public Proven<T> prove(long index, long size) {
-    return prover(size).apply(index);
-  }
-
-  /** Like {@link #prove} for many records, which share their reads. For one thread. */
-  public LongFunction<Proven<T>> prover(long size) {
+  /** Proves records under the root of the first {@code size}, sharing reads. For one thread. */
+  LongFunction<Proven<T>> prover(long size) {
     Objects.checkFromToIndex(0, size, size());
     Subtrees view = tree.view(size);
     return index -> new Proven<>(get(index), index, Merkle.inclusionPath(index, size, view));
-  }
-
-  /**
-   * Frees the space of the records before {@code index}, as far as whole files allow. Later ones
-   * stay provable. Call it only once no state that needs the earlier ones can be opened again.
-   */
-  public void pruneBefore(long index) {
-    Objects.checkFromToIndex(0, index, size());
-    records.dropBefore(startOf(index));
-    ends.dropBefore(index - 1);
-    tree.dropBefore(index);
   }
 
   @Override

@@ -63,7 +63,13 @@ final class Mirror implements Stored {
   Mirror(int lane, Directory directory, Mark mark) {
     this.lane = lane;
     this.mark = mark;
-    records = MerkleList.open(directory, "records", mark.windows(), WindowRecord::decode);
+    records =
+        new MerkleList<>(
+            directory,
+            "records",
+            SegmentedFile.LARGE_SEGMENT_BYTES,
+            mark.windows(),
+            WindowRecord::decode);
     roots =
         new HashList(directory, "roots-tier", SegmentedFile.LARGE_SEGMENT_BYTES, mark.windows());
   }

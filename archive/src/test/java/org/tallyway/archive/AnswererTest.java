@@ -3,7 +3,6 @@ package org.tallyway.archive;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tallyway.archive.TestLane.tag;
 
-import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.tallyway.protocol.demand.Answer;
@@ -51,16 +50,6 @@ class AnswererTest {
     assertThat(answerer.answer(open(inclusion(lane.entries.getLast()), 2))).isEmpty();
     assertThat(answerer.answer(open(new Demand.NthEntry(0, tag(77), 1, 3), 3))).isEmpty();
     assertThat(answerer.answer(open(new Demand.NthEntry(1, tag(0), 1, 2), 2))).isEmpty();
-  }
-
-  @Test
-  void demandsInOneWindowShareAnswers() {
-    List<OpenDemand> demands =
-        lane.entries.stream().map(entry -> open(inclusion(entry), 2)).toList();
-    List<Answer> answers = answerer.answerAll(demands);
-    assertThat(answers).hasSize(8);
-    answers.forEach(answer -> answer.check(lane.board.record(answer.window())));
-    assertThat(demands).allMatch(open -> answers.stream().anyMatch(answer -> answer.answers(open)));
   }
 
   private Answer accepted(Demand demand) {

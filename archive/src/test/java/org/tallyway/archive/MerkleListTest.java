@@ -26,12 +26,12 @@ class MerkleListTest {
   @Test
   void everyRecordProvesAtEverySize() {
     MerkleList<TreeHead> list = open(directory, 0);
-    assertThat(list.head()).isEqualTo(TreeHead.EMPTY);
+    assertThat(list.headWith(List.of())).isEqualTo(TreeHead.EMPTY);
     var heads = new ArrayList<TreeHead>();
     while (list.size() < 1100) {
       add(list, 1 + (int) (list.size() % 37));
-      assertThat(list.head()).isEqualTo(model.head());
-      heads.add(list.head());
+      assertThat(list.headWith(List.of())).isEqualTo(model.head());
+      heads.add(model.head());
     }
     for (TreeHead head : heads) {
       LongFunction<Proven<TreeHead>> prover = list.prover(head.size());
@@ -51,27 +51,12 @@ class MerkleListTest {
     assertThatThrownBy(() -> open(directory.afterCrash(), 71)).isInstanceOf(DamagedException.class);
     MerkleList<TreeHead> reopened = open(directory.afterCrash(new SplittableRandom(1)), 70);
     add(reopened, 50);
-    assertThat(reopened.head()).isEqualTo(model.head());
+    assertThat(reopened.headWith(List.of())).isEqualTo(model.head());
     assertThat(reopened.get(0, 120)).isEqualTo(items(0, 120));
   }
 
-  @Test
-  void aPrunedListStaysSmallAndProvesWhatIsLeft() {
-    MerkleList<TreeHead> list = open(directory, 0);
-    for (int round = 0; round < 150; round++) {
-      add(list, 23);
-      long first = list.size() - round % 20;
-      list.pruneBefore(first);
-      list = open(directory, list.size());
-      for (long index = first; index < list.size(); index++) {
-        assertThat(list.prove(index, list.size()).under(model.head())).isEqualTo(item(index));
-      }
-    }
-    assertThat(directory.names()).hasSizeLessThan(15);
-  }
-
   private static MerkleList<TreeHead> open(Directory directory, long size) {
-    return MerkleList.openPrunable(directory, "list", 500, size, TreeHead::decode);
+    return new MerkleList<>(directory, "list", 500, size, TreeHead::decode);
   }
 
   private void add(MerkleList<TreeHead> list, int count) {

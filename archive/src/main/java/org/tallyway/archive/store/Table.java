@@ -31,11 +31,6 @@ public final class Table implements Stored {
     return file.readAll(from * rowSpan, to * rowSpan);
   }
 
-  /** Frees the space of rows before an index, as far as whole files allow. */
-  public void dropBefore(long index) {
-    file.dropBefore(index * rowSpan);
-  }
-
   @Override
   public List<SegmentedFile> files() {
     return List.of(file);

@@ -60,13 +60,6 @@ public final class HashList implements Stored {
     return new TiledTree((tier, tile) -> load(tier, tile, size));
   }
 
-  /** Frees the hashes that no path from a leaf at {@code index} or later needs. */
-  public void dropBefore(long index) {
-    for (int tier = 0; tier < TIERS; tier++) {
-      tiers.get(tier).dropBefore(inTier(index, tier + 1) * Tile.WIDTH);
-    }
-  }
-
   @Override
   public List<SegmentedFile> files() {
     return Stored.filesOf(tiers);

@@ -17,5 +17,10 @@
       <groupId>org.tallyway</groupId>
       <artifactId>tallyway-archive</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.tallyway</groupId>
+      <artifactId>tallyway-testkit</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

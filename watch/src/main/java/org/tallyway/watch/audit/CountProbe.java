@@ -14,6 +14,8 @@ import org.tallyway.protocol.demand.Answer;
 import org.tallyway.protocol.demand.Demand;
 import org.tallyway.protocol.evidence.Evidence;
 import org.tallyway.protocol.evidence.Witness;
+import org.tallyway.protocol.receipt.Leaf;
+import org.tallyway.protocol.window.WindowRecord;
 import org.tallyway.protocol.wire.Decoder;
 
 /**
@@ -41,6 +43,7 @@ final class CountProbe {
   private @Nullable Hash tag;
   private @Nullable Runnable afterNextWindow;
   private long newestWindow;
+  private long firstWrongWindow;
   private boolean newestIsWrong;
   private boolean searching;
   private boolean convicted;
@@ -54,6 +57,7 @@ final class CountProbe {
   /** Takes each window's verdict, in order. */
   void checked(long window, boolean countsAgree) {
     newestWindow = window;
+    firstWrongWindow = newestIsWrong ? firstWrongWindow : window;
     newestIsWrong = !countsAgree;
     convicted &= newestIsWrong;
     keepOwnProof();
@@ -73,8 +77,21 @@ final class CountProbe {
   private void searchIfWrong() {
     if (newestIsWrong && !searching && !convicted && world.prosecutor().canDemand()) {
       searching = true;
-      askCount(Hash.random(world.random()), CountsTree.DEPTH);
+      askCount(likelyVictim(), CountsTree.DEPTH);
     }
+  }
+
+  /** Any tag would do, but one from the window in which the root went wrong may end it at once. */
+  private Hash likelyVictim() {
+    WindowRecord wrong = archive.record(firstWrongWindow).orElseThrow();
+    Hash anyTag = Hash.random(world.random());
+    if (wrong.used() == 0) {
+      return anyTag;
+    }
+    long slot = wrong.firstSlot() + world.random().nextInt(wrong.used());
+    return Leaf.wellFormed(archive.entries(slot, 1).getFirst().leaf(), slot)
+        .map(Leaf::tag)
+        .orElse(anyTag);
   }
 
   private void keepOwnProof() {

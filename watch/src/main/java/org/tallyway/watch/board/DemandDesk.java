@@ -29,7 +29,7 @@ import org.tallyway.runtime.Loop;
  * hold up the audit's own demands. It runs on one loop.
  */
 public final class DemandDesk {
-  static final int MAX_WAITING_PER_CALLER = 16;
+  private static final int MAX_WAITING_PER_CALLER = 16;
   private static final int MAX_CALLERS = 4096;
   private static final int MAX_AT_BOARD = 16;
 

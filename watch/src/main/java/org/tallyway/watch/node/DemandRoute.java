@@ -1,12 +1,11 @@
 package org.tallyway.watch.node;
 
 import java.util.Arrays;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
-import org.tallyway.client.board.Certified;
 import org.tallyway.client.board.Progress;
+import org.tallyway.client.board.json.CertifiedJson;
 import org.tallyway.client.board.json.DemandJson;
 import org.tallyway.client.demand.DemandOutcome;
 import org.tallyway.client.demand.WatchedDemands;
@@ -18,7 +17,6 @@ import org.tallyway.runtime.http.ListRequest;
 import org.tallyway.runtime.http.Problem;
 import org.tallyway.runtime.http.Response;
 import org.tallyway.runtime.http.Routes;
-import org.tallyway.runtime.json.Json;
 import org.tallyway.runtime.json.JsonValue;
 import org.tallyway.watch.board.DemandDesk;
 
@@ -78,17 +76,7 @@ final class DemandRoute {
                     exchange.respond(
                         results == null
                             ? Problem.unavailable("This watch cannot reach the board.").response()
-                            : response(request, results)),
+                            : Response.json(200, CertifiedJson.results(FORM, request, results))),
                 exchange.loop());
-  }
-
-  private static Response response(
-      ListRequest<Demand, Progress> request, Certified<List<Progress>> results) {
-    return Response.json(
-        out -> {
-          Json.writeList(
-              out, ListRequest.RESULTS, request.withRefusals(results.value()), FORM.writer());
-          out.writeBinaryField("certificate", results.certificate().toBytes());
-        });
   }
 }

@@ -1,0 +1,179 @@
+package org.tallyway.watch;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.tallyway.protocol.archive.RawEntry;
+import org.tallyway.protocol.counts.CountsTree;
+import org.tallyway.protocol.crypto.Hash;
+import org.tallyway.protocol.demand.Demand;
+import org.tallyway.protocol.evidence.Offence;
+import org.tallyway.protocol.receipt.Entry;
+import org.tallyway.protocol.receipt.Leaf;
+import org.tallyway.protocol.window.Vouch;
+import org.tallyway.protocol.window.Windows;
+
+/** Each cheat is played in window 3, among honest decisions. */
+class CheatTest {
+  private static final int VICTIM = 7;
+  private static final RawEntry VOID = new RawEntry(Windows.VOID_LEAF, Optional.empty());
+
+  private static Rig rig(long seed) {
+    var rig = new Rig(seed);
+    rig.log.decide(VICTIM);
+    rig.runHonestly(3);
+    return rig;
+  }
+
+  private static void assertConvictedOf(Offence offence, Rig rig) {
+    assertEquals(List.of(offence), rig.board.offences());
+    assertEquals(List.of(), rig.board.groundless);
+  }
+
+  private static void assertOnlyWindowThreeIsExcluded(Rig rig) {
+    assertEquals(
+        List.of(new Vouch.Span(3, 3)), rig.report().vouch().orElseThrow().message().excluded());
+    assertTrue(rig.vouchesFor(4));
+  }
+
+  @Test
+  void aVoidAmongTheUsedSlotsIsAMalformedLeaf() {
+    Rig rig = rig(1);
+    rig.log.put(VOID);
+    rig.runHonestly(2);
+
+    assertConvictedOf(Offence.MALFORMED_LEAF, rig);
+    assertOnlyWindowThreeIsExcluded(rig);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 110, 130, 150, 170, 250})
+  void aReusedOrdinalConvictsWheneverTheWatchCrashes(int crashAfterMs) {
+    Rig rig = rig(crashAfterMs);
+    rig.log.put(RawEntry.of(rig.log.entry(VICTIM, -1)));
+    rig.log.seal();
+    rig.clock.runFor(Duration.ofMillis(crashAfterMs));
+    rig.crashWatch();
+    rig.runHonestly(2);
+
+    assertConvictedOf(Offence.ORDINAL_MISUSE, rig);
+    assertOnlyWindowThreeIsExcluded(rig);
+  }
+
+  @Test
+  void aSkippedOrdinalLeavesADemandThatNobodyCanAnswer() {
+    Rig rig = rig(1);
+    rig.log.put(RawEntry.of(rig.log.entry(VICTIM, 1)));
+    rig.runHonestly(25);
+
+    assertConvictedOf(Offence.MISSED_DEMAND, rig);
+    assertOnlyWindowThreeIsExcluded(rig);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4})
+  void anUndercountIsPinnedDownInAtMostTwentyOneDemands(long seed) {
+    Rig rig = rig(seed);
+    rig.log.put(RawEntry.of(rig.log.entry(Rig.ACCOUNTS, 0)), VOID);
+    rig.runHonestly(20);
+
+    assertConvictedOf(Offence.COUNT_TOO_LOW, rig);
+    assertTrue(rig.board.demanded.size() <= CountsTree.DEPTH + 1);
+  }
+
+  @Test
+  void anUndercountBehindSilenceIsAMissedDemand() {
+    Rig rig = rig(1);
+    rig.log.answering = false;
+    rig.log.put(RawEntry.of(rig.log.entry(Rig.ACCOUNTS, 0)), VOID);
+    rig.runHonestly(25);
+
+    assertConvictedOf(Offence.MISSED_DEMAND, rig);
+  }
+
+  @Test
+  void anOvercountIsAMissedDemandForTheEntryThatIsNotThere() {
+    Rig rig = rig(1);
+    Entry entry = rig.log.entry(Rig.ACCOUNTS, 0);
+    Leaf leaf = entry.leaf();
+    rig.log.put(
+        RawEntry.of(entry),
+        RawEntry.of(
+            new Entry(new Leaf(leaf.slot(), leaf.tag(), 5, leaf.commitment()), entry.body())));
+    rig.runHonestly(40);
+
+    assertConvictedOf(Offence.MISSED_DEMAND, rig);
+    var unanswered = assertInstanceOf(Demand.NthEntry.class, rig.board.demanded.getLast());
+    assertEquals(List.of(leaf.tag(), 5L), List.of(unanswered.tag(), unanswered.ordinal()));
+  }
+
+  @Test
+  void aWrongRootStopsTheVouchingUntilAPersonClearsIt() {
+    Rig rig = rig(1);
+    rig.log.put(RawEntry.of(rig.log.entry(Rig.ACCOUNTS, 0)), VOID);
+    rig.runHonestly(1);
+    // The account's next entry puts its count right again.
+    rig.log.decide(Rig.ACCOUNTS);
+    rig.runHonestly(2);
+    rig.crashWatch();
+    rig.runHonestly(1);
+    assertEquals(OptionalLong.of(3), rig.report().stoppedAt());
+    assertEquals(3, rig.report().auditedWindows());
+
+    rig.clock.await(rig.watch.clear());
+    rig.crashWatch();
+    rig.runHonestly(1);
+    assertEquals(8, rig.report().auditedWindows());
+    assertOnlyWindowThreeIsExcluded(rig);
+  }
+
+  @Test
+  void aWithheldEntryIsAMissedDemandAndItsWindowIsNotVouchedForUntilItIsPublished() {
+    Rig rig = rig(1);
+    rig.log.answering = false;
+    rig.decide(50);
+    long slot = rig.log.decide(VICTIM).leaf().slot();
+    rig.servers.forEach(server -> server.withheldSlot = slot);
+    rig.runHonestly(30);
+    assertConvictedOf(Offence.MISSED_DEMAND, rig);
+    assertEquals(3, rig.report().auditedWindows());
+
+    rig.servers.getLast().withheldSlot = -1;
+    rig.run(3);
+    assertEquals(33, rig.report().auditedWindows());
+  }
+
+  @Test
+  void spentReceiptsThatTheSealAltersOrLeavesOutEachConvict() {
+    Rig rig = rig(1);
+    Leaf sealed = rig.log.decide(VICTIM).leaf();
+    for (long slot : List.of(sealed.slot(), sealed.slot() + 5000)) {
+      rig.ledger.unchecked.put(slot, rig.log.receipt(new Leaf(slot, sealed.tag(), 9, Hash.ZERO)));
+    }
+    rig.runHonestly(6);
+
+    assertConvictedOf(Offence.RECEIPT_CONTRADICTS_SEAL, rig);
+    assertEquals(2, rig.board.convictions.size());
+    assertEquals(Map.of(), rig.ledger.unchecked);
+  }
+
+  @Test
+  void anUnsealedWindowConvictsAfterItsDeadlineAndNotBefore() {
+    Rig rig = rig(1);
+    rig.board.reserve(0);
+    rig.run(9);
+    assertEquals(List.of(), rig.board.convictions);
+
+    rig.run(2);
+    assertConvictedOf(Offence.MISSED_SEAL, rig);
+  }
+}

@@ -1,0 +1,373 @@
+package org.tallyway.watch;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.tallyway.client.board.BoardApi;
+import org.tallyway.client.board.Certified;
+import org.tallyway.client.board.DemandAnswer;
+import org.tallyway.client.board.Funds;
+import org.tallyway.client.board.OpenDemands;
+import org.tallyway.client.board.Progress;
+import org.tallyway.client.board.Report;
+import org.tallyway.client.board.WindowWrite;
+import org.tallyway.protocol.board.AccountOrder;
+import org.tallyway.protocol.board.Certificate;
+import org.tallyway.protocol.board.KeySchedule;
+import org.tallyway.protocol.board.LaneStatus;
+import org.tallyway.protocol.board.PartySignature;
+import org.tallyway.protocol.board.Standing;
+import org.tallyway.protocol.board.Status;
+import org.tallyway.protocol.counts.CountsTree;
+import org.tallyway.protocol.crypto.Hash;
+import org.tallyway.protocol.crypto.SigningKey;
+import org.tallyway.protocol.demand.Admission;
+import org.tallyway.protocol.demand.Answer;
+import org.tallyway.protocol.demand.BoardFacts;
+import org.tallyway.protocol.demand.Demand;
+import org.tallyway.protocol.demand.Filing;
+import org.tallyway.protocol.demand.Notice;
+import org.tallyway.protocol.demand.OpenDemand;
+import org.tallyway.protocol.evidence.Conviction;
+import org.tallyway.protocol.evidence.Evidence;
+import org.tallyway.protocol.evidence.Offence;
+import org.tallyway.protocol.genesis.Genesis;
+import org.tallyway.protocol.genesis.Signed;
+import org.tallyway.protocol.genesis.Timing;
+import org.tallyway.protocol.merkle.MemoryTree;
+import org.tallyway.protocol.merkle.Merkle;
+import org.tallyway.protocol.merkle.Proven;
+import org.tallyway.protocol.merkle.TreeHead;
+import org.tallyway.protocol.window.ReservedWindow;
+import org.tallyway.protocol.window.Seal;
+import org.tallyway.protocol.window.WindowRecord;
+import org.tallyway.protocol.window.WindowState;
+import org.tallyway.protocol.wire.InvalidException;
+import org.tallyway.testkit.SimulatedLoop;
+import org.tallyway.watch.board.BoardAccount;
+
+/** A board with the real rules and real certificates, and no nodes, shares or queues. */
+final class PaperBoard implements BoardApi, BoardFacts {
+  static final Duration BLOCK = Duration.ofMillis(100);
+
+  final SigningKey operatorKey;
+  final BoardAccount union;
+  final Genesis genesis;
+  final List<Conviction> convictions = new ArrayList<>();
+
+  /** Every demand that was ever opened, in order. */
+  final List<Demand> demanded = new ArrayList<>();
+
+  final List<Evidence> groundless = new ArrayList<>();
+
+  private final SimulatedLoop loop;
+  private final List<SigningKey> parties;
+  private final List<Lane> lanes;
+  private final MemoryTree convictionTree = new MemoryTree();
+  private final Map<Hash, OpenDemand> open = new LinkedHashMap<>();
+  private final Map<Hash, Answer> answers = new HashMap<>();
+  private final List<Runnable> atNextBlock = new ArrayList<>();
+  private long height = 1;
+  private @Nullable Certificate certificate;
+
+  private static final class Lane {
+    final List<WindowRecord> records = new ArrayList<>();
+    final MemoryTree recordTree = new MemoryTree();
+    final MemoryTree rootTree = new MemoryTree();
+    @Nullable ReservedWindow reserved;
+  }
+
+  PaperBoard(SimulatedLoop loop, int laneCount, RandomGenerator random) {
+    this.loop = loop;
+    parties = Stream.generate(() -> SigningKey.generate(random)).limit(Genesis.PARTIES).toList();
+    operatorKey = SigningKey.generate(random);
+    union = new BoardAccount("union", SigningKey.generate(random));
+    genesis =
+        new Genesis(
+            IntStream.range(0, Genesis.PARTIES)
+                .mapToObj(i -> new Genesis.Party("party-" + i, parties.get(i).publicKey()))
+                .toList(),
+            List.of(
+                new Genesis.Account("operator", operatorKey.publicKey(), 100),
+                new Genesis.Account("union", union.key().publicKey(), 0)),
+            new Genesis.Operator("operator", operatorKey.publicKey(), 100),
+            laneCount,
+            1,
+            Timing.scaled(10_000, 20_000),
+            Hash.random(random));
+    lanes = Stream.generate(Lane::new).limit(laneCount).toList();
+    loop.every(BLOCK, this::block);
+  }
+
+  List<Offence> offences() {
+    return convictions.stream()
+        .map(conviction -> conviction.evidence().offence())
+        .distinct()
+        .toList();
+  }
+
+  long sealedWindows(int lane) {
+    return lanes.get(lane).records.size();
+  }
+
+  /** The lane's open window, which is reserved now if there is none. */
+  ReservedWindow reserve(int number) {
+    Lane lane = lanes.get(number);
+    if (lane.reserved == null) {
+      lane.reserved =
+          new ReservedWindow(
+              number,
+              lane.records.size(),
+              genesis.cardsHash(),
+              operatorKey.publicKey(),
+              1,
+              timeMs(),
+              timeMs() + genesis.timing().sealMs());
+      certificate = null;
+    }
+    return lane.reserved;
+  }
+
+  void seal(Seal seal) {
+    Lane lane = lanes.get(seal.lane());
+    var record =
+        new WindowRecord(
+            reserve(seal.lane()),
+            seal.used(),
+            seal.root(),
+            seal.countsRoot(),
+            timeMs(),
+            loop.utcMillis());
+    lane.reserved = null;
+    lane.records.add(record);
+    lane.recordTree.add(Merkle.leaf(record.toBytes()));
+    lane.rootTree.add(record.root());
+    block();
+  }
+
+  Certificate certificate() {
+    if (certificate == null) {
+      certificate = signedBy(List.of(0, 1, 2, 3), status(loop.utcMillis()));
+    }
+    return certificate;
+  }
+
+  Status status(long utcMs) {
+    List<LaneStatus> laneStatuses =
+        lanes.stream()
+            .map(
+                lane ->
+                    new LaneStatus(
+                        Stream.ofNullable(lane.reserved).toList(),
+                        lane.recordTree.head(),
+                        lane.rootTree.head().root(),
+                        lane.records.isEmpty()
+                            ? CountsTree.EMPTY_ROOT
+                            : lane.records.getLast().countsRoot(),
+                        0))
+            .toList();
+    return new Status(
+        height,
+        Hash.ZERO,
+        timeMs(),
+        utcMs,
+        Standing.ACTIVE,
+        1,
+        100,
+        Hash.ZERO,
+        KeySchedule.initial(genesis),
+        laneStatuses,
+        convictionTree.head(),
+        TreeHead.EMPTY,
+        open.size());
+  }
+
+  Certificate signedBy(List<Integer> signers, Status status) {
+    byte[] message = status.signedBytes(genesis);
+    return new Certificate(
+        status,
+        signers.stream().map(i -> new PartySignature(i, parties.get(i).sign(message))).toList());
+  }
+
+  private void block() {
+    height++;
+    certificate = null;
+    List<Runnable> due = List.copyOf(atNextBlock);
+    atNextBlock.clear();
+    due.forEach(Runnable::run);
+  }
+
+  /** What is read or written takes effect in the next block, so each height has one status. */
+  private <T> CompletableFuture<Certified<T>> inNextBlock(Supplier<T> work) {
+    var reply = new CompletableFuture<T>();
+    var certified = reply.thenApply(value -> new Certified<>(certificate(), value));
+    atNextBlock.add(() -> reply.complete(work.get()));
+    return certified;
+  }
+
+  private <T> CompletableFuture<Certified<T>> now(T value) {
+    return completedFuture(new Certified<>(certificate(), value));
+  }
+
+  @Override
+  public CompletableFuture<Certified<List<String>>> status(long leastHeight, boolean checkpoints) {
+    return inNextBlock(() -> Collections.nCopies(lanes.size(), "checkpoint"));
+  }
+
+  @Override
+  public CompletableFuture<Certified<List<Proven<WindowRecord>>>> windows(
+      int lane, long from, int max) {
+    return now(
+        LongStream.range(from, Math.min(from + max, sealedWindows(lane)))
+            .mapToObj(window -> proven(lane, window))
+            .toList());
+  }
+
+  private Proven<WindowRecord> proven(int lane, long window) {
+    return new Proven<>(
+        lanes.get(lane).records.get((int) window), window, lanes.get(lane).recordTree.path(window));
+  }
+
+  @Override
+  public CompletableFuture<Certified<OpenDemands>> openDemands(long cursor, int max) {
+    return now(new OpenDemands(open.values().stream().limit(max).toList(), 0));
+  }
+
+  List<OpenDemand> open() {
+    return List.copyOf(open.values());
+  }
+
+  @Override
+  public CompletableFuture<Certified<List<Progress>>> demand(List<Filing> filings) {
+    return inNextBlock(() -> filings.stream().map(this::file).toList());
+  }
+
+  Progress file(Filing filing) {
+    Admission.check(filing, this, genesis);
+    Demand demand = filing.demand();
+    Answer answer = answers.get(demand.id());
+    if (answer != null) {
+      return new Progress.Answered(answer, proven(answer.lane(), answer.window()));
+    }
+    OpenDemand filed = open.get(demand.id());
+    if (filed == null) {
+      filed =
+          OpenDemand.confirmed(
+              demand, 1, sealedWindows(demand.lane()), timeMs(), height, genesis.timing());
+      open.put(demand.id(), filed);
+      demanded.add(demand);
+    }
+    return filed.isOverdue(timeMs(), height)
+        ? judge(new Evidence.MissedDemand(demand.id()))
+        : new Progress.Open(
+            new Proven<>(
+                new Notice(Notice.Event.FILED, demand.id(), 0, filed.deadlineMs()), 0, List.of()));
+  }
+
+  @Override
+  public CompletableFuture<Certified<List<Progress>>> answer(List<DemandAnswer> given) {
+    return inNextBlock(
+        () -> given.stream().map(each -> take(each.demandId(), each.answer())).toList());
+  }
+
+  Progress take(Hash demandId, Answer answer) {
+    answer.check(sealed(answer.lane(), answer.window()));
+    if (openDemand(demandId).filter(answer::answers).isPresent()) {
+      open.remove(demandId);
+      answers.put(demandId, answer);
+    }
+    return new Progress.Queued();
+  }
+
+  @Override
+  public CompletableFuture<Certified<List<Progress>>> report(List<Report> reports) {
+    return inNextBlock(() -> reports.stream().map(report -> judge(report.evidence())).toList());
+  }
+
+  Progress judge(Evidence evidence) {
+    int index =
+        convictions.stream()
+            .map(each -> each.evidence().caseId())
+            .toList()
+            .indexOf(evidence.caseId());
+    if (index < 0) {
+      try {
+        convictions.add(Conviction.of(evidence, this, loop.utcMillis(), genesis));
+      } catch (InvalidException refusal) {
+        groundless.add(evidence);
+        return new Progress.Refused(refusal.getMessage());
+      }
+      index = convictionTree.size();
+      convictionTree.add(Merkle.leaf(convictions.getLast().toBytes()));
+      height++;
+      certificate = null;
+    }
+    return new Progress.Convicted(
+        new Proven<>(convictions.get(index), index, convictionTree.path(index)));
+  }
+
+  @Override
+  public long timeMs() {
+    return height * BLOCK.toMillis();
+  }
+
+  @Override
+  public long height() {
+    return height;
+  }
+
+  @Override
+  public long bondNumber() {
+    return 1;
+  }
+
+  @Override
+  public WindowState window(int lane, long window) {
+    if (window < sealedWindows(lane)) {
+      return lanes.get(lane).records.get((int) window);
+    }
+    ReservedWindow reserved = lanes.get(lane).reserved;
+    return reserved != null && reserved.window() == window
+        ? reserved
+        : new WindowState.Unreserved(lane, window, operatorKey.publicKey());
+  }
+
+  @Override
+  public Optional<OpenDemand> openDemand(Hash id) {
+    return Optional.ofNullable(open.get(id));
+  }
+
+  @Override
+  public CompletableFuture<Certified<Funds>> funds() {
+    throw new UnsupportedOperationException("a watch does not read funds");
+  }
+
+  @Override
+  public CompletableFuture<Certified<List<Proven<Conviction>>>> convictions(long from, int max) {
+    throw new UnsupportedOperationException("a watch does not read convictions");
+  }
+
+  @Override
+  public CompletableFuture<Certified<List<Progress>>> write(WindowWrite write) {
+    throw new UnsupportedOperationException("only the log seals");
+  }
+
+  @Override
+  public CompletableFuture<Certified<Progress>> order(Signed<AccountOrder> order) {
+    throw new UnsupportedOperationException("only the operator gives orders");
+  }
+}

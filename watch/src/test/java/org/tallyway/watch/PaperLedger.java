@@ -1,0 +1,80 @@
+package org.tallyway.watch;
+
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.tallyway.client.ledger.Bundle;
+import org.tallyway.client.ledger.Check;
+import org.tallyway.client.ledger.ClaimPage;
+import org.tallyway.client.ledger.Doubt;
+import org.tallyway.client.ledger.DoubtQuery;
+import org.tallyway.client.ledger.LedgerApi;
+import org.tallyway.client.ledger.Run;
+import org.tallyway.client.ledger.Settlement;
+import org.tallyway.client.ledger.SlotId;
+import org.tallyway.client.ledger.SlotState;
+import org.tallyway.protocol.receipt.PublicPart;
+
+/** A ledger of one shard that only remembers which receipts were claimed. */
+final class PaperLedger implements LedgerApi {
+  /** Claims that no watch has checked, by slot. */
+  final NavigableMap<Long, PublicPart> unchecked = new TreeMap<>();
+
+  @Override
+  public int shards() {
+    return 1;
+  }
+
+  @Override
+  public void beginCheck(int shard, Check.Begin begin, Consumer<Optional<ClaimPage>> done) {
+    List<PublicPart> parts =
+        unchecked.values().stream()
+            .filter(part -> part.lane() == begin.lane() && part.window() < begin.windows())
+            .toList();
+    done.accept(
+        Optional.of(
+            new ClaimPage(
+                Run.firstOf(begin.windows()),
+                parts.stream().mapToLong(PublicPart::slot).toArray(),
+                parts.stream().map(part -> part.leaf().hash()).toList())));
+  }
+
+  @Override
+  public void receipts(int shard, List<SlotId> slots, Consumer<Optional<List<PublicPart>>> done) {
+    done.accept(
+        Optional.of(
+            slots.stream().map(id -> Objects.requireNonNull(unchecked.get(id.slot()))).toList()));
+  }
+
+  @Override
+  public void finishCheck(int shard, Check.Finish finish, Consumer<Boolean> done) {
+    unchecked
+        .values()
+        .removeIf(
+            part -> part.lane() == finish.lane() && part.slot() < finish.endRun() * Run.SLOTS);
+    done.accept(true);
+  }
+
+  @Override
+  public void present(int shard, List<Bundle> bundles, Consumer<Optional<List<SlotState>>> done) {
+    throw new UnsupportedOperationException("only gateways claim");
+  }
+
+  @Override
+  public void settle(int shard, List<Settlement> settlements, Consumer<Boolean> done) {
+    throw new UnsupportedOperationException("only gateways settle");
+  }
+
+  @Override
+  public void look(SlotId slot, Consumer<Optional<SlotState>> done) {
+    throw new UnsupportedOperationException("only gateways look");
+  }
+
+  @Override
+  public void doubts(int shard, DoubtQuery query, Consumer<Optional<List<Doubt>>> done) {
+    throw new UnsupportedOperationException("only gateways list doubts");
+  }
+}

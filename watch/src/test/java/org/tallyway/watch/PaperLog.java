@@ -1,0 +1,134 @@
+package org.tallyway.watch;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.tallyway.archive.Answerer;
+import org.tallyway.archive.Archive;
+import org.tallyway.protocol.archive.RawEntry;
+import org.tallyway.protocol.crypto.Hash;
+import org.tallyway.protocol.decision.BankKey;
+import org.tallyway.protocol.decision.Body;
+import org.tallyway.protocol.decision.Decision;
+import org.tallyway.protocol.decision.Kind;
+import org.tallyway.protocol.decision.Passbook;
+import org.tallyway.protocol.demand.Answer;
+import org.tallyway.protocol.demand.Demand;
+import org.tallyway.protocol.demand.OpenDemand;
+import org.tallyway.protocol.genesis.Signed;
+import org.tallyway.protocol.merkle.MemoryTree;
+import org.tallyway.protocol.receipt.BatchHeader;
+import org.tallyway.protocol.receipt.Entry;
+import org.tallyway.protocol.receipt.Leaf;
+import org.tallyway.protocol.receipt.PublicPart;
+import org.tallyway.protocol.window.ReservedWindow;
+import org.tallyway.protocol.window.Seal;
+import org.tallyway.testkit.MemoryDirectory;
+import org.tallyway.testkit.MemoryKeyValue;
+
+/** One lane of a log that seals whatever it is told to, and can keep false counts. */
+final class PaperLog {
+  private static final BankKey BANK = new BankKey(Hash.ZERO);
+
+  final Archive archive;
+
+  /** Whether it answers demands. */
+  boolean answering = true;
+
+  /** The entries as the sealed counts tell of them. */
+  private final Archive books;
+
+  private final PaperBoard board;
+  private final int lane;
+  private final Map<Hash, Long> counts = new HashMap<>();
+  private long decisions;
+
+  PaperLog(PaperBoard board, int lane) {
+    this.board = board;
+    this.lane = lane;
+    archive = Archive.open(lane, new MemoryDirectory(), new MemoryKeyValue(), Runnable::run);
+    books = Archive.open(lane, new MemoryDirectory(), new MemoryKeyValue(), Runnable::run);
+  }
+
+  static Passbook passbook(int account) {
+    return BANK.passbook("A" + account);
+  }
+
+  /** The account's next entry, not yet in the log, with its ordinal off by {@code skew}. */
+  Entry entry(int account, int skew) {
+    Passbook passbook = passbook(account);
+    var decision =
+        Decision.of(
+            "id-" + lane + "-" + decisions++,
+            "w",
+            Kind.PAY,
+            100 + decisions,
+            "EUR",
+            "bank-0",
+            "A" + account,
+            "trips",
+            null,
+            null);
+    Body body = passbook.encrypt(decision).published();
+    long ordinal = counts.merge(passbook.tag(), 1L + skew, (count, step) -> count + step);
+    return new Entry(
+        new Leaf(archive.nextSlot(), passbook.tag(), ordinal, body.commitment()), body);
+  }
+
+  Entry decide(int account) {
+    Entry entry = entry(account, 0);
+    put(RawEntry.of(entry));
+    return entry;
+  }
+
+  void put(RawEntry entry) {
+    put(entry, entry);
+  }
+
+  /** Seals one entry, and counts another. */
+  void put(RawEntry sealedEntry, RawEntry counted) {
+    archive.append(List.of(sealedEntry));
+    books.append(List.of(counted));
+  }
+
+  PublicPart receipt(Leaf leaf) {
+    ReservedWindow window = board.reserve(lane);
+    var header =
+        new BatchHeader(lane, window.window(), window.blockHash(), leaf.slot(), 1, leaf.hash());
+    return PublicPart.of(
+        Signed.sign(header, board.genesis, board.operatorKey),
+        0,
+        leaf.bytes(),
+        new MemoryTree().add(leaf.hash()));
+  }
+
+  void seal() {
+    Seal honest = archive.closeWindow().join();
+    board.seal(
+        new Seal(
+            lane, honest.window(), honest.frontier(), books.closeWindow().join().countsRoot()));
+    archive.mirror(board.certificate(), "checkpoint", List.of(board.sealed(lane, honest.window())));
+  }
+
+  /** Its count of an account, true or not, under its newest seal. */
+  Answer.Count count(Hash tag) {
+    long newest = books.sealedWindows() - 1;
+    return new Answer.Count(lane, newest, books.countProof(tag, newest).orElseThrow());
+  }
+
+  void answerDemands() {
+    for (OpenDemand open : board.open()) {
+      if (answering && open.demand().lane() == lane) {
+        new Answerer(archive)
+            .answer(open)
+            .or(
+                () ->
+                    open.demand() instanceof Demand.NthEntry asked
+                        ? Optional.of(count(asked.tag()))
+                        : Optional.empty())
+            .ifPresent(answer -> board.take(open.demand().id(), answer));
+      }
+    }
+  }
+}

@@ -1,0 +1,65 @@
+package org.tallyway.watch;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import org.tallyway.archive.Archive;
+import org.tallyway.client.archive.ArchiveApi;
+import org.tallyway.protocol.archive.CertifiedLeaves;
+import org.tallyway.protocol.archive.EntryPage;
+import org.tallyway.protocol.archive.LeavesRequest;
+import org.tallyway.protocol.crypto.Hash;
+import org.tallyway.protocol.decision.Passbook;
+import org.tallyway.protocol.statement.StatementPage;
+import org.tallyway.protocol.window.WindowRecord;
+
+/** An archive as a server, whose pages of entries may be spoiled in various ways. */
+class Server implements ArchiveApi {
+  private final Supplier<Archive> archive;
+
+  /** Stands between the caller and the true page. */
+  UnaryOperator<CompletableFuture<Optional<EntryPage>>> spoiler = page -> page;
+
+  /** No page that holds this slot is given. */
+  long withheldSlot = -1;
+
+  int longestPage = EntryPage.MAX_ENTRIES;
+
+  Server(Supplier<Archive> archive) {
+    this.archive = archive;
+  }
+
+  @Override
+  public CompletableFuture<Optional<EntryPage>> entries(WindowRecord window, int first, int limit) {
+    long slot = window.firstSlot() + first;
+    return spoiler.apply(
+        completedFuture(
+            archive
+                .get()
+                .prove(prover -> prover.entries(slot, Math.min(limit, longestPage)))
+                .filter(
+                    page -> withheldSlot < slot || withheldSlot >= slot + page.bodies().size())));
+  }
+
+  @Override
+  public CompletableFuture<Optional<StatementPage>> statement(
+      Hash token, int lane, long first, int limit) {
+    return completedFuture(
+        archive.get().prove(prover -> prover.statement(Passbook.tagOf(token), first, limit)));
+  }
+
+  @Override
+  public CompletableFuture<Optional<CertifiedLeaves>> leaves(LeavesRequest request) {
+    return completedFuture(
+        archive
+            .get()
+            .prove(
+                prover ->
+                    prover
+                        .leaves(request.window(), request.indexes())
+                        .map(leaves -> new CertifiedLeaves(prover.certificate(), leaves))));
+  }
+}

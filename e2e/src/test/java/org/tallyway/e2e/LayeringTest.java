@@ -1,12 +1,11 @@
 package org.tallyway.e2e;
 
-import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
-import static org.assertj.core.api.Assertions.assertThat;
-
 import static com.tngtech.archunit.base.DescribedPredicate.not;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.equivalentTo;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
-import org.tallyway.sandbox.crooked.Cheat;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
@@ -15,6 +14,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
+import org.tallyway.sandbox.crooked.Cheat;
 
 class LayeringTest {
   /** From the bottom up. */
@@ -87,7 +87,8 @@ class LayeringTest {
         .that()
         .resideOutsideOfPackage(packages("sandbox"))
         .should()
-        .dependOnClassesThat(resideInAPackage(packages("sandbox.crooked")).and(not(equivalentTo(Cheat.class))))
+        .dependOnClassesThat(
+            resideInAPackage(packages("sandbox.crooked")).and(not(equivalentTo(Cheat.class))))
         .check(PRODUCT);
   }
 

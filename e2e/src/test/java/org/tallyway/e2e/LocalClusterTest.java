@@ -56,11 +56,8 @@ class LocalClusterTest {
   @Test
   void aStatementListsAClawBackThatTheWorkerWasNeverToldOf() throws Exception {
     Payroll payroll = cluster.payroll();
-    payroll.pay(
-        payroll.decideLines(
-            List.of(
-                Payroll.decision("told", "pay", "WORKER1"),
-                Payroll.decision("untold", "clawback", "WORKER1"))));
+    payroll.pay(payroll.decideLines(List.of(Payroll.decision("told", "pay", "WORKER1"))));
+    payroll.pay(payroll.decideLines(List.of(Payroll.decision("untold", "clawback", "WORKER1"))));
     String passbook =
         cluster
             .run("passbook", "--bank", "bank-3", "--account", "worker 1")

@@ -24,7 +24,10 @@ import org.tallyway.runtime.config.Trust;
 import org.tallyway.sandbox.cluster.Shell;
 import org.tallyway.sandbox.cluster.Throwaway;
 
-/** Follows the operator's manual, with a directory for each party and for each machine. */
+/**
+ * Follows the operator's manual from the release archive, with a directory for each party and for
+ * each machine.
+ */
 @SuppressWarnings("NullAway.Init")
 class SeparatePartiesTest {
   private static final int REPLICAS = 5;
@@ -38,7 +41,7 @@ class SeparatePartiesTest {
   void partiesWhoShareNoKeyFoundADeploymentAndPayThroughARotationAndRestarts() throws Exception {
     root = Files.createDirectory(temporary.resolve("with a space"));
     Trust trust = found(Throwaway.freePorts());
-    try (var shell = new Shell(Cluster.LAUNCHER, root)) {
+    try (var shell = new Shell(installRelease(), root)) {
       for (Role role :
           List.of(Role.LOG, Role.LEDGER, Role.BANK, Role.BOARD, Role.WATCH, Role.GATEWAY)) {
         for (Node node : trust.nodes(role)) {
@@ -80,6 +83,15 @@ class SeparatePartiesTest {
     }
     assertThat(root.resolve("machines/log-0-0/offline")).doesNotExist();
     assertThat(root.resolve("machines/watch-payer/keys/banks")).doesNotExist();
+  }
+
+  /** Builds and unpacks the release archive, and returns its command. */
+  private Path installRelease() throws IOException, InterruptedException {
+    String install = "\"$1\" . && tar -xzf tallyway-*.tar.gz --strip-components=1";
+    Path script = Cluster.LAUNCHER.resolveSibling("scripts/release");
+    Path home = Files.createDirectory(root.resolve("release"));
+    new Shell(Path.of("/bin/sh"), home).run("-c", install, "sh", script.toString()).expect(0);
+    return home.resolve("bin/tallyway");
   }
 
   private Trust found(int port) throws IOException {

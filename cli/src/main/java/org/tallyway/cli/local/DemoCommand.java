@@ -54,7 +54,7 @@ public final class DemoCommand extends Subcommand {
       step("Seal what is open, and stop.", "down");
       show(trial.shell().run("down").expect(0).out());
       step("On a second cluster the operator cheats, and is caught.", "drill " + CHEAT);
- show(trial.shell().run("drill", CHEAT).expect(0).out());
+      show(trial.shell().run("drill", CHEAT).expect(0).out());
     }
     report(new Report(steps), "\nFor a cluster that stays, run `tallyway up`.");
     return Exit.DONE;

@@ -17,13 +17,19 @@ final class CorrettoEd25519 implements Ed25519Provider {
   private static final byte[] X509_PREFIX = HexFormat.of().parseHex("302a300506032b6570032100");
   private static final Hash IDENTITY_POINT = new Hash(1L << 56, 0, 0, 0);
 
-  static {
-    // Without its own key factory, the provider parses the key again for every signature.
+  private static final AmazonCorrettoCryptoProvider PROVIDER = withKeyFactory();
+
+  /**
+   * Without its own key factory, the provider parses the key again for every signature. It reads
+   * the setting when it is built, and the JDK may have built the shared instance already.
+   */
+  private static AmazonCorrettoCryptoProvider withKeyFactory() {
     System.setProperty("com.amazon.corretto.crypto.provider.registerEdKeyFactory", "true");
+    return new AmazonCorrettoCryptoProvider();
   }
 
   static boolean isAvailable() {
-    return AmazonCorrettoCryptoProvider.INSTANCE.getLoadingError() == null;
+    return PROVIDER.getLoadingError() == null;
   }
 
   @Override
@@ -61,11 +67,11 @@ final class CorrettoEd25519 implements Ed25519Provider {
   }
 
   private static KeyFactory keys() throws GeneralSecurityException {
-    return KeyFactory.getInstance(ALGORITHM, AmazonCorrettoCryptoProvider.INSTANCE);
+    return KeyFactory.getInstance(ALGORITHM, PROVIDER);
   }
 
   private static java.security.Signature newSignature() throws GeneralSecurityException {
-    return java.security.Signature.getInstance(ALGORITHM, AmazonCorrettoCryptoProvider.INSTANCE);
+    return java.security.Signature.getInstance(ALGORITHM, PROVIDER);
   }
 
   private interface ProviderCall<T> {

@@ -23,7 +23,7 @@ final class DiskGauge {
   /** Asks the file system, so call it from no loop. */
   void measure() {
     try {
-      freeBytes = Files.getFileStore(directory).getUsableSpace();
+      freeBytes = Files.getFileStore(Files.createDirectories(directory)).getUsableSpace();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

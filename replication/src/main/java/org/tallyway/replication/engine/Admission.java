@@ -141,6 +141,8 @@ final class Admission {
                 committed.members().voters().stream(), log.outline().members().voters().stream())
             .distinct()
             .toList();
-    return new Message.Report(nonce, boot(), term, log.last(), committed.membersIndex(), roster);
+    // A lone voter's disk may date from before the group grew, so it must hear whoever is listed.
+    List<String> toHear = roster.size() == 1 ? seat.directory().get() : roster;
+    return new Message.Report(nonce, boot(), term, log.last(), committed.membersIndex(), toHear);
   }
 }

@@ -3,6 +3,7 @@ package org.tallyway.replication.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -41,6 +42,20 @@ class OperatorTest {
     remove(rig, "n0");
     remove(rig, "m0");
     rig.assertAllHoldEverything();
+  }
+
+  @Test
+  void aDiskFromWhenTheGroupHadOneVoterDoesNotLeadAlone() {
+    Rig rig = Rig.running(1, 9);
+    rig.commit(5);
+    Path backup = rig.backUp("n0");
+    add(rig, "m0");
+    add(rig, "m1");
+    rig.kill("n0");
+    rig.restore("n0", backup);
+    rig.isolate("n0");
+    Life old = rig.start("n0");
+    assertThat(rig.clock.runUntil(old.replica::serving, Duration.ofSeconds(5))).isFalse();
   }
 
   @Test

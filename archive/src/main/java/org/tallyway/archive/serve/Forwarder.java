@@ -19,6 +19,7 @@ public final class Forwarder {
   /** Marks a request that has made its one hop, so that none goes round in circles. */
   private static final String HEADER = "tallyway-forwarded";
 
+  private static final Duration PATIENCE = Duration.ofMillis(750);
   private static final Duration TIMEOUT = Duration.ofSeconds(3);
 
   /** Bounds the replies on their way to about 80 MB, counted in proofs of 2.5 KB. */
@@ -48,6 +49,7 @@ public final class Forwarder {
             http,
             othersOfLane.apply(lane),
             lastAnswered,
+            PATIENCE,
             server ->
                 (body.length == 0
                         ? Request.get(server, path, TIMEOUT)

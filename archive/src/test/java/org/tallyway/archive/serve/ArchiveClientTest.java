@@ -7,6 +7,7 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -33,6 +34,7 @@ import org.tallyway.protocol.statement.StatementPage;
 import org.tallyway.protocol.window.Windows;
 import org.tallyway.protocol.wire.Wire;
 import org.tallyway.runtime.http.Exchange;
+import org.tallyway.runtime.http.Problem;
 import org.tallyway.runtime.http.Response;
 import org.tallyway.runtime.http.Routes;
 import org.tallyway.runtime.json.Json;
@@ -82,6 +84,26 @@ class ArchiveClientTest {
                   .map(CertifiedLeaves::leaves))
           .contains(slotFour);
     }
+  }
+
+  @Test
+  void aSilentServerLosesItsTurnAndItsLateAnswerStillCounts() {
+    var waiting = new CompletableFuture<Exchange>();
+    var secondAsked = new CompletableFuture<Exchange>();
+    URI silent =
+        servers.serve(
+            routes -> routes.post(ArchivePaths.LEAVES, Routes.Access.PUBLIC, waiting::complete));
+    URI second =
+        servers.serve(
+            routes ->
+                routes.post(ArchivePaths.LEAVES, Routes.Access.PUBLIC, secondAsked::complete));
+    CertifiedLeaves proof = client(honest).leaves(LeavesRequest.of(0, 5)).join().orElseThrow();
+
+    CompletableFuture<Optional<CertifiedLeaves>> answer =
+        client(silent, second).leaves(LeavesRequest.of(0, 5));
+    secondAsked.join().respond(Problem.unavailable("Not yet.").response());
+    waiting.join().respond(Response.of(200, ArchivePaths.BINARY, proof.toBytes()));
+    assertThat(answer.join()).contains(proof);
   }
 
   @Test

@@ -36,7 +36,10 @@ import org.tallyway.runtime.json.JsonException;
  * that answered for that lane. Any thread may call; futures complete on the HTTP client's loop.
  */
 public final class HttpArchive implements ArchiveApi {
-  /** Short, since a payment may be waiting and another server can answer. */
+  /** A payment may be waiting, so a silent server soon loses its turn. */
+  private static final Duration LEAVES_PATIENCE = Duration.ofMillis(200);
+
+  private static final Duration PAGE_PATIENCE = Duration.ofMillis(750);
   private static final Duration LEAVES_TIMEOUT = Duration.ofSeconds(2);
 
   private static final Duration PAGE_TIMEOUT = Duration.ofSeconds(10);
@@ -59,6 +62,7 @@ public final class HttpArchive implements ArchiveApi {
     byte[] body = request.toBytes();
     return ask(
         request.lane(),
+        LEAVES_PATIENCE,
         server ->
             Request.post(server, ArchivePaths.LEAVES, body, LEAVES_TIMEOUT)
                 .withHeader("content-type", ArchivePaths.BINARY),
@@ -76,6 +80,7 @@ public final class HttpArchive implements ArchiveApi {
     String path = ArchivePaths.entries(window.lane(), window.firstSlot() + firstIndex, limit);
     return ask(
         window.lane(),
+        PAGE_PATIENCE,
         server -> Request.get(server, path, PAGE_TIMEOUT),
         reply -> {
           EntryPage page = Decoder.parse(reply, EntryPage::decode);
@@ -98,6 +103,7 @@ public final class HttpArchive implements ArchiveApi {
             });
     return ask(
         lane,
+        PAGE_PATIENCE,
         server -> Request.post(server, ArchivePaths.STATEMENTS, body, PAGE_TIMEOUT),
         reply -> {
           var page = Decoder.parse(Json.parse(reply).bytes("page"), StatementPage::decode);
@@ -116,11 +122,12 @@ public final class HttpArchive implements ArchiveApi {
   }
 
   private <T> CompletableFuture<Optional<T>> ask(
-      int lane, Function<URI, Request> request, Function<byte[], T> read) {
+      int lane, Duration patience, Function<URI, Request> request, Function<byte[], T> read) {
     return Failover.first(
         http,
         serversOfLane.apply(lane),
         lastAnswered.computeIfAbsent(lane, _ -> new AtomicInteger()),
+        patience,
         request,
         response -> {
           try {

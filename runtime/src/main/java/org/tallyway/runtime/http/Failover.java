@@ -1,9 +1,11 @@
 package org.tallyway.runtime.http;
 
 import java.net.URI;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 
@@ -15,33 +17,49 @@ public final class Failover {
    * The first 200 that {@code read} accepts. Each server is asked at most once.
    *
    * @param lastAnswered the server to start with, which is set to the one that answers
+   * @param patience after this much silence the next server is asked too, so a frozen one costs
+   *     little
    */
   public static <T> CompletableFuture<Optional<T>> first(
       HttpClient http,
       List<URI> servers,
       AtomicInteger lastAnswered,
+      Duration patience,
       Function<URI, Request> request,
       Function<Response, Optional<T>> read) {
+    var answer = new CompletableFuture<Optional<T>>();
+    var unfinished = new AtomicInteger(servers.size());
     int start = lastAnswered.get();
-    CompletableFuture<Optional<T>> answer = CompletableFuture.completedFuture(Optional.empty());
+    CompletableFuture<Boolean> turn = CompletableFuture.completedFuture(true);
     for (int tried = 0; tried < servers.size(); tried++) {
       int server = (start + tried) % servers.size();
-      Function<HttpResult, Optional<T>> accept =
+      Function<HttpResult, Boolean> take =
           result -> {
             Optional<T> sound =
-                result instanceof HttpResult.Answered(Response response) && response.status() == 200
+                !answer.isDone()
+                        && result instanceof HttpResult.Answered(Response response)
+                        && response.status() == 200
                     ? read.apply(response)
                     : Optional.empty();
             sound.ifPresent(_ -> lastAnswered.set(server));
-            return sound;
+            if (sound.isPresent() || unfinished.decrementAndGet() == 0) {
+              answer.complete(sound);
+            }
+            return true;
           };
-      answer =
-          answer.thenCompose(
-              found ->
-                  found.isPresent()
-                      ? CompletableFuture.completedFuture(found)
-                      : http.send(request.apply(servers.get(server))).thenApply(accept));
+      turn =
+          turn.thenCompose(
+              _ ->
+                  answer.isDone()
+                      ? CompletableFuture.completedFuture(true)
+                      : http.send(request.apply(servers.get(server)))
+                          .thenApply(take)
+                          .exceptionally(answer::completeExceptionally)
+                          // The timeout ends a copy, so that a late reply is still read.
+                          .copy()
+                          .completeOnTimeout(true, patience.toMillis(), TimeUnit.MILLISECONDS));
     }
-    return answer;
+    turn.exceptionally(answer::completeExceptionally);
+    return servers.isEmpty() ? CompletableFuture.completedFuture(Optional.empty()) : answer;
   }
 }

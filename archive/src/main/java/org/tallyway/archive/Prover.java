@@ -157,19 +157,21 @@ public final class Prover {
   /**
    * A tag's count, and its entries among the {@code limit} ordinals from {@code first} on. An entry
    * beyond the count is shown too: it was sealed under a counts root that this archive disputes.
+   * After a long dispute the page has entries and no count.
    */
   public Optional<StatementPage> statement(Hash tag, long first, int limit) {
     if (certifiedWindows == 0) {
       return Optional.of(new StatementPage(certificate(), lane, Optional.empty(), List.of()));
     }
-    return count(tag)
-        .map(
-            count ->
-                new StatementPage(
-                    certificate(),
-                    lane,
-                    Optional.of(count),
-                    entries(tag, first, first + limit - 1)));
+    Optional<ProvenCount> count = count(tag);
+    if (count.isEmpty() && (provableWindows == 0 || agreesOnCounts(provableWindows - 1))) {
+      // This copy is only behind or ahead of the board, and another can give a whole page.
+      return Optional.empty();
+    }
+    List<ProvenEntry> entries = entries(tag, first, first + limit - 1);
+    return count.isEmpty() && entries.isEmpty()
+        ? Optional.empty()
+        : Optional.of(new StatementPage(certificate(), lane, count, entries));
   }
 
   /**
@@ -185,11 +187,15 @@ public final class Prover {
   Optional<Long> countedWindow() {
     long oldest = Math.max(0, windows.sealedWindows() - 1 - CountsMap.MAX_UNDONE_WINDOWS);
     for (long window = provableWindows() - 1; window >= oldest; window--) {
-      if (windows.sealed(window).countsRoot().equals(mirror.records.get(window).countsRoot())) {
+      if (agreesOnCounts(window)) {
         return Optional.of(window);
       }
     }
     return Optional.empty();
+  }
+
+  private boolean agreesOnCounts(long window) {
+    return windows.sealed(window).countsRoot().equals(mirror.records.get(window).countsRoot());
   }
 
   private SlotProof slotProof(long window, Bytes leaf, List<Hash> withinWindow) {

@@ -200,6 +200,19 @@ class ArchiveTest {
   }
 
   @Test
+  void aLongDisputeOverCountsStillShowsTheEntries() {
+    lane.append(List.of(tag(1)));
+    Frontier leaves = archive.closeWindow().join().frontier();
+    lane.board.accept(new Seal(0, 0, leaves, CountsTree.EMPTY_ROOT));
+    lane.board.mirrorTo(archive);
+
+    StatementPage page = archive.prove(prover -> prover.statement(tag(1), 1, 10)).orElseThrow();
+    assertThat(page.count()).isEmpty();
+    assertThat(page.entries()).hasSize(1);
+    assertThat(archive.<StatementPage>prove(prover -> prover.statement(tag(2), 1, 10))).isEmpty();
+  }
+
+  @Test
   void aCertificateForAnotherHistoryIsRefused() {
     lane.fill(3, 3);
     lane.seal();

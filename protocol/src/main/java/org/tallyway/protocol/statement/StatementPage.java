@@ -11,7 +11,7 @@ import org.tallyway.protocol.wire.Wire;
 /**
  * Part of one tag's history in one lane. Everything in it is proven under its own certificate.
  *
- * @param count absent only while the lane has no sealed window
+ * @param count absent while the lane has no sealed window, or if the server disputes its counts
  * @param entries by rising ordinal; a server leaves out any that it does not have
  */
 public record StatementPage(

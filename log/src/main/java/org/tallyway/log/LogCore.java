@@ -26,14 +26,20 @@ public final class LogCore {
   /**
    * Where work runs. A simulation may give one loop for all of them.
    *
-   * @param replica the loop of the state machine, the windows and the board client
+   * @param replica the loop of the state machine and the windows
+   * @param board the board client's loop, where certificates are checked and demands are read
    * @param forwarding the loop for decisions to and from other log nodes
    * @param workers encrypt and sign for long requests
    * @param readers read the disk for decisions that are sent again
    * @param publisher mirrors the board's records and answers its demands
    */
   public record Threads(
-      Loop replica, Loop forwarding, Executor workers, Executor readers, Executor publisher) {}
+      Loop replica,
+      Loop board,
+      Loop forwarding,
+      Executor workers,
+      Executor readers,
+      Executor publisher) {}
 
   /**
    * @param nodesOfLane the names of a lane's replicas
@@ -67,7 +73,7 @@ public final class LogCore {
     int lanes = operator.genesis().lanes();
     loop = threads.replica();
     lane = new Lane(world.lane(), loop, world.replication(), world.stores(), world.recentIds());
-    feed = new StatusFeed(world.board(), loop, StatusFeed.Pace.EVERY_BLOCK);
+    feed = new StatusFeed(world.board(), threads.board(), StatusFeed.Pace.EVERY_BLOCK);
     keeper =
         new WindowKeeper(
             lane,

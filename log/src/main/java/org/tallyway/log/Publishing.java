@@ -41,13 +41,13 @@ final class Publishing {
     new RecordFollower(
         world.board(),
         feed,
-        threads.replica(),
+        threads.board(),
         threads.publisher(),
         lane.number(),
         () -> lane.archive().map(Archive::mirroredWindows),
         publishing::mirror);
     new DemandResponder(
-        world.board(), feed, threads.replica(), threads.publisher(), publishing::answer);
+        world.board(), feed, threads.board(), threads.publisher(), publishing::answer);
   }
 
   private void mirror(Certificate certificate, String checkpoint, List<WindowRecord> records) {

@@ -80,14 +80,16 @@ final class RigNode {
             name,
             lane,
             operator,
-            new LogCore.Threads(loop, loop, loop, loop, loop),
+            new LogCore.Threads(loop, loop, loop, loop, loop, loop),
             rig.network.attach(name, Role.LOG),
             Rig::names,
             group.seat(name, Path.of(name)),
-            _ -> {
-              Archive archive = Archive.open(lane, files, archiveIndex, writers);
-              return new LaneStore(archive, ids, bookkeeper.apply(archive), writers, writers);
-            },
+            _ ->
+                new LaneStore(
+                    ids,
+                    sealers -> Archive.open(lane, files, archiveIndex, sealers),
+                    bookkeeper,
+                    new LaneStore.Writers(writers, writers, writers)),
             RECENT_IDS,
             rig.board.client(name, loop, () -> reachesBoard),
             () -> diskLow,

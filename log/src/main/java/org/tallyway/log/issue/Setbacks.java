@@ -47,7 +47,7 @@ final class Setbacks {
 
   static DecisionResult leaderChanged(String id) {
     return new DecisionResult.Unknown(
-        id, LEADER_CHANGED, "The lane's leader was lost before it answered. Send the same again.");
+        id, LEADER_CHANGED, "The lane's leader did not answer. Send the same decision again.");
   }
 
   static DecisionResult keyMissing(String id) {

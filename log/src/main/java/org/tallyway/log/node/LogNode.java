@@ -83,6 +83,7 @@ public final class LogNode {
     var threads =
         new LogCore.Threads(
             loop,
+            context.newLoop("log-board"),
             context.newLoop("log-forward"),
             context.newWorkers("log-work", Math.clamp(CORES / 3, 1, 12)),
             context.newWorkers("log-read", Math.clamp(CORES / 4, 2, 8)),
@@ -107,7 +108,8 @@ public final class LogNode {
                 Replications.forNode(context, loop),
                 stores(context, parts),
                 RECENT_IDS,
-                parts.board(BoardClient.overPeerPort(config.trust(), loop, context.rpc())),
+                parts.board(
+                    BoardClient.overPeerPort(config.trust(), threads.board(), context.rpc())),
                 disk::low,
                 context.metrics()));
     serve(context, core, operator, parts, warm);
@@ -147,17 +149,22 @@ public final class LogNode {
   }
 
   private static Function<Path, LaneStore> stores(NodeContext context, Parts parts) {
-    Executor indexWriter = context.newWorker("log-ids");
-    Executor archiveWriter = context.newWorker("log-archive");
-    Executor sealers = context.newWorkers("log-seal", 2);
+    var writers =
+        new LaneStore.Writers(
+            context.newWorker("log-ids"),
+            context.newWorker("log-archive"),
+            context.newWorkers("log-seal", 2));
+    int lane = context.config().group();
     return directory -> {
       KeyValue index = null;
       try {
         index = RocksKeyValue.open(directory.resolve(LaneStore.IDS), RocksKeyValue.Memory.LARGE);
-        Archive archive =
-            Archive.openOnDisk(
-                context.config().group(), directory.resolve(LaneStore.ARCHIVE), sealers);
-        return new LaneStore(archive, index, parts.bookkeeper(archive), indexWriter, archiveWriter);
+        Path archive = directory.resolve(LaneStore.ARCHIVE);
+        return new LaneStore(
+            index,
+            sealers -> Archive.openOnDisk(lane, archive, sealers),
+            parts::bookkeeper,
+            writers);
       } catch (DamagedException damage) {
         if (index != null) {
           index.close();

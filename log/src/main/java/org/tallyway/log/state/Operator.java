@@ -23,7 +23,7 @@ public final class Operator {
     update(signingKeys, bankKeys);
   }
 
-  /** Takes in a rotation or a new bank. Old signing keys are needed to repeat old receipts. */
+  /** Takes in a rotation. Old signing keys are needed to repeat old receipts. */
   public void update(List<SigningKey> signing, Map<String, BankKey> banks) {
     Map<PublicKey, SigningKey> prepared = signingKeys;
     signingKeys =

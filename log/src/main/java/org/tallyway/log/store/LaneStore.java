@@ -7,9 +7,12 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import org.tallyway.archive.Archive;
 import org.tallyway.log.ids.StoredIds;
 import org.tallyway.protocol.archive.RawEntry;
@@ -46,29 +49,41 @@ public final class LaneStore {
 
   private static final int WINDOW_PREFIX = 'w';
 
+  /**
+   * The store's threads. The first two run their tasks one at a time, in order.
+   *
+   * @param sealers two threads, so that a sync never delays a seal
+   */
+  public record Writers(Executor index, Executor archive, Executor sealers) {}
+
   private final Archive archive;
   private final KeyValue index;
   private final Bookkeeper bookkeeper;
   private final Pipeline pipeline;
   private final StoredIds ids;
   private final Semaphore room = new Semaphore(MAX_UNWRITTEN);
+  private final AtomicReferenceArray<@Nullable Seal> recentSeals =
+      new AtomicReferenceArray<>(LaneStatus.MAX_OPEN_WINDOWS);
   private volatile Runnable onSeal = () -> {};
-  private volatile CompletableFuture<?> sealing = CompletableFuture.completedFuture(null);
+
   private List<Run> lot = new ArrayList<>();
   private int lotSize;
   private long indexedWindow = -1;
 
-  /** Takes over both stores. Each writer runs its tasks one at a time, in order. */
+  /**
+   * Takes over the index, and opens the archive.
+   *
+   * @param openArchive is given the archive's background executor
+   */
   public LaneStore(
-      Archive archive,
       KeyValue index,
-      Bookkeeper bookkeeper,
-      Executor indexWriter,
-      Executor archiveWriter) {
-    this.archive = archive;
+      Function<Executor, Archive> openArchive,
+      Function<Archive, Bookkeeper> bookkeepers,
+      Writers writers) {
     this.index = index;
-    this.bookkeeper = bookkeeper;
-    pipeline = new Pipeline(indexWriter, archiveWriter);
+    pipeline = new Pipeline(writers.index(), writers.archive());
+    archive = openArchive.apply(pipeline.whileOpen(writers.sealers()));
+    bookkeeper = bookkeepers.apply(archive);
     ids = new StoredIds(index, archive.nextSlot());
   }
 
@@ -108,10 +123,8 @@ public final class LaneStore {
     pipeline.add(
         () -> {},
         () -> {
-          CompletableFuture<Boolean> sealed = pipeline.succeeded(archive.closeWindow());
-          sealing = sealed;
+          pipeline.succeeded(archive.closeWindow().thenAccept(this::remember)).thenRun(onSeal);
           ids.completedBelow(archive.nextSlot());
-          sealed.thenRun(onSeal);
         },
         _ -> {});
   }
@@ -145,8 +158,7 @@ public final class LaneStore {
   /** The seals computed so far, from a window on. */
   public List<Seal> seals(long from) {
     long end = Math.min(archive.sealedWindows(), from + LaneStatus.MAX_OPEN_WINDOWS);
-    return read(() -> LongStream.range(from, end).mapToObj(archive::seal).toList())
-        .orElse(List.of());
+    return read(() -> LongStream.range(from, end).mapToObj(this::seal).toList()).orElse(List.of());
   }
 
   /** The reservation of a window that holds a decision. Call it inside {@link #read}. */
@@ -170,8 +182,19 @@ public final class LaneStore {
   /** Drops what is not written yet, which the replica's log still holds. */
   public void close() {
     pipeline.close();
-    sealing.whenComplete((_, _) -> archive.close());
+    archive.close();
     index.close();
+  }
+
+  /** The loop asks for seals many times a second, and should not read the disk for them. */
+  private Seal seal(long window) {
+    Seal recent = recentSeals.get((int) (window % recentSeals.length()));
+    return recent != null && recent.window() == window ? recent : remember(archive.seal(window));
+  }
+
+  private Seal remember(Seal seal) {
+    recentSeals.set((int) (seal.window() % recentSeals.length()), seal);
+    return seal;
   }
 
   private void writeLot() {

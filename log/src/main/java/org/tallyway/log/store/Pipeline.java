@@ -41,6 +41,11 @@ final class Pipeline {
         });
   }
 
+  /** The same executor, except that closing waits for its running tasks and drops the others. */
+  Executor whileOpen(Executor executor) {
+    return task -> executor.execute(() -> run(task));
+  }
+
   /** Empty if the files are closed, or turn out to be damaged. Any thread. */
   <T> Optional<T> read(Supplier<T> reader) {
     open.readLock().lock();
@@ -79,12 +84,16 @@ final class Pipeline {
   }
 
   private boolean write(Runnable part) {
-    return !broken
-        && read(() -> {
-              part.run();
-              return true;
-            })
-            .isPresent();
+    return !broken && run(part);
+  }
+
+  private boolean run(Runnable task) {
+    Supplier<Boolean> running =
+        () -> {
+          task.run();
+          return true;
+        };
+    return read(running).isPresent();
   }
 
   private void damaged(DamagedException damage) {

@@ -74,7 +74,7 @@ public final class WindowKeeper implements AutoCloseable {
   /** Begins the reviews, and the reports to peers. Any thread. */
   public void start() {
     around.rpc().serve(Peers.REPORT, loop, this::report);
-    around.feed().onRise(_ -> review());
+    around.feed().onRise(_ -> loop.execute(this::review));
     lane.onSeal(this::review);
     reviews = loop.every(REVIEW_PERIOD, this::review);
   }

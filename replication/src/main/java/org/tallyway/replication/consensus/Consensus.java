@@ -17,6 +17,7 @@ import java.util.Random;
 import java.util.function.BiConsumer;
 import org.tallyway.replication.log.GroupLog;
 import org.tallyway.replication.model.Payload;
+import org.tallyway.replication.model.Position;
 import org.tallyway.replication.wire.Message;
 import org.tallyway.replication.world.Tuning;
 import org.tallyway.replication.world.World;
@@ -153,6 +154,17 @@ public final class Consensus {
     leader.getFollowerStates().values().forEach(follower -> follower.matchIndex(index));
     node.tryAdvanceCommitIndex();
     publishCommit();
+  }
+
+  /** Takes a peer's word that a position is committed. It counts only if this log holds it. */
+  public void learnCommitted(Position position) {
+    if (position.index() > log.commitIndex()
+        && log.outline().holds(position)
+        && node.state().role() != RaftRole.CANDIDATE) {
+      node.state().commitIndex(position.index());
+      node.applyLogEntries();
+      publishCommit();
+    }
   }
 
   public void stop() {

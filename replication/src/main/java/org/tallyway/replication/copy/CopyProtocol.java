@@ -5,6 +5,7 @@ import java.util.zip.CRC32C;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.Encoder;
 import org.tallyway.protocol.wire.Wire;
+import org.tallyway.replication.model.Anchor;
 import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.rpc.RpcMethod;
 
@@ -20,17 +21,17 @@ record CopyProtocol(RpcMethod offer, RpcMethod read, RpcMethod release) {
   }
 
   /**
-   * Asks for files that hold at least the command at this index. It is repeated, with the same id,
+   * Asks for files that hold every command of a committed prefix. It is repeated, with the same id,
    * until the answer holds an offer: an export can take longer than a call should.
    */
-  record Need(long id, long command) implements Wire {
+  record Need(long id, Anchor prefix) implements Wire {
     @Override
     public void encode(Encoder out) {
-      out.i64(id).number(command);
+      out.i64(id).put(prefix);
     }
 
     static Need decode(Decoder in) {
-      return new Need(in.i64(), in.number());
+      return new Need(in.i64(), Anchor.decode(in));
     }
   }
 

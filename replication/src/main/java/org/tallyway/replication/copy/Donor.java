@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.replication.machine.Applier;
 import org.tallyway.replication.machine.StateDirectories;
+import org.tallyway.replication.model.Anchor;
+import org.tallyway.replication.model.Position;
 import org.tallyway.replication.world.Seat;
 import org.tallyway.replication.world.World;
 import org.tallyway.runtime.rpc.RpcMethod;
@@ -43,9 +45,16 @@ public final class Donor {
   private final World world;
   private final StateDirectories directories;
   private final Applier<?> applier;
+  private final Consumer<Position> learnCommitted;
   private final Map<String, Loan> loans = new TreeMap<>();
 
-  public Donor(Seat seat, World world, StateDirectories directories, Applier<?> applier) {
+  public Donor(
+      Seat seat,
+      World world,
+      StateDirectories directories,
+      Applier<?> applier,
+      Consumer<Position> learnCommitted) {
+    this.learnCommitted = learnCommitted;
     this.seat = seat;
     this.world = world;
     this.directories = directories;
@@ -82,7 +91,7 @@ public final class Donor {
       release(request.caller());
       loan = new Loan(need.id());
       loans.put(request.caller(), loan);
-      export(loan, need.command());
+      export(loan, need.prefix());
     }
     loan.used = true;
     if (loan.refusal == null) {
@@ -92,7 +101,7 @@ public final class Donor {
     }
   }
 
-  private void export(Loan loan, long neededCommand) {
+  private void export(Loan loan, Anchor prefix) {
     Path root = directories.export(loan.id);
     world
         .mover()
@@ -102,7 +111,13 @@ public final class Donor {
               world
                   .loop()
                   .execute(
-                      () -> applier.export(root, neededCommand, worked -> exported(loan, worked)));
+                      () -> {
+                        // If the leader died before it told us, nobody else can: the group may need
+                        // this copier for a quorum.
+                        learnCommitted.accept(prefix.position());
+                        applier.export(
+                            root, prefix.lastCommand(), worked -> exported(loan, worked));
+                      });
             });
   }
 

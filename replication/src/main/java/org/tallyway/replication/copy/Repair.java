@@ -57,7 +57,7 @@ public final class Repair {
             .toList();
     String name = candidates.get(failures % candidates.size());
     RpcPeer donor = donors.computeIfAbsent(name, _ -> world.rpc().connect(name, world.bulkLoop()));
-    var need = new CopyProtocol.Need(world.random().nextLong(), outline.base().lastCommand());
+    var need = new CopyProtocol.Need(world.random().nextLong(), outline.base());
     running = true;
     LOG.log(System.Logger.Level.INFO, "Copying the state of {0}", name);
     var download =

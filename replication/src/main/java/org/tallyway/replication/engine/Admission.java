@@ -19,7 +19,6 @@ import org.tallyway.replication.world.Seat;
  */
 final class Admission {
   private static final System.Logger LOG = System.getLogger(Admission.class.getName());
-  private static final int TICKS_BETWEEN_WARNINGS = 400;
 
   /** A forced recovery skips this many terms, so that the absent nodes' terms are never reused. */
   private static final int TERMS_SKIPPED_BY_FORCE = 10_000;
@@ -28,7 +27,7 @@ final class Admission {
   private final GroupLog log;
   private final Outbox outbox;
   private final SafeRestart rule;
-  private int waitingTicks;
+
   private int forcedTerm;
 
   Admission(Seat seat, GroupLog log, Outbox outbox, RandomGenerator random) {
@@ -61,15 +60,10 @@ final class Admission {
   }
 
   void tick() {
-    if (caughtUp()) {
-      waitingTicks = 0;
-      return;
+    if (!caughtUp()) {
+      closeRound();
+      callRoll();
     }
-    if (++waitingTicks % TICKS_BETWEEN_WARNINGS == 0) {
-      LOG.log(System.Logger.Level.WARNING, waitingFor());
-    }
-    closeRound();
-    callRoll();
   }
 
   void answer(String from, Message.RollCall call) {

@@ -39,6 +39,7 @@ public final class RaftReplica<R> implements Replica<R> {
   private final Admission admission;
   private final Voter voter;
   private final Follower follower;
+  private final Readiness readiness;
   private final Barriers barriers;
   private final Submissions<R> submissions;
   private final Standing standing;
@@ -73,6 +74,7 @@ public final class RaftReplica<R> implements Replica<R> {
             () -> applier.whole() && !stopping,
             this::settle);
     follower = new Follower(log, voter, admission, applier::whole, links);
+    readiness = new Readiness(seat.name(), log, applier, admission, voter, follower);
     admin =
         new GroupAdmin(seat, world, log, links, admission, voter, () -> leadership, this::handOver);
   }
@@ -87,7 +89,8 @@ public final class RaftReplica<R> implements Replica<R> {
     log.onSync(this::synced);
     links.listen(this::receive);
     admin.listen();
-    new Donor(seat, world, new StateDirectories(seat.dataDir()), applier).start();
+    new Donor(seat, world, new StateDirectories(seat.dataDir()), applier, voter::learnCommitted)
+        .start();
     ReplicaGauges.register(world.metrics(), log, applier, admission, standing);
     tick();
   }
@@ -229,6 +232,7 @@ public final class RaftReplica<R> implements Replica<R> {
       handOver.tick();
     }
     settle();
+    readiness.tick();
     barriers.tick();
     applier.tick();
     if (!log.blank()) {
@@ -253,7 +257,7 @@ public final class RaftReplica<R> implements Replica<R> {
     }
     log.trimHeap(Math.min(applier.applied(), heldByAll()));
     advanceHandOver();
-    boolean serving = fitToServe();
+    boolean serving = readiness.update();
     standing.setServing(serving);
     standing.setLeading(
         serving
@@ -291,27 +295,10 @@ public final class RaftReplica<R> implements Replica<R> {
 
   private void advanceHandOver() {
     HandOver waiting = handOver;
-    if (waiting != null && waiting.advance(leadership, termHasCommitted())) {
+    if (waiting != null && waiting.advance(leadership, readiness.termHasCommitted())) {
       handOver = null;
       waiting.done().complete(null);
     }
-  }
-
-  /** A node begins to serve once it has applied what a leader of its own term has committed. */
-  private boolean fitToServe() {
-    if (!admission.caughtUp()
-        || !applier.whole()
-        || !log.outline().members().contains(seat.name())) {
-      return false;
-    }
-    return standing.serving()
-        || (termHasCommitted()
-            && applier.applied() >= Math.max(log.commitIndex(), follower.leaderCommit()));
-  }
-
-  private boolean termHasCommitted() {
-    return voter.leader().isPresent()
-        && log.outline().at(log.commitIndex()).term() == log.ballot().term();
   }
 
   private long heldByAll() {

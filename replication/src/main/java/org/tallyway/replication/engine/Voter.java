@@ -7,6 +7,7 @@ import org.tallyway.replication.consensus.Consensus;
 import org.tallyway.replication.log.GroupLog;
 import org.tallyway.replication.model.Anchor;
 import org.tallyway.replication.model.Ballot;
+import org.tallyway.replication.model.Position;
 import org.tallyway.replication.wire.Message;
 import org.tallyway.replication.wire.Outbox;
 import org.tallyway.replication.world.World;
@@ -81,6 +82,13 @@ final class Voter {
       consensus.tick();
     }
     hungUp = Optional.empty();
+  }
+
+  void learnCommitted(Position position) {
+    if (consensus != null) {
+      consensus.learnCommitted(position);
+      changed.run();
+    }
   }
 
   void seeTerm(int term) {

@@ -1,6 +1,7 @@
 package org.tallyway.replication.machine;
 
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -21,7 +22,7 @@ import org.tallyway.runtime.store.FileWork;
 /** Feeds committed entries to the role's machine, in slices that leave the loop responsive. */
 public final class Applier<R> {
   private static final System.Logger LOG = System.getLogger(Applier.class.getName());
-  private static final int SLICE_BYTES = 1 << 20;
+  private static final long SLICE_NANOS = Duration.ofMillis(2).toNanos();
   private static final int SLICE_ENTRIES = 256;
 
   /** Takes the result of each command. */
@@ -113,15 +114,15 @@ public final class Applier<R> {
 
   /** Applies one slice of what is committed, and arranges for the rest. */
   public void advance() {
-    int bytes = 0;
+    long began = world.loop().nanoTime();
     for (int count = 0; !paused && whole() && applied < log.commitIndex(); count++) {
-      if (count == SLICE_ENTRIES || bytes >= SLICE_BYTES) {
+      if (count == SLICE_ENTRIES || (count > 0 && world.loop().nanoTime() - began >= SLICE_NANOS)) {
         paused = true;
         world.loop().execute(this::resume);
       } else if (applied < log.outline().base().index()) {
         applied = log.outline().base().index();
       } else {
-        bytes += applyNext();
+        applyNext();
       }
     }
   }
@@ -165,15 +166,14 @@ public final class Applier<R> {
         });
   }
 
-  /** Returns the entry's size, or 0 if it has to be fetched first. */
-  private int applyNext() {
+  private void applyNext() {
     while (!readAhead.isEmpty() && readAhead.getFirst().index() <= applied) {
       readAhead.removeFirst();
     }
     Entry entry = readAhead.isEmpty() ? log.cached(applied + 1) : readAhead.removeFirst();
     if (entry == null) {
       fetch();
-      return 0;
+      return;
     }
     Halt.check(entry.index() == applied + 1, "an entry was about to be applied out of order");
     if (entry.payload() instanceof Payload.Command(byte[] command)) {
@@ -182,13 +182,12 @@ public final class Applier<R> {
         result = Objects.requireNonNull(machine).apply(entry.index(), command);
       } catch (RuntimeException e) {
         failed("apply a command to", e);
-        return 0;
+        return;
       }
       results.applied(entry.index(), result);
     }
     applied = entry.index();
     unpersistedBytes += entry.bytes();
-    return entry.bytes();
   }
 
   private void fetch() {

@@ -22,6 +22,9 @@ import org.tallyway.runtime.store.FileWork;
 
 /** One process of {@link ReplicationBench}: a real replica of a machine that does nothing. */
 public final class BenchNode implements Replica.Listener {
+  /** A file that stands in for a large state. */
+  static final String BALLAST = "ballast";
+
   private static final class Idle implements StateMachine<Long> {
     private static final String FILE = "applied";
     private final Path directory;
@@ -48,11 +51,19 @@ public final class BenchNode implements Replica.Listener {
 
     @Override
     public CompletableFuture<Void> persist() {
-      return export(directory);
+      return save(directory);
     }
 
     @Override
     public CompletableFuture<Void> export(Path target) {
+      if (Files.exists(directory.resolve(BALLAST))) {
+        FileWork.orHalt(
+            "link", () -> Files.createLink(target.resolve(BALLAST), directory.resolve(BALLAST)));
+      }
+      return save(target);
+    }
+
+    private CompletableFuture<Void> save(Path target) {
       String text = Long.toString(applied);
       return CompletableFuture.runAsync(
           () ->

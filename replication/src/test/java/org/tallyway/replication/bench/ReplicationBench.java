@@ -1,7 +1,10 @@
 package org.tallyway.replication.bench;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,11 +17,14 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.tallyway.protocol.genesis.Timing;
 import org.tallyway.replication.GroupMarker;
+import org.tallyway.replication.machine.StateDirectories;
 import org.tallyway.runtime.ceremony.Rehearsal;
 import org.tallyway.runtime.ceremony.Seat;
 import org.tallyway.runtime.ceremony.Terms;
 import org.tallyway.runtime.config.Address;
+import org.tallyway.runtime.config.NodeConfig;
 import org.tallyway.runtime.config.PartyDirectory;
+import org.tallyway.runtime.store.FileWork;
 
 /**
  * Measures commit latency and failover on three processes, over mutual TLS with every entry synced.
@@ -27,6 +33,7 @@ import org.tallyway.runtime.config.PartyDirectory;
 public final class ReplicationBench implements AutoCloseable {
   private static final List<String> GROUP = List.of("log-0-a", "log-0-b", "log-0-c");
   private static final int FAILOVERS = 10;
+  private static final long STATE_BYTES = 2L << 30;
   private static final Duration PATIENCE = Duration.ofMinutes(2);
 
   private record Line(String node, String text, long nanos) {}
@@ -50,8 +57,8 @@ public final class ReplicationBench implements AutoCloseable {
   }
 
   /**
-   * Takes an empty directory and a free port, then any of "latency", "bulk", "KILL", "STOP" and
-   * "TERM".
+   * Takes an empty directory and a free port, then any of "latency", "bulk", "copy", "KILL", "STOP"
+   * and "TERM".
    */
   public static void main(String[] args) throws IOException, InterruptedException {
     try (var bench = new ReplicationBench(Path.of(args[0]), Integer.parseInt(args[1]))) {
@@ -83,6 +90,7 @@ public final class ReplicationBench implements AutoCloseable {
         load("150 MB/s in 50 kB", 3_000, 50_000, 10);
         load("150 MB/s in 1 MB", 150, 1_000_000, 10);
       }
+      case "copy" -> copy();
       case "KILL", "STOP", "TERM" -> failover(part);
       default -> throw new IllegalArgumentException("there is no part called " + part);
     }
@@ -94,6 +102,31 @@ public final class ReplicationBench implements AutoCloseable {
     orders.write(rate + " " + itemBytes + " " + seconds + "\n");
     orders.flush();
     IO.println("%-20s %s".formatted(label, await("result").text()));
+  }
+
+  /** Empties a follower, and loads the group while that copies a large state. */
+  private void copy() throws IOException, InterruptedException {
+    String victim = GROUP.stream().filter(node -> !node.equals(leader)).findFirst().orElseThrow();
+    process(victim).destroyForcibly().waitFor();
+    for (String node : GROUP) {
+      Path ballast = new StateDirectories(dataDir(node)).live().resolve(BenchNode.BALLAST);
+      try (var file =
+          FileChannel.open(ballast, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+        file.write(ByteBuffer.allocate(1), STATE_BYTES - 1);
+      }
+    }
+    FileWork.deleteTree(dataDir(victim));
+    long started = System.nanoTime();
+    start(victim);
+    load("6,000/s during a copy", 6_000, 200, 9);
+    IO.println(
+        "2 GiB copied, serving after "
+            + TimeUnit.NANOSECONDS.toMillis(await("serving").nanos() - started)
+            + " ms");
+  }
+
+  private Path dataDir(String node) {
+    return NodeConfig.load(PartyDirectory.within(directory, Rehearsal.OPERATOR), node).dataDir();
   }
 
   /** Times from the signal until another node leads, which it does once it has committed. */

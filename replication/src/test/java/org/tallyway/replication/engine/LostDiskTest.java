@@ -48,6 +48,22 @@ class LostDiskTest {
   }
 
   @Test
+  void aNodeThatJumpedCanCopyFromAFollowerThatMissedTheLastCommit() {
+    Rig rig = Rig.running(3, 14);
+    Life leader = rig.awaitLeader();
+    Life away = rig.life(rig.followers().getFirst());
+    String holder = rig.followers().getLast();
+    rig.isolate(away.name);
+    rig.commit(MANY);
+    rig.isolate(holder);
+    rig.await("the jump", () -> away.metric("last_index") == leader.metric("commit_index"));
+    rig.kill(leader.name);
+    rig.heal();
+    assertThat(rig.life(holder).metric("commit_index")).isLessThan(away.metric("commit_index"));
+    rig.assertAllHoldEverything();
+  }
+
+  @Test
   void anEmptiedFollowerRejoinsUnderTheSameLeader() {
     Rig rig = Rig.running(3, 3);
     rig.commit(50);

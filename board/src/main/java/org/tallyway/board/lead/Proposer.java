@@ -71,7 +71,14 @@ public final class Proposer {
     if (timer != null) {
       timer.cancel();
     }
-    if (store == null || inFlight) {
+    if (store == null) {
+      // A request that was being judged as leadership passed has left its items behind.
+      if (!replica.leading()) {
+        intake.clear();
+      }
+      return;
+    }
+    if (inFlight) {
       return;
     }
     try {

@@ -1,5 +1,11 @@
 package org.tallyway.runtime;
 
+import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelOption;
+import java.net.InetSocketAddress;
+import org.tallyway.runtime.config.Address;
 import io.vertx.core.internal.ContextInternal;
 import java.time.Duration;
 import java.util.concurrent.Future;
@@ -8,6 +14,8 @@ import java.util.concurrent.TimeUnit;
 
 /** A real loop: a thread that also does the I/O of the connections bound to it. */
 public final class EventLoop implements Loop {
+  private static final int CONNECT_TIMEOUT_MILLIS = 2000;
+
   private final ContextInternal context;
   private final io.netty.channel.EventLoop thread;
 
@@ -27,6 +35,18 @@ public final class EventLoop implements Loop {
   /** For the transports of this module only. */
   public ContextInternal context() {
     return context;
+  }
+
+  /** Opens a TCP connection that lives on this loop. For the transports of this module only. */
+  public ChannelFuture dial(Address address, ChannelHandler setUp) {
+    return new Bootstrap()
+        .group(thread)
+        .channelFactory(context.owner().transport().channelFactory(false))
+        .resolver(context.owner().nameResolver().nettyAddressResolverGroup())
+        .option(ChannelOption.TCP_NODELAY, true)
+        .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
+        .handler(setUp)
+        .connect(InetSocketAddress.createUnresolved(address.host(), address.port()));
   }
 
   @Override

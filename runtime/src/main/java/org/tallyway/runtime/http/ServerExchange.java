@@ -100,7 +100,7 @@ final class ServerExchange implements Exchange {
     if (!responded) {
       requireFits((long) arriving.size() + chunk.length());
       requireRoom(chunk.length());
-      arriving.add(chunk);
+      arriving.add(chunk.getBytes());
     }
   }
 

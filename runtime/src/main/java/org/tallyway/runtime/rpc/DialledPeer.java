@@ -29,7 +29,6 @@ import org.tallyway.runtime.config.Node;
 final class DialledPeer implements RpcPeer, Link.Listener {
   private static final System.Logger LOG = System.getLogger(DialledPeer.class.getName());
   private static final int MAX_OPEN_CALLS = 1 << 16;
-  private static final int CONNECT_TIMEOUT_MILLIS = 2000;
   private static final long MIN_REDIAL_MILLIS = 10;
   private static final long MAX_REDIAL_MILLIS = 250;
 
@@ -161,22 +160,14 @@ final class DialledPeer implements RpcPeer, Link.Listener {
       lost("the trust file lists no peer port for it");
       return;
     }
-    var vertx = loop.context().owner();
     ChannelFuture connecting =
-        new Bootstrap()
-            .group(loop.context().nettyEventLoop())
-            .channelFactory(vertx.transport().channelFactory(false))
-            .resolver(vertx.nameResolver().nettyAddressResolverGroup())
-            .option(ChannelOption.TCP_NODELAY, true)
-            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
-            .handler(
+        loop.dial(address,
                 new ChannelInitializer<>() {
                   @Override
                   protected void initChannel(Channel fresh) {
                     fresh.pipeline().addLast(new Greeting(_ -> secure(fresh)));
                   }
-                })
-            .connect(InetSocketAddress.createUnresolved(address.host(), address.port()));
+                });
     Channel dialled = connecting.channel();
     channel = dialled;
     link = null;

@@ -61,7 +61,7 @@ final class PeerTls {
   private static SslContext finish(SslContextBuilder builder, Trust trust) {
     try {
       return builder
-          .sslProvider(OpenSsl.isAvailable() ? SslProvider.OPENSSL : SslProvider.JDK)
+          .sslProvider(Tls.provider())
           .protocols("TLSv1.3")
           .trustManager(Tls.trusting(trust.authorities()))
           // The node's name and role are checked after the handshake, which says more than a host.

@@ -1,5 +1,7 @@
 package org.tallyway.runtime.tls;
 
+import io.netty.handler.ssl.OpenSsl;
+import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
@@ -15,6 +17,11 @@ public final class Tls {
   private static final char[] NO_PASSWORD = {};
 
   private Tls() {}
+
+  /** BoringSSL where it has a native build, and otherwise the JDK's own. */
+  public static SslProvider provider() {
+    return OpenSsl.isAvailable() ? SslProvider.OPENSSL : SslProvider.JDK;
+  }
 
   public static KeyManagerFactory presenting(Credentials credentials) {
     try {

@@ -1,5 +1,12 @@
 package org.tallyway.runtime.http;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.net.URI;
@@ -83,6 +90,41 @@ class HttpClientTest {
 
     assertThat(second).isInstanceOf(HttpResult.NotSent.class);
     assertThat(arrived.take().body()).hasSize(3);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "HTTP/1.1 200 OK|content-length: 9||abc, Unknown",
+    "HTTP/1.1 200 OK|transfer-encoding: chunked||3|abc|, Unknown",
+    "nonsense||, Unknown",
+    "HTTP/1.1 200 OK|transfer-encoding: chunked||1|a|1|b|1|c|0||, abc",
+    "HTTP/1.1 103 Early Hints||HTTP/1.1 200 OK|content-length: 3||abc, abc",
+    "HTTP/1.0 200 OK||abc, abc"
+  })
+  void onlyAWholeAnswerCounts(String lines, String expected) throws IOException {
+    try (var port = new ServerSocket(address.port(), 1, InetAddress.getLoopbackAddress())) {
+      CompletableFuture<HttpResult> result = client.send(transfer(1, LONG));
+      try (Socket socket = port.accept()) {
+        assertThat(socket.getInputStream().read()).isEqualTo('P');
+        socket.getOutputStream().write(lines.replace("|", "\r\n").getBytes(UTF_8));
+        socket.shutdownOutput();
+
+        assertThat(
+                result.join() instanceof HttpResult.Answered(Response response)
+                    ? new String(response.body(), UTF_8)
+                    : result.join().getClass().getSimpleName())
+            .isEqualTo(expected);
+      }
+    }
+  }
+
+  @Test
+  void textCannotBreakOutOfAHeaderOrAPath() {
+    serve(address, null);
+
+    assertThat(client.send(transfer(1, LONG).withToken("a\r\nx: y")).join()).isInstanceOf(HttpResult.NotSent.class);
+    assertThat(client.send(Request.get(address.url(), "/a HTTP/1.1\r\nx: y", LONG)).join())
+        .isInstanceOf(HttpResult.NotSent.class);
   }
 
   @Test

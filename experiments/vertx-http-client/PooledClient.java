@@ -167,7 +167,7 @@ final class PooledClient implements HttpClient {
             if (body.size() + chunk.length() > settings.maxResponseBytes()) {
               fail("the answer is too large");
             } else {
-              body.add(chunk);
+              body.add(chunk.getBytes());
             }
           });
       response.endHandler(

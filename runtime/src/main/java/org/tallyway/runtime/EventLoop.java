@@ -4,13 +4,13 @@ import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelOption;
-import java.net.InetSocketAddress;
-import org.tallyway.runtime.config.Address;
 import io.vertx.core.internal.ContextInternal;
+import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
+import org.tallyway.runtime.config.Address;
 
 /** A real loop: a thread that also does the I/O of the connections bound to it. */
 public final class EventLoop implements Loop {

@@ -75,9 +75,12 @@ final class ClientConnection extends SimpleChannelInboundHandler<HttpObject> {
     }
     body.add(ByteBufUtil.getBytes(bytes));
     HttpResponse response = Objects.requireNonNull(head);
-    if (content instanceof LastHttpContent && response.status().codeClass() != HttpStatusClass.INFORMATIONAL) {
+    if (content instanceof LastHttpContent
+        && response.status().codeClass() != HttpStatusClass.INFORMATIONAL) {
       var headers = new HashMap<String, String>();
-      response.headers().forEach(each -> headers.put(each.getKey().toLowerCase(Locale.ROOT), each.getValue()));
+      response
+          .headers()
+          .forEach(each -> headers.put(each.getKey().toLowerCase(Locale.ROOT), each.getValue()));
       current.answered(new Response(response.status().code(), headers, body.take()));
       call = null;
       idleSince = System.nanoTime();

@@ -1,7 +1,7 @@
 package org.tallyway.runtime.http;
 
-import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
 import java.net.URI;
 import java.util.HashMap;
 import java.util.Map;
@@ -69,7 +69,9 @@ final class PooledClient implements HttpClient {
   private SslContext tls() {
     if (tls == null) {
       var builder =
-          SslContextBuilder.forClient().sslProvider(Tls.provider()).endpointIdentificationAlgorithm("HTTPS");
+          SslContextBuilder.forClient()
+              .sslProvider(Tls.provider())
+              .endpointIdentificationAlgorithm("HTTPS");
       if (settings.trust() != null) {
         builder.trustManager(settings.trust());
       }

@@ -1,6 +1,5 @@
 package org.tallyway.runtime.http;
 
-import java.nio.channels.ClosedChannelException;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
@@ -15,6 +14,7 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.Future;
 import java.net.URI;
+import java.nio.channels.ClosedChannelException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
@@ -46,7 +46,12 @@ final class ServerPool {
   private int dialling;
   private boolean closed;
 
-  ServerPool(EventLoop loop, HttpClient.Settings settings, URI url, Address address, @Nullable SslContext tls) {
+  ServerPool(
+      EventLoop loop,
+      HttpClient.Settings settings,
+      URI url,
+      Address address,
+      @Nullable SslContext tls) {
     this.loop = loop;
     this.settings = settings;
     this.address = address;
@@ -101,7 +106,10 @@ final class ServerPool {
     HttpMethod method = HttpMethod.valueOf(request.method());
     var encoded =
         new DefaultFullHttpRequest(
-            HttpVersion.HTTP_1_1, method, pathPrefix + request.path(), Unpooled.wrappedBuffer(request.body()));
+            HttpVersion.HTTP_1_1,
+            method,
+            pathPrefix + request.path(),
+            Unpooled.wrappedBuffer(request.body()));
     encoded.headers().set(HttpHeaderNames.HOST, hostHeader);
     request.headers().forEach(encoded.headers()::set);
     if (!method.equals(HttpMethod.GET)) {
@@ -119,17 +127,24 @@ final class ServerPool {
               @Override
               protected void initChannel(Channel channel) {
                 if (tls != null) {
-                  channel.pipeline().addLast(tls.newHandler(channel.alloc(), address.host(), address.port()));
+                  channel
+                      .pipeline()
+                      .addLast(tls.newHandler(channel.alloc(), address.host(), address.port()));
                 }
                 var limits = new HttpDecoderConfig().setMaxChunkSize(Body.CHUNK_BYTES);
                 channel.pipeline().addLast(new HttpClientCodec(limits, false, false));
-                channel.pipeline().addLast(new ClientConnection(channel, settings.maxResponseBytes(), ServerPool.this));
+                channel
+                    .pipeline()
+                    .addLast(
+                        new ClientConnection(
+                            channel, settings.maxResponseBytes(), ServerPool.this));
               }
             });
     connecting.addListener(
         _ -> {
           Channel channel = connecting.channel();
-          SslHandler handshake = connecting.isSuccess() ? channel.pipeline().get(SslHandler.class) : null;
+          SslHandler handshake =
+              connecting.isSuccess() ? channel.pipeline().get(SslHandler.class) : null;
           Future<?> ready = handshake == null ? connecting : handshake.handshakeFuture();
           ready.addListener(_ -> loop.execute(() -> dialled(channel, ready.cause())));
         });

@@ -14,7 +14,7 @@ import com.fasterxml.jackson.core.util.ByteArrayBuilder;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
-import java.nio.charset.CharacterCodingException;
+import java.nio.CharBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.Map;
@@ -27,22 +27,31 @@ public final class Json {
   /** Far deeper than any message, and shallow enough for recursion on a small stack. */
   public static final int MAX_DEPTH = 64;
 
-  /** Values in one item of a request, so that a small item cannot swell in memory. */
-  private static final int MAX_REQUEST_ITEM_VALUES = 4096;
+  /** A stranger's item is kept small, so that a request cannot swell in memory. */
+  private static final Limits REQUEST = Limits.of(4096, 1 << 20);
 
-  private static final int MAX_DOCUMENT_VALUES = 4 << 20;
+  private static final Limits DOCUMENT = Limits.of(4 << 20, Integer.MAX_VALUE);
+  private static final JsonFactory FACTORY = DOCUMENT.parsers();
+  private static final int UTF8_CHECK_CHARS = 1024;
 
-  // Lengths are bounded by the body's size. A limit here would fail a request for one item's sake.
-  private static final JsonFactory FACTORY =
-      new JsonFactoryBuilder()
-          .disable(JsonFactory.Feature.CHARSET_DETECTION)
-          .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
-          .streamReadConstraints(
-              StreamReadConstraints.builder()
-                  .maxNestingDepth(MAX_DEPTH)
-                  .maxNumberLength(Integer.MAX_VALUE)
-                  .build())
-          .build();
+  /** What one item may hold, and parsers that buffer no longer a token than that. */
+  record Limits(int values, int tokenBytes, JsonFactory parsers) {
+    static Limits of(int values, int tokenBytes) {
+      var constraints =
+          StreamReadConstraints.builder()
+              .maxNestingDepth(MAX_DEPTH)
+              .maxNumberLength(tokenBytes)
+              .maxStringLength(tokenBytes);
+      return new Limits(
+          values,
+          tokenBytes,
+          new JsonFactoryBuilder()
+              .disable(JsonFactory.Feature.CHARSET_DETECTION)
+              .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
+              .streamReadConstraints(constraints.build())
+              .build());
+    }
+  }
 
   /** Writes one whole JSON value. */
   public interface Writer<T> {
@@ -55,7 +64,7 @@ public final class Json {
   }
 
   private interface Reading<T> {
-    T read(JsonParser in) throws IOException;
+    T read(JsonParser in, ValueReader values) throws IOException;
   }
 
   private Json() {}
@@ -103,7 +112,7 @@ public final class Json {
 
   /** Reads a whole document, refusing a repeated field. */
   public static JsonValue parse(byte[] json) {
-    return read(json, in -> new ValueReader(in, MAX_DOCUMENT_VALUES).item("the JSON")).sound();
+    return read(json, DOCUMENT, (_, values) -> values.item("the JSON")).sound();
   }
 
   /**
@@ -111,7 +120,7 @@ public final class Json {
    * JsonValue#sound}.
    */
   public static JsonValue parseItem(byte[] json) {
-    return read(json, in -> new ValueReader(in, MAX_REQUEST_ITEM_VALUES).item("the item"));
+    return read(json, REQUEST, (_, values) -> values.item("the item"));
   }
 
   /**
@@ -120,7 +129,8 @@ public final class Json {
    */
   public static Map<String, JsonValue> readList(
       byte[] json, String field, Consumer<JsonValue> items) {
-    return read(json, in -> new ListReading(in, MAX_DOCUMENT_VALUES, field, _ -> true).read(items));
+    return read(
+        json, DOCUMENT, (in, values) -> new ListReading(in, values, field, _ -> true).read(items));
   }
 
   /** Like {@link #readList}, for a stranger's request: items are small and other fields known. */
@@ -128,13 +138,13 @@ public final class Json {
       byte[] json, String field, Set<String> others, Consumer<JsonValue> items) {
     return read(
         json,
-        in -> new ListReading(in, MAX_REQUEST_ITEM_VALUES, field, others::contains).read(items));
+        REQUEST,
+        (in, values) -> new ListReading(in, values, field, others::contains).read(items));
   }
 
   private record ListReading(
-      JsonParser in, int maxValues, String field, Predicate<String> allowed) {
+      JsonParser in, ValueReader values, String field, Predicate<String> allowed) {
     Map<String, JsonValue> read(Consumer<JsonValue> items) throws IOException {
-      var values = new ValueReader(in, maxValues);
       var others = new HashMap<String, JsonValue>();
       boolean found = false;
       while (!in.getParsingContext().inArray() && in.nextToken() == JsonToken.FIELD_NAME) {
@@ -163,20 +173,20 @@ public final class Json {
     }
   }
 
-  private static <T> T read(byte[] json, Reading<T> reading) {
+  private static <T> T read(byte[] json, Limits limits, Reading<T> reading) {
     requireUtf8(json);
-    try (JsonParser in = FACTORY.createParser(json)) {
+    try (JsonParser in = limits.parsers().createParser(json)) {
       if (in.nextToken() == null) {
         throw new JsonException("There is no JSON.");
       }
-      T value = reading.read(in);
+      T value = reading.read(in, new ValueReader(in, json, limits));
       if (in.nextToken() != null) {
         throw new JsonException("There is more after the end of the JSON.");
       }
       return value;
     } catch (StreamConstraintsException excessive) {
       throw new JsonException(
-          "The JSON is nested over " + MAX_DEPTH + " deep, or has an enormous name or string.");
+          "The JSON is nested over " + MAX_DEPTH + " deep, or has an enormous name or number.");
     } catch (JsonProcessingException malformed) {
       // The parser's own message quotes the input, which may hold an account.
       JsonLocation at = malformed.getLocation();
@@ -194,10 +204,13 @@ public final class Json {
       highBits |= b;
     }
     if (highBits < 0) {
-      try {
-        StandardCharsets.UTF_8.newDecoder().decode(ByteBuffer.wrap(json));
-      } catch (CharacterCodingException notUtf8) {
-        throw new JsonException("The text is not valid UTF-8.");
+      var decoder = StandardCharsets.UTF_8.newDecoder();
+      var bytes = ByteBuffer.wrap(json);
+      var unread = CharBuffer.allocate(Math.min(json.length, UTF8_CHECK_CHARS));
+      while (bytes.hasRemaining()) {
+        if (decoder.decode(bytes, unread.clear(), true).isError()) {
+          throw new JsonException("The text is not valid UTF-8.");
+        }
       }
     }
   }

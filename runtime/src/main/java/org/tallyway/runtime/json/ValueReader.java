@@ -18,13 +18,15 @@ final class ValueReader {
   private static final int MAX_NUMBER_CHARS = 20;
 
   private final JsonParser in;
-  private final int maxValues;
+  private final byte[] json;
+  private final Json.Limits limits;
   private int valuesLeft;
   private @Nullable String flaw;
 
-  ValueReader(JsonParser in, int maxValues) {
+  ValueReader(JsonParser in, byte[] json, Json.Limits limits) {
     this.in = in;
-    this.maxValues = maxValues;
+    this.json = json;
+    this.limits = limits;
   }
 
   /** Reads the value at the current token, which messages will call by the given words. */
@@ -38,7 +40,7 @@ final class ValueReader {
   }
 
   private JsonValue whole(String name, boolean isField) throws IOException {
-    valuesLeft = maxValues;
+    valuesLeft = limits.values();
     flaw = null;
     Object content = content(name);
     return new JsonValue(name, isField, content, flaw);
@@ -47,7 +49,7 @@ final class ValueReader {
   private @Nullable Object content(String name) throws IOException {
     valuesLeft--;
     return switch (in.currentToken()) {
-      case VALUE_STRING -> in.getText();
+      case VALUE_STRING -> text(name);
       case VALUE_NUMBER_INT -> fitsLong() ? (Object) in.getLongValue() : JsonValue.OtherNumber.IT;
       case VALUE_NUMBER_FLOAT -> JsonValue.OtherNumber.IT;
       case VALUE_TRUE -> true;
@@ -56,6 +58,24 @@ final class ValueReader {
       case START_ARRAY -> elements(name);
       default -> null;
     };
+  }
+
+  private @Nullable String text(String name) throws IOException {
+    if (json.length > limits.tokenBytes()
+        && isTooLong((int) in.currentLocation().getByteOffset())) {
+      skip(JsonValue.quote(name) + " is far too long.");
+      return null;
+    }
+    return in.getText();
+  }
+
+  /** Measures a string in place: the parser can pass over one of any size, but not read it. */
+  private boolean isTooLong(int start) {
+    int end = start;
+    while (end < json.length && json[end] != '"') {
+      end += json[end] == '\\' ? 2 : 1;
+    }
+    return end - start > limits.tokenBytes();
   }
 
   private boolean fitsLong() throws IOException {

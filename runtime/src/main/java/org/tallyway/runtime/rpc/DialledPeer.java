@@ -2,13 +2,10 @@ package org.tallyway.runtime.rpc;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
-import io.netty.channel.ChannelOption;
 import java.lang.System.Logger.Level;
-import java.net.InetSocketAddress;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -161,13 +158,14 @@ final class DialledPeer implements RpcPeer, Link.Listener {
       return;
     }
     ChannelFuture connecting =
-        loop.dial(address,
-                new ChannelInitializer<>() {
-                  @Override
-                  protected void initChannel(Channel fresh) {
-                    fresh.pipeline().addLast(new Greeting(_ -> secure(fresh)));
-                  }
-                });
+        loop.dial(
+            address,
+            new ChannelInitializer<>() {
+              @Override
+              protected void initChannel(Channel fresh) {
+                fresh.pipeline().addLast(new Greeting(_ -> secure(fresh)));
+              }
+            });
     Channel dialled = connecting.channel();
     channel = dialled;
     link = null;

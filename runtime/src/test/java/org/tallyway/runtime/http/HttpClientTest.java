@@ -1,14 +1,12 @@
 package org.tallyway.runtime.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
-import static org.assertj.core.api.Assertions.assertThat;
-
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -22,6 +20,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.tallyway.runtime.EventLoops;
 import org.tallyway.runtime.TestDeployment;
 import org.tallyway.runtime.config.Address;
@@ -122,7 +122,8 @@ class HttpClientTest {
   void textCannotBreakOutOfAHeaderOrAPath() {
     serve(address, null);
 
-    assertThat(client.send(transfer(1, LONG).withToken("a\r\nx: y")).join()).isInstanceOf(HttpResult.NotSent.class);
+    assertThat(client.send(transfer(1, LONG).withToken("a\r\nx: y")).join())
+        .isInstanceOf(HttpResult.NotSent.class);
     assertThat(client.send(Request.get(address.url(), "/a HTTP/1.1\r\nx: y", LONG)).join())
         .isInstanceOf(HttpResult.NotSent.class);
   }

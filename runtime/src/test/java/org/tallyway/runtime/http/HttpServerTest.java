@@ -91,6 +91,16 @@ class HttpServerTest {
   }
 
   @Test
+  void anEnormousStringCostsOnlyItsOwnItem() {
+    String enormous = "é\\\"".repeat(3 << 20);
+
+    Response response = shout("{\"words\": [{\"word\": \"" + enormous + "\"}, {\"word\": \"\"}]}");
+
+    assertThat(Results.read(response.body(), 2, JsonValue::text))
+        .containsExactly("'word' is far too long.", "!");
+  }
+
+  @Test
   void aBadRequestAsAWholeGetsAProblem() {
     List<String> malformed =
         List.of(

@@ -45,7 +45,7 @@ Real processes over the JSON API, on one 32-core machine shared with other work 
 
 | Run | Result |
 | --- | --- |
-| 200,000 inclusion demands, windows of up to about 60,000 leaves, repeated every 15 s; the leader and two more board nodes killed at 71 s | all seen answered at 202 s; no conviction; reservation to seal 2.5 to 3.2 s, where the log's own schedule takes about 3 |
+| 200,000 inclusion demands on receipts issued within 4 s, repeated every 15 s; the leader and two more board nodes killed at 71 s | all seen answered at 202 s; no conviction; reservation to seal 2.5 to 3.2 s (the log holds three one-second windows open) |
 | 2 million distinct entry demands sent once, in 39 to 47 s (three runs) | 156,000 to 295,000 queued and the rest told to retry; no conviction; one worker's demand through a watch answered in 0.5 to 1.2 s |
 
 The 2 million runs were not followed to the deadline; the endless flood is covered in simulated time only.

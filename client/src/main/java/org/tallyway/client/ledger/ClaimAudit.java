@@ -1,6 +1,7 @@
 package org.tallyway.client.ledger;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -25,6 +26,9 @@ public final class ClaimAudit {
     /** The claims count as checked only once this completes, so a crash loses no evidence. */
     CompletableFuture<?> file(List<PublicPart> receipts);
   }
+
+  /** A step takes no further run once it has this many, lest it hold up the ledger's loop. */
+  private static final int CONTRADICTIONS_IN_STEP = 1024;
 
   private final Loop loop;
   private final LedgerApi ledger;
@@ -77,39 +81,48 @@ public final class ClaimAudit {
 
     private void fetchSealed(ClaimPage page) {
       if (page.slots().length == 0) {
-        finish(page, List.of());
+        finish(page.endRun(), List.of());
       } else {
         after(sealed.hashes(page.slots()), hashes -> compare(page, hashes));
       }
     }
 
     private void compare(ClaimPage page, List<Hash> hashes) {
-      List<Long> contradicted =
-          IntStream.range(0, page.slots().length)
-              .filter(i -> !page.leaves().get(i).equals(hashes.get(i)))
-              .mapToObj(i -> page.slots()[i])
-              .toList();
-      if (contradicted.isEmpty()) {
-        finish(page, contradicted);
-        return;
+      var contradicted = new ArrayList<Long>();
+      long endRun = page.endRun();
+      for (int i = 0; i < page.slots().length && page.slots()[i] / Run.SLOTS < endRun; i++) {
+        if (!page.leaves().get(i).equals(hashes.get(i))) {
+          contradicted.add(page.slots()[i]);
+          if (contradicted.size() == CONTRADICTIONS_IN_STEP) {
+            endRun = page.slots()[i] / Run.SLOTS + 1;
+          }
+        }
       }
+      if (contradicted.isEmpty()) {
+        finish(endRun, contradicted);
+      } else {
+        fileAndFinish(endRun, contradicted);
+      }
+    }
+
+    private void fileAndFinish(long endRun, List<Long> contradicted) {
       ledger.receipts(
           shard,
           contradicted.stream().map(slot -> new SlotId(begin.lane(), slot)).toList(),
           reply ->
               reply.ifPresentOrElse(
-                  receipts -> after(evidence.file(receipts), _ -> finish(page, contradicted)),
+                  receipts -> after(evidence.file(receipts), _ -> finish(endRun, contradicted)),
                   this::unreachable));
     }
 
-    private void finish(ClaimPage page, List<Long> contradicted) {
+    private void finish(long endRun, List<Long> contradicted) {
       ledger.finishCheck(
           shard,
-          new Check.Finish(begin.lane(), page.endRun(), contradicted),
+          new Check.Finish(begin.lane(), endRun, contradicted),
           recorded -> {
             if (!recorded) {
               unreachable();
-            } else if (page.endRun() < Run.firstOf(begin.windows())) {
+            } else if (endRun < Run.firstOf(begin.windows())) {
               nextPage();
             } else {
               done.complete(null);

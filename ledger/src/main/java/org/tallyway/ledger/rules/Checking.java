@@ -18,8 +18,11 @@ import org.tallyway.protocol.receipt.PublicPart;
 
 /** A watch's check of claims against the seal, after which they shrink to two bits each. */
 public final class Checking {
-  /** A page takes no further run once it has this many claims: about 150 KB. */
-  private static final int PAGE_CLAIMS = 4096;
+  /**
+   * A page takes no further run once it has this many claims: about 1.2 MB. Each page costs two
+   * trips through a queue of claims, so at 300,000 a second a smaller one falls behind.
+   */
+  private static final int PAGE_CLAIMS = 32_768;
 
   /** Bounds the work of one step when the runs are nearly empty. */
   private static final int PAGE_RUNS = 256;

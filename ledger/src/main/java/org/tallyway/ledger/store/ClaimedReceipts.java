@@ -1,7 +1,6 @@
 package org.tallyway.ledger.store;
 
 import java.lang.System.Logger.Level;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.tallyway.client.ledger.PackedReceipts;
@@ -22,6 +21,9 @@ import org.tallyway.runtime.store.KeyValue;
 public final class ClaimedReceipts {
   private final KeyValue store;
 
+  /** A voided window's receipts are asked for in order, so most are in the bundle last opened. */
+  private List<PublicPart> lastOpened = List.of();
+
   ClaimedReceipts(KeyValue store) {
     this.store = store;
   }
@@ -39,24 +41,29 @@ public final class ClaimedReceipts {
 
   /** The receipt that put this leaf in this slot, if it is still kept. */
   public Optional<PublicPart> find(SlotId slot, Hash leaf) {
+    Optional<PublicPart> atHand = inLastOpened(slot, leaf);
+    if (atHand.isPresent()) {
+      return atHand;
+    }
     byte[] contradicted = store.get(Keys.CONTRADICTED.of(slot.lane(), slot.slot()));
     if (contradicted != null) {
       return Optional.of(Decoder.parse(contradicted, PublicPart::decode));
     }
-    var found = new ArrayList<PublicPart>();
     store.scanBackward(
         Keys.BUNDLE.of(slot.lane(), Math.max(0, slot.slot() - BatchHeader.MAX_COUNT)),
         Keys.BUNDLE.of(slot.lane(), slot.slot() + 1),
         (_, packed) -> {
-          unpack(packed).stream()
-              .filter(
-                  part ->
-                      part.slot() == slot.slot()
-                          && Merkle.leaf(part.leafBytes().array()).equals(leaf))
-              .forEach(found::add);
-          return found.isEmpty();
+          lastOpened = unpack(packed);
+          return inLastOpened(slot, leaf).isEmpty();
         });
-    return found.stream().findFirst();
+    return inLastOpened(slot, leaf);
+  }
+
+  private Optional<PublicPart> inLastOpened(SlotId slot, Hash leaf) {
+    return lastOpened.stream()
+        .filter(part -> part.slot() == slot.slot() && part.lane() == slot.lane())
+        .filter(part -> Merkle.leaf(part.leafBytes().array()).equals(leaf))
+        .findFirst();
   }
 
   /** Bundles are stored unread, so a faulty gateway's must not stop the replica that opens one. */

@@ -3,10 +3,14 @@ package org.tallyway.sandbox.payments;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumSet;
+import java.util.HashSet;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.tallyway.client.gateway.PaymentResult;
 import org.tallyway.client.gateway.PaymentState;
@@ -182,6 +186,23 @@ class AdmissionTest {
     assertThat(side.cancel(1, unpaid)).isEqualTo("cancelled");
     side.cutOff.add("gateway-1");
     assertThat(side.pay(1, paid)).isEqualTo("retry ledger_unreachable");
+  }
+
+  @Test
+  void everyVictimOfAVoidedWindowIsFoundAndStaysSpent() {
+    var victims = new ArrayList<Receipt>();
+    for (int batch = 0; batch < 14; batch++) {
+      List<Receipt> some =
+          stage.issue(
+              Stream.generate(() -> stage.decision(Kind.PAY, "bank-0", "A1")).limit(250).toList());
+      side.clock.await(side.send(0, some));
+      victims.addAll(some);
+    }
+    stage.voidFrom(victims.getFirst());
+    side.sealAndAudit();
+    assertThat(new HashSet<>(side.contradicted))
+        .isEqualTo(victims.stream().map(Receipt::publicPart).collect(Collectors.toSet()));
+    assertThat(side.pay(1, victims.getLast())).isEqualTo("already_spent");
   }
 
   @Test

@@ -122,7 +122,7 @@ final class GatewayRoutes {
   }
 
   private void rule(Exchange call) {
-    JsonValue body = Json.parse(call.body()).only(Set.of("attempt", "outcome"));
+    JsonValue body = call.json().only(Set.of("attempt", "outcome"));
     if (!ATTEMPT.matcher(body.text("attempt")).matches()) {
       throw Problem.badRequest(
           "'attempt' must be the 16 hex digits that the list of doubts shows.");

@@ -54,10 +54,7 @@ public final class AdminRoutes {
     routes.post(
         RECOVER,
         Routes.Access.ADMIN,
-        call ->
-            respond(
-                call,
-                admin().recover(Json.parse(call.body()).only(Set.of("force")).bool("force"))));
+        call -> respond(call, admin().recover(call.json().only(Set.of("force")).bool("force"))));
   }
 
   private void members(Exchange call) {
@@ -77,7 +74,7 @@ public final class AdminRoutes {
   }
 
   private static String node(Exchange call) {
-    String name = Json.parse(call.body()).only(Set.of("node")).text("node");
+    String name = call.json().only(Set.of("node")).text("node");
     try {
       return Names.require(name);
     } catch (IllegalArgumentException e) {

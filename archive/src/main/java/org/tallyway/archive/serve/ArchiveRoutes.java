@@ -32,7 +32,6 @@ import org.tallyway.runtime.http.Exchange;
 import org.tallyway.runtime.http.Problem;
 import org.tallyway.runtime.http.Response;
 import org.tallyway.runtime.http.Routes;
-import org.tallyway.runtime.json.Json;
 import org.tallyway.runtime.json.JsonValue;
 import org.tallyway.runtime.store.DamagedException;
 
@@ -112,7 +111,7 @@ public final class ArchiveRoutes {
     if (exchange.body().length > MAX_STATEMENT_REQUEST_BYTES) {
       throw Problem.tooLarge("A statement request is one small object.");
     }
-    JsonValue asked = Json.parse(exchange.body()).only(STATEMENT_FIELDS);
+    JsonValue asked = exchange.json().only(STATEMENT_FIELDS);
     byte[] token = asked.bytes("token");
     require(token.length == Hash.BYTES, "'token' must be a look-up token: 32 bytes in base64.");
     Hash tag = Passbook.tagOf(Hash.of(token));

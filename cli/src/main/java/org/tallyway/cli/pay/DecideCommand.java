@@ -5,6 +5,7 @@ import java.io.InputStream;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.tallyway.cli.shell.Exit;
 import org.tallyway.client.engine.Endpoints;
 import org.tallyway.client.engine.Outcome;
@@ -62,6 +63,16 @@ public final class DecideCommand extends StreamingCommand {
     public CompletableFuture<List<Outcome<DecisionResult>>> send(
         List<Decision> decisions, Duration patience, Runnable underWay) {
       return client.decide(decisions, patience, underWay);
+    }
+
+    @Override
+    public boolean keepsOrder() {
+      return true;
+    }
+
+    @Override
+    public @Nullable String follows(Decision decision) {
+      return decision.ref();
     }
 
     @Override

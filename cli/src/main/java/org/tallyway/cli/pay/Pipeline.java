@@ -16,6 +16,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.tallyway.cli.shell.Exit;
 import org.tallyway.cli.shell.Failure;
 import org.tallyway.client.engine.Outcome;
@@ -40,6 +41,16 @@ final class Pipeline<T, R> {
     CompletableFuture<List<Outcome<R>>> send(List<T> items, Duration patience, Runnable underWay);
 
     ResultLine line(Row.Send<T> row, R result);
+
+    /** Whether rows that trickle in must also take effect in order. Full chunks always overlap. */
+    default boolean keepsOrder() {
+      return false;
+    }
+
+    /** The id of an earlier row that this item must not overtake. */
+    default @Nullable String follows(T item) {
+      return null;
+    }
   }
 
   private final Job<T, R> job;
@@ -111,10 +122,9 @@ final class Pipeline<T, R> {
 
   private void add(Row<T> row) {
     if (row instanceof Row.Send<T> send) {
-      Chunk earlier = send.id() == null ? null : idsOut.put(send.id(), filling);
-      if (earlier != null && !earlier.equals(filling)) {
-        earlier.results.join();
-      }
+      awaitUnlessFilling(send.id() == null ? null : idsOut.put(send.id(), filling));
+      String followed = job.follows(send.item());
+      awaitUnlessFilling(followed == null ? null : idsOut.get(followed));
       filling.items.add(send.item());
     }
     filling.rows.add(row);
@@ -123,11 +133,21 @@ final class Pipeline<T, R> {
     }
   }
 
+  private void awaitUnlessFilling(@Nullable Chunk earlier) {
+    if (earlier != null && !earlier.equals(filling)) {
+      earlier.results.join();
+    }
+  }
+
   private void sendChunk() {
     if (!filling.rows.isEmpty()) {
-      Chunk full = filling;
+      Chunk sent = filling;
       filling = new Chunk();
-      full.send();
+      sent.send();
+      if (job.keepsOrder() && sent.rows.size() < CHUNK_ROWS) {
+        // A failure is the printing thread's to report.
+        sent.results.exceptionally(_ -> List.of()).join();
+      }
     }
   }
 

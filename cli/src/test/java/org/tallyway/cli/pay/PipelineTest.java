@@ -15,6 +15,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -32,6 +33,7 @@ class PipelineTest {
   /** Answers the first chunk last, as a slow connection would. */
   private static final class UnevenLog implements Pipeline.Job<Decision, DecisionResult> {
     private final Map<String, Decision> byId = new ConcurrentHashMap<>();
+    private final AtomicLong slots = new AtomicLong();
     private long delayMillis = 200;
 
     @Override
@@ -49,8 +51,13 @@ class PipelineTest {
       }
       return new Outcome.Answered<>(
           byId.computeIfAbsent(decision.id(), _ -> decision).equals(decision)
-              ? new DecisionResult.Issued(decision.id(), 0, 0, 0, "tw1.a.b")
+              ? new DecisionResult.Issued(decision.id(), 0, slots.getAndIncrement(), 0, "tw1.a.b")
               : new DecisionResult.Refused(decision.id(), DecisionResult.Refusal.ID_CONFLICT, ""));
+    }
+
+    @Override
+    public boolean keepsOrder() {
+      return true;
     }
 
     @Override
@@ -72,6 +79,13 @@ class PipelineTest {
         .isEqualTo(LongStream.rangeClosed(1, 2001).boxed().toList());
     assertThat(results().getFirst().text("status")).isEqualTo("issued");
     assertThat(results().getLast().text("reason")).isEqualTo("id_conflict");
+  }
+
+  @Test
+  void aLastLineWithNoEndingDoesNotOvertakeTheOthers() throws InterruptedException {
+    decide(line("pay", 1) + line("clawback", 1).strip());
+
+    assertThat(results()).map(result -> result.number("slot")).containsExactly(0L, 1L);
   }
 
   @Test

@@ -5,7 +5,9 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.protocol.wire.InvalidException;
 import org.tallyway.runtime.Loop;
+import org.tallyway.runtime.json.Json;
 import org.tallyway.runtime.json.JsonException;
+import org.tallyway.runtime.json.JsonValue;
 
 /** One request, and the way to answer it. Any thread may use it. */
 public interface Exchange {
@@ -29,6 +31,11 @@ public interface Exchange {
   /** The same exchange, with a last say over whatever answer it is given. */
   default Exchange amending(UnaryOperator<Response> amendment) {
     return new AmendedExchange(this, amendment);
+  }
+
+  /** The body as one small JSON value, within the limits on a stranger's item. */
+  default JsonValue json() {
+    return Json.parseItem(body()).sound();
   }
 
   /** A parameter that must be a whole number, zero or more. Anything else is a 400. */

@@ -7,9 +7,11 @@ import java.security.cert.X509Certificate;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.tallyway.protocol.wire.InvalidException;
 import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.config.Identity;
 import org.tallyway.runtime.config.Role;
+import org.tallyway.runtime.store.DamagedException;
 
 /** The serving end of one connection: learns who is calling, and hands its calls to services. */
 final class Caller implements Link.Listener {
@@ -65,7 +67,7 @@ final class Caller implements Link.Listener {
     void serve(TlsRpc.Service service) {
       try {
         service.handler().accept(this);
-      } catch (RuntimeException failure) {
+      } catch (InvalidException | DamagedException failure) {
         LOG.log(Level.WARNING, service.method().name() + " failed for " + caller(), failure);
         answer(Frame.Kind.FAILED, "the call failed on the peer".getBytes(UTF_8));
       }

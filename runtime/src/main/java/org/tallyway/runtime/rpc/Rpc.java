@@ -12,7 +12,9 @@ public interface Rpc {
    * Serves a method on this node's peer port, running the handler on the given loop. A connection
    * lives on the loop of the first method called over it, so such calls cross no thread.
    *
-   * <p>A handler that throws gives its caller {@link RpcResult.Unknown}.
+   * <p>A handler that throws an {@code InvalidException} or a {@code DamagedException} gives its
+   * caller {@link RpcResult.Unknown}. Any other failure halts the node, whose state may be half
+   * changed.
    */
   void serve(RpcMethod method, Loop loop, Consumer<RpcRequest> handler);
 

@@ -82,7 +82,7 @@ public final class BankRoutes {
   }
 
   private void enquire(Exchange call) {
-    JsonValue body = Json.parse(call.body());
+    JsonValue body = call.json();
     List<AttemptId> attempts = body.list("attempts", AttemptId::read);
     boolean fence = body.bool("fence");
     serve(call, done -> books.enquire(attempts, fence, done));
@@ -145,7 +145,7 @@ public final class BankRoutes {
   }
 
   private void setFault(Exchange call) {
-    JsonValue body = Json.parse(call.body()).only(FAULT_FIELDS);
+    JsonValue body = call.json().only(FAULT_FIELDS);
     String bank = body.text("bank");
     Mode mode = Codes.read(body, "mode", Mode.values());
     if (modes.replace(bank, mode) == null) {

@@ -20,7 +20,6 @@ import org.tallyway.runtime.http.Problem;
 import org.tallyway.runtime.http.Response;
 import org.tallyway.runtime.http.Routes;
 import org.tallyway.runtime.json.Codes;
-import org.tallyway.runtime.json.Json;
 import org.tallyway.runtime.json.JsonValue;
 
 /** Takes the real log's routes, and puts the cheats in front of some. */
@@ -63,7 +62,7 @@ final class CrookedRoutes implements Routes {
   }
 
   private void arm(Exchange exchange) {
-    JsonValue fault = Json.parse(exchange.body()).only(Set.of("cheat", "id"));
+    JsonValue fault = exchange.json().only(Set.of("cheat", "id"));
     Cheat cheat = Codes.read(fault, "cheat", Cheat.values());
     String id = fault.text("id");
     Response armed =

@@ -69,6 +69,7 @@ public final class Training {
       opened.push(Roles.start(context));
     }
     Main.run(NOWHERE, NOWHERE, "status", "--json", "--dir", directory.toString());
+    Main.run(NOWHERE, NOWHERE, "passbook", "--bank=bank-0", "--account=1", "--dir=" + directory);
     for (AutoCloseable each : opened) {
       each.close();
     }

@@ -154,7 +154,7 @@ public final class Joining {
     authority.issue(node).write(files.credentials(node.name()));
     PrivateFiles.write(
         files.node(node.name()).resolve("jvm.options"),
-        JvmOptions.of(node.role(), neighbours > MOST_LARGE_GATEWAYS_ON_A_HOST));
+        JvmOptions.of(node.role(), trust.lanes(), neighbours > MOST_LARGE_GATEWAYS_ON_A_HOST));
     PrivateFiles.write(files.settings(node.name()), JsonFiles.text(settings));
   }
 

@@ -13,15 +13,18 @@ final class JvmOptions {
   private JvmOptions() {}
 
   /**
+   * @param lanes a watch holds a counts map for each, of 0.7 GB at 9 million subjects
    * @param small for a gateway that shares a machine with hundreds of others
    */
-  static String of(Role role, boolean small) {
+  static String of(Role role, int lanes, boolean small) {
     String options =
         switch (role) {
+          // A serial collection under a flood of demands lasts long enough to cost the leadership.
           case BOARD ->
-              "-Xms48m -Xmx768m -XX:MaxNewSize=32m -XX:+UseSerialGC -XX:CICompilerCount=2\n";
+              "-Xms48m -Xmx768m -XX:+UseG1GC -XX:MaxGCPauseMillis=50\n-XX:ParallelGCThreads=2 -XX:ConcGCThreads=1\n";
           case WATCH ->
-              "-Xms64m -Xmx1g -XX:MaxNewSize=64m -XX:+UseSerialGC -XX:CICompilerCount=2\n";
+              "-Xms64m -Xmx%dg -XX:MaxNewSize=64m -XX:+UseSerialGC -XX:CICompilerCount=2\n"
+                  .formatted(1 + lanes);
           case LOG -> onPaymentPath("2g");
           case LEDGER, BANK -> onPaymentPath("1g");
           case GATEWAY -> small ? SMALL : onPaymentPath("1g");

@@ -44,7 +44,8 @@ public final class OutsideWatch {
     Tokens.of().withFresh().write(files.token(Token.ADMIN));
     Trust own = trust.withNodes(Stream.concat(Stream.of(node), trust.nodes().stream()).toList());
     PrivateFiles.publish(files.trust(), JsonFiles.text(own));
-    PrivateFiles.write(files.node(NAME).resolve("jvm.options"), JvmOptions.of(Role.WATCH, false));
+    PrivateFiles.write(
+        files.node(NAME).resolve("jvm.options"), JvmOptions.of(Role.WATCH, trust.lanes(), false));
     var settings =
         new NodeSettings(JsonFiles.VERSION, "data/" + NAME, null, List.of(), List.of(), Map.of());
     PrivateFiles.write(files.settings(NAME), JsonFiles.text(settings));

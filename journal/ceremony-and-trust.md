@@ -1,0 +1,45 @@
+# Who vouches for whom
+
+These choices were reasoned; `CeremonyTest` and `SeparatePartiesTest` check the outcome.
+
+## Each party is its own certificate authority
+
+| Option | Why not |
+| --- | --- |
+| One authority for the deployment | Whoever holds it can be any node, the ledger's leader included. |
+| Each node's certificate pinned in `trust.json` | Every rotation and every new gateway needs all parties to take a new file. |
+| An authority for each party, limited to its roles (kept) | |
+
+X.509 name constraints could carry the limit, but roles are not DNS names, and a check of a few
+lines after the handshake is easier to read. Limiting by role alone was not enough: all seven board
+parties have the board role, so one could have issued itself the other six names. A listed name now
+belongs to one party, and nobody can add to the board.
+
+The cost is that there is no revocation. A stolen TLS key works until it expires.
+
+## One fingerprint
+
+The genesis names the deployment in every signature, and knows nothing of TLS. It carries a hash of
+all the cards, so the one value that people compare also covers authorities, addresses and bank
+keys. That hash is over the binary encoding, since JSON layout may change with a library. Only
+`init join` checks it, because nodes are added later. A later `trust.json` is therefore as good as
+the channel that it came over; signed updates would close that.
+
+## The operator runs only the log
+
+A watch of the operator's own would be harmless until somebody pinned it. Refusing it in the
+ceremony is simpler than warning about it everywhere else.
+
+## The founder's mark moves
+
+A replica may begin a new group only if `init join` left a mark in its data directory. The obvious
+way to deploy, copying the party's directory to each machine, keeps a copy of every mark at home,
+and hands it out again when a lost machine is replaced. So `init pack` moves the mark, and `backup`
+leaves it out. Packing also keeps the authority's key, and other roles' secrets, off a node.
+
+## Backups need a stopped node
+
+An online backup would need a consistent export from every store. The safe restart already makes
+any old disk harmless, and stopping one follower costs nothing, so a plain checksummed copy does.
+The real danger is restoring a majority, which no node can detect: a ledger would pay again. So
+`restore` asks the other members first, and refuses unless a majority is ready without it.

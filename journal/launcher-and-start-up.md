@@ -1,0 +1,75 @@
+# The launcher, and how fast things start
+
+All timings here were taken on a shared 32-core machine at a load average of 30 to 60, unless said
+otherwise. They compare options; they are not the product's figures.
+
+## One folder for each build
+
+A JVM reads classes from its jar for as long as it runs, so rebuilding in place breaks a running
+cluster at some later moment. The launcher hashes the content of every source file with the JDK's
+release file, and builds a copy of the sources into `.build/HASH`. File times were not used: a
+checkout or a rebase changes them without changing content, and a deletion changes none. With a
+dozen source files the whole of `--version` took 80 ms; with the finished product the hashing was
+lost in the noise. A build took 14 s, and 29 s once it included the training run.
+
+A build folder has the layout of the release archive, and the same `bin/tallyway` runs both, so the
+Java options are written once.
+
+## One jar
+
+Reasoned, not measured: BouncyCastle's jars are signed, and the JDK neither caches classes from a
+signed jar nor loads one before checking it. Shading into one jar drops the signatures.
+
+## The class cache
+
+JDK 25's ahead-of-time cache is written by a training run that starts every role in one process.
+Median of five interleaved runs, wall seconds and CPU seconds:
+
+| Cache | `decide --help` | `passbook` | `status`, nodes down |
+| --- | --- | --- | --- |
+| none | 0.36, 0.66 | 0.73, 1.03 | 1.21, 1.93 |
+| classes linked ahead (the JDK's default) | 0.34, 0.65 | 0.65, 1.03 | 0.84, 1.70 |
+| not linked ahead (kept) | 0.29, 0.64 | 0.51, 0.79 | 0.77, 1.43 |
+
+The default was the wrong guess. It loads all 8,622 cached classes at every start, most of them
+another role's. Either way picocli's 200 classes come from the jar, probably because they are in
+the Java 5 format; about 130 ms passes between its first class and the command's own work. The aim
+of 300 ms was met for help, and missed for commands that do something. Replacing picocli, and
+reading `trust.json` without data binding (70 ms), are the next steps.
+
+The cache also cost far more than it saved, at first. It carries method profiles, the training run
+used only the quick compiler, and replaying those profiles kept every trained method out of the
+optimising one. A watch caught up at 60,000 leaves a second with the cache and 220,000 without. A
+benchmark that fell seconds behind was first put down to a limit on requests in flight, a guess that
+was never checked. `-XX:-AOTReplayTraining` now keeps the classes and drops the profiles. The
+figures for `up` below are from before that.
+
+The cache holds addresses and is not expected to be reproducible, so a release leaves it out, and
+`tallyway prepare` makes it after unpacking. Two builds of the archive in different folders had the
+same SHA-256.
+
+## The trimmed runtime broke signing
+
+From the first release archive no board node could sign: `no such algorithm: Ed25519`. The Corretto
+provider reads a property when it is built, and its shared instance had been built before the
+property was set. The likely cause is the JDK searching all service providers for one that `jlink`
+left out. Tallyway now builds an instance of its own. No test on the full JDK could see this, so the
+test of separate parties runs from the archive.
+
+## `up`
+
+| Cluster | Time to pay | Memory (PSS) |
+| --- | --- | --- |
+| default, 19 nodes, load average 10 | 6.3 s | 3.5 GiB idle; 5.1 GiB after 20 s at 6,000 a second |
+| the same, pinned to 2 cores that other work shared | 30 s | 3.2 GiB |
+| 297 small gateways added | 61 s | 89 MiB each; 30 GiB in all |
+
+The log starts, and is ready, before the board, which costs about 2 s: after a crash, board time
+resumes with windows open. `down` stops the board first for the same reason.
+
+A node is known to be running by a lock that it holds, not by its process id. An id may be reused,
+may belong to a zombie, and is unknown to `up` when somebody restarted the node by hand.
+
+The collectors in `jvm.options` (serial for watches and small gateways, G1 elsewhere) have not been
+compared for tail latency. The board began on the serial one, to save 45 MB a node; under a flood of
+2 million demands it then changed leader in both of two runs, and did not in one run with G1.

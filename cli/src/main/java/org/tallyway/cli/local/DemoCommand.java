@@ -19,6 +19,7 @@ import org.tallyway.sandbox.cluster.Shutdown;
 import org.tallyway.sandbox.cluster.Throwaway;
 import org.tallyway.sandbox.crooked.Cheat;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 
 @Command(
     name = "demo",
@@ -36,6 +37,8 @@ public final class DemoCommand extends Subcommand {
   private static final String CHEAT = "void_receipted";
   private static final int RECEIPT_SHOWN = 28;
 
+  @Mixin private TrialOptions options = new TrialOptions();
+
   private final List<String> steps = new ArrayList<>();
 
   private record Report(List<String> steps) {}
@@ -44,7 +47,7 @@ public final class DemoCommand extends Subcommand {
   protected Exit run() throws IOException, InterruptedException {
     try (var trial = new Throwaway(Installation.launcher())) {
       step("Start a cluster. Every node is its own process, with its own keys and disk.", "up");
-      trial.up();
+      options.start(trial, List.of());
       show(
           trial.cluster().nodes().size()
               + " nodes are up: a board of 7, the log, the ledger, gateways, watches and a bank.");

@@ -1,11 +1,8 @@
 package org.tallyway.cli.local;
 
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import org.tallyway.cli.shell.Exit;
 import org.tallyway.cli.shell.Failure;
 import org.tallyway.cli.shell.Installation;
@@ -18,7 +15,7 @@ import org.tallyway.sandbox.crooked.Cheat;
 import org.tallyway.sandbox.drill.Drill;
 import org.tallyway.sandbox.drill.Finding;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Option;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
 @Command(
@@ -35,11 +32,7 @@ public final class DrillCommand extends Subcommand {
       description = "One of ${COMPLETION-CANDIDATES}.")
   private String name = "";
 
-  @Option(
-      names = "--port",
-      paramLabel = "BASE",
-      description = "Uses ports BASE to BASE+999. Default: any that are free")
-  private @Nullable Integer port;
+  @Mixin private TrialOptions options = new TrialOptions();
 
   static final class Names implements Iterable<String> {
     @Override
@@ -63,11 +56,7 @@ public final class DrillCommand extends Subcommand {
     try (var trial = new Throwaway(Installation.launcher())) {
       err().println("Starting a cluster whose log cheats. The drill takes up to a minute.");
       err().flush();
-      List<String> options = new ArrayList<>(Drill.upOptions(cheat));
-      if (port != null) {
-        options.addAll(List.of("--port", port.toString()));
-      }
-      trial.up(options.toArray(String[]::new));
+      options.start(trial, Drill.upOptions(cheat));
       Finding finding = play(cheat, trial);
       report(finding, finding.story());
     }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
@@ -78,6 +79,44 @@ class LocalClusterTest {
   }
 
   @Test
+  void aLostBankReplyIsListedAsADoubtAndOnlyAnUnpaidReceiptCanBeCancelled() throws Exception {
+    Payroll payroll = cluster.payroll();
+    String lost = payroll.decide(List.of("reply-lost")).out();
+    Files.writeString(cluster.file("lost.jsonl"), lost);
+    Files.writeString(cluster.file("both.jsonl"), lost + payroll.decide(List.of("unwanted")).out());
+
+    setBank("lose_replies");
+    try {
+      assertThat(
+              Payroll.field(cluster.run("pay", "lost.jsonl", "--timeout", "3").expect(3), "status"))
+          .containsExactly("in_doubt");
+      URI gateway = cluster.node("gateway-0").node().url();
+      Web.until(
+          "the doubt is listed",
+          () ->
+              Web.get(gateway, "/v1/doubts", cluster.token(Token.GATEWAY))
+                  .body()
+                  .contains("bank-3"));
+      assertThat(
+              cluster
+                  .run("doubts", "--json")
+                  .expect(3)
+                  .json()
+                  .list("doubts", doubt -> doubt.text("bank")))
+          .containsExactly("bank-3");
+    } finally {
+      setBank("up");
+    }
+
+    assertThat(Payroll.field(cluster.run("cancel", "both.jsonl").expect(1), "status"))
+        .containsExactly("already_spent", "cancelled");
+    assertThat(Payroll.field(cluster.run("pay", "both.jsonl").expect(1), "status"))
+        .containsExactly("already_spent", "refused");
+    cluster.run("doubts").expect(0);
+    assertThat(cluster.paidIds()).containsOnlyOnce("reply-lost").doesNotContain("unwanted");
+  }
+
+  @Test
   void upNamesATakenPortAndThenStartsOnlyWhatIsNotRunning() throws Exception {
     LocalNode gateway = cluster.node("gateway-1");
     cluster.kill(gateway);
@@ -136,6 +175,18 @@ class LocalClusterTest {
           () -> Web.get(each.node().url(), "/v1/banks", old).status() == 401);
       assertThat(Web.get(each.node().url(), "/v1/banks", fresh).status()).isEqualTo(200);
     }
+  }
+
+  private static void setBank(String mode) {
+    String fault = "{\"bank\": \"bank-3\", \"mode\": \"" + mode + "\"}";
+    assertThat(
+            Web.post(
+                    cluster.node("bank").node().url(),
+                    "/v1/faults",
+                    cluster.token(Token.SANDBOX),
+                    fault)
+                .status())
+        .isEqualTo(200);
   }
 
   private static ClusterFile.Entry entry(String name) {

@@ -2,6 +2,7 @@ package org.tallyway.gateway.outlook;
 
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -10,6 +11,7 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.tallyway.client.board.BoardApi;
+import org.tallyway.client.board.Progress;
 import org.tallyway.client.board.Report;
 import org.tallyway.client.board.StatusFeed;
 import org.tallyway.client.demand.Errands;
@@ -33,6 +35,8 @@ public final class Lookout implements Outlook, AutoCloseable {
   /** Evidence beyond this is dropped. The receipt's holder can file it, or present it again. */
   private static final int UNFILED_LIMIT = 4096;
 
+  private static final int CONVICTIONS_REMEMBERED = 4096;
+
   /** What is known of one lane's audit. */
   private static final class Lag {
     /** Every window sealed before this board time has been audited. */
@@ -50,6 +54,7 @@ public final class Lookout implements Outlook, AutoCloseable {
   private final VouchFeed vouches;
   private final Errands<Report> reports;
   private final Set<Hash> unfiledCases = new HashSet<>();
+  private final LinkedHashSet<Hash> convictedCases = new LinkedHashSet<>();
   private final List<Lag> lags;
 
   public Lookout(Loop loop, Genesis genesis, BoardApi board, List<VouchFeed.Source> pinnedWatches) {
@@ -109,7 +114,23 @@ public final class Lookout implements Outlook, AutoCloseable {
   public void report(Evidence evidence) {
     Hash caseId = evidence.caseId();
     if (unfiledCases.size() < UNFILED_LIMIT && unfiledCases.add(caseId)) {
-      reports.settle(() -> new Report(evidence, null)).thenRun(() -> unfiledCases.remove(caseId));
+      reports
+          .settle(() -> new Report(evidence, null))
+          .thenAccept(end -> filed(caseId, end.value()));
+    }
+  }
+
+  @Override
+  public boolean hasConvicted(Evidence evidence) {
+    return convictedCases.contains(evidence.caseId());
+  }
+
+  private void filed(Hash caseId, Progress end) {
+    unfiledCases.remove(caseId);
+    if (end instanceof Progress.Convicted
+        && convictedCases.add(caseId)
+        && convictedCases.size() > CONVICTIONS_REMEMBERED) {
+      convictedCases.removeFirst();
     }
   }
 

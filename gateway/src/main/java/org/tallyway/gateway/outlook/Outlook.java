@@ -23,6 +23,9 @@ public interface Outlook {
   /** Files evidence against the operator, and keeps trying for a while. */
   void report(Evidence evidence);
 
+  /** Whether the board has lately convicted on this evidence, as reported by this gateway. */
+  boolean hasConvicted(Evidence evidence);
+
   /** Where a window stands with the pinned watches. */
   enum Audit {
     VOUCHED,

@@ -94,11 +94,12 @@ final class Admission {
       return payment.statusRose ? FORGED : new Answer(Answers.WINDOW_NOT_SHOWN);
     }
     // The board judges by its own state, so a status that only lags convicts nobody.
+    Evidence outside = new Evidence.ReceiptOutsideWindow(payment.part);
+    if (outlook.hasConvicted(outside)) {
+      return new Answer(Answers.OUTSIDE_WINDOW);
+    }
     return new AnswerIfUnspent(
-        Answers.WINDOW_NOT_SHOWN,
-        payment.statusRose
-            ? Optional.of(new Evidence.ReceiptOutsideWindow(payment.part))
-            : Optional.empty());
+        Answers.WINDOW_NOT_SHOWN, payment.statusRose ? Optional.of(outside) : Optional.empty());
   }
 
   private Verdict inOpenWindow(

@@ -130,7 +130,7 @@ class AdmissionTest {
   }
 
   @Test
-  void aWindowThatTheStatusDoesNotShowIsLookedUpAndNeverRefused() {
+  void aWindowThatTheStatusDoesNotShowIsLookedUpAndRefusedOnlyOnceTheBoardConvicts() {
     stage.seal();
     assertThat(side.pay(0, side.issue(Kind.PAY, "bank-0"))).isEqualTo("executed");
     Receipt early =
@@ -138,7 +138,12 @@ class AdmissionTest {
             .sign(
                 List.of(stage.decision(Kind.PAY, "bank-0", "A1")), Windows.firstSlot(9), Hash.ZERO)
             .getFirst();
-    assertThat(side.pay(0, early)).isEqualTo("retry stale_status");
+    for (boolean convicts : List.of(false, true)) {
+      stage.convicts = convicts;
+      assertThat(side.pay(0, early)).isEqualTo("retry stale_status");
+      side.runFor(Duration.ofSeconds(1));
+    }
+    assertThat(side.pay(0, early)).isEqualTo("refused outside_window");
   }
 
   @Test

@@ -3,7 +3,6 @@ package org.tallyway.sandbox.payments;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -37,6 +36,8 @@ import org.tallyway.protocol.decision.KeyedBody;
 import org.tallyway.protocol.decision.Kind;
 import org.tallyway.protocol.decision.Passbook;
 import org.tallyway.protocol.demand.Filing;
+import org.tallyway.protocol.evidence.Charge;
+import org.tallyway.protocol.evidence.CitedFacts;
 import org.tallyway.protocol.evidence.Conviction;
 import org.tallyway.protocol.evidence.Evidence;
 import org.tallyway.protocol.genesis.Genesis;
@@ -74,6 +75,7 @@ final class Stage implements BoardApi, ArchiveApi, WatchApi {
   Standing standing = Standing.ACTIVE;
   boolean boardUp = true;
   boolean proofsUp = true;
+  boolean convicts;
 
   private final SimulatedLoop loop;
   private final RandomGenerator random;
@@ -240,8 +242,16 @@ final class Stage implements BoardApi, ArchiveApi, WatchApi {
     return certified(
         () -> {
           reports.forEach(report -> reported.add(report.evidence()));
-          return Collections.nCopies(reports.size(), new Progress.Confirmed());
+          return reports.stream().map(report -> verdictOn(report.evidence())).toList();
         });
+  }
+
+  private Progress verdictOn(Evidence evidence) {
+    var facts = new CitedFacts(0, 0, 1, List.of(), Optional.empty());
+    var conviction = new Conviction(evidence, facts, new Charge(0, 0, 1), 0, null, 0);
+    return convicts
+        ? new Progress.Convicted(new Proven<>(conviction, 0, List.of()))
+        : new Progress.Refused("groundless");
   }
 
   private <T> CompletableFuture<Certified<T>> certified(Supplier<T> value) {

@@ -34,7 +34,6 @@ public final class DemoCommand extends Subcommand {
   private static final String STATEMENT = "statement.json";
   private static final String BANK = "bank-3";
   private static final String ACCOUNT = "DE89370400440532013000";
-  private static final String CHEAT = "void_receipted";
   private static final int RECEIPT_SHOWN = 28;
 
   @Mixin private TrialOptions options = new TrialOptions();
@@ -56,8 +55,6 @@ public final class DemoCommand extends Subcommand {
       catchCheat(trial);
       step("Seal what is open, and stop.", "down");
       show(trial.shell().run("down").expect(0).out());
-      step("On a second cluster the operator cheats, and is caught.", "drill " + CHEAT);
-      show(trial.shell().run("drill", CHEAT).expect(0).out());
     }
     report(new Report(steps), "\nFor a cluster that stays, run `tallyway up`.");
     return Exit.DONE;

@@ -40,7 +40,7 @@ import org.tallyway.runtime.metrics.Metrics;
 
 /** Runs a gateway as a process: a core on each of a few loops, behind one HTTP port. */
 public final class GatewayNode implements RunningNode {
-  /** One loop pays about 50,000 a second, and a machine usually has other work too. */
+  /** One loop pays about 25,000 a second, and a machine usually has other work too. */
   private static final int PROCESSORS_FOR_LOOP = 8;
 
   /** A receipt's text, its parsed form and its share of the buffers, with room for garbage. */

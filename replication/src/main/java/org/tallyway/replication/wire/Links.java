@@ -11,6 +11,7 @@ import java.util.function.Consumer;
 import org.tallyway.protocol.wire.InvalidException;
 import org.tallyway.replication.world.Seat;
 import org.tallyway.replication.world.World;
+import org.tallyway.runtime.Halt;
 import org.tallyway.runtime.rpc.RpcMethod;
 import org.tallyway.runtime.rpc.RpcPeer;
 import org.tallyway.runtime.rpc.RpcRequest;
@@ -44,8 +45,16 @@ public final class Links implements Outbox {
         .serve(
             method,
             world.loop(),
-            request ->
-                decode(request).ifPresent(message -> receiver.accept(request.caller(), message)));
+            request -> decode(request).ifPresent(message -> deliver(receiver, request.caller(), message)));
+  }
+
+  /** The peer port would only log a failure, and leave the replica running half changed. */
+  private static void deliver(BiConsumer<String, Message> receiver, String from, Message message) {
+    try {
+      receiver.accept(from, message);
+    } catch (RuntimeException e) {
+      throw Halt.because("could not take a message from " + from, e);
+    }
   }
 
   @Override

@@ -20,6 +20,7 @@ import org.tallyway.replication.world.Seat;
 import org.tallyway.replication.world.World;
 import org.tallyway.runtime.rpc.RpcMethod;
 import org.tallyway.runtime.rpc.RpcRequest;
+import org.tallyway.runtime.store.FileTrees;
 import org.tallyway.runtime.store.FileWork;
 
 /** Lends this node's files to peers. Its state lives on the bulk loop. */
@@ -142,7 +143,7 @@ public final class Donor {
   }
 
   private static void list(Path root, List<CopyProtocol.Item> items) throws IOException {
-    for (Path path : FileWork.walk(root)) {
+    for (Path path : FileTrees.walk(root)) {
       boolean directory = Files.isDirectory(path);
       items.add(
           new CopyProtocol.Item(
@@ -199,6 +200,6 @@ public final class Donor {
         .execute(
             () ->
                 FileWork.orHalt(
-                    "delete an export", () -> FileWork.deleteTree(directories.export(id))));
+                    "delete an export", () -> FileTrees.delete(directories.export(id))));
   }
 }

@@ -9,6 +9,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.List;
 import org.tallyway.protocol.wire.InvalidException;
 import org.tallyway.replication.world.Disk;
+import org.tallyway.runtime.store.FileTrees;
 import org.tallyway.runtime.store.FileWork;
 
 /** The files of an offer as they arrive. Used by the mover's thread alone. */
@@ -34,7 +35,7 @@ final class IncomingFiles {
   }
 
   void create() throws IOException {
-    FileWork.deleteTree(root);
+    FileTrees.delete(root);
     Files.createDirectories(root);
     for (CopyProtocol.Item item : items) {
       if (item.directory()) {

@@ -37,6 +37,7 @@ final class Feed {
   private long toldCommit;
   private boolean reading;
   private boolean closed;
+  private boolean withheld;
 
   /** Rejections of messages up to this serial have already been acted on. */
   private long rewoundAt;
@@ -77,7 +78,7 @@ final class Feed {
 
   /** Sends whatever the window has room for. */
   void pump() {
-    while (!closed && !reading && windowHasRoom() && next <= log.last().index()) {
+    while (!closed && !withheld && !reading && windowHasRoom() && next <= log.last().index()) {
       if (skipIfForgotten()) {
         return;
       }
@@ -147,6 +148,22 @@ final class Feed {
     boolean first = !joining.equals(OptionalLong.of(boot));
     joining = OptionalLong.of(boot);
     return first;
+  }
+
+  /**
+   * Sends no more entries to a node that is being removed. With its removal in its log it could not
+   * stand, and if that log were the newest, nobody else could win its vote.
+   */
+  void withhold() {
+    withheld = true;
+  }
+
+  /** Tells a node, if it is listening, that its removal is committed, so that it stops serving. */
+  void sayFarewell() {
+    withheld = false;
+    pump();
+    tellCommit();
+    close();
   }
 
   void close() {

@@ -229,6 +229,9 @@ public final class Leadership {
     Anchor end = log.outline().anchorAt(log.last().index());
     membersIndex = end.membersIndex();
     membersSettled = false;
+    feeds.values().stream()
+        .filter(feed -> !end.members().contains(feed.node))
+        .forEach(Feed::withhold);
     for (String node : end.members().all()) {
       if (!node.equals(self)) {
         feeds.computeIfAbsent(node, _ -> new Feed(node, log, sender, end.index()));
@@ -236,12 +239,10 @@ public final class Leadership {
     }
   }
 
-  /** A last message tells a removed node so, if it is listening, and it stops serving. */
   private void closeFeedsOfFormerMembers() {
     for (Feed feed : List.copyOf(feeds.values())) {
       if (!log.outline().members().contains(feed.node)) {
-        feed.tellCommit();
-        feed.close();
+        feed.sayFarewell();
         feeds.remove(feed.node);
       }
     }

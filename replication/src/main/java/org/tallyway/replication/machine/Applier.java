@@ -17,6 +17,7 @@ import org.tallyway.replication.world.World;
 import org.tallyway.runtime.Halt;
 import org.tallyway.runtime.metrics.Counter;
 import org.tallyway.runtime.store.DamagedException;
+import org.tallyway.runtime.store.FileTrees;
 import org.tallyway.runtime.store.FileWork;
 
 /** Feeds committed entries to the role's machine, in slices that leave the loop responsive. */
@@ -228,7 +229,7 @@ public final class Applier<R> {
               done.run();
               choreDone();
             });
-    FileWork.orHalt("delete the old state", () -> FileWork.deleteTree(directories.discarded()));
+    FileWork.orHalt("delete the old state", () -> FileTrees.delete(directories.discarded()));
   }
 
   private void closeMachine() {

@@ -6,7 +6,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.HexFormat;
 import org.tallyway.replication.world.Disk;
-import org.tallyway.runtime.store.FileWork;
+import org.tallyway.runtime.store.FileTrees;
 
 /** Where a machine's files live, and where copies of them are gathered. */
 public record StateDirectories(Path dataDir) {
@@ -33,7 +33,7 @@ public record StateDirectories(Path dataDir) {
 
   /** Clears away what an earlier life left unfinished. */
   public void prepare(Disk disk) throws IOException {
-    FileWork.deleteTree(scratch());
+    FileTrees.delete(scratch());
     Files.createDirectories(scratch());
     Files.createDirectories(live());
     disk.syncDirectory(dataDir);
@@ -41,7 +41,7 @@ public record StateDirectories(Path dataDir) {
 
   /** Puts the incoming files in place. A crash between the renames leaves no state, never a mix. */
   void swap(Disk disk) throws IOException {
-    FileWork.deleteTree(discarded());
+    FileTrees.delete(discarded());
     Files.move(live(), discarded(), StandardCopyOption.ATOMIC_MOVE);
     Files.move(incoming(), live(), StandardCopyOption.ATOMIC_MOVE);
     disk.syncDirectory(dataDir);

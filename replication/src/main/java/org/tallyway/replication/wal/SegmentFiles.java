@@ -10,6 +10,7 @@ import java.util.ArrayDeque;
 import java.util.HexFormat;
 import java.util.List;
 import org.tallyway.replication.world.World;
+import org.tallyway.runtime.store.FileTrees;
 import org.tallyway.runtime.store.FileWork;
 
 /**
@@ -31,7 +32,7 @@ final class SegmentFiles {
   }
 
   List<Path> list() throws IOException {
-    return FileWork.walk(directory).stream()
+    return FileTrees.walk(directory).stream()
         .filter(path -> path.toString().endsWith(SUFFIX))
         .toList();
   }

@@ -45,7 +45,8 @@ public final class Links implements Outbox {
         .serve(
             method,
             world.loop(),
-            request -> decode(request).ifPresent(message -> deliver(receiver, request.caller(), message)));
+            request ->
+                decode(request).ifPresent(message -> deliver(receiver, request.caller(), message)));
   }
 
   /** The peer port would only log a failure, and leave the replica running half changed. */

@@ -24,7 +24,7 @@ import org.tallyway.runtime.ceremony.Terms;
 import org.tallyway.runtime.config.Address;
 import org.tallyway.runtime.config.NodeConfig;
 import org.tallyway.runtime.config.PartyDirectory;
-import org.tallyway.runtime.store.FileWork;
+import org.tallyway.runtime.store.FileTrees;
 
 /**
  * Measures commit latency and failover on three processes, over mutual TLS with every entry synced.
@@ -115,7 +115,7 @@ public final class ReplicationBench implements AutoCloseable {
         file.write(ByteBuffer.allocate(1), STATE_BYTES - 1);
       }
     }
-    FileWork.deleteTree(dataDir(victim));
+    FileTrees.delete(dataDir(victim));
     long started = System.nanoTime();
     start(victim);
     load("6,000/s during a copy", 6_000, 200, 9);

@@ -15,7 +15,7 @@ import org.tallyway.replication.rig.Life;
 import org.tallyway.replication.rig.Rig;
 import org.tallyway.replication.rig.Tape;
 import org.tallyway.replication.rig.Worlds;
-import org.tallyway.runtime.store.FileWork;
+import org.tallyway.runtime.store.FileTrees;
 
 class LostDiskTest {
   /** Enough commands to outrun the log that is kept for an absent member. */
@@ -215,7 +215,7 @@ class LostDiskTest {
     rig.kill(name);
     rig.commit(100);
     Life leader = rig.awaitLeader();
-    for (Path file : FileWork.walk(rig.dataDir(leader.name).resolve("raft"))) {
+    for (Path file : FileTrees.walk(rig.dataDir(leader.name).resolve("raft"))) {
       if (Files.isRegularFile(file)) {
         Worlds.flipByte(file, 2068);
       }

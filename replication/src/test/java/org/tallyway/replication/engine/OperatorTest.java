@@ -59,6 +59,20 @@ class OperatorTest {
   }
 
   @Test
+  void aRemovalThatNeverCommitsDoesNotStrandTheNewestLogOnTheLeavingNode() {
+    Rig rig = Rig.running(3, 10);
+    Life leader = rig.awaitLeader();
+    String leaving = rig.followers().getFirst();
+    rig.clock.runFor(Duration.ofMillis(100));
+    rig.isolate(rig.followers().getLast());
+    leader.loop.execute(() -> leader.replica.admin().remove(leaving, _ -> {}));
+    rig.clock.runFor(Duration.ofMillis(20));
+    rig.kill(leader.name);
+    rig.heal();
+    rig.assertAllHoldEverything();
+  }
+
+  @Test
   void aRemovedNodeStopsServingAndCanBeAddedAgain() {
     Rig rig = Rig.running(3, 3);
     assertThat(rig.repeat("n0", (admin, done) -> admin.remove("n2", done)).stage())

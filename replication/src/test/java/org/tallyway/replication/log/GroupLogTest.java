@@ -38,7 +38,7 @@ import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.metrics.Metrics;
 import org.tallyway.runtime.rpc.Rpc;
 import org.tallyway.runtime.store.DamagedException;
-import org.tallyway.runtime.store.FileWork;
+import org.tallyway.runtime.store.FileTrees;
 import org.tallyway.testkit.SimulatedClock;
 import org.tallyway.testkit.SimulatedLoop;
 import org.tallyway.testkit.SimulatedNetwork;
@@ -233,7 +233,7 @@ class GroupLogTest {
   }
 
   private List<Path> files() throws IOException {
-    return FileWork.walk(dataDir).stream().filter(Files::isRegularFile).toList();
+    return FileTrees.walk(dataDir).stream().filter(Files::isRegularFile).toList();
   }
 
   private Path fileInUse() throws IOException {

@@ -23,6 +23,7 @@ import org.tallyway.replication.engine.GroupAdmin;
 import org.tallyway.replication.model.Progress;
 import org.tallyway.replication.world.Seat;
 import org.tallyway.runtime.config.Role;
+import org.tallyway.runtime.store.FileTrees;
 import org.tallyway.runtime.store.FileWork;
 import org.tallyway.testkit.SimulatedClock;
 import org.tallyway.testkit.SimulatedNetwork;
@@ -97,7 +98,7 @@ public final class Rig {
   }
 
   public void wipe(String name) {
-    FileWork.orHalt("empty a disk", () -> FileWork.deleteTree(dataDir(name)));
+    FileWork.orHalt("empty a disk", () -> FileTrees.delete(dataDir(name)));
   }
 
   public Path backUp(String name) {

@@ -14,6 +14,7 @@ import java.util.logging.Logger;
 import org.tallyway.replication.world.Disk;
 import org.tallyway.replication.world.Tuning;
 import org.tallyway.runtime.Loop;
+import org.tallyway.runtime.store.FileTrees;
 import org.tallyway.runtime.store.FileWork;
 
 /** The parts of a simulated world. */
@@ -72,8 +73,8 @@ public final class Worlds {
     FileWork.orHalt(
         "copy " + from,
         () -> {
-          FileWork.deleteTree(to);
-          for (Path path : FileWork.walk(from)) {
+          FileTrees.delete(to);
+          for (Path path : FileTrees.walk(from)) {
             Files.copy(path, to.resolve(from.relativize(path)));
           }
         });

@@ -4,11 +4,8 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.util.List;
-import java.util.stream.Stream;
 import org.tallyway.runtime.Halt;
 
 /** File operations whose failure halts the process, because the disk's state is then unknown. */
@@ -26,22 +23,6 @@ public final class FileWork {
       task.run();
     } catch (IOException | UncheckedIOException e) {
       throw Halt.because("could not " + what, e);
-    }
-  }
-
-  /** Deletes a directory with all that is in it, if it exists. */
-  public static void deleteTree(Path root) throws IOException {
-    if (Files.exists(root)) {
-      for (Path path : walk(root).reversed()) {
-        Files.delete(path);
-      }
-    }
-  }
-
-  /** A directory and everything below it, each parent before its children. */
-  public static List<Path> walk(Path root) throws IOException {
-    try (Stream<Path> paths = Files.walk(root)) {
-      return paths.sorted().toList();
     }
   }
 

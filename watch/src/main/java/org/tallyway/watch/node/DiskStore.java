@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.archive.Archive;
+import org.tallyway.runtime.store.FileTrees;
 import org.tallyway.runtime.store.FileWork;
 import org.tallyway.watch.audit.ArchiveStore;
 
@@ -25,7 +26,7 @@ final class DiskStore implements ArchiveStore, AutoCloseable {
 
   @Override
   public Archive open() {
-    FileWork.orHalt("delete a damaged mirror", () -> FileWork.deleteTree(discarded));
+    FileWork.orHalt("delete a damaged mirror", () -> FileTrees.delete(discarded));
     Archive opened = Archive.openOnDisk(lane, directory, background);
     archive = opened;
     return opened;

@@ -1,0 +1,48 @@
+# The safe restart, and catching up
+
+The rule is in [docs/replication.md](../docs/replication.md). `SafeRestart` holds it with no I/O, and the
+engine only filters votes and marks acknowledgements. This entry records what the rule as first modelled
+left out: snapshots, pre-vote, changes of members, and second copies.
+
+## Who keeps the log during a copy
+
+| Option | |
+| --- | --- |
+| The leader keeps its log until the copy is done | Tens of gigabytes at 150 MB/s of load needs no bound on the leader's disk, and a failover starts it again |
+| **The copier jumps to the commit index, and stores the log itself** | Converges however long it takes, whoever leads. Only the node being repaired needs the room. |
+
+A node that has jumped has a log with no state under it. If its acknowledgements counted, two such nodes
+could leave one disk holding the only state, so they do not count until the copy is in place.
+
+## Additions to the rule
+
+- **An empty node does not vote**, even once everybody has answered its roll call. Within the fault bound
+  it is never needed, and beyond it the group stops and asks for `recover --force`.
+- **Whom to call** is taken from the newest committed change of members in any report, plus any later
+  change, since an old disk has an old list. A lone voter calls everybody in the trust file.
+- **Every life gets a join entry**, even one that the roll call admitted. The first version named only
+  those that were waiting, and a test with two copies of a node then let the first copy acknowledge after
+  the second had run. This fences acknowledgements. A first copy that gets its address back could still
+  vote before it sees the entry.
+- **A forced recovery skips 10,000 terms**, so that a returning node can see that its committed entries
+  are not the group's. MicroRaft would have taken them on trust.
+
+## What the seeded runs found
+
+`ChaosTest` runs the real engine with 3 to 8 voters through kills, old and empty disks, damage, cuts,
+pauses, slow syncs, loss and changes of members, while it writes and reads. No run has lost a confirmed
+command or read a stale one. Three kinds of run did not recover:
+
+1. 12 of the first 40. The answer to a request for files was lost, and the copier waited out a timeout
+   of 60 s, sized for a slow export. It now polls with short calls, and retries single chunks.
+2. 1 of 2,500. A node jumped to the leader's commit index, and the leader was lost before the other
+   follower learnt that index. That follower had the entries but would not apply them, so it could not
+   give a copy, and without the copier there was no quorum to commit them again: a deadlock from one
+   failure. The request for files now names the committed position, and the donor takes its word.
+3. 2 of the next 5,000. A node held its own uncommitted removal, so it could not stand, and its log was
+   the newest, so it would vote for nobody. A node is now sent its removal only once that is committed.
+
+The second and third each have a scripted test, which failed before its fix.
+
+The first test of hand-moved schedules around `SafeRestart` also failed to recover, because its toy Raft
+did not pass terms on when it refused a vote. The toy was corrected; seeds and limits stayed as they were.

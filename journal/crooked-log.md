@@ -24,3 +24,11 @@ its 90 s with no conviction. A watch does not know whose count is wrong: it dema
 and follows the path down. The crooked log left that demand unanswered, which would have convicted
 only after 600 s. It now proves any tag under the false root, and the drill takes 22 s. A real
 operator may choose silence, and gains those 600 s by it, while the watch vouches for nothing.
+
+## Seen on real processes
+
+All ten drills ended in their convictions, in 11 to 33 s each on a busy machine, apart from one that
+also waited for a build. On one cluster of 2 lanes with the default deadlines, `undercount` among
+2,900 other decisions convicted in 1.3 s, `reuse_ordinal` in 0.6 s and `skip_seal` in 29.6 s, with a
+new bond after each. Then 12,000 voided receipts in two windows each got a conviction within 10 s of
+`demand` starting.

@@ -45,7 +45,8 @@ Writing the index is the lane's narrowest serial stage. CPU time for each decisi
 | archive | 1.7 |
 | seals | 1.7 |
 
-That run reached 118,000 a second, with a Python client. The guess was that sorted writes would be
+That run reached 118,000 a second with a Python client, and a later one at a load of 39 reached
+111,000. The guess was that sorted writes would be
 cheaper. They were not. With 2.5 million random keys, and the same load on the machine:
 
 | Keys in a write | Memtable | Write, µs | Miss, µs |

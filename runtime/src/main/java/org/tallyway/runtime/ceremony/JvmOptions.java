@@ -23,7 +23,7 @@ final class JvmOptions {
           case BOARD ->
               "-Xms48m -Xmx768m -XX:+UseG1GC -XX:MaxGCPauseMillis=50\n-XX:ParallelGCThreads=2 -XX:ConcGCThreads=1\n";
           case WATCH ->
-              "-Xms64m -Xmx%dg -XX:MaxNewSize=64m -XX:+UseSerialGC -XX:CICompilerCount=2\n"
+              "-Xms192m -Xmx%dg -Xmn128m -XX:+UseParallelGC -XX:ParallelGCThreads=4\n"
                   .formatted(1 + lanes);
           case LOG -> onPaymentPath("2g");
           case LEDGER, BANK -> onPaymentPath("1g");

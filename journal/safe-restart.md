@@ -42,7 +42,8 @@ command or read a stale one. Three kinds of run did not recover:
 3. 2 of the next 5,000. A node held its own uncommitted removal, so it could not stand, and its log was
    the newest, so it would vote for nobody. A node is now sent its removal only once that is committed.
 
-The second and third each have a scripted test, which failed before its fix.
+The second and third each have a scripted test, which failed before its fix. With all three fixed,
+seeds 0 to 7,999 pass.
 
 The first test of hand-moved schedules around `SafeRestart` also failed to recover, because its toy Raft
 did not pass terms on when it refused a vote. The toy was corrected; seeds and limits stayed as they were.

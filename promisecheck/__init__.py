@@ -1,0 +1,1 @@
+"""A black-box check of Tallyway's promises. See docs/promise-check.md."""

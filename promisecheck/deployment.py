@@ -1,0 +1,67 @@
+"""What the check knows of a cluster: the files that `up` and `init sandbox` write."""
+
+import json
+from dataclasses import dataclass
+from pathlib import Path
+from urllib.parse import urlsplit
+
+from promisecheck.formats.board import Genesis
+from promisecheck.formats.codec import parse64
+
+REPOSITORY = Path(__file__).resolve().parent.parent
+
+
+@dataclass(frozen=True)
+class Node:
+    name: str
+    role: str
+    group: int
+    party: str
+    url: str
+    peer: str = ""
+
+    @property
+    def host(self) -> str:
+        return urlsplit(self.url).hostname or ""
+
+    @property
+    def ports(self) -> list[int]:
+        return [int(address.rpartition(":")[2]) for address in (self.url, self.peer) if address]
+
+
+class Trust:
+    """The public trust file."""
+
+    def __init__(self, directory: Path) -> None:
+        trust = json.loads((directory / "trust.json").read_text())
+        self.genesis = parse64(trust["genesis"], Genesis.read)
+        self.authorities = "".join(party["authority"] for party in trust["parties"])
+        self.banks: list[str] = [bank["name"] for bank in trust["banks"]]
+        self.nodes = [
+            Node(n["name"], n["role"], n["group"], n["party"], n["url"], n.get("peer", ""))
+            for n in trust["nodes"]
+        ]
+
+    def role(self, *roles: str) -> list[Node]:
+        return [node for node in self.nodes if node.role in roles]
+
+    def group(self, role: str, number: int) -> list[Node]:
+        return [node for node in self.role(role) if node.group == number]
+
+
+class Deployment(Trust):
+    """The trust file, and the parties' directories beside it."""
+
+    def __init__(self, directory: Path) -> None:
+        super().__init__(directory)
+        self.directory = directory
+        self.tokens = {
+            role: (self.party_dir(self.role(role)[0]) / "keys" / f"{name}.token").read_text().split()[0]
+            for role, name in (("log", "log"), ("gateway", "gateway"), ("bank", "sandbox"))
+        }
+
+    def party_dir(self, node: Node) -> Path:
+        return self.directory / "parties" / node.party
+
+    def data_dir(self, node: Node) -> Path:
+        return self.party_dir(node) / "data" / node.name

@@ -1,0 +1,1 @@
+"""Plays the clients, and records what they send and get back. It judges nothing."""

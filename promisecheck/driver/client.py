@@ -1,0 +1,211 @@
+"""One client process: an engine, its payers, and workers who check on both."""
+
+import asyncio
+import base64
+import gc
+import random
+import time
+from collections import deque
+from functools import partial
+from multiprocessing.synchronize import Event
+
+from promisecheck.deployment import Deployment, Node
+from promisecheck.driver.http import Http
+from promisecheck.driver.stream import Route, Stream
+from promisecheck.formats.codec import from_url64, to_url64
+from promisecheck.formats.merkle import WINDOW_SLOTS
+from promisecheck.formats.receipt import Passbook
+from promisecheck.record import Json, Record, Run, Tape
+
+TICK_S = 0.01
+ACCOUNTS = 20_000
+MOST_BACKLOG_S = 3
+"""With this much load unfinished, new decisions are held back. Their wait counts from when they were due."""
+DRAIN_S = 120
+LATEST_REPEAT_S = 20
+READ_GAP_S = 0.25
+SAMPLED_ACCOUNT_DECISIONS_A_SECOND = 1
+FATES = {"paid": 955, "raced": 30, "cancel_race": 6, "cancelled": 3, "forged": 3, "withheld": 3}
+KINDS = {"pay": 98, "hold": 1, "clawback": 1}
+
+
+def account_of(run_name: str, client: int, number: int, banks: list[str]) -> Json:
+    """One in 500 accounts is closed, so that the bank rejects it."""
+    prefix = "CLOSED" if number % 500 == 499 else ""
+    return {"bank": banks[number % len(banks)], "account": f"{prefix}{run_name}C{client}A{number}"}
+
+
+class Client:
+    def __init__(self, deployment: Deployment, record: Record, number: int, more_logs: list[Node]) -> None:
+        self._deployment, self._number = deployment, number
+        self._run = Run.load(record)
+        self._rate = self._run.rate / self._run.clients
+        self._rng = random.Random(f"{self._run.seed}/{number}")
+        self._http, self._tape = Http(deployment), Tape(record.client(number))
+        self._streams: list[Stream] = []
+        self._recently_paid: deque[Json] = deque(maxlen=1000)
+        logs, gateways = deployment.role("log") + more_logs, deployment.role("gateway")
+        boards, archives = deployment.role("board"), deployment.role("log", "watch")
+        decide, pay = ("/v1/decisions", "decisions"), ("/v1/payments", "receipts")
+        self._decide = self._stream(Route("decide", *decide), logs)
+        self._repeat = self._stream(Route("decide", *decide, 2, 0.5), logs)
+        self._conflict = self._stream(Route("conflict", *decide, 2, 0.5), logs)
+        self._pay = self._stream(Route("pay", *pay), gateways)
+        self._rivals = [self._stream(Route("pay", *pay, 2, 0.5), gateways) for _ in range(2)]
+        self._hold = self._stream(Route("pay", *pay, 5, 0.2), gateways)
+        self._forge = self._stream(Route("forge", *pay, 2, 0.5), gateways)
+        self._cancel = self._stream(Route("cancel", "/v1/cancellations", "receipts", 2, 0.2), gateways)
+        self._prove = self._stream(Route("prove", "/v1/proofs", "slots", 2, 0.5), archives)
+        self._demand = self._stream(Route("demand", "/v1/demands", "demands", 5, 0.5), boards)
+        self._accuse = self._stream(Route("accuse", "/v1/evidence", "evidence", 5, 0.5), boards)
+
+    def _stream(self, route: Route, nodes: list[Node]) -> Stream:
+        self._streams.append(Stream(route, nodes, self._http, self._tape, self._rng))
+        return self._streams[-1]
+
+    async def run(self, stop: Event) -> None:
+        reads = asyncio.create_task(self._keep_reading(stop))
+        began, serial = time.time(), 0
+        while not stop.is_set():
+            room = self._rate * MOST_BACKLOG_S - self._decide.unfinished - self._pay.unfinished
+            for _ in range(int(min(room, (time.time() - began) * self._rate - serial))):
+                self._new_decision(serial, began + serial / self._rate)
+                serial += 1
+            await self._tick()
+        await self._drain()
+        await reads
+        self._tape.close()
+
+    async def _tick(self) -> None:
+        for stream in self._streams:
+            stream.flush()
+        await asyncio.sleep(TICK_S)
+
+    async def _drain(self) -> None:
+        deadline = time.monotonic() + DRAIN_S
+        while time.monotonic() < deadline and not all(stream.idle for stream in self._streams):
+            for stream in self._streams:
+                stream.hurry()
+            for _ in range(50):
+                await self._tick()
+        for stream in self._streams:
+            await stream.abandon()
+
+    def _new_decision(self, serial: int, due: float) -> None:
+        rng = self._rng
+        sampled = len(self._run.passbooks[self._number])
+        is_sampled = rng.random() * self._rate < SAMPLED_ACCOUNT_DECISIONS_A_SECOND
+        account = rng.randrange(sampled if is_sampled else ACCOUNTS)
+        decision = {
+            "id": self._run.decision_id(self._number, serial),
+            "worker": f"w-{account}",
+            "kind": self._draw(KINDS),
+            "amount_minor": rng.randrange(1, 500_000),
+            "currency": "EUR",
+            "reason": f"trip {serial} à Zürich",
+        } | account_of(self._run.name, self._number, account, self._deployment.banks)
+        self._decide.add({"body": decision, "due": round(due, 3)}, partial(self._on_issued, decision))
+        if rng.random() < 0.005:
+            self._repeat.add({"body": decision, "due": round(due, 3)})
+
+    def _draw(self, weights: dict[str, int]) -> str:
+        return self._rng.choices(list(weights), list(weights.values()))[0]
+
+    def _later(self) -> float:
+        return self._rng.uniform(0, LATEST_REPEAT_S)
+
+    def _on_issued(self, decision: Json, issued: Json) -> None:
+        if issued["status"] != "issued":
+            return
+        self._spend(decision, issued)
+        chance, about = self._rng.random(), {"id": decision["id"]}
+        public = issued["receipt"].rpartition(".")[0]
+        if chance < 0.01:
+            self._repeat.add({"body": decision}, after_s=self._later())
+        elif chance < 0.012:
+            altered = decision | {"amount_minor": decision["amount_minor"] + 1}
+            self._conflict.add({"body": altered}, after_s=self._later())
+        elif chance < 0.016:
+            nearby = issued["slot"] + self._rng.choice([0, 0, 1, WINDOW_SLOTS // 2])
+            self._prove.add({"body": {"lane": issued["lane"], "slot": nearby}}, after_s=1 + self._later())
+        elif chance < 0.018:
+            self._demand.add(about | {"body": {"receipt": public}})
+        elif chance < 0.0185:
+            self._accuse.add({"body": self._false_accusation(issued, public)}, after_s=self._later())
+
+    def _false_accusation(self, issued: Json, public: str) -> Json:
+        accusations: list[Json] = [
+            {"offence": "missed_seal", "lane": issued["lane"], "window": issued["window"]},
+            {"offence": "missed_demand", "receipt": public},
+            {"offence": "double_receipt", "receipts": [public, public]},
+            {"offence": "ordinal_misuse", "receipts": [public, public]},
+            {"offence": "receipt_outside_window", "receipt": public},
+            {"offence": "receipt_contradicts_seal", "receipt": public},
+            {"offence": "malformed_leaf", "receipt": public},
+        ]
+        return self._rng.choice(accusations)
+
+    def _spend(self, decision: Json, issued: Json) -> None:
+        receipt = {"id": decision["id"], "body": issued["receipt"]}
+        payer = self._pay if decision["kind"] == "pay" else self._hold
+        fate = self._draw(FATES)
+        if fate in ("paid", "raced", "cancel_race"):
+            payer.add(receipt, partial(self._on_paid, receipt, issued))
+        if fate == "raced":
+            for rival in self._rivals if payer is self._pay else [self._hold]:
+                rival.add(receipt)
+        elif fate == "cancel_race":
+            self._cancel.add(receipt)
+        elif fate == "cancelled":
+            self._cancel.add(receipt, lambda _: self._hold.add(receipt, after_s=self._later()))
+        elif fate == "forged":
+            self._forge.add(receipt | {"body": self._with_a_flipped_bit(issued["receipt"])})
+
+    def _on_paid(self, receipt: Json, issued: Json, _result: Json) -> None:
+        chance = self._rng.random()
+        if chance < 0.03:
+            self._rivals[0].add(receipt, after_s=self._later())
+        elif chance < 0.032:
+            self._cancel.add(receipt, after_s=self._later())
+        elif chance < 0.05:
+            self._recently_paid.append({"id": receipt["id"], "body": f"{issued['lane']}/{issued['slot']}"})
+
+    def _with_a_flipped_bit(self, receipt: str) -> str:
+        parts = receipt.split(".")
+        which = self._rng.choice([1, 2])
+        data = bytearray(from_url64(parts[which]))
+        data[self._rng.randrange(len(data))] ^= 1 << self._rng.randrange(8)
+        parts[which] = to_url64(bytes(data))
+        return ".".join(parts)
+
+    async def _keep_reading(self, stop: Event) -> None:
+        async with asyncio.TaskGroup() as reads:
+            while not stop.is_set():
+                reads.create_task(self._read_statement())
+                reads.create_task(self._look_up_payment())
+                await asyncio.sleep(READ_GAP_S)
+
+    async def _read_statement(self) -> None:
+        passbook = self._rng.choice(self._run.passbooks[self._number])["passbook"]
+        token = base64.b64encode(Passbook(passbook).token).decode()
+        body = {"token": token, "lane": self._rng.randrange(self._deployment.genesis.lanes)}
+        node = self._rng.choice(self._deployment.role("log", "watch"))
+        exchange = await self._http.exchange("statement", node, "/v1/statements", body)
+        exchange.sent = [{"body": body, "passbook": passbook}]
+        self._tape.write(exchange)
+
+    async def _look_up_payment(self) -> None:
+        if self._recently_paid:
+            payment = self._rng.choice(self._recently_paid)
+            node = self._rng.choice(self._deployment.role("gateway"))
+            exchange = await self._http.exchange("look_up", node, f"/v1/payments/{payment['body']}")
+            exchange.sent = [payment]
+            self._tape.write(exchange)
+
+
+def run_client(
+    deployment: Deployment, record: Record, number: int, more_logs: list[Node], stop: Event
+) -> None:
+    # A full collection over a backlog takes long enough to be mistaken for a wait of the cluster's.
+    gc.set_threshold(50_000, 20, 100)
+    asyncio.run(Client(deployment, record, number, more_logs).run(stop))

@@ -1,0 +1,167 @@
+"""Once the load and the faults are over: fetches the board's, the archives' and the banks' histories."""
+
+import asyncio
+import base64
+import hashlib
+import multiprocessing
+import time
+from concurrent.futures import ProcessPoolExecutor
+from contextlib import ExitStack, suppress
+
+from promisecheck.deployment import Deployment, Node
+from promisecheck.driver.http import RETRY_PAUSE_S, Http, NoAnswerError
+from promisecheck.formats.codec import InvalidError, Reader, parse, require
+from promisecheck.formats.merkle import WindowProof
+from promisecheck.formats.receipt import Body, Leaf, Passbook
+from promisecheck.record import Exchange, Json, Record, Run, Tape
+
+PATIENCE_S = 180
+
+
+class Ending:
+    def __init__(self, deployment: Deployment, record: Record) -> None:
+        self._deployment, self._record, self._run = deployment, record, Run.load(record)
+        self._http, self._tape = Http(deployment), Tape(record.ending)
+        self._boards = deployment.role("board")
+
+    async def collect(self) -> None:
+        try:
+            await asyncio.gather(*(self._get("health", [node], "/health") for node in self._deployment.nodes))
+            await self._wait_for_seals()
+            status = (await self._get("final_status", self._boards, "/v1/status")).got
+            if "lanes" in status:
+                await self._collect_board(status)
+                await asyncio.gather(self._collect_archives(status), self._collect_transfers())
+        finally:
+            self._tape.close()
+
+    async def _get(self, purpose: str, nodes: list[Node], path: str, sent: Json | None = None) -> Exchange:
+        exchange = await self._http.insist(purpose, nodes, path, PATIENCE_S, sent and sent["body"])
+        exchange.sent = [sent] if sent else []
+        self._tape.write(exchange)
+        return exchange
+
+    async def _wait_for_seals(self) -> None:
+        """Waits until every window that can hold a receipt is sealed."""
+        deadline, reserved = time.monotonic() + PATIENCE_S, list[int]()
+        while time.monotonic() < deadline:
+            lanes = (await self._http.insist("", self._boards, "/v1/status", PATIENCE_S)).got.get("lanes", [])
+            reserved = reserved or [lane["reserved_windows"] for lane in lanes]
+            if all(lane["sealed_windows"] >= needed for lane, needed in zip(lanes, reserved, strict=False)):
+                return
+            await asyncio.sleep(RETRY_PAUSE_S)
+
+    async def _collect_board(self, status: Json) -> None:
+        for purpose, start, end in (
+            ("blocks", 1, status["height"] + 1),
+            ("convictions", 0, status["convictions"]),
+        ):
+            while start < end:
+                page = await self._get(purpose, self._boards, f"/v1/{purpose}?from={start}&limit=200")
+                start = page.got["next"] if page.got.get(purpose) else end
+
+    async def _collect_archives(self, status: Json) -> None:
+        loop, copies = asyncio.get_running_loop(), []
+        with ProcessPoolExecutor(mp_context=multiprocessing.get_context("spawn")) as pool:
+            for lane, state in enumerate(status["lanes"]):
+                windows = []
+                for number in range(state["sealed_windows"]):
+                    window = (await self._get("window", self._boards, f"/v1/windows/{lane}/{number}")).got
+                    windows.append((window["first_slot"], window["used"]))
+                nodes = self._deployment.group("log", lane) + self._deployment.role("watch")
+                for node in nodes:
+                    job = (self._deployment, self._record, node, lane, windows, node == nodes[0])
+                    copies.append(loop.run_in_executor(pool, _copy_lane, *job))
+            for copy in await asyncio.gather(*copies):
+                self._tape.write(copy)
+        await asyncio.gather(*(self._wait_for_vouches(w, status) for w in self._deployment.role("watch")))
+        await self._collect_statements()
+
+    async def _wait_for_vouches(self, watch: Node, status: Json) -> None:
+        deadline = time.monotonic() + PATIENCE_S
+        while True:
+            audit = await self._http.insist("final_audit", [watch], "/v1/audit", PATIENCE_S)
+            lanes = zip(audit.got.get("lanes", []), status["lanes"], strict=False)
+            if (
+                all(a["audited_windows"] >= b["sealed_windows"] for a, b in lanes)
+                or time.monotonic() > deadline
+            ):
+                self._tape.write(audit)
+                return
+            await asyncio.sleep(RETRY_PAUSE_S)
+
+    async def _collect_statements(self) -> None:
+        for account in (account for accounts in self._run.passbooks for account in accounts):
+            token = base64.b64encode(Passbook(account["passbook"]).token).decode()
+            for lane in range(self._deployment.genesis.lanes):
+                sent = {"body": {"token": token, "lane": lane}, "passbook": account["passbook"]}
+                await self._get("statement", self._deployment.role("watch"), "/v1/statements", sent)
+
+    async def _collect_transfers(self) -> None:
+        tapes = [Tape(self._record.transfers(client)) for client in range(self._run.clients)]
+        start, banks = self._run.first_transfer, self._deployment.role("bank")
+        while True:
+            page = await self._http.insist("transfers", banks, f"/v1/transfers?from={start}", PATIENCE_S)
+            if not page.got.get("transfers"):
+                break
+            shares: list[list[Json]] = [[] for _ in tapes]
+            for transfer in page.got["transfers"]:
+                shares[self._run.client_of(transfer["id"])].append(transfer)
+            for tape, share in zip(tapes, shares, strict=True):
+                tape.write(Exchange("transfers", page.node, page.start, page.end, got={"transfers": share}))
+            start = page.got["next"]
+        self._tape.write(page)
+        for tape in tapes:
+            tape.close()
+
+
+def _copy_lane(
+    deployment: Deployment, record: Record, node: Node, lane: int, windows: list[tuple[int, int]], keep: bool
+) -> Exchange:
+    """Reads every entry that one node holds, which also makes it meet any damage. Gives their digest."""
+    http, digest = Http(deployment), hashlib.sha256()
+    copy = Exchange("copy", node.name, time.time(), got={"lane": lane})
+    with ExitStack() as stack:
+        runner = stack.enter_context(asyncio.Runner())
+        kept = stack.enter_context(record.leaves(lane).open("wb")) if keep else None
+        try:
+            for first_slot, used in windows:
+                slot = first_slot
+                while slot < first_slot + used:
+                    page = runner.run(
+                        _fetch_page(http, node, f"/v1/entries?lane={lane}&slot={slot}&limit=4096")
+                    )
+                    leaves = parse(page, _read_entry_page)
+                    slot += len(leaves)
+                    digest.update(joined := b"".join(leaves))
+                    if kept:
+                        kept.write(joined)
+            copy.code, copy.got["digest"] = 200, digest.hexdigest()
+        except InvalidError as error:
+            copy.error = f"at slot {slot}: {error}"
+    copy.end = time.time()
+    return copy
+
+
+async def _fetch_page(http: Http, node: Node, path: str) -> bytes:
+    deadline = time.monotonic() + PATIENCE_S
+    while time.monotonic() < deadline:
+        with suppress(NoAnswerError):
+            code, page = await http.fetch(node, path)
+            if code == 200:
+                return page
+        await asyncio.sleep(RETRY_PAUSE_S)
+    raise InvalidError(f"no entries were served for {PATIENCE_S} s")
+
+
+def _read_entry_page(reader: Reader) -> list[bytes]:
+    leaves = [leaf for _, leaf in WindowProof.read(reader).leaves]
+    bodies = reader.many(lambda r: r.maybe(Body.read))
+    require(leaves and len(bodies) == len(leaves), "a page lacks leaves or bodies")
+    for leaf, body in zip(leaves, bodies, strict=True):
+        require(body and body.commitment() == Leaf.of(leaf).commitment, "a body is not its leaf's")
+    return leaves
+
+
+def collect_ending(deployment: Deployment, record: Record) -> None:
+    asyncio.run(Ending(deployment, record).collect())

@@ -1,0 +1,94 @@
+"""A small HTTP/1.1 client. It never resends, and says whether a failed request can have arrived."""
+
+import asyncio
+import json
+import ssl
+import time
+from collections import defaultdict
+
+from promisecheck.deployment import Deployment, Node
+from promisecheck.record import Exchange
+
+TIMEOUT_S = 10.0
+IDLE_LIMIT_S = 30.0
+RETRY_PAUSE_S = 0.2
+
+_Connection = tuple[asyncio.StreamReader, asyncio.StreamWriter]
+
+
+class NoAnswerError(Exception):
+    def __init__(self, cause: BaseException, delivered: bool) -> None:
+        super().__init__(type(cause).__name__)
+        self.delivered = delivered
+
+
+class Http:
+    def __init__(self, deployment: Deployment) -> None:
+        self._tokens = deployment.tokens
+        self._tls = ssl.create_default_context(cadata=deployment.authorities)
+        self._idle: dict[Node, list[tuple[float, _Connection]]] = defaultdict(list)
+
+    async def fetch(
+        self, node: Node, path: str, body: object = None, timeout: float = TIMEOUT_S
+    ) -> tuple[int, bytes]:
+        """GETs the path, or POSTs a JSON body to it."""
+        writer = None
+        try:
+            async with asyncio.timeout(timeout):
+                reader, writer = await self._connect(node)
+                writer.write(self._request(node, path, body))
+                answer = await _read_response(reader)
+        except (OSError, EOFError) as error:
+            if writer:
+                writer.transport.abort()
+            raise NoAnswerError(error, delivered=writer is not None) from error
+        self._idle[node].append((time.monotonic(), (reader, writer)))
+        return answer
+
+    async def exchange(
+        self, purpose: str, node: Node, path: str, body: object = None, timeout: float = TIMEOUT_S
+    ) -> Exchange:
+        exchange = Exchange(purpose, node.name, time.time())
+        try:
+            exchange.code, content = await self.fetch(node, path, body, timeout)
+            exchange.got = json.loads(content)
+        except NoAnswerError as error:
+            exchange.error, exchange.delivered = str(error), error.delivered
+        exchange.end = time.time()
+        return exchange
+
+    async def insist(
+        self, purpose: str, nodes: list[Node], path: str, patience_s: float, body: object = None
+    ) -> Exchange:
+        """Asks the nodes in turn until one answers 200. Gives the last exchange."""
+        deadline = time.monotonic() + patience_s
+        while True:
+            for node in nodes:
+                exchange = await self.exchange(purpose, node, path, body)
+                if exchange.code == 200 or time.monotonic() > deadline:
+                    return exchange
+            await asyncio.sleep(RETRY_PAUSE_S)
+
+    async def _connect(self, node: Node) -> _Connection:
+        while self._idle[node]:
+            since, (reader, writer) = self._idle[node].pop()
+            if not reader.at_eof() and not writer.is_closing() and time.monotonic() - since < IDLE_LIMIT_S:
+                return reader, writer
+            writer.transport.abort()
+        tls = self._tls if node.url.startswith("https") else None
+        return await asyncio.open_connection(node.host, node.ports[0], ssl=tls, limit=1 << 20)
+
+    def _request(self, node: Node, path: str, body: object) -> bytes:
+        content = b"" if body is None else json.dumps(body).encode()
+        lines = [f"{'GET' if body is None else 'POST'} {path} HTTP/1.1", f"Host: {node.host}:{node.ports[0]}"]
+        if node.role in self._tokens:
+            lines.append(f"Authorization: Bearer {self._tokens[node.role]}")
+        if content:
+            lines += ["Content-Type: application/json", f"Content-Length: {len(content)}"]
+        return "\r\n".join([*lines, "", ""]).encode() + content
+
+
+async def _read_response(reader: asyncio.StreamReader) -> tuple[int, bytes]:
+    status, *lines = (await reader.readuntil(b"\r\n\r\n")).decode().lower().strip().split("\r\n")
+    headers = dict(line.split(": ", 1) for line in lines)
+    return int(status.split()[1]), await reader.readexactly(int(headers["content-length"]))

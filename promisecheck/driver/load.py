@@ -1,0 +1,92 @@
+"""Starts and stops the client processes and the observer."""
+
+import asyncio
+import multiprocessing
+import secrets
+import shutil
+import subprocess
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from dataclasses import dataclass
+from pathlib import Path
+
+from promisecheck.deployment import Deployment, Node
+from promisecheck.driver.client import account_of, run_client
+from promisecheck.driver.http import Http
+from promisecheck.driver.observer import run_observer
+from promisecheck.record import Json, Record, Run
+
+DECISIONS_A_CLIENT = 1000
+PASSBOOKS = 16
+START_PATIENCE_S = 120
+PAST_THE_END = 1 << 50
+
+
+@dataclass(frozen=True)
+class Load:
+    deployment: Deployment
+    launcher: Path
+    record: Record
+    rate: int
+    seed: int
+
+    @contextmanager
+    def running(self, more_logs: list[Node]) -> Iterator[None]:
+        """Keeps the load on during the block. Leaving it waits until every item is final, or given up."""
+        run = self._prepare()
+        context = multiprocessing.get_context("spawn")
+        stop_clients, stop_observer = context.Event(), context.Event()
+        observer = context.Process(target=run_observer, args=(self.deployment, self.record, stop_observer))
+        clients = [
+            context.Process(
+                target=run_client, args=(self.deployment, self.record, n, more_logs, stop_clients)
+            )
+            for n in range(run.clients)
+        ]
+        for process in (observer, *clients):
+            process.start()
+        try:
+            yield
+        finally:
+            stop_clients.set()
+            for client in clients:
+                client.join()
+            stop_observer.set()
+            observer.join()
+        if any(process.exitcode for process in (observer, *clients)):
+            raise SystemExit("A client of the check failed, so the record is not whole.")
+
+    def _prepare(self) -> Run:
+        self.record.directory.mkdir(parents=True, exist_ok=True)
+        if self.record.run.exists():
+            raise SystemExit(f"{self.record.directory} already holds a record.")
+        shutil.copy(self.deployment.directory / "trust.json", self.record.directory)
+        self.record.faults.touch()
+        name = f"R{secrets.token_hex(3).upper()}"
+        clients = -(-self.rate // DECISIONS_A_CLIENT)
+        banks, each = self.deployment.banks, max(2, min(4, PASSBOOKS // clients))
+        with ThreadPoolExecutor(4) as pool:
+            passbooks = [
+                list(pool.map(self._with_passbook, [account_of(name, client, n, banks) for n in range(each)]))
+                for client in range(clients)
+            ]
+        first_transfer, first_conviction = asyncio.run(self._starting_point())
+        run = Run(name, self.seed, self.rate, clients, first_transfer, first_conviction, passbooks)
+        run.save(self.record)
+        return run
+
+    def _with_passbook(self, account: Json) -> Json:
+        command = [str(self.launcher), "passbook", "--dir", str(self.deployment.directory)]
+        command += ["--bank", account["bank"], "--account", account["account"]]
+        return account | {"passbook": subprocess.check_output(command, text=True).strip()}
+
+    async def _starting_point(self) -> tuple[int, int]:
+        http, role = Http(self.deployment), self.deployment.role
+        transfers = await http.insist(
+            "start", role("bank"), f"/v1/transfers?from={PAST_THE_END}", START_PATIENCE_S
+        )
+        status = await http.insist("start", role("board"), "/v1/status", START_PATIENCE_S)
+        if transfers.code != 200 or status.code != 200:
+            raise SystemExit("The bank or the board does not answer. Is the cluster up?")
+        return transfers.got["next"], status.got["convictions"]

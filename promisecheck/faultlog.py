@@ -1,0 +1,51 @@
+"""The fault log: one line for each fault, as `START END KIND[#TRIAL] TARGET[,TARGET...] [note]`.
+
+Times are Unix seconds. A target is a node or a host that was out of service, `all`, a bank, or `-`
+if nothing was out of service. Lines with the same `KIND#TRIAL` are parts of one fault.
+"""
+
+from dataclasses import dataclass
+from pathlib import Path
+
+from promisecheck.deployment import Node, Trust
+
+
+@dataclass(frozen=True)
+class Fault:
+    start: float
+    end: float
+    label: str
+    targets: tuple[str, ...]
+    note: str = ""
+
+    @property
+    def kind(self) -> str:
+        return self.label.partition("#")[0]
+
+    def hits(self, node: Node) -> bool:
+        return not {node.name, node.host, "all"}.isdisjoint(self.targets)
+
+    def append_to(self, path: Path) -> None:
+        with path.open("a") as log:
+            targets = ",".join(self.targets) or "-"
+            print(f"{self.start:.3f} {self.end:.3f} {self.label} {targets} {self.note}".rstrip(), file=log)
+
+
+def read_faults(path: Path, trust: Trust) -> list[Fault]:
+    known = {"-", "all", *trust.banks, *(name for node in trust.nodes for name in (node.name, node.host))}
+    faults = []
+    for number, line in enumerate(path.read_text().splitlines(), 1):
+        if not line.strip() or line.startswith("#"):
+            continue
+        try:
+            start, end, label, targets, *note = line.split()
+            label = label if "#" in label else f"{label}#{number}"
+            fault = Fault(float(start), float(end), label, tuple(targets.split(",")), " ".join(note))
+        except ValueError as error:
+            raise SystemExit(f"{path}:{number}: expected START END KIND TARGETS") from error
+        if unknown := set(fault.targets) - known:
+            raise SystemExit(
+                f"{path}:{number}: {', '.join(unknown)} is no node, host or bank of this cluster"
+            )
+        faults.append(fault)
+    return sorted(faults, key=lambda fault: fault.start)

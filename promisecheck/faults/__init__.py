@@ -1,0 +1,1 @@
+"""Runs a cluster on this machine, breaks it, and writes the fault log."""

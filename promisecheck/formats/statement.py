@@ -1,0 +1,44 @@
+"""One lane's page of a worker's statement."""
+
+from dataclasses import dataclass
+
+from promisecheck.formats.board import Certificate, Genesis, WindowRecord
+from promisecheck.formats.codec import Reader, require
+from promisecheck.formats.merkle import CountProof, WindowProof
+from promisecheck.formats.receipt import Body, Decision, Leaf, Passbook
+
+
+@dataclass(frozen=True)
+class StatementPage:
+    """A page whose every proof holds. Whether it is whole is the caller's question."""
+
+    certificate: Certificate
+    lane: int
+    counted_window: int | None
+    count: int
+    entries: list[tuple[Leaf, Decision]]
+
+    @staticmethod
+    def read(r: Reader, genesis: Genesis, passbook: Passbook) -> "StatementPage":
+        certificate, lane = Certificate.read(r).verified(genesis), r.num()
+
+        def read_record() -> WindowRecord:
+            record = WindowRecord.read_proven(r, certificate)
+            require(record.reserved.lane == lane, "a window is of another lane")
+            return record
+
+        def read_count(_: Reader) -> tuple[int, int]:
+            record, proof = read_record(), CountProof.read(r)
+            require(proof.tag == passbook.tag, "the count is of another account")
+            require(proof.root() == record.counts_root, "the count is not under the seal")
+            return record.reserved.window, proof.count()
+
+        def read_entry(_: Reader) -> tuple[Leaf, Decision]:
+            record, proof, body = read_record(), WindowProof.read(r), Body.read(r)
+            require(len(proof.leaves) == 1 and proof.root(record.used) == record.root, "an entry is unproven")
+            leaf = Leaf.of(proof.leaves[0][1])
+            require(leaf.tag == passbook.tag, "an entry is of another account")
+            return leaf, body.open(passbook.body_key(body.salt), leaf)
+
+        window, count = r.maybe(read_count) or (None, 0)
+        return StatementPage(certificate, lane, window, count, r.many(read_entry))

@@ -1,0 +1,60 @@
+"""The promises, and the tally of how the record stands against each."""
+
+from collections import Counter, defaultdict
+from collections.abc import Iterator
+from contextlib import contextmanager
+from enum import Enum
+
+from promisecheck.formats.codec import InvalidError
+
+EXAMPLES_KEPT = 5
+
+
+class Promise(Enum):
+    WINDOW_FIRST = "1 a receipt's window was confirmed earlier"
+    SEALED = "2 every receipt is sealed as issued, in time"
+    DEMANDS = "3 demands are answered, and proofs hold"
+    AT_MOST_ONCE = "4 executed at most once, never without a receipt"
+    BOARD_KEEPS = "5 what the board confirmed stays confirmed"
+    WHOLE_LIST = "6 a statement is whole"
+    HOLDS_WAIT = "7 holds wait for the seal and the vouch"
+    NO_FALSE_SLASH = "8 an honest operator is not slashed"
+    ONE_SLOT = "an id has one slot and one receipt"
+    AS_LOGGED = "the bank gets what was logged"
+    TRUE_ANSWERS = "a gateway's answer matches the bank"
+    BOARD_LIMITS = "board time and the write limit"
+    NO_DAMAGE = "every node serves the sealed history"
+    PROGRESS = "everything ends, and every node returns"
+    WAITS = "waits when one node is lost or restarted"
+
+
+class Findings:
+    def __init__(self) -> None:
+        self.checks: Counter[Promise] = Counter()
+        self.violations: Counter[Promise] = Counter()
+        self.examples: dict[Promise, list[tuple[float, str]]] = defaultdict(list)
+
+    def check(self, promise: Promise, holds: object, when: float, problem: str, *details: object) -> bool:
+        """Counts one check. `problem` is a %-format, filled in only for a violation."""
+        self.checks[promise] += 1
+        if not holds:
+            self.violations[promise] += 1
+            if len(self.examples[promise]) < EXAMPLES_KEPT:
+                self.examples[promise].append((when, problem % details))
+        return bool(holds)
+
+    @contextmanager
+    def verifying(self, promise: Promise, when: float, what: str) -> Iterator[None]:
+        """Counts the block as one check, which fails if what it reads is malformed or unproven."""
+        try:
+            yield
+        except (InvalidError, LookupError, ValueError) as error:
+            self.check(promise, False, when, "%s: %r", what, error)
+        else:
+            self.checks[promise] += 1
+
+    def add(self, other: "Findings") -> None:
+        self.checks += other.checks
+        self.violations += other.violations
+        for promise, examples in other.examples.items():
+            self.examples[promise] = sorted(self.examples[promise] + examples)[:EXAMPLES_KEPT]

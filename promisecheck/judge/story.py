@@ -1,0 +1,35 @@
+"""All that the record says of one decision."""
+
+from dataclasses import dataclass
+
+from promisecheck.formats.receipt import Decision
+
+TRANSFER_FIELDS = ("id", "kind", "amount_minor", "currency", "bank", "account")
+
+
+def transfer_digest(fields: Decision) -> int:
+    return hash(tuple(fields[name] for name in TRANSFER_FIELDS))
+
+
+@dataclass(slots=True)
+class Story:
+    due: float
+    transfer: int
+    """The digest of the transfer that the decision asks for."""
+    bank: str
+    is_pay: bool
+    closed: bool
+    receipt: int | None = None
+    lane: int = -1
+    slot: int = -1
+    presented: bool = False
+    """Its receipt was sent to be paid or cancelled."""
+    may_be_paid: bool = False
+    """A request to pay it was answered `executed` or `in_doubt`, or not at all."""
+    cancel_sent: bool = False
+    executed_answers: int = 0
+    paid_at: float | None = None
+    """When a gateway first said that the bank had it."""
+    never_at: float | None = None
+    """When a gateway first said that it never was and never will be executed."""
+    transfers: int = 0

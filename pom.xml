@@ -21,6 +21,7 @@
     <module>gateway</module>
     <module>watch</module>
     <module>sandbox</module>
+    <module>simulator</module>
     <module>cli</module>
     <module>e2e</module>
   </modules>

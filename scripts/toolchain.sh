@@ -43,3 +43,11 @@ build_copy() {
 run_maven() {
   MAVEN_OPTS=${MAVEN_OPTS--XX:TieredStopAtLevel=1 -XX:+UseSerialGC} mvn -B --no-transfer-progress "$@"
 }
+
+# Compiles the module $1 with its tests, and prints the class path that runs them.
+test_classpath() {
+  run_maven -q -f "$root" -pl "$1" -am test-compile \
+    org.apache.maven.plugins:maven-dependency-plugin:3.8.1:build-classpath \
+    -Dmdep.outputFile=target/classpath >&2 || return
+  echo "$root/$1/target/test-classes:$root/$1/target/classes:$(<"$root/$1/target/classpath")"
+}

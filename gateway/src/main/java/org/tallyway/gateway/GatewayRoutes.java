@@ -34,7 +34,7 @@ import org.tallyway.runtime.json.JsonValue;
 import org.tallyway.runtime.metrics.Metrics;
 
 /** The gateway's HTTP API. A request is served by the core on its connection's loop. */
-final class GatewayRoutes {
+public final class GatewayRoutes {
   private static final int DOUBTS_IN_PAGE = 1000;
   private static final Pattern ATTEMPT = Pattern.compile("[0-9a-f]{16}");
 
@@ -42,7 +42,7 @@ final class GatewayRoutes {
   private final ListRequest.Form<String, PaymentResult> paymentForm;
   private final ListRequest.Form<String, PaymentResult> cancellationForm;
 
-  GatewayRoutes(Map<Loop, Gateway> cores, Metrics metrics) {
+  public GatewayRoutes(Map<Loop, Gateway> cores, Metrics metrics) {
     this.cores = cores;
     paymentForm =
         form(
@@ -56,7 +56,7 @@ final class GatewayRoutes {
                 "Receipts presented for cancellation."));
   }
 
-  void addTo(Routes routes) {
+  public void addTo(Routes routes) {
     routes.post(
         "/v1/payments",
         Access.TOKEN,

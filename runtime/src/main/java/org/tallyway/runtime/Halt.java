@@ -56,6 +56,8 @@ public final class Halt {
         Runtime.getRuntime().halt(EXIT_CODE);
       }
     }
+    // A future may swallow what is thrown, and a simulation must still hear of it.
+    System.getLogger(Halt.class.getName()).log(System.Logger.Level.DEBUG, why, halted);
     return halted;
   }
 }

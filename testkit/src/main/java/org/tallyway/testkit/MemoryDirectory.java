@@ -4,6 +4,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import org.tallyway.runtime.store.Directory;
@@ -11,6 +12,16 @@ import org.tallyway.runtime.store.Directory;
 /** A directory of {@link MemoryAppendFile}s. */
 public final class MemoryDirectory implements Directory {
   private final Map<String, MemoryAppendFile> files = new TreeMap<>();
+
+  private Function<Path, MemoryDirectory> linkTargets =
+      _ -> {
+        throw new UnsupportedOperationException("memory has no hard links; use copy()");
+      };
+
+  /** Says which directory stands at a path, for {@link #link} to copy into. */
+  void onLink(Function<Path, MemoryDirectory> targets) {
+    linkTargets = targets;
+  }
 
   /** What a restart finds if everything unsynced was lost. This directory is left as it is. */
   public MemoryDirectory afterCrash() {
@@ -49,7 +60,7 @@ public final class MemoryDirectory implements Directory {
 
   @Override
   public void link(String name, Path target) {
-    throw new UnsupportedOperationException("memory has no hard links; use copy()");
+    linkTargets.apply(target).files.put(name, open(name).copy());
   }
 
   private synchronized MemoryDirectory map(UnaryOperator<MemoryAppendFile> change) {

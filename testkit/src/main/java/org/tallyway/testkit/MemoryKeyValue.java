@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.runtime.store.Batch;
@@ -17,6 +18,16 @@ public final class MemoryKeyValue implements KeyValue {
   private final NavigableMap<byte[], byte[]> durable = new TreeMap<>(Arrays::compareUnsigned);
   private final NavigableMap<byte[], byte[]> visible = new TreeMap<>(Arrays::compareUnsigned);
   private final List<List<Batch.Change>> unflushed = new ArrayList<>();
+
+  private BiConsumer<Path, MemoryKeyValue> checkpoints =
+      (_, _) -> {
+        throw new UnsupportedOperationException("a store in memory has no files; use copy()");
+      };
+
+  /** Says where the copy goes that {@link #checkpoint} makes. */
+  void onCheckpoint(BiConsumer<Path, MemoryKeyValue> keep) {
+    checkpoints = keep;
+  }
 
   /** What a restart finds if every unflushed batch was lost. This store is left as it is. */
   public MemoryKeyValue afterCrash() {
@@ -82,10 +93,11 @@ public final class MemoryKeyValue implements KeyValue {
     unflushed.clear();
   }
 
-  /** Memory has no files to link: use {@link #copy}. */
+  /** Only a store on a {@link MemoryDisk} can do this. Otherwise use {@link #copy}. */
   @Override
   public void checkpoint(Path directory) {
-    throw new UnsupportedOperationException("a store in memory has no files; use copy()");
+    flush();
+    checkpoints.accept(directory, copy());
   }
 
   /** Memory is never damaged. */

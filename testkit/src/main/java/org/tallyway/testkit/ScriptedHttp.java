@@ -42,5 +42,10 @@ public final class ScriptedHttp implements HttpClient {
   }
 
   @Override
+  public Loop loop() {
+    return loop;
+  }
+
+  @Override
   public void close() {}
 }

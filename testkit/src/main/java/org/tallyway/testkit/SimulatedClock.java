@@ -1,7 +1,6 @@
 package org.tallyway.testkit;
 
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -14,11 +13,17 @@ import org.jspecify.annotations.Nullable;
 public final class SimulatedClock {
   private static final Duration AWAIT_LIMIT = Duration.ofHours(1);
 
-  record Event(long dueNanos, long order, SimulatedLoop loop, Runnable task) {}
+  record Event(long dueNanos, long order, SimulatedLoop loop, Runnable task)
+      implements Comparable<Event> {
+    @Override
+    public int compareTo(Event other) {
+      return dueNanos != other.dueNanos
+          ? Long.compare(dueNanos, other.dueNanos)
+          : Long.compare(order, other.order);
+    }
+  }
 
-  private final PriorityQueue<Event> events =
-      new PriorityQueue<>(
-          Comparator.comparingLong(Event::dueNanos).thenComparingLong(Event::order));
+  private final PriorityQueue<Event> events = new PriorityQueue<>();
   private long nowNanos;
   private long scheduled;
   private @Nullable SimulatedLoop running;
@@ -30,6 +35,11 @@ public final class SimulatedClock {
   /** The time since the simulation began. */
   public long nanoTime() {
     return nowNanos;
+  }
+
+  /** How many tasks were ever scheduled, which two runs of one seed must agree on. */
+  public long tasks() {
+    return scheduled;
   }
 
   /** Runs everything that is due now, and whatever that makes due now. */

@@ -14,6 +14,7 @@ public final class SimulatedLoop implements Loop {
   private final SimulatedClock clock;
   private final Queue<Runnable> held = new ArrayDeque<>();
   private long utcSkewMillis;
+  private long originNanos;
   private boolean paused;
   private boolean crashed;
 
@@ -46,9 +47,14 @@ public final class SimulatedLoop implements Loop {
     utcSkewMillis = skew.toMillis();
   }
 
+  /** Sets what the monotonic clock read when the simulation began. Call it before any task. */
+  public void setOrigin(long nanos) {
+    originNanos = nanos;
+  }
+
   @Override
   public long nanoTime() {
-    return clock.nanoTime();
+    return originNanos + clock.nanoTime();
   }
 
   @Override

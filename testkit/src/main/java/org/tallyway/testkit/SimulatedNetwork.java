@@ -23,6 +23,8 @@ import org.tallyway.runtime.rpc.RpcResult;
  * one; any of them may be delayed or lost, and a cut link loses them all without a word.
  */
 public final class SimulatedNetwork {
+  private static final Duration LATEST_REPEAT = Duration.ofSeconds(3);
+
   private record Handler(RpcMethod method, Loop loop, Consumer<RpcRequest> code) {}
 
   private final SimulatedClock clock;
@@ -33,6 +35,7 @@ public final class SimulatedNetwork {
   private long leastDelayNanos = Duration.ofMillis(1).toNanos() / 10;
   private long extraDelayNanos = leastDelayNanos;
   private double loss;
+  private double repeats;
 
   public SimulatedNetwork(SimulatedClock clock, RandomGenerator random) {
     this.clock = clock;
@@ -78,6 +81,16 @@ public final class SimulatedNetwork {
     leastDelayNanos = least.toNanos();
     extraDelayNanos = most.minus(least).toNanos();
     loss = lossChance;
+  }
+
+  /** Sets the chance that a peer's message arrives a second time, up to a few seconds later. */
+  public void setRepeats(double chance) {
+    repeats = chance;
+  }
+
+  /** Carries one message that keeps no order with any other, unless it is lost. */
+  void carry(String from, String to, Runnable arrive) {
+    new Lane().carry(from, to, arrive);
   }
 
   /** One direction of one connection. */
@@ -191,9 +204,15 @@ public final class SimulatedNetwork {
     }
 
     private void deliver(RpcMethod method, byte[] body, Consumer<RpcResult> answer) {
-      if (!closed) {
-        out.carry(
-            owner.name, node, () -> arrive(method, new Call(owner.name, owner.role, body, answer)));
+      if (closed) {
+        return;
+      }
+      Runnable arrive = () -> arrive(method, new Call(owner.name, owner.role, body, answer));
+      out.carry(owner.name, node, arrive);
+      if (repeats > 0 && random.nextDouble() < repeats) {
+        wire.schedule(
+            Duration.ofNanos(random.nextLong(LATEST_REPEAT.toNanos())),
+            () -> carry(owner.name, node, arrive));
       }
     }
 

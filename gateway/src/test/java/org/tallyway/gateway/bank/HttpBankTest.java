@@ -11,6 +11,7 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.decision.Kind;
+import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.http.HttpClient;
 import org.tallyway.runtime.http.HttpResult;
 import org.tallyway.runtime.http.Request;
@@ -88,6 +89,11 @@ class HttpBankTest {
   private Bank bankAnswering(HttpResult result) {
     var http =
         new HttpClient() {
+          @Override
+          public Loop loop() {
+            throw new AssertionError("the adapter sets no timers");
+          }
+
           @Override
           public void send(Request request, Consumer<HttpResult> done) {
             sent.add(request);

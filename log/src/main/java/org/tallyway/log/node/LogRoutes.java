@@ -31,7 +31,7 @@ public final class LogRoutes {
 
   private LogRoutes() {}
 
-  static void addTo(Routes routes, LogCore core, Operator operator) {
+  public static void addTo(Routes routes, LogCore core, Operator operator) {
     routes.get("/v1/keys", Access.TOKEN, exchange -> exchange.respond(keys(operator)));
     routes.post(DECISIONS_PATH, Access.TOKEN, exchange -> decide(exchange, core));
     routes.get("/v1/lanes", Access.TOKEN, exchange -> give(Control.Order.LOOK, exchange, core));

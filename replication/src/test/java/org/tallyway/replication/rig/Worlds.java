@@ -59,7 +59,7 @@ public final class Worlds {
   /** A thread on which each task takes as long as the supplier says. */
   public static Executor worker(Loop loop, LongSupplier nanos) {
     return new Executor() {
-      private long freeAt;
+      private long freeAt = loop.nanoTime();
 
       @Override
       public void execute(Runnable task) {

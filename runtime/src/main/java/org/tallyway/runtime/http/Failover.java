@@ -5,9 +5,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
+import org.tallyway.runtime.Loop;
 
 /** Asks servers in turn for something that any of them may have. Only for repeatable reads. */
 public final class Failover {
@@ -52,14 +52,23 @@ public final class Failover {
               _ ->
                   answer.isDone()
                       ? CompletableFuture.completedFuture(true)
-                      : http.send(request.apply(servers.get(server)))
-                          .thenApply(take)
-                          .exceptionally(answer::completeExceptionally)
-                          // The timeout ends a copy, so that a late reply is still read.
-                          .copy()
-                          .completeOnTimeout(true, patience.toMillis(), TimeUnit.MILLISECONDS));
+                      : endedOrOverdue(
+                          http.send(request.apply(servers.get(server)))
+                              .thenApply(take)
+                              .exceptionally(answer::completeExceptionally),
+                          patience,
+                          http.loop()));
     }
     turn.exceptionally(answer::completeExceptionally);
     return servers.isEmpty() ? CompletableFuture.completedFuture(Optional.empty()) : answer;
+  }
+
+  /** The timer ends a copy, so that a late reply is still read. */
+  private static CompletableFuture<Boolean> endedOrOverdue(
+      CompletableFuture<Boolean> call, Duration patience, Loop loop) {
+    CompletableFuture<Boolean> turn = call.copy();
+    Loop.Timer timer = loop.schedule(patience, () -> turn.complete(true));
+    turn.thenRun(() -> loop.dispatch(timer::cancel));
+    return turn;
   }
 }

@@ -62,6 +62,9 @@ public interface HttpClient extends AutoCloseable {
     return result;
   }
 
+  /** The loop that its callbacks run on. */
+  Loop loop();
+
   @Override
   void close();
 }

@@ -9,6 +9,7 @@ import java.util.function.Consumer;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.runtime.EventLoop;
+import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.config.Address;
 import org.tallyway.runtime.tls.Tls;
 
@@ -43,6 +44,11 @@ final class PooledClient implements HttpClient {
             call.fail(unsendable);
           }
         });
+  }
+
+  @Override
+  public Loop loop() {
+    return loop;
   }
 
   @Override

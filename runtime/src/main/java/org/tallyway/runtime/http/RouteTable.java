@@ -11,8 +11,9 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the route for a method and path. It is filled before the port opens, then only read. */
-final class RouteTable implements Routes {
-  record Route(
+public final class RouteTable implements Routes {
+  /** One method and path, and what answers it. */
+  public record Route(
       String method,
       List<String> segments,
       Access access,
@@ -27,7 +28,7 @@ final class RouteTable implements Routes {
       return matches;
     }
 
-    @Nullable String parameter(String name, String path) {
+    public @Nullable String parameter(String name, String path) {
       int index = segments.indexOf("{" + name + "}");
       return index < 0 ? null : split(path).get(index);
     }
@@ -39,7 +40,7 @@ final class RouteTable implements Routes {
   private final Map<String, Route> fixedGets = new HashMap<>();
   private final Map<String, Route> fixedPosts = new HashMap<>();
 
-  RouteTable(Function<Access, Predicate<String>> tokens) {
+  public RouteTable(Function<Access, Predicate<String>> tokens) {
     this.tokens = tokens;
   }
 
@@ -54,7 +55,7 @@ final class RouteTable implements Routes {
   }
 
   /** Returns the route, or throws the 404 or 405. */
-  Route find(String requestMethod, String path) {
+  public Route find(String requestMethod, String path) {
     String method = requestMethod.equals("HEAD") ? "GET" : requestMethod;
     Route fixed = (method.equals("GET") ? fixedGets : fixedPosts).get(path);
     if (fixed != null && fixed.method().equals(method)) {

@@ -27,7 +27,7 @@ import org.tallyway.watch.audit.LaneReport;
 import org.tallyway.watch.board.ForkAlarm;
 
 /** The audit's progress and vouches, and the route by which a person clears a stop. */
-final class AuditRoutes {
+public final class AuditRoutes {
   private static final Logger LOG = System.getLogger(AuditRoutes.class.getName());
 
   /** Many times the gateways of a large deployment. Beyond it, a request is answered at once. */
@@ -41,7 +41,7 @@ final class AuditRoutes {
   private final Loop loop;
   private final Map<Exchange, Waiting> waiting = new LinkedHashMap<>();
 
-  AuditRoutes(Watch watch, Genesis genesis, PublicKey key, Loop loop) {
+  public AuditRoutes(Watch watch, Genesis genesis, PublicKey key, Loop loop) {
     this.watch = watch;
     this.genesis = genesis;
     this.key = key;
@@ -49,7 +49,7 @@ final class AuditRoutes {
     watch.onReport(this::release);
   }
 
-  void addTo(Routes routes) {
+  public void addTo(Routes routes) {
     routes.on(loop).get(HttpWatch.AUDIT_PATH, Routes.Access.PUBLIC, this::audit);
     routes.on(loop).post(HttpWatch.CLEAR_PATH, Routes.Access.ADMIN, this::clear);
   }

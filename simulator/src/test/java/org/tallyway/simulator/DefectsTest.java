@@ -1,0 +1,313 @@
+package org.tallyway.simulator;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.lang.reflect.Proxy;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.tallyway.archive.serve.ArchiveRoutes;
+import org.tallyway.client.board.wire.BoardCall;
+import org.tallyway.client.board.wire.BoardCalls;
+import org.tallyway.client.board.wire.BoardTransport;
+import org.tallyway.gateway.outlook.Outlook;
+import org.tallyway.protocol.archive.ArchivePaths;
+import org.tallyway.protocol.crypto.Hash;
+import org.tallyway.protocol.receipt.Receipt;
+import org.tallyway.protocol.statement.StatementPage;
+import org.tallyway.protocol.window.ReservedWindow;
+import org.tallyway.protocol.window.Windows;
+import org.tallyway.protocol.wire.Decoder;
+import org.tallyway.runtime.Halt;
+import org.tallyway.runtime.Loop;
+import org.tallyway.runtime.config.Role;
+import org.tallyway.runtime.http.HttpClient;
+import org.tallyway.runtime.http.HttpResult;
+import org.tallyway.runtime.http.Request;
+import org.tallyway.runtime.http.Response;
+import org.tallyway.runtime.json.Json;
+import org.tallyway.runtime.json.JsonValue;
+import org.tallyway.simulator.Simulation.Defect;
+import org.tallyway.simulator.clients.Forger;
+import org.tallyway.simulator.cluster.Cluster;
+import org.tallyway.simulator.cluster.Deployment;
+import org.tallyway.simulator.cluster.Host;
+
+/** Each test plants a defect in a seed that passes without it, and sees the check for it fail. */
+class DefectsTest {
+  private static final long SEED = 1;
+
+  @Test
+  void aReceiptForAWindowThatWasNeverConfirmedIsCaught() {
+    assertCaught(
+        Promise.WINDOW_FIRST,
+        "in no window",
+        new Defect() {
+          private @Nullable Deployment deployment;
+
+          @Override
+          public void plant(Cluster cluster) {
+            deployment = cluster.deployment();
+          }
+
+          @Override
+          public HttpClient http(String host, HttpClient client) {
+            return amending(
+                client,
+                "/v1/decisions",
+                body -> issuedEarly(Objects.requireNonNull(deployment), body));
+          }
+        });
+  }
+
+  @Test
+  void aLogThatStopsSealingIsCaught() {
+    assertCaught(
+        Promise.SEALED_IN_TIME,
+        "the seal of every window",
+        losing(BoardCalls.WRITE, 3, Integer.MAX_VALUE));
+  }
+
+  @Test
+  void demandsThatGetNoAnswerAreCaught() {
+    assertCaught(
+        Promise.DEMANDS_MET,
+        "an inclusion demand",
+        losing(BoardCalls.ANSWER, 0, Integer.MAX_VALUE));
+  }
+
+  @Test
+  void anHttpClientThatSendsTransfersAgainIsCaught() {
+    assertCaught(
+        Promise.PAID_ONCE,
+        "executed twice",
+        new Defect() {
+          @Override
+          public HttpClient http(String host, HttpClient client) {
+            return around(
+                client,
+                (request, done) -> {
+                  client.send(request, done);
+                  if (request.path().endsWith("/transfers")) {
+                    client.send(request);
+                  }
+                });
+          }
+        });
+  }
+
+  @Test
+  void aLedgerThatForgetsItsClaimsIsCaught() {
+    assertCaught(Promise.PAID_ONCE, "executed twice", rollingBack(Role.LEDGER));
+  }
+
+  @Test
+  void aBoardThatForgetsCertifiedBlocksIsCaught() {
+    assertCaught(Promise.BOARD_DURABLE, "two statuses", rollingBack(Role.BOARD));
+  }
+
+  @Test
+  void aStatementThatLeavesAnEntryOutIsCaught() {
+    assertCaught(
+        Promise.WHOLE_HISTORY,
+        "lacks",
+        new Defect() {
+          @Override
+          public HttpClient http(String host, HttpClient client) {
+            return amending(
+                client,
+                ArchivePaths.STATEMENTS,
+                body -> {
+                  var page = Decoder.parse(Json.parse(body).bytes("page"), StatementPage::decode);
+                  var shorter =
+                      new StatementPage(
+                          page.certificate(),
+                          page.lane(),
+                          page.count(),
+                          page.entries().stream().skip(1).toList());
+                  return ArchiveRoutes.describe(shorter, 1).body();
+                });
+          }
+        });
+  }
+
+  @Test
+  void aGatewayThatTakesTheAuditForGrantedIsCaught() {
+    assertCaught(
+        Promise.AUDITED_BEFORE_TAKING,
+        "was taken before",
+        new Defect() {
+          @Override
+          public HttpClient http(String host, HttpClient client) {
+            return host.startsWith("watch")
+                ? amending(client, ArchivePaths.ENTRIES, _ -> new byte[0])
+                : client;
+          }
+
+          @Override
+          public Outlook outlook(Outlook outlook) {
+            return (Outlook)
+                Proxy.newProxyInstance(
+                    getClass().getClassLoader(),
+                    new Class<?>[] {Outlook.class},
+                    (_, method, arguments) ->
+                        method.getName().equals("audit")
+                            ? Outlook.Audit.VOUCHED
+                            : method.invoke(outlook, arguments));
+          }
+        });
+  }
+
+  @Test
+  void aLateSealThatNoFaultExplainsIsCaught() {
+    assertCaught(
+        Promise.NO_HONEST_SLASH, "after only these outages", losing(BoardCalls.WRITE, 3, 36));
+  }
+
+  @Test
+  void aGatewayThatNeverPaysIsCaught() {
+    assertCaught(
+        Promise.PROGRESS,
+        "the payment of",
+        new Defect() {
+          @Override
+          public HttpClient http(String host, HttpClient client) {
+            return amending(client, "/v1/banks", _ -> new byte[0]);
+          }
+        });
+  }
+
+  @Test
+  void aHaltThatAFutureSwallowsIsCaught() {
+    assertCaught(
+        Promise.NO_HALT,
+        "planted",
+        new Defect() {
+          @Override
+          public void plant(Cluster cluster) {
+            CompletableFuture.runAsync(() -> Halt.check(false, "planted"), cluster.newLoop());
+          }
+        });
+  }
+
+  private static void assertCaught(Promise promise, String detail, Defect defect) {
+    var trace = new ArrayList<String>();
+
+    Simulation.Result result = Simulation.run(SEED, defect, trace::add);
+
+    assertThat(result.breaches()).extracting(Journal.Breach::promise).contains(promise);
+    assertThat(trace.stream().filter(line -> line.contains("BREACH of " + promise)))
+        .anyMatch(line -> line.contains(detail));
+  }
+
+  /** The same results, with each receipt moved to a window that nobody has reserved. */
+  private static byte[] issuedEarly(Deployment deployment, byte[] results) {
+    String text = new String(results, UTF_8);
+    for (JsonValue result : Json.parse(results).get("results").list()) {
+      if (result.has("receipt")) {
+        Receipt real = Receipt.parse(result.text("receipt"));
+        var window =
+            new ReservedWindow(
+                0, 1000, Hash.ZERO, deployment.genesis().operator().signingKey(), 1, 0, 0);
+        text =
+            text.replace(
+                real.format(),
+                Forger.forge(
+                        deployment,
+                        real.open(),
+                        window,
+                        Windows.firstSlot(1000) + real.publicPart().slot() % 1000,
+                        1)
+                    .format());
+      }
+    }
+    return text.getBytes(UTF_8);
+  }
+
+  /** Every client drops one kind of call to the board, between two times in seconds. */
+  private static Defect losing(BoardCall<?, ?> lost, int from, int until) {
+    return new Defect() {
+      private boolean losing;
+
+      @Override
+      public void plant(Cluster cluster) {
+        cluster.newLoop().schedule(Duration.ofSeconds(from), () -> losing = true);
+        cluster.newLoop().schedule(Duration.ofSeconds(until), () -> losing = false);
+      }
+
+      @Override
+      public BoardTransport board(String host, BoardTransport transport) {
+        return (node, call, request, done) ->
+            transport.send(node, call, losing && call.equals(lost) ? new byte[0] : request, done);
+      }
+    };
+  }
+
+  /** A whole group goes back to disks that are a second or two old, as if its syncs were lies. */
+  private static Defect rollingBack(Role role) {
+    return new Defect() {
+      @Override
+      public void plant(Cluster cluster) {
+        restartAt(1, cluster, Host::backUp);
+        restartAt(5, cluster, host -> host.replaceDisk(true));
+      }
+
+      private void restartAt(int seconds, Cluster cluster, Consumer<Host> meanwhile) {
+        cluster
+            .newLoop()
+            .schedule(
+                Duration.ofSeconds(seconds),
+                () -> {
+                  for (Host host : cluster.group(role, 0)) {
+                    host.crash(false);
+                    meanwhile.accept(host);
+                    host.start();
+                  }
+                });
+      }
+    };
+  }
+
+  /** Changes the body of each 200 from the paths that start so. */
+  private static HttpClient amending(HttpClient client, String path, UnaryOperator<byte[]> change) {
+    return around(
+        client,
+        (request, done) ->
+            client.send(
+                request,
+                result ->
+                    done.accept(
+                        request.path().startsWith(path)
+                                && result instanceof HttpResult.Answered(Response response)
+                                && response.status() == 200
+                            ? new HttpResult.Answered(
+                                new Response(
+                                    200, response.headers(), change.apply(response.body())))
+                            : result)));
+  }
+
+  private static HttpClient around(
+      HttpClient client, BiConsumer<Request, Consumer<HttpResult>> sender) {
+    return new HttpClient() {
+      @Override
+      public void send(Request request, Consumer<HttpResult> done) {
+        sender.accept(request, done);
+      }
+
+      @Override
+      public Loop loop() {
+        return client.loop();
+      }
+
+      @Override
+      public void close() {}
+    };
+  }
+}

@@ -1,0 +1,17 @@
+package org.tallyway.simulator;
+
+/** What a run is checked against: the eight promises in order, then two things that they assume. */
+public enum Promise {
+  WINDOW_FIRST,
+  SEALED_IN_TIME,
+  DEMANDS_MET,
+  PAID_ONCE,
+  BOARD_DURABLE,
+  WHOLE_HISTORY,
+  AUDITED_BEFORE_TAKING,
+  NO_HONEST_SLASH,
+  /** Once the faults stop, all that was asked for is done. */
+  PROGRESS,
+  /** No node halts, throws or logs an error. */
+  NO_HALT
+}

@@ -1,0 +1,72 @@
+package org.tallyway.simulator;
+
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Runs a range of seeds on all cores, and prints those that fail. */
+@Command(
+    name = "scripts/simulate",
+    description = "Runs the simulator's seeds from FIRST to LAST, and exits with 1 if any fails.",
+    mixinStandardHelpOptions = true)
+public final class Simulate implements Callable<Integer> {
+  @Parameters(index = "0", paramLabel = "FIRST")
+  long first;
+
+  @Parameters(index = "1", paramLabel = "LAST", arity = "0..1", description = "By default, FIRST.")
+  @Nullable Long last;
+
+  @Option(names = "--threads", description = "By default, one for each core.")
+  int threads = Runtime.getRuntime().availableProcessors();
+
+  @Option(names = "--trace", description = "Print every event. Use it with one seed.")
+  boolean trace;
+
+  private final Map<String, Long> counts = new TreeMap<>();
+  private long ran;
+  private long failed;
+
+  public static void main(String[] args) {
+    System.exit(new CommandLine(new Simulate()).execute(args));
+  }
+
+  @Override
+  public Integer call() throws InterruptedException {
+    var next = new AtomicLong(first);
+    long end = last == null ? first : last;
+    Runnable work =
+        () -> {
+          for (long seed = next.getAndIncrement(); seed <= end; seed = next.getAndIncrement()) {
+            report(
+                Simulation.run(
+                    seed, Simulation.Defect.NONE, trace ? System.out::println : _ -> {}));
+          }
+        };
+    for (Thread thread :
+        Stream.generate(() -> Thread.ofPlatform().start(work)).limit(threads).toList()) {
+      thread.join();
+    }
+    counts.forEach((kind, count) -> System.out.printf("%,12d %s%n", count, kind));
+    System.out.printf(
+        "Ran %d of the seeds from %d to %d, and %d failed.%n", ran, first, end, failed);
+    return failed == 0 && ran > 0 && ran == end - first + 1 ? 0 : 1;
+  }
+
+  private synchronized void report(Simulation.Result result) {
+    ran++;
+    failed += result.breaches().isEmpty() ? 0 : 1;
+    result.counts().forEach((kind, count) -> counts.merge(kind, count, Long::sum));
+    for (Journal.Breach breach : result.breaches()) {
+      System.out.printf(
+          "FAILED seed %d: %s: %s%n",
+          result.seed(), breach.promise(), breach.detail().lines().findFirst().orElse(""));
+    }
+  }
+}

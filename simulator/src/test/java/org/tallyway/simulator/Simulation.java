@@ -1,0 +1,234 @@
+package org.tallyway.simulator;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.tallyway.client.board.BoardApi;
+import org.tallyway.client.board.Certified;
+import org.tallyway.protocol.board.Status;
+import org.tallyway.protocol.crypto.KnownSignatures;
+import org.tallyway.protocol.decision.Passbook;
+import org.tallyway.protocol.evidence.Conviction;
+import org.tallyway.protocol.evidence.Evidence;
+import org.tallyway.protocol.genesis.Genesis;
+import org.tallyway.protocol.merkle.Proven;
+import org.tallyway.protocol.wire.Wire;
+import org.tallyway.runtime.Halt;
+import org.tallyway.runtime.Loop;
+import org.tallyway.simulator.checks.BoardRecords;
+import org.tallyway.simulator.checks.Referee;
+import org.tallyway.simulator.clients.Crowd;
+import org.tallyway.simulator.clients.Engine;
+import org.tallyway.simulator.clients.Forger;
+import org.tallyway.simulator.clients.Treasurer;
+import org.tallyway.simulator.cluster.Cluster;
+import org.tallyway.simulator.cluster.Deployment;
+import org.tallyway.simulator.cluster.Host;
+import org.tallyway.simulator.cluster.Taps;
+import org.tallyway.simulator.faults.Nemesis;
+import org.tallyway.testkit.SimulatedClock;
+
+/**
+ * One seed's run: work under faults, then calm, in which all must finish, then the final checks.
+ */
+public final class Simulation {
+  /** How long each stage after the faults may take. */
+  private static final Duration PATIENCE = Duration.ofSeconds(40);
+
+  /**
+   * How a run ended.
+   *
+   * @param digest of every event and its time, so equal for two runs only if they went alike
+   * @param counts how often each kind of event came about
+   */
+  public record Result(
+      long seed, long digest, List<Journal.Breach> breaches, Map<String, Long> counts) {}
+
+  /** A defect, planted to show that a check can fail. */
+  public interface Defect extends Taps {
+    Defect NONE = new Defect() {};
+
+    /** Called once, before any node starts. */
+    default void plant(Cluster cluster) {}
+  }
+
+  private final SimulatedClock clock;
+  private final Journal journal;
+  private final Dice dice;
+  private final Cluster cluster;
+  private final Referee referee;
+  private final Engine engine;
+  private final Crowd crowd;
+  private final Treasurer treasurer;
+
+  private Simulation(
+      SimulatedClock clock, Journal journal, Dice dice, Cluster cluster, Referee referee) {
+    this.clock = clock;
+    this.journal = journal;
+    this.dice = dice;
+    this.cluster = cluster;
+    this.referee = referee;
+    engine = new Engine(cluster, dice.split(), journal, referee);
+    crowd = new Crowd(cluster, dice.split(), journal, referee);
+    treasurer = new Treasurer(cluster, journal);
+  }
+
+  public static Result run(long seed) {
+    return run(seed, Defect.NONE, _ -> {});
+  }
+
+  /** Runs on the calling thread alone. {@code trace} gets a line for each event. */
+  public static Result run(long seed, Defect defect, Consumer<String> trace) {
+    var clock = new SimulatedClock();
+    var journal = new Journal(clock, trace);
+    var dice = new Dice(new SplittableRandom(seed));
+    var deployment = new Deployment(dice.split());
+    var referee = new Referee(deployment, journal);
+    NodeLogs.sendTo(journal);
+    try (var cluster = new Cluster(clock, deployment, dice.split(), defect, referee)) {
+      defect.plant(cluster);
+      new Simulation(clock, journal, dice, cluster, referee).play();
+    } catch (RuntimeException | Halt.Halted | AssertionError failure) {
+      journal.breach(Promise.NO_HALT, NodeLogs.stackOf(failure));
+    } finally {
+      KnownSignatures.forget();
+    }
+    return journal.result(seed);
+  }
+
+  private void play() {
+    Genesis genesis = cluster.deployment().genesis();
+    journal.note(
+        "start",
+        genesis.lanes()
+            + " lanes, "
+            + genesis.shards()
+            + " shards, "
+            + cluster.hosts().size()
+            + " nodes");
+    cluster.hosts().forEach(Host::start);
+    referee.follow(cluster);
+    await(
+        Promise.PROGRESS,
+        "a first window",
+        () -> referee.board.newest().lane(0).reservedWindows() > 0);
+    workUnderFaults();
+    journal.note("calm", "at board time " + referee.board.newest().timeMs());
+    Status atCalm = referee.board.newest();
+    journal.collect(PATIENCE);
+    engine.onReceipt(_ -> {});
+    engine.decideLast();
+    await(Promise.SEALED_IN_TIME, "the seal of every window", () -> hasSealed(atCalm));
+    conclude();
+    journal.note("end", referee.board.newest().blockHash().hex());
+  }
+
+  private void workUnderFaults() {
+    boolean longRun = dice.oneIn(8);
+    var nemesis =
+        new Nemesis(
+            cluster,
+            Stream.concat(Engine.HOSTS.stream(), Stream.of(Crowd.HOST)).toList(),
+            longRun,
+            dice.split(),
+            journal);
+    if (dice.oneIn(8)) {
+      var forger = new Forger(cluster.deployment(), dice.split(), referee, engine, crowd);
+      int victim = dice.between(1, 20);
+      engine.onReceipt(
+          receipt -> {
+            if (referee.receipts.honest().size() == victim) {
+              forger.cheatOn(receipt);
+            }
+          });
+    }
+    nemesis.start();
+    long end =
+        clock.nanoTime()
+            + (longRun ? dice.millis(32_000, 45_000) : dice.millis(3_000, 9_000)).toNanos();
+    while (clock.nanoTime() < end) {
+      engine.decideSome();
+      if (dice.oneIn(2)) {
+        crowd.act();
+      }
+      if (dice.oneIn(60)) {
+        treasurer.rotateKey(referee.board.newest());
+      }
+      clock.runFor(dice.millis(0, longRun ? 2500 : 500));
+    }
+    nemesis.stop();
+  }
+
+  private boolean hasSealed(Status earlier) {
+    Status now = referee.board.newest();
+    for (int lane = 0; lane < now.lanes().size(); lane++) {
+      if (now.lane(lane).sealedWindows() < earlier.lane(lane).reservedWindows()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private void conclude() {
+    Deployment deployment = cluster.deployment();
+    List<Passbook> passbooks =
+        referee.receipts.allSent().stream().map(deployment::passbook).distinct().toList();
+    Status covered = referee.board.newest();
+    for (int lane = 0; lane < deployment.genesis().lanes(); lane++) {
+      int number = lane;
+      long windows =
+          Math.max(covered.lane(lane).sealedWindows(), referee.receipts.windowsUsed(lane));
+      passbooks.forEach(passbook -> crowd.readStatement(passbook, number, windows));
+    }
+    journal.collect(PATIENCE);
+    BoardRecords records = readBoard();
+    records
+        .late()
+        .forEach(
+            late ->
+                crowd.convict(
+                    new Evidence.MissedSeal(late.lane(), late.window()), Promise.SEALED_IN_TIME));
+    journal.collect(PATIENCE);
+    referee.conclude(records, covered);
+  }
+
+  private BoardRecords readBoard() {
+    BoardApi board = cluster.board("referee", cluster.newLoop());
+    long height = referee.board.newest().height();
+    clock.await(board.status(height, false));
+    List<Conviction> convictions = items(board.convictions(0, BoardApi.MAX_ITEMS));
+    return new BoardRecords(
+        height,
+        IntStream.range(0, cluster.deployment().genesis().lanes())
+            .mapToObj(lane -> items(board.windows(lane, 0, BoardApi.MAX_ITEMS)))
+            .toList(),
+        convictions);
+  }
+
+  private <T extends Wire> List<T> items(CompletableFuture<Certified<List<Proven<T>>>> page) {
+    return clock.await(page).value().stream().map(Proven::item).toList();
+  }
+
+  /** Runs until the condition holds and nothing is owed. */
+  private void await(Promise promise, String what, BooleanSupplier condition) {
+    Runnable done = journal.owe(promise, what);
+    Loop.Timer polls =
+        cluster
+            .newLoop()
+            .every(
+                Duration.ofMillis(50),
+                () -> {
+                  if (condition.getAsBoolean()) {
+                    done.run();
+                  }
+                });
+    journal.collect(PATIENCE);
+    polls.cancel();
+  }
+}

@@ -1,0 +1,47 @@
+package org.tallyway.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class SimulationTest {
+  private static final int FIXED_SEEDS = 30;
+
+  @Test
+  void everyPromiseHoldsOnTheFixedSeeds() {
+    List<Simulation.Result> results =
+        LongStream.rangeClosed(1, FIXED_SEEDS).parallel().mapToObj(Simulation::run).toList();
+
+    assertThat(results)
+        .allSatisfy(
+            result ->
+                assertThat(result.breaches())
+                    .as("scripts/simulate %d --trace", result.seed())
+                    .isEmpty());
+    assertThat(results.stream().flatMap(result -> result.counts().keySet().stream()))
+        .contains(
+            "executed",
+            "answer AlreadySpent",
+            "answer Cancelled",
+            "crashed",
+            "cut",
+            "replaced a disk",
+            "forged",
+            "listed without a receipt");
+  }
+
+  @Test
+  void aSeedReplaysExactlyAndNoOtherGoesAlike() {
+    var first = new ArrayList<String>();
+    var second = new ArrayList<String>();
+
+    Simulation.Result result = Simulation.run(2, Simulation.Defect.NONE, first::add);
+    assertThat(Simulation.run(3).digest()).isNotEqualTo(result.digest());
+
+    assertThat(Simulation.run(2, Simulation.Defect.NONE, second::add)).isEqualTo(result);
+    assertThat(second).isEqualTo(first).hasSizeGreaterThan(100);
+  }
+}

@@ -1,0 +1,103 @@
+package org.tallyway.simulator.checks;
+
+import static org.tallyway.simulator.Promise.NO_HONEST_SLASH;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.tallyway.archive.Archive;
+import org.tallyway.protocol.board.Certificate;
+import org.tallyway.protocol.board.Status;
+import org.tallyway.protocol.evidence.Conviction;
+import org.tallyway.protocol.evidence.Evidence;
+import org.tallyway.protocol.receipt.PublicPart;
+import org.tallyway.protocol.window.Vouch;
+import org.tallyway.protocol.window.WindowRecord;
+import org.tallyway.sandbox.bank.Instruction;
+import org.tallyway.simulator.Journal;
+import org.tallyway.simulator.cluster.Cluster;
+import org.tallyway.simulator.cluster.Deployment;
+import org.tallyway.simulator.cluster.Onlooker;
+
+/** All the checks of one run. */
+public final class Referee implements Onlooker {
+  public final BoardHistory board;
+  public final Receipts receipts;
+  public final Transfers transfers;
+  public final Statements statements;
+
+  private final Journal journal;
+  private final List<Outages> outages = new ArrayList<>();
+
+  public Referee(Deployment deployment, Journal journal) {
+    this.journal = journal;
+    board = new BoardHistory(deployment.genesis(), journal);
+    receipts = new Receipts(deployment, board, journal);
+    transfers = new Transfers(deployment, board, receipts, journal);
+    statements = new Statements(deployment.genesis(), receipts, journal);
+  }
+
+  /** Starts recording each lane's outages. */
+  public void follow(Cluster cluster) {
+    IntStream.range(0, cluster.deployment().genesis().lanes())
+        .forEach(lane -> outages.add(new Outages(cluster, lane, board)));
+  }
+
+  @Override
+  public void certified(Certificate certificate) {
+    board.see(certificate);
+  }
+
+  @Override
+  public void vouched(Vouch vouch, Archive mirror) {
+    transfers.vouched(vouch, mirror);
+  }
+
+  @Override
+  public void executed(String reference, Instruction instruction) {
+    transfers.executed(reference, instruction);
+  }
+
+  /**
+   * The checks that need the whole run.
+   *
+   * @param covered a status whose sealed windows are all in the final statements
+   */
+  public void conclude(BoardRecords records, Status covered) {
+    board.checkAgainst(records);
+    statements.checkAllListed(records, covered);
+    for (WindowRecord late : records.late()) {
+      Outages lane = outages.get(late.lane());
+      journal.note("late seal", late.lane() + "/" + late.window());
+      journal.check(
+          lane.explain(late.reserved()),
+          NO_HONEST_SLASH,
+          () ->
+              "window %d of lane %d, reserved at %d ms, was sealed at %d ms, after only these outages: %s"
+                  .formatted(
+                      late.window(),
+                      late.lane(),
+                      late.reserved().reservedAtMs(),
+                      late.sealedAtMs(),
+                      lane));
+    }
+    for (Conviction conviction : records.convictions()) {
+      journal.note("convicted of " + conviction.evidence().offence(), conviction.charge());
+      journal.check(
+          isDeserved(conviction.evidence(), records),
+          NO_HONEST_SLASH,
+          () -> "convicted on " + conviction.evidence());
+    }
+  }
+
+  private boolean isDeserved(Evidence evidence, BoardRecords records) {
+    return switch (evidence) {
+      case Evidence.MissedSeal(int lane, long window) ->
+          records.late().stream().anyMatch(late -> late.lane() == lane && late.window() == window);
+      case Evidence.DoubleReceipt(PublicPart first, PublicPart second) ->
+          receipts.isDisputed(first) && !first.equals(second);
+      case Evidence.ReceiptContradictsSeal(PublicPart part, _) -> receipts.isDisputed(part);
+      default -> false;
+    };
+  }
+}

@@ -1,0 +1,106 @@
+package org.tallyway.simulator.cluster;
+
+import java.nio.file.FileSystem;
+import java.nio.file.Path;
+import java.util.List;
+import org.tallyway.client.board.BoardApi;
+import org.tallyway.client.board.BoardClient;
+import org.tallyway.client.board.wire.BoardTransport;
+import org.tallyway.replication.rig.Worlds;
+import org.tallyway.runtime.Loop;
+import org.tallyway.runtime.config.Role;
+import org.tallyway.runtime.http.HttpClient;
+import org.tallyway.runtime.rpc.RpcResult;
+import org.tallyway.runtime.store.FileWork;
+import org.tallyway.simulator.Dice;
+import org.tallyway.testkit.MemoryDisk;
+import org.tallyway.testkit.SimulatedClock;
+import org.tallyway.testkit.SimulatedHttp;
+import org.tallyway.testkit.SimulatedNetwork;
+
+/** Every node of one run, and the network between them. */
+public final class Cluster implements AutoCloseable {
+  final SimulatedClock clock;
+  final Deployment deployment;
+  final Dice dice;
+  final Taps taps;
+  final Onlooker onlooker;
+  final SimulatedNetwork network;
+  final SimulatedHttp http;
+  final MemoryDisk.Contents contents = new MemoryDisk.Contents();
+  final Path root = Worlds.memoryDirectory();
+
+  private final Links links = new Links();
+  private final List<Host> hosts;
+
+  public Cluster(
+      SimulatedClock clock, Deployment deployment, Dice dice, Taps taps, Onlooker onlooker) {
+    this.clock = clock;
+    this.deployment = deployment;
+    this.dice = dice;
+    this.taps = taps;
+    this.onlooker = onlooker;
+    network = new SimulatedNetwork(clock, dice.random().split());
+    network.setReachable(links::reaches);
+    http = new SimulatedHttp(network);
+    hosts = deployment.trust().nodes().stream().map(node -> new Host(this, node)).toList();
+  }
+
+  public Deployment deployment() {
+    return deployment;
+  }
+
+  public SimulatedNetwork network() {
+    return network;
+  }
+
+  public Links links() {
+    return links;
+  }
+
+  public List<Host> hosts() {
+    return hosts;
+  }
+
+  public List<Host> group(Role role, int group) {
+    return hosts.stream()
+        .filter(host -> host.node().role() == role && host.node().group() == group)
+        .toList();
+  }
+
+  public Loop newLoop() {
+    return clock.newLoop();
+  }
+
+  /** An HTTP client on the named host, which need not be a node. */
+  public HttpClient http(String host, Loop loop) {
+    return taps.http(host, http.client(host, loop));
+  }
+
+  /** A client of the board's public port. */
+  public BoardApi board(String host, Loop loop) {
+    return board(host, loop, BoardTransport.overHttp(deployment.trust(), http(host, loop)));
+  }
+
+  BoardApi board(String host, Loop loop, BoardTransport transport) {
+    BoardTransport overheard =
+        (node, call, request, done) ->
+            transport.send(
+                node,
+                call,
+                request,
+                result -> {
+                  if (result instanceof RpcResult.Reply(byte[] body)) {
+                    onlooker.certified(call.answered().parse(body).certificate());
+                  }
+                  done.accept(result);
+                });
+    return new BoardClient(deployment.genesis(), loop, taps.board(host, overheard), dice.random());
+  }
+
+  @Override
+  public void close() {
+    FileSystem files = root.getFileSystem();
+    FileWork.orHalt("drop the simulated disks", files::close);
+  }
+}

@@ -1,0 +1,163 @@
+package org.tallyway.simulator.cluster;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.tallyway.replication.GroupMarker;
+import org.tallyway.replication.Replica;
+import org.tallyway.replication.rig.Worlds;
+import org.tallyway.runtime.config.Node;
+import org.tallyway.runtime.store.FileTrees;
+import org.tallyway.runtime.store.FileWork;
+import org.tallyway.testkit.MemoryDisk;
+import org.tallyway.testkit.SimulatedLoop;
+
+/** One node's machine, whose disk outlives its processes. */
+public final class Host {
+  private static final Duration USUAL_SYNC = Duration.ofMillis(2);
+
+  final Path dataDir;
+  final MemoryDisk disk;
+
+  private final Cluster cluster;
+  private final Node node;
+  private final Path backup;
+  private @Nullable Life life;
+  private Duration syncTime = USUAL_SYNC;
+  private int pauses;
+  private int upsets;
+  private boolean lostState;
+
+  Host(Cluster cluster, Node node) {
+    this.cluster = cluster;
+    this.node = node;
+    dataDir = cluster.root.resolve(node.name());
+    backup = cluster.root.resolve(node.name() + ".backup");
+    disk = new MemoryDisk(cluster.contents);
+    if (node.role().replicated()) {
+      GroupMarker.write(dataDir);
+    }
+  }
+
+  public Node node() {
+    return node;
+  }
+
+  public String name() {
+    return node.name();
+  }
+
+  public boolean running() {
+    return life != null;
+  }
+
+  public boolean awake() {
+    return life != null && pauses == 0;
+  }
+
+  /** How often it has had to rejoin its group. */
+  public int upsets() {
+    return upsets;
+  }
+
+  public boolean leads() {
+    return life != null && life.replica().filter(Replica::leading).isPresent();
+  }
+
+  /** Whether it has lost state and not yet caught up, which only a minority of a group may. */
+  public boolean lacksState() {
+    lostState &= life == null || life.replica().filter(Replica::serving).isEmpty();
+    return lostState;
+  }
+
+  public void start() {
+    if (life == null) {
+      upsets++;
+      life = new Life(cluster, this);
+      life.start();
+    }
+  }
+
+  /**
+   * Ends the process, and loses a random part of what it had not synced.
+   *
+   * @param silently as in a power cut, so that nobody sees a connection close
+   */
+  public void crash(boolean silently) {
+    if (life != null) {
+      life.loops().forEach(SimulatedLoop::crash);
+      life = null;
+      pauses = 0;
+      disk.crash(cluster.dice.random());
+      if (!silently) {
+        cluster.network.detach(name());
+        cluster.http.close(name());
+      }
+    }
+  }
+
+  /** Freezes the process until the result is run. */
+  public Runnable pause() {
+    Life frozen = Objects.requireNonNull(life);
+    pauses++;
+    frozen.loops().forEach(SimulatedLoop::pause);
+    return () -> {
+      if (frozen.equals(life) && --pauses == 0) {
+        frozen.loops().forEach(SimulatedLoop::resume);
+      }
+    };
+  }
+
+  public void jumpClock(Duration skew) {
+    Objects.requireNonNull(life).loops().forEach(loop -> loop.skewUtc(skew));
+  }
+
+  /** Makes each write take up to this long, until the result is run. */
+  public Runnable slowDisk(Duration time) {
+    syncTime = time;
+    return () -> syncTime = USUAL_SYNC;
+  }
+
+  public void handOver() {
+    Objects.requireNonNull(life).onReplica(Replica::handOver);
+  }
+
+  /** Has the replica find a bad checksum, and so copy a peer's files. */
+  public void damage() {
+    Objects.requireNonNull(life)
+        .replica()
+        .ifPresent(replica -> replica.reportDamage("a simulated fault"));
+    upsets++;
+    cluster.newLoop().execute(() -> lostState = true);
+  }
+
+  /** Copies the disk of a stopped node. */
+  public void backUp() {
+    if (Files.exists(dataDir) && !Files.exists(GroupMarker.in(dataDir))) {
+      Worlds.copyTree(dataDir, backup);
+    }
+  }
+
+  /**
+   * Puts a stopped node's last backup in place of its disk, if asked and if it has one, or else
+   * empties it.
+   */
+  public void replaceDisk(boolean restore) {
+    lostState = node.role().replicated();
+    FileWork.orHalt("empty a disk", () -> FileTrees.delete(dataDir));
+    if (restore && Files.exists(backup)) {
+      Worlds.copyTree(backup, dataDir);
+    }
+  }
+
+  Duration syncTime() {
+    return syncTime;
+  }
+
+  @Override
+  public String toString() {
+    return name();
+  }
+}

@@ -1,0 +1,150 @@
+package org.tallyway.simulator.cluster;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.tallyway.replication.Replica;
+import org.tallyway.replication.Replication;
+import org.tallyway.replication.StateMachine;
+import org.tallyway.replication.engine.RaftReplication;
+import org.tallyway.replication.rig.Worlds;
+import org.tallyway.replication.world.Seat;
+import org.tallyway.replication.world.Tuning;
+import org.tallyway.replication.world.World;
+import org.tallyway.runtime.Loop;
+import org.tallyway.runtime.config.Node;
+import org.tallyway.runtime.http.HttpClient;
+import org.tallyway.runtime.http.Response;
+import org.tallyway.runtime.http.Routes;
+import org.tallyway.runtime.metrics.Metrics;
+import org.tallyway.runtime.rpc.Rpc;
+import org.tallyway.testkit.SimulatedLoop;
+
+/** One run of one node's process: what a real node's shell would give its core. */
+final class Life {
+  /** The real election timeout, and sizes so small that a short run rolls and outruns the log. */
+  private static final Tuning TUNING =
+      new Tuning(
+          Tuning.DEFAULT.electionTimeout(),
+          16 << 10,
+          8 << 10,
+          32 << 10,
+          16 << 10,
+          Duration.ofSeconds(3),
+          8 << 20);
+
+  private static final long QUICK_NANOS = Duration.ofMillis(1).toNanos();
+
+  final Cluster cluster;
+  final Deployment deployment;
+  final Host host;
+  final SplittableRandom random;
+  final Rpc rpc;
+  final Metrics metrics = new Metrics();
+  final Loop loop;
+
+  private final List<SimulatedLoop> loops = new ArrayList<>();
+  private final long originNanos;
+  private @Nullable Replica<?> replica;
+
+  Life(Cluster cluster, Host host) {
+    this.cluster = cluster;
+    this.host = host;
+    deployment = cluster.deployment;
+    random = cluster.dice.random().split();
+    originNanos = random.nextLong() >> 8;
+    rpc = cluster.network.attach(host.name(), host.node().role());
+    loop = newLoop();
+  }
+
+  void start() {
+    cluster.http.close(host.name());
+    loop.execute(
+        () -> {
+          switch (host.node().role()) {
+            case BOARD -> Shells.board(this);
+            case LOG -> Shells.log(this);
+            case LEDGER -> Shells.ledger(this);
+            case GATEWAY -> Shells.gateway(this);
+            case WATCH -> Shells.watch(this);
+            case BANK -> Shells.bank(this);
+          }
+        });
+  }
+
+  List<SimulatedLoop> loops() {
+    return loops;
+  }
+
+  Optional<Replica<?>> replica() {
+    return Optional.ofNullable(replica);
+  }
+
+  void onReplica(Consumer<Replica<?>> action) {
+    loop.execute(() -> replica().ifPresent(action));
+  }
+
+  Loop newLoop() {
+    SimulatedLoop made = cluster.clock.newLoop();
+    made.setOrigin(originNanos);
+    loops.add(made);
+    return made;
+  }
+
+  /** A thread that computes. */
+  Executor newWorker() {
+    return Worlds.worker(newLoop(), () -> random.nextLong(QUICK_NANOS));
+  }
+
+  /** A thread that waits for the disk. */
+  Executor newWriter() {
+    return Worlds.worker(newLoop(), () -> random.nextLong(host.syncTime().toNanos()));
+  }
+
+  HttpClient http(Loop on) {
+    return cluster.http(host.name(), on);
+  }
+
+  Routes listen(BooleanSupplier ready) {
+    Routes routes = cluster.http.listen(host.name(), loop);
+    routes.get(
+        "/health",
+        Routes.Access.PUBLIC,
+        call -> call.respond(Response.json(ready.getAsBoolean() ? 200 : 503, new byte[0])));
+    return routes;
+  }
+
+  /** The real Raft engine. */
+  Replication replication() {
+    Node node = host.node();
+    List<String> group = deployment.names(node.role(), node.group());
+    var raft =
+        new RaftReplication(
+            new Seat(node.name(), node.role(), () -> group, host.dataDir),
+            new World(
+                loop,
+                newLoop(),
+                newWriter(),
+                newWorker(),
+                newWorker(),
+                rpc,
+                new Worlds.NoSync(),
+                random,
+                metrics,
+                TUNING));
+    return new Replication() {
+      @Override
+      public <R> Replica<R> open(StateMachine.Factory<R> machines, Replica.Listener listener) {
+        Replica<R> opened = raft.open(machines, listener);
+        replica = opened;
+        return opened;
+      }
+    };
+  }
+}

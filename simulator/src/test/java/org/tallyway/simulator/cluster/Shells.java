@@ -1,0 +1,293 @@
+package org.tallyway.simulator.cluster;
+
+import java.nio.file.Path;
+import java.util.EnumSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.Executor;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.tallyway.archive.Archive;
+import org.tallyway.archive.serve.ArchiveRoutes;
+import org.tallyway.archive.serve.Forwarder;
+import org.tallyway.archive.serve.Readers;
+import org.tallyway.archive.serve.Shelf;
+import org.tallyway.board.BoardCore;
+import org.tallyway.board.http.BoardRoutes;
+import org.tallyway.client.archive.ArchiveApi;
+import org.tallyway.client.archive.HttpArchive;
+import org.tallyway.client.board.wire.BoardTransport;
+import org.tallyway.client.ledger.ClaimAudit;
+import org.tallyway.client.ledger.LedgerClient;
+import org.tallyway.client.watch.HttpWatch;
+import org.tallyway.client.watch.VouchFeed;
+import org.tallyway.gateway.Gateway;
+import org.tallyway.gateway.GatewayRoutes;
+import org.tallyway.gateway.bank.BankDesk;
+import org.tallyway.gateway.bank.HttpBank;
+import org.tallyway.gateway.outlook.Lookout;
+import org.tallyway.gateway.pay.ServedBank;
+import org.tallyway.gateway.pay.World;
+import org.tallyway.ledger.Ledger;
+import org.tallyway.log.LogCore;
+import org.tallyway.log.node.LogRoutes;
+import org.tallyway.log.state.Operator;
+import org.tallyway.log.store.Bookkeeper;
+import org.tallyway.log.store.LaneStore;
+import org.tallyway.protocol.decision.Kind;
+import org.tallyway.protocol.genesis.Genesis;
+import org.tallyway.runtime.Halt;
+import org.tallyway.runtime.config.Node;
+import org.tallyway.runtime.config.Role;
+import org.tallyway.runtime.http.HttpClient;
+import org.tallyway.runtime.http.Routes;
+import org.tallyway.runtime.store.KeyValue;
+import org.tallyway.sandbox.bank.BankRoutes;
+import org.tallyway.sandbox.bank.Books;
+import org.tallyway.testkit.MemoryDisk;
+import org.tallyway.watch.Watch;
+import org.tallyway.watch.audit.ArchiveStore;
+import org.tallyway.watch.board.BoardAccount;
+import org.tallyway.watch.node.AuditRoutes;
+
+/**
+ * Wires each role's production core and routes to a simulated process, as its node does to a real
+ * one.
+ */
+final class Shells {
+  private static final int DEMAND_LINE_BYTES = 1 << 20;
+  private static final int PAYMENTS_IN_HAND = 1000;
+
+  /** So few that look-ups often have to go back to the stored index. */
+  private static final int RECENT_IDS = 8;
+
+  private Shells() {}
+
+  static void board(Life life) {
+    var storage =
+        new BoardCore.Storage() {
+          @Override
+          public KeyValue open(Path directory) {
+            return life.host.disk.keyValue(directory);
+          }
+
+          @Override
+          public void export(KeyValue store, Path directory) {
+            store.checkpoint(directory);
+          }
+        };
+    Genesis genesis = life.deployment.genesis();
+    var core =
+        new BoardCore(
+            new BoardCore.World(
+                genesis,
+                life.deployment.names(Role.BOARD, 0),
+                life.deployment.keyOf(life.host.node()),
+                life.loop,
+                life.newLoop(),
+                life.random,
+                life.replication(),
+                life.rpc,
+                storage,
+                _ -> life.newWorker(),
+                life.metrics,
+                DEMAND_LINE_BYTES));
+    new BoardRoutes(core.service(), genesis).addTo(life.listen(() -> core.health().ready()));
+  }
+
+  static void log(Life life) {
+    Deployment deployment = life.deployment;
+    int lane = life.host.node().group();
+    var operator =
+        new Operator(deployment.genesis(), Deployment.SIGNING_KEYS, deployment.bankKeys());
+    var threads =
+        new LogCore.Threads(
+            life.loop,
+            life.newLoop(),
+            life.newLoop(),
+            life.newWorker(),
+            life.newWorker(),
+            life.newWorker());
+    var writers = new LaneStore.Writers(life.newWriter(), life.newWriter(), life.newWriter());
+    BoardTransport peerPort =
+        BoardTransport.overPeerPort(deployment.names(Role.BOARD, 0), life.rpc, threads.board());
+    var core =
+        new LogCore(
+            new LogCore.World(
+                life.host.name(),
+                lane,
+                operator,
+                threads,
+                life.rpc,
+                number -> deployment.names(Role.LOG, number),
+                life.replication(),
+                directory ->
+                    new LaneStore(
+                        life.host.disk.keyValue(directory.resolve(LaneStore.IDS)),
+                        sealers ->
+                            openArchive(life, lane, directory.resolve(LaneStore.ARCHIVE), sealers),
+                        Bookkeeper::of,
+                        writers),
+                RECENT_IDS,
+                life.cluster.board(life.host.name(), threads.board(), peerPort),
+                () -> false,
+                life.metrics));
+    Routes routes = life.listen(() -> core.lane().machine().isPresent());
+    LogRoutes.addTo(routes, core, operator);
+    serveArchives(life, routes, number -> core.lane().archive().filter(_ -> number == lane));
+  }
+
+  static void ledger(Life life) {
+    var _ =
+        new Ledger(
+            new Ledger.Shard(life.host.node().group(), life.deployment.genesis().shards()),
+            new Ledger.World(
+                life.loop,
+                life.rpc,
+                life.replication(),
+                life.host.disk::keyValue,
+                life.newWriter(),
+                _ -> true,
+                life.metrics));
+  }
+
+  static void gateway(Life life) {
+    Deployment deployment = life.deployment;
+    HttpClient http = life.http(life.loop);
+    var lookout =
+        new Lookout(
+            life.loop,
+            deployment.genesis(),
+            life.cluster.board(life.host.name(), life.loop),
+            deployment.trust().nodes(Role.WATCH).stream()
+                .map(
+                    watch ->
+                        new VouchFeed.Source(watch.publicKey(), new HttpWatch(http, watch.url())))
+                .toList());
+    var banks = new LinkedHashMap<String, ServedBank>();
+    for (String bank : Deployment.BANKS) {
+      var terms =
+          new HttpBank.Terms(
+              bank,
+              deployment.bankUrl(),
+              () -> "",
+              EnumSet.allOf(Kind.class),
+              !bank.equals(Deployment.UNFENCED_BANK));
+      banks.put(
+          bank,
+          new ServedBank(
+              bank,
+              deployment.bankKey(bank),
+              bank.equals(Deployment.PATIENT_BANK),
+              new BankDesk(life.loop, new HttpBank(http, terms))));
+    }
+    var core =
+        Gateway.of(
+            new World(
+                deployment.genesis(),
+                life.loop,
+                life.random,
+                life.cluster.taps.outlook(lookout),
+                new HttpArchive(http, deployment.genesis(), deployment::archives),
+                LedgerClient.connect(life.rpc, life.loop, deployment.trust()),
+                banks),
+            PAYMENTS_IN_HAND);
+    core.sweepDoubts();
+    new GatewayRoutes(Map.of(life.loop, core), life.metrics).addTo(life.listen(lookout::isReady));
+  }
+
+  static void watch(Life life) {
+    Deployment deployment = life.deployment;
+    Node self = life.host.node();
+    var watch =
+        new Watch(
+            new Watch.World(
+                deployment.genesis(),
+                deployment.keyOf(self),
+                Optional.of(new BoardAccount(Deployment.UNION, Deployment.UNION_KEY)),
+                life.loop,
+                life.random,
+                life.newWorker(),
+                life.cluster.board(self.name(), life.loop),
+                Optional.of(
+                    new ClaimAudit(
+                        life.loop, LedgerClient.connect(life.rpc, life.loop, deployment.trust()))),
+                life.host.disk.directory(life.host.dataDir).open("fork"),
+                IntStream.range(0, deployment.genesis().lanes())
+                    .mapToObj(lane -> watchedLane(life, lane))
+                    .toList(),
+                life.metrics));
+    watch.onReport(
+        () ->
+            watch
+                .lanes()
+                .forEach(
+                    lane ->
+                        lane.report()
+                            .vouch()
+                            .ifPresent(
+                                vouch ->
+                                    life.cluster.onlooker.vouched(
+                                        vouch.message(), lane.archive()))));
+    Routes routes = life.listen(() -> true);
+    new AuditRoutes(watch, deployment.genesis(), self.publicKey(), life.loop).addTo(routes);
+    serveArchives(life, routes, lane -> Optional.of(watch.lanes().get(lane).archive()));
+  }
+
+  static void bank(Life life) {
+    Host host = life.host;
+    var clerk = new Clerk(life.newWriter(), life.cluster.onlooker);
+    var books =
+        new Books(
+            host.disk.directory(host.dataDir).open("journal"),
+            host.disk.keyValue(host.dataDir),
+            clerk);
+    clerk.follow(books);
+    new BankRoutes(Deployment.BANKS, books, life.newWorker()).addTo(life.listen(() -> true));
+  }
+
+  private static Watch.Lane watchedLane(Life life, int lane) {
+    Executor sealers = life.newWriter();
+    var store =
+        new ArchiveStore() {
+          @Override
+          public Archive open() {
+            return openArchive(life, lane, life.host.dataDir.resolve("lane-" + lane), sealers);
+          }
+
+          @Override
+          public void discard() {
+            throw Halt.because("a mirror was found damaged, though nothing damaged it");
+          }
+        };
+    HttpClient http = life.http(life.newLoop());
+    List<ArchiveApi> sources =
+        life.deployment.archives(lane).reversed().stream()
+            .filter(url -> !url.equals(life.host.node().url()))
+            .<ArchiveApi>map(
+                url -> new HttpArchive(http, life.deployment.genesis(), _ -> List.of(url)))
+            .toList();
+    return new Watch.Lane(life.newLoop(), store, () -> sources);
+  }
+
+  private static Archive openArchive(Life life, int lane, Path path, Executor sealers) {
+    MemoryDisk disk = life.host.disk;
+    return Archive.open(lane, disk.directory(path), disk.keyValue(path.resolve("index")), sealers);
+  }
+
+  private static void serveArchives(
+      Life life, Routes routes, IntFunction<Optional<Archive>> archives) {
+    var shelf =
+        new Shelf(
+            life.deployment.genesis().lanes(),
+            archives,
+            (_, damage) -> {
+              throw Halt.because("an archive was found damaged, though nothing damaged it", damage);
+            });
+    var readers = new Readers(life.newWorker());
+    new ArchiveRoutes(shelf, new Forwarder(life.http(life.loop), _ -> List.of()), readers, readers)
+        .addTo(routes);
+  }
+}

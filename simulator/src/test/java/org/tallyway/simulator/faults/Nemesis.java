@@ -1,0 +1,226 @@
+package org.tallyway.simulator.faults;
+
+import static java.util.stream.Collectors.toCollection;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.tallyway.runtime.Loop;
+import org.tallyway.runtime.config.Role;
+import org.tallyway.runtime.http.HttpClient;
+import org.tallyway.runtime.http.Request;
+import org.tallyway.runtime.json.Json;
+import org.tallyway.simulator.Dice;
+import org.tallyway.simulator.Journal;
+import org.tallyway.simulator.cluster.Cluster;
+import org.tallyway.simulator.cluster.Deployment;
+import org.tallyway.simulator.cluster.Host;
+
+/** Strikes the cluster with overlapping faults, and undoes them all when told to stop. */
+public final class Nemesis {
+  private static final String HOST = "nemesis";
+  private static final Duration CALM_DELAY = Duration.ofNanos(100_000);
+  private static final Duration BANK_PATIENCE = Duration.ofSeconds(1);
+  private static final Runnable NOTHING = () -> {};
+
+  private final Cluster cluster;
+  private final List<String> everyone;
+  private final Dice dice;
+  private final Journal journal;
+  private final Loop loop;
+  private final HttpClient http;
+  private final List<Fault> kinds = new ArrayList<>();
+  private final Set<Runnable> undoings = new LinkedHashSet<>();
+  private final int longestGapMillis;
+  private final int longestFaultMillis;
+
+  /** The role that most faults go to, so that they meet. */
+  private final Role target;
+
+  private boolean stopped;
+
+  /**
+   * @param clients the hosts besides the nodes that partitions may cut off
+   * @param longOutages whether faults may outlast the board's deadline for a seal
+   */
+  public Nemesis(
+      Cluster cluster, List<String> clients, boolean longOutages, Dice dice, Journal journal) {
+    this.cluster = cluster;
+    this.dice = dice;
+    this.journal = journal;
+    everyone = Stream.concat(cluster.hosts().stream().map(Host::name), clients.stream()).toList();
+    loop = cluster.newLoop();
+    http = cluster.http(HOST, loop);
+    kinds.add(dice.oneOf(List.of(Fault.values())));
+    kinds.addAll(dice.someOf(List.of(Fault.values())));
+    longestGapMillis =
+        dice.oneOf(longOutages ? List.of(3000, 8000, 15_000) : List.of(300, 1000, 2500));
+    longestFaultMillis =
+        dice.oneOf(longOutages ? List.of(5000, 9500, 40_000) : List.of(300, 1500, 5000));
+    target = dice.oneOf(List.of(Role.BOARD, Role.LOG, Role.LOG, Role.LEDGER, Role.GATEWAY));
+  }
+
+  public void start() {
+    loop.schedule(
+        dice.millis(0, longestGapMillis),
+        () -> {
+          if (!stopped) {
+            strike(dice.oneOf(kinds));
+            start();
+          }
+        });
+  }
+
+  public void stop() {
+    stopped = true;
+    List.copyOf(undoings).forEach(Runnable::run);
+    // An earlier order to a bank may have been lost, or may still be on its way.
+    loop.schedule(BANK_PATIENCE, () -> Deployment.BANKS.forEach(bank -> setBank(bank, "up")));
+  }
+
+  private void strike(Fault fault) {
+    Host host = victim();
+    if (!host.running()) {
+      return;
+    }
+    Duration time = dice.millis(0, longestFaultMillis);
+    journal.note("fault " + fault, host + " for " + time.toMillis() + " ms");
+    Runnable undo = inflict(fault, host);
+    var once =
+        new Runnable() {
+          @Override
+          public void run() {
+            if (undoings.remove(this)) {
+              journal.note("fault ended", fault + " " + host);
+              undo.run();
+            }
+          }
+        };
+    undoings.add(once);
+    loop.schedule(time, once);
+  }
+
+  private Runnable inflict(Fault fault, Host host) {
+    return switch (fault) {
+      case CRASH -> crash(List.of(host), dice.oneIn(2));
+      case POWER_CUT_OF_GROUP ->
+          crash(dice.oneIn(2) ? groupOf(host) : dice.someOf(groupOf(host)), true);
+      case POWER_CUT_OF_ALL -> dice.oneIn(3) ? crash(cluster.hosts(), true) : NOTHING;
+      case REPLACED_DISK -> replaceDisk(host);
+      case DAMAGED_STATE ->
+          now(host.awake() && host.node().role().replicated() && mayLoseState(host), host::damage);
+      case SLOW_DISK -> host.slowDisk(dice.millis(10, 150));
+      case PAUSE -> host.pause();
+      case HAND_OVER -> now(host.leads(), host::handOver);
+      case ISOLATION -> partition(List.of(host.name()), everyone);
+      case PARTITION -> partition(dice.someOf(everyone), everyone);
+      case LOG_CUT_FROM_BOARD -> cutLogFromBoard();
+      case BAD_NETWORK -> spoilNetwork();
+      case REPEATED_MESSAGES -> repeatMessages();
+      case BANK_FAULT -> spoilBank();
+      case CLOCK_JUMP ->
+          now(true, () -> host.jumpClock(Duration.ofMinutes(dice.between(-600, 600))));
+    };
+  }
+
+  /** Leaders are hit more often than their share. */
+  private Host victim() {
+    Role role = dice.oneIn(2) ? target : dice.oneOf(List.of(Role.values()));
+    List<Host> hosts = cluster.hosts().stream().filter(host -> host.node().role() == role).toList();
+    List<Host> leaders = hosts.stream().filter(Host::leads).toList();
+    return dice.oneOf(leaders.isEmpty() || dice.oneIn(2) ? hosts : leaders);
+  }
+
+  private Runnable crash(List<Host> hosts, boolean silently) {
+    List<Host> running = hosts.stream().filter(Host::running).toList();
+    journal.note("crashed", running);
+    for (Host host : running) {
+      host.crash(silently);
+      if (dice.oneIn(2)) {
+        host.backUp();
+      }
+    }
+    return () -> running.forEach(host -> loop.schedule(dice.millis(0, 200), host::start));
+  }
+
+  private Runnable replaceDisk(Host host) {
+    if (host.node().role() == Role.BANK || !mayLoseState(host)) {
+      return NOTHING;
+    }
+    host.crash(dice.oneIn(2));
+    host.replaceDisk(dice.oneIn(2));
+    journal.note("replaced a disk", host);
+    return host::start;
+  }
+
+  /** The promises hold while fewer than half of a group lack state. */
+  private boolean mayLoseState(Host host) {
+    List<Host> group = groupOf(host);
+    return group.stream().filter(other -> other.equals(host) || other.lacksState()).count()
+        <= group.size() / 2;
+  }
+
+  private Runnable cutLogFromBoard() {
+    List<String> logs = cluster.deployment().names(Role.LOG, 0);
+    List<String> board = cluster.deployment().names(Role.BOARD, 0);
+    return partition(
+        dice.oneIn(2) ? logs : dice.someOf(logs), dice.oneIn(2) ? board : dice.someOf(board));
+  }
+
+  /** Cuts one side from the others, both ways or only one. */
+  private Runnable partition(List<String> side, List<String> others) {
+    Set<String> near = new TreeSet<>(side);
+    Set<String> far =
+        others.stream().filter(name -> !near.contains(name)).collect(toCollection(TreeSet::new));
+    String ways = dice.oneOf(List.of("<->", "<->", "->", "<-"));
+    journal.note("cut", near + " " + ways + " " + far);
+    Runnable outward = ways.endsWith(">") ? cluster.links().cut(near, far) : NOTHING;
+    Runnable inward = ways.startsWith("<") ? cluster.links().cut(far, near) : NOTHING;
+    return () -> {
+      outward.run();
+      inward.run();
+    };
+  }
+
+  private Runnable spoilNetwork() {
+    cluster.network().setConditions(CALM_DELAY, dice.millis(1, 80), dice.between(0, 5) / 100.0);
+    return () -> cluster.network().setConditions(CALM_DELAY, CALM_DELAY.multipliedBy(2), 0);
+  }
+
+  private Runnable repeatMessages() {
+    cluster.network().setRepeats(dice.between(1, 20) / 100.0);
+    return () -> cluster.network().setRepeats(0);
+  }
+
+  private Runnable spoilBank() {
+    String bank = dice.oneOf(Deployment.BANKS);
+    setBank(bank, dice.oneOf(List.of("down", "slow", "lose_replies")));
+    return () -> setBank(bank, "up");
+  }
+
+  private void setBank(String bank, String mode) {
+    journal.note("bank mode", bank + " " + mode);
+    byte[] body =
+        Json.object(
+            out -> {
+              out.writeStringField("bank", bank);
+              out.writeStringField("mode", mode);
+            });
+    http.send(Request.post(cluster.deployment().bankUrl(), "/v1/faults", body, BANK_PATIENCE));
+  }
+
+  private List<Host> groupOf(Host host) {
+    return cluster.group(host.node().role(), host.node().group());
+  }
+
+  private static Runnable now(boolean possible, Runnable fault) {
+    if (possible) {
+      fault.run();
+    }
+    return NOTHING;
+  }
+}

@@ -154,6 +154,7 @@ public final class Simulation {
             + (longRun ? dice.millis(32_000, 45_000) : dice.millis(3_000, 9_000)).toNanos();
     while (clock.nanoTime() < end) {
       engine.decideSome();
+      nemesis.ambush();
       if (dice.oneIn(2)) {
         crowd.act();
       }

@@ -21,6 +21,8 @@ import org.tallyway.simulator.cluster.Onlooker;
 
 /** All the checks of one run. */
 public final class Referee implements Onlooker {
+  private static final long SPARE_STEP_MS = 3000;
+
   public final BoardHistory board;
   public final Receipts receipts;
   public final Transfers transfers;
@@ -66,6 +68,7 @@ public final class Referee implements Onlooker {
   public void conclude(BoardRecords records, Status covered) {
     board.checkAgainst(records);
     statements.checkAllListed(records, covered);
+    noteClosestCall(records);
     for (WindowRecord late : records.late()) {
       Outages lane = outages.get(late.lane());
       journal.note("late seal", late.lane() + "/" + late.window());
@@ -88,6 +91,21 @@ public final class Referee implements Onlooker {
           NO_HONEST_SLASH,
           () -> "convicted on " + conviction.evidence());
     }
+  }
+
+  /** Counts runs by the least time that a seal had to spare with no outage to excuse it. */
+  private void noteClosestCall(BoardRecords records) {
+    records.windows().stream()
+        .flatMap(List::stream)
+        .filter(record -> !outages.get(record.lane()).explain(record.reserved()))
+        .mapToLong(record -> record.reserved().deadlineMs() - record.sealedAtMs())
+        .min()
+        .ifPresent(
+            ms ->
+                journal.note(
+                    "closest seal spared at least %02d s"
+                        .formatted(ms / SPARE_STEP_MS * SPARE_STEP_MS / 1000),
+                    ms + " ms"));
   }
 
   private boolean isDeserved(Evidence evidence, BoardRecords records) {

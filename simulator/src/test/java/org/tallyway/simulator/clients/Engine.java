@@ -17,6 +17,7 @@ import org.tallyway.client.gateway.PaymentResult;
 import org.tallyway.client.log.DecisionResult;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.decision.Kind;
+import org.tallyway.protocol.receipt.BatchHeader;
 import org.tallyway.protocol.receipt.Receipt;
 import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.http.Problem;
@@ -78,7 +79,7 @@ public final class Engine {
                         dice.oneOf(List.of(Kind.PAY, Kind.PAY, Kind.PAY, Kind.HOLD, Kind.CLAWBACK)),
                         dice.oneOf(Deployment.BANKS),
                         dice.oneOf(ACCOUNTS)))
-            .limit(dice.between(1, 4))
+            .limit(dice.oneIn(1000) ? BatchHeader.MAX_COUNT + 1 : dice.between(1, 4))
             .toList();
     if (dice.oneIn(8)) {
       dice.oneOf(senders).decide(batch, Duration.ZERO, each((_, _) -> {}));

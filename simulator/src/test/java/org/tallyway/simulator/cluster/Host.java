@@ -11,20 +11,18 @@ import org.tallyway.replication.rig.Worlds;
 import org.tallyway.runtime.config.Node;
 import org.tallyway.runtime.store.FileTrees;
 import org.tallyway.runtime.store.FileWork;
-import org.tallyway.testkit.MemoryDisk;
 import org.tallyway.testkit.SimulatedLoop;
 
 /** One node's machine, whose disk outlives its processes. */
 public final class Host {
   private static final Duration USUAL_SYNC = Duration.ofMillis(2);
 
-  final Path dataDir;
-  final MemoryDisk disk;
-
   private final Cluster cluster;
   private final Node node;
   private final Path backup;
+  private Path dataDir;
   private @Nullable Life life;
+  private boolean diskLow;
   private Duration syncTime = USUAL_SYNC;
   private int pauses;
   private int upsets;
@@ -35,7 +33,7 @@ public final class Host {
     this.node = node;
     dataDir = cluster.root.resolve(node.name());
     backup = cluster.root.resolve(node.name() + ".backup");
-    disk = new MemoryDisk(cluster.contents);
+
     if (node.role().replicated()) {
       GroupMarker.write(dataDir);
     }
@@ -75,7 +73,7 @@ public final class Host {
   public void start() {
     if (life == null) {
       upsets++;
-      life = new Life(cluster, this);
+      life = new Life(cluster, this, dataDir);
       life.start();
     }
   }
@@ -87,10 +85,10 @@ public final class Host {
    */
   public void crash(boolean silently) {
     if (life != null) {
-      life.loops().forEach(SimulatedLoop::crash);
+      life.crash();
       life = null;
       pauses = 0;
-      disk.crash(cluster.dice.random());
+
       if (!silently) {
         cluster.network.detach(name());
         cluster.http.close(name());
@@ -118,6 +116,27 @@ public final class Host {
   public Runnable slowDisk(Duration time) {
     syncTime = time;
     return () -> syncTime = USUAL_SYNC;
+  }
+
+  /** Has the disk look nearly full, until the result is run. */
+  public Runnable fillDisk() {
+    diskLow = true;
+    return () -> diskLow = false;
+  }
+
+  /**
+   * Starts the node again on another disk, with its address. The first copy goes on until the
+   * result is run.
+   */
+  public Runnable startSecondCopy(boolean fromBackup) {
+    Life first = Objects.requireNonNull(life);
+    first.loops().forEach(SimulatedLoop::resume);
+    life = null;
+    pauses = 0;
+    dataDir = cluster.root.resolve(name() + "." + upsets);
+    replaceDisk(fromBackup);
+    start();
+    return first::crash;
   }
 
   public void handOver() {
@@ -150,6 +169,10 @@ public final class Host {
     if (restore && Files.exists(backup)) {
       Worlds.copyTree(backup, dataDir);
     }
+  }
+
+  boolean diskLow() {
+    return diskLow;
   }
 
   Duration syncTime() {

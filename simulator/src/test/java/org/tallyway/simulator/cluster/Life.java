@@ -1,5 +1,6 @@
 package org.tallyway.simulator.cluster;
 
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,6 +25,7 @@ import org.tallyway.runtime.http.Response;
 import org.tallyway.runtime.http.Routes;
 import org.tallyway.runtime.metrics.Metrics;
 import org.tallyway.runtime.rpc.Rpc;
+import org.tallyway.testkit.MemoryDisk;
 import org.tallyway.testkit.SimulatedLoop;
 
 /** One run of one node's process: what a real node's shell would give its core. */
@@ -44,6 +46,8 @@ final class Life {
   final Cluster cluster;
   final Deployment deployment;
   final Host host;
+  final Path dataDir;
+  final MemoryDisk disk;
   final SplittableRandom random;
   final Rpc rpc;
   final Metrics metrics = new Metrics();
@@ -53,7 +57,9 @@ final class Life {
   private final long originNanos;
   private @Nullable Replica<?> replica;
 
-  Life(Cluster cluster, Host host) {
+  Life(Cluster cluster, Host host, Path dataDir) {
+    this.dataDir = dataDir;
+    disk = new MemoryDisk(cluster.contents);
     this.cluster = cluster;
     this.host = host;
     deployment = cluster.deployment;
@@ -76,6 +82,11 @@ final class Life {
             case BANK -> Shells.bank(this);
           }
         });
+  }
+
+  void crash() {
+    loops.forEach(SimulatedLoop::crash);
+    disk.crash(random);
   }
 
   List<SimulatedLoop> loops() {
@@ -126,7 +137,7 @@ final class Life {
     List<String> group = deployment.names(node.role(), node.group());
     var raft =
         new RaftReplication(
-            new Seat(node.name(), node.role(), () -> group, host.dataDir),
+            new Seat(node.name(), node.role(), () -> group, dataDir),
             new World(
                 loop,
                 newLoop(),

@@ -70,7 +70,7 @@ final class Shells {
         new BoardCore.Storage() {
           @Override
           public KeyValue open(Path directory) {
-            return life.host.disk.keyValue(directory);
+            return life.disk.keyValue(directory);
           }
 
           @Override
@@ -125,14 +125,14 @@ final class Shells {
                 life.replication(),
                 directory ->
                     new LaneStore(
-                        life.host.disk.keyValue(directory.resolve(LaneStore.IDS)),
+                        life.disk.keyValue(directory.resolve(LaneStore.IDS)),
                         sealers ->
                             openArchive(life, lane, directory.resolve(LaneStore.ARCHIVE), sealers),
                         Bookkeeper::of,
                         writers),
                 RECENT_IDS,
                 life.cluster.board(life.host.name(), threads.board(), peerPort),
-                () -> false,
+                life.host::diskLow,
                 life.metrics));
     Routes routes = life.listen(() -> core.lane().machine().isPresent());
     LogRoutes.addTo(routes, core, operator);
@@ -147,7 +147,7 @@ final class Shells {
                 life.loop,
                 life.rpc,
                 life.replication(),
-                life.host.disk::keyValue,
+                life.disk::keyValue,
                 life.newWriter(),
                 _ -> true,
                 life.metrics));
@@ -214,7 +214,7 @@ final class Shells {
                 Optional.of(
                     new ClaimAudit(
                         life.loop, LedgerClient.connect(life.rpc, life.loop, deployment.trust()))),
-                life.host.disk.directory(life.host.dataDir).open("fork"),
+                life.disk.directory(life.dataDir).open("fork"),
                 IntStream.range(0, deployment.genesis().lanes())
                     .mapToObj(lane -> watchedLane(life, lane))
                     .toList(),
@@ -237,12 +237,12 @@ final class Shells {
   }
 
   static void bank(Life life) {
-    Host host = life.host;
+
     var clerk = new Clerk(life.newWriter(), life.cluster.onlooker);
     var books =
         new Books(
-            host.disk.directory(host.dataDir).open("journal"),
-            host.disk.keyValue(host.dataDir),
+            life.disk.directory(life.dataDir).open("journal"),
+            life.disk.keyValue(life.dataDir),
             clerk);
     clerk.follow(books);
     new BankRoutes(Deployment.BANKS, books, life.newWorker()).addTo(life.listen(() -> true));
@@ -254,7 +254,7 @@ final class Shells {
         new ArchiveStore() {
           @Override
           public Archive open() {
-            return openArchive(life, lane, life.host.dataDir.resolve("lane-" + lane), sealers);
+            return openArchive(life, lane, life.dataDir.resolve("lane-" + lane), sealers);
           }
 
           @Override
@@ -273,7 +273,7 @@ final class Shells {
   }
 
   private static Archive openArchive(Life life, int lane, Path path, Executor sealers) {
-    MemoryDisk disk = life.host.disk;
+    MemoryDisk disk = life.disk;
     return Archive.open(lane, disk.directory(path), disk.keyValue(path.resolve("index")), sealers);
   }
 

@@ -25,7 +25,9 @@ public final class Nemesis {
   private static final String HOST = "nemesis";
   private static final Duration CALM_DELAY = Duration.ofNanos(100_000);
   private static final Duration BANK_PATIENCE = Duration.ofSeconds(1);
-  private static final Runnable NOTHING = () -> {};
+
+  /** The longest outage of a lane that the promises forgive, less the time that a restart takes. */
+  private static final int SIEGE_MILLIS = 9700;
 
   private final Cluster cluster;
   private final List<String> everyone;
@@ -41,6 +43,7 @@ public final class Nemesis {
   /** The role that most faults go to, so that they meet. */
   private final Role target;
 
+  private final boolean siege;
   private boolean stopped;
 
   /**
@@ -55,24 +58,28 @@ public final class Nemesis {
     everyone = Stream.concat(cluster.hosts().stream().map(Host::name), clients.stream()).toList();
     loop = cluster.newLoop();
     http = cluster.http(HOST, loop);
+    siege = longOutages && dice.oneIn(2);
     kinds.add(dice.oneOf(List.of(Fault.values())));
     kinds.addAll(dice.someOf(List.of(Fault.values())));
     longestGapMillis =
         dice.oneOf(longOutages ? List.of(3000, 8000, 15_000) : List.of(300, 1000, 2500));
     longestFaultMillis =
-        dice.oneOf(longOutages ? List.of(5000, 9500, 40_000) : List.of(300, 1500, 5000));
+        dice.oneOf(longOutages && !siege ? List.of(5000, 9500, 40_000) : List.of(300, 1500, 5000));
     target = dice.oneOf(List.of(Role.BOARD, Role.LOG, Role.LOG, Role.LEDGER, Role.GATEWAY));
   }
 
   public void start() {
-    loop.schedule(
-        dice.millis(0, longestGapMillis),
-        () -> {
-          if (!stopped) {
-            strike(dice.oneOf(kinds));
-            start();
-          }
-        });
+    strikeNowAndThen();
+    if (siege) {
+      besiege();
+    }
+  }
+
+  /** May strike within milliseconds, to catch what a client has just sent on its way. */
+  public void ambush() {
+    if (dice.oneIn(5)) {
+      strikeAfter(dice.millis(0, 8), Nemesis::nothing);
+    }
   }
 
   public void stop() {
@@ -82,6 +89,47 @@ public final class Nemesis {
     loop.schedule(BANK_PATIENCE, () -> Deployment.BANKS.forEach(bank -> setBank(bank, "up")));
   }
 
+  private void strikeNowAndThen() {
+    strikeAfter(dice.millis(0, longestGapMillis), this::strikeNowAndThen);
+  }
+
+  private void strikeAfter(Duration delay, Runnable then) {
+    loop.schedule(
+        delay,
+        () -> {
+          if (!stopped) {
+            strike(dice.oneOf(kinds));
+            then.run();
+          }
+        });
+  }
+
+  /** Takes a lane out again and again, each time for almost as long as must be forgiven. */
+  private void besiege() {
+    loop.schedule(
+        dice.millis(2500, 4000),
+        () -> {
+          if (!stopped) {
+            Duration time = dice.millis(SIEGE_MILLIS - 1000, SIEGE_MILLIS);
+            journal.note("fault SIEGE", time.toMillis() + " ms");
+            undoAfter(time, "SIEGE", takeOutLane());
+            loop.schedule(time, this::besiege);
+          }
+        });
+  }
+
+  private Runnable takeOutLane() {
+    List<Host> lane = cluster.group(Role.LOG, 0);
+    List<Host> majority = lane.subList(dice.between(0, lane.size() / 2), lane.size());
+    return switch (dice.between(1, 3)) {
+      case 1 -> crash(majority, dice.oneIn(2));
+      case 2 -> all(majority.stream().filter(Host::running).map(Host::pause).toList());
+      default ->
+          partition(
+              cluster.deployment().names(Role.LOG, 0), cluster.deployment().names(Role.BOARD, 0));
+    };
+  }
+
   private void strike(Fault fault) {
     Host host = victim();
     if (!host.running()) {
@@ -89,13 +137,16 @@ public final class Nemesis {
     }
     Duration time = dice.millis(0, longestFaultMillis);
     journal.note("fault " + fault, host + " for " + time.toMillis() + " ms");
-    Runnable undo = inflict(fault, host);
+    undoAfter(time, fault + " " + host, inflict(fault, host));
+  }
+
+  private void undoAfter(Duration time, String what, Runnable undo) {
     var once =
         new Runnable() {
           @Override
           public void run() {
             if (undoings.remove(this)) {
-              journal.note("fault ended", fault + " " + host);
+              journal.note("fault ended", what);
               undo.run();
             }
           }
@@ -109,11 +160,17 @@ public final class Nemesis {
       case CRASH -> crash(List.of(host), dice.oneIn(2));
       case POWER_CUT_OF_GROUP ->
           crash(dice.oneIn(2) ? groupOf(host) : dice.someOf(groupOf(host)), true);
-      case POWER_CUT_OF_ALL -> dice.oneIn(3) ? crash(cluster.hosts(), true) : NOTHING;
+      case POWER_CUT_OF_ALL -> dice.oneIn(3) ? crash(cluster.hosts(), true) : Nemesis::nothing;
       case REPLACED_DISK -> replaceDisk(host);
       case DAMAGED_STATE ->
           now(host.awake() && host.node().role().replicated() && mayLoseState(host), host::damage);
-      case SLOW_DISK -> host.slowDisk(dice.millis(10, 150));
+      case SECOND_COPY ->
+          host.node().role().replicated() && mayLoseState(host)
+              ? host.startSecondCopy(dice.oneIn(2))
+              : Nemesis::nothing;
+      case SLOW_DISK ->
+          all(oneOrGroup(host).stream().map(each -> each.slowDisk(dice.millis(10, 150))).toList());
+      case LOW_DISK -> all(oneOrGroup(host).stream().map(Host::fillDisk).toList());
       case PAUSE -> host.pause();
       case HAND_OVER -> now(host.leads(), host::handOver);
       case ISOLATION -> partition(List.of(host.name()), everyone);
@@ -149,7 +206,7 @@ public final class Nemesis {
 
   private Runnable replaceDisk(Host host) {
     if (host.node().role() == Role.BANK || !mayLoseState(host)) {
-      return NOTHING;
+      return Nemesis::nothing;
     }
     host.crash(dice.oneIn(2));
     host.replaceDisk(dice.oneIn(2));
@@ -178,12 +235,9 @@ public final class Nemesis {
         others.stream().filter(name -> !near.contains(name)).collect(toCollection(TreeSet::new));
     String ways = dice.oneOf(List.of("<->", "<->", "->", "<-"));
     journal.note("cut", near + " " + ways + " " + far);
-    Runnable outward = ways.endsWith(">") ? cluster.links().cut(near, far) : NOTHING;
-    Runnable inward = ways.startsWith("<") ? cluster.links().cut(far, near) : NOTHING;
-    return () -> {
-      outward.run();
-      inward.run();
-    };
+    Runnable outward = ways.endsWith(">") ? cluster.links().cut(near, far) : Nemesis::nothing;
+    Runnable inward = ways.startsWith("<") ? cluster.links().cut(far, near) : Nemesis::nothing;
+    return all(List.of(outward, inward));
   }
 
   private Runnable spoilNetwork() {
@@ -217,10 +271,20 @@ public final class Nemesis {
     return cluster.group(host.node().role(), host.node().group());
   }
 
+  private List<Host> oneOrGroup(Host host) {
+    return dice.oneIn(2) ? List.of(host) : groupOf(host);
+  }
+
+  private static Runnable all(List<Runnable> steps) {
+    return () -> steps.forEach(Runnable::run);
+  }
+
   private static Runnable now(boolean possible, Runnable fault) {
     if (possible) {
       fault.run();
     }
-    return NOTHING;
+    return Nemesis::nothing;
   }
+
+  private static void nothing() {}
 }

@@ -46,8 +46,8 @@ final class LedgerLoad {
     var party = new PartyDirectory(Path.of(args[0]));
     var gateway = new NodeContext(NodeConfig.load(party, "gateway-0"));
     var watch = new NodeContext(NodeConfig.load(party, "watch-0"));
-    var load = new LedgerLoad(LedgerClient.connect(gateway.rpc(), gateway.loop(), gateway.trust()));
-    var audit = new ClaimAudit(watch.loop(), LedgerClient.connect(watch.rpc(), watch.loop(), watch.trust()));
+    var load = new LedgerLoad(LedgerClient.connect(gateway.rpc(), gateway.loop(), gateway::trust));
+    var audit = new ClaimAudit(watch.loop(), LedgerClient.connect(watch.rpc(), watch.loop(), watch::trust));
     Thread.sleep(2000);
     gateway.loop().execute(() -> IntStream.range(0, CALLS_IN_FLIGHT).forEach(_ -> load.claim()));
     var checked = new LongAdder();

@@ -9,6 +9,7 @@ import org.tallyway.replication.Replications;
 import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.NodeContext;
 import org.tallyway.runtime.RunningNode;
+import org.tallyway.runtime.config.Limit;
 import org.tallyway.runtime.config.Node;
 import org.tallyway.runtime.config.NodeConfig;
 import org.tallyway.runtime.config.Token;
@@ -51,7 +52,7 @@ public final class BoardNode {
             ON_DISK,
             context::newWorker,
             context.metrics(),
-            config.limit("waiting_demand_bytes", Runtime.getRuntime().maxMemory() / 8));
+            config.limit(Limit.WAITING_DEMAND_BYTES, Runtime.getRuntime().maxMemory() / 8));
     BoardCore core = CompletableFuture.supplyAsync(() -> new BoardCore(world), loop).join();
     context.serveHttp(
         Token.ADMIN,

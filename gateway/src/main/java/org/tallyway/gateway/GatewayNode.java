@@ -29,6 +29,7 @@ import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.NodeContext;
 import org.tallyway.runtime.RunningNode;
 import org.tallyway.runtime.config.BankSettings;
+import org.tallyway.runtime.config.Limit;
 import org.tallyway.runtime.config.Node;
 import org.tallyway.runtime.config.NodeConfig;
 import org.tallyway.runtime.config.Role;
@@ -73,8 +74,10 @@ public final class GatewayNode implements RunningNode {
     Runtime machine = Runtime.getRuntime();
     int loops =
         (int)
-            Math.max(1, config.limit("loops", machine.availableProcessors() / PROCESSORS_FOR_LOOP));
-    long inHand = config.limit("payments_in_hand", machine.maxMemory() / HEAP_BYTES_FOR_PAYMENT);
+            Math.max(
+                1, config.limit(Limit.LOOPS, machine.availableProcessors() / PROCESSORS_FOR_LOOP));
+    long inHand =
+        config.limit(Limit.PAYMENTS_IN_HAND, machine.maxMemory() / HEAP_BYTES_FOR_PAYMENT);
     var adapters = new BankAdapters(context);
     List<BankAdapters.Factory> banks = config.banks().stream().map(adapters::of).toList();
     for (int i = 0; i < loops; i++) {
@@ -90,7 +93,7 @@ public final class GatewayNode implements RunningNode {
     addGauges(first);
     long warmUp =
         Math.min(WARM_UP_REQUESTS, WARM_UP_REQUESTS_FOR_PROCESSOR * machine.availableProcessors());
-    new WarmUp(config.trust().genesis()).run(config.limit("warm_up_requests", warmUp));
+    new WarmUp(config.trust().genesis()).run(config.limit(Limit.WARM_UP_REQUESTS, warmUp));
     context.serveHttp(
         Token.GATEWAY,
         this::health,
@@ -143,7 +146,7 @@ public final class GatewayNode implements RunningNode {
         random,
         lookout,
         archive,
-        LedgerClient.connect(context.rpc(), loop, trust),
+        LedgerClient.connect(context.rpc(), loop, context::trust),
         banks);
   }
 

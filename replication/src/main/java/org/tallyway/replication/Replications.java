@@ -9,7 +9,7 @@ import org.tallyway.replication.world.Tuning;
 import org.tallyway.replication.world.World;
 import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.NodeContext;
-import org.tallyway.runtime.config.ConfigException;
+import org.tallyway.runtime.config.Limit;
 import org.tallyway.runtime.config.Node;
 import org.tallyway.runtime.config.NodeConfig;
 
@@ -55,23 +55,12 @@ public final class Replications {
     Tuning usual = Tuning.DEFAULT;
     return new Tuning(
         Duration.ofMillis(
-            limit(config, "election_timeout_ms", usual.electionTimeout().toMillis(), 60)),
+            config.limit(Limit.ELECTION_TIMEOUT_MS, usual.electionTimeout().toMillis())),
         usual.segmentBytes(),
         usual.cachedBytes(),
-        MIB * limit(config, "raft_retained_mib", usual.retainedBytes() / MIB, 0),
+        MIB * config.limit(Limit.RAFT_RETAINED_MIB, usual.retainedBytes() / MIB),
         usual.persistBytes(),
         usual.persistInterval(),
-        MIB * limit(config, "raft_copy_mib_per_s", usual.copyBytesPerSecond() / MIB, 1));
-  }
-
-  private static long limit(NodeConfig config, String name, long usual, long least) {
-    long value = config.limit(name, usual);
-    if (value < least || value > Integer.MAX_VALUE) {
-      throw new ConfigException(
-          config.files().settings(config.name()) + ": limits." + name,
-          "it must be from " + least + " to " + Integer.MAX_VALUE,
-          "Correct it, or remove it to get " + usual + ".");
-    }
-    return value;
+        MIB * config.limit(Limit.RAFT_COPY_MIB_PER_S, usual.copyBytesPerSecond() / MIB));
   }
 }

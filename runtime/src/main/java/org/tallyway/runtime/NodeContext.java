@@ -15,6 +15,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.runtime.config.ConfigException;
 import org.tallyway.runtime.config.Credentials;
+import org.tallyway.runtime.config.Limit;
 import org.tallyway.runtime.config.NodeConfig;
 import org.tallyway.runtime.config.Token;
 import org.tallyway.runtime.config.Tokens;
@@ -24,6 +25,7 @@ import org.tallyway.runtime.http.HttpServer;
 import org.tallyway.runtime.http.Response;
 import org.tallyway.runtime.http.Routes;
 import org.tallyway.runtime.json.Json;
+import org.tallyway.runtime.metrics.FreeDisk;
 import org.tallyway.runtime.metrics.Metrics;
 import org.tallyway.runtime.metrics.ProcessMetrics;
 import org.tallyway.runtime.rpc.Rpc;
@@ -35,6 +37,7 @@ import org.tallyway.runtime.rpc.TlsRpc;
  */
 public final class NodeContext implements AutoCloseable {
   private static final Duration RELOAD_PERIOD = Duration.ofSeconds(1);
+  private static final Duration DISK_PERIOD = Duration.ofMillis(500);
 
   private final NodeConfig config;
   private final EventLoops loops = new EventLoops();
@@ -44,6 +47,7 @@ public final class NodeContext implements AutoCloseable {
   private final List<Reloaded<?>> files = new CopyOnWriteArrayList<>();
   private final List<Consumer<Routes>> sharedRoutes = new CopyOnWriteArrayList<>();
   private final Supplier<Trust> trust;
+  private final FreeDisk freeDisk;
   private @Nullable Reloaded<Credentials> credentials;
   private @Nullable Rpc rpc;
   private @Nullable HttpServer http;
@@ -52,8 +56,11 @@ public final class NodeContext implements AutoCloseable {
     this.config = config;
     trust = reloaded(config.files().trust(), this::readTrust);
     ProcessMetrics.addTo(metrics);
+    freeDisk = new FreeDisk(config.dataDir());
+    metrics.gauge("tallyway_disk_free_bytes", "Room left for the data.", freeDisk::bytes);
     Executor reloader = newWorker("reload");
     main.every(RELOAD_PERIOD, () -> reloader.execute(() -> files.forEach(Reloaded::refresh)));
+    main.every(DISK_PERIOD, () -> reloader.execute(freeDisk::measure));
   }
 
   public NodeConfig config() {
@@ -63,6 +70,10 @@ public final class NodeContext implements AutoCloseable {
   /** The trust file as it is now: nodes may have been added since the start. Never blocks. */
   public Trust trust() {
     return trust.get();
+  }
+
+  public FreeDisk freeDisk() {
+    return freeDisk;
   }
 
   public Metrics metrics() {
@@ -102,6 +113,7 @@ public final class NodeContext implements AutoCloseable {
       var opened =
           new TlsRpc(
               main, config.role().replicated() ? config.peerListen() : null, trust, credentials());
+      opened.onServe(method -> metrics.endpoint("peer " + method.name()));
       closers.push(opened::close);
       rpc = opened;
     }
@@ -134,7 +146,7 @@ public final class NodeContext implements AutoCloseable {
     var server =
         new HttpServer(
             metrics,
-            config.limit("public_requests_per_s", HttpServer.PUBLIC_REQUESTS_PER_SECOND),
+            config.limit(Limit.PUBLIC_REQUESTS_PER_S, HttpServer.PUBLIC_REQUESTS_PER_SECOND),
             access ->
                 switch (access) {
                   case PUBLIC -> _ -> true;
@@ -182,7 +194,13 @@ public final class NodeContext implements AutoCloseable {
 
   private Reloaded<Credentials> credentials() {
     if (credentials == null) {
-      credentials = follow(config.files().credentials(config.name()), config::credentials);
+      Reloaded<Credentials> followed =
+          follow(config.files().credentials(config.name()), config::credentials);
+      metrics.gauge(
+          "tallyway_certificate_expiry_time_seconds",
+          "When the TLS certificate in use expires.",
+          () -> (double) followed.get().certificate().getNotAfter().toInstant().getEpochSecond());
+      credentials = followed;
     }
     return credentials;
   }

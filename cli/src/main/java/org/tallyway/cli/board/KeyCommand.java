@@ -3,12 +3,15 @@ package org.tallyway.cli.board;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import org.tallyway.cli.shell.Exit;
 import org.tallyway.cli.shell.Failure;
 import org.tallyway.cli.shell.Group;
 import org.tallyway.cli.shell.Subcommand;
 import org.tallyway.cli.shell.Target;
+import org.tallyway.client.board.Certified;
+import org.tallyway.client.board.Funds;
 import org.tallyway.protocol.board.AccountOrder;
 import org.tallyway.protocol.board.KeySchedule;
 import org.tallyway.protocol.board.Status;
@@ -32,9 +35,9 @@ import picocli.CommandLine.Option;
 /** The operator's signing key. */
 @Command(
     name = "key",
-    description = "Replace the operator's signing key.",
-    footer = "  tallyway key rotate",
-    subcommands = KeyCommand.Rotate.class)
+    description = "Replace the operator's signing key, or learn of its new ones.",
+    footer = {"  tallyway key rotate", "  tallyway key fetch --trust trust.json"},
+    subcommands = {KeyCommand.Rotate.class, KeyCommand.Fetch.class})
 public final class KeyCommand extends Group {
 
   /** The key reaches every log node before the board hears of it, or the log could not reserve. */
@@ -75,13 +78,11 @@ public final class KeyCommand extends Group {
                   + operator.signingKeys()
                   + " to keys/signing there, make sure that those nodes run, and repeat this command.");
         }
-        Status status =
-            board
-                .order(
-                    new AccountOrder.RotateKey(key),
-                    board.funds().value(),
-                    "The old key still signs.")
-                .status();
+        Certified<Funds> after =
+            board.order(
+                new AccountOrder.RotateKey(key), board.funds().value(), "The old key still signs.");
+        remember(target, after);
+        Status status = after.status();
         List<Long> firstWindows = status.keys().terms().getLast().firstWindows();
         report(
             new Rotated(key.base64(), firstWindows),
@@ -128,5 +129,31 @@ public final class KeyCommand extends Group {
       }
       return Json.parse(reply.body()).list("keys", JsonValue::text).contains(key.base64());
     }
+  }
+
+  @Command(
+      name = "fetch",
+      description = {
+        "Save the board's certified list of signing keys in your trust file.",
+        "`verify` then accepts, offline, the receipts that newer keys have signed."
+      },
+      footer = "  tallyway key fetch --trust trust.json")
+  static final class Fetch extends Subcommand {
+    @Mixin Target target = new Target();
+
+    @Override
+    protected Exit run() throws InterruptedException {
+      try (BoardSession board = new BoardSession(target)) {
+        remember(target, board.funds());
+      }
+      int keys = target.trust().signingKeys().terms().size();
+      report(Map.of("signing_keys", keys), "Signing keys now in the trust file: " + keys + ".");
+      return Exit.DONE;
+    }
+  }
+
+  private static void remember(Target target, Certified<Funds> newest) {
+
+    target.amendTrust(trust -> trust.withKeysOf(newest.certificate()));
   }
 }

@@ -10,15 +10,19 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.runtime.config.Address;
+import org.tallyway.runtime.config.JsonFiles;
 import org.tallyway.runtime.config.Node;
 import org.tallyway.runtime.config.PartyDirectory;
+import org.tallyway.runtime.config.PrivateFiles;
 import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.config.Token;
 import org.tallyway.runtime.config.Tokens;
 import org.tallyway.runtime.config.Trust;
+import org.tallyway.sandbox.cluster.LocalCluster;
 import picocli.CommandLine.Option;
 
 /** The options that say which deployment a command talks to. Use it as a mixin. */
@@ -60,6 +64,18 @@ public final class Target extends Directory {
       trust = Trust.read(trustFile == null ? new PartyDirectory(dir()).trust() : trustFile);
     }
     return trust;
+  }
+
+  /** Reads the trust file afresh, changes it, and saves it there and for each party within DIR. */
+  public void amendTrust(UnaryOperator<Trust> change) {
+    trust = null;
+    Trust changed = change.apply(trust());
+    if (trustFile == null) {
+      LocalCluster.publish(dir(), changed);
+    } else {
+      PrivateFiles.publish(trustFile, JsonFiles.text(changed));
+    }
+    trust = changed;
   }
 
   /** Empty for a caller who gave only addresses and a token. */

@@ -67,7 +67,7 @@ public final class VerifyCommand extends Subcommand {
   @Override
   protected Exit run() throws IOException {
     Genesis genesis = target.trust().genesis();
-    var verifier = new ItemVerifier(genesis);
+    var verifier = new ItemVerifier(genesis, target.trust().signingKeys());
     try (var input = new Input(file);
         PrintableReport opened =
             reportFile == null

@@ -3,6 +3,8 @@ package org.tallyway.client.ledger;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.tallyway.protocol.receipt.PublicPart;
 import org.tallyway.runtime.Loop;
@@ -18,29 +20,28 @@ import org.tallyway.runtime.rpc.RpcResult;
 public final class LedgerClient implements LedgerApi, AutoCloseable {
   private final List<LeaderCalls> shards;
 
-  /**
-   * @param replicasByShard the names of each shard's nodes
-   */
+  /** A client for replicas that never move, given by name for each shard. */
   public LedgerClient(Rpc rpc, Loop loop, List<List<String>> replicasByShard) {
+    this(rpc, loop, replicasByShard.size(), replicasByShard::get);
+  }
+
+  private LedgerClient(Rpc rpc, Loop loop, int count, IntFunction<List<String>> replicasOfShard) {
     shards =
-        replicasByShard.stream()
-            .map(
-                names ->
+        IntStream.range(0, count)
+            .mapToObj(
+                shard ->
                     new LeaderCalls(
-                        loop,
-                        names.stream().map(name -> rpc.connect(name, loop)).toList(),
-                        LedgerMethods.LEADS))
+                        loop, rpc, () -> replicasOfShard.apply(shard), LedgerMethods.LEADS))
             .toList();
   }
 
-  /** A client for the ledger nodes that a trust file lists. */
-  public static LedgerClient connect(Rpc rpc, Loop loop, Trust trust) {
+  /** A client for whichever ledger nodes the trust file lists at the time. */
+  public static LedgerClient connect(Rpc rpc, Loop loop, Supplier<Trust> trust) {
     return new LedgerClient(
         rpc,
         loop,
-        IntStream.range(0, trust.shards())
-            .mapToObj(shard -> trust.group(Role.LEDGER, shard).stream().map(Node::name).toList())
-            .toList());
+        trust.get().shards(),
+        shard -> trust.get().group(Role.LEDGER, shard).stream().map(Node::name).toList());
   }
 
   @Override

@@ -12,6 +12,7 @@ import org.tallyway.client.demand.DemandOutcome;
 import org.tallyway.client.log.DecisionJson;
 import org.tallyway.client.log.DecisionResultJson;
 import org.tallyway.protocol.board.Certificate;
+import org.tallyway.protocol.board.KeySchedule;
 import org.tallyway.protocol.board.Status;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.demand.Answer;
@@ -27,13 +28,21 @@ import org.tallyway.protocol.statement.ProvenLeaves;
 import org.tallyway.protocol.window.WindowRecord;
 import org.tallyway.protocol.wire.InvalidException;
 
-/** Checks saved receipts, proofs, demands and convictions with nothing but the genesis. */
+/** Checks saved receipts, proofs, demands and convictions with nothing but the trust file. */
 public final class ItemVerifier {
   private final Genesis genesis;
+  private final KeySchedule keys;
   private @Nullable Certificate lastCertificate;
   private @Nullable Signed<BatchHeader> lastBatch;
 
+  /** For a deployment whose operator is not known to have changed its signing key. */
   public ItemVerifier(Genesis genesis) {
+    this(genesis, KeySchedule.initial(genesis));
+  }
+
+  /** {@code keys} matter only for bare receipts: every other item carries its own. */
+  public ItemVerifier(Genesis genesis, KeySchedule keys) {
+    this.keys = keys;
     this.genesis = genesis;
   }
 
@@ -96,8 +105,8 @@ public final class ItemVerifier {
     if (!part.batch().equals(lastBatch)) {
       require(
           part.lane() < genesis.lanes()
-              && part.batch().isSignedBy(genesis.operator().signingKey(), genesis),
-          "it is not signed by the operator's key in the trust file; if the operator has changed keys, verify the output of `tallyway prove`");
+              && part.batch().isSignedBy(keys.keyFor(part.lane(), part.window()), genesis),
+          "it is not signed by the operator's key in the trust file; if the operator has changed keys, run `tallyway key fetch` and try again");
       lastBatch = part.batch();
     }
     SavedJson.requireAgrees(item, out -> out.writeStringField("status", DecisionResultJson.ISSUED));

@@ -1,6 +1,5 @@
 package org.tallyway.log.issue;
 
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,16 +18,11 @@ import org.tallyway.runtime.rpc.RpcResult;
 public final class Leaders {
   private static final RpcMethod LEADS = RpcMethod.of("log.leads", Role.LOG);
 
-  /** Calls under way when a lane gets other replicas have ended after this long. */
-  private static final Duration LINGER = Duration.ofSeconds(10);
-
-  private record Group(List<String> nodes, LeaderCalls calls) {}
-
   private final Loop loop;
   private final Rpc rpc;
   private final IntFunction<List<String>> nodesOfLane;
   private final BooleanSupplier leading;
-  private final Map<Integer, Group> groups = new HashMap<>();
+  private final Map<Integer, LeaderCalls> groups = new HashMap<>();
 
   /** {@code loop} carries these calls in both directions, and should not be the replica's. */
   public Leaders(
@@ -72,16 +66,7 @@ public final class Leaders {
   }
 
   private LeaderCalls callsTo(int lane) {
-    List<String> nodes = nodesOfLane.apply(lane);
-    Group group = groups.get(lane);
-    if (group == null || !group.nodes().equals(nodes)) {
-      if (group != null) {
-        loop.schedule(LINGER, group.calls()::close);
-      }
-      var peers = nodes.stream().map(node -> rpc.connect(node, loop)).toList();
-      group = new Group(nodes, new LeaderCalls(loop, peers, LEADS));
-      groups.put(lane, group);
-    }
-    return group.calls();
+    return groups.computeIfAbsent(
+        lane, _ -> new LeaderCalls(loop, rpc, () -> nodesOfLane.apply(lane), LEADS));
   }
 }

@@ -26,6 +26,7 @@ import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.NodeContext;
 import org.tallyway.runtime.RunningNode;
 import org.tallyway.runtime.config.ConfigException;
+import org.tallyway.runtime.config.Limit;
 import org.tallyway.runtime.config.Node;
 import org.tallyway.runtime.config.NodeConfig;
 import org.tallyway.runtime.config.Role;
@@ -46,6 +47,9 @@ public final class LogNode {
 
   /** The optimising compiler wants about 10,000 calls. A small machine should not wait for that. */
   private static final int WARM_UP_REQUESTS = Math.min(12_000, 600 * CORES);
+
+  /** Ten seconds of the fastest intake, and a compaction of the id index, fit in this. */
+  private static final long DISK_RESERVE_BYTES = 2L << 30;
 
   /** The parts of a node that a program embedding it may wrap. */
   public interface Parts {
@@ -71,13 +75,8 @@ public final class LogNode {
   public static RunningNode start(NodeContext context, Parts parts) {
     NodeConfig config = context.config();
     var operator = new Operator(config.trust().genesis(), config.signingKeys(), config.bankKeys());
-    var disk =
-        new DiskGauge(
-            config.dataDir(), config.limit("disk_reserve_bytes", DiskGauge.DEFAULT_RESERVE_BYTES));
-    context
-        .metrics()
-        .gauge("tallyway_log_disk_free_bytes", "Room left for the data.", disk::freeBytes);
-    keepHouse(context, operator, disk);
+    long reserveBytes = config.limit(Limit.DISK_RESERVE_BYTES, DISK_RESERVE_BYTES);
+    keepHouse(context, operator);
 
     Loop loop = context.loop();
     var threads =
@@ -92,7 +91,7 @@ public final class LogNode {
         CompletableFuture.runAsync(
             () ->
                 new WarmUp(operator.genesis())
-                    .run(config.limit("warm_up_requests", WARM_UP_REQUESTS)),
+                    .run(config.limit(Limit.WARM_UP_REQUESTS, WARM_UP_REQUESTS)),
             context.newWorker("log-warm-up"));
     IntFunction<List<String>> nodesOfLane =
         lane -> context.trust().group(Role.LOG, lane).stream().map(Node::name).toList();
@@ -110,7 +109,7 @@ public final class LogNode {
                 RECENT_IDS,
                 parts.board(
                     BoardClient.overPeerPort(config.trust(), threads.board(), context.rpc())),
-                disk::low,
+                () -> context.freeDisk().bytes() < reserveBytes,
                 context.metrics()));
     serve(context, core, operator, parts, warm);
     return core::close;
@@ -174,11 +173,10 @@ public final class LogNode {
     };
   }
 
-  private static void keepHouse(NodeContext context, Operator operator, DiskGauge disk) {
+  private static void keepHouse(NodeContext context, Operator operator) {
     Executor worker = context.newWorker("log-house");
     Runnable round =
         () -> {
-          disk.measure();
           try {
             operator.update(context.config().signingKeys(), context.config().bankKeys());
           } catch (ConfigException unreadable) {

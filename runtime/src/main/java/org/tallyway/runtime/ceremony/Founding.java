@@ -43,7 +43,7 @@ public final class Founding {
       Genesis genesis = genesis(cards, nodes, terms, hash(parties, nodes, banks));
       genesis.checkKeys();
       return new Trust(
-          JsonFiles.VERSION, genesis.fingerprint().hex(), genesis, parties, nodes, banks);
+          JsonFiles.VERSION, genesis.fingerprint().hex(), genesis, parties, nodes, banks, null);
     } catch (InvalidException | IllegalArgumentException e) {
       throw new ConfigException(
           "the cards and terms", String.valueOf(e.getMessage()), "Correct that, and try again.");

@@ -39,6 +39,7 @@ public record NodeConfig(Node self, Trust trust, NodeSettings settings, PartyDir
           "it would serve plain HTTP off loopback",
           "Remove the key, or give the node an https url in trust.json.");
     }
+    Limit.check(files.settings(name), self.role(), settings.limits());
     return new NodeConfig(self, trust, settings, files);
   }
 
@@ -151,9 +152,9 @@ public record NodeConfig(Node self, Trust trust, NodeSettings settings, PartyDir
     return settings.banks();
   }
 
-  /** A limit that {@code limits} in node.json may replace. */
-  public long limit(String name, long byDefault) {
-    return settings.limits().getOrDefault(name, byDefault);
+  /** The value in node.json, or else the default. */
+  public long limit(Limit limit, long byDefault) {
+    return settings.limits().getOrDefault(limit.key(), byDefault);
   }
 
   private static Address listenOn(NodeSettings settings, Address advertised) {

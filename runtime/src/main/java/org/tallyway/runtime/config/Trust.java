@@ -5,14 +5,21 @@ import java.security.GeneralSecurityException;
 import java.security.cert.X509Certificate;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.tallyway.protocol.board.Certificate;
+import org.tallyway.protocol.board.KeySchedule;
 import org.tallyway.protocol.crypto.PublicKey;
 import org.tallyway.protocol.genesis.Genesis;
+import org.tallyway.protocol.wire.Bytes;
+import org.tallyway.protocol.wire.Decoder;
+import org.tallyway.protocol.wire.InvalidException;
 
 /**
  * The content of {@code trust.json}: everything public about one deployment.
  *
  * @param fingerprint the genesis's, in hex, for people to compare
  * @param nodes board nodes come in the order of their keys in the genesis
+ * @param keyCertificate a board certificate, in base64, that lists signing keys since the first
  */
 public record Trust(
     int version,
@@ -20,7 +27,8 @@ public record Trust(
     Genesis genesis,
     List<Party> parties,
     List<Node> nodes,
-    List<KnownBank> banks) {
+    List<KnownBank> banks,
+    @Nullable String keyCertificate) {
 
   public Trust {
     List<PublicKey> listed =
@@ -74,7 +82,37 @@ public record Trust(
 
   /** The same deployment after nodes were added or removed. */
   public Trust withNodes(List<Node> others) {
-    return new Trust(version, fingerprint, genesis, parties, List.copyOf(others), banks);
+    return new Trust(
+        version, fingerprint, genesis, parties, List.copyOf(others), banks, keyCertificate);
+  }
+
+  /** The same deployment, knowing the signing keys that a verified certificate lists. */
+  public Trust withKeysOf(Certificate certificate) {
+    return new Trust(
+        version,
+        fingerprint,
+        genesis,
+        parties,
+        nodes,
+        banks,
+        Bytes.wrap(certificate.toBytes()).base64());
+  }
+
+  /** The operator's signing keys as far as this file knows them. It checks the certificate. */
+  public KeySchedule signingKeys() {
+    if (keyCertificate == null) {
+      return KeySchedule.initial(genesis);
+    }
+    try {
+      return Decoder.parse(Bytes.fromBase64(keyCertificate).array(), Certificate::decode)
+          .verify(genesis)
+          .keys();
+    } catch (InvalidException wrong) {
+      throw new ConfigException(
+          "the trust file's key_certificate",
+          String.valueOf(wrong.getMessage()),
+          "Run `tallyway key fetch`.");
+    }
   }
 
   public List<String> bankNames() {

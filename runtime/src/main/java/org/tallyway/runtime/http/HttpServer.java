@@ -74,6 +74,7 @@ public final class HttpServer {
     if (credentials == null && !address.loopback()) {
       throw new IllegalArgumentException("plain HTTP is for loopback only");
     }
+    routes.names().forEach(metrics::endpoint);
     for (Loop loop : loops) {
       var bound = new CompletableFuture<Object>();
       var listener = new Listener(EventLoop.of(loop));

@@ -54,6 +54,13 @@ public final class RouteTable implements Routes {
     add(fixedPosts, "POST", path, access, handler);
   }
 
+  /** Every route, as in {@code GET /v1/windows/{lane}/{n}}. */
+  List<String> names() {
+    return all.stream()
+        .map(route -> route.method() + " " + String.join("/", route.segments()))
+        .toList();
+  }
+
   /** Returns the route, or throws the 404 or 405. */
   public Route find(String requestMethod, String path) {
     String method = requestMethod.equals("HEAD") ? "GET" : requestMethod;

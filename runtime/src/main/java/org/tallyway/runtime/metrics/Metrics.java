@@ -48,6 +48,11 @@ public final class Metrics {
     family(name, "gauge", help).put(written(labels), new Gauge(value));
   }
 
+  /** Lists an HTTP route or a peer method, so that all that a node serves can be audited. */
+  public void endpoint(String name) {
+    gauge("tallyway_endpoint_info", "What this node serves.", () -> 1, "endpoint", name);
+  }
+
   /** Everything, in the Prometheus text format. */
   public synchronized String scrape() {
     var out = new StringBuilder();

@@ -1,11 +1,13 @@
 package org.tallyway.runtime.rpc;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.tallyway.runtime.Loop;
 
 /**
@@ -42,7 +44,13 @@ public final class LeaderCalls implements AutoCloseable {
   }
 
   private final Loop loop;
-  private final List<RpcPeer> replicas;
+  private final Rpc rpc;
+  private final Supplier<List<String>> names;
+
+  /** Only grows, so that a position means one replica for as long as any call lasts. */
+  private final List<RpcPeer> replicas = new ArrayList<>();
+
+  private final BitSet dropped = new BitSet();
   private final RpcMethod leads;
   private final Set<Call> calls = new LinkedHashSet<>();
   private final BitSet beingAsked = new BitSet();
@@ -50,13 +58,16 @@ public final class LeaderCalls implements AutoCloseable {
   private boolean reviewScheduled;
 
   /**
+   * @param names the replicas as they are now; asked whenever the leader is sought
    * @param leads a method that only the leader replies to. To any other method, a replica that does
    *     not lead declines, and an empty reply means that leadership was lost midway.
    */
-  public LeaderCalls(Loop loop, List<RpcPeer> replicas, RpcMethod leads) {
+  public LeaderCalls(Loop loop, Rpc rpc, Supplier<List<String>> names, RpcMethod leads) {
     this.leads = leads;
     this.loop = loop;
-    this.replicas = replicas;
+    this.rpc = rpc;
+    this.names = names;
+    followNames();
     // Opens every connection now, so that no call waits for a handshake.
     loop.execute(this::search);
   }
@@ -119,10 +130,22 @@ public final class LeaderCalls implements AutoCloseable {
     return call.awaited.isEmpty() || loop.nanoTime() - call.startedAt >= OVERDUE_NANOS;
   }
 
+  private void followNames() {
+    List<String> unmet = new ArrayList<>(names.get());
+    for (int i = 0; i < replicas.size(); i++) {
+      if (!dropped.get(i) && !unmet.remove(replicas.get(i).node())) {
+        dropped.set(i);
+        replicas.get(i).close();
+      }
+    }
+    unmet.forEach(name -> replicas.add(rpc.connect(name, loop)));
+  }
+
   private void search() {
+    followNames();
     for (int i = 0; i < replicas.size(); i++) {
       int replica = i;
-      if (!beingAsked.get(replica)) {
+      if (!beingAsked.get(replica) && !dropped.get(replica)) {
         beingAsked.set(replica);
         replicas.get(replica).call(leads, EMPTY, SEARCH_TIMEOUT, result -> heard(replica, result));
       }

@@ -32,6 +32,7 @@ public final class TlsRpc implements Rpc, AutoCloseable {
   private final Map<Integer, Service> services = new ConcurrentHashMap<>();
   private final AtomicBoolean opening = new AtomicBoolean();
   private volatile @Nullable Channel port;
+  private volatile Consumer<RpcMethod> onServe = _ -> {};
 
   /**
    * @param listen the peer port, or null for a node that only makes calls
@@ -46,6 +47,11 @@ public final class TlsRpc implements Rpc, AutoCloseable {
     tls = new PeerTls(trust, credentials);
   }
 
+  /** Sets who is told of each method served from now on. */
+  public void onServe(Consumer<RpcMethod> listener) {
+    onServe = listener;
+  }
+
   /**
    * The first call opens the port. Make that one from no loop, so that it can throw if it fails.
    */
@@ -55,6 +61,7 @@ public final class TlsRpc implements Rpc, AutoCloseable {
     if (old != null && !old.method().name().equals(method.name())) {
       throw new IllegalArgumentException(method + " and " + old.method() + " share a number");
     }
+    onServe.accept(method);
     // No lock is held while the port opens: the loop that binds it may be serving a method too.
     if (opening.compareAndSet(false, true)) {
       port = open(Objects.requireNonNull(listen, "this role has no peer port"));

@@ -165,6 +165,18 @@ class CeremonyTest {
   }
 
   @Test
+  void aLimitThatIsMisspeltForeignOrOutOfRangeIsRefused() {
+    assertRefused(
+        () -> setLimit("payment_in_hand", 5), "limits.payment_in_hand", "payments_in_hand");
+    assertRefused(() -> setLimit("disk_reserve_bytes", 5), "a gateway node has no such limit");
+    assertRefused(() -> setLimit("public_requests_per_s", 0), "must be from 1");
+  }
+
+  private void setLimit(String key, long value) throws Throwable {
+    editSettings("gateway-0", text -> text.replace("{ }", "{\"" + key + "\": " + value + "}"));
+  }
+
+  @Test
   void aConfigErrorNamesTheKey() {
     assertRefused(
         () -> editSettings("gateway-0", text -> text.replace("\"limits\"", "\"limit\"")), "limit");

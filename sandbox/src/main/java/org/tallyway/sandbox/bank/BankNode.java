@@ -11,6 +11,7 @@ import java.util.concurrent.Executor;
 import org.tallyway.runtime.Health;
 import org.tallyway.runtime.NodeContext;
 import org.tallyway.runtime.RunningNode;
+import org.tallyway.runtime.config.Limit;
 import org.tallyway.runtime.config.NodeConfig;
 import org.tallyway.runtime.config.Token;
 import org.tallyway.runtime.store.AppendFile;
@@ -45,7 +46,8 @@ public final class BankNode {
 
     var loops = new ArrayList<>(List.of(context.loop()));
     while (loops.size()
-        < config.limit("loops", Runtime.getRuntime().availableProcessors() / PROCESSORS_FOR_LOOP)) {
+        < config.limit(
+            Limit.LOOPS, Runtime.getRuntime().availableProcessors() / PROCESSORS_FOR_LOOP)) {
       loops.add(context.newLoop("bank-" + loops.size()));
     }
     var routes =

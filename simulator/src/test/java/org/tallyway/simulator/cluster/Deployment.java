@@ -77,7 +77,7 @@ public final class Deployment {
     addGroups(nodes, Role.GATEWAY, 1, GATEWAYS);
     addGroups(nodes, Role.BANK, 1, 1);
     BANKS.forEach(bank -> bankKeys.put(bank, new BankKey(Hash.random(dice.random()))));
-    trust = new Trust(1, genesis.fingerprint().hex(), genesis, List.of(), nodes, List.of());
+    trust = new Trust(1, genesis.fingerprint().hex(), genesis, List.of(), nodes, List.of(), null);
   }
 
   public Trust trust() {

@@ -191,7 +191,7 @@ final class Shells {
                 life.random,
                 life.cluster.taps.outlook(lookout),
                 new HttpArchive(http, deployment.genesis(), deployment::archives),
-                LedgerClient.connect(life.rpc, life.loop, deployment.trust()),
+                LedgerClient.connect(life.rpc, life.loop, () -> deployment.trust()),
                 banks),
             PAYMENTS_IN_HAND);
     core.sweepDoubts();
@@ -213,7 +213,8 @@ final class Shells {
                 life.cluster.board(self.name(), life.loop),
                 Optional.of(
                     new ClaimAudit(
-                        life.loop, LedgerClient.connect(life.rpc, life.loop, deployment.trust()))),
+                        life.loop,
+                        LedgerClient.connect(life.rpc, life.loop, () -> deployment.trust()))),
                 life.disk.directory(life.dataDir).open("fork"),
                 IntStream.range(0, deployment.genesis().lanes())
                     .mapToObj(lane -> watchedLane(life, lane))

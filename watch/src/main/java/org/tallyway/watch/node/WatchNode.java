@@ -162,6 +162,6 @@ public final class WatchNode {
       return Optional.empty();
     }
     return Optional.of(
-        new ClaimAudit(node.loop(), LedgerClient.connect(node.rpc(), node.loop(), node.trust())));
+        new ClaimAudit(node.loop(), LedgerClient.connect(node.rpc(), node.loop(), node::trust)));
   }
 }

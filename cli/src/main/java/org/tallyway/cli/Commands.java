@@ -25,6 +25,7 @@ import org.tallyway.cli.pay.CancelCommand;
 import org.tallyway.cli.pay.DecideCommand;
 import org.tallyway.cli.pay.PayCommand;
 import org.tallyway.cli.pay.ProveCommand;
+import org.tallyway.cli.scale.ScaleCommand;
 import org.tallyway.cli.status.StatusCommand;
 import org.tallyway.cli.watch.WatchCommand;
 import org.tallyway.cli.worker.DemandCommand;
@@ -59,6 +60,7 @@ final class Commands {
     add(Section.TRY, "up", UpCommand.class);
     add(Section.TRY, "down", DownCommand.class);
     add(Section.TRY, "bench", BenchCommand.class);
+    add(Section.TRY, "scale", ScaleCommand.class);
     add(Section.TRY, "drill", DrillCommand.class);
     add(Section.TRY, "status", StatusCommand.class);
     // Decide and pay

@@ -11,7 +11,7 @@ import org.tallyway.sandbox.cluster.LocalCluster;
 import picocli.CommandLine.Option;
 
 /** The options that say which nodes {@code up} and {@code down} act on. */
-final class ClusterOptions extends Directory {
+public final class ClusterOptions extends Directory {
   @Option(
       names = "--host",
       order = 89,
@@ -19,7 +19,7 @@ final class ClusterOptions extends Directory {
       description = "After `init sandbox`: act on the nodes of this machine only.")
   private @Nullable String host;
 
-  LocalCluster open(boolean crooked) {
+  public LocalCluster open(boolean crooked) {
     return new LocalCluster(dir(), Installation.launcher(), crooked, host);
   }
 

@@ -7,7 +7,7 @@ import org.tallyway.sandbox.cluster.Shape;
 import picocli.CommandLine.Option;
 
 /** The options that size a sandbox deployment. */
-final class ShapeOptions {
+public final class ShapeOptions {
   @Option(
       names = "--port",
       order = 1,
@@ -40,7 +40,7 @@ final class ShapeOptions {
   private @Nullable Integer shards;
 
   /** The given values, and for any not given, that of {@code base}. */
-  Shape over(Shape base) {
+  public Shape over(Shape base) {
     return new Shape(
         requireNonNullElse(port, base.port()),
         requireNonNullElse(gateways, base.gateways()),

@@ -55,6 +55,11 @@ public final class LaneMachine implements StateMachine<List<Fate>> {
     nextSlot = store.archive().nextSlot();
   }
 
+  /** The marker under which a new group takes over an archive that has these windows sealed. */
+  public static byte[] foundingMarker(long sealedWindows) {
+    return new Marker(0, new Schedule(sealedWindows, List.of(), Grant.NONE, false)).toBytes();
+  }
+
   /** Read it on the replica's loop. */
   public Schedule schedule() {
     return schedule;

@@ -11,7 +11,7 @@ import org.tallyway.protocol.decision.Kind;
  * A run's decisions. Each is a function of its number, which its id carries, so that an answer can
  * be checked without anything having been kept.
  */
-final class Workload {
+public final class Workload {
   private static final int ACCOUNTS = 9_000_000;
 
   /** One decision in ten goes to a busy account, and the busiest gets a tenth of those. */
@@ -38,6 +38,11 @@ final class Workload {
     this.banks = banks;
   }
 
+  /** How a numbered account is written. */
+  public static String account(int number) {
+    return "DE893" + (FIRST_ACCOUNT + number);
+  }
+
   Decision decision(long number) {
     var random = new SplittableRandom(seed + number);
     int account =
@@ -58,7 +63,7 @@ final class Workload {
         1 + random.nextInt(MAX_AMOUNT_MINOR),
         "EUR",
         banks.get(account % banks.size()),
-        "DE893" + (FIRST_ACCOUNT + account),
+        account(account),
         "week 1 trips",
         null,
         null);

@@ -17,6 +17,7 @@ import org.tallyway.runtime.ceremony.Terms;
 import org.tallyway.runtime.config.ConfigException;
 import org.tallyway.runtime.config.JsonFiles;
 import org.tallyway.runtime.config.Node;
+import org.tallyway.runtime.config.NodeConfig;
 import org.tallyway.runtime.config.NodeSettings;
 import org.tallyway.runtime.config.PartyDirectory;
 import org.tallyway.runtime.config.PrivateFiles;
@@ -135,6 +136,11 @@ public final class LocalCluster {
   /** Whether every node of the deployment belongs on this machine. */
   public boolean whole() {
     return nodes.size() == trust.nodes().size();
+  }
+
+  /** What a node is told, whichever machine it belongs on. */
+  public NodeConfig config(Node node) {
+    return NodeConfig.load(PartyDirectory.within(directory, node.party()), node.name());
   }
 
   public String token(Token token) {

@@ -1,0 +1,15 @@
+package org.tallyway.cli.scale;
+
+import org.tallyway.cli.shell.Group;
+import picocli.CommandLine.Command;
+
+@Command(
+    name = "scale",
+    description = "Try a local cluster at full size: a long history, a flood of demands, races.",
+    subcommands = {PreloadCommand.class},
+    footer = {
+      "  tallyway scale preload --leaves 10000000",
+      "  tallyway up",
+      "  tallyway scale flood"
+    })
+public final class ScaleCommand extends Group {}

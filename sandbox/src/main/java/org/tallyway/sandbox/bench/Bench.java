@@ -2,6 +2,7 @@ package org.tallyway.sandbox.bench;
 
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -83,6 +84,7 @@ public final class Bench {
     status.firstRead().join();
     limberUp();
 
+    Instant started = Instant.now().plus(LEAD_TIME).plus(plan.warmup());
     Audit audit;
     Timings timings;
     try (ExecutorService checkers = checkers()) {
@@ -92,7 +94,7 @@ public final class Bench {
     for (int i = 0; i < banks.size(); i++) {
       readBank(banks.get(i), firstTransfers.get(i), audit);
     }
-    return BenchReport.of(plan, timings, audit.conclude());
+    return BenchReport.of(plan, started, timings, audit.conclude());
   }
 
   /** Runs the generator's own code until it is compiled, without touching the cluster. */

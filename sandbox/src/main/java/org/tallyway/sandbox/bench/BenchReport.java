@@ -1,6 +1,8 @@
 package org.tallyway.sandbox.bench;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
+import java.time.Instant;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import org.HdrHistogram.Histogram;
@@ -16,6 +18,8 @@ import org.tallyway.protocol.decision.Kind;
  * @param wrong answers, receipts and bank records that no correct cluster gives
  * @param unfinished payments never known to be accepted
  * @param receipt the wait for the receipt alone, for every kind
+ * @param startedUtcMs when the timed part began
+ * @param maxMsBySecond the longest wait among the payments due in each second from then
  */
 public record BenchReport(
     @JsonProperty("payments_per_s") double paymentsPerS,
@@ -31,7 +35,9 @@ public record BenchReport(
     Waits clawback,
     Waits receipt,
     Map<String, Long> refusals,
-    Map<String, Long> faults) {
+    Map<String, Long> faults,
+    long startedUtcMs,
+    List<Double> maxMsBySecond) {
 
   /** How long some payments waited. */
   public record Waits(long count, double p50Ms, double p99Ms, double p999Ms, double maxMs) {
@@ -45,7 +51,7 @@ public record BenchReport(
     }
   }
 
-  static BenchReport of(Plan plan, Timings timings, Audit.Findings findings) {
+  static BenchReport of(Plan plan, Instant started, Timings timings, Audit.Findings findings) {
     double seconds = Math.max(plan.length().toNanos(), timings.lastPayNanos()) / 1e9;
     Waits pay = Waits.of(timings.toBank(Kind.PAY));
     return new BenchReport(
@@ -62,7 +68,9 @@ public record BenchReport(
         Waits.of(timings.toBank(Kind.CLAWBACK)),
         Waits.of(timings.toReceipt()),
         findings.refusals(),
-        findings.faults());
+        findings.faults(),
+        started.toEpochMilli(),
+        timings.worstPayBySecond().mapToObj(micros -> micros / 1e3).toList());
   }
 
   /** The report for a person. */

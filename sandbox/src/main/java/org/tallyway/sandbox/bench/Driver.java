@@ -79,7 +79,7 @@ final class Driver {
   void finished(Payment payment, long dueNanos) {
     if (isTimed(dueNanos)) {
       long now = now();
-      timings.waited(payment.decision.kind(), now - dueNanos);
+      timings.waited(payment.decision.kind(), dueNanos - plan.warmup().toNanos(), now - dueNanos);
       if (payment.reference != null) {
         timings.accepted(payment.decision.kind(), now - plan.warmup().toNanos());
       }

@@ -1,8 +1,11 @@
 package org.tallyway.sandbox.bench;
 
+import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
 import org.HdrHistogram.Histogram;
 import org.tallyway.protocol.decision.Kind;
 
@@ -12,6 +15,7 @@ final class Timings {
 
   private final Map<Kind, Histogram> toBank = new EnumMap<>(Kind.class);
   private final Histogram toReceipt = new Histogram(SIGNIFICANT_DIGITS);
+  private long[] worstPayBySecond = new long[0];
   private long accepted;
   private long lastPayNanos;
 
@@ -26,8 +30,11 @@ final class Timings {
   }
 
   /** A payment that never got through is recorded too, with the time it had waited by then. */
-  void waited(Kind kind, long waitNanos) {
+  void waited(Kind kind, long dueSinceStartNanos, long waitNanos) {
     toBank(kind).recordValue(micros(waitNanos));
+    if (kind == Kind.PAY) {
+      noteWorst((int) TimeUnit.NANOSECONDS.toSeconds(dueSinceStartNanos), micros(waitNanos));
+    }
   }
 
   void accepted(Kind kind, long sinceStartNanos) {
@@ -40,6 +47,9 @@ final class Timings {
   void add(Timings other) {
     toBank.forEach((kind, waits) -> waits.add(other.toBank(kind)));
     toReceipt.add(other.toReceipt);
+    for (int second = other.worstPayBySecond.length - 1; second >= 0; second--) {
+      noteWorst(second, other.worstPayBySecond[second]);
+    }
     accepted += other.accepted;
     lastPayNanos = Math.max(lastPayNanos, other.lastPayNanos);
   }
@@ -52,6 +62,11 @@ final class Timings {
     return toReceipt;
   }
 
+  /** The longest wait of a {@code pay} that was due in each second of the timed part. */
+  LongStream worstPayBySecond() {
+    return Arrays.stream(worstPayBySecond);
+  }
+
   long accepted() {
     return accepted;
   }
@@ -59,6 +74,13 @@ final class Timings {
   /** When the last {@code pay} was accepted, from the start of the timed part. */
   long lastPayNanos() {
     return lastPayNanos;
+  }
+
+  private void noteWorst(int second, long waitMicros) {
+    if (second >= worstPayBySecond.length) {
+      worstPayBySecond = Arrays.copyOf(worstPayBySecond, second + 1);
+    }
+    worstPayBySecond[second] = Math.max(worstPayBySecond[second], waitMicros);
   }
 
   private static long micros(long nanos) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.net.URI;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -82,6 +83,7 @@ class BenchTest {
 
     assertThat(report.refusals()).isEqualTo(Map.of("no_window", 100L));
     assertThat(report.maxMs()).isGreaterThan(500);
+    assertThat(report.maxMsBySecond().getFirst()).isGreaterThan(500);
     assertThat(report.unfinished()).isZero();
   }
 
@@ -143,7 +145,7 @@ class BenchTest {
         new Driver(plan, new Driver.Share(0, 1), sender, workload, audit).start(0);
     Timings timings = clock.await(done);
     bankRecords.apply(transfers).forEach(audit::bankRecorded);
-    return BenchReport.of(plan, timings, audit.conclude());
+    return BenchReport.of(plan, Instant.EPOCH, timings, audit.conclude());
   }
 
   private Response serve(Request request) {

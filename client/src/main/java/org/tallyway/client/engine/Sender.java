@@ -18,6 +18,12 @@ public final class Sender {
   /** One request a connection: at 6,000 a second, this many outlast a stall of 170 ms. */
   private static final int CONNECTIONS_PER_NODE = 1024;
 
+  /** A log answers a repeat just as it would the original, so giving up early costs nothing. */
+  private static final Duration LOG_PROBE_TIMEOUT = Duration.ofMillis(250);
+
+  /** A payment that is given up on may be reported as already spent, so gateways get longer. */
+  private static final Duration GATEWAY_PROBE_TIMEOUT = Duration.ofMillis(500);
+
   private final Loop loop;
   private final DecisionsApi decisions;
   private final PaymentsApi payments;
@@ -33,10 +39,10 @@ public final class Sender {
     this.loop = loop;
     decisions =
         new DecisionsApi(
-            servers(endpoints.log(), loop, requests, probes),
+            servers(endpoints.log(), requests, probes, LOG_PROBE_TIMEOUT),
             endpoints.log().token(),
             endpoints.trust());
-    List<Server> gateways = servers(endpoints.gateways(), loop, requests, probes);
+    List<Server> gateways = servers(endpoints.gateways(), requests, probes, GATEWAY_PROBE_TIMEOUT);
     int firstTurn = random.nextInt(Short.MAX_VALUE);
     payments = new PaymentsApi("/v1/payments", gateways, endpoints.gateways().token(), firstTurn);
     cancellations =
@@ -74,8 +80,7 @@ public final class Sender {
     new Delivery<>(loop, cancellations, patience, progress).start(receipts);
   }
 
-  private static List<Server> servers(
-      Endpoints.Service service, Loop loop, HttpClient requests, HttpClient probes) {
-    return service.urls().stream().map(url -> new Server(url, loop, requests, probes)).toList();
+  private List<Server> servers(Endpoints.Service service, HttpClient requests, HttpClient probes, Duration probeTimeout) {
+    return service.urls().stream().map(url -> new Server(url, loop, requests, probes, probeTimeout)).toList();
   }
 }

@@ -18,8 +18,8 @@ import org.tallyway.runtime.http.Request;
  * is asked for its health instead, and its requests are given up only if that goes unanswered too.
  */
 final class Server {
-  private static final Duration QUIET = Duration.ofMillis(200);
-  private static final Duration PROBE_TIMEOUT = Duration.ofMillis(600);
+  /** Silence after which a node is probed, and then the wait after which new requests avoid it. */
+  private static final Duration QUIET = Duration.ofMillis(100);
 
   /** A request that is out. */
   private static final class Flight {
@@ -36,14 +36,14 @@ final class Server {
   private final Loop loop;
   private final HttpClient requests;
   private final HttpClient probes;
+ private final Duration probeTimeout;
   private final Set<Flight> flights = new LinkedHashSet<>();
   private boolean up = true;
   private boolean watching;
   private boolean heard;
 
   /** {@code probes} has connections of its own, so that a probe never waits behind requests. */
-  Server(URI url, Loop loop, HttpClient requests, HttpClient probes) {
-    this.url = url;
+  Server(URI url, Loop loop, HttpClient requests, HttpClient probes, Duration probeTimeout) { this.url = url; this.probeTimeout = probeTimeout;
     this.loop = loop;
     this.requests = requests;
     this.probes = probes;
@@ -97,7 +97,8 @@ final class Server {
       watching = false;
       watch();
     } else {
-      probes.send(Request.get(url, "/health", PROBE_TIMEOUT), this::probed);
+      Loop.Timer suspicion = loop.schedule(QUIET, () -> up &= heard);
+      probes.send(Request.get(url, "/health", probeTimeout), health -> { suspicion.cancel(); probed(health); });
     }
   }
 

@@ -1,5 +1,6 @@
 package org.tallyway.client.engine;
 
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -68,6 +69,24 @@ class SenderTest {
 
     assertThat(Duration.ofNanos(clock.nanoTime())).isLessThan(Duration.ofSeconds(1));
     assertThat(http.posts()).filteredOn(request -> request.server().equals(B)).hasSize(1);
+  }
+
+  @Test
+  void aNodeThatFreezesUnderLoadSoonGetsNoNewRequestsAndCostsTheOthersUnderThreeQuartersOfASecond() {
+    serve(A, () -> results(PAID));
+    serve(B, () -> results(PAID));
+    Sender sender = sender(A, B);
+    List<Duration> waits = new ArrayList<>();
+    loop.every(Duration.ofMillis(10), () -> {
+      long sentAt = clock.nanoTime();
+      sender.pay(List.of("receipt"), Duration.ofSeconds(5),
+          new Collector<>(1, () -> waits.add(Duration.ofNanos(clock.nanoTime() - sentAt))));
+    });
+    clock.runFor(Duration.ofMillis(35));
+    gateways.remove(B);
+    clock.runFor(Duration.ofSeconds(2));
+    assertThat(waits).allMatch(wait -> wait.toMillis() < 750)
+        .filteredOn(wait -> wait.toMillis() > 100).hasSizeBetween(1, 15);
   }
 
   @Test

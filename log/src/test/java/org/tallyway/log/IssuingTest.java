@@ -116,6 +116,17 @@ class IssuingTest {
   }
 
   @Test
+  void aDecisionThatStillWaitsAtAFrozenLeaderIsNeverSaidToHaveDoneNothing() {
+    rig.node(1).diskLow = true;
+    rig.node(0).loop.pause();
+    var answer = rig.send(rig.node(2), List.of(decision("a")));
+    rig.run(0.05);
+    rig.node(1).lead();
+    assertThat(rig.clock.await(answer).getFirst()).isInstanceOf(DecisionResult.Unknown.class);
+    assertThat(((Retry) rig.decide(rig.node(2), decision("b"))).reason()).isEqualTo(Delay.DISK_LOW);
+  }
+
+  @Test
   void beyondItsBoundANodeAnswersOverloadedAtOnce() {
     rig.node(0).loop.pause();
     List<Decision> full = Collections.nCopies(10_000, decision("a"));

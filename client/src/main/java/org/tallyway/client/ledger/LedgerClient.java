@@ -115,8 +115,7 @@ public final class LedgerClient implements LedgerApi, AutoCloseable {
         .call(
             method,
             body,
-            result ->
-                done.accept(
+            (result, _) -> done.accept(
                     result instanceof RpcResult.Reply(byte[] bytes)
                         ? Optional.of(reply.decode(bytes))
                         : Optional.empty()));

@@ -61,7 +61,7 @@ public final class Leaders {
   }
 
   /** The call must be safe to repeat. The callback runs on {@link #loop}. */
-  public void call(int lane, RpcMethod method, byte[] body, Consumer<RpcResult> done) {
+  public void call(int lane, RpcMethod method, byte[] body, LeaderCalls.Ending done) {
     loop.dispatch(() -> callsTo(lane).call(method, body, done));
   }
 

@@ -50,6 +50,11 @@ final class Setbacks {
         id, LEADER_CHANGED, "The lane's leader did not answer. Send the same decision again.");
   }
 
+  /** "Nothing was done" cannot be said while an earlier leader may have taken the decision. */
+  static DecisionResult inDoubtUnlessFinal(DecisionResult result) {
+    return result instanceof DecisionResult.Retry ? leaderChanged(result.id()) : result;
+  }
+
   static DecisionResult keyMissing(String id) {
     return new DecisionResult.Unknown(
         id, "key_missing", "The decision has its slot, but this node lacks that window's key.");

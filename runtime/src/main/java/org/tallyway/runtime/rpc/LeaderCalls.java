@@ -26,21 +26,31 @@ public final class LeaderCalls implements AutoCloseable {
   private static final byte[] EMPTY = {};
   private static final String NO_LEADER = "no leader answered in time";
 
+  /** Told once how a call ended. */
+  @FunctionalInterface
+  public interface Ending {
+    /**
+     * @param otherCopy whether a copy of the call, besides any that was replied to, may have run or may yet run
+     */
+    void ended(RpcResult result, boolean otherCopy);
+  }
+
   private static final class Call {
     final RpcMethod method;
     final byte[] body;
-    final Consumer<RpcResult> done;
+    final Ending done;
     final long startedAt;
     final BitSet awaited = new BitSet();
     boolean failedBefore;
     boolean mayHaveRun;
 
-    Call(RpcMethod method, byte[] body, Consumer<RpcResult> done, long startedAt) {
+    Call(RpcMethod method, byte[] body, Ending done, long startedAt) {
       this.method = method;
       this.body = body;
       this.done = done;
-      this.startedAt = startedAt;
-    }
+      this.startedAt = startedAt; }
+
+ boolean inDoubt() { return mayHaveRun || !awaited.isEmpty(); }
   }
 
   private final Loop loop;
@@ -73,7 +83,7 @@ public final class LeaderCalls implements AutoCloseable {
   }
 
   /** Calls back once: with the reply, or within about 1.5 s with whether the call may have run. */
-  public void call(RpcMethod method, byte[] body, Consumer<RpcResult> done) {
+  public void call(RpcMethod method, byte[] body, Ending done) {
     var call = new Call(method, body, done, loop.nanoTime());
     calls.add(call);
     send(call, leader);
@@ -89,11 +99,12 @@ public final class LeaderCalls implements AutoCloseable {
 
   private void ended(Call call, int replica, RpcResult result) {
     call.awaited.clear(replica);
-    call.mayHaveRun |= !(result instanceof RpcResult.NotDone);
+    boolean otherCopy = call.inDoubt();
+ call.mayHaveRun |= !(result instanceof RpcResult.NotDone);
     if (result instanceof RpcResult.Reply(byte[] body) && body.length > 0) {
       leader = replica;
       if (calls.remove(call)) {
-        call.done.accept(result);
+        call.done.ended(result, otherCopy);
       }
     } else if (calls.contains(call) && !call.failedBefore) {
       // Later failures wait for the next review, lest an overloaded leader be asked without pause.
@@ -114,10 +125,7 @@ public final class LeaderCalls implements AutoCloseable {
     for (Call call : List.copyOf(calls)) {
       if (loop.nanoTime() - call.startedAt >= PATIENCE.toNanos()) {
         calls.remove(call);
-        call.done.accept(
-            call.mayHaveRun || !call.awaited.isEmpty()
-                ? new RpcResult.Unknown(NO_LEADER)
-                : new RpcResult.NotDone(NO_LEADER));
+        call.done.ended(call.inDoubt() ? new RpcResult.Unknown(NO_LEADER) : new RpcResult.NotDone(NO_LEADER), call.inDoubt());
       }
     }
     if (calls.stream().anyMatch(this::stuck)) {

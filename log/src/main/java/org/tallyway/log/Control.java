@@ -70,7 +70,8 @@ public final class Control {
         number,
         ORDER,
         order.toBytes(),
-        (result, _) -> state.complete(
+        (result, _) ->
+            state.complete(
                 result instanceof RpcResult.Reply(byte[] body)
                     ? Optional.of(LaneState.read(Json.parse(body)))
                     : Optional.empty()));

@@ -6,7 +6,7 @@ import picocli.CommandLine.Command;
 
 @Command(
     name = "member",
-    description = "Add, remove or list the replicas of a board, log or ledger group.",
+    description = "Add, remove or list the replicas of a log or ledger group.",
     subcommands = {MemberCommand.Add.class, MemberCommand.Remove.class, MemberListCommand.class},
     footer = {
       "  tallyway init node log-0-3=f.acme.example:7100",

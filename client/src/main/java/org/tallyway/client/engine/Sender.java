@@ -80,7 +80,10 @@ public final class Sender {
     new Delivery<>(loop, cancellations, patience, progress).start(receipts);
   }
 
-  private List<Server> servers(Endpoints.Service service, HttpClient requests, HttpClient probes, Duration probeTimeout) {
-    return service.urls().stream().map(url -> new Server(url, loop, requests, probes, probeTimeout)).toList();
+  private List<Server> servers(
+      Endpoints.Service service, HttpClient requests, HttpClient probes, Duration probeTimeout) {
+    return service.urls().stream()
+        .map(url -> new Server(url, loop, requests, probes, probeTimeout))
+        .toList();
   }
 }

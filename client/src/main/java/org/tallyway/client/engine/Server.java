@@ -36,14 +36,16 @@ final class Server {
   private final Loop loop;
   private final HttpClient requests;
   private final HttpClient probes;
- private final Duration probeTimeout;
+  private final Duration probeTimeout;
   private final Set<Flight> flights = new LinkedHashSet<>();
   private boolean up = true;
   private boolean watching;
   private boolean heard;
 
   /** {@code probes} has connections of its own, so that a probe never waits behind requests. */
-  Server(URI url, Loop loop, HttpClient requests, HttpClient probes, Duration probeTimeout) { this.url = url; this.probeTimeout = probeTimeout;
+  Server(URI url, Loop loop, HttpClient requests, HttpClient probes, Duration probeTimeout) {
+    this.url = url;
+    this.probeTimeout = probeTimeout;
     this.loop = loop;
     this.requests = requests;
     this.probes = probes;
@@ -98,7 +100,12 @@ final class Server {
       watch();
     } else {
       Loop.Timer suspicion = loop.schedule(QUIET, () -> up &= heard);
-      probes.send(Request.get(url, "/health", probeTimeout), health -> { suspicion.cancel(); probed(health); });
+      probes.send(
+          Request.get(url, "/health", probeTimeout),
+          health -> {
+            suspicion.cancel();
+            probed(health);
+          });
     }
   }
 

@@ -115,7 +115,8 @@ public final class LedgerClient implements LedgerApi, AutoCloseable {
         .call(
             method,
             body,
-            (result, _) -> done.accept(
+            (result, _) ->
+                done.accept(
                     result instanceof RpcResult.Reply(byte[] bytes)
                         ? Optional.of(reply.decode(bytes))
                         : Optional.empty()));

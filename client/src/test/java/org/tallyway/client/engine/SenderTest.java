@@ -1,12 +1,12 @@
 package org.tallyway.client.engine;
 
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -72,21 +72,28 @@ class SenderTest {
   }
 
   @Test
-  void aNodeThatFreezesUnderLoadSoonGetsNoNewRequestsAndCostsTheOthersUnderThreeQuartersOfASecond() {
+  void
+      aNodeThatFreezesUnderLoadSoonGetsNoNewRequestsAndCostsTheOthersUnderThreeQuartersOfASecond() {
     serve(A, () -> results(PAID));
     serve(B, () -> results(PAID));
     Sender sender = sender(A, B);
     List<Duration> waits = new ArrayList<>();
-    loop.every(Duration.ofMillis(10), () -> {
-      long sentAt = clock.nanoTime();
-      sender.pay(List.of("receipt"), Duration.ofSeconds(5),
-          new Collector<>(1, () -> waits.add(Duration.ofNanos(clock.nanoTime() - sentAt))));
-    });
+    loop.every(
+        Duration.ofMillis(10),
+        () -> {
+          long sentAt = clock.nanoTime();
+          sender.pay(
+              List.of("receipt"),
+              Duration.ofSeconds(5),
+              new Collector<>(1, () -> waits.add(Duration.ofNanos(clock.nanoTime() - sentAt))));
+        });
     clock.runFor(Duration.ofMillis(35));
     gateways.remove(B);
     clock.runFor(Duration.ofSeconds(2));
-    assertThat(waits).allMatch(wait -> wait.toMillis() < 750)
-        .filteredOn(wait -> wait.toMillis() > 100).hasSizeBetween(1, 15);
+    assertThat(waits)
+        .allMatch(wait -> wait.toMillis() < 750)
+        .filteredOn(wait -> wait.toMillis() > 100)
+        .hasSizeBetween(1, 15);
   }
 
   @Test

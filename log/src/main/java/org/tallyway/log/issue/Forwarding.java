@@ -41,7 +41,15 @@ record Forwarding(Leaders leaders, int lane) implements Decisions {
         lane,
         DECIDE,
         request.toBytes(),
-        (reply, otherCopy) -> front.execute(() -> { List<DecisionResult> results = results(decisions, reply); done.accept(otherCopy ? results.stream().map(Setbacks::inDoubtUnlessFinal).toList() : results); }));
+        (reply, otherCopy) ->
+            front.execute(
+                () -> {
+                  List<DecisionResult> results = results(decisions, reply);
+                  done.accept(
+                      otherCopy
+                          ? results.stream().map(Setbacks::inDoubtUnlessFinal).toList()
+                          : results);
+                }));
   }
 
   private static List<DecisionResult> results(List<Decision> decisions, RpcResult reply) {

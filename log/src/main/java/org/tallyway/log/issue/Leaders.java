@@ -12,7 +12,6 @@ import org.tallyway.runtime.rpc.LeaderCalls;
 import org.tallyway.runtime.rpc.Rpc;
 import org.tallyway.runtime.rpc.RpcMethod;
 import org.tallyway.runtime.rpc.RpcRequest;
-import org.tallyway.runtime.rpc.RpcResult;
 
 /** Calls from any log node to the leader of any lane, which may be itself. Any thread may call. */
 public final class Leaders {

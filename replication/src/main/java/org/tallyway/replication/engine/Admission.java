@@ -79,10 +79,18 @@ final class Admission {
 
   /** Call it whenever the log or its commit index has changed. */
   void watchForJoin() {
-    Entry entry = log.outline().lastJoinOf(seat.name()).orElse(null);
-    if (entry != null && entry.payload() instanceof Payload.Join join) {
-      rule.seeJoin(
-          entry.index(), join.boot(), entry.index() <= log.commitIndex(), log.ballot().term());
+    log.outline()
+        .lastJoinOf(seat.name())
+        .ifPresent(entry -> see(entry, entry.index() <= log.commitIndex()));
+  }
+
+  /**
+   * A candidate that could win this node's vote may know that another copy of the node has run
+   * since. That copy may have confirmed commands that neither of them holds.
+   */
+  void watchForTwin(Message.AskVote ask) {
+    if (ask.last().reaches(log.last()) && mayVoteFor(ask)) {
+      ask.join().ifPresent(entry -> see(entry, false));
     }
   }
 
@@ -113,6 +121,12 @@ final class Admission {
         ? seat.name() + " waits for the newest log of its group."
         : "%s waits for a leader, or for a roll call that %s must answer. If those are lost for good, see `tallyway recover`."
             .formatted(seat.name(), String.join(", ", absent()));
+  }
+
+  private void see(Entry entry, boolean committed) {
+    if (entry.payload() instanceof Payload.Join join) {
+      rule.seeJoin(entry.index(), join.boot(), committed, log.ballot().term());
+    }
   }
 
   /** A blank node has nothing to vote with, so it waits for a leader however many have answered. */

@@ -19,6 +19,7 @@ import org.tallyway.replication.model.Progress;
 import org.tallyway.replication.wire.Links;
 import org.tallyway.replication.world.Seat;
 import org.tallyway.replication.world.World;
+import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.rpc.RpcMethod;
 import org.tallyway.runtime.rpc.RpcPeer;
 import org.tallyway.runtime.rpc.RpcResult;
@@ -167,6 +168,10 @@ public final class GroupAdmin {
   }
 
   private Progress step(Change change) {
+    if (seat.role() == Role.BOARD) {
+      return Progress.refused(
+          "The genesis fixes the board's voters. To move a node, give it a new address in the trust file.");
+    }
     Leadership leading = leadership.get();
     if (leading == null) {
       return Progress.waiting(seat.name() + " knows of no leader.");

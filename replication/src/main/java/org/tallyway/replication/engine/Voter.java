@@ -113,6 +113,9 @@ final class Voter {
     if (consensus == null) {
       return;
     }
+    if (message instanceof Message.AskVote ask) {
+      admission.watchForTwin(ask);
+    }
     if (allows(message)) {
       consensus.receive(from, message);
     } else if (message instanceof Message.AskVote ask && ask.term() <= admission.leastTerm()) {
@@ -146,6 +149,10 @@ final class Voter {
     } else {
       return;
     }
-    log.afterSync(() -> outbox.send(node, message));
+    Message.Election sent =
+        message instanceof Message.AskVote ask
+            ? ask.showing(log.outline().lastJoinOf(node))
+            : message;
+    log.afterSync(() -> outbox.send(node, sent));
   }
 }

@@ -1,5 +1,6 @@
 package org.tallyway.replication.log;
 
+import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
@@ -17,6 +18,10 @@ import org.tallyway.runtime.Halt;
  */
 public final class Outline {
   private final NavigableMap<Long, Entry> marks = new TreeMap<>();
+
+  /** Each node's last join before the base, which still tells an old copy that it is one. */
+  private final Map<String, Entry> forgottenJoins = new HashMap<>();
+
   private Anchor base;
   private Position last;
   private Members members;
@@ -75,7 +80,7 @@ public final class Outline {
         return Optional.of(mark);
       }
     }
-    return Optional.empty();
+    return Optional.ofNullable(forgottenJoins.get(node));
   }
 
   void append(Entry entry) {
@@ -100,6 +105,11 @@ public final class Outline {
   void forgetThrough(long index) {
     if (index > base.index()) {
       base = anchorAt(index);
+      for (Entry mark : marks.headMap(index, true).values()) {
+        if (mark.payload() instanceof Payload.Join join) {
+          forgottenJoins.put(join.node(), mark);
+        }
+      }
       marks.headMap(index, true).clear();
     }
   }

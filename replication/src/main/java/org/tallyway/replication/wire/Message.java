@@ -1,6 +1,7 @@
 package org.tallyway.replication.wire;
 
 import java.util.List;
+import java.util.Optional;
 import org.tallyway.replication.model.Anchor;
 import org.tallyway.replication.model.Entry;
 import org.tallyway.replication.model.Position;
@@ -55,8 +56,18 @@ public sealed interface Message {
   /**
    * @param trial a pre-vote, which changes nobody's term
    * @param sticky whether a node that still hears a leader should refuse
+   * @param join the newest entry in the candidate's log that admits a life of the node asked
    */
-  record AskVote(int term, Position last, boolean trial, boolean sticky) implements Election {}
+  record AskVote(int term, Position last, boolean trial, boolean sticky, Optional<Entry> join)
+      implements Election {
+    public AskVote(int term, Position last, boolean trial, boolean sticky) {
+      this(term, last, trial, sticky, Optional.empty());
+    }
+
+    public AskVote showing(Optional<Entry> lastJoin) {
+      return new AskVote(term, last, trial, sticky, lastJoin);
+    }
+  }
 
   record Vote(int term, boolean trial, boolean granted) implements Election {}
 

@@ -58,8 +58,15 @@ public final class MessageCodec {
               .bool(ack.whole());
       case Message.Reject(int term, long serial, long hint) ->
           out.choice(Kind.REJECT).i32(term).number(serial).i64(hint);
-      case Message.AskVote(int term, Position last, boolean trial, boolean sticky) ->
-          out.choice(Kind.ASK_VOTE).i32(term).put(last).bool(trial).bool(sticky);
+      case Message.AskVote ask -> {
+        out.choice(Kind.ASK_VOTE)
+            .i32(ask.term())
+            .put(ask.last())
+            .bool(ask.trial())
+            .bool(ask.sticky())
+            .bool(ask.join().isPresent());
+        ask.join().ifPresent(out::put);
+      }
       case Message.Vote(int term, boolean trial, boolean granted) ->
           out.choice(Kind.VOTE).i32(term).bool(trial).bool(granted);
       case Message.TakeOver(int term, Position last) ->
@@ -105,7 +112,9 @@ public final class MessageCodec {
       case ACK ->
           new Message.Ack(in.i32(), in.number(), in.number(), in.i64(), in.bool(), in.bool());
       case REJECT -> new Message.Reject(in.i32(), in.number(), in.i64());
-      case ASK_VOTE -> new Message.AskVote(in.i32(), Position.decode(in), in.bool(), in.bool());
+      case ASK_VOTE ->
+          new Message.AskVote(
+              in.i32(), Position.decode(in), in.bool(), in.bool(), in.optional(Entry::decode));
       case VOTE -> new Message.Vote(in.i32(), in.bool(), in.bool());
       case TAKE_OVER -> new Message.TakeOver(in.i32(), Position.decode(in));
       case ROLL_CALL -> new Message.RollCall(in.i64());

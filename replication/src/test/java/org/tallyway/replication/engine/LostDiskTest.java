@@ -8,6 +8,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tallyway.replication.GroupMarker;
 import org.tallyway.replication.Outcome;
 import org.tallyway.replication.machine.StateDirectories;
@@ -180,6 +182,29 @@ class LostDiskTest {
     assertThat(rig.clock.await(rig.submit(leader))).isEqualTo(new Outcome.Unknown<>());
     assertThat(first.replica.serving()).isFalse();
     rig.start(other);
+    rig.assertAllHoldEverything();
+  }
+
+  /** With many commands, the candidate's log no longer holds the entry that admitted the twin. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, MANY})
+  void aCopyThatGetsItsAddressBackCannotVoteAwayWhatItsTwinConfirmed(int commands) {
+    Rig rig = Rig.running(3, 15);
+    Life leader = rig.awaitLeader();
+    Life first = rig.life(rig.followers().getFirst());
+    String behind = rig.followers().getLast();
+    Life twin = rig.startOn(first.name, rig.backUp(first.name));
+    rig.await("the twin serves", twin.replica::serving);
+    rig.commit(commands);
+    rig.clock.runFor(Duration.ofSeconds(2));
+    rig.isolate(behind);
+    rig.commit(5);
+    rig.kill(leader.name);
+    twin.loop.crash();
+    rig.network.readdress(first.name, first.rpc);
+    rig.heal();
+    assertThat(rig.clock.runUntil(() -> !rig.leaders().isEmpty(), Duration.ofSeconds(5))).isFalse();
+    rig.start(leader.name);
     rig.assertAllHoldEverything();
   }
 

@@ -13,6 +13,7 @@ import org.tallyway.replication.model.Progress;
 import org.tallyway.replication.rig.Life;
 import org.tallyway.replication.rig.Rig;
 import org.tallyway.runtime.Loop;
+import org.tallyway.runtime.config.Role;
 
 class OperatorTest {
   @Test
@@ -31,6 +32,21 @@ class OperatorTest {
     rig.wipe("m1");
     List.of("m0", "m1", "m2").forEach(rig::start);
     rig.assertAllHoldEverything();
+  }
+
+  @Test
+  void noPartyCanChangeTheBoardsVoters() {
+    var rig = new Rig(Role.BOARD, 7, 1);
+    rig.listed.forEach(rig::start);
+    rig.awaitAllServing();
+    rig.listed.add("m0");
+    for (String via : List.of(rig.awaitLeader().name, rig.followers().getFirst())) {
+      assertThat(rig.repeat(via, (admin, done) -> admin.remove("n6", done)).stage())
+          .isEqualTo(Progress.Stage.REFUSED);
+      assertThat(rig.repeat(via, (admin, done) -> admin.add("m0", done)).stage())
+          .isEqualTo(Progress.Stage.REFUSED);
+    }
+    assertThat(rig.awaitLeader().replica.admin().members().all()).hasSize(7);
   }
 
   @Test

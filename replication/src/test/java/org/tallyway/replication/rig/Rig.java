@@ -51,11 +51,17 @@ public final class Rig {
 
   private final Map<Long, Long> applied = new HashMap<>();
   private final Path root = Worlds.memoryDirectory();
+  private final Role role;
   private long nextNumber;
   private int backups;
 
   /** Founds a group of nodes n0, n1 and so on, without starting them. */
   public Rig(int size, long seed) {
+    this(Role.LOG, size, seed);
+  }
+
+  public Rig(Role role, int size, long seed) {
+    this.role = role;
     random = new SplittableRandom(seed);
     network = new SimulatedNetwork(clock, random);
     for (int i = 0; i < size; i++) {
@@ -87,8 +93,8 @@ public final class Rig {
 
   /** Starts a process that takes over a node's address, leaving any other running. */
   public Life startOn(String name, Path directory) {
-    var seat = new Seat(name, Role.LOG, () -> List.copyOf(listed), directory);
-    return new Life(seat, clock.newLoop(), network.attach(name, Role.LOG), random, this::witness);
+    var seat = new Seat(name, role, () -> List.copyOf(listed), directory);
+    return new Life(seat, clock.newLoop(), network.attach(name, role), random, this::witness);
   }
 
   public void kill(String name) {

@@ -6,7 +6,6 @@ import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.tallyway.runtime.Loop;
 
@@ -30,7 +29,8 @@ public final class LeaderCalls implements AutoCloseable {
   @FunctionalInterface
   public interface Ending {
     /**
-     * @param otherCopy whether a copy of the call, besides any that was replied to, may have run or may yet run
+     * @param otherCopy whether a copy of the call, besides any that was replied to, may have run or
+     *     may yet run
      */
     void ended(RpcResult result, boolean otherCopy);
   }
@@ -48,9 +48,12 @@ public final class LeaderCalls implements AutoCloseable {
       this.method = method;
       this.body = body;
       this.done = done;
-      this.startedAt = startedAt; }
+      this.startedAt = startedAt;
+    }
 
- boolean inDoubt() { return mayHaveRun || !awaited.isEmpty(); }
+    boolean inDoubt() {
+      return mayHaveRun || !awaited.isEmpty();
+    }
   }
 
   private final Loop loop;
@@ -100,7 +103,7 @@ public final class LeaderCalls implements AutoCloseable {
   private void ended(Call call, int replica, RpcResult result) {
     call.awaited.clear(replica);
     boolean otherCopy = call.inDoubt();
- call.mayHaveRun |= !(result instanceof RpcResult.NotDone);
+    call.mayHaveRun |= !(result instanceof RpcResult.NotDone);
     if (result instanceof RpcResult.Reply(byte[] body) && body.length > 0) {
       leader = replica;
       if (calls.remove(call)) {
@@ -125,7 +128,9 @@ public final class LeaderCalls implements AutoCloseable {
     for (Call call : List.copyOf(calls)) {
       if (loop.nanoTime() - call.startedAt >= PATIENCE.toNanos()) {
         calls.remove(call);
-        call.done.ended(call.inDoubt() ? new RpcResult.Unknown(NO_LEADER) : new RpcResult.NotDone(NO_LEADER), call.inDoubt());
+        call.done.ended(
+            call.inDoubt() ? new RpcResult.Unknown(NO_LEADER) : new RpcResult.NotDone(NO_LEADER),
+            call.inDoubt());
       }
     }
     if (calls.stream().anyMatch(this::stuck)) {

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.http.HttpClient;
 import org.tallyway.runtime.http.HttpResult;
@@ -42,6 +43,11 @@ final class Server {
   private boolean watching;
   private boolean heard;
 
+  /**
+   * Set while probes cannot connect, when thousands of waiting retries should not each dial too.
+   */
+  private HttpResult.@Nullable NotSent unreachable;
+
   /** {@code probes} has connections of its own, so that a probe never waits behind requests. */
   Server(URI url, Loop loop, HttpClient requests, HttpClient probes, Duration probeTimeout) {
     this.url = url;
@@ -63,6 +69,11 @@ final class Server {
    * Sends a request, whose result is unknown at once if this node freezes and another can serve.
    */
   void send(Request request, BooleanSupplier canGoElsewhere, Consumer<HttpResult> done) {
+    HttpResult known = unreachable;
+    if (known != null) {
+      loop.execute(() -> done.accept(known));
+      return;
+    }
     var flight = new Flight(canGoElsewhere, done);
     flights.add(flight);
     watch();
@@ -110,6 +121,7 @@ final class Server {
   }
 
   private void probed(HttpResult health) {
+    unreachable = !heard && health instanceof HttpResult.NotSent refused ? refused : null;
     if (health instanceof HttpResult.Answered answered) {
       up = answered.response().status() == 200;
     } else if (!heard) {

@@ -97,6 +97,20 @@ class SenderTest {
   }
 
   @Test
+  void retriesDoNotDialANodeThatIsKnownToBeDownAndGoOnOnceItIsBack() {
+    gateways.put(A, _ -> Optional.of(new HttpResult.NotSent("refused")));
+    var collector = new Collector<PaymentResult>(1, () -> {});
+    sender(A).pay(List.of("receipt"), Duration.ofMinutes(1), collector);
+    clock.runFor(Duration.ofSeconds(1));
+    int dialled = http.posts().size();
+    clock.runFor(Duration.ofSeconds(8));
+    assertThat(http.posts()).hasSize(dialled);
+    serve(A, () -> results(PAID));
+    assertThat(clock.runUntil(collector.all()::isDone, Duration.ofMillis(400))).isTrue();
+    assertThat(collector.all().join()).containsExactly(new Outcome.Answered<>(PAID));
+  }
+
+  @Test
   void aSlowNodeThatIsAliveIsWaitedFor() {
     serve(A, () -> SILENCE);
     serve(B, () -> SILENCE);

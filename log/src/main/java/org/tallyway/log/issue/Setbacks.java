@@ -52,7 +52,7 @@ final class Setbacks {
 
   /** "Nothing was done" cannot be said while an earlier leader may have taken the decision. */
   static DecisionResult inDoubtUnlessFinal(DecisionResult result) {
-    return result instanceof DecisionResult.Retry ? leaderChanged(result.id()) : result;
+    return result instanceof DecisionResult.Retry retry ? leaderChanged(retry.id()) : result;
   }
 
   static DecisionResult keyMissing(String id) {

@@ -2,17 +2,25 @@
 
 import argparse
 import secrets
+import shutil
 import signal
 import sys
+import tempfile
 import threading
+from dataclasses import replace
 from pathlib import Path
 
 from promisecheck.deployment import REPOSITORY, Deployment
 from promisecheck.driver.ending import collect_ending
 from promisecheck.driver.load import Load
-from promisecheck.judge.report import report
+from promisecheck.faults.plans import ALL, plan_named
+from promisecheck.judge.report import publish
 from promisecheck.judge.verdict import judge
+from promisecheck.local import LocalRun
+from promisecheck.planting import BUGS
 from promisecheck.record import Record
+
+SIZES = ("replicas", "lanes", "shards")
 
 
 def _parser() -> argparse.ArgumentParser:
@@ -27,15 +35,64 @@ def _parser() -> argparse.ArgumentParser:
     record = argparse.ArgumentParser(add_help=False)
     record.add_argument("record", type=lambda path: Record(Path(path)), help="the record's directory")
 
+    here = argparse.ArgumentParser(add_help=False)
+    here.add_argument("--out", type=Path, help="where runs are kept (a new temporary directory)")
+    here.add_argument(
+        "--port", type=int, default=16000, help="the cluster uses 1,000 ports from here (16000)"
+    )
+
     parser = argparse.ArgumentParser(prog="promisecheck/run", description="See docs/promise-check.md.")
     commands = parser.add_subparsers(required=True)
+    local = commands.add_parser("local", parents=[load, here, timed], help="the whole check, on this machine")
+    local.add_argument("plans", nargs="*", default=ALL, help=f"short, or any of (all): {' '.join(ALL)}")
+    local.add_argument(
+        "--trials", type=int, default=1, help="times over that each plan's faults are done (1)"
+    )
+    for size in SIZES:
+        local.add_argument(f"--{size}", type=int, help="in place of the plan's own")
+    local.set_defaults(run=_local)
+    planted = commands.add_parser("planted", parents=[load, here], help="see each planted bug caught")
+    planted.add_argument("bugs", nargs="*", help=f"any of (all): {' '.join(bug.plan.name for bug in BUGS)}")
+    planted.set_defaults(run=_planted)
     drive = commands.add_parser("drive", parents=[record, cluster, load], help="load a running cluster")
     drive.add_argument("--seconds", type=float, default=60, help="how long; SIGTERM ends it sooner (60)")
     drive.set_defaults(run=_drive)
     collect = commands.add_parser("collect", parents=[record, cluster], help="fetch the histories afterwards")
+    collect.add_argument("--patience", type=float, default=180, help="seconds for a node to catch up (180)")
     collect.set_defaults(run=_collect)
     commands.add_parser("judge", parents=[record, timed], help="judge a record").set_defaults(run=_judge)
     return parser
+
+
+def _out(args: argparse.Namespace) -> Path:
+    return Path(args.out or tempfile.mkdtemp(prefix="promisecheck-")).resolve()
+
+
+def _local(args: argparse.Namespace) -> bool:
+    sizes, out = {size: getattr(args, size) for size in SIZES if getattr(args, size)}, _out(args)
+    failed = []
+    for plan in [plan_named(name, args.seed, args.trials) for name in args.plans]:
+        shaped, directory = (
+            replace(plan, shape=replace(plan.shape, **sizes)),
+            out / f"{plan.name}-{args.seed}",
+        )
+        if not LocalRun(shaped, args.launcher, directory, args.port, args.rate, args.seed, args.timed).run():
+            failed.append(plan.name)
+    print(f"Failed, with seed {args.seed}: {', '.join(failed)}" if failed else "Every plan passed.")
+    return not failed
+
+
+def _planted(args: argparse.Namespace) -> bool:
+    caught, out = {}, _out(args)
+    for bug in (bug for bug in BUGS if bug.plan.name in args.bugs or not args.bugs):
+        source, directory = out / f"{bug.plan.name}-source", out / f"{bug.plan.name}-{args.seed}"
+        run = LocalRun(bug.plan, bug.build(source), directory, args.port, args.rate, args.seed, timed=False)
+        run.run()
+        shutil.rmtree(source)
+        caught[bug.plan.name] = bug.is_caught_in(Record(directory).report)
+    for name, was_caught in caught.items():
+        print(f"{name}: {'caught' if was_caught else 'MISSED'}")
+    return bool(caught) and all(caught.values())
 
 
 def _drive(args: argparse.Namespace) -> bool:
@@ -48,13 +105,13 @@ def _drive(args: argparse.Namespace) -> bool:
 
 
 def _collect(args: argparse.Namespace) -> bool:
-    collect_ending(Deployment(args.dir), args.record)
+    collect_ending(Deployment(args.dir), args.record, args.patience)
     return True
 
 
 def _judge(args: argparse.Namespace) -> bool:
     verdict = judge(args.record, args.timed)
-    print(report(verdict))
+    publish(verdict, args.record)
     return verdict.passed
 
 

@@ -78,6 +78,14 @@ class Record:
         """What the injector saw go wrong, such as a node that exited unasked."""
         return self.directory / "incidents.txt"
 
+    @property
+    def report(self) -> Path:
+        return self.directory / "report.txt"
+
+    @property
+    def waits(self) -> Path:
+        return self.directory / "waits.txt"
+
     def client(self, number: int) -> Path:
         return self.directory / f"client-{number}.jsonl.gz"
 

@@ -15,11 +15,10 @@ from promisecheck.formats.merkle import WindowProof
 from promisecheck.formats.receipt import Body, Leaf, Passbook
 from promisecheck.record import Exchange, Json, Record, Run, Tape
 
-PATIENCE_S = 180
-
 
 class Ending:
-    def __init__(self, deployment: Deployment, record: Record) -> None:
+    def __init__(self, deployment: Deployment, record: Record, patience_s: float) -> None:
+        self._patience_s = patience_s
         self._deployment, self._record, self._run = deployment, record, Run.load(record)
         self._http, self._tape = Http(deployment), Tape(record.ending)
         self._boards = deployment.role("board")
@@ -36,16 +35,18 @@ class Ending:
             self._tape.close()
 
     async def _get(self, purpose: str, nodes: list[Node], path: str, sent: Json | None = None) -> Exchange:
-        exchange = await self._http.insist(purpose, nodes, path, PATIENCE_S, sent and sent["body"])
+        exchange = await self._http.insist(purpose, nodes, path, self._patience_s, sent and sent["body"])
         exchange.sent = [sent] if sent else []
         self._tape.write(exchange)
         return exchange
 
     async def _wait_for_seals(self) -> None:
         """Waits until every window that can hold a receipt is sealed."""
-        deadline, reserved = time.monotonic() + PATIENCE_S, list[int]()
+        deadline, reserved = time.monotonic() + self._patience_s, list[int]()
         while time.monotonic() < deadline:
-            lanes = (await self._http.insist("", self._boards, "/v1/status", PATIENCE_S)).got.get("lanes", [])
+            lanes = (await self._http.insist("", self._boards, "/v1/status", self._patience_s)).got.get(
+                "lanes", []
+            )
             reserved = reserved or [lane["reserved_windows"] for lane in lanes]
             if all(lane["sealed_windows"] >= needed for lane, needed in zip(lanes, reserved, strict=False)):
                 return
@@ -70,7 +71,7 @@ class Ending:
                     windows.append((window["first_slot"], window["used"]))
                 nodes = self._deployment.group("log", lane) + self._deployment.role("watch")
                 for node in nodes:
-                    job = (self._deployment, self._record, node, lane, windows, node == nodes[0])
+                    job = (self._deployment, self._record, node, lane, windows, self._patience_s)
                     copies.append(loop.run_in_executor(pool, _copy_lane, *job))
             for copy in await asyncio.gather(*copies):
                 self._tape.write(copy)
@@ -78,9 +79,9 @@ class Ending:
         await self._collect_statements()
 
     async def _wait_for_vouches(self, watch: Node, status: Json) -> None:
-        deadline = time.monotonic() + PATIENCE_S
+        deadline = time.monotonic() + self._patience_s
         while True:
-            audit = await self._http.insist("final_audit", [watch], "/v1/audit", PATIENCE_S)
+            audit = await self._http.insist("final_audit", [watch], "/v1/audit", self._patience_s)
             lanes = zip(audit.got.get("lanes", []), status["lanes"], strict=False)
             if (
                 all(a["audited_windows"] >= b["sealed_windows"] for a, b in lanes)
@@ -101,7 +102,9 @@ class Ending:
         tapes = [Tape(self._record.transfers(client)) for client in range(self._run.clients)]
         start, banks = self._run.first_transfer, self._deployment.role("bank")
         while True:
-            page = await self._http.insist("transfers", banks, f"/v1/transfers?from={start}", PATIENCE_S)
+            page = await self._http.insist(
+                "transfers", banks, f"/v1/transfers?from={start}", self._patience_s
+            )
             if not page.got.get("transfers"):
                 break
             shares: list[list[Json]] = [[] for _ in tapes]
@@ -116,11 +119,17 @@ class Ending:
 
 
 def _copy_lane(
-    deployment: Deployment, record: Record, node: Node, lane: int, windows: list[tuple[int, int]], keep: bool
+    deployment: Deployment,
+    record: Record,
+    node: Node,
+    lane: int,
+    windows: list[tuple[int, int]],
+    patience_s: float,
 ) -> Exchange:
     """Reads every entry that one node holds, which also makes it meet any damage. Gives their digest."""
     http, digest = Http(deployment), hashlib.sha256()
     copy = Exchange("copy", node.name, time.time(), got={"lane": lane})
+    keep = node == deployment.role("watch")[-1]
     with ExitStack() as stack:
         runner = stack.enter_context(asyncio.Runner())
         kept = stack.enter_context(record.leaves(lane).open("wb")) if keep else None
@@ -129,7 +138,7 @@ def _copy_lane(
                 slot = first_slot
                 while slot < first_slot + used:
                     page = runner.run(
-                        _fetch_page(http, node, f"/v1/entries?lane={lane}&slot={slot}&limit=4096")
+                        _fetch_page(http, node, patience_s, f"/v1/entries?lane={lane}&slot={slot}&limit=4096")
                     )
                     leaves = parse(page, _read_entry_page)
                     slot += len(leaves)
@@ -143,15 +152,15 @@ def _copy_lane(
     return copy
 
 
-async def _fetch_page(http: Http, node: Node, path: str) -> bytes:
-    deadline = time.monotonic() + PATIENCE_S
+async def _fetch_page(http: Http, node: Node, patience_s: float, path: str) -> bytes:
+    deadline = time.monotonic() + patience_s
     while time.monotonic() < deadline:
         with suppress(NoAnswerError):
             code, page = await http.fetch(node, path)
             if code == 200:
                 return page
         await asyncio.sleep(RETRY_PAUSE_S)
-    raise InvalidError(f"no entries were served for {PATIENCE_S} s")
+    raise InvalidError(f"no entries were served for {patience_s} s")
 
 
 def _read_entry_page(reader: Reader) -> list[bytes]:
@@ -163,5 +172,5 @@ def _read_entry_page(reader: Reader) -> list[bytes]:
     return leaves
 
 
-def collect_ending(deployment: Deployment, record: Record) -> None:
-    asyncio.run(Ending(deployment, record).collect())
+def collect_ending(deployment: Deployment, record: Record, patience_s: float) -> None:
+    asyncio.run(Ending(deployment, record, patience_s).collect())

@@ -7,7 +7,17 @@ from typing import Any, NamedTuple
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
-from promisecheck.formats.codec import InvalidError, Reader, domain, from_url64, parse, require, sha256
+from promisecheck.formats.board import Genesis
+from promisecheck.formats.codec import (
+    InvalidError,
+    Reader,
+    check_signature,
+    domain,
+    from_url64,
+    parse,
+    require,
+    sha256,
+)
 from promisecheck.formats.merkle import leaf_hash, root_from_path
 
 LEAF_BYTES = 81
@@ -79,6 +89,10 @@ class BatchHeader(NamedTuple):
     root: bytes
     fields: bytes
     signature: bytes
+
+    def check_signature(self, genesis: Genesis, key: bytes) -> None:
+        signed = domain("batch") + genesis.log_id(self.lane) + self.fields
+        check_signature(key, self.signature, signed, "a batch")
 
 
 @dataclass(frozen=True)

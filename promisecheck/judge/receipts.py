@@ -3,7 +3,7 @@
 import sys
 from collections import Counter, defaultdict
 
-from promisecheck.formats.codec import check_signature, domain, require
+from promisecheck.formats.codec import require
 from promisecheck.formats.merkle import WINDOW_SLOTS
 from promisecheck.formats.receipt import BatchHeader, Decision, Leaf, Passbook, PublicPart, open_receipt
 from promisecheck.judge.findings import Findings, Promise
@@ -81,8 +81,7 @@ class Receipts:
             self.sampled[header.lane, leaf.tag][leaf.slot] = decision
         reserved = self._history.window_of(header.lane, part.slot).reserved
         if header != self._last_header:
-            signed = domain("batch") + self._history.genesis.log_id(header.lane) + header.fields
-            check_signature(reserved.key, header.signature, signed, "its batch")
+            header.check_signature(self._history.genesis, reserved.key)
             self._last_header = header
         in_order = when >= self._timeline.reserved[header.lane].not_before(header.window)
         problem = "the receipt of %s came before its window was confirmed"

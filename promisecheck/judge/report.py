@@ -7,15 +7,30 @@ from datetime import UTC, datetime
 from promisecheck.judge.findings import Promise
 from promisecheck.judge.verdict import Verdict
 from promisecheck.judge.waits import AFTERMATH_S, BUCKETS_A_SECOND, Trial, goal_s
+from promisecheck.record import Record
 
 MEMORY_PERIODS = 6
 MIB = 1 << 20
 
 
-def report(verdict: Verdict) -> str:
+def _report(verdict: Verdict) -> str:
     sections = [_totals(verdict), _promises(verdict), _waits(verdict), _memory(verdict), _violations(verdict)]
     ending = "PASSED" if verdict.passed else f"FAILED: {verdict.findings.violations.total():,} violations"
     return "\n\n".join([*("\n".join(lines) for lines in sections if lines), ending])
+
+
+def _waits_by_second(verdict: Verdict) -> str:
+    """For each Unix second, the longest wait of a payment that was due in it."""
+    worst: dict[int, float] = defaultdict(float)
+    for bucket, wait in sorted(verdict.experience.worst_wait.items()):
+        worst[bucket // BUCKETS_A_SECOND] = max(wait, worst[bucket // BUCKETS_A_SECOND])
+    return "".join(f"{second} {wait:.3f}\n" for second, wait in worst.items())
+
+
+def publish(verdict: Verdict, record: Record) -> None:
+    record.waits.write_text(_waits_by_second(verdict))
+    record.report.write_text(text := _report(verdict))
+    print(text, end="\n\n", flush=True)
 
 
 def _totals(verdict: Verdict) -> list[str]:

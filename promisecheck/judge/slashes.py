@@ -18,12 +18,11 @@ def _lacks_quorum(group: list[Node], faults: list[Fault], when: float) -> bool:
     return 2 * sum(any(fault.hits(node) for fault in active) for node in group) > len(group)
 
 
-def long_outages(trust: Trust, faults: list[Fault], lane: int) -> list[tuple[float, float]]:
+def long_outages(log: list[Node], board: list[Node], faults: list[Fault]) -> list[tuple[float, float]]:
     """The spans in which the lane was without its quorum for over 10 s while the board had its own.
 
     A group that has lost its quorum to restarts needs every node back, so a span ends only then.
     """
-    log, board = trust.group("log", lane), trust.role("board")
     spans, began, counted = [], None, 0.0
     moments = sorted({moment for fault in faults for moment in (fault.start, fault.end)})
     for start, end in pairwise([*moments, float("inf")]):
@@ -47,7 +46,10 @@ def judge_slashes(
     first_conviction: int,
     findings: Findings,
 ) -> None:
-    outages = [long_outages(trust, faults, lane) for lane in range(trust.genesis.lanes)]
+    outages = [
+        long_outages(trust.group("log", lane), trust.role("board"), faults)
+        for lane in range(trust.genesis.lanes)
+    ]
     began_ms = timeline.board_times[0][0]
 
     def excused(window: WindowRecord) -> bool:
@@ -69,7 +71,7 @@ def judge_slashes(
         if findings.check(Promise.NO_FALSE_SLASH, excused(window), when, problem, place, took):
             late.add(place)
     convictions = history.convictions[first_conviction:]
-    cheats = sum(fault.kind == CHEAT for fault in faults)
+    cheats = len({fault.label for fault in faults if fault.kind.startswith(CHEAT)})
     caught = sum(conviction.offence == "double_receipt" for conviction in convictions)
     findings.check(Promise.DEMANDS, caught >= cheats, 0, "%d double receipts, %d convictions", cheats, caught)
     findings.check(

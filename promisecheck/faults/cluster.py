@@ -1,0 +1,163 @@
+"""A cluster whose nodes are this process's children, so that it can do anything to them."""
+
+import http.client
+import json
+import os
+import signal
+import subprocess
+import threading
+import time
+from collections import Counter
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass
+from functools import partial
+from pathlib import Path
+
+from promisecheck.deployment import Deployment, Node
+from promisecheck.record import Json, Record
+
+RECOVERY_PATIENCE_S = 120
+POLL_S = 0.2
+MOST_RESTARTS = 3
+HALT_EXIT_CODE = 70
+
+
+class StuckError(Exception):
+    """The cluster did not do in time what it must do by itself."""
+
+
+@dataclass(frozen=True)
+class Shape:
+    replicas: int = 3
+    lanes: int = 1
+    shards: int = 1
+    crooked: bool = False
+
+
+def wait_until(what: str, holds: Callable[[], object], patience_s: float = RECOVERY_PATIENCE_S) -> None:
+    deadline = time.monotonic() + patience_s
+    while not holds():
+        if time.monotonic() > deadline:
+            raise StuckError(f"waited {patience_s} s in vain until {what}")
+        time.sleep(POLL_S)
+
+
+class Cluster:
+    def __init__(self, launcher: Path, directory: Path, port: int, shape: Shape, record: Record) -> None:
+        self._launcher, self._shape, self._record = launcher, shape, record
+        sizes = [f"--{name}={getattr(shape, name)}" for name in ("replicas", "lanes", "shards")]
+        init = [str(launcher), "init", "sandbox", "--hosts=127.0.0.1", f"--port={port}", f"--dir={directory}"]
+        subprocess.run([*init, *sizes], check=True, stdout=subprocess.DEVNULL)
+        self.deployment = Deployment(directory)
+        self.environments: dict[Node, dict[str, str]] = {}
+        self.group_ids: dict[Node, int] = {}
+        self.may_halt: set[Node] = set()
+        self._running: dict[Node, subprocess.Popen[bytes]] = {}
+        self._lock, self._closed = threading.RLock(), threading.Event()
+        (record.directory / "logs").mkdir(parents=True)
+
+    def open(self) -> None:
+        threading.Thread(target=self._supervise, daemon=True).start()
+        self.start(self.deployment.nodes)
+        self.wait_until_whole()
+
+    def close(self) -> None:
+        self._closed.set()
+        self.stop(self.deployment.nodes, signal.SIGKILL)
+
+    def spawn(self, node: Node, party_dir: Path, log_name: str) -> subprocess.Popen[bytes]:
+        verb = "crooked-log" if self._shape.crooked and node.role == "log" else "node"
+        with (self._record.directory / "logs" / f"{log_name}.log").open("ab") as log:
+            return subprocess.Popen(
+                [str(self._launcher), verb, node.name, "--dir", str(party_dir)],
+                stdin=subprocess.DEVNULL,
+                stdout=log,
+                stderr=log,
+                env=os.environ | self.environments.get(node, {}),
+                group=self.group_ids.get(node),
+            )
+
+    def start(self, nodes: Iterable[Node]) -> None:
+        with self._lock:
+            for node in nodes:
+                if node not in self._running and not self._closed.is_set():
+                    self._running[node] = self.spawn(node, self.deployment.party_dir(node), node.name)
+
+    def stop(self, nodes: Iterable[Node], how: signal.Signals) -> None:
+        with self._lock:
+            processes = [self._running.pop(node) for node in nodes if node in self._running]
+        for process in processes:
+            process.send_signal(how)
+        try:
+            wait_until("a node stopped", lambda: all(process.poll() is not None for process in processes))
+        finally:
+            for process in processes:
+                process.kill()
+
+    def send(self, nodes: Iterable[Node], which: signal.Signals) -> None:
+        with self._lock:
+            for node in self._running.keys() & set(nodes):
+                self._running[node].send_signal(which)
+
+    def ask(self, node: Node, path: str, body: object = None) -> Json:
+        """The node's JSON answer, whatever its status code, or nothing if it gives none."""
+        connection = http.client.HTTPConnection(node.host, node.ports[0], timeout=5)
+        token = self.deployment.tokens.get(node.role)
+        headers = {"Authorization": f"Bearer {token}"} if token else {}
+        try:
+            method, content = ("GET", None) if body is None else ("POST", json.dumps(body))
+            connection.request(method, path, content, headers)
+            answer: Json = json.loads(connection.getresponse().read())
+        except (OSError, http.client.HTTPException):
+            return {}
+        finally:
+            connection.close()
+        return answer
+
+    def leader(self, group: list[Node]) -> Node:
+        found: list[Node] = []
+
+        def look() -> list[Node]:
+            found.extend(node for node in group if self.ask(node, "/health").get("leader"))
+            return found
+
+        wait_until(f"the group of {group[0].name} had a leader", look)
+        return found[0]
+
+    def wait_until_ready(self, nodes: Iterable[Node]) -> None:
+        for node in nodes:
+            wait_until(f"{node.name} was ready", partial(self._is_ready, node))
+
+    def wait_until_whole(self) -> None:
+        self.wait_until_ready(self.deployment.nodes)
+        wait_until("the log issued receipts", self._is_issuing)
+
+    def note_incident(self, what: str) -> None:
+        with self._record.incidents.open("a") as incidents:
+            print(f"{time.time():.3f} {what}", file=incidents)
+
+    def _is_ready(self, node: Node) -> bool:
+        return bool(self.ask(node, "/health").get("ready"))
+
+    def _is_issuing(self) -> bool:
+        """Posts a new bond after a slash, as the operator would. The judge decides if the slash was right."""
+        if self.ask(self.deployment.role("board")[0], "/v1/status").get("standing") == "suspended":
+            post = [str(self._launcher), "bond", "post", "--dir", str(self.deployment.directory)]
+            subprocess.run(post, check=False, capture_output=True)
+        return bool(self.ask(self.deployment.role("log")[0], "/v1/lanes").get("issuing"))
+
+    def _supervise(self) -> None:
+        """Restarts a node that exits unasked, as a service manager would, and notes that it did."""
+        restarts: Counter[Node] = Counter()
+        while not self._closed.wait(POLL_S):
+            with self._lock:
+                for node, process in list(self._running.items()):
+                    if process.poll() is None:
+                        continue
+                    del self._running[node]
+                    if node in self.may_halt and process.returncode == HALT_EXIT_CODE:
+                        continue
+                    self.note_incident(f"{node.name} exited unasked, with code {process.returncode}")
+                    restarts[node] += 1
+                    if restarts[node] <= MOST_RESTARTS:
+                        self.start([node])

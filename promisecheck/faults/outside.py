@@ -1,0 +1,87 @@
+"""Faults from outside the cluster: wall clocks, banks, and an operator who cheats."""
+
+import secrets
+from collections.abc import Callable
+from pathlib import Path
+
+from promisecheck.deployment import Deployment, Node
+from promisecheck.faults.cluster import wait_until
+from promisecheck.faults.trial import Trial
+from promisecheck.record import Json
+
+BOARD_LEAVES_S = 3
+
+
+def _clock_file(deployment: Deployment, node: Node) -> Path:
+    return deployment.directory / f"{node.name}.clock"
+
+
+def movable_clock(deployment: Deployment, node: Node) -> dict[str, str]:
+    """The environment under which a node's wall clock, and no other, follows a file."""
+    library = next(Path("/usr/lib").glob("**/faketime/libfaketime.so.1"), None)
+    if not library:
+        raise SystemExit("Moving clocks needs libfaketime: install Debian's faketime.")
+    _clock_file(deployment, node).write_text("+0\n")
+    return {
+        "LD_PRELOAD": str(library),
+        "FAKETIME_TIMESTAMP_FILE": str(_clock_file(deployment, node)),
+        "FAKETIME_CACHE_DURATION": "1",
+        "FAKETIME_DONT_FAKE_MONOTONIC": "1",
+        "FAKETIME_FORCE_MONOTONIC_FIX": "0",
+    }
+
+
+def clock(trial: Trial) -> None:
+    """Hours one way, then hours the other, each victim by its own amount. The clocks stay wrong."""
+    victims = trial.victims()
+    for sign in trial.rng.sample("+-", 2):
+        for node in victims:
+            file = _clock_file(trial.cluster.deployment, node)
+            file.with_suffix(".new").write_text(f"{sign}{trial.rng.randint(2, 12)}h\n")
+            file.with_suffix(".new").replace(file)
+        with trial.logged([], f"clocks moved {sign}: {','.join(node.name for node in victims)}"):
+            trial.hold(4, 5)
+
+
+def bank_mode(mode: str) -> Callable[[Trial], None]:
+    def fault(trial: Trial) -> None:
+        name, [bank] = trial.rng.choice(trial.cluster.deployment.banks), trial.group
+
+        def set_mode(mode: str) -> None:
+            order = {"bank": name, "mode": mode}
+            wait_until(
+                f"{name} was {mode}", lambda: trial.cluster.ask(bank, "/v1/faults", order).get("mode") == mode
+            )
+
+        with trial.logged([name], mode):
+            set_mode(mode)
+            trial.hold(4, 7)
+            set_mode("up")
+
+    return fault
+
+
+def double_receipt(trial: Trial) -> None:
+    """Two receipts for one slot convict, and the conviction outlives three board nodes."""
+    cluster, board = trial.cluster, trial.cluster.deployment.role("board")
+    decision = {"id": f"cheat-{secrets.token_hex(4)}", "worker": "w", "kind": "pay", "amount_minor": 1}
+    decision |= {"currency": "EUR", "bank": cluster.deployment.banks[0], "account": "CHEATED"}
+
+    def result(node: Node, path: str, body: Json, status: str) -> Json:
+        found: Json = {}
+
+        def ask() -> bool:
+            found.update(cluster.ask(node, path, body).get("results", [{}])[0])
+            return found.get("status") == status
+
+        wait_until(f"{path} answered {status}", ask)
+        return found
+
+    with trial.logged([], "two receipts for one slot"):
+        cluster.ask(trial.group[0], "/v1/faults", {"cheat": "double_receipt", "id": decision["id"]})
+        issued = result(trial.group[0], "/v1/decisions", {"decisions": [decision]}, "issued")
+        receipts = [issued[name].rpartition(".")[0] for name in ("receipt", "second_receipt")]
+        evidence = {"evidence": [{"offence": "double_receipt", "receipts": receipts}]}
+        result(board[0], "/v1/evidence", evidence, "convicted")
+        with trial.stopped(trial.leader_first(board)[:3]):
+            trial.hold(BOARD_LEAVES_S, BOARD_LEAVES_S)

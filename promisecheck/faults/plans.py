@@ -1,0 +1,126 @@
+"""The faults by name, and the plans that the check runs. A step's faults overlap."""
+
+import random
+from collections.abc import Callable
+from dataclasses import dataclass, field
+
+from promisecheck.faults import disks, outside, partitions, processes
+from promisecheck.faults.cluster import Shape
+from promisecheck.faults.trial import Trial
+
+NEED_NETWORK: dict[str, Callable[[Trial], None]] = {
+    "cut": partitions.cut,
+    "split": partitions.split,
+    "deaf": partitions.deaf,
+    "mute": partitions.mute,
+    "unreachable": partitions.unreachable,
+    "no-board": partitions.no_board,
+    "empty-behind": disks.empty_behind,
+    "restore-behind": disks.restore_behind,
+}
+NEED_DISKS: dict[str, Callable[[Trial], None]] = {"full": disks.full, "low": disks.low}
+ACTIONS: dict[str, Callable[[Trial], None]] = {
+    "kill": processes.kill,
+    "outage": processes.outage,
+    "pause": processes.pause,
+    "long-pause": processes.long_pause,
+    "restart": processes.restart,
+    "twin": processes.twin,
+    "empty": disks.empty,
+    "restore": disks.restore,
+    "flip": disks.flip,
+    "flip-each": disks.flip_each,
+    "flip-live": disks.flip_live,
+    "clock": outside.clock,
+    "down": outside.bank_mode("down"),
+    "slow": outside.bank_mode("slow"),
+    "lose-replies": outside.bank_mode("lose_replies"),
+    "double-receipt": outside.double_receipt,
+    **NEED_NETWORK,
+    **NEED_DISKS,
+}
+
+LEADERS = "log-leader ledger-leader board-leader"
+ONE_NODE = f"{LEADERS} log ledger board gateway watch"
+STATEFUL = "log ledger board watch"
+MIX_STEPS = 8
+MOST_AT_ONCE = 3
+
+
+def each(actions: str, targets: str) -> list[str]:
+    return [f"{action}:{target}" for action in actions.split() for target in targets.split()]
+
+
+def action_of(fault: str) -> str:
+    return fault.partition(":")[0]
+
+
+@dataclass(frozen=True)
+class Plan:
+    name: str
+    steps: list[str]
+    """Each is one fault, or several joined by `+`."""
+    shape: Shape = field(default_factory=Shape)
+
+    @property
+    def actions(self) -> set[str]:
+        return {action_of(fault) for step in self.steps for fault in step.split("+")}
+
+
+WIDE, FIVE = Shape(lanes=2, shards=2), Shape(replicas=5)
+BANK_FAULTS = each("down slow lose-replies", "bank")
+ALONE = [
+    Plan("kills", each("kill", f"{ONE_NODE} bank board-three log-all ledger-all board-all all")),
+    Plan("pauses", each("pause", f"{ONE_NODE} bank board-three log-all board-all"), WIDE),
+    Plan("long-pauses", ["+".join(each("long-pause", t)) for t in (LEADERS, "gateway watch", "board-all")]),
+    Plan("restarts", each("restart", "log ledger board gateway watch")),
+    Plan("cuts", each("cut", f"{LEADERS} log gateway watch") + each("split", "log ledger board all"), FIVE),
+    Plan(
+        "one-way",
+        each("deaf mute unreachable", LEADERS)
+        + each("mute", "gateway")
+        + each("no-board", "log-all log-leader"),
+    ),
+    Plan("lost-disks", each("empty restore", STATEFUL) + each("twin", "log-leader log")),
+    Plan("lost-disks-behind", each("empty-behind restore-behind", "log ledger board"), FIVE),
+    Plan("damage", ["+".join(each(action, STATEFUL)) for action in ("flip-each", "flip-live")]),
+    Plan("full-disks", each("full", f"{LEADERS} watch") + each("low", "log-leader log-all")),
+    Plan("outside", each("clock", f"{LEADERS} all") + BANK_FAULTS + ["lose-replies:bank+kill:gateway"], WIDE),
+    Plan("slashes", ["outage:log-all", "double-receipt:log", "kill:board-all"], Shape(crooked=True)),
+]
+SHORT = Plan(
+    "short", ["kill:log-leader", "kill:ledger-leader+lose-replies:bank", "empty:ledger+pause:gateway"]
+)
+MIXABLE = (
+    each("kill pause cut", ONE_NODE)
+    + each("kill pause", "board-three bank")
+    + each("kill", "log-all ledger-all board-all")
+    + each("deaf mute unreachable clock full", LEADERS)
+    + each("split empty-behind restore-behind", "log ledger board")
+    + each("empty restore flip", STATEFUL)
+    + each("restart", "log ledger gateway")
+    + ["twin:log-leader", "no-board:log-all", *BANK_FAULTS]
+)
+MIX_SHAPES = {"mix": Shape(), "mix-five": FIVE, "mix-wide": WIDE}
+
+
+def mix(name: str, seed: int, steps: int) -> Plan:
+    """Up to three faults at a time, each on another role."""
+    rng, drawn = random.Random(f"{seed}/{name}"), []
+    for _ in range(steps):
+        by_role = {f.partition(":")[2].partition("-")[0]: f for f in rng.sample(MIXABLE, MOST_AT_ONCE)}
+        drawn.append("+".join(by_role.values()))
+    return Plan(name, drawn, MIX_SHAPES[name])
+
+
+ALL = [*(plan.name for plan in ALONE), *MIX_SHAPES]
+
+
+def plan_named(name: str, seed: int, trials: int) -> Plan:
+    """A listed plan, or steps written out and joined by commas."""
+    if name in MIX_SHAPES:
+        return mix(name, seed, MIX_STEPS * trials)
+    plan = next((plan for plan in (*ALONE, SHORT) if plan.name == name), Plan("custom", name.split(",")))
+    if not plan.actions <= ACTIONS.keys():
+        raise SystemExit(f"{name} is no plan ({', '.join(ALL)}, short) and no list of ACTION:TARGET.")
+    return Plan(plan.name, plan.steps * trials, plan.shape)

@@ -1,0 +1,71 @@
+"""Faults of processes: kills, pauses, planned restarts and a second copy."""
+
+import dataclasses
+import json
+import shutil
+import signal
+
+from promisecheck.deployment import Node
+from promisecheck.faults.cluster import wait_until
+from promisecheck.faults.disks import snapshot
+from promisecheck.faults.trial import Trial
+
+TWIN_HOST = "127.0.0.2"
+LONGEST_PAUSE_S = 40
+
+
+def kill(trial: Trial) -> None:
+    with trial.stopped(trial.victims()):
+        trial.hold(0.5, 4)
+
+
+def outage(trial: Trial) -> None:
+    """Long enough to miss a seal."""
+    with trial.stopped(trial.victims()):
+        trial.hold(33, 35)
+
+
+def pause(trial: Trial) -> None:
+    with trial.frozen(trial.victims()):
+        trial.hold(1, 7)
+
+
+def long_pause(trial: Trial) -> None:
+    with trial.frozen(trial.victims()):
+        trial.hold(LONGEST_PAUSE_S, LONGEST_PAUSE_S)
+
+
+def restart(trial: Trial) -> None:
+    """A planned restart of each node of the group in turn."""
+    for node in trial.leader_first()[::-1]:
+        with trial.stopped([node], "asked to stop", signal.SIGTERM):
+            pass
+        with trial.logged([], "starting"):
+            trial.cluster.wait_until_ready([node])
+
+
+def twin_of(node: Node) -> Node:
+    return dataclasses.replace(node, name=f"{node.name}-twin", url=node.url.replace(node.host, TWIN_HOST))
+
+
+def twin(trial: Trial) -> None:
+    """A second copy of a log node: on the same disk, then on a copy of it, where it gets clients too."""
+    [node], cluster = trial.victims(), trial.cluster
+    party, copy = cluster.deployment.party_dir(node), trial.scratch / "party"
+    shutil.copytree(party, copy, ignore=shutil.ignore_patterns("data", "run"))
+    snapshot(trial, node, copy / "data" / node.name)
+    settings = copy / "nodes" / node.name / "node.json"
+    settings.write_text(json.dumps(json.loads(settings.read_text()) | {"listen": TWIN_HOST}))
+    twins = [cluster.spawn(node, directory, f"{node.name}-twin") for directory in (party, copy)]
+    try:
+        with trial.logged([], f"second copy of {node.name}"):
+            wait_until("a second copy on the same disk gave up", lambda: twins[0].poll() is not None)
+            wait_until("the second copy ran", lambda: cluster.ask(twin_of(node), "/health"))
+            trial.hold(3, 5)
+            with trial.stopped(trial.leader_first()[:1]):
+                trial.hold(3, 5)
+            cluster.wait_until_ready(trial.group)
+    finally:
+        for process in twins:
+            process.kill()
+            process.wait()

@@ -1,0 +1,112 @@
+"""The whole check on this machine: a fresh cluster, load, a plan of faults, and the verdict."""
+
+import multiprocessing
+import random
+import shutil
+import signal
+import sys
+import time
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from itertools import count
+from pathlib import Path
+
+from promisecheck.driver.ending import collect_ending
+from promisecheck.driver.load import Load
+from promisecheck.faults.cluster import Cluster, StuckError
+from promisecheck.faults.isolation import Isolation
+from promisecheck.faults.outside import movable_clock
+from promisecheck.faults.plans import ACTIONS, NEED_DISKS, NEED_NETWORK, Plan, action_of
+from promisecheck.faults.processes import twin_of
+from promisecheck.faults.trial import Trial
+from promisecheck.judge.report import publish
+from promisecheck.judge.verdict import judge
+from promisecheck.record import Record
+
+WARM_UP_S = 12
+CALM_S = 3
+MOST_STAGGER_S = 2
+ENDING_PATIENCE_S = 60
+
+
+@dataclass(frozen=True)
+class LocalRun:
+    plan: Plan
+    launcher: Path
+    directory: Path
+    port: int
+    rate: int
+    seed: int
+    timed: bool
+
+    def run(self) -> bool:
+        """Keeps the report, the fault log and the nodes' logs; and the whole record if the check fails."""
+        print(f"== {self.plan.name}: seed {self.seed}, {self.plan.shape}, in {self.directory}", flush=True)
+        # A process of its own, because namespaces cannot be left.
+        process = multiprocessing.get_context("spawn").Process(target=self._run_and_exit)
+        process.start()
+        process.join()
+        return process.exitcode == 0
+
+    def _run_and_exit(self) -> None:
+        signal.signal(signal.SIGTERM, signal.default_int_handler)
+        record = Record(self.directory)
+        self.directory.mkdir(parents=True)
+        self._record(record)
+        verdict = judge(record, self.timed)
+        publish(verdict, record)
+        if verdict.passed:
+            for bulky in (*self.directory.glob("*.gz"), *self.directory.glob("*.bin")):
+                bulky.unlink()
+        sys.exit(not verdict.passed)
+
+    def _record(self, record: Record) -> None:
+        actions, home = self.plan.actions, self.directory / "cluster"
+        isolation = Isolation() if actions & (NEED_NETWORK.keys() | NEED_DISKS.keys()) else None
+        cluster = Cluster(self.launcher, home, self.port, self.plan.shape, record)
+        deployment = cluster.deployment
+        if isolation:
+            cluster.group_ids = isolation.label(deployment.nodes)
+            if actions & NEED_DISKS.keys():
+                isolation.give_disks(
+                    map(deployment.data_dir, deployment.role("board", "log", "ledger", "watch"))
+                )
+        if "clock" in actions:
+            cluster.environments = {node: movable_clock(deployment, node) for node in deployment.nodes}
+        twins = [twin_of(node) for node in deployment.role("log") if "twin" in actions]
+        try:
+            cluster.open()
+            with Load(deployment, self.launcher, record, self.rate, self.seed).running(twins):
+                self._inject(cluster, isolation, record)
+            collect_ending(deployment, record, ENDING_PATIENCE_S)
+        finally:
+            cluster.close()
+            if isolation:
+                isolation.take_disks()
+            shutil.rmtree(home)
+
+    def _inject(self, cluster: Cluster, isolation: Isolation | None, record: Record) -> None:
+        numbers = count(1)
+
+        def trial_of(fault: str) -> Trial:
+            label = f"{fault}#{next(numbers)}"
+            rng, scratch = random.Random(f"{self.seed}/{label}"), cluster.deployment.directory / label
+            return Trial(label, cluster, isolation, rng, record.faults, scratch)
+
+        time.sleep(WARM_UP_S)
+        try:
+            for step in self.plan.steps:
+                print(f"{time.strftime('%X')} {step}", flush=True)
+                with ThreadPoolExecutor() as pool:
+                    list(pool.map(_carry_out, [trial_of(fault) for fault in step.split("+")]))
+                cluster.wait_until_whole()
+                time.sleep(CALM_S)
+        except StuckError as error:
+            cluster.note_incident(f"after {step}: {error}")
+
+
+def _carry_out(trial: Trial) -> None:
+    trial.hold(0, MOST_STAGGER_S)
+    trial.scratch.mkdir()
+    ACTIONS[action_of(trial.label)](trial)
+    shutil.rmtree(trial.scratch)

@@ -1,0 +1,57 @@
+"""Each way in which a gateway and a bank can disagree is a violation, and no honest story is one."""
+
+import unittest
+
+from promisecheck.formats.board import Genesis
+from promisecheck.judge.findings import Findings, Promise
+from promisecheck.judge.observations import Timeline
+from promisecheck.judge.payments import Payments
+from promisecheck.judge.story import Story, transfer_digest
+from promisecheck.record import Exchange, Json
+
+GENESIS = Genesis(bytes(32), [], 1, 30_000, 600_000)
+TRANSFER = {"id": "a", "kind": "pay", "amount_minor": 5, "currency": "EUR", "bank": "b", "account": "X"}
+TRANSFER |= {"reference": GENESIS.reference(0, 7)}
+EXECUTED, SPENT, RETRY, DOUBT = ({"status": s} for s in ("executed", "already_spent", "retry", "in_doubt"))
+UNSPENDABLE = {"status": "cancelled"}
+ANSWERED_AT = 10.0
+
+
+def broken(answers: list[Json], transfers: list[Json], unvouched_at: float | None = None) -> set[Promise]:
+    story = Story(1.0, transfer_digest(TRANSFER), "b", unvouched_at is None, closed=False, lane=0, slot=7)
+    findings, timeline = Findings(), Timeline(1, ["watch"])
+    timeline.vouched[0]["watch"].saw(0, unvouched_at or 0.0)
+    payments = Payments(GENESIS, timeline, {"a": story}, findings)
+    for answer in answers:
+        payments.on_spend(Exchange("pay", "gateway", 1.0, ANSWERED_AT), {"id": "a"}, answer)
+    payments.finish(transfers)
+    return set(findings.violations)
+
+
+class PaymentsTest(unittest.TestCase):
+    def test_honest_stories_pass(self) -> None:
+        self.assertEqual(set(), broken([RETRY, EXECUTED, SPENT], [TRANSFER]))
+        self.assertEqual(set(), broken([DOUBT, SPENT], [TRANSFER]))
+        self.assertEqual(set(), broken([DOUBT, UNSPENDABLE], []))
+        self.assertEqual(set(), broken([EXECUTED], [TRANSFER], unvouched_at=ANSWERED_AT - 1))
+
+    def test_a_second_transfer_is_caught(self) -> None:
+        self.assertEqual({Promise.AT_MOST_ONCE}, broken([EXECUTED], [TRANSFER, TRANSFER]))
+
+    def test_a_transfer_that_no_request_can_have_caused_is_caught(self) -> None:
+        self.assertEqual({Promise.AT_MOST_ONCE}, broken([], [TRANSFER]))
+        self.assertEqual({Promise.AT_MOST_ONCE}, broken([RETRY, SPENT], [TRANSFER]))
+
+    def test_an_altered_transfer_is_caught(self) -> None:
+        self.assertEqual({Promise.AS_LOGGED}, broken([EXECUTED], [TRANSFER | {"amount_minor": 6}]))
+
+    def test_a_false_answer_is_caught(self) -> None:
+        self.assertEqual({Promise.TRUE_ANSWERS}, broken([EXECUTED], []))
+        self.assertEqual({Promise.TRUE_ANSWERS}, broken([EXECUTED, EXECUTED], [TRANSFER]))
+        self.assertEqual({Promise.TRUE_ANSWERS}, broken([DOUBT, UNSPENDABLE], [TRANSFER]))
+
+    def test_a_hold_before_its_vouch_is_caught(self) -> None:
+        self.assertEqual({Promise.HOLDS_WAIT}, broken([EXECUTED], [TRANSFER], unvouched_at=ANSWERED_AT + 1))
+
+    def test_a_payment_that_never_ends_is_caught(self) -> None:
+        self.assertEqual({Promise.PROGRESS}, broken([DOUBT], []))

@@ -70,7 +70,7 @@ public final class Outages {
     List<Host> working = workingSet();
     boolean whole =
         replicas.stream()
-            .filter(host -> host.awake() && hasRejoined(host))
+            .filter(host -> host.able() && hasRejoined(host))
             .allMatch(working::contains);
     for (Host host : replicas) {
       if (!hasRejoined(host)) {
@@ -115,7 +115,7 @@ public final class Outages {
   private boolean inTouch(List<Host> hosts) {
     return hosts.stream()
         .allMatch(
-            host -> host.awake() && hosts.stream().allMatch(other -> links.linked(host, other)));
+            host -> host.able() && hosts.stream().allMatch(other -> links.linked(host, other)));
   }
 
   private boolean reachesBoard(Host host) {

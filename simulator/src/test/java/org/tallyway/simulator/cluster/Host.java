@@ -22,6 +22,7 @@ public final class Host {
   private final Path backup;
   private Path dataDir;
   private @Nullable Life life;
+  private @Nullable Life stalled;
   private boolean diskLow;
   private Duration syncTime = USUAL_SYNC;
   private int pauses;
@@ -53,6 +54,11 @@ public final class Host {
 
   public boolean awake() {
     return life != null && pauses == 0;
+  }
+
+  /** Whether it is awake, and no fault holds up a repair, during which it is part of no quorum. */
+  public boolean able() {
+    return awake() && !(Objects.equals(stalled, life) && lacksState());
   }
 
   /** How often it has had to rejoin its group. */
@@ -116,6 +122,17 @@ public final class Host {
   public Runnable slowDisk(Duration time) {
     syncTime = time;
     return () -> syncTime = USUAL_SYNC;
+  }
+
+  /** Keeps this process from finishing a copy of a peer's files, until the result is run. */
+  public Runnable stallCopies() {
+    SimulatedLoop mover = Objects.requireNonNull(life).mover;
+    stalled = life;
+    mover.pause();
+    return () -> {
+      stalled = null;
+      mover.resume();
+    };
   }
 
   /** Has the disk look nearly full, until the result is run. */

@@ -53,6 +53,9 @@ final class Life {
   final Metrics metrics = new Metrics();
   final Loop loop;
 
+  /** The thread that copies the replicated state between peers. */
+  final SimulatedLoop mover;
+
   private final List<SimulatedLoop> loops = new ArrayList<>();
   private final long originNanos;
   private @Nullable Replica<?> replica;
@@ -67,6 +70,7 @@ final class Life {
     originNanos = random.nextLong() >> 8;
     rpc = cluster.network.attach(host.name(), host.node().role());
     loop = newLoop();
+    mover = newLoop();
   }
 
   void start() {
@@ -101,7 +105,7 @@ final class Life {
     loop.execute(() -> replica().ifPresent(action));
   }
 
-  Loop newLoop() {
+  SimulatedLoop newLoop() {
     SimulatedLoop made = cluster.clock.newLoop();
     made.setOrigin(originNanos);
     loops.add(made);
@@ -143,7 +147,7 @@ final class Life {
                 newLoop(),
                 newWriter(),
                 newWorker(),
-                newWorker(),
+                Worlds.worker(mover, () -> random.nextLong(QUICK_NANOS)),
                 rpc,
                 new Worlds.NoSync(),
                 random,

@@ -24,6 +24,7 @@ import org.tallyway.simulator.cluster.Host;
 public final class Nemesis {
   private static final String HOST = "nemesis";
   private static final Duration CALM_DELAY = Duration.ofNanos(100_000);
+  private static final Duration UNTIL_STOPPED = Duration.ofHours(1);
   private static final Duration BANK_PATIENCE = Duration.ofSeconds(1);
 
   /** The longest outage of a lane that the promises forgive, less the time that a restart takes. */
@@ -44,6 +45,7 @@ public final class Nemesis {
   private final Role target;
 
   private final boolean siege;
+  private final boolean longRepair;
   private boolean stopped;
 
   /**
@@ -59,6 +61,7 @@ public final class Nemesis {
     loop = cluster.newLoop();
     http = cluster.http(HOST, loop);
     siege = longOutages && dice.oneIn(2);
+    longRepair = longOutages && !siege && dice.oneIn(3);
     kinds.add(dice.oneOf(List.of(Fault.values())));
     kinds.addAll(dice.someOf(List.of(Fault.values())));
     longestGapMillis =
@@ -72,6 +75,8 @@ public final class Nemesis {
     strikeNowAndThen();
     if (siege) {
       besiege();
+    } else if (longRepair) {
+      loop.schedule(dice.millis(2000, 3000), this::loseOneDuringRepair);
     }
   }
 
@@ -116,6 +121,21 @@ public final class Nemesis {
             loop.schedule(time, this::besiege);
           }
         });
+  }
+
+  /** Copying a long history takes hours, in which another replica of the lane may fail. */
+  private void loseOneDuringRepair() {
+    List<Host> lane = cluster.group(Role.LOG, 0);
+    Host repaired = dice.oneOf(lane);
+    Host lost = dice.oneOf(lane.stream().filter(host -> !host.equals(repaired)).toList());
+    if (repaired.awake() && mayLoseState(repaired)) {
+      journal.note("fault LONG_REPAIR", repaired);
+      undoAfter(UNTIL_STOPPED, "LONG_REPAIR", repaired.stallCopies());
+      repaired.damage();
+      loop.schedule(
+          dice.millis(2500, 3000),
+          () -> undoAfter(UNTIL_STOPPED, "CRASH " + lost, crash(List.of(lost), dice.oneIn(2))));
+    }
   }
 
   private Runnable takeOutLane() {

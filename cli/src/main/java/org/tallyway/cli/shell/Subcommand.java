@@ -70,6 +70,11 @@ public abstract class Subcommand implements Callable<Integer> {
     }
   }
 
+  /** Prints a record as JSON: on one line under {@code --json}, and otherwise a field a line. */
+  protected final void printFields(Object value) throws JsonProcessingException {
+    report(value, Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(value));
+  }
+
   /** Loaded only by a command that prints JSON. */
   private static final class Json {
     static final ObjectMapper MAPPER =

@@ -12,19 +12,19 @@ import org.tallyway.runtime.json.Json;
 import org.tallyway.runtime.json.JsonValue;
 
 /** Reads what a sandbox bank has executed. Its methods block, and throw a {@link Problem}. */
-record BankRecords(HttpClient http, URI url, String token) {
+public record BankRecords(HttpClient http, URI url, String token) {
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
 
   /** Past the end of any bank's list, and still exact in every JSON parser. */
   private static final long PAST_THE_END = (1L << 53) - 1;
 
   /** The number that the next transfer will get. */
-  long end() {
+  public long end() {
     return page(PAST_THE_END, _ -> {});
   }
 
   /** Visits the transfers numbered from {@code from} up to but not {@code to}. */
-  void read(long from, long to, Consumer<JsonValue> visitor) {
+  public void read(long from, long to, Consumer<JsonValue> visitor) {
     for (long next = from; next < to; ) {
       long[] number = {next};
       long after =

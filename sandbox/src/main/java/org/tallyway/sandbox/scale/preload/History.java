@@ -4,6 +4,7 @@ import static org.tallyway.protocol.wire.InvalidException.require;
 
 import java.nio.file.Path;
 import java.util.SplittableRandom;
+import java.util.stream.LongStream;
 import org.tallyway.protocol.receipt.BatchHeader;
 import org.tallyway.protocol.window.Windows;
 import org.tallyway.runtime.config.JsonFiles;
@@ -87,6 +88,17 @@ public record History(long leaves, long windows, int subjects, int sample, long 
     return Windows.firstSlot(window(nth / sampledPerWindow()))
         + (long) (nth % sampledPerWindow()) * stretch
         + new SplittableRandom(nth).nextInt(stretch);
+  }
+
+  /**
+   * Kept entries' slots, evenly spread. Seeds that differ by less than their spacing share none.
+   */
+  public long[] spreadSlots(int count, long seed) {
+    require(count <= sampled(), "the log has only " + sampled() + " kept entries");
+    int offset = Math.floorMod(seed, sampled() / count);
+    return LongStream.range(0, count)
+        .map(i -> sampledSlot((int) (i * sampled() / count) + offset))
+        .toArray();
   }
 
   /** An account that has all its entries kept, and a great many of them. */

@@ -1,0 +1,135 @@
+package org.tallyway.sandbox.scale;
+
+import java.net.URI;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import org.tallyway.client.archive.HttpArchive;
+import org.tallyway.client.board.BoardApi;
+import org.tallyway.client.board.BoardClient;
+import org.tallyway.client.board.Certified;
+import org.tallyway.protocol.archive.LeavesRequest;
+import org.tallyway.protocol.board.Status;
+import org.tallyway.protocol.merkle.Proven;
+import org.tallyway.protocol.window.WindowRecord;
+import org.tallyway.sandbox.scale.preload.History;
+
+/** Follows the board and the archives from the side, while a scenario loads them. */
+final class BoardMonitor {
+  private static final Duration POLL = Duration.ofMillis(100);
+
+  /**
+   * What was seen.
+   *
+   * @param slowestSealMs board time from a reservation to its seal, which includes the time before
+   *     the window closed
+   * @param longestSealGapMs real time with no new seal
+   * @param slowestProofMs of proofs of old entries, asked of every node in turn
+   */
+  record Seen(
+      double writesPerS,
+      long seals,
+      long slowestSealMs,
+      long longestSealGapMs,
+      long proofs,
+      long slowestProofMs,
+      long mostOpenDemands) {}
+
+  private final Site site;
+  private final Counts faults;
+  private final BoardApi board;
+  private final Status first;
+  private final Stopwatch clock = new Stopwatch();
+  private final Crew crew = new Crew();
+  private volatile Status latest;
+  private volatile boolean stopped;
+  private long longestSealGapMs;
+  private long mostOpenDemands;
+  private long proofs;
+  private long slowestProofMs;
+
+  BoardMonitor(Site site, Counts faults) {
+    this.site = site;
+    this.faults = faults;
+    board = BoardClient.overHttp(site.trust(), site.aside(), site.asideHttp());
+    first = board.status(0, false).join().status();
+    latest = first;
+    crew.start(1, _ -> followStatus()).start(1, _ -> askForProofs());
+  }
+
+  Status latest() {
+    return latest;
+  }
+
+  /** How many demands have been filed since the start. Each answered one has two notices. */
+  long filed() {
+    Status now = latest;
+    return (now.notices().size() - first.notices().size() + now.openDemands() - first.openDemands())
+        / 2;
+  }
+
+  Seen stop() {
+    stopped = true;
+    crew.finish();
+    double writesPerS =
+        Math.rint(1e4 * (double) (latest.height() - first.height()) / (double) clock.millis()) / 10;
+    faults.add(
+        "the operator was convicted", latest.convictions().size() - first.convictions().size());
+    long from = first.lane(0).sealedWindows();
+    long slowestSealMs = 0;
+    while (from < latest.lane(0).sealedWindows()) {
+      for (Proven<WindowRecord> each : board.windows(0, from, BoardApi.MAX_ITEMS).join().value()) {
+        WindowRecord sealed = each.item();
+        long reservedAtMs = sealed.reserved().deadlineMs() - site.genesis().timing().sealMs();
+        slowestSealMs = Math.max(slowestSealMs, sealed.sealedAtMs() - reservedAtMs);
+        from++;
+      }
+    }
+    long seals = from - first.lane(0).sealedWindows();
+    return new Seen(
+        writesPerS,
+        seals,
+        slowestSealMs,
+        longestSealGapMs,
+        proofs,
+        slowestProofMs,
+        mostOpenDemands);
+  }
+
+  private void followStatus() throws InterruptedException {
+    var sinceSeal = new Stopwatch();
+    while (!stopped) {
+      Thread.sleep(POLL);
+      Status now =
+          board.status(0, false).thenApply(Certified::status).exceptionally(_ -> latest).join();
+      longestSealGapMs = Math.max(longestSealGapMs, sinceSeal.millis());
+      if (now.lane(0).sealedWindows() > latest.lane(0).sealedWindows()) {
+        sinceSeal = new Stopwatch();
+      }
+      mostOpenDemands = Math.max(mostOpenDemands, now.openDemands());
+      latest = now;
+    }
+  }
+
+  private void askForProofs() throws InterruptedException {
+    History history = site.history();
+    List<URI> servers = new ArrayList<>(site.archives());
+    while (!stopped) {
+      Thread.sleep(POLL);
+      Collections.rotate(servers, 1);
+      List<URI> inTurn = List.copyOf(servers);
+      long slot = history.sampledSlot(ThreadLocalRandom.current().nextInt(history.sampled()));
+      var wait = new Stopwatch();
+      faults.unless(
+          new HttpArchive(site.asideHttp(), site.genesis(), _ -> inTurn)
+              .leaves(LeavesRequest.of(0, slot))
+              .join()
+              .isPresent(),
+          "no node proved a sealed entry");
+      slowestProofMs = Math.max(slowestProofMs, wait.millis());
+      proofs++;
+    }
+  }
+}

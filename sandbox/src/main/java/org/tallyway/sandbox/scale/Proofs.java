@@ -1,0 +1,206 @@
+package org.tallyway.sandbox.scale;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Properties;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
+import org.tallyway.client.archive.HttpArchive;
+import org.tallyway.client.statement.HistorySource;
+import org.tallyway.client.statement.StatementFetcher;
+import org.tallyway.protocol.archive.ArchivePaths;
+import org.tallyway.protocol.board.Checkpoint;
+import org.tallyway.protocol.crypto.Hash;
+import org.tallyway.protocol.decision.Passbook;
+import org.tallyway.protocol.merkle.Merkle;
+import org.tallyway.protocol.merkle.TreeHead;
+import org.tallyway.protocol.receipt.Leaf;
+import org.tallyway.protocol.wire.Bytes;
+import org.tallyway.protocol.wire.InvalidException;
+import org.tallyway.runtime.http.HttpResult;
+import org.tallyway.runtime.http.Request;
+import org.tallyway.runtime.http.Response;
+import org.tallyway.runtime.http.Results;
+import org.tallyway.runtime.json.Json;
+import org.tallyway.runtime.json.JsonException;
+import org.tallyway.runtime.json.JsonValue;
+import org.tallyway.sandbox.cluster.ClusterException;
+import org.tallyway.sandbox.cluster.LocalNode;
+import org.tallyway.sandbox.scale.preload.Accounts;
+import org.tallyway.sandbox.scale.preload.History;
+
+/** Asks one node for proofs from all over a preloaded tree, and for two statements. */
+public final class Proofs {
+  private static final Duration PATIENCE = Duration.ofSeconds(60);
+  private static final int REQUESTS_AT_ONCE = 32;
+  private static final int SLOTS_PER_REQUEST = 100;
+
+  /** A first pass warms the page cache, and a second the compiler. */
+  private static final int WARM_PASSES = 2;
+
+  /**
+   * One pass over the slots.
+   *
+   * @param readsPerProof the node's read calls, its sockets' and its other work's included
+   * @param diskBytesPerProof what those reads fetched from the disk
+   */
+  public record Pass(
+      long proofsPerS, double readsPerProof, long diskBytesPerProof, long slowestRequestMs) {}
+
+  /** One account's history, fetched and verified. */
+  public record Statement(long entries, long ms) {}
+
+  /** What was measured. */
+  public record Report(
+      int proofs,
+      Pass cold,
+      Pass warm,
+      Statement ordinary,
+      Statement busy,
+      @Override Map<String, Long> faults)
+      implements Findings {}
+
+  private record Io(long reads, long diskBytes) {}
+
+  private final Site site;
+  private final LocalNode server;
+  private final Counts faults = new Counts();
+  private final Map<String, TreeHead> checkpoints = new ConcurrentHashMap<>();
+
+  public Proofs(Site site, String node) {
+    this.site = site;
+    server = site.node(node);
+  }
+
+  public Report run(int proofs) throws IOException, InterruptedException {
+    History history = site.history();
+    List<Long> slots =
+        Arrays.stream(history.spreadSlots(proofs, 0))
+            .boxed()
+            .collect(Collectors.toCollection(ArrayList::new));
+    Collections.shuffle(slots);
+    List<List<Long>> requests =
+        slots.stream().gather(Gatherers.windowFixed(SLOTS_PER_REQUEST)).toList();
+    site.evictArchives();
+    Pass cold = pass(requests, proofs);
+    Pass warm = cold;
+    for (int i = 0; i < WARM_PASSES; i++) {
+      warm = pass(requests, proofs);
+    }
+    site.evictArchives();
+    Statement ordinary = statement(history.ordinaryAccount());
+    return new Report(
+        proofs, cold, warm, ordinary, statement(history.busyAccount()), faults.byName());
+  }
+
+  private Pass pass(List<List<Long>> requests, int proofs) throws IOException {
+    var waiting = new ConcurrentLinkedQueue<>(requests);
+    var slowestMs = new AtomicLong();
+    Io before = io();
+    var clock = new Stopwatch();
+    new Crew()
+        .start(
+            REQUESTS_AT_ONCE,
+            _ -> {
+              for (List<Long> slots = waiting.poll(); slots != null; slots = waiting.poll()) {
+                var wait = new Stopwatch();
+                HttpResult result = site.http().send(request(slots)).join();
+                slowestMs.accumulateAndGet(wait.millis(), Math::max);
+                check(slots, result);
+              }
+            })
+        .finish();
+    long rate = clock.perSecond(proofs);
+    Io after = io();
+    return new Pass(
+        rate,
+        Math.rint(10.0 * (double) (after.reads() - before.reads()) / proofs) / 10,
+        (after.diskBytes() - before.diskBytes()) / proofs,
+        slowestMs.get());
+  }
+
+  private Request request(List<Long> slots) {
+    byte[] body =
+        Json.list(
+            "slots",
+            slots,
+            (out, slot) -> {
+              out.writeStartObject();
+              out.writeNumberField("lane", 0);
+              out.writeNumberField("slot", slot);
+              out.writeEndObject();
+            });
+    return Request.post(server.node().url(), ArchivePaths.PROOFS, body, PATIENCE);
+  }
+
+  private void check(List<Long> slots, HttpResult result) {
+    if (!(result instanceof HttpResult.Answered(Response response)) || response.status() != 200) {
+      faults.add("a request for proofs failed");
+      return;
+    }
+    List<JsonValue> proofs = Results.read(response.body(), slots.size(), proof -> proof);
+    for (int i = 0; i < slots.size(); i++) {
+      try {
+        faults.unless(
+            proves(proofs.get(i), slots.get(i)), "a proof does not lead to its checkpoint");
+      } catch (InvalidException | JsonException unsound) {
+        faults.add("a proof is missing or malformed: " + unsound.getMessage());
+      }
+    }
+  }
+
+  private boolean proves(JsonValue proof, long slot) {
+    TreeHead log =
+        checkpoints.computeIfAbsent(
+            proof.text("checkpoint"), note -> Checkpoint.verify(note, 0, site.genesis()).log());
+    Hash leaf = Leaf.at(Bytes.wrap(proof.bytes("leaf")), slot).hash();
+    List<Hash> path = proof.list("path", hash -> Hash.of(hash.bytes()));
+    return Merkle.rootFromPath(leaf, slot, log.size(), path).equals(log.root());
+  }
+
+  private Statement statement(int account) throws IOException {
+    Passbook passbook = Accounts.of(site.operator()).passbook(account);
+    var clock = new Stopwatch();
+    var archive = new HttpArchive(site.http(), site.genesis(), _ -> List.of(server.node().url()));
+    var sources =
+        new StatementFetcher.Sources(
+            List.of(), List.of(HistorySource.of(archive, passbook, 0)), Optional.empty());
+    var verdict =
+        new StatementFetcher(site.genesis(), passbook, List.of(sources), PATIENCE)
+            .fetch(site.board().status(0, false).join().certificate(), _ -> {});
+    faults.unless(
+        verdict.complete() && verdict.entries() == site.history().entriesOf(account),
+        "a statement is not whole");
+    return new Statement(verdict.entries(), clock.millis());
+  }
+
+  /** Linux counts each process's reads. */
+  private Io io() throws IOException {
+    long pid =
+        server
+            .process()
+            .orElseThrow(
+                () ->
+                    new ClusterException(
+                        server.node().name() + " is not running", "Run `tallyway up`."))
+            .pid();
+    var counters = new Properties();
+    try (var text = Files.newBufferedReader(Path.of("/proc", Long.toString(pid), "io"))) {
+      counters.load(text);
+    }
+    return new Io(
+        Long.parseLong(counters.getProperty("syscr")),
+        Long.parseLong(counters.getProperty("read_bytes")));
+  }
+}

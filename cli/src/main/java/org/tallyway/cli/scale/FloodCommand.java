@@ -1,23 +1,23 @@
 package org.tallyway.cli.scale;
 
-import picocli.CommandLine.Command;
-import java.time.Duration;
-import org.tallyway.runtime.store.FileTrees;
-import java.nio.file.Files;
-import org.tallyway.sandbox.scale.Findings;
-import org.tallyway.sandbox.scale.Flood;
-import java.io.IOException;
-import org.tallyway.cli.shell.Installation;
 import com.fasterxml.jackson.annotation.JsonRawValue;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import picocli.CommandLine.Option;
 import java.util.Optional;
-import java.nio.file.Path;
-import org.tallyway.sandbox.cluster.Shell;
-import org.tallyway.sandbox.scale.Site;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.tallyway.cli.shell.Installation;
+import org.tallyway.runtime.store.FileTrees;
+import org.tallyway.sandbox.cluster.Shell;
+import org.tallyway.sandbox.scale.Findings;
+import org.tallyway.sandbox.scale.Flood;
+import org.tallyway.sandbox.scale.Site;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 
 @Command(
     name = "flood",
@@ -33,26 +33,41 @@ final class FloodCommand extends ScenarioCommand {
   @Option(names = "--demands", paramLabel = "N", description = "Default: 200000")
   private int demands = 200_000;
 
-  @Option(names = "--over", paramLabel = "SECONDS", description = "Spread them over this time. Default: all together")
+  @Option(
+      names = "--over",
+      paramLabel = "SECONDS",
+      description = "Spread them over this time. Default: all together")
   private int overSeconds;
 
-  @Option(names = "--give-up", paramLabel = "SECONDS", description = "Stop asking after this long, and count that as no fault.")
+  @Option(
+      names = "--give-up",
+      paramLabel = "SECONDS",
+      description = "Stop asking after this long, and count that as no fault.")
   private @Nullable Integer giveUpSeconds;
 
   @Option(names = "--cold", description = "Drop the archives from the page cache first.")
   private boolean cold;
 
-  @Option(names = "--kill", description = "Halfway, kill three board nodes and a log replica, leaders first.")
+  @Option(
+      names = "--kill",
+      description = "Halfway, kill three board nodes and a log replica, leaders first.")
   private boolean kill;
 
-  @Option(names = "--pay", paramLabel = "RATE", description = "With --over: run `bench` at this rate meanwhile.")
+  @Option(
+      names = "--pay",
+      paramLabel = "RATE",
+      description = "With --over: run `bench` at this rate meanwhile.")
   private int rate;
 
-  @Option(names = "--seed", paramLabel = "N", description = "Picks the entries. Give a new one for each flood. Default: 0")
+  @Option(
+      names = "--seed",
+      paramLabel = "N",
+      description = "Picks the entries. Give a new one for each flood. Default: 0")
   private long seed;
 
   /** A flood, and the payments made during it. */
-  record Both(Flood.Report flood, @JsonRawValue String payments, @Override Map<String, Long> faults) implements Findings {}
+  record Both(Flood.Report flood, @JsonRawValue String payments, Map<String, Long> faults)
+      implements Findings {}
 
   @Override
   Findings runOn(Site site) throws IOException, InterruptedException {
@@ -61,7 +76,10 @@ final class FloodCommand extends ScenarioCommand {
       requirePositive("--over", overSeconds);
     }
     Optional<Duration> giveUp = Optional.ofNullable(giveUpSeconds).map(Duration::ofSeconds);
-    var flood = new Flood(site, new Flood.Plan(demands, Duration.ofSeconds(overSeconds), giveUp, seed, cold, kill));
+    var flood =
+        new Flood(
+            site,
+            new Flood.Plan(demands, Duration.ofSeconds(overSeconds), giveUp, seed, cold, kill));
     return rate == 0 ? flood.run() : whilePaying(flood);
   }
 
@@ -70,7 +88,14 @@ final class FloodCommand extends ScenarioCommand {
     Path scratch = Files.createTempDirectory("tallyway-");
     try (var shell = new Shell(Installation.launcher(), scratch)) {
       Shell.Running bench =
-          shell.start(List.of("bench", "--json", "--dir=" + dir(), "--rate=" + rate, "--seconds=" + overSeconds, "--warmup=" + WARM_UP.toSeconds()));
+          shell.start(
+              List.of(
+                  "bench",
+                  "--json",
+                  "--dir=" + dir(),
+                  "--rate=" + rate,
+                  "--seconds=" + overSeconds,
+                  "--warmup=" + WARM_UP.toSeconds()));
       Thread.sleep(WARM_UP);
       Flood.Report report = flood.run();
       Shell.Output paid = bench.await();

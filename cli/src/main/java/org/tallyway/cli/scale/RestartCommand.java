@@ -1,23 +1,26 @@
 package org.tallyway.cli.scale;
 
-import picocli.CommandLine.Command;
+import java.io.IOException;
 import java.time.Duration;
 import org.tallyway.sandbox.scale.Findings;
-import java.io.IOException;
-import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
 import org.tallyway.sandbox.scale.Restart;
 import org.tallyway.sandbox.scale.Site;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
 
 @Command(
     name = "restart",
-    description = "Kill a log replica or a watch, start it, and time it until it proves the newest seal.",
+    description =
+        "Kill a log replica or a watch, start it, and time it until it proves the newest seal.",
     footer = "  tallyway scale restart log-0-1")
 final class RestartCommand extends ScenarioCommand {
   @Parameters(paramLabel = "NAME", description = "The node.")
   private String node = "";
 
-  @Option(names = "--empty", description = "Delete its data first. A watch then needs every entry to be kept.")
+  @Option(
+      names = "--empty",
+      description = "Delete its data first. A watch then needs every entry to be kept.")
   private boolean empty;
 
   @Option(names = "--timeout", paramLabel = "SECONDS", description = "Default: 1800")

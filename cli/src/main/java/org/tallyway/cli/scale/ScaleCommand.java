@@ -6,7 +6,13 @@ import picocli.CommandLine.Command;
 @Command(
     name = "scale",
     description = "Try a local cluster at full size: a long history, a flood of demands, races.",
-    subcommands = {PreloadCommand.class, FloodCommand.class, ProofsCommand.class, RaceCommand.class, RestartCommand.class},
+    subcommands = {
+      PreloadCommand.class,
+      FloodCommand.class,
+      ProofsCommand.class,
+      RaceCommand.class,
+      RestartCommand.class
+    },
     footer = {
       "  tallyway scale preload --leaves 10000000",
       "  tallyway up",

@@ -1,15 +1,15 @@
 package org.tallyway.cli.scale;
 
+import java.io.IOException;
+import java.nio.file.Path;
 import org.tallyway.cli.local.ClusterOptions;
 import org.tallyway.cli.shell.Exit;
 import org.tallyway.cli.shell.Failure;
-import org.tallyway.sandbox.scale.Findings;
-import java.io.IOException;
-import org.tallyway.protocol.wire.InvalidException;
-import picocli.CommandLine.Mixin;
-import java.nio.file.Path;
-import org.tallyway.sandbox.scale.Site;
 import org.tallyway.cli.shell.Subcommand;
+import org.tallyway.protocol.wire.InvalidException;
+import org.tallyway.sandbox.scale.Findings;
+import org.tallyway.sandbox.scale.Site;
+import picocli.CommandLine.Mixin;
 
 /** A command that runs one scenario on a running local cluster, and prints what it found. */
 abstract class ScenarioCommand extends Subcommand {

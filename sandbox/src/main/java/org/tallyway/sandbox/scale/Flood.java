@@ -76,7 +76,7 @@ public final class Flood {
       List<String> killed,
       BoardMonitor.Seen board,
       Map<String, Long> replies,
-      @Override Map<String, Long> faults)
+      Map<String, Long> faults)
       implements Findings {}
 
   private final Site site;

@@ -68,7 +68,7 @@ public final class Proofs {
       Pass warm,
       Statement ordinary,
       Statement busy,
-      @Override Map<String, Long> faults)
+      Map<String, Long> faults)
       implements Findings {}
 
   private record Io(long reads, long diskBytes) {}

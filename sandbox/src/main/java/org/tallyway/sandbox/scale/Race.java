@@ -57,7 +57,7 @@ public final class Race {
       long presentationsPerS,
       List<Long> slowestResumeMs,
       Map<String, Long> replies,
-      @Override Map<String, Long> faults)
+      Map<String, Long> faults)
       implements Findings {}
 
   private final Site site;

@@ -22,8 +22,7 @@ public final class Restart {
    *
    * @param decisions sealed when the node was started
    */
-  public record Report(
-      long decisions, long windows, long readyMs, @Override Map<String, Long> faults)
+  public record Report(long decisions, long windows, long readyMs, Map<String, Long> faults)
       implements Findings {}
 
   private Restart() {}

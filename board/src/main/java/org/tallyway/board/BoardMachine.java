@@ -12,7 +12,7 @@ import org.tallyway.board.state.MissingRecordException;
 import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.wire.InvalidException;
 import org.tallyway.protocol.wire.Wire;
-import org.tallyway.replication.DamagedStateException;
+import org.tallyway.runtime.store.DamagedException;
 import org.tallyway.replication.StateMachine;
 import org.tallyway.runtime.Halt;
 import org.tallyway.runtime.store.DamagedException;
@@ -105,8 +105,8 @@ final class BoardMachine implements StateMachine<Boolean> {
   private static <T> T repairable(Supplier<T> work) {
     try {
       return work.get();
-    } catch (DamagedException | MissingRecordException damage) {
-      throw new DamagedStateException(String.valueOf(damage.getMessage()), damage);
+    } catch (MissingRecordException damage) {
+      throw new DamagedException(String.valueOf(damage.getMessage()), damage);
     }
   }
 }

@@ -108,8 +108,7 @@ public final class Ledger implements AutoCloseable {
   }
 
   private LedgerMachine open(Shard shard, Path directory) {
-    return LedgerMachine.repairingDamage(
-        () -> {
+
           KeyValue files = world.stores().apply(directory.resolve(LedgerMachine.STORE));
           try {
             files.verify();
@@ -119,7 +118,6 @@ public final class Ledger implements AutoCloseable {
             files.close();
             throw damage;
           }
-        });
   }
 
   private void serve(RpcMethod method, Consumer<RpcRequest> handler) {

@@ -15,7 +15,7 @@ import org.tallyway.ledger.rules.Checking;
 import org.tallyway.ledger.rules.Spending;
 import org.tallyway.ledger.store.ClaimStore;
 import org.tallyway.protocol.wire.InvalidException;
-import org.tallyway.replication.DamagedStateException;
+import org.tallyway.runtime.store.DamagedException;
 import org.tallyway.replication.StateMachine;
 import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.store.DamagedException;
@@ -61,15 +61,12 @@ final class LedgerMachine implements StateMachine<List<Optional<byte[]>>> {
 
   @Override
   public List<Optional<byte[]>> apply(long index, byte[] entry) {
-    return repairingDamage(
-        () -> {
-          var replies = new ArrayList<Optional<byte[]>>();
+    var replies = new ArrayList<Optional<byte[]>>();
           for (Command command : Command.split(entry)) {
             replies.add(read(command).map(Supplier::get));
           }
           store.applied(index);
           return replies;
-        });
   }
 
   /** Reads a command whole before it changes anything, so that a malformed one changes nothing. */
@@ -113,14 +110,7 @@ final class LedgerMachine implements StateMachine<List<Optional<byte[]>>> {
 
   private CompletableFuture<Void> afterWriteBack(Runnable slowStep) {
     store.writeBack();
-    return CompletableFuture.supplyAsync(
-        () ->
-            repairingDamage(
-                () -> {
-                  slowStep.run();
-                  return null;
-                }),
-        background);
+    return CompletableFuture.runAsync(slowStep, background);
   }
 
   @Override
@@ -128,12 +118,5 @@ final class LedgerMachine implements StateMachine<List<Optional<byte[]>>> {
     files.close();
   }
 
-  /** Has the replica fetch a peer's files if the step meets a bad checksum. */
-  static <T extends @Nullable Object> T repairingDamage(Supplier<T> step) {
-    try {
-      return step.get();
-    } catch (DamagedException damage) {
-      throw new DamagedStateException("the ledger's store is damaged", damage);
-    }
-  }
+  
 }

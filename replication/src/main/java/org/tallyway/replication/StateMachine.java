@@ -1,5 +1,6 @@
 package org.tallyway.replication;
 
+import org.tallyway.runtime.store.DamagedException;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 
@@ -8,7 +9,7 @@ import java.util.concurrent.CompletableFuture;
  * a crash it opens at some earlier command, and the replica applies the rest again.
  *
  * <p>Every method is called on the replica's loop. Futures may complete on any thread. A method
- * throws {@link DamagedStateException}, or fails its future with it, to be repaired from a peer;
+ * throws {@link DamagedException}, or fails its future with it, to be repaired from a peer;
  * any other failure halts the process.
  *
  * @param <R> what a command returns to its submitter
@@ -46,7 +47,7 @@ public interface StateMachine<R> extends AutoCloseable {
     /**
      * Opens the state in {@code directory}, which exists and is empty for a new machine.
      *
-     * @throws DamagedStateException if the files fail their checks
+     * @throws DamagedException if the files fail their checks
      */
     StateMachine<R> open(Path directory);
   }

@@ -19,7 +19,7 @@ import org.tallyway.log.state.Lane;
 import org.tallyway.log.state.Operator;
 import org.tallyway.log.store.Bookkeeper;
 import org.tallyway.log.store.LaneStore;
-import org.tallyway.replication.DamagedStateException;
+import org.tallyway.runtime.store.DamagedException;
 import org.tallyway.replication.Replications;
 import org.tallyway.runtime.Health;
 import org.tallyway.runtime.Loop;
@@ -168,7 +168,7 @@ public final class LogNode {
         if (index != null) {
           index.close();
         }
-        throw new DamagedStateException("the lane's files are damaged", damage);
+        throw damage;
       }
     };
   }

@@ -15,7 +15,7 @@ import org.tallyway.protocol.window.Windows;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.Encoder;
 import org.tallyway.protocol.wire.Wire;
-import org.tallyway.replication.DamagedStateException;
+import org.tallyway.runtime.store.DamagedException;
 import org.tallyway.replication.StateMachine;
 import org.tallyway.runtime.store.DamagedException;
 
@@ -77,8 +77,7 @@ public final class LaneMachine implements StateMachine<List<Fate>> {
   @Override
   public List<Fate> apply(long index, byte[] bytes) {
     appliedIndex = index;
-    try {
-      switch (Decoder.parse(bytes, Command::decode)) {
+    switch (Decoder.parse(bytes, Command::decode)) {
         case Command.Issue issue -> {
           return issue(issue);
         }
@@ -90,9 +89,6 @@ public final class LaneMachine implements StateMachine<List<Fate>> {
         case Command.SetPaused(boolean paused) -> schedule = schedule.pausing(paused);
       }
       return List.of();
-    } catch (DamagedException damage) {
-      throw new DamagedStateException("the lane's files are damaged", damage);
-    }
   }
 
   private List<Fate> issue(Command.Issue command) {

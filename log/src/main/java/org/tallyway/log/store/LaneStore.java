@@ -23,7 +23,7 @@ import org.tallyway.protocol.window.ReservedWindow;
 import org.tallyway.protocol.window.Seal;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.Encoder;
-import org.tallyway.replication.DamagedStateException;
+import org.tallyway.runtime.store.DamagedException;
 import org.tallyway.runtime.store.Batch;
 import org.tallyway.runtime.store.DamagedException;
 import org.tallyway.runtime.store.KeyValue;
@@ -247,7 +247,7 @@ public final class LaneStore {
     return saved.thenAccept(
         done -> {
           if (!done) {
-            throw new DamagedStateException("the lane's files are damaged");
+            throw new DamagedException("the lane's files are damaged");
           }
         });
   }

@@ -10,7 +10,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
-import org.tallyway.replication.DamagedStateException;
+import org.tallyway.runtime.store.DamagedException;
 import org.tallyway.replication.StateMachine;
 import org.tallyway.runtime.store.FileWork;
 
@@ -90,7 +90,7 @@ public final class Tape implements StateMachine<Long> {
       numbers.put(bytes.getLong(), bytes.getLong());
     }
     if (checksum != numbers.hashCode()) {
-      throw new DamagedStateException("the tape fails its checksum");
+      throw new DamagedException("the tape fails its checksum");
     }
   }
 }

@@ -64,9 +64,7 @@ public final class JsonValue {
     return content != null;
   }
 
-  public boolean isText() {
-    return content instanceof String;
-  }
+  
 
   public boolean isObject() {
     return content instanceof Members;

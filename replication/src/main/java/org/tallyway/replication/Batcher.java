@@ -1,5 +1,6 @@
 package org.tallyway.replication;
 
+import org.tallyway.runtime.flow.Conveyor;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,63 +38,30 @@ public final class Batcher<T, R> {
   private final Replica<R> replica;
   private final Limits limits;
   private final Codec<T, R> codec;
-  private final ArrayDeque<T> queue = new ArrayDeque<>();
-  private long queuedBytes;
-  private int inFlight;
-  private boolean drainScheduled;
+  private final Conveyor<T> conveyor;
 
   public Batcher(Executor loop, Replica<R> replica, Limits limits, Codec<T, R> codec) {
     this.loop = loop;
     this.replica = replica;
     this.limits = limits;
     this.codec = codec;
+    conveyor = new Conveyor<>(loop, codec::size, limits.commandBytes(), limits.commandsInFlight(), this::submit);
   }
 
   /** Queues an item, or returns false, having done nothing, if the queue is full. */
   public boolean offer(T item) {
-    if (queuedBytes >= limits.queuedBytes()) {
+    if (conveyor.queuedWeight() >= limits.queuedBytes()) {
       return false;
     }
-    queue.add(item);
-    queuedBytes += codec.size(item);
-    scheduleDrain();
+    conveyor.add(item);
     return true;
   }
 
-  private void scheduleDrain() {
-    if (!drainScheduled && !queue.isEmpty() && inFlight < limits.commandsInFlight()) {
-      drainScheduled = true;
-      loop.execute(this::drain);
-    }
-  }
-
-  private void drain() {
-    drainScheduled = false;
-    while (!queue.isEmpty() && inFlight < limits.commandsInFlight()) {
-      List<T> items = takeCommand();
-      inFlight++;
-      // Completing in a task of its own lets the loop see whatever the role's code throws.
-      replica
-          .submit(codec.encode(items))
-          .thenAccept(outcome -> loop.execute(() -> completed(items, outcome)));
-    }
-  }
-
-  private List<T> takeCommand() {
-    List<T> items = new ArrayList<>();
-    long bytes = 0;
-    while (!queue.isEmpty() && bytes < limits.commandBytes()) {
-      T item = queue.remove();
-      items.add(item);
-      bytes += codec.size(item);
-    }
-    queuedBytes -= bytes;
-    return items;
-  }
-
-  private void completed(List<T> items, Outcome<R> outcome) {
-    inFlight--;
-    codec.complete(items, outcome);
-    scheduleDrain();
+  private void submit(List<T> items, Runnable returned) {
+    // Completing in a task of its own lets the loop see whatever the role's code throws.
+    replica.submit(codec.encode(items)).thenAccept(outcome -> loop.execute(() -> {
+      codec.complete(items, outcome);
+      returned.run();
+    }));
   }
 }

@@ -5,7 +5,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import org.tallyway.gateway.flow.Conveyor;
+import org.tallyway.runtime.flow.Conveyor;
 import org.tallyway.protocol.decision.Kind;
 import org.tallyway.runtime.Halt;
 import org.tallyway.runtime.Loop;

@@ -15,7 +15,7 @@ import org.tallyway.client.ledger.SlotId;
 import org.tallyway.client.ledger.SlotState;
 import org.tallyway.gateway.bank.Attempt;
 import org.tallyway.gateway.bank.BankAnswer;
-import org.tallyway.gateway.flow.Countdown;
+import org.tallyway.runtime.flow.Countdown;
 import org.tallyway.gateway.pay.ServedBank;
 import org.tallyway.gateway.pay.Settler;
 import org.tallyway.gateway.pay.World;

@@ -10,7 +10,7 @@ import org.tallyway.client.ledger.LedgerApi;
 import org.tallyway.client.ledger.PackedReceipts;
 import org.tallyway.client.ledger.Presentation;
 import org.tallyway.client.ledger.SlotState;
-import org.tallyway.gateway.flow.Conveyor;
+import org.tallyway.runtime.flow.Conveyor;
 import org.tallyway.protocol.receipt.PublicPart;
 import org.tallyway.runtime.Loop;
 

@@ -9,7 +9,7 @@ import java.util.stream.IntStream;
 import org.tallyway.client.ledger.LedgerApi;
 import org.tallyway.client.ledger.Settlement;
 import org.tallyway.gateway.bank.BankAnswer;
-import org.tallyway.gateway.flow.Conveyor;
+import org.tallyway.runtime.flow.Conveyor;
 import org.tallyway.runtime.Loop;
 
 /**

@@ -1,4 +1,4 @@
-package org.tallyway.gateway.flow;
+package org.tallyway.runtime.flow;
 
 /** Joins callbacks on one loop. */
 public final class Countdown implements Runnable {

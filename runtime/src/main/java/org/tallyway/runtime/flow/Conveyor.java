@@ -1,5 +1,7 @@
-package org.tallyway.gateway.flow;
+package org.tallyway.runtime.flow;
 
+import java.util.function.ToIntFunction;
+import java.util.concurrent.Executor;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,15 +19,21 @@ public final class Conveyor<T> {
     void carry(List<T> batch, Runnable returned);
   }
 
-  private final Loop loop;
+  private final Executor loop;
+ private final ToIntFunction<T> weight;
   private final int batchLimit;
   private final int inFlightLimit;
   private final Carrier<T> carrier;
   private final ArrayDeque<T> queue = new ArrayDeque<>();
-  private int inFlight;
+  private long queuedWeight;
+ private int inFlight;
   private boolean departureScheduled;
 
-  public Conveyor(Loop loop, int batchLimit, int inFlightLimit, Carrier<T> carrier) {
+  /** A conveyor whose batches hold at most {@code batchLimit} items. */
+ public Conveyor(Executor loop, int batchLimit, int inFlightLimit, Carrier<T> carrier) { this(loop, _ -> 1, batchLimit, inFlightLimit, carrier); }
+
+ /** A conveyor whose batches take no further item once they weigh {@code batchLimit}. */
+ public Conveyor(Executor loop, ToIntFunction<T> weight, int batchLimit, int inFlightLimit, Carrier<T> carrier) { this.weight = weight;
     this.loop = loop;
     this.batchLimit = batchLimit;
     this.inFlightLimit = inFlightLimit;
@@ -33,9 +41,10 @@ public final class Conveyor<T> {
   }
 
   public void add(T item) {
-    queue.add(item);
-    scheduleDeparture();
-  }
+    queue.add(item); queuedWeight += weight.applyAsInt(item); scheduleDeparture(); }
+
+ /** The weight of the items that have not left yet. */
+ public long queuedWeight() { return queuedWeight; }
 
   /** Whether a new item would have to wait for a batch to return. */
   public boolean isFull() {
@@ -53,9 +62,9 @@ public final class Conveyor<T> {
     departureScheduled = false;
     while (!queue.isEmpty() && !isFull()) {
       var batch = new ArrayList<T>(Math.min(queue.size(), batchLimit));
-      while (!queue.isEmpty() && batch.size() < batchLimit) {
-        batch.add(queue.remove());
-      }
+      long load = 0;
+ while (!queue.isEmpty() && load < batchLimit) { batch.add(queue.remove()); load += weight.applyAsInt(batch.getLast()); }
+ queuedWeight -= load;
       inFlight++;
       carrier.carry(batch, this::returned);
     }

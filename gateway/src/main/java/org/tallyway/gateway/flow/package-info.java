@@ -1,2 +1,0 @@
-/** Batching without timers. */
-package org.tallyway.gateway.flow;

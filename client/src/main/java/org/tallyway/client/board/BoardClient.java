@@ -192,16 +192,15 @@ public final class BoardClient implements BoardApi {
             () -> Math.max(leastHeight, newestHeight()), loop::dispatch)
         .thenCompose(
             least ->
-                new NodeRace<>(
-                        loop,
+                new BoardQuestion<>(
                         transport,
                         call,
                         call.asked().toBytes(new BoardCall.Asked<>(least, request)),
                         body -> verified(call.answered().parse(body), least, check))
-                    .startAt(preferred))
+                    .race(loop, preferred))
         .thenApply(
             won -> {
-              preferred = won.node();
+              preferred = won.server();
               return won.reply();
             });
   }

@@ -1,5 +1,7 @@
 package org.tallyway.runtime.http;
 
+import java.util.function.Consumer;
+import org.tallyway.runtime.flow.Race;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
@@ -27,48 +29,22 @@ public final class Failover {
       Duration patience,
       Function<URI, Request> request,
       Function<Response, Optional<T>> read) {
-    var answer = new CompletableFuture<Optional<T>>();
-    var unfinished = new AtomicInteger(servers.size());
-    int start = lastAnswered.get();
-    CompletableFuture<Boolean> turn = CompletableFuture.completedFuture(true);
-    for (int tried = 0; tried < servers.size(); tried++) {
-      int server = (start + tried) % servers.size();
-      Function<HttpResult, Boolean> take =
-          result -> {
-            Optional<T> sound =
-                !answer.isDone()
-                        && result instanceof HttpResult.Answered(Response response)
-                        && response.status() == 200
-                    ? read.apply(response)
-                    : Optional.empty();
-            sound.ifPresent(_ -> lastAnswered.set(server));
-            if (sound.isPresent() || unfinished.decrementAndGet() == 0) {
-              answer.complete(sound);
-            }
-            return true;
-          };
-      turn =
-          turn.thenCompose(
-              _ ->
-                  answer.isDone()
-                      ? CompletableFuture.completedFuture(true)
-                      : endedOrOverdue(
-                          http.send(request.apply(servers.get(server)))
-                              .thenApply(take)
-                              .exceptionally(answer::completeExceptionally),
-                          patience,
-                          http.loop()));
-    }
-    turn.exceptionally(answer::completeExceptionally);
-    return servers.isEmpty() ? CompletableFuture.completedFuture(Optional.empty()) : answer;
-  }
+    var question = new Race.Question<HttpResult, T>() {
+      @Override
+      public void ask(int server, Consumer<HttpResult> done) {
+        http.send(request.apply(servers.get(server)), done);
+      }
 
-  /** The timer ends a copy, so that a late reply is still read. */
-  private static CompletableFuture<Boolean> endedOrOverdue(
-      CompletableFuture<Boolean> call, Duration patience, Loop loop) {
-    CompletableFuture<Boolean> turn = call.copy();
-    Loop.Timer timer = loop.schedule(patience, () -> turn.complete(true));
-    turn.thenRun(() -> loop.dispatch(timer::cancel));
-    return turn;
+      @Override
+      public Optional<T> read(HttpResult result) {
+        return result instanceof HttpResult.Answered(Response response) && response.status() == 200
+            ? read.apply(response) : Optional.empty();
+      }
+    };
+    return Race.run(http.loop(), servers.size(), lastAnswered.get(), patience, question)
+        .thenApply(end -> {
+          end.ifPresent(won -> lastAnswered.set(won.server()));
+          return end.map(Race.Won::reply);
+        });
   }
 }

@@ -1,0 +1,59 @@
+package org.tallyway.client.board;
+
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.tallyway.client.board.wire.BoardCall;
+import org.tallyway.client.board.wire.BoardTransport;
+import org.tallyway.protocol.genesis.Genesis;
+import org.tallyway.protocol.wire.InvalidException;
+import org.tallyway.runtime.Loop;
+import org.tallyway.runtime.flow.Race;
+import org.tallyway.runtime.rpc.RpcResult;
+
+/** One call, which any board node may answer if its reply passes the checks. */
+final class BoardQuestion<T> implements Race.Question<RpcResult, T> {
+  private final BoardTransport transport;
+  private final BoardCall<?, ?> call;
+  private final byte[] request;
+  private final Function<byte[], T> check;
+  private String lastFailure = "";
+
+  /** {@code check} reads a reply, and throws {@link InvalidException} for a bad one. */
+  BoardQuestion(BoardTransport transport, BoardCall<?, ?> call, byte[] request, Function<byte[], T> check) {
+    this.transport = transport;
+    this.call = call;
+    this.request = request;
+    this.check = check;
+  }
+
+  /** Fails with {@link BoardUnreachableException} if no node gives a sound reply. */
+  CompletableFuture<Race.Won<T>> race(Loop loop, int firstNode) {
+    return Race.run(loop, Genesis.PARTIES, firstNode, call.patience(), this)
+        .thenApply(end -> end.orElseThrow(() -> new BoardUnreachableException(lastFailure)));
+  }
+
+  @Override
+  public void ask(int node, Consumer<RpcResult> done) {
+    transport.send(node, call, request, done);
+  }
+
+  @Override
+  public Optional<T> read(RpcResult result) {
+    try {
+      return switch (result) {
+        case RpcResult.Reply(byte[] body) -> Optional.of(check.apply(body));
+        case RpcResult.NotDone(String why) -> failed(why);
+        case RpcResult.Unknown(String why) -> failed(why);
+      };
+    } catch (InvalidException bad) {
+      return failed(bad.getMessage());
+    }
+  }
+
+  private Optional<T> failed(String why) {
+    lastFailure = why;
+    return Optional.empty();
+  }
+}

@@ -14,6 +14,7 @@
     <module>testkit</module>
     <module>client</module>
     <module>replication</module>
+    <module>testkit-replication</module>
     <module>archive</module>
     <module>board</module>
     <module>log</module>
@@ -124,6 +125,12 @@
       <dependency>
         <groupId>org.tallyway</groupId>
         <artifactId>tallyway-testkit</artifactId>
+        <version>${project.version}</version>
+        <scope>test</scope>
+      </dependency>
+      <dependency>
+        <groupId>org.tallyway</groupId>
+        <artifactId>tallyway-testkit-replication</artifactId>
         <version>${project.version}</version>
         <scope>test</scope>
       </dependency>

@@ -12,7 +12,6 @@ import org.tallyway.board.state.MissingRecordException;
 import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.wire.InvalidException;
 import org.tallyway.protocol.wire.Wire;
-import org.tallyway.runtime.store.DamagedException;
 import org.tallyway.replication.StateMachine;
 import org.tallyway.runtime.Halt;
 import org.tallyway.runtime.store.DamagedException;

@@ -21,7 +21,6 @@ import org.tallyway.protocol.genesis.Signed;
 import org.tallyway.protocol.genesis.Timing;
 import org.tallyway.protocol.window.ReservedWindow;
 import org.tallyway.protocol.window.Seal;
-import org.tallyway.replication.memory.MemoryGroup;
 import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.metrics.Metrics;
 import org.tallyway.runtime.store.KeyValue;
@@ -29,6 +28,7 @@ import org.tallyway.testkit.MemoryKeyValue;
 import org.tallyway.testkit.SimulatedClock;
 import org.tallyway.testkit.SimulatedLoop;
 import org.tallyway.testkit.SimulatedNetwork;
+import org.tallyway.testkit.replication.MemoryGroup;
 
 /** Seven production cores and a client in simulated time. The test picks the leader. */
 public final class BoardRig {

@@ -109,15 +109,15 @@ public final class Ledger implements AutoCloseable {
 
   private LedgerMachine open(Shard shard, Path directory) {
 
-          KeyValue files = world.stores().apply(directory.resolve(LedgerMachine.STORE));
-          try {
-            files.verify();
-            machine = new LedgerMachine(shard, files, world.loop(), world.background());
-            return machine;
-          } catch (DamagedException damage) {
-            files.close();
-            throw damage;
-          }
+    KeyValue files = world.stores().apply(directory.resolve(LedgerMachine.STORE));
+    try {
+      files.verify();
+      machine = new LedgerMachine(shard, files, world.loop(), world.background());
+      return machine;
+    } catch (DamagedException damage) {
+      files.close();
+      throw damage;
+    }
   }
 
   private void serve(RpcMethod method, Consumer<RpcRequest> handler) {

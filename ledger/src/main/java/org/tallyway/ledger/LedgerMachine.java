@@ -8,17 +8,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 import org.tallyway.client.ledger.Bundle;
 import org.tallyway.client.ledger.LedgerWire;
 import org.tallyway.ledger.rules.Checking;
 import org.tallyway.ledger.rules.Spending;
 import org.tallyway.ledger.store.ClaimStore;
 import org.tallyway.protocol.wire.InvalidException;
-import org.tallyway.runtime.store.DamagedException;
 import org.tallyway.replication.StateMachine;
 import org.tallyway.runtime.Loop;
-import org.tallyway.runtime.store.DamagedException;
 import org.tallyway.runtime.store.KeyValue;
 
 /** One shard's replicated state. An entry holds several commands, and gives a reply to each. */
@@ -62,11 +59,11 @@ final class LedgerMachine implements StateMachine<List<Optional<byte[]>>> {
   @Override
   public List<Optional<byte[]>> apply(long index, byte[] entry) {
     var replies = new ArrayList<Optional<byte[]>>();
-          for (Command command : Command.split(entry)) {
-            replies.add(read(command).map(Supplier::get));
-          }
-          store.applied(index);
-          return replies;
+    for (Command command : Command.split(entry)) {
+      replies.add(read(command).map(Supplier::get));
+    }
+    store.applied(index);
+    return replies;
   }
 
   /** Reads a command whole before it changes anything, so that a malformed one changes nothing. */
@@ -117,6 +114,4 @@ final class LedgerMachine implements StateMachine<List<Optional<byte[]>>> {
   public void close() {
     files.close();
   }
-
-  
 }

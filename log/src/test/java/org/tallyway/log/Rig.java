@@ -29,9 +29,9 @@ import org.tallyway.protocol.receipt.Receipt;
 import org.tallyway.protocol.window.ReservedWindow;
 import org.tallyway.protocol.window.Seal;
 import org.tallyway.protocol.window.Windows;
-import org.tallyway.replication.memory.MemoryGroup;
 import org.tallyway.testkit.SimulatedClock;
 import org.tallyway.testkit.SimulatedNetwork;
+import org.tallyway.testkit.replication.MemoryGroup;
 
 /** Real log cores in simulated time. It checks every receipt that passes through it. */
 final class Rig {

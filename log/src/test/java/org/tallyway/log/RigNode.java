@@ -6,12 +6,12 @@ import org.tallyway.archive.Archive;
 import org.tallyway.log.state.Operator;
 import org.tallyway.log.store.Bookkeeper;
 import org.tallyway.log.store.LaneStore;
-import org.tallyway.replication.memory.MemoryGroup;
 import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.metrics.Metrics;
 import org.tallyway.testkit.MemoryDirectory;
 import org.tallyway.testkit.MemoryKeyValue;
 import org.tallyway.testkit.SimulatedLoop;
+import org.tallyway.testkit.replication.MemoryGroup;
 
 /** One simulated log node, whose disk outlives a crash. */
 final class RigNode {

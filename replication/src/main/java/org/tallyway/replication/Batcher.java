@@ -1,10 +1,8 @@
 package org.tallyway.replication;
 
-import org.tallyway.runtime.flow.Conveyor;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
+import org.tallyway.runtime.flow.Conveyor;
 
 /**
  * Turns a stream of items into commands, each holding whatever has arrived. It never waits on a
@@ -45,7 +43,9 @@ public final class Batcher<T, R> {
     this.replica = replica;
     this.limits = limits;
     this.codec = codec;
-    conveyor = new Conveyor<>(loop, codec::size, limits.commandBytes(), limits.commandsInFlight(), this::submit);
+    conveyor =
+        new Conveyor<>(
+            loop, codec::size, limits.commandBytes(), limits.commandsInFlight(), this::submit);
   }
 
   /** Queues an item, or returns false, having done nothing, if the queue is full. */
@@ -59,9 +59,14 @@ public final class Batcher<T, R> {
 
   private void submit(List<T> items, Runnable returned) {
     // Completing in a task of its own lets the loop see whatever the role's code throws.
-    replica.submit(codec.encode(items)).thenAccept(outcome -> loop.execute(() -> {
-      codec.complete(items, outcome);
-      returned.run();
-    }));
+    replica
+        .submit(codec.encode(items))
+        .thenAccept(
+            outcome ->
+                loop.execute(
+                    () -> {
+                      codec.complete(items, outcome);
+                      returned.run();
+                    }));
   }
 }

@@ -1,16 +1,16 @@
 package org.tallyway.replication;
 
-import org.tallyway.runtime.store.DamagedException;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
+import org.tallyway.runtime.store.DamagedException;
 
 /**
  * Deterministic state that keeps its own files in one directory. It needs no write-ahead log: after
  * a crash it opens at some earlier command, and the replica applies the rest again.
  *
  * <p>Every method is called on the replica's loop. Futures may complete on any thread. A method
- * throws {@link DamagedException}, or fails its future with it, to be repaired from a peer;
- * any other failure halts the process.
+ * throws {@link DamagedException}, or fails its future with it, to be repaired from a peer; any
+ * other failure halts the process.
  *
  * @param <R> what a command returns to its submitter
  */

@@ -21,7 +21,8 @@ final class BoardQuestion<T> implements Race.Question<RpcResult, T> {
   private String lastFailure = "";
 
   /** {@code check} reads a reply, and throws {@link InvalidException} for a bad one. */
-  BoardQuestion(BoardTransport transport, BoardCall<?, ?> call, byte[] request, Function<byte[], T> check) {
+  BoardQuestion(
+      BoardTransport transport, BoardCall<?, ?> call, byte[] request, Function<byte[], T> check) {
     this.transport = transport;
     this.call = call;
     this.request = request;

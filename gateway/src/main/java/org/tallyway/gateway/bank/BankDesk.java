@@ -5,10 +5,10 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import org.tallyway.runtime.flow.Conveyor;
 import org.tallyway.protocol.decision.Kind;
 import org.tallyway.runtime.Halt;
 import org.tallyway.runtime.Loop;
+import org.tallyway.runtime.flow.Conveyor;
 
 /**
  * The queues to one bank, and what is known of its health. Each bank has a desk of its own, which

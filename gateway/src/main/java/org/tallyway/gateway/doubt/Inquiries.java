@@ -15,10 +15,10 @@ import org.tallyway.client.ledger.SlotId;
 import org.tallyway.client.ledger.SlotState;
 import org.tallyway.gateway.bank.Attempt;
 import org.tallyway.gateway.bank.BankAnswer;
-import org.tallyway.runtime.flow.Countdown;
 import org.tallyway.gateway.pay.ServedBank;
 import org.tallyway.gateway.pay.Settler;
 import org.tallyway.gateway.pay.World;
+import org.tallyway.runtime.flow.Countdown;
 
 /**
  * What people ask about payments. An empty answer means that the ledger is out of reach. Used on

@@ -10,9 +10,9 @@ import org.tallyway.client.ledger.LedgerApi;
 import org.tallyway.client.ledger.PackedReceipts;
 import org.tallyway.client.ledger.Presentation;
 import org.tallyway.client.ledger.SlotState;
-import org.tallyway.runtime.flow.Conveyor;
 import org.tallyway.protocol.receipt.PublicPart;
 import org.tallyway.runtime.Loop;
+import org.tallyway.runtime.flow.Conveyor;
 
 /** Takes payments to their shards of the ledger, in batches. */
 final class Presenter {

@@ -9,14 +9,14 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.tallyway.client.archive.ArchiveApi;
 import org.tallyway.client.ledger.SlotId;
-import org.tallyway.runtime.flow.Conveyor;
-import org.tallyway.runtime.flow.Countdown;
 import org.tallyway.protocol.archive.CertifiedLeaves;
 import org.tallyway.protocol.archive.LeavesRequest;
 import org.tallyway.protocol.evidence.Evidence;
 import org.tallyway.protocol.window.WindowProof;
 import org.tallyway.protocol.window.Windows;
 import org.tallyway.runtime.Loop;
+import org.tallyway.runtime.flow.Conveyor;
+import org.tallyway.runtime.flow.Countdown;
 
 /** Compares receipts with the seal, fetching one proof for all that wait on the same window. */
 final class Prover {

@@ -9,8 +9,8 @@ import java.util.stream.IntStream;
 import org.tallyway.client.ledger.LedgerApi;
 import org.tallyway.client.ledger.Settlement;
 import org.tallyway.gateway.bank.BankAnswer;
-import org.tallyway.runtime.flow.Conveyor;
 import org.tallyway.runtime.Loop;
+import org.tallyway.runtime.flow.Conveyor;
 
 /**
  * Tells the ledger how attempts ended. A settlement that is lost costs only time, because the claim

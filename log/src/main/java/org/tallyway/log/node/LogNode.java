@@ -19,7 +19,6 @@ import org.tallyway.log.state.Lane;
 import org.tallyway.log.state.Operator;
 import org.tallyway.log.store.Bookkeeper;
 import org.tallyway.log.store.LaneStore;
-import org.tallyway.runtime.store.DamagedException;
 import org.tallyway.replication.Replications;
 import org.tallyway.runtime.Health;
 import org.tallyway.runtime.Loop;

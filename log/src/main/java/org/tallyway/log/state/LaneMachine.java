@@ -15,9 +15,7 @@ import org.tallyway.protocol.window.Windows;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.Encoder;
 import org.tallyway.protocol.wire.Wire;
-import org.tallyway.runtime.store.DamagedException;
 import org.tallyway.replication.StateMachine;
-import org.tallyway.runtime.store.DamagedException;
 
 /**
  * Gives each new id the next slot and its account's next ordinal. Hashing, signing, writing and
@@ -78,17 +76,17 @@ public final class LaneMachine implements StateMachine<List<Fate>> {
   public List<Fate> apply(long index, byte[] bytes) {
     appliedIndex = index;
     switch (Decoder.parse(bytes, Command::decode)) {
-        case Command.Issue issue -> {
-          return issue(issue);
-        }
-        case Command.Steer steer -> {
-          steer.confirmed().forEach(window -> schedule = schedule.taking(window));
-          closeBelow(steer.closeBelow());
-          schedule = schedule.granting(steer.grant());
-        }
-        case Command.SetPaused(boolean paused) -> schedule = schedule.pausing(paused);
+      case Command.Issue issue -> {
+        return issue(issue);
       }
-      return List.of();
+      case Command.Steer steer -> {
+        steer.confirmed().forEach(window -> schedule = schedule.taking(window));
+        closeBelow(steer.closeBelow());
+        schedule = schedule.granting(steer.grant());
+      }
+      case Command.SetPaused(boolean paused) -> schedule = schedule.pausing(paused);
+    }
+    return List.of();
   }
 
   private List<Fate> issue(Command.Issue command) {

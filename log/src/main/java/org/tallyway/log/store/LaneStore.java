@@ -23,7 +23,6 @@ import org.tallyway.protocol.window.ReservedWindow;
 import org.tallyway.protocol.window.Seal;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.Encoder;
-import org.tallyway.runtime.store.DamagedException;
 import org.tallyway.runtime.store.Batch;
 import org.tallyway.runtime.store.DamagedException;
 import org.tallyway.runtime.store.KeyValue;

@@ -8,7 +8,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import org.tallyway.runtime.store.DamagedException;
 import org.tallyway.replication.StateMachine;
 import org.tallyway.replication.log.GroupLog;
 import org.tallyway.replication.model.Entry;
@@ -279,7 +278,7 @@ public final class Applier<R> {
 
   private void failed(String what, Throwable failure) {
     for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
-      if ( cause instanceof DamagedException) {
+      if (cause instanceof DamagedException) {
         reportDamage(String.valueOf(cause.getMessage()));
         return;
       }

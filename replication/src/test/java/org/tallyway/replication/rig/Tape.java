@@ -10,8 +10,8 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
-import org.tallyway.runtime.store.DamagedException;
 import org.tallyway.replication.StateMachine;
+import org.tallyway.runtime.store.DamagedException;
 import org.tallyway.runtime.store.FileWork;
 
 /** A machine whose state is every number it was given, with the index, in one checksummed file. */

@@ -1,11 +1,10 @@
 package org.tallyway.runtime.flow;
 
-import java.util.function.ToIntFunction;
-import java.util.concurrent.Executor;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import org.tallyway.runtime.Loop;
+import java.util.concurrent.Executor;
+import java.util.function.ToIntFunction;
 
 /**
  * Sends items off in batches of whatever has arrived: at the end of the loop's turn, or as soon as
@@ -20,20 +19,28 @@ public final class Conveyor<T> {
   }
 
   private final Executor loop;
- private final ToIntFunction<T> weight;
+  private final ToIntFunction<T> weight;
   private final int batchLimit;
   private final int inFlightLimit;
   private final Carrier<T> carrier;
   private final ArrayDeque<T> queue = new ArrayDeque<>();
   private long queuedWeight;
- private int inFlight;
+  private int inFlight;
   private boolean departureScheduled;
 
   /** A conveyor whose batches hold at most {@code batchLimit} items. */
- public Conveyor(Executor loop, int batchLimit, int inFlightLimit, Carrier<T> carrier) { this(loop, _ -> 1, batchLimit, inFlightLimit, carrier); }
+  public Conveyor(Executor loop, int batchLimit, int inFlightLimit, Carrier<T> carrier) {
+    this(loop, _ -> 1, batchLimit, inFlightLimit, carrier);
+  }
 
- /** A conveyor whose batches take no further item once they weigh {@code batchLimit}. */
- public Conveyor(Executor loop, ToIntFunction<T> weight, int batchLimit, int inFlightLimit, Carrier<T> carrier) { this.weight = weight;
+  /** A conveyor whose batches take no further item once they weigh {@code batchLimit}. */
+  public Conveyor(
+      Executor loop,
+      ToIntFunction<T> weight,
+      int batchLimit,
+      int inFlightLimit,
+      Carrier<T> carrier) {
+    this.weight = weight;
     this.loop = loop;
     this.batchLimit = batchLimit;
     this.inFlightLimit = inFlightLimit;
@@ -41,10 +48,15 @@ public final class Conveyor<T> {
   }
 
   public void add(T item) {
-    queue.add(item); queuedWeight += weight.applyAsInt(item); scheduleDeparture(); }
+    queue.add(item);
+    queuedWeight += weight.applyAsInt(item);
+    scheduleDeparture();
+  }
 
- /** The weight of the items that have not left yet. */
- public long queuedWeight() { return queuedWeight; }
+  /** The weight of the items that have not left yet. */
+  public long queuedWeight() {
+    return queuedWeight;
+  }
 
   /** Whether a new item would have to wait for a batch to return. */
   public boolean isFull() {
@@ -63,8 +75,11 @@ public final class Conveyor<T> {
     while (!queue.isEmpty() && !isFull()) {
       var batch = new ArrayList<T>(Math.min(queue.size(), batchLimit));
       long load = 0;
- while (!queue.isEmpty() && load < batchLimit) { batch.add(queue.remove()); load += weight.applyAsInt(batch.getLast()); }
- queuedWeight -= load;
+      while (!queue.isEmpty() && load < batchLimit) {
+        batch.add(queue.remove());
+        load += weight.applyAsInt(batch.getLast());
+      }
+      queuedWeight -= load;
       inFlight++;
       carrier.carry(batch, this::returned);
     }

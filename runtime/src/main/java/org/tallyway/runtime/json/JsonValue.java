@@ -64,8 +64,6 @@ public final class JsonValue {
     return content != null;
   }
 
-  
-
   public boolean isObject() {
     return content instanceof Members;
   }

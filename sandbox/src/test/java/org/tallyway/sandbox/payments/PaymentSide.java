@@ -41,7 +41,6 @@ import org.tallyway.protocol.decision.Kind;
 import org.tallyway.protocol.merkle.Merkle;
 import org.tallyway.protocol.receipt.PublicPart;
 import org.tallyway.protocol.receipt.Receipt;
-import org.tallyway.replication.memory.MemoryGroup;
 import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.json.Json;
 import org.tallyway.runtime.json.JsonValue;
@@ -52,6 +51,7 @@ import org.tallyway.testkit.MemoryKeyValue;
 import org.tallyway.testkit.SimulatedClock;
 import org.tallyway.testkit.SimulatedLoop;
 import org.tallyway.testkit.SimulatedNetwork;
+import org.tallyway.testkit.replication.MemoryGroup;
 
 /** The production cores of the gateways, the ledger and the sandbox bank, in simulated time. */
 final class PaymentSide {

@@ -1,4 +1,4 @@
-package org.tallyway.replication.memory;
+package org.tallyway.testkit.replication;
 
 import java.nio.file.Path;
 import java.util.ArrayList;

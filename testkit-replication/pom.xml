@@ -1,0 +1,18 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>org.tallyway</groupId>
+    <artifactId>tallyway</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>tallyway-testkit-replication</artifactId>
+
+  <!-- Apart from testkit, which the tests of replication itself depend on. -->
+  <dependencies>
+    <dependency>
+      <groupId>org.tallyway</groupId>
+      <artifactId>tallyway-replication</artifactId>
+    </dependency>
+  </dependencies>
+</project>

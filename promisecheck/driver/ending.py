@@ -7,6 +7,7 @@ import multiprocessing
 import time
 from concurrent.futures import ProcessPoolExecutor
 from contextlib import ExitStack, suppress
+from pathlib import Path
 
 from promisecheck.deployment import Deployment, Node
 from promisecheck.driver.http import RETRY_PAUSE_S, Http, NoAnswerError
@@ -22,10 +23,11 @@ class Ending:
         self._deployment, self._record, self._run = deployment, record, Run.load(record)
         self._http, self._tape = Http(deployment), Tape(record.ending)
         self._boards = deployment.role("board")
+        self._ready: set[Node] = set()
 
     async def collect(self) -> None:
         try:
-            await asyncio.gather(*(self._get("health", [node], "/health") for node in self._deployment.nodes))
+            await asyncio.gather(*map(self._wait_until_ready, self._deployment.nodes))
             await self._wait_for_seals()
             status = (await self._get("final_status", self._boards, "/v1/status")).got
             if "lanes" in status:
@@ -39,6 +41,14 @@ class Ending:
         exchange.sent = [sent] if sent else []
         self._tape.write(exchange)
         return exchange
+
+    async def _wait_until_ready(self, node: Node) -> None:
+        if (await self._get("health", [node], "/health")).code == 200:
+            self._ready.add(node)
+
+    def _ready_among(self, nodes: list[Node]) -> list[Node]:
+        """A node that never got ready is on the tape as such, so nothing more waits for it."""
+        return [node for node in nodes if node in self._ready]
 
     async def _wait_for_seals(self) -> None:
         """Waits until every window that can hold a receipt is sealed."""
@@ -63,19 +73,21 @@ class Ending:
 
     async def _collect_archives(self, status: Json) -> None:
         loop, copies = asyncio.get_running_loop(), []
+        watches = self._ready_among(self._deployment.role("watch"))
         with ProcessPoolExecutor(mp_context=multiprocessing.get_context("spawn")) as pool:
             for lane, state in enumerate(status["lanes"]):
                 windows = []
                 for number in range(state["sealed_windows"]):
                     window = (await self._get("window", self._boards, f"/v1/windows/{lane}/{number}")).got
                     windows.append((window["first_slot"], window["used"]))
-                nodes = self._deployment.group("log", lane) + self._deployment.role("watch")
+                nodes = watches + self._ready_among(self._deployment.group("log", lane))
                 for node in nodes:
-                    job = (self._deployment, self._record, node, lane, windows, self._patience_s)
+                    keep_in = self._record.leaves(lane) if node == nodes[0] else None
+                    job = (self._deployment, node, lane, windows, self._patience_s, keep_in)
                     copies.append(loop.run_in_executor(pool, _copy_lane, *job))
             for copy in await asyncio.gather(*copies):
                 self._tape.write(copy)
-        await asyncio.gather(*(self._wait_for_vouches(w, status) for w in self._deployment.role("watch")))
+        await asyncio.gather(*(self._wait_for_vouches(w, status) for w in watches))
         await self._collect_statements()
 
     async def _wait_for_vouches(self, watch: Node, status: Json) -> None:
@@ -120,19 +132,18 @@ class Ending:
 
 def _copy_lane(
     deployment: Deployment,
-    record: Record,
     node: Node,
     lane: int,
     windows: list[tuple[int, int]],
     patience_s: float,
+    keep_in: Path | None,
 ) -> Exchange:
     """Reads every entry that one node holds, which also makes it meet any damage. Gives their digest."""
     http, digest = Http(deployment), hashlib.sha256()
     copy = Exchange("copy", node.name, time.time(), got={"lane": lane})
-    keep = node == deployment.role("watch")[-1]
     with ExitStack() as stack:
         runner = stack.enter_context(asyncio.Runner())
-        kept = stack.enter_context(record.leaves(lane).open("wb")) if keep else None
+        kept = stack.enter_context(keep_in.open("wb")) if keep_in else None
         try:
             for first_slot, used in windows:
                 slot = first_slot

@@ -53,6 +53,7 @@ class Cluster:
         self.group_ids: dict[Node, int] = {}
         self.may_halt: set[Node] = set()
         self._running: dict[Node, subprocess.Popen[bytes]] = {}
+        self._restarts: Counter[Node] = Counter()
         self._lock, self._closed = threading.RLock(), threading.Event()
         (record.directory / "logs").mkdir(parents=True)
 
@@ -137,6 +138,8 @@ class Cluster:
             print(f"{time.time():.3f} {what}", file=incidents)
 
     def _is_ready(self, node: Node) -> bool:
+        if self._restarts[node] > MOST_RESTARTS:
+            raise StuckError(f"{node.name} keeps exiting")
         return bool(self.ask(node, "/health").get("ready"))
 
     def _is_issuing(self) -> bool:
@@ -148,7 +151,6 @@ class Cluster:
 
     def _supervise(self) -> None:
         """Restarts a node that exits unasked, as a service manager would, and notes that it did."""
-        restarts: Counter[Node] = Counter()
         while not self._closed.wait(POLL_S):
             with self._lock:
                 for node, process in list(self._running.items()):
@@ -158,6 +160,6 @@ class Cluster:
                     if node in self.may_halt and process.returncode == HALT_EXIT_CODE:
                         continue
                     self.note_incident(f"{node.name} exited unasked, with code {process.returncode}")
-                    restarts[node] += 1
-                    if restarts[node] <= MOST_RESTARTS:
+                    self._restarts[node] += 1
+                    if self._restarts[node] <= MOST_RESTARTS:
                         self.start([node])

@@ -146,7 +146,7 @@ public final class Watch {
             new SplittableRandom(world.random().nextLong()),
             new Sources(lane.sources()),
             prosecutor,
-            () -> alarm.raised().isEmpty(),
+            () -> !alarm.isRaised(),
             () -> world.loop().execute(() -> listeners.forEach(Runnable::run)),
             world.metrics());
     return new LaneWatch(surroundings, lane.store());
@@ -161,7 +161,7 @@ public final class Watch {
         .gauge(
             "tallyway_watch_board_forked",
             "1 once two conflicting certificates have been seen.",
-            () -> alarm.raised().isPresent() ? 1 : 0);
+            () -> alarm.isRaised() ? 1 : 0);
     IntStream.range(0, lanes.size()).forEach(this::start);
   }
 

@@ -135,14 +135,14 @@ class MirrorTest {
     rig.runHonestly(2);
     Status other = rig.board.status(0);
     rig.watch.alarm().observe(rig.board.signedBy(List.of(4, 5, 6), other));
-    assertEquals(Optional.empty(), rig.watch.alarm().raised());
+    assertEquals(Optional.empty(), rig.watch.alarm().fork());
 
     rig.watch.alarm().observe(rig.board.signedBy(List.of(3, 4, 5, 6), other));
     rig.crashWatch();
     rig.runHonestly(2);
     assertEquals(
         List.of("party-3"),
-        rig.watch.alarm().raised().orElseThrow().doubleSigners(rig.board.genesis));
+        rig.watch.alarm().fork().orElseThrow().doubleSigners(rig.board.genesis));
     assertFalse(rig.vouchesFor(2));
 
     rig.clock.await(rig.watch.clear());

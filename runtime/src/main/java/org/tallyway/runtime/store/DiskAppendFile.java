@@ -34,10 +34,23 @@ public final class DiskAppendFile extends RecordFile {
 
   /** Opens a file, or durably creates it. It may throw {@link DamagedException}. */
   public static AppendFile open(Path file) {
+    return open(file, false);
+  }
+
+  /** Opens a file that no peer could replace. Its records have checksums of their own. */
+  public static AppendFile openMendingHeader(Path file) {
+    try {
+      return open(file, false);
+    } catch (DamagedException header) {
+      return open(file, true);
+    }
+  }
+
+  private static AppendFile open(Path file, boolean newHeader) {
     try {
       FileChannel channel = FileChannel.open(file, CREATE, READ, WRITE);
       ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
-      if (channel.size() < HEADER_BYTES) {
+      if (newHeader || channel.size() < HEADER_BYTES) {
         channel.write(header.putInt(MAGIC).putShort(VERSION).putShort((short) ~VERSION).flip(), 0);
         channel.force(true);
         syncDirectory(Objects.requireNonNull(file.toAbsolutePath().getParent()));

@@ -48,18 +48,25 @@ public final class ForkAlarm {
   private final AppendFile file;
   private final NavigableMap<Long, Certificate> seen = new TreeMap<>();
   private volatile @Nullable Fork fork;
+  private volatile boolean raised;
 
   public ForkAlarm(Genesis genesis, AppendFile file) {
     this.genesis = genesis;
     this.file = file;
-    file.truncate(file.soundSize(0));
-    if (file.size() > 0) {
+    // Anything in the file means that the alarm was raised, even if damage has taken the pair.
+    raised = file.size() > 0;
+    if (file.soundSize(0) > 0) {
       fork = Decoder.parse(file.read(0), Fork::decode);
     }
   }
 
-  /** The pair that raised the alarm, if it is raised. Any thread may ask. */
-  public Optional<Fork> raised() {
+  /** Any thread may ask. */
+  public boolean isRaised() {
+    return raised;
+  }
+
+  /** The pair that raised the alarm, unless the disk has damaged it. Any thread may ask. */
+  public Optional<Fork> fork() {
     return Optional.ofNullable(fork);
   }
 
@@ -75,7 +82,7 @@ public final class ForkAlarm {
       if (seen.size() > REMEMBERED_HEIGHTS) {
         seen.pollFirstEntry();
       }
-    } else if (fork == null) {
+    } else if (!raised) {
       raise(new Fork(known, certificate));
     }
   }
@@ -84,10 +91,12 @@ public final class ForkAlarm {
   public void clear() {
     file.truncate(0);
     fork = null;
+    raised = false;
   }
 
   private void raise(Fork found) {
     fork = found;
+    raised = true;
     LOG.log(
         Level.ERROR,
         "The board has forked at height %s: %s signed both of these certificates: %s"

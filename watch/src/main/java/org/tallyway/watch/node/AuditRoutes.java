@@ -89,7 +89,7 @@ public final class AuditRoutes {
 
   private void clear(Exchange exchange) {
     boolean stopped =
-        watch.alarm().raised().isPresent()
+        watch.alarm().isRaised()
             || watch.lanes().stream().anyMatch(lane -> lane.report().stoppedAt().isPresent());
     if (stopped) {
       LOG.log(Level.WARNING, "A person has cleared this watch's stop.");
@@ -116,7 +116,7 @@ public final class AuditRoutes {
             out.writeEndObject();
           }
           out.writeEndArray();
-          Optional<ForkAlarm.Fork> fork = watch.alarm().raised();
+          Optional<ForkAlarm.Fork> fork = watch.alarm().fork();
           if (fork.isPresent()) {
             writeFork(out, fork.get());
           }

@@ -61,7 +61,7 @@ public final class WatchNode {
           new Watch.Lane(node.newLoop("audit-" + lane), stores.getLast(), sources(node, lane)));
     }
     BoardApi board = BoardClient.overHttp(trust, loop, http);
-    AppendFile alarmFile = DiskAppendFile.open(config.dataDir().resolve("fork"));
+    AppendFile alarmFile = DiskAppendFile.openMendingHeader(config.dataDir().resolve("fork"));
     var watch =
         new Watch(
             new Watch.World(
@@ -116,7 +116,7 @@ public final class WatchNode {
   private static Health health(Watch watch) {
     Optional<Status> board = watch.boardStatus();
     String fault;
-    if (watch.alarm().raised().isPresent()) {
+    if (watch.alarm().isRaised()) {
       fault = "The board has signed two conflicting certificates. See GET /v1/audit.";
     } else if (board.isEmpty()) {
       fault = "No board node has answered yet.";

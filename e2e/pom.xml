@@ -12,6 +12,11 @@
   <dependencies>
     <dependency>
       <groupId>org.tallyway</groupId>
+      <artifactId>tallyway-testkit</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.tallyway</groupId>
       <artifactId>tallyway-cli</artifactId>
       <scope>test</scope>
     </dependency>

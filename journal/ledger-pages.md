@@ -4,6 +4,9 @@
 a claim, its outcome, its check and its shrinking together. A settled claim must end up under 2 bytes,
 and the heap must stay flat even while no watch checks anything.
 
+A shrunk claim also keeps its bank, in up to four more bits; see [reconciling.md](reconciling.md). The
+figures above were measured without them.
+
 ## The store
 
 Both layouts were built over the same RocksDB settings and run on one thread: 12.3 million claims in

@@ -25,6 +25,7 @@ import org.tallyway.cli.pay.CancelCommand;
 import org.tallyway.cli.pay.DecideCommand;
 import org.tallyway.cli.pay.PayCommand;
 import org.tallyway.cli.pay.ProveCommand;
+import org.tallyway.cli.reconcile.ReconcileCommand;
 import org.tallyway.cli.scale.ScaleCommand;
 import org.tallyway.cli.status.StatusCommand;
 import org.tallyway.cli.watch.WatchCommand;
@@ -68,6 +69,7 @@ final class Commands {
     add(Section.PAY, "pay", PayCommand.class);
     add(Section.PAY, "cancel", CancelCommand.class);
     add(Section.PAY, "doubts", DoubtsCommand.class);
+    add(Section.PAY, "reconcile", ReconcileCommand.class);
     // Check the operator
     add(Section.CHECK, "prove", ProveCommand.class);
     add(Section.CHECK, "passbook", PassbookCommand.class);

@@ -10,6 +10,7 @@ import java.util.concurrent.ExecutionException;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.cli.shell.Exit;
 import org.tallyway.cli.shell.Failure;
+import org.tallyway.client.board.BoardUnreachableException;
 import org.tallyway.runtime.config.ConfigException;
 import org.tallyway.sandbox.cluster.ClusterException;
 import picocli.CommandLine;
@@ -37,6 +38,11 @@ final class Errors {
     return switch (cause) {
       case Failure e -> say(err, e.exit(), e.getMessage());
       case ClusterException e -> say(err, Exit.REFUSED, e.getMessage());
+      case BoardUnreachableException _ ->
+          say(
+              err,
+              Exit.UNKNOWN,
+              "the board is out of reach. See `tallyway status`, then run this again.");
       case ConfigException e -> say(err, Exit.USAGE, e.getMessage());
       case NoSuchFileException e ->
           say(err, Exit.USAGE, e.getFile() + ": there is no such file. Check the path.");

@@ -2,15 +2,20 @@ package org.tallyway.gateway;
 
 import java.net.URI;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.tallyway.gateway.bank.Bank;
 import org.tallyway.gateway.bank.HttpBank;
+import org.tallyway.gateway.bank.iso.Debtor;
+import org.tallyway.gateway.bank.iso.FileBank;
+import org.tallyway.gateway.bank.iso.FileExchange;
 import org.tallyway.protocol.decision.Kind;
 import org.tallyway.protocol.wire.InvalidException;
 import org.tallyway.runtime.Loop;
@@ -45,10 +50,18 @@ final class BankAdapters {
         yield (_, _, inside) -> new HttpBank(inside, terms);
       }
       case "http" -> {
-        HttpBank.Terms terms = httpTerms(bank, kinds(bank), fences(bank));
+        HttpBank.Terms terms = httpTerms(bank, kinds(bank), flag(bank, "fences"));
         yield (_, outside, _) -> new HttpBank(outside, terms);
       }
-      default -> throw wrong(bank, "adapter", "there is no such adapter", "Use http or sandbox.");
+      case "iso20022" -> {
+        FileExchange exchange = exchange(bank);
+        Executor worker = context.newWorker("files-" + bank.name());
+        boolean fences = flag(bank, "fences");
+        yield (loop, _, _) -> new FileBank(loop, worker, exchange, fences);
+      }
+      default ->
+          throw wrong(
+              bank, "adapter", "there is no such adapter", "Use http, iso20022 or sandbox.");
     };
   }
 
@@ -93,16 +106,40 @@ final class BankAdapters {
     }
   }
 
-  private static boolean fences(BankSettings bank) {
-    return switch (bank.option("fences")) {
+  private FileExchange exchange(BankSettings bank) {
+    Debtor debtor;
+    try {
+      debtor =
+          new Debtor(
+              bank.option("debtor_name"),
+              bank.option("debtor_account"),
+              bank.option("debtor_bic"),
+              flag(bank, "sepa_characters"));
+    } catch (InvalidException invalid) {
+      throw wrong(bank, "options", invalid.getMessage(), "Give them as the bank does.");
+    }
+    Path directory = context.config().resolve(bank.option("directory"));
+    var exchange = new FileExchange(directory, debtor, new SecureRandom());
+    if (!exchange.isUsable()) {
+      throw wrong(
+          bank,
+          "options.directory",
+          directory + " must hold the writable folders " + String.join(", ", FileExchange.FOLDERS),
+          "Mount it, or create them if this bank is new.");
+    }
+    return exchange;
+  }
+
+  private static boolean flag(BankSettings bank, String key) {
+    return switch (bank.option(key)) {
       case "true" -> true;
       case "false" -> false;
       default ->
           throw wrong(
               bank,
-              "options.fences",
+              "options." + key,
               "it must be true or false",
-              "Say true only if the bank has promised to fence.");
+              "See docs/banks.md for what true promises.");
     };
   }
 

@@ -16,11 +16,14 @@ import org.tallyway.client.gateway.PaymentJson;
 import org.tallyway.client.gateway.PaymentResult;
 import org.tallyway.client.gateway.Ruling;
 import org.tallyway.client.ledger.DoubtQuery;
+import org.tallyway.client.ledger.HandOvers;
 import org.tallyway.client.ledger.Settlement;
 import org.tallyway.client.ledger.SlotId;
 import org.tallyway.gateway.pay.ServedBank;
 import org.tallyway.protocol.decision.Kind;
 import org.tallyway.protocol.genesis.Genesis;
+import org.tallyway.protocol.wire.Decoder;
+import org.tallyway.protocol.wire.InvalidException;
 import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.http.Exchange;
 import org.tallyway.runtime.http.ListRequest;
@@ -67,6 +70,7 @@ public final class GatewayRoutes {
         call -> cancellationForm.handler(core(call).payments()::cancel).accept(call));
     routes.get("/v1/payments/{lane}/{slot}", Access.TOKEN, this::state);
     routes.get("/v1/banks", Access.TOKEN, this::banks);
+    routes.get("/v1/banks/{bank}/payments", Access.TOKEN, this::handOvers);
     routes.get("/v1/doubts", Access.TOKEN, this::doubts);
     // The operator's engine holds the gateway token, and a false ruling is a second payment.
     routes.post("/v1/doubts/{lane}/{slot}", Access.ADMIN, this::rule);
@@ -105,6 +109,22 @@ public final class GatewayRoutes {
     out.writeBooleanField("can_fence", bank.desk().canFence());
     out.writeBooleanField("waits_for_seal", bank.waitForSeal());
     out.writeEndObject();
+  }
+
+  private void handOvers(Exchange call) {
+    HandOvers.Query query;
+    try {
+      query =
+          new HandOvers.Query(
+              String.valueOf(call.parameter("bank")),
+              new SlotId(lane(call, call.number("lane", 0)), call.number("slot", 0)),
+              call.number("end", Decoder.MAX_NUMBER));
+    } catch (InvalidException outOfRange) {
+      throw Problem.badRequest("The query is not valid: " + outOfRange.getMessage() + ".");
+    }
+    core(call)
+        .inquiries()
+        .handOvers(query, page -> answer(call, page.map(known -> known::writeFields)));
   }
 
   private void doubts(Exchange call) {

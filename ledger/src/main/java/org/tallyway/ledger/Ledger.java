@@ -77,6 +77,7 @@ public final class Ledger implements AutoCloseable {
     serve(LedgerMethods.PRESENT, request -> submit(Command.Type.PRESENT, request, request::reply));
     serve(LedgerMethods.SETTLE, request -> submit(Command.Type.SETTLE, request, request::reply));
     serve(LedgerMethods.LOOK, this::look);
+    serve(LedgerMethods.HAND_OVERS, this::handOvers);
     serve(LedgerMethods.DOUBTS, this::doubts);
     serve(LedgerMethods.BEGIN_CHECK, this::beginCheck);
     serve(LedgerMethods.RECEIPTS, this::receipts);
@@ -154,6 +155,17 @@ public final class Ledger implements AutoCloseable {
                 LedgerWire.SLOT,
                 LedgerWire.STATE,
                 (state, slot) -> state.spending().look(slot)));
+  }
+
+  private void handOvers(RpcRequest request) {
+    whenCurrent(
+        request,
+        () ->
+            read(
+                request,
+                LedgerWire.HAND_OVER_QUERY,
+                LedgerWire.HAND_OVERS,
+                (state, query) -> state.spending().handOvers(query)));
   }
 
   private void doubts(RpcRequest request) {

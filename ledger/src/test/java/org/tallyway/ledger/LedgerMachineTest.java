@@ -8,12 +8,14 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.tallyway.client.ledger.Bundle;
 import org.tallyway.client.ledger.Check;
 import org.tallyway.client.ledger.Doubt;
 import org.tallyway.client.ledger.DoubtQuery;
 import org.tallyway.client.ledger.Fate;
+import org.tallyway.client.ledger.HandOvers;
 import org.tallyway.client.ledger.LedgerWire;
 import org.tallyway.client.ledger.Presentation;
 import org.tallyway.client.ledger.Presentation.SealCheck;
@@ -87,6 +89,49 @@ class LedgerMachineTest {
         .isLessThan(windows * used / 2);
     assertThat(machine.store().uncheckedRuns()).isZero();
     assertThat(claim(4321, 1, SealCheck.MATCHES)).isEqualTo(EXECUTED);
+  }
+
+  @Test
+  void aShrunkClaimKeepsItsBankAndStillTakesUnderOneByte() {
+    int used = 40_000;
+    for (long slot = 0; slot < used; slot++) {
+      var claim =
+          new Presentation(
+              new SlotId(0, slot),
+              new Hash(slot, 0, 0, 0),
+              SealCheck.NOT_MADE,
+              new Presentation.Claim("bank-" + slot % 14, 1));
+      apply(
+          Command.Type.PRESENT,
+          LedgerWire.BUNDLES.encode(List.of(new Bundle(List.of(claim), new byte[20]))));
+      if (slot != 23) {
+        settle(
+            slot, 1, slot == 37 ? Ending.REJECTED : slot == 51 ? Ending.RELEASED : Ending.EXECUTED);
+      }
+    }
+    check(1);
+    machine.persist().join();
+    machine = replayed(files);
+
+    var listed = new ArrayList<HandOvers.Item>();
+    for (long from = 10; from < 39_000; ) {
+      HandOvers page =
+          machine.spending().handOvers(new HandOvers.Query("bank-9", new SlotId(0, from), 39_000));
+      listed.addAll(page.items());
+      from = page.next();
+    }
+    assertThat(listed)
+        .startsWith(
+            new HandOvers.Item(23, Optional.empty()),
+            new HandOvers.Item(37, Optional.of(Fate.REJECTED)),
+            new HandOvers.Item(65, Optional.of(Fate.EXECUTED)))
+        .map(HandOvers.Item::slot)
+        .isEqualTo(
+            LongStream.range(10, 39_000)
+                .filter(slot -> slot % 14 == 9 && slot != 51)
+                .boxed()
+                .toList());
+    assertThat(stored(files).stream().mapToInt(hex -> hex.length() / 2).sum()).isLessThan(used);
   }
 
   @Test

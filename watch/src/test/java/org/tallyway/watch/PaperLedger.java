@@ -11,6 +11,7 @@ import org.tallyway.client.ledger.Check;
 import org.tallyway.client.ledger.ClaimPage;
 import org.tallyway.client.ledger.Doubt;
 import org.tallyway.client.ledger.DoubtQuery;
+import org.tallyway.client.ledger.HandOvers;
 import org.tallyway.client.ledger.LedgerApi;
 import org.tallyway.client.ledger.Run;
 import org.tallyway.client.ledger.Settlement;
@@ -71,6 +72,11 @@ final class PaperLedger implements LedgerApi {
   @Override
   public void look(SlotId slot, Consumer<Optional<SlotState>> done) {
     throw new UnsupportedOperationException("only gateways look");
+  }
+
+  @Override
+  public void handOvers(int shard, HandOvers.Query query, Consumer<Optional<HandOvers>> done) {
+    throw new UnsupportedOperationException("only gateways list hand-overs");
   }
 
   @Override

@@ -49,7 +49,7 @@ public final class DoubtsCommand extends Subcommand {
         page.doubts().forEach(this::print);
       }
     } catch (Problem problem) {
-      throw failure(problem);
+      throw Failure.of(problem);
     }
     if (json) {
       out().println("]}");
@@ -80,12 +80,5 @@ public final class DoubtsCommand extends Subcommand {
               Duration.ofMillis(doubt.doubt().ageMillis()).toSeconds() + " s");
     }
     listed++;
-  }
-
-  static Failure failure(Problem problem) {
-    String detail = problem.detail().replaceFirst("\\.$", "");
-    return problem.status() == 503
-        ? new Failure(Exit.UNKNOWN, detail, "See `tallyway status`, then run this again.")
-        : new Failure(Exit.USAGE, detail, "Check the arguments and the token.");
   }
 }

@@ -81,7 +81,7 @@ public final class SettleCommand extends Subcommand {
           new GatewayQueries(network.http(), target.urls(Role.GATEWAY), token)
               .rule(new SlotId(payment.lane(), payment.slot()), attempt, ruling);
     } catch (Problem problem) {
-      throw DoubtsCommand.failure(problem);
+      throw Failure.of(problem);
     }
     out()
         .println(

@@ -5,8 +5,12 @@ import java.io.InputStream;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import org.tallyway.cli.csv.DecimalMark;
 import org.tallyway.cli.shell.Exit;
+import org.tallyway.cli.shell.InputFile;
 import org.tallyway.client.engine.Endpoints;
 import org.tallyway.client.engine.Outcome;
 import org.tallyway.client.engine.TallywayClient;
@@ -16,6 +20,7 @@ import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.config.Token;
 import org.tallyway.runtime.config.Trust;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** {@code tallyway decide}. */
@@ -23,38 +28,53 @@ import picocli.CommandLine.Option;
     name = "decide",
     description = {
       "Turn a file of decisions into verified receipts.",
-      "Prints one JSON line for each decision, in order. Running a file again is always safe."
+      "FILE is a .csv with a header, or JSON lines. Prints one JSON line for each decision, in order. Running a file again is always safe."
     },
-    footer = "  tallyway decide week1.jsonl > receipts.jsonl")
+    footer = {
+      "  tallyway decide week1.csv --check",
+      "  tallyway decide week1.csv > receipts.jsonl"
+    })
 public final class DecideCommand extends StreamingCommand {
+  /** A workbook is read as a table too, which refuses it with advice that fits. */
+  private static final Pattern TABLE_NAME = Pattern.compile("(?is).*\\.(csv|tsv|xlsx?|ods)");
+
   @Option(
       names = "--check",
       order = 0,
       description = "Issue nothing: list the errors, and the totals by currency.")
   boolean check;
 
+  @Mixin DecimalMark.Choice decimalMark = new DecimalMark.Choice();
+
   @Override
   protected Exit run() throws IOException, InterruptedException {
-    try (InputStream in = open()) {
-      return check
-          ? new DryRun(target.trustIfKnown().map(Trust::bankNames), json, out()).run(rows(in))
-          : decide(in);
+    if (!TABLE_NAME.matcher(file).matches()) {
+      try (InputStream in = open()) {
+        return checkOrDecide(in, DecisionLines::new);
+      }
+    }
+    try (var input = new InputFile(file);
+        var table = new DecisionTable(input.path(), decimalMark.given())) {
+      return checkOrDecide(InputStream.nullInputStream(), _ -> table);
     }
   }
 
-  /** The file's decisions, in whichever format its name says. */
-  private Rows<Decision> rows(InputStream in) {
-    return new DecisionLines(in);
+  private Exit checkOrDecide(InputStream in, Function<InputStream, Rows<Decision>> format)
+      throws IOException, InterruptedException {
+    return check
+        ? new DryRun(target.trustIfKnown().map(Trust::bankNames), json, out()).run(format.apply(in))
+        : decide(in, format);
   }
 
-  private Exit decide(InputStream in) throws InterruptedException {
+  private Exit decide(InputStream in, Function<InputStream, Rows<Decision>> format)
+      throws InterruptedException {
     var log = new Endpoints.Service(target.urls(Role.LOG), target.token(Token.LOG));
     var endpoints = new Endpoints(target.trustIfKnown(), log, Endpoints.Service.UNUSED);
     if (endpoints.trust().isEmpty()) {
       err().println("Receipts' signatures are not checked. Give --trust to check them.");
     }
     try (var client = new TallywayClient(endpoints)) {
-      return new Pipeline<>(new Deciding(client), patience()).run(in, this::rows, out(), err());
+      return new Pipeline<>(new Deciding(client), patience()).run(in, format, out(), err());
     }
   }
 

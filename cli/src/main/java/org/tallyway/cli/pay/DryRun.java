@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import org.tallyway.cli.shell.Exit;
+import org.tallyway.cli.shell.Terminal;
 import org.tallyway.client.log.DecisionResult;
 import org.tallyway.client.log.DecisionResult.Refusal;
 import org.tallyway.protocol.decision.Decision;
@@ -94,7 +95,9 @@ final class DryRun {
     errors++;
     JsonValue fields = Json.parse(refusal.json().getBytes(UTF_8));
     out.println(
-        json ? refusal.json() : "line " + fields.number("line") + ": " + fields.text("detail"));
+        json
+            ? refusal.json()
+            : "line " + fields.number("line") + ": " + Terminal.printable(fields.text("detail")));
   }
 
   private void printSummary() {

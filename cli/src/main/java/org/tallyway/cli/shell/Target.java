@@ -13,8 +13,11 @@ import java.util.Optional;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.tallyway.protocol.decision.BankKey;
 import org.tallyway.runtime.config.Address;
 import org.tallyway.runtime.config.JsonFiles;
+import org.tallyway.runtime.config.KeyFiles;
+import org.tallyway.runtime.config.KnownBank;
 import org.tallyway.runtime.config.Node;
 import org.tallyway.runtime.config.PartyDirectory;
 import org.tallyway.runtime.config.PrivateFiles;
@@ -90,6 +93,20 @@ public final class Target extends Directory {
     return given.isEmpty()
         ? trust().nodes(role).stream().map(Node::url).toList()
         : given.stream().map(Target::requireSafe).toList();
+  }
+
+  /** The key that a bank shares with the operator and the payment side. */
+  public BankKey bankKey(String bank) {
+    KnownBank known =
+        trust()
+            .bank(bank)
+            .orElseThrow(
+                () ->
+                    new Failure(
+                        Exit.USAGE,
+                        "this deployment has no bank of that name",
+                        "Use one of: " + String.join(", ", trust().bankNames()) + "."));
+    return KeyFiles.bankKey(party(party -> party.bankKey(known.name())), known);
   }
 
   /** The log, gateway or sandbox token. */

@@ -9,6 +9,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.tallyway.cli.shell.Exit;
+import org.tallyway.cli.shell.Terminal;
 import org.tallyway.client.board.Certified;
 import org.tallyway.client.board.Progress;
 import org.tallyway.client.board.Report;
@@ -98,7 +99,7 @@ final class GapDemands {
                 convictions.add(news);
                 err.println("On the board, " + Words.conviction(proven.item()) + ".");
               } else if (news.value() instanceof Progress.Refused(String detail)) {
-                err.println("The board refused: " + Words.printable(detail) + ".");
+                err.println("The board refused: " + Terminal.printable(detail) + ".");
               }
             });
   }

@@ -8,8 +8,6 @@ import org.tallyway.cli.shell.Subcommand;
 import org.tallyway.cli.shell.Target;
 import org.tallyway.protocol.decision.BankKey;
 import org.tallyway.protocol.wire.InvalidException;
-import org.tallyway.runtime.config.KeyFiles;
-import org.tallyway.runtime.config.KnownBank;
 import org.tallyway.runtime.config.Trust;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -41,16 +39,7 @@ public final class PassbookCommand extends Subcommand {
   @Override
   protected Exit run() {
     Trust trust = target.trust();
-    KnownBank known =
-        trust
-            .bank(bank)
-            .orElseThrow(
-                () ->
-                    new Failure(
-                        Exit.USAGE,
-                        "this deployment has no bank of that name",
-                        "Use one of: " + String.join(", ", trust.bankNames()) + "."));
-    BankKey key = KeyFiles.bankKey(target.party(party -> party.bankKey(known.name())), known);
+    BankKey key = target.bankKey(bank);
     String passbook;
     try {
       passbook = key.passbook(account).format(trust.genesis());

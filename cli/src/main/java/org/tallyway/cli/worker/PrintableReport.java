@@ -7,6 +7,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.tallyway.cli.shell.Terminal;
 import org.tallyway.protocol.genesis.Genesis;
 
 /**
@@ -109,6 +110,6 @@ final class PrintableReport implements AutoCloseable {
 
   /** For text between tags. Nothing of a user's goes into an attribute. */
   private static String escape(String text) {
-    return Words.printable(text).replace("&", "&amp;").replace("<", "&lt;").replace(">", "&gt;");
+    return Terminal.printable(text).replace("&", "&amp;").replace("<", "&lt;").replace(">", "&gt;");
   }
 }

@@ -3,6 +3,7 @@ package org.tallyway.cli.worker;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.cli.shell.Exit;
 import org.tallyway.cli.shell.Failure;
+import org.tallyway.cli.shell.Terminal;
 import org.tallyway.client.statement.AccountHistory;
 import org.tallyway.client.statement.CertifiedCount;
 import org.tallyway.client.statement.StatementEntry;
@@ -56,7 +57,7 @@ final class ReferenceSearch implements StatementSink {
   String sentence(Verdict verdict) {
     String reference = wanted.format(genesis);
     if (found != null) {
-      return Words.printable(
+      return Terminal.printable(
           reference
               + " is in the statement: "
               + found.decision().map(Words::decision).orElse("it cannot be read")

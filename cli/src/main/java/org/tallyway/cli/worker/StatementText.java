@@ -2,6 +2,7 @@ package org.tallyway.cli.worker;
 
 import java.io.PrintWriter;
 import java.util.Objects;
+import org.tallyway.cli.shell.Terminal;
 import org.tallyway.client.statement.StatementEntry;
 import org.tallyway.client.statement.StatementSink;
 import org.tallyway.client.statement.Verdict;
@@ -23,7 +24,7 @@ record StatementText(PrintWriter out, Genesis genesis) implements StatementSink 
                         Objects.requireNonNullElse(decision.reason(), "")))
             .orElse("an entry that the passbook does not open");
     out.println(
-        Words.printable(
+        Terminal.printable(
                 String.format(
                     "%s  %-24s %s%s",
                     Words.time(entry.sealedAt()),

@@ -15,6 +15,7 @@ import org.tallyway.cli.shell.Exit;
 import org.tallyway.cli.shell.Failure;
 import org.tallyway.cli.shell.Subcommand;
 import org.tallyway.cli.shell.Target;
+import org.tallyway.cli.shell.Terminal;
 import org.tallyway.client.saved.ItemVerifier;
 import org.tallyway.client.saved.Verified;
 import org.tallyway.client.statement.StatementEntry;
@@ -192,7 +193,7 @@ public final class VerifyCommand extends Subcommand {
         checked == Claim.STATEMENT
             ? result.detail()
             : "line %s: %s: %s".formatted(result.line(), result.status(), result.detail());
-    report(result, Words.printable(text));
+    report(result, Terminal.printable(text));
     if (page != null && checked != null) {
       page.passed(checked);
     }

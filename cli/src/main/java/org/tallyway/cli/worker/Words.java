@@ -1,38 +1,25 @@
 package org.tallyway.cli.worker;
 
-import java.math.BigDecimal;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.regex.Pattern;
+import org.tallyway.cli.shell.Money;
 import org.tallyway.client.statement.Verdict;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.evidence.Conviction;
-import org.tallyway.protocol.wire.InvalidException;
 
 /** Amounts, times and users' text, as people read them. */
 final class Words {
-  /** Control and formatting characters, which could move a cursor or turn a line around. */
-  private static final Pattern UNPRINTABLE = Pattern.compile("[\\p{Cc}\\p{Cf}\\p{Zl}\\p{Zp}]");
-
   private Words() {}
 
-  /** The amount in major units, or empty for a currency whose decimals this JDK does not know. */
   static Optional<String> majorUnits(Decision decision) {
-    try {
-      int decimals = Decision.decimalsOf(decision.currency());
-      return Optional.of(BigDecimal.valueOf(decision.amountMinor(), decimals).toPlainString());
-    } catch (InvalidException unknownCurrency) {
-      return Optional.empty();
-    }
+    return Money.majorUnits(decision.amountMinor(), decision.currency());
   }
 
   static String amount(Decision decision) {
-    return majorUnits(decision).orElse(decision.amountMinor() + " minor units of")
-        + " "
-        + decision.currency();
+    return Money.words(decision.amountMinor(), decision.currency());
   }
 
   static String decision(Decision decision) {
@@ -48,10 +35,6 @@ final class Words {
 
   static String time(Instant instant) {
     return instant.truncatedTo(ChronoUnit.SECONDS).toString();
-  }
-
-  static String printable(String text) {
-    return UNPRINTABLE.matcher(text).replaceAll("\uFFFD");
   }
 
   static String conviction(Conviction conviction) {

@@ -4,6 +4,7 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Function;
+import org.tallyway.client.ledger.HandOvers;
 import org.tallyway.client.ledger.SlotId;
 import org.tallyway.runtime.http.HttpClient;
 import org.tallyway.runtime.http.HttpResult;
@@ -26,6 +27,14 @@ public record GatewayQueries(HttpClient http, List<URI> gateways, String token) 
   public PaymentState state(SlotId slot) {
     return PaymentState.read(
         ask(gateway -> Request.get(gateway, "/v1/payments" + path(slot), TIMEOUT)));
+  }
+
+  /** The next payments that went to a bank. */
+  public HandOvers handOvers(HandOvers.Query query) {
+    String path =
+        "/v1/banks/%s/payments?lane=%s&slot=%s&end=%s"
+            .formatted(query.bank(), query.from().lane(), query.from().slot(), query.endSlot());
+    return HandOvers.read(ask(gateway -> Request.get(gateway, path, TIMEOUT)));
   }
 
   /** The next payments in doubt, from a slot on. */

@@ -2,6 +2,7 @@ package org.tallyway.client.gateway;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
+import org.tallyway.client.ledger.Fate;
 import org.tallyway.client.ledger.SlotId;
 import org.tallyway.runtime.json.Codes;
 import org.tallyway.runtime.json.JsonValue;
@@ -14,7 +15,15 @@ public record PaymentState(SlotId slot, String reference, Status status) {
     IN_DOUBT,
     EXECUTED,
     BANK_REJECTED,
-    CANCELLED
+    CANCELLED;
+
+    public static Status of(Fate fate) {
+      return switch (fate) {
+        case EXECUTED -> EXECUTED;
+        case REJECTED -> BANK_REJECTED;
+        case CANCELLED -> CANCELLED;
+      };
+    }
   }
 
   public void writeFields(JsonGenerator out) throws IOException {

@@ -23,6 +23,9 @@ public interface LedgerApi {
   /** A slot's current state, whichever receipt it belongs to: open, held or settled. */
   void look(SlotId slot, Consumer<Optional<SlotState>> done);
 
+  /** The shard's claims for one bank that are held, executed or rejected. */
+  void handOvers(int shard, HandOvers.Query query, Consumer<Optional<HandOvers>> done);
+
   void doubts(int shard, DoubtQuery query, Consumer<Optional<List<Doubt>>> done);
 
   /** For pinned watches, like the next two. {@link ClaimAudit} drives all three. */

@@ -70,6 +70,16 @@ public final class LedgerClient implements LedgerApi, AutoCloseable {
   }
 
   @Override
+  public void handOvers(int shard, HandOvers.Query query, Consumer<Optional<HandOvers>> done) {
+    call(
+        shard,
+        LedgerMethods.HAND_OVERS,
+        LedgerWire.HAND_OVER_QUERY.encode(query),
+        LedgerWire.HAND_OVERS,
+        done);
+  }
+
+  @Override
   public void doubts(int shard, DoubtQuery query, Consumer<Optional<List<Doubt>>> done) {
     call(
         shard, LedgerMethods.DOUBTS, LedgerWire.DOUBT_QUERY.encode(query), LedgerWire.DOUBTS, done);

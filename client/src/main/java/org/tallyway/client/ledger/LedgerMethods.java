@@ -14,6 +14,7 @@ public final class LedgerMethods {
   public static final RpcMethod PRESENT = RpcMethod.of("ledger.present", Role.GATEWAY);
   public static final RpcMethod SETTLE = RpcMethod.of("ledger.settle", Role.GATEWAY);
   public static final RpcMethod LOOK = RpcMethod.of("ledger.look", Role.GATEWAY);
+  public static final RpcMethod HAND_OVERS = RpcMethod.of("ledger.handOvers", Role.GATEWAY);
   public static final RpcMethod DOUBTS = RpcMethod.of("ledger.doubts", Role.GATEWAY);
 
   public static final RpcMethod BEGIN_CHECK = RpcMethod.of("ledger.beginCheck", Role.WATCH);

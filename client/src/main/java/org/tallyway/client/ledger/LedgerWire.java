@@ -59,6 +59,10 @@ public final class LedgerWire {
       new Format<>(DoubtQuery::encode, DoubtQuery::decode);
   public static final Format<List<Doubt>> DOUBTS =
       new Format<Doubt>(Doubt::encode, Doubt::decode).list();
+  public static final Format<HandOvers.Query> HAND_OVER_QUERY =
+      new Format<>(HandOvers.Query::encode, HandOvers.Query::decode);
+  public static final Format<HandOvers> HAND_OVERS =
+      new Format<>(HandOvers::encode, HandOvers::decode);
   public static final Format<List<PublicPart>> RECEIPTS =
       new Format<PublicPart>(PublicPart::encode, PublicPart::decode).list();
   public static final Format<ClaimPage> CLAIM_PAGE =

@@ -18,6 +18,11 @@ public interface Bank {
    */
   boolean canFence();
 
+  /** Whether it is usual for a transfer to stay pending for hours. */
+  default boolean answersLater() {
+    return false;
+  }
+
   /** Finds out whether the bank is taking transfers, without sending any. */
   void probe(Consumer<Boolean> up);
 

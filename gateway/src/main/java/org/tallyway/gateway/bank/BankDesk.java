@@ -66,6 +66,11 @@ public final class BankDesk {
     return bank.canFence();
   }
 
+  /** Whether its claims may rightly stay held for hours. */
+  public boolean holdsClaimsLong() {
+    return !bank.canFence() || bank.answersLater();
+  }
+
   public Condition condition() {
     if (down) {
       return Condition.DOWN;

@@ -4,12 +4,14 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.tallyway.client.gateway.PaymentState;
 import org.tallyway.client.gateway.PaymentState.Status;
 import org.tallyway.client.ledger.Doubt;
 import org.tallyway.client.ledger.DoubtQuery;
 import org.tallyway.client.ledger.Fate;
+import org.tallyway.client.ledger.HandOvers;
 import org.tallyway.client.ledger.Settlement;
 import org.tallyway.client.ledger.SlotId;
 import org.tallyway.client.ledger.SlotState;
@@ -64,31 +66,41 @@ public final class Inquiries {
 
   /** The overdue claims of all shards, in slot order. */
   public void list(DoubtQuery query, Consumer<Optional<List<Doubt>>> done) {
-    var pages = new ArrayList<List<Doubt>>();
+    this.<List<Doubt>>askAllShards(
+        (shard, reply) -> world.ledger().doubts(shard, query, reply),
+        all ->
+            done.accept(
+                all.map(
+                    pages ->
+                        pages.stream()
+                            .flatMap(List::stream)
+                            .sorted(Comparator.comparing(Doubt::slot))
+                            .limit(query.limit())
+                            .toList())));
+  }
+
+  /** What went to one bank, over all shards. */
+  public void handOvers(HandOvers.Query query, Consumer<Optional<HandOvers>> done) {
+    this.<HandOvers>askAllShards(
+        (shard, reply) -> world.ledger().handOvers(shard, query, reply),
+        all -> done.accept(all.map(HandOvers::merge)));
+  }
+
+  private <T> void askAllShards(
+      BiConsumer<Integer, Consumer<Optional<T>>> ask, Consumer<Optional<List<T>>> done) {
+    var replies = new ArrayList<T>();
     int shards = world.ledger().shards();
-    Runnable merge =
+    Runnable join =
         Countdown.of(
             shards,
-            () ->
-                done.accept(
-                    pages.size() < shards
-                        ? Optional.empty()
-                        : Optional.of(
-                            pages.stream()
-                                .flatMap(List::stream)
-                                .sorted(Comparator.comparing(Doubt::slot))
-                                .limit(query.limit())
-                                .toList())));
+            () -> done.accept(replies.size() < shards ? Optional.empty() : Optional.of(replies)));
     for (int shard = 0; shard < shards; shard++) {
-      world
-          .ledger()
-          .doubts(
-              shard,
-              query,
-              reply -> {
-                reply.ifPresent(pages::add);
-                merge.run();
-              });
+      ask.accept(
+          shard,
+          reply -> {
+            reply.ifPresent(replies::add);
+            join.run();
+          });
     }
   }
 
@@ -138,13 +150,6 @@ public final class Inquiries {
   }
 
   private static Status statusOf(SlotState state) {
-    if (!(state instanceof SlotState.Settled(Fate fate))) {
-      return Status.UNCLAIMED;
-    }
-    return switch (fate) {
-      case EXECUTED -> Status.EXECUTED;
-      case REJECTED -> Status.BANK_REJECTED;
-      case CANCELLED -> Status.CANCELLED;
-    };
+    return state instanceof SlotState.Settled(Fate fate) ? Status.of(fate) : Status.UNCLAIMED;
   }
 }

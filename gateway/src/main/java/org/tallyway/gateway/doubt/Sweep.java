@@ -42,14 +42,14 @@ public final class Sweep {
   }
 
   /**
-   * Sweeps every shard from now on. Banks that cannot fence get a sweep of their own, because their
-   * claims may rightly stay held for hours, by the million.
+   * Sweeps every shard from now on. Banks whose claims may rightly stay held for hours, by the
+   * million, get a sweep of their own.
    */
   public static void start(World world, Settler settler) {
-    for (boolean fencing : List.of(true, false)) {
+    for (boolean slow : List.of(false, true)) {
       List<ServedBank> banks =
           world.banks().values().stream()
-              .filter(bank -> bank.desk().canFence() == fencing)
+              .filter(bank -> bank.desk().holdsClaimsLong() == slow)
               .toList();
       for (int shard = 0; shard < world.ledger().shards() && !banks.isEmpty(); shard++) {
         Duration stagger = Duration.ofMillis(world.random().nextLong(PERIOD.toMillis()));

@@ -8,6 +8,7 @@ import org.tallyway.client.ledger.Bundle;
 import org.tallyway.client.ledger.Doubt;
 import org.tallyway.client.ledger.DoubtQuery;
 import org.tallyway.client.ledger.Fate;
+import org.tallyway.client.ledger.HandOvers;
 import org.tallyway.client.ledger.Presentation;
 import org.tallyway.client.ledger.Run;
 import org.tallyway.client.ledger.Settlement;
@@ -28,6 +29,9 @@ import org.tallyway.ledger.store.WholeClaim.Phase;
 public final class Spending {
   private static final SlotState GRANTED = new SlotState.Granted();
   private static final SlotState OPEN = new SlotState.Open();
+
+  /** Few enough that a listing does not hold up the claims behind it. */
+  private static final int PAGES_IN_LISTING = 16;
 
   private final ClaimStore store;
   private final LongSupplier nanoTime;
@@ -137,6 +141,30 @@ public final class Spending {
     }
     Fate shrunk = page.shrunk(slot.offset());
     return shrunk == null ? OPEN : new SlotState.Settled(shrunk);
+  }
+
+  /** What went to one bank, in the first few pages of the slots asked about. */
+  public HandOvers handOvers(HandOvers.Query query) {
+    var end = new Run(query.from().lane(), Math.ceilDiv(query.endSlot(), Run.SLOTS));
+    List<Page> pages = store.pages(query.from().run(), end, PAGES_IN_LISTING);
+    var listed = new ArrayList<HandOvers.Item>();
+    for (Page page : pages) {
+      for (int offset = 0; offset < Run.SLOTS; offset++) {
+        WholeClaim claim = page.whole(offset);
+        Fate fate = claim == null ? page.shrunk(offset) : claim.fate();
+        boolean wentOut = fate == null ? claim != null && claim.isHeld() : fate != Fate.CANCELLED;
+        if (wentOut
+            && query.bank().equals(claim == null ? page.shrunkBank(offset) : claim.bank())) {
+          listed.add(new HandOvers.Item(page.run().slot(offset).slot(), Optional.ofNullable(fate)));
+        }
+      }
+    }
+    long next =
+        pages.size() < PAGES_IN_LISTING
+            ? query.endSlot()
+            : Math.min(query.endSlot(), (pages.getLast().run().number() + 1) * Run.SLOTS);
+    listed.removeIf(item -> item.slot() < query.from().slot() || item.slot() >= next);
+    return new HandOvers(listed, next);
   }
 
   /** The overdue claims that a query asks for. */

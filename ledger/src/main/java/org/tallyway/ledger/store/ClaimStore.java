@@ -2,11 +2,13 @@ package org.tallyway.ledger.store;
 
 import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
@@ -79,6 +81,20 @@ public final class ClaimStore {
       }
     }
     return page;
+  }
+
+  /** The first pages that hold anything, from one run up to another, leaving the cache as it is. */
+  public List<Page> pages(Run from, Run end, int limit) {
+    var runs = new TreeSet<Run>();
+    store.scan(
+        Keys.PAGE.of(from),
+        Keys.PAGE.of(end),
+        (key, _) -> runs.add(Keys.runOf(key)) && runs.size() < limit);
+    runs.addAll(changed.subMap(from, end).keySet());
+    return runs.stream()
+        .limit(limit)
+        .map(run -> changed.containsKey(run) ? changed.get(run) : load(run))
+        .toList();
   }
 
   public void changed(Page page) {

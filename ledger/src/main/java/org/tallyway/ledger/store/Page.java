@@ -9,7 +9,8 @@ import org.tallyway.protocol.wire.Encoder;
 import org.tallyway.protocol.wire.Wire;
 
 /**
- * The claims of one run of slots. A slot has a whole claim, or two bits for its fate, or nothing.
+ * The claims of one run of slots. A slot has a whole claim, or a few bits for its fate and bank, or
+ * nothing.
  */
 public final class Page {
   /** Sees a page's whole claims in slot order. It may change the slot that it is shown. */
@@ -28,6 +29,7 @@ public final class Page {
   /** For each slot, 0 or one more than its fate's ordinal. */
   private final byte[] fates;
 
+  private final PageBanks banks = new PageBanks();
   private @Nullable WholeClaim @Nullable [] whole;
   private int wholeCount;
   private int heldCount;
@@ -55,6 +57,11 @@ public final class Page {
     return code == 0 ? null : FATES[code - 1];
   }
 
+  /** The bank that a shrunk claim was executed or rejected by. */
+  public String shrunkBank(int offset) {
+    return banks.get(offset);
+  }
+
   public void put(int offset, WholeClaim claim) {
     replace(offset, claim);
   }
@@ -71,6 +78,9 @@ public final class Page {
     Fate fate = claim.fate();
     if (fate != null) {
       fates[offset / FATES_IN_BYTE] |= (byte) ((fate.ordinal() + 1) << shift(offset));
+      if (fate != Fate.CANCELLED) {
+        banks.set(offset, claim.bank());
+      }
     }
     replace(offset, null);
   }
@@ -107,6 +117,7 @@ public final class Page {
     var out = new Encoder(used + wholeCount * WHOLE_CLAIM_BYTES + Long.BYTES);
     out.u8(Wire.VERSION).number(used).raw(fates, 0, used).number(wholeCount);
     forEachWhole((offset, claim) -> claim.encode(out.number(offset)));
+    banks.encode(out);
     return out.toArray();
   }
 
@@ -118,6 +129,7 @@ public final class Page {
           for (int left = in.number(Run.SLOTS); left > 0; left--) {
             page.put(in.number(Run.SLOTS - 1), WholeClaim.decode(in, lastGrantAt));
           }
+          page.banks.decode(in);
           return page;
         });
   }

@@ -13,7 +13,7 @@ import org.tallyway.protocol.wire.Encoder;
 /**
  * A claim that has not been shrunk. It ties its slot to one leaf, whatever becomes of the attempt.
  *
- * @param bank the bank of the attempt, while it is held
+ * @param bank the bank of the attempt; empty for a cancellation
  * @param grantedAt this replica's monotonic time of the grant; not replicated, and not stored
  * @param contradicted whether a watch found a different leaf in the seal
  */
@@ -38,7 +38,7 @@ public record WholeClaim(
   }
 
   public WholeClaim ended(Phase ending) {
-    return new WholeClaim(leaf, ending, attempt, "", 0, contradicted);
+    return new WholeClaim(leaf, ending, attempt, bank, 0, contradicted);
   }
 
   public WholeClaim asContradicted() {

@@ -1,0 +1,91 @@
+package org.tallyway.cli.csv;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.apache.commons.csv.CSVFormat;
+import org.apache.commons.csv.CSVParser;
+import org.apache.commons.csv.CSVRecord;
+import org.tallyway.cli.shell.Exit;
+import org.tallyway.cli.shell.Failure;
+
+/**
+ * Where a CSV file's table starts, and what separates its cells. Both follow from the header: the
+ * first line that, split at one of the usual separators, names enough known columns.
+ *
+ * @param offset characters before the header
+ * @param line the header's, from 1
+ */
+record Layout(CSVFormat format, int offset, long line) {
+  /** How far down the header may be. */
+  static final int HEAD_CHARS = 64 << 10;
+
+  private static final List<Character> SEPARATORS = List.of(',', ';', '\t', '|');
+  private static final Pattern LINE = Pattern.compile("[^\\r\\n]*+(\\r\\n|\\r|\\n|$)");
+  private static final Pattern DIGIT = Pattern.compile("[0-9]");
+  private static final int FEWEST_CELLS_OF_DATA = 3;
+
+  static Layout find(String head, Columns columns) {
+    var above = new ArrayList<String>();
+    for (Matcher line = LINE.matcher(head).region(head.startsWith("\uFEFF") ? 1 : 0, head.length());
+        line.find(); ) {
+      for (char separator : SEPARATORS) {
+        CSVFormat format = format(separator, line.group());
+        List<String> cells = cells(line.group(), format);
+        if (columns.isHeader(cells) && !line.group().contains("\0")) {
+          refuseData(above, format, filled(cells));
+          return new Layout(format, line.start(), above.size() + 1L);
+        }
+      }
+      above.add(line.group());
+    }
+    throw head.contains("\0")
+        ? new Failure(Exit.USAGE, "the file is not UTF-8 text", CsvTable.SAVE_AS_UTF_8)
+        : new Failure(
+            Exit.USAGE,
+            "the file has no header",
+            "Start it with a line that names the columns, such as " + columns.example() + ".");
+  }
+
+  boolean isCommaSeparated() {
+    return format.getDelimiterString().equals(",");
+  }
+
+  /** Spaces beside a cell are its text, unless the header shows that they pad the separator. */
+  private static CSVFormat format(char separator, String header) {
+    return CSVFormat.RFC4180
+        .builder()
+        .setDelimiter(separator)
+        .setIgnoreSurroundingSpaces(header.contains(separator + " "))
+        .get();
+  }
+
+  /** Sorting a sheet with its header moves rows above it. They must not pass for a title. */
+  private static void refuseData(List<String> above, CSVFormat format, long named) {
+    for (int i = 0; i < above.size(); i++) {
+      String line = above.get(i);
+      if (filled(cells(line, format)) >= Math.max(FEWEST_CELLS_OF_DATA, named * 2 / 3)
+          && DIGIT.matcher(line).find()) {
+        throw new Failure(
+            Exit.USAGE,
+            "line " + (i + 1) + " looks like data, and stands above the header",
+            "Move it below the header, or delete it.");
+      }
+    }
+  }
+
+  private static long filled(List<String> cells) {
+    return cells.stream().filter(cell -> !cell.isBlank()).count();
+  }
+
+  private static List<String> cells(String line, CSVFormat format) {
+    try (CSVParser parser = CSVParser.parse(line, format)) {
+      return parser.stream().findFirst().map(CSVRecord::toList).orElse(List.of());
+    } catch (IOException | UncheckedIOException strayQuote) {
+      return List.of();
+    }
+  }
+}

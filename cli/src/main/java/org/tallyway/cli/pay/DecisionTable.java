@@ -1,0 +1,162 @@
+package org.tallyway.cli.pay;
+
+import static org.tallyway.protocol.wire.InvalidException.require;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.tallyway.cli.csv.Amounts;
+import org.tallyway.cli.csv.Cells;
+import org.tallyway.cli.csv.Columns;
+import org.tallyway.cli.csv.CsvTable;
+import org.tallyway.cli.csv.DecimalMark;
+import org.tallyway.cli.shell.Exit;
+import org.tallyway.cli.shell.Failure;
+import org.tallyway.cli.shell.Terminal;
+import org.tallyway.client.log.DecisionResult;
+import org.tallyway.protocol.decision.Decision;
+import org.tallyway.protocol.decision.Kind;
+import org.tallyway.protocol.wire.InvalidException;
+
+/**
+ * Decisions as a spreadsheet saves them. The file is read twice: first for what only the whole of
+ * it shows, so that one whose structure is broken issues nothing.
+ */
+final class DecisionTable implements Rows<Decision>, AutoCloseable {
+  private static final String AMOUNT = "amount";
+  private static final String AMOUNT_MINOR = "amount_minor";
+  private static final String ACCOUNT = "account";
+  private static final List<String> REQUIRED =
+      List.of("id", "worker", "kind", "currency", "bank", ACCOUNT);
+  private static final List<String> OTHERS =
+      List.of(AMOUNT, AMOUNT_MINOR, "reason", "payee_name", "ref");
+  private static final Columns COLUMNS =
+      new Columns(
+          Stream.concat(REQUIRED.stream(), OTHERS.stream())
+              .collect(Collectors.toMap(Columns::key, name -> name)),
+          3,
+          "id,worker,kind,amount,currency,bank,account");
+
+  /** A spreadsheet keeps 15 digits of a number, and writes zeros for the rest. */
+  private static final Pattern MAYBE_ROUNDED = Pattern.compile("[1-9][0-9]{14}0+");
+
+  private static final Pattern TOO_LONG_FOR_NUMBER = Pattern.compile("[0-9]{15,}[1-9]0*");
+
+  private final Amounts amounts;
+  private final CsvTable table;
+
+  /** Whether some account has digits that only a column of text keeps. */
+  private boolean accountsAreText;
+
+  DecisionTable(Path file, Optional<DecimalMark> mark) throws IOException {
+    try (CsvTable whole = CsvTable.open(file, COLUMNS)) {
+      checkHeader(whole);
+      amounts = new Amounts(mark, whole.isCommaSeparated());
+      while (whole.advance()) {
+        amounts.observe(whole.cell(AMOUNT));
+        accountsAreText |= TOO_LONG_FOR_NUMBER.matcher(whole.cell(ACCOUNT).strip()).matches();
+      }
+    }
+    table = CsvTable.open(file, COLUMNS);
+  }
+
+  @Override
+  public Optional<Row<Decision>> next() {
+    if (!table.advance()) {
+      return Optional.empty();
+    }
+    try {
+      Decision decision = read();
+      return Optional.of(new Row.Send<>(table.line(), decision.id(), decision));
+    } catch (InvalidException invalid) {
+      String id = table.cell("id").strip();
+      var refusal =
+          new DecisionResult.Refused(
+              id.isEmpty() ? null : id,
+              DecisionResult.Refusal.INVALID,
+              String.valueOf(invalid.getMessage()));
+      return Optional.of(new Row.Settled<>(ResultLine.of(table.line(), refusal)));
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    table.close();
+  }
+
+  private static void checkHeader(CsvTable table) {
+    if (!table.unknownHeadings().isEmpty()) {
+      throw new Failure(
+          Exit.USAGE,
+          "the header has unknown columns: "
+              + Terminal.printable(String.join(", ", table.unknownHeadings())),
+          "Delete them, or rename each to one of %s, %s."
+              .formatted(String.join(", ", REQUIRED), String.join(", ", OTHERS)));
+    }
+    var missing = new ArrayList<>(REQUIRED);
+    missing.removeIf(table::has);
+    if (!table.has(AMOUNT) && !table.has(AMOUNT_MINOR)) {
+      missing.add(AMOUNT);
+    }
+    if (!missing.isEmpty()) {
+      throw new Failure(
+          Exit.USAGE, "the header lacks columns: " + String.join(", ", missing), "Add them.");
+    }
+  }
+
+  private Decision read() {
+    table.requireWhole();
+    List<String> empty = REQUIRED.stream().filter(name -> table.cell(name).isBlank()).toList();
+    if (!empty.isEmpty()) {
+      throw new InvalidException(
+          "the row has no "
+              + String.join(", ", empty)
+              + "; fill it in, or delete it if it is a total or a note");
+    }
+    String currency = Cells.word(table.cell("currency")).toUpperCase(Locale.ROOT);
+    return Decision.of(
+        Cells.name("id", table.cell("id")),
+        Cells.name("worker", table.cell("worker")),
+        Kind.of(Columns.key(table.cell("kind"))),
+        amount(currency),
+        currency,
+        Cells.word(table.cell("bank")).toLowerCase(Locale.ROOT),
+        account(),
+        unlessEmpty(table.cell("reason")),
+        unlessEmpty(table.cell("payee_name")),
+        unlessEmpty(Cells.name("ref", table.cell("ref"))));
+  }
+
+  private long amount(String currency) {
+    String major = table.cell(AMOUNT);
+    String minor = table.cell(AMOUNT_MINOR);
+    boolean inMajor = !major.isBlank() || !table.has(AMOUNT_MINOR);
+    long amount = inMajor ? amounts.major(major, currency) : amounts.minor(minor);
+    require(
+        !inMajor || minor.isBlank() || amounts.minor(minor) == amount,
+        "amount and amount_minor disagree; keep the right one");
+    require(amount > 0, "the amount must be above zero; to take money back, use the kind clawback");
+    return amount;
+  }
+
+  private String account() {
+    String cell = table.cell(ACCOUNT).strip();
+    if (!accountsAreText && MAYBE_ROUNDED.matcher(cell).matches()) {
+      throw new InvalidException(
+          Cells.turnedIntoNumber(ACCOUNT, cell).getMessage()
+              + ", with a space among its digits if it is right");
+    }
+    return Cells.account(cell);
+  }
+
+  private static @Nullable String unlessEmpty(String cell) {
+    return cell.isEmpty() ? null : cell;
+  }
+}

@@ -1,0 +1,159 @@
+package org.tallyway.cli.reconcile;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.tallyway.cli.shell.Exit;
+import org.tallyway.cli.shell.Failure;
+import org.tallyway.client.archive.ArchiveApi;
+import org.tallyway.client.board.BoardApi;
+import org.tallyway.client.gateway.GatewayQueries;
+import org.tallyway.client.ledger.HandOvers;
+import org.tallyway.client.ledger.SlotId;
+import org.tallyway.protocol.archive.RawEntry;
+import org.tallyway.protocol.board.Status;
+import org.tallyway.protocol.merkle.Proven;
+import org.tallyway.protocol.window.WindowRecord;
+import org.tallyway.protocol.window.Windows;
+import org.tallyway.protocol.wire.Decoder;
+
+/** The books of a running deployment. Windows are certified by the board, and entries proven. */
+final class LiveBooks implements Books {
+  private static final int ENTRIES_IN_PAGE = 1024;
+  private static final Duration PAUSE = Duration.ofMillis(250);
+
+  /** A window is sealed and mirrored within about two seconds. */
+  private static final int TRIES = 20;
+
+  private final String bank;
+  private final BoardApi board;
+  private final ArchiveApi archive;
+  private final GatewayQueries gateways;
+
+  private List<WindowRecord> windows = List.of();
+  private SlotId firstEntry = SlotId.FIRST;
+  private List<RawEntry> entries = List.of();
+  private SlotId firstHandOver = SlotId.FIRST;
+  private HandOvers handOvers = new HandOvers(List.of(), 0);
+  private Map<Long, HandOvers.Item> handOversBySlot = Map.of();
+  private boolean sealsAreLate;
+
+  LiveBooks(String bank, BoardApi board, ArchiveApi archive, GatewayQueries gateways) {
+    this.bank = bank;
+    this.board = board;
+    this.archive = archive;
+    this.gateways = gateways;
+  }
+
+  @Override
+  public Logged logged(SlotId slot) {
+    WindowRecord window = window(slot.lane(), Windows.windowOf(slot.slot())).orElse(null);
+    if (window == null) {
+      return new Logged.NotSealed();
+    }
+    int index = Windows.indexOf(slot.slot());
+    if (index >= window.used()) {
+      return new Logged.Sealed(Optional.empty(), sealedAt(window));
+    }
+    if (!covers(firstEntry, firstEntry.slot() + entries.size(), slot)) {
+      entries =
+          patiently(() -> archive.entries(window, index, ENTRIES_IN_PAGE).join())
+              .orElseThrow(
+                  () ->
+                      new Failure(
+                          Exit.UNKNOWN,
+                          "no watch or log node gives the sealed entries",
+                          "See `tallyway status`, then run this again."))
+              .entries();
+      firstEntry = slot;
+    }
+    RawEntry entry = entries.get((int) (slot.slot() - firstEntry.slot()));
+    return new Logged.Sealed(entry.wellFormed(slot.slot()), sealedAt(window));
+  }
+
+  @Override
+  public Optional<HandOvers.Item> handOver(SlotId slot) {
+    if (!covers(firstHandOver, handOvers.next(), slot)) {
+      handOvers = gateways.handOvers(new HandOvers.Query(bank, slot, Decoder.MAX_NUMBER));
+      firstHandOver = slot;
+      handOversBySlot =
+          handOvers.items().stream().collect(Collectors.toMap(HandOvers.Item::slot, item -> item));
+    }
+    return Optional.ofNullable(handOversBySlot.get(slot.slot()));
+  }
+
+  @Override
+  public void forEachHandOver(int lane, Period period, Consumer<HandOvers.Item> visitor) {
+    Status status = board.status(0, false).join().status();
+    long sealed = status.lane(lane).sealedWindows();
+    long from = Windows.firstSlot(firstSealedFrom(period.from(), lane, sealed));
+    long endWindow = firstSealedFrom(period.to(), lane, sealed);
+    long end = endWindow == sealed ? Decoder.MAX_NUMBER : Windows.firstSlot(endWindow);
+    while (from < end) {
+      HandOvers page = gateways.handOvers(new HandOvers.Query(bank, new SlotId(lane, from), end));
+      page.items().forEach(visitor);
+      from = page.next();
+    }
+  }
+
+  private long firstSealedFrom(Instant moment, int lane, long sealed) {
+    long low = 0;
+    for (long high = sealed; low < high; ) {
+      long middle = (low + high) >>> 1;
+      if (sealedAt(fetch(lane, middle, 1).getFirst()).isBefore(moment)) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
+  private Optional<WindowRecord> window(int lane, long number) {
+    Optional<WindowRecord> held = held(lane, number);
+    if (held.isEmpty()) {
+      Supplier<Optional<WindowRecord>> ask =
+          () -> {
+            windows = fetch(lane, number, BoardApi.MAX_ITEMS);
+            return held(lane, number);
+          };
+      held = sealsAreLate ? ask.get() : patiently(ask);
+      sealsAreLate |= held.isEmpty();
+    }
+    return held;
+  }
+
+  private Optional<WindowRecord> held(int lane, long number) {
+    long place = windows.isEmpty() ? -1 : number - windows.getFirst().window();
+    return place >= 0 && place < windows.size() && windows.getFirst().lane() == lane
+        ? Optional.of(windows.get((int) place))
+        : Optional.empty();
+  }
+
+  private List<WindowRecord> fetch(int lane, long from, int max) {
+    return board.windows(lane, from, max).join().value().stream().map(Proven::item).toList();
+  }
+
+  private static <T> Optional<T> patiently(Supplier<Optional<T>> ask) {
+    Optional<T> answer = ask.get();
+    for (int tries = 1; answer.isEmpty() && tries < TRIES; tries++) {
+      LockSupport.parkNanos(PAUSE.toNanos());
+      answer = ask.get();
+    }
+    return answer;
+  }
+
+  private static boolean covers(SlotId first, long end, SlotId slot) {
+    return slot.lane() == first.lane() && slot.slot() >= first.slot() && slot.slot() < end;
+  }
+
+  private static Instant sealedAt(WindowRecord window) {
+    return Instant.ofEpochMilli(window.sealedUtcMs());
+  }
+}

@@ -1,0 +1,191 @@
+package org.tallyway.cli.reconcile;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.tallyway.protocol.wire.InvalidException.require;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.EnumMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.tallyway.cli.csv.DecimalMark;
+import org.tallyway.cli.shell.Exit;
+import org.tallyway.cli.shell.Failure;
+import org.tallyway.cli.shell.InputFile;
+import org.tallyway.cli.shell.Network;
+import org.tallyway.cli.shell.Subcommand;
+import org.tallyway.cli.shell.Target;
+import org.tallyway.client.archive.HttpArchive;
+import org.tallyway.client.board.BoardClient;
+import org.tallyway.client.gateway.GatewayQueries;
+import org.tallyway.protocol.decision.BankKey;
+import org.tallyway.protocol.wire.InvalidException;
+import org.tallyway.runtime.config.Role;
+import org.tallyway.runtime.config.Token;
+import org.tallyway.runtime.config.Trust;
+import org.tallyway.runtime.http.Problem;
+import org.tallyway.runtime.store.FileTrees;
+import org.tallyway.runtime.store.KeyValue;
+import org.tallyway.runtime.store.RocksKeyValue;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code tallyway reconcile}. */
+@Command(
+    name = "reconcile",
+    description = {
+      "Match a bank's statement against the log and the ledger.",
+      "Names each payment that is missing, repeated, altered or backed by no receipt. It changes nothing. It needs the bank's key and the gateway token, which the payment side's directory has."
+    },
+    footer = {
+      "  tallyway reconcile --bank bank-3 statement.csv",
+      "  tallyway reconcile --bank bank-3 camt053.xml --from 2027-01-04 --to 2027-01-10"
+    })
+@SuppressWarnings("NullAway.Init") // picocli fills the fields.
+public final class ReconcileCommand extends Subcommand {
+  private static final int BYTES_TO_TELL_XML = 256;
+  private static final Pattern XML_START = Pattern.compile("\uFEFF?\\s*<");
+
+  @Parameters(
+      paramLabel = "FILE",
+      description = "A CSV file or a camt.053, or - for standard input.")
+  String file;
+
+  @Option(
+      names = "--bank",
+      required = true,
+      order = 0,
+      paramLabel = "B",
+      description = "The bank's name.")
+  String bank;
+
+  @Option(
+      names = "--from",
+      order = 1,
+      paramLabel = "WHEN",
+      description =
+          "Expect every payment sealed from this UTC date or time on. Default: the statement's own period, or else the days of its payments.")
+  @Nullable String from;
+
+  @Option(
+      names = "--to",
+      order = 1,
+      paramLabel = "WHEN",
+      description = "The period's last date, or its end.")
+  @Nullable String to;
+
+  @Option(
+      names = "--currency",
+      order = 2,
+      paramLabel = "CODE",
+      description = "For a CSV file that names none.")
+  String currency = "";
+
+  @Mixin DecimalMark.Choice decimalMark;
+  @Mixin Target target;
+
+  private final Map<Finding.Type, Long> counts = new EnumMap<>(Finding.Type.class);
+
+  private record Summary(long matched, Map<String, Long> findings, String from, String to) {}
+
+  @Override
+  protected Exit run() throws IOException {
+    period(Optional.empty());
+    Trust trust = target.trust();
+    BankKey key = target.bankKey(bank);
+    Path scratch = Files.createTempDirectory("tallyway");
+    try (var input = new InputFile(file);
+        var network = new Network(() -> trust);
+        KeyValue store = RocksKeyValue.open(scratch)) {
+      var reconciliation =
+          new Reconciliation(trust.genesis(), key, books(network), store, this::print);
+      Optional<Period> stated = read(input.path(), reconciliation::add);
+      Optional<Period> days = reconciliation.checkBookings();
+      Period period = period(stated.or(() -> days));
+      reconciliation.checkLedger(period);
+      summarise(reconciliation.matched(), period);
+    } catch (Problem problem) {
+      throw Failure.of(problem);
+    } finally {
+      FileTrees.delete(scratch);
+    }
+    return counts.keySet().stream().map(type -> type.exit).reduce(Exit.DONE, Exit::and);
+  }
+
+  private Books books(Network network) {
+    Trust trust = target.trust();
+    // Watches come first, so that reading does not slow the log's receipts.
+    List<URI> servers =
+        Stream.concat(target.urls(Role.WATCH).stream(), target.urls(Role.LOG).stream()).toList();
+    return new LiveBooks(
+        bank,
+        BoardClient.overHttp(trust, network.loop(), network.http()),
+        new HttpArchive(network.http(), trust.genesis(), _ -> servers),
+        new GatewayQueries(network.http(), target.urls(Role.GATEWAY), target.token(Token.GATEWAY)));
+  }
+
+  private Optional<Period> read(Path statement, Consumer<Booking> bookings) throws IOException {
+    try (InputStream in = Files.newInputStream(statement)) {
+      if (XML_START.matcher(new String(in.readNBytes(BYTES_TO_TELL_XML), UTF_8)).lookingAt()) {
+        return Camt053.read(statement, bookings);
+      }
+    }
+    var otherBanks = new HashSet<>(target.trust().bankNames());
+    otherBanks.remove(bank);
+    StatementTable.read(
+        statement, new StatementTable.Terms(otherBanks, currency, decimalMark.given()), bookings);
+    return Optional.empty();
+  }
+
+  private Period period(Optional<Period> usual) {
+    Period period = usual.orElse(Period.ALWAYS);
+    try {
+      period =
+          new Period(
+              from == null ? period.from() : Period.start(from),
+              to == null ? period.to() : Period.end(to));
+      require(period.from().isBefore(period.to()), "the period ends before it starts");
+      return period;
+    } catch (InvalidException wrong) {
+      throw new Failure(
+          Exit.USAGE,
+          String.valueOf(wrong.getMessage()),
+          "Give --from and --to like 2027-01-04 or 2027-01-04T17:00Z.");
+    }
+  }
+
+  private void print(Finding finding) {
+    counts.merge(finding.finding(), 1L, Long::sum);
+    report(finding, finding.text());
+  }
+
+  private void summarise(long matched, Period period) {
+    var byCode = new LinkedHashMap<String, Long>();
+    var text = new StringBuilder(String.format(Locale.ROOT, "%,d matched.%n", matched));
+    counts.forEach(
+        (type, count) -> {
+          byCode.put(type.code(), count);
+          text.append(String.format(Locale.ROOT, "%,d %s. %s%n", count, type.code(), type.advice));
+        });
+    text.append(
+        period.equals(Period.ALWAYS)
+            ? "Every payment ever sent to this bank was expected."
+            : "Payments sealed from %s to %s were expected.".formatted(period.from(), period.to()));
+    report(
+        new Summary(matched, byCode, period.from().toString(), period.to().toString()),
+        text.toString());
+  }
+}

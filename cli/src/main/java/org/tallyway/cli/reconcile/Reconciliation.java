@@ -1,0 +1,189 @@
+package org.tallyway.cli.reconcile;
+
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.tallyway.cli.shell.Money;
+import org.tallyway.client.ledger.Fate;
+import org.tallyway.client.ledger.HandOvers;
+import org.tallyway.client.ledger.SlotId;
+import org.tallyway.protocol.decision.BankKey;
+import org.tallyway.protocol.decision.Decision;
+import org.tallyway.protocol.decision.Passbook;
+import org.tallyway.protocol.genesis.Genesis;
+import org.tallyway.protocol.receipt.Entry;
+import org.tallyway.protocol.receipt.Reference;
+import org.tallyway.protocol.wire.Decoder;
+import org.tallyway.protocol.wire.InvalidException;
+import org.tallyway.runtime.json.Codes;
+import org.tallyway.runtime.store.KeyValue;
+
+/** Matches one bank's statement against the books, in both directions. */
+final class Reconciliation {
+  private final Genesis genesis;
+  private final BankKey key;
+  private final Books books;
+  private final SortedBookings bookings;
+  private final Consumer<Finding> findings;
+
+  /** The days on which the statement's payments were sealed. */
+  private Optional<Period> days = Optional.empty();
+
+  private long matched;
+
+  /** The slot in hand, and the first line on which it moved money each way. */
+  private @Nullable SlotId current;
+
+  private final Map<Boolean, Long> firstLines = new HashMap<>();
+
+  Reconciliation(
+      Genesis genesis, BankKey key, Books books, KeyValue scratch, Consumer<Finding> findings) {
+    this.genesis = genesis;
+    this.key = key;
+    this.books = books;
+    this.findings = findings;
+    bookings = new SortedBookings(scratch);
+  }
+
+  void add(Booking booking) {
+    Optional<Reference> reference =
+        Reference.findIn(booking.text(), genesis)
+            .filter(found -> found.lane() < genesis.lanes() && found.slot() < Decoder.MAX_NUMBER);
+    if (reference.isPresent()) {
+      bookings.add(new SlotId(reference.get().lane(), reference.get().slot()), booking);
+    } else if (!booking.fault().isEmpty()) {
+      findings.accept(
+          new Finding(Finding.Type.UNREADABLE, null, booking.line(), null, booking.fault()));
+    } else {
+      String detail =
+          "%s has no reference of this deployment: \"%s\""
+              .formatted(booking.describe(), Booking.shortened(booking.text()));
+      Finding.Type type =
+          booking.movement() == Booking.Movement.CREDIT
+              ? Finding.Type.CREDIT
+              : Finding.Type.UNBACKED;
+      findings.accept(new Finding(type, null, booking.line(), null, detail));
+    }
+  }
+
+  /** Checks all that was added, and gives the days on which its payments were sealed. */
+  Optional<Period> checkBookings() {
+    bookings.forEach(
+        (slot, booking) -> check(slot, booking).ifPresentOrElse(findings, () -> matched++));
+    return days;
+  }
+
+  /** Looks for payments of a period that the statement lacks. Call it last. */
+  void checkLedger(Period period) {
+    for (int lane = 0; lane < genesis.lanes(); lane++) {
+      int ofLane = lane;
+      books.forEachHandOver(
+          lane, period, item -> checkListed(new SlotId(ofLane, item.slot()), item));
+    }
+  }
+
+  long matched() {
+    return matched;
+  }
+
+  private void checkListed(SlotId slot, HandOvers.Item item) {
+    if (!item.fate().equals(Optional.of(Fate.REJECTED)) && !bookings.has(slot)) {
+      boolean paid = item.fate().isPresent();
+      findings.accept(
+          new Finding(
+              paid ? Finding.Type.MISSING : Finding.Type.IN_DOUBT,
+              slot.reference(genesis),
+              null,
+              null,
+              (paid
+                      ? "the bank said that it executed this"
+                      : "the bank has not said what became of this")
+                  + ", and it is not on the statement"));
+    }
+  }
+
+  private Optional<Finding> check(SlotId slot, Booking booking) {
+    var about = new About(slot.reference(genesis), booking, null);
+    Long earlier = earlierLine(slot, booking);
+    if (!booking.fault().isEmpty()) {
+      return about.finding(Finding.Type.UNREADABLE, booking.fault());
+    }
+    HandOvers.Item claim = books.handOver(slot).orElse(null);
+    if (claim == null) {
+      return about.is(Finding.Type.UNBACKED, "but no gateway sent that receipt to this bank");
+    }
+    if (claim.fate().equals(Optional.of(Fate.REJECTED))) {
+      return about.is(
+          Finding.Type.UNBACKED, "but the bank had rejected it, so it may have been issued anew");
+    }
+    if (earlier != null) {
+      return about.is(Finding.Type.REPEATED, "as line " + earlier + " was already");
+    }
+    if (!(books.logged(slot) instanceof Books.Logged.Sealed(var entry, Instant sealedAt))) {
+      return about.is(Finding.Type.UNCHECKED, "but its window is not sealed yet");
+    }
+    Period day = Period.dayOf(sealedAt);
+    days = Optional.of(days.map(day::spanning).orElse(day));
+    if (entry.isEmpty()) {
+      return about.is(Finding.Type.UNBACKED, "but the operator sealed no decision in that slot");
+    }
+    return compare(about, entry.get(), claim);
+  }
+
+  private Optional<Finding> compare(About about, Entry entry, HandOvers.Item claim) {
+    Booking booking = about.booking();
+    if (booking.account().isEmpty()) {
+      return about.is(Finding.Type.UNCHECKED, "with no account, and only that opens the decision");
+    }
+    Passbook passbook = key.passbook(booking.account());
+    if (!passbook.tag().equals(entry.leaf().tag())) {
+      return about.is(Finding.Type.ALTERED, "but the decision is for another account");
+    }
+    Decision decision;
+    try {
+      decision = entry.body().with(passbook.bodyKey(entry.body().salt())).decrypt();
+    } catch (InvalidException unreadable) {
+      return about.is(
+          Finding.Type.UNBACKED, "but what the operator sealed in that slot cannot be opened");
+    }
+    var opened = new About(about.reference(), booking, decision.id());
+    if (!booking.movement().fits(decision.kind())) {
+      return opened.is(
+          Finding.Type.ALTERED,
+          "as a %s, but the decision is a %s"
+              .formatted(Codes.of(booking.movement()), decision.kind().code()));
+    }
+    if (booking.amountMinor() != decision.amountMinor()
+        || !booking.currency().equals(decision.currency())) {
+      return opened.is(
+          Finding.Type.ALTERED,
+          "but the decision is for " + Money.words(decision.amountMinor(), decision.currency()));
+    }
+    return claim.fate().isPresent()
+        ? Optional.empty()
+        : opened.is(
+            Finding.Type.IN_DOUBT, "as decided, but the ledger still waits for the bank's answer");
+  }
+
+  /** A payment and its return share a reference, and the return is no repeat. */
+  private @Nullable Long earlierLine(SlotId slot, Booking booking) {
+    if (!slot.equals(current)) {
+      current = slot;
+      firstLines.clear();
+    }
+    return firstLines.putIfAbsent(booking.movement() == Booking.Movement.CREDIT, booking.line());
+  }
+
+  private record About(String reference, Booking booking, @Nullable String id) {
+    Optional<Finding> is(Finding.Type type, String rest) {
+      return finding(type, booking.describe() + " was booked, " + rest);
+    }
+
+    Optional<Finding> finding(Finding.Type type, String detail) {
+      return Optional.of(new Finding(type, reference, booking.line(), id, detail));
+    }
+  }
+}

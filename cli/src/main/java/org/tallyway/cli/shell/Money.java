@@ -1,0 +1,27 @@
+package org.tallyway.cli.shell;
+
+import java.math.BigDecimal;
+import java.util.Optional;
+import org.tallyway.protocol.decision.Decision;
+import org.tallyway.protocol.wire.InvalidException;
+
+/** Amounts as people read them. */
+public final class Money {
+  private Money() {}
+
+  /** The amount in major units, or empty for a currency whose decimals this JDK does not know. */
+  public static Optional<String> majorUnits(long amountMinor, String currency) {
+    try {
+      return Optional.of(
+          BigDecimal.valueOf(amountMinor, Decision.decimalsOf(currency)).toPlainString());
+    } catch (InvalidException unknownCurrency) {
+      return Optional.empty();
+    }
+  }
+
+  public static String words(long amountMinor, String currency) {
+    return majorUnits(amountMinor, currency).orElse(amountMinor + " minor units of")
+        + " "
+        + currency;
+  }
+}

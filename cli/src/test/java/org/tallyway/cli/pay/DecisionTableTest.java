@@ -1,0 +1,215 @@
+package org.tallyway.cli.pay;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_16;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.tallyway.cli.csv.DecimalMark;
+import org.tallyway.cli.shell.Failure;
+import org.tallyway.protocol.decision.Decision;
+import org.tallyway.protocol.decision.Kind;
+
+@SuppressWarnings("NullAway.Init")
+class DecisionTableTest {
+  private static final String HEADER = "id,worker,kind,amount,currency,bank,account,reason\n";
+  private static final String CLEAN =
+      HEADER
+          + """
+          007,w-1,pay,1234.50,EUR,bank-3,0012345,"Zoë, ""the driver""\"
+          008,w-2,clawback,1500,JPY,bank-0,DE89370400440532013000,
+          009,w-3,pay,1.234,KWD,bank-1,00009,
+          """;
+
+  @TempDir Path directory;
+
+  @Test
+  void amountsFollowTheirCurrencyAndLeadingZerosSurvive() throws IOException {
+    assertThat(decisions(CLEAN))
+        .containsExactly(
+            new Decision(
+                "007",
+                "w-1",
+                Kind.PAY,
+                123450,
+                "EUR",
+                "bank-3",
+                "0012345",
+                "Zoë, \"the driver\"",
+                null,
+                null),
+            new Decision(
+                "008",
+                "w-2",
+                Kind.CLAWBACK,
+                1500,
+                "JPY",
+                "bank-0",
+                "DE89370400440532013000",
+                null,
+                null,
+                null),
+            new Decision("009", "w-3", Kind.PAY, 1234, "KWD", "bank-1", "00009", null, null, null));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {";", "\t", "|"})
+  void aFileAsASpreadsheetSavesItGivesTheCleanFilesDecisions(String separator) throws IOException {
+    String saved =
+        """
+        \uFEFFsep=;
+        Payouts, week 1;;;;;;;;
+        ;;;;;;;;
+        ID;Worker ;KIND;Amount;Currency;Bank;Account;Reason;
+        007;w-1;Pay;1.234,50 €;eur;Bank-3;'0012345;"Zoë, ""the driver""\";
+
+        008;w-2;Claw-back;1\u00A0500;JPY;BANK-0;de89 3704 0044 0532 0130 00;;
+        009;w-3; pay ;1,234;KWD;bank-1;="00009";;
+        ;;;;;;;;
+        """
+            .replace(";", separator)
+            .replace("\n", "\r\n");
+    assertThat(decisions(saved)).isEqualTo(decisions(CLEAN));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      quoteCharacter = '"',
+      value = {
+        "12.5;EUR;1250",
+        "12,5;EUR;1250",
+        "0.07;EUR;7",
+        "1.10;EUR;110",
+        "12.5000;EUR;1250",
+        "1,234.50;USD;123450",
+        "$1,234.50;USD;123450",
+        "1'234.50;CHF;123450",
+        "1,23,456.00;INR;12345600",
+        "1.234.567;JPY;1234567",
+        "1500.00;JPY;1500",
+        "0,125;KWD;125",
+        "90071992547409.91;EUR;9007199254740991"
+      })
+  void anAmountWithOneReadingIsExact(String amount, String currency, long minor)
+      throws IOException {
+    assertThat(decisions(row(amount, currency, "A1")).getFirst().amountMinor()).isEqualTo(minor);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      value = {
+        "1.234;EUR;A1;ambiguous", "1,234;EUR;A1;ambiguous", "1.230;EUR;A1;ambiguous",
+        "1,500;JPY;A1;ambiguous", "1,234;KWD;A1;ambiguous", "0.125;EUR;A1;more than 2 decimals",
+        "12.5;JPY;A1;more than 0 decimals", "1.25E+02;EUR;A1;scientific", "1e3;EUR;A1;not a number",
+        "-5;EUR;A1;above zero", "(5.00);EUR;A1;above zero", "5-;EUR;A1;above zero",
+        "0;EUR;A1;above zero", "$5;EUR;A1;beside it", "5k;EUR;A1;beside it",
+        "12 50;EUR;A1;not a number", "1,2,3;EUR;A1;not a number", ".;EUR;A1;not a number",
+        "90071992547409.92;EUR;A1;too large", "5;XXX;A1;ISO 4217", "5;EUR;1.23457E+11;rounded",
+        "5;EUR;123456789012345000;rounded"
+      })
+  void whatCouldBeMisreadIsRefusedWithItsCause(
+      String amount, String currency, String account, String cause) throws IOException {
+    assertThat(refusals(row(amount, currency, account)))
+        .singleElement()
+        .asString()
+        .contains("\"line\":2", "\"invalid\"", cause);
+  }
+
+  @Test
+  void aDecimalCommaFurtherDownMakesAPointInThreeDecimalsAmbiguous() throws IOException {
+    assertThat(refusals(row("1.234", "KWD", "A1") + "b,w,pay,\"2,50\",EUR,bank-0,A2,\n"))
+        .singleElement()
+        .asString()
+        .contains("\"line\":2", "ambiguous");
+  }
+
+  @Test
+  void theUsersWordSettlesAnAmbiguousAmount() throws IOException {
+    assertThat(rows(row("1.234", "EUR", "A1").getBytes(UTF_8), Optional.of(DecimalMark.COMMA)))
+        .containsExactly(new Row.Send<>(2, "a", decisions(row("1234", "EUR", "A1")).getFirst()));
+  }
+
+  @Test
+  void aBadRowIsNamedByItsLineAndHarmsNoOther() throws IOException {
+    String file =
+        "Week 1\n"
+            + HEADER
+            + """
+            a,w,pay,1,EUR,bank-0,A1,"two
+            lines"
+
+            b,w,pay,12,50,EUR,bank-0,A1,
+            c,w,pay,1,EUR,bank-0,A1,Zoë
+            Total,,,14.50,,,,
+            """;
+    List<Row<Decision>> rows = rows(file.getBytes(ISO_8859_1), Optional.empty());
+    assertThat(rows).hasSize(4).first().isInstanceOf(Row.Send.class);
+    assertThat(rows.get(1).toString()).contains("\"line\":6", "9 cells");
+    assertThat(rows.get(2).toString()).contains("\"line\":7", "not UTF-8");
+    assertThat(rows.get(3).toString()).contains("\"line\":8", "total");
+  }
+
+  @Test
+  void aFileWhoseStructureIsInDoubtGivesNoRowAtAll() {
+    String row = "a,w,pay,1,EUR,bank-0,A1,\n";
+    assertUnreadable((row + HEADER).getBytes(UTF_8), "line 1 looks like data");
+    assertUnreadable(row.getBytes(UTF_8), "no header");
+    assertUnreadable(CLEAN.getBytes(UTF_16), "not UTF-8");
+    assertUnreadable(CLEAN.replace("reason", "bonus").getBytes(UTF_8), "unknown columns: bonus");
+    assertUnreadable(CLEAN.replace("reason", "Amount").getBytes(UTF_8), "two columns");
+    assertUnreadable(CLEAN.replace("kind", "ref").getBytes(UTF_8), "lacks columns: kind");
+    assertUnreadable((HEADER + row + "\"" + row).getBytes(UTF_8), "line 3");
+    assertUnreadable((HEADER + "\"" + row.repeat(20_000) + "\"").getBytes(UTF_8), "line 2");
+  }
+
+  private void assertUnreadable(byte[] content, String cause) {
+    assertThatThrownBy(() -> new DecisionTable(save(content), Optional.empty()).close())
+        .isInstanceOf(Failure.class)
+        .hasMessageContaining(cause);
+  }
+
+  private static String row(String amount, String currency, String account) {
+    return HEADER + "a,w,pay,\"%s\",%s,bank-0,%s,\n".formatted(amount, currency, account);
+  }
+
+  private List<Decision> decisions(String content) throws IOException {
+    assertThat(refusals(content)).isEmpty();
+    return rows(content.getBytes(UTF_8), Optional.empty()).stream()
+        .map(row -> ((Row.Send<Decision>) row).item())
+        .toList();
+  }
+
+  private List<String> refusals(String content) throws IOException {
+    return rows(content.getBytes(UTF_8), Optional.empty()).stream()
+        .filter(row -> row instanceof Row.Settled)
+        .map(Object::toString)
+        .toList();
+  }
+
+  private List<Row<Decision>> rows(byte[] content, Optional<DecimalMark> mark) throws IOException {
+    try (var table = new DecisionTable(save(content), mark)) {
+      return Stream.generate(table::next)
+          .takeWhile(Optional::isPresent)
+          .map(Optional::orElseThrow)
+          .toList();
+    }
+  }
+
+  private Path save(byte[] content) throws IOException {
+    return Files.write(directory.resolve("payouts.csv"), content);
+  }
+}

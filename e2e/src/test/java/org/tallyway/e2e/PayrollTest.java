@@ -1,0 +1,247 @@
+package org.tallyway.e2e;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.tallyway.gateway.bank.iso.FileExchange;
+import org.tallyway.runtime.config.BankSettings;
+import org.tallyway.runtime.config.JsonFiles;
+import org.tallyway.runtime.config.NodeSettings;
+import org.tallyway.runtime.config.PrivateFiles;
+import org.tallyway.runtime.config.Role;
+import org.tallyway.runtime.config.Token;
+import org.tallyway.runtime.json.JsonValue;
+import org.tallyway.sandbox.cluster.LocalNode;
+import org.tallyway.testkit.Iso20022;
+
+/** A payout from a spreadsheet to the bank's statement. Here bank-9 takes ISO 20022 files. */
+@SuppressWarnings("NullAway.Init")
+class PayrollTest {
+  private static Cluster cluster;
+
+  @BeforeAll
+  static void up() throws Exception {
+    cluster = Cluster.up("--gateways", "2", "--shards", "2", "--replicas", "1");
+    for (String folder : FileExchange.FOLDERS) {
+      Files.createDirectories(cluster.file("rail").resolve(folder));
+    }
+    var rail =
+        new BankSettings(
+            "bank-9",
+            "iso20022",
+            false,
+            Map.of(
+                "directory", cluster.file("rail").toString(),
+                "debtor_name", "Acme Deliveries",
+                "debtor_account", "DE89370400440532013000",
+                "debtor_bic", "DEUTDEFF",
+                "sepa_characters", "true",
+                "fences", "true"));
+    for (LocalNode gateway : cluster.nodes(Role.GATEWAY)) {
+      Path file = gateway.files().settings(gateway.node().name());
+      NodeSettings settings = JsonFiles.read(file, NodeSettings.class, "");
+      List<BankSettings> banks =
+          settings.banks().stream()
+              .map(bank -> bank.name().equals(rail.name()) ? rail : bank)
+              .toList();
+      PrivateFiles.write(
+          file,
+          JsonFiles.text(
+              new NodeSettings(
+                  settings.version(),
+                  settings.dataDir(),
+                  settings.listen(),
+                  settings.pinnedWatches(),
+                  banks,
+                  settings.limits())));
+    }
+    crashGateways();
+  }
+
+  @AfterAll
+  static void remove() {
+    cluster.close();
+  }
+
+  @Test
+  void aSpreadsheetsFilePaysWhatTheCleanOneSaysAndReconcilesWithTheBank() throws Exception {
+    save(
+        "saved.csv",
+        """
+        \uFEFFPayouts, week 1;;;;;;\r
+        ID;Worker;Kind;Amount;Currency;Bank;Account\r
+        001;w-1;Pay;1.234,50;eur;Bank-3;0012345\r
+        ;;;;;;\r
+        002;w-2;PAY;1500;JPY;bank-3;007\r
+        003;w-3;pay;1.234;EUR;bank-3;008\r
+        004;w-4;pay;1,25;KWD;bank-4;009\r
+        """);
+    assertThat(cluster.run("decide", "saved.csv", "--check").expect(1).out())
+        .contains("line 6: amount 1.234 is ambiguous", "1234.50", "1.250");
+    save("saved.jsonl", cluster.run("decide", "saved.csv").expect(1).out());
+    cluster.run("pay", "saved.jsonl").expect(1);
+    save(
+        "clean.csv",
+        """
+        id,worker,kind,amount,currency,bank,account
+        001,w-1,pay,1234.50,EUR,bank-3,0012345
+        002,w-2,pay,1500,JPY,bank-3,007
+        004,w-4,pay,1.250,KWD,bank-4,009
+        """);
+    assertThat(
+            Payroll.field(
+                cluster.payroll().pay(cluster.run("decide", "clean.csv").expect(0)), "status"))
+        .containsOnly("already_spent");
+
+    List<String> booked =
+        Web.get(cluster.node("bank").node().url(), "/v1/transfers", cluster.token(Token.SANDBOX))
+            .json()
+            .list(
+                "transfers",
+                it ->
+                    String.join(
+                        ",",
+                        it.text("reference"),
+                        "" + it.number("amount_minor"),
+                        it.text("currency"),
+                        it.text("bank"),
+                        it.text("account")));
+    assertThat(booked)
+        .map(row -> row.split(",", 2)[1])
+        .containsExactlyInAnyOrder(
+            "123450,EUR,bank-3,0012345", "1500,JPY,bank-3,007", "1250,KWD,bank-4,009");
+    String statement = "reference,amount_minor,currency,bank,account\n" + String.join("\n", booked);
+    save("statement.csv", statement);
+    assertThat(reconcile("bank-3", "statement.csv", 0)).isEmpty();
+    save("statement.csv", statement.replaceFirst(".*JPY.*", ""));
+    assertThat(reconcile("bank-3", "statement.csv", 1))
+        .singleElement()
+        .asString()
+        .startsWith("missing");
+  }
+
+  @Test
+  void aPayoutGoesThroughFilesToAReconcileThatFindsAnUnbackedTransfer() throws Exception {
+    save(
+        "week.csv",
+        """
+        id,worker,kind,amount,currency,bank,account,payee_name
+        paid,w-1,pay,125.50,EUR,bank-9,DE68210501700024690959,Zoë & Co
+        closed,w-2,pay,80,EUR,bank-9,0012345,Ann
+        slow,w-3,pay,9.99,EUR,bank-9,0054321,Bo
+        held,w-1,hold,5,EUR,bank-9,0012345,Ann
+        back,w-1,clawback,5,EUR,bank-9,0012345,Ann
+        """);
+    save("week.jsonl", cluster.run("decide", "week.csv").expect(0).out());
+    List<JsonValue> sent = pay();
+    assertThat(statuses(sent))
+        .containsExactly("in_doubt", "in_doubt", "in_doubt", "wrong_bank", "wrong_bank");
+    assertThat(sent.getLast().bool("spendable")).isTrue();
+    List<String> references = sent.stream().limit(3).map(line -> line.text("reference")).toList();
+
+    crashGateways();
+    assertThat(statuses(pay())).isEqualTo(statuses(sent));
+    List<String> files = outbox();
+    assertThat(files)
+        .flatMap(file -> Iso20022.texts(file, "EndToEndId"))
+        .containsExactlyInAnyOrderElementsOf(references);
+    for (int i = 0; i < files.size(); i++) {
+      save(
+          "rail/inbox/report" + i + ".xml",
+          Iso20022.report(
+              files.get(i),
+              "PART",
+              references.get(0) + " ACSC",
+              references.get(1) + " RJCT AC04",
+              references.get(2) + " PDNG"));
+    }
+    Web.until(
+        "the reports are read",
+        () -> requireNonNull(cluster.file("rail/inbox").toFile().list()).length == 0);
+    List<JsonValue> reported = pay();
+    assertThat(statuses(reported)).startsWith("already_spent", "bank_rejected", "in_doubt");
+    assertThat(reported.get(1).bool("spendable")).isFalse();
+    assertThat(outbox()).hasSameElementsAs(files);
+
+    save(
+        "camt.xml",
+        "<Document xmlns='urn:iso:std:iso:20022:tech:xsd:camt.053.001.08'><BkToCstmrStmt><Stmt>"
+            + entry(references.get(0), "125.50", "DE68210501700024690959")
+            + entry("NOTPROVIDED", "4000.00", "DE44500105175407123457")
+            + "</Stmt></BkToCstmrStmt></Document>");
+    assertThat(reconcile("bank-9", "camt.xml", 3))
+        .satisfiesExactly(
+            first ->
+                assertThat(first).contains("unbacked", "4000.00 EUR", "DE44500105175407123457"),
+            second -> assertThat(second).contains("in_doubt", references.get(2)));
+
+    assumeTrue(Iso20022.hasSchemas());
+    for (String file : files) {
+      Iso20022.validate("pain.001.001.09", file);
+    }
+  }
+
+  private static void crashGateways() throws Exception {
+    for (LocalNode gateway : cluster.nodes(Role.GATEWAY)) {
+      cluster.kill(gateway);
+    }
+    cluster.run("up").expect(0);
+  }
+
+  private static List<JsonValue> pay() throws Exception {
+    return cluster.run("pay", "week.jsonl", "--timeout", "3").expect(3).jsonLines();
+  }
+
+  private static List<String> statuses(List<JsonValue> lines) {
+    return lines.stream().map(line -> line.peekText("reason").orElse(line.text("status"))).toList();
+  }
+
+  private static List<String> reconcile(String bank, String file, int exit) throws Exception {
+    return cluster
+        .run("reconcile", "--bank", bank, file, "--from", "2020-01-01", "--json")
+        .expect(exit)
+        .jsonLines()
+        .stream()
+        .filter(line -> line.has("finding"))
+        .map(
+            line ->
+                String.join(
+                    " ",
+                    line.text("finding"),
+                    line.peekText("reference").orElse(""),
+                    line.text("detail")))
+        .toList();
+  }
+
+  private static String entry(String reference, String amount, String iban) {
+    return """
+        <Ntry><Amt Ccy="EUR">%s</Amt><CdtDbtInd>DBIT</CdtDbtInd><Sts><Cd>BOOK</Cd></Sts>
+        <NtryDtls><TxDtls><Refs><EndToEndId>%s</EndToEndId></Refs>
+        <RltdPties><CdtrAcct><Id><IBAN>%s</IBAN></Id></CdtrAcct></RltdPties></TxDtls></NtryDtls></Ntry>
+        """
+        .formatted(amount, reference, iban);
+  }
+
+  private static List<String> outbox() throws IOException {
+    var contents = new ArrayList<String>();
+    for (File file : requireNonNull(cluster.file("rail/outbox").toFile().listFiles())) {
+      contents.add(Files.readString(file.toPath()));
+    }
+    return contents;
+  }
+
+  private static void save(String name, String content) throws IOException {
+    Files.writeString(cluster.file(name), content);
+  }
+}

@@ -1,0 +1,24 @@
+package org.tallyway.gateway.bank.iso;
+
+import static org.tallyway.protocol.wire.InvalidException.require;
+
+import java.util.regex.Pattern;
+import org.tallyway.protocol.decision.Decision;
+
+/**
+ * The account that pays.
+ *
+ * @param sepaCharacters whether its bank takes only SEPA's Latin characters in names
+ */
+public record Debtor(String name, String account, String bic, boolean sepaCharacters) {
+  private static final Pattern BIC =
+      Pattern.compile("[A-Z0-9]{4}[A-Z]{2}[A-Z0-9]{2}([A-Z0-9]{3})?");
+
+  public Debtor {
+    require(
+        !name.isBlank() && name.length() <= Decision.MAX_PAYEE_BYTES,
+        "debtor_name must be 1 to 140 characters");
+    account = Decision.canonicalAccount(account);
+    require(BIC.matcher(bic).matches(), "debtor_bic must be a BIC of 8 or 11 characters");
+  }
+}

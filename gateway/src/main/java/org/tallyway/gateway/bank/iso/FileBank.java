@@ -1,0 +1,121 @@
+package org.tallyway.gateway.bank.iso;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.tallyway.gateway.bank.Attempt;
+import org.tallyway.gateway.bank.Bank;
+import org.tallyway.gateway.bank.BankAnswer;
+import org.tallyway.gateway.bank.Transfer;
+import org.tallyway.protocol.decision.Kind;
+import org.tallyway.runtime.Loop;
+
+/** Puts a {@link FileExchange} on a worker of its own, so that a hung disk holds up no loop. */
+public final class FileBank implements Bank {
+  /** With the life of a grant, this is less than the age at which a person may rule on a claim. */
+  private static final Duration PATIENCE = Duration.ofSeconds(5);
+
+  private static final long COLLECTION_PERIOD_NANOS = Duration.ofMillis(250).toNanos();
+
+  /** Twice what a desk has in flight. Only a hung disk leaves more behind. */
+  private static final int MAX_QUEUED_TASKS = 32;
+
+  private final Loop loop;
+  private final Executor worker;
+  private final FileExchange exchange;
+  private final boolean fences;
+  private int queued;
+  private long collectedAt;
+
+  /**
+   * @param worker one thread, shared by all who use this exchange
+   * @param fences whether every gateway of this bank uses the same directory
+   */
+  public FileBank(Loop loop, Executor worker, FileExchange exchange, boolean fences) {
+    this.loop = loop;
+    this.worker = worker;
+    this.exchange = exchange;
+    this.fences = fences;
+    collectedAt = loop.nanoTime() - COLLECTION_PERIOD_NANOS;
+  }
+
+  /** A credit transfer can neither freeze money nor take it back. */
+  @Override
+  public boolean carries(Kind kind) {
+    return kind == Kind.PAY;
+  }
+
+  @Override
+  public boolean canFence() {
+    return fences;
+  }
+
+  @Override
+  public boolean answersLater() {
+    return true;
+  }
+
+  @Override
+  public void probe(Consumer<Boolean> up) {
+    offLoop(_ -> exchange.isUsable(), false, up);
+  }
+
+  @Override
+  public void handOver(List<Transfer> transfers, Consumer<List<BankAnswer>> answers) {
+    Instant now = Instant.ofEpochMilli(loop.utcMillis());
+    offLoop(
+        inTime -> exchange.handOver(transfers, now, inTime),
+        Collections.nCopies(transfers.size(), BankAnswer.UNKNOWN),
+        answers);
+  }
+
+  @Override
+  public void enquire(List<Attempt> attempts, boolean fence, Consumer<List<BankAnswer>> answers) {
+    boolean collect = loop.nanoTime() - collectedAt >= COLLECTION_PERIOD_NANOS;
+    if (collect) {
+      collectedAt = loop.nanoTime();
+    }
+    offLoop(
+        _ -> {
+          if (collect) {
+            exchange.collectReports();
+          }
+          return exchange.enquire(attempts, fence);
+        },
+        Collections.nCopies(attempts.size(), BankAnswer.UNKNOWN),
+        answers);
+  }
+
+  private <T> void offLoop(Function<BooleanSupplier, T> work, T ifLate, Consumer<T> done) {
+    if (queued == MAX_QUEUED_TASKS) {
+      loop.execute(() -> done.accept(ifLate));
+      return;
+    }
+    queued++;
+    long deadline = loop.nanoTime() + PATIENCE.toNanos();
+    var answered = new AtomicBoolean();
+    Consumer<T> once =
+        result -> {
+          if (!answered.getAndSet(true)) {
+            done.accept(result);
+          }
+        };
+    Loop.Timer timer = loop.schedule(PATIENCE, () -> once.accept(ifLate));
+    worker.execute(
+        () -> {
+          T result = work.apply(() -> loop.nanoTime() - deadline < 0);
+          loop.execute(
+              () -> {
+                queued--;
+                timer.cancel();
+                once.accept(result);
+              });
+        });
+  }
+}

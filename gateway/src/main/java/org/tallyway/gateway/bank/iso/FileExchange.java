@@ -1,0 +1,180 @@
+package org.tallyway.gateway.bank.iso;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.lang.System.Logger.Level;
+import java.nio.file.DirectoryIteratorException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Instant;
+import java.util.Collections;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import org.tallyway.gateway.bank.Attempt;
+import org.tallyway.gateway.bank.BankAnswer;
+import org.tallyway.gateway.bank.Transfer;
+import org.tallyway.protocol.wire.InvalidException;
+
+/**
+ * The directory through which one bank is reached: files leave by {@code outbox}, reports arrive in
+ * {@code inbox}, and {@code records} is the gateways' own. Calls block; make one at a time.
+ */
+public final class FileExchange {
+  public static final List<String> FOLDERS = List.of("outbox", "inbox", "records");
+
+  private static final System.Logger LOG = System.getLogger(FileExchange.class.getName());
+  private static final int WARNINGS_REMEMBERED = 1000;
+
+  /** How far a drafted file has come, with the reports on it. */
+  private record Progress(BankAnswer unlessReported, List<StatusReport> reports) {}
+
+  private final Path directory;
+  private final Debtor debtor;
+  private final Records records;
+  private final Inbox inbox;
+  private final Set<String> warnings = new HashSet<>();
+
+  public FileExchange(Path directory, Debtor debtor, RandomGenerator random) {
+    this.directory = directory;
+    this.debtor = debtor;
+    records = new Records(directory.resolve("records"), random);
+    inbox = new Inbox(directory.resolve("inbox"), records);
+  }
+
+  public boolean isUsable() {
+    return FOLDERS.stream()
+        .map(directory::resolve)
+        .allMatch(folder -> Files.isDirectory(folder) && Files.isWritable(folder));
+  }
+
+  /**
+   * Hands transfers over, in one file for each currency.
+   *
+   * @param stillWanted asked at the last moment at which a file can be withdrawn
+   */
+  List<BankAnswer> handOver(List<Transfer> transfers, Instant now, BooleanSupplier stillWanted) {
+    var answers = new HashMap<String, BankAnswer>();
+    transfers.stream()
+        .collect(Collectors.groupingBy(transfer -> transfer.decision().currency()))
+        .forEach((currency, batch) -> answers.put(currency, send(batch, now, stillWanted)));
+    return transfers.stream()
+        .map(transfer -> requireNonNull(answers.get(transfer.decision().currency())))
+        .toList();
+  }
+
+  void collectReports() {
+    try {
+      inbox.collect();
+    } catch (IOException | DirectoryIteratorException failure) {
+      warnOf(failure);
+    }
+  }
+
+  List<BankAnswer> enquire(List<Attempt> attempts, boolean fence) {
+    try {
+      if (fence) {
+        records.bind(attempts, Records.NO_FILE);
+      }
+    } catch (IOException failure) {
+      warnOf(failure);
+      return Collections.nCopies(attempts.size(), BankAnswer.UNKNOWN);
+    }
+    var files = new HashMap<String, Progress>();
+    return attempts.stream().map(attempt -> answer(attempt, fence, files)).toList();
+  }
+
+  private BankAnswer send(List<Transfer> batch, Instant now, BooleanSupplier stillWanted) {
+    String messageId;
+    boolean bound;
+    try {
+      if (!isUsable()) {
+        throw new NoSuchFileException(String.join(", ", FOLDERS));
+      }
+      messageId = records.draft(now, id -> TransferFile.write(id, now, debtor, batch));
+      bound = records.bind(batch.stream().map(Transfer::attempt).toList(), messageId);
+    } catch (IOException | InvalidException failure) {
+      warnOf(failure);
+      return BankAnswer.NOT_EXECUTED;
+    }
+    try {
+      Records.Fate wanted =
+          bound && stillWanted.getAsBoolean() ? Records.Fate.RELEASED : Records.Fate.WITHDRAWN;
+      if (records.decide(messageId, wanted) == Records.Fate.WITHDRAWN) {
+        return BankAnswer.NOT_EXECUTED;
+      }
+      Path draft = records.draftOf(messageId);
+      Path outbox = directory.resolve("outbox");
+      Files.move(draft, outbox.resolve(draft.getFileName()), StandardCopyOption.ATOMIC_MOVE);
+      Marks.sync(outbox);
+      return BankAnswer.PENDING;
+    } catch (IOException failure) {
+      warnOf(failure);
+      return BankAnswer.UNKNOWN;
+    }
+  }
+
+  private BankAnswer answer(Attempt attempt, boolean fence, Map<String, Progress> files) {
+    try {
+      String messageId = records.fileOf(attempt).orElse(null);
+      if (messageId == null || messageId.equals(Records.NO_FILE)) {
+        // Only a fence that this call has synced counts.
+        return fence && messageId != null ? BankAnswer.NOT_EXECUTED : BankAnswer.NOT_SEEN;
+      }
+      Progress progress = files.get(messageId);
+      if (progress == null) {
+        progress = progressOf(messageId, fence);
+        files.put(messageId, progress);
+      }
+      var outcomes = EnumSet.noneOf(BankAnswer.class);
+      progress.reports().forEach(report -> outcomes.addAll(report.outcomesOf(attempt)));
+      if (outcomes.size() > 1) {
+        warn("The reports on " + messageId + " contradict each other. Ask the bank.");
+      }
+      return outcomes.size() == 1 ? outcomes.iterator().next() : progress.unlessReported();
+    } catch (IOException | DirectoryIteratorException failure) {
+      warnOf(failure);
+      return BankAnswer.UNKNOWN;
+    }
+  }
+
+  private Progress progressOf(String messageId, boolean fence) throws IOException {
+    boolean released =
+        records.fateOf(messageId).equals(Optional.of(Records.Fate.RELEASED))
+            || (fence
+                && records.decide(messageId, Records.Fate.WITHDRAWN) == Records.Fate.RELEASED);
+    if (!released) {
+      return new Progress(fence ? BankAnswer.NOT_EXECUTED : BankAnswer.NOT_SEEN, List.of());
+    }
+    // No other gateway finishes the move: a power cut can undo one that the bank has already seen.
+    if (Files.exists(records.draftOf(messageId))) {
+      warn(
+          records.draftOf(messageId)
+              + " was released and has not reached the outbox. If it stays, and the bank does not have it, move it there.");
+    }
+    return new Progress(BankAnswer.PENDING, inbox.reportsOn(messageId));
+  }
+
+  private void warnOf(Exception failure) {
+    warn(directory + " cannot be used (" + failure + "). Check its mount, mode and free space.");
+  }
+
+  private void warn(String message) {
+    if (warnings.size() == WARNINGS_REMEMBERED) {
+      warnings.clear();
+    }
+    if (warnings.add(message)) {
+      LOG.log(Level.WARNING, message);
+    }
+  }
+}

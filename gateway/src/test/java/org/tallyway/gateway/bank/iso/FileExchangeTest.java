@@ -1,0 +1,245 @@
+package org.tallyway.gateway.bank.iso;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+import static org.tallyway.gateway.bank.BankAnswer.EXECUTED;
+import static org.tallyway.gateway.bank.BankAnswer.NOT_EXECUTED;
+import static org.tallyway.gateway.bank.BankAnswer.NOT_SEEN;
+import static org.tallyway.gateway.bank.BankAnswer.PENDING;
+import static org.tallyway.gateway.bank.BankAnswer.REJECTED;
+import static org.tallyway.gateway.bank.BankAnswer.UNKNOWN;
+
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.tallyway.gateway.bank.Attempt;
+import org.tallyway.gateway.bank.BankAnswer;
+import org.tallyway.gateway.bank.Transfer;
+import org.tallyway.protocol.decision.Decision;
+import org.tallyway.protocol.decision.Kind;
+import org.tallyway.protocol.wire.Decoder;
+import org.tallyway.testkit.Iso20022;
+
+@SuppressWarnings("NullAway.Init")
+class FileExchangeTest {
+  private static final Instant NOW = Instant.parse("2027-01-05T09:00:00Z");
+  private static final String IBAN = "DE89370400440532013000";
+  private static final Transfer FIRST = transfer(1, "EUR", 12550, IBAN, "Zoë <b>& Söhne\u0007");
+  private static final Transfer SECOND = transfer(2, "EUR", 1, "0012345", null);
+  private static final List<Transfer> BOTH = List.of(FIRST, SECOND);
+
+  @TempDir Path directory;
+  private FileExchange sender;
+  private FileExchange other;
+
+  @BeforeEach
+  void open() throws IOException {
+    for (String folder : FileExchange.FOLDERS) {
+      Files.createDirectory(directory.resolve(folder));
+    }
+    sender = gateway(false);
+    other = gateway(true);
+  }
+
+  @Test
+  void aFileHoldsEachTransferExactlyAndNamesStayText() throws IOException {
+    String file = send(sender);
+    assertThat(Iso20022.texts(file, "InstdAmt")).containsExactly("125.50", "0.01");
+    assertThat(Iso20022.texts(file, "CtrlSum")).containsOnly("125.51");
+    assertThat(Iso20022.texts(file, "EndToEndId")).containsExactly("TW3FA91C-0-1", "TW3FA91C-0-2");
+    assertThat(Iso20022.texts(file, "CdtrAcct/Id/IBAN")).containsExactly(IBAN);
+    assertThat(Iso20022.texts(file, "CdtrAcct/Id/Othr/Id")).containsExactly("0012345");
+    assertThat(Iso20022.texts(file, "Cdtr/Nm")).containsExactly("Zoë <b>& Söhne", "NOTPROVIDED");
+  }
+
+  @Test
+  void aSepaBankGetsNamesInItsOwnCharacters() throws IOException {
+    assertThat(Iso20022.texts(send(other), "Cdtr/Nm")).startsWith("Zoe .b.+ Sohne");
+  }
+
+  @Test
+  void filesAndReportsFitTheSchemasEvenAtTheLimits() throws Exception {
+    assumeTrue(Iso20022.hasSchemas());
+    var transfers = new ArrayList<>(BOTH);
+    for (int i = 10; i < 1000; i++) {
+      String currency = List.of("JPY", "KWD", "CLF").get(i % 3);
+      transfers.add(transfer(i, currency, Decoder.MAX_NUMBER, "A".repeat(34), "n".repeat(140)));
+    }
+    assertThat(sender.handOver(transfers, NOW, () -> true)).containsOnly(PENDING);
+    assertThat(outbox()).hasSize(4);
+    for (String file : outbox()) {
+      Iso20022.validate("pain.001.001.09", file);
+      Iso20022.validate("pain.002.001.10", Iso20022.report(file, "PART", "TW3FA91C-0-1 RJCT AC04"));
+    }
+    StatusReport sample = StatusReport.read(Files.readAllBytes(Iso20022.sample("pain.002.001.10")));
+    assertThat(sample.messageId()).isEqualTo("2025-11-02T18:33:03:0287");
+    assertThat(sample.outcomesOf(FIRST.attempt())).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "ACSC, '', EXECUTED, EXECUTED",
+    "ACCC, '', EXECUTED, EXECUTED",
+    "RJCT FF01, '', REJECTED, REJECTED",
+    "RJCT AM05, '', PENDING, PENDING",
+    "RJCT DU01, RJCT, PENDING, PENDING",
+    "RJCT, RJCT AM05, PENDING, PENDING",
+    "RJCT, ACSP, PENDING, PENDING",
+    "RCVD, '', PENDING, PENDING",
+    "ACTC, ACCP, PENDING, PENDING",
+    "ACSP, PDNG, PENDING, PENDING",
+    "PART, RJCT AC04, REJECTED, PENDING",
+    "ACSC, RJCT AC04, REJECTED, EXECUTED",
+    "'', ACSC, EXECUTED, PENDING"
+  })
+  void onlySettlementOrARejectionOfTheOriginalIsFinal(
+      String whole, String ofFirst, BankAnswer first, BankAnswer second) throws IOException {
+    String file = send(sender);
+    deliver(
+        "a.xml",
+        ofFirst.isEmpty()
+            ? Iso20022.report(file, whole)
+            : Iso20022.report(file, whole, "TW3FA91C-0-1 " + ofFirst));
+    assertThat(ask(other, true)).containsExactly(first, second);
+    assertThat(ask(sender, true)).containsExactly(first, second);
+  }
+
+  @Test
+  void reportsThatContradictEachOtherSettleNothing() throws IOException {
+    String file = send(sender);
+    deliver("a.xml", Iso20022.report(file, "ACSC"));
+    deliver("b.xml", Iso20022.report(file, "PART", "TW3FA91C-0-1 RJCT AC04"));
+    assertThat(ask(other, true)).containsExactly(PENDING, EXECUTED);
+  }
+
+  @Test
+  void aHalfWrittenReportCountsOnlyOnceItIsWhole() throws IOException {
+    String report = Iso20022.report(send(sender), "ACSC", "TW3FA91C-0-1 RJCT AC04");
+    deliver("a.xml", report.substring(0, report.indexOf("<TxInfAndSts>")));
+    assertThat(ask(other, true)).containsOnly(PENDING);
+    deliver("a.xml", report);
+    assertThat(ask(other, true)).containsExactly(REJECTED, EXECUTED);
+  }
+
+  @Test
+  void aReportWithAnEntityOrAboutAnotherFileIsLeftUnread() throws IOException {
+    String file = send(sender);
+    Path status = Files.writeString(directory.resolve("status"), "ACSC");
+    deliver(
+        "a.xml",
+        "<!DOCTYPE Document [<!ENTITY s SYSTEM \"%s\">]>".formatted(status.toUri())
+            + Iso20022.report(file, "&s;"));
+    deliver("b.xml", Iso20022.report(file.replace("<MsgId>", "<MsgId>../"), "ACSC"));
+    assertThat(ask(other, true)).containsOnly(PENDING);
+    assertThat(directory.resolve("inbox").toFile().list()).hasSize(2);
+  }
+
+  @Test
+  void aFencedAttemptNeverLeavesAndNeitherDoesItsFile() throws IOException {
+    assertThat(ask(other, false)).containsOnly(NOT_SEEN);
+    assertThat(other.enquire(List.of(SECOND.attempt()), true)).containsExactly(NOT_EXECUTED);
+    assertThat(sender.handOver(BOTH, NOW, () -> true)).containsOnly(NOT_EXECUTED);
+    assertThat(ask(other, true)).containsOnly(NOT_EXECUTED);
+    assertThat(outbox()).isEmpty();
+  }
+
+  @Test
+  void aGatewayPausedOverItsDraftFindsItWithdrawn() throws IOException {
+    var meanwhile = new ArrayList<BankAnswer>();
+    assertThat(sender.handOver(BOTH, NOW, () -> meanwhile.addAll(ask(other, true))))
+        .containsOnly(NOT_EXECUTED);
+    assertThat(meanwhile).containsOnly(NOT_EXECUTED);
+    assertThat(outbox()).isEmpty();
+  }
+
+  @Test
+  void aReleasedFileThatMissedTheOutboxIsNeitherFreedNorSentLater() throws IOException {
+    File outbox = directory.resolve("outbox").toFile();
+    assertThat(sender.handOver(BOTH, NOW, outbox::delete)).containsOnly(UNKNOWN);
+    Files.createDirectory(outbox.toPath());
+    assertThat(ask(other, true)).containsOnly(PENDING);
+    assertThat(outbox()).isEmpty();
+  }
+
+  @Test
+  void lostOrDamagedRecordsFreeNothing() throws IOException {
+    send(sender);
+    Path records = directory.resolve("records");
+    Path mark = records.resolve("attempts-TW3FA91C-0-x/TW3FA91C-0-1.0000000000000001");
+    byte[] bytes = Files.readAllBytes(mark);
+    bytes[5] ^= 1;
+    Files.write(mark, bytes);
+    assertThat(ask(other, true)).containsOnly(UNKNOWN);
+    Files.move(records, directory.resolve("unmounted"));
+    assertThat(ask(other, true)).containsOnly(UNKNOWN);
+    assertThat(other.isUsable()).isFalse();
+  }
+
+  @Test
+  void ofASenderAndAFencerThatRaceBothAgreeWithTheOutbox() throws IOException {
+    var released = new ArrayList<String>();
+    for (int i = 0; i < 40; i++) {
+      Transfer transfer = transfer(i, "EUR", 1, IBAN, null);
+      var sent =
+          CompletableFuture.supplyAsync(() -> sender.handOver(List.of(transfer), NOW, () -> true));
+      LockSupport.parkNanos(i * 250_000L);
+      assertThat(other.enquire(List.of(transfer.attempt()), true)).isEqualTo(sent.join());
+      if (sent.join().contains(PENDING)) {
+        released.add(transfer.attempt().reference());
+      }
+    }
+    assertThat(outbox())
+        .flatMap(file -> Iso20022.texts(file, "EndToEndId"))
+        .containsExactlyInAnyOrderElementsOf(released);
+  }
+
+  private FileExchange gateway(boolean sepa) {
+    return new FileExchange(
+        directory, new Debtor("Acme", IBAN, "DEUTDEFF", sepa), new SplittableRandom());
+  }
+
+  private String send(FileExchange gateway) throws IOException {
+    assertThat(gateway.handOver(BOTH, NOW, () -> true)).containsOnly(PENDING);
+    return outbox().getFirst();
+  }
+
+  private static List<BankAnswer> ask(FileExchange gateway, boolean fence) {
+    gateway.collectReports();
+    return gateway.enquire(List.of(FIRST.attempt(), SECOND.attempt()), fence);
+  }
+
+  private void deliver(String name, String report) throws IOException {
+    Files.writeString(directory.resolve("inbox").resolve(name), report);
+  }
+
+  private List<String> outbox() throws IOException {
+    var contents = new ArrayList<String>();
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(directory.resolve("outbox"))) {
+      for (Path file : files) {
+        contents.add(Files.readString(file));
+      }
+    }
+    return contents;
+  }
+
+  private static Transfer transfer(
+      int slot, String currency, long amount, String account, @Nullable String name) {
+    return new Transfer(
+        new Attempt("TW3FA91C-0-" + slot, slot),
+        Decision.of("id", "w", Kind.PAY, amount, currency, "bank-0", account, null, name, null));
+  }
+}

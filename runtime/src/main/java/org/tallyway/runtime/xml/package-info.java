@@ -1,0 +1,2 @@
+/** Reading XML that came from outside. */
+package org.tallyway.runtime.xml;

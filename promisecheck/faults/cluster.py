@@ -20,6 +20,8 @@ RECOVERY_PATIENCE_S = 120
 POLL_S = 0.2
 MOST_RESTARTS = 3
 HALT_EXIT_CODE = 70
+FAULTS_PATH = "/v1/faults"
+"""Takes the sandbox token, on a bank and on the crooked log alike."""
 
 
 class StuckError(Exception):
@@ -103,7 +105,7 @@ class Cluster:
     def ask(self, node: Node, path: str, body: object = None) -> Json:
         """The node's JSON answer, whatever its status code, or nothing if it gives none."""
         connection = http.client.HTTPConnection(node.host, node.ports[0], timeout=5)
-        token = self.deployment.tokens.get(node.role)
+        token = self.deployment.tokens.get("bank" if path == FAULTS_PATH else node.role)
         headers = {"Authorization": f"Bearer {token}"} if token else {}
         try:
             method, content = ("GET", None) if body is None else ("POST", json.dumps(body))

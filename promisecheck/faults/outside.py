@@ -5,7 +5,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 from promisecheck.deployment import Deployment, Node
-from promisecheck.faults.cluster import wait_until
+from promisecheck.faults.cluster import FAULTS_PATH, wait_until
 from promisecheck.faults.trial import Trial
 from promisecheck.record import Json
 
@@ -50,7 +50,7 @@ def bank_mode(mode: str) -> Callable[[Trial], None]:
         def set_mode(mode: str) -> None:
             order = {"bank": name, "mode": mode}
             wait_until(
-                f"{name} was {mode}", lambda: trial.cluster.ask(bank, "/v1/faults", order).get("mode") == mode
+                f"{name} was {mode}", lambda: trial.cluster.ask(bank, FAULTS_PATH, order).get("mode") == mode
             )
 
         with trial.logged([name], mode):
@@ -78,7 +78,7 @@ def double_receipt(trial: Trial) -> None:
         return found
 
     with trial.logged([], "two receipts for one slot"):
-        cluster.ask(trial.group[0], "/v1/faults", {"cheat": "double_receipt", "id": decision["id"]})
+        cluster.ask(trial.group[0], FAULTS_PATH, {"cheat": "double_receipt", "id": decision["id"]})
         issued = result(trial.group[0], "/v1/decisions", {"decisions": [decision]}, "issued")
         receipts = [issued[name].rpartition(".")[0] for name in ("receipt", "second_receipt")]
         evidence = {"evidence": [{"offence": "double_receipt", "receipts": receipts}]}

@@ -38,6 +38,7 @@ import org.tallyway.runtime.rpc.TlsRpc;
 public final class NodeContext implements AutoCloseable {
   private static final Duration RELOAD_PERIOD = Duration.ofSeconds(1);
   private static final Duration DISK_PERIOD = Duration.ofMillis(500);
+  private static final Health STOPPING = new Health(false, false, "It is stopping.");
 
   private final NodeConfig config;
   private final EventLoops loops = new EventLoops();
@@ -51,6 +52,7 @@ public final class NodeContext implements AutoCloseable {
   private @Nullable Reloaded<Credentials> credentials;
   private @Nullable Rpc rpc;
   private @Nullable HttpServer http;
+  private volatile boolean stopping;
 
   public NodeContext(NodeConfig config) {
     this.config = config;
@@ -155,7 +157,10 @@ public final class NodeContext implements AutoCloseable {
                   case SANDBOX -> accepting(Token.SANDBOX);
                 });
     Routes onMain = server.routes().on(main);
-    onMain.get("/health", Routes.Access.PUBLIC, call -> call.respond(report(health.get())));
+    onMain.get(
+        "/health",
+        Routes.Access.PUBLIC,
+        call -> call.respond(report(stopping ? STOPPING : health.get())));
     onMain.get(
         "/metrics",
         Routes.Access.PUBLIC,
@@ -172,9 +177,14 @@ public final class NodeContext implements AutoCloseable {
     http = server;
   }
 
-  /** Turns new HTTP requests away, and waits a moment for those in hand to be answered. */
+  /**
+   * Gives HTTP callers notice, then turns them away, and waits a moment for those in hand to be
+   * answered.
+   */
   public synchronized void drain() {
     if (http != null) {
+      stopping = true;
+      http.giveNotice();
       http.drain();
     }
   }

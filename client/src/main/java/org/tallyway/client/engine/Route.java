@@ -6,6 +6,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The nodes that can take some items: the leader if one is known and up, or else each in turn. */
 final class Route {
+  /** A node loses its turn if it has this many more requests out than the next. */
+  private static final int TOLERATED_LEAD = 4;
+
   private final List<Server> servers;
   private @Nullable Server leader;
   private int turn;
@@ -23,7 +26,10 @@ final class Route {
     for (int tried = 0; tried < servers.size(); tried++) {
       Server server = next();
       if (server.isUp()) {
-        return server;
+        // A node that has just started is slow, and an equal share would bury it.
+        if (server.requestsOut() <= followingUp().requestsOut() + TOLERATED_LEAD) {
+          return server;
+        }
       }
     }
     return next();
@@ -44,6 +50,15 @@ final class Route {
     }
     servers.remove(server);
     return true;
+  }
+
+  /** The first node after this turn's that is up, which may be this turn's own. */
+  private Server followingUp() {
+    int at = turn;
+    do {
+      at = (at + 1) % servers.size();
+    } while (at != turn && !servers.get(at).isUp());
+    return servers.get(at);
   }
 
   private Server next() {

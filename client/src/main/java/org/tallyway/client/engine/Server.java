@@ -12,6 +12,7 @@ import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.http.HttpClient;
 import org.tallyway.runtime.http.HttpResult;
 import org.tallyway.runtime.http.Request;
+import org.tallyway.runtime.http.Response;
 
 /**
  * One node, and whether it is worth sending to. A request may rightly take seconds, as with a slow
@@ -61,6 +62,10 @@ final class Server {
     return url;
   }
 
+  int requestsOut() {
+    return flights.size();
+  }
+
   boolean isUp() {
     return up;
   }
@@ -81,7 +86,10 @@ final class Server {
         request,
         result -> {
           if (flights.remove(flight)) {
-            if (result instanceof HttpResult.Answered) {
+            if (result instanceof HttpResult.Answered(Response response)) {
+              if (response.header(Response.LEAVING_HEADER) != null) {
+                avoid();
+              }
               heard = true;
             } else {
               avoid();

@@ -122,6 +122,34 @@ class SenderTest {
   }
 
   @Test
+  void aGatewayThatFallsBehindLosesItsTurns() {
+    serve(A, () -> SILENCE);
+    serve(B, () -> results(PAID));
+    Sender sender = sender(A, B);
+
+    for (int i = 0; i < 100; i++) {
+      sender.pay(List.of("receipt"), Duration.ofMinutes(1), new Collector<>(1, () -> {}));
+      clock.runFor(Duration.ofMillis(10));
+    }
+
+    assertThat(http.posts()).filteredOn(request -> request.server().equals(A)).hasSize(5);
+  }
+
+  @Test
+  void aNodeThatSaysItIsLeavingIsSentNothingMore() {
+    Response paid = Response.json(200, Json.list("results", List.of(PAID), PaymentJson::write));
+    serve(A, () -> answer(paid.withHeader(Response.LEAVING_HEADER, "1")));
+    serve(B, () -> results(PAID));
+    Sender sender = sender(A, B);
+
+    for (int i = 0; i < 10; i++) {
+      assertThat(pay(sender, "receipt")).containsExactly(new Outcome.Answered<>(PAID));
+    }
+
+    assertThat(http.posts()).filteredOn(request -> request.server().equals(A)).hasSize(1);
+  }
+
+  @Test
   void aRetryNeverHidesAnEarlierUnknown() {
     var first = new ArrayDeque<>(List.of(Optional.<HttpResult>of(new HttpResult.Unknown("lost"))));
     serve(A, () -> first.isEmpty() ? results(LATER) : first.remove());

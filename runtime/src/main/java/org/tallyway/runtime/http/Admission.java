@@ -38,6 +38,8 @@ final class Admission {
   private final long multiplier = new SecureRandom().nextLong() | 1;
   private final AtomicReferenceArray<Allowance> allowances =
       new AtomicReferenceArray<>(1 << ALLOWANCE_BITS);
+  private volatile boolean leaving;
+  private volatile boolean calledWhileLeaving;
   private volatile boolean draining;
 
   Admission(long publicRequestsPerSecond) {
@@ -61,6 +63,27 @@ final class Admission {
     }
     int slot = (int) ((prefix * multiplier) >>> (Long.SIZE - ALLOWANCE_BITS));
     return allowances.compareAndSet(slot, null, fresh) ? fresh : allowances.get(slot);
+  }
+
+  void startLeaving() {
+    leaving = true;
+  }
+
+  boolean leaving() {
+    return leaving;
+  }
+
+  void tokenHolderCalled() {
+    if (leaving) {
+      calledWhileLeaving = true;
+    }
+  }
+
+  /** Whether a token holder has called since this was last asked. */
+  boolean stillCalled() {
+    boolean called = calledWhileLeaving;
+    calledWhileLeaving = false;
+    return called;
   }
 
   void startDraining() {

@@ -36,6 +36,8 @@ public final class HttpServer {
   public static final long PUBLIC_REQUESTS_PER_SECOND = 5000;
 
   private static final int MAX_CONNECTIONS_PER_LOOP = 16_384;
+  private static final Duration NOTICE_STEP = Duration.ofMillis(100);
+  private static final int MAX_NOTICE_STEPS = 10;
   private static final Duration DRAIN_LIMIT = Duration.ofSeconds(2);
   private static final Duration DRAIN_POLL = Duration.ofMillis(5);
 
@@ -91,6 +93,15 @@ public final class HttpServer {
   public void present(Credentials credentials) {
     listeners.forEach(
         server -> server.updateSSLOptions(options(credentials).getSslOptions(), true));
+  }
+
+  /** Goes on serving, but says that it is leaving, and blocks until token holders stop calling. */
+  public void giveNotice() {
+    admission.startLeaving();
+    int steps = 0;
+    do {
+      LockSupport.parkNanos(NOTICE_STEP.toNanos());
+    } while (admission.stillCalled() && ++steps < MAX_NOTICE_STEPS);
   }
 
   /** Answers new requests with 503, and blocks a moment for those in hand. */

@@ -11,6 +11,9 @@ import org.tallyway.runtime.json.Json;
  * @param headers by lower-case name
  */
 public record Response(int status, Map<String, String> headers, byte[] body) {
+  /** Present when the node is about to stop, so that callers move on before it refuses them. */
+  public static final String LEAVING_HEADER = "tallyway-leaving";
+
   private static final Map<String, String> JSON =
       Map.of("content-type", "application/json", "cache-control", "no-store");
 

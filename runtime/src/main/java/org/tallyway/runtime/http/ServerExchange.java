@@ -26,6 +26,7 @@ final class ServerExchange implements Exchange {
   private Admission.@Nullable Budget budget;
   private long charged;
   private boolean responded;
+  private boolean leaving;
 
   ServerExchange(
       HttpServerRequest request, Connection connection, Loop loop, IntConsumer answered) {
@@ -44,12 +45,14 @@ final class ServerExchange implements Exchange {
     route = found;
     if (found.access() != Routes.Access.PUBLIC) {
       requireToken(found);
+      admission.tokenHolderCalled();
     } else if (!connection.allowance().tryRequest(loop.nanoTime())) {
       throw new Problem(429, "rate_limited", "Too many requests from this address; slow down.");
     }
     if (admission.draining()) {
       throw Problem.unavailable("This node is stopping; ask another.");
     }
+    leaving = admission.leaving();
     String announced = request.getHeader("content-length");
     requireFits(announced == null ? 0 : Long.parseLong(announced));
     budget = admission.budget(found.access());
@@ -167,6 +170,9 @@ final class ServerExchange implements Exchange {
     if (route != null && route.access() == Routes.Access.PUBLIC) {
       // So that the verifier page works from a saved file.
       out.putHeader("access-control-allow-origin", "*");
+    }
+    if (leaving) {
+      out.putHeader(Response.LEAVING_HEADER, "1");
     }
     response.headers().forEach(out::putHeader);
     out.end(BufferInternal.buffer(Unpooled.wrappedBuffer(response.body())))

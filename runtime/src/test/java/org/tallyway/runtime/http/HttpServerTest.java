@@ -194,6 +194,17 @@ class HttpServerTest {
   }
 
   @Test
+  void aServerThatHasGivenNoticeStillServesAndSaysThatItIsLeaving() throws Exception {
+    assertThat(shout("{\"words\": []}").header(Response.LEAVING_HEADER)).isNull();
+
+    server.giveNotice();
+
+    Response served = shout("{\"words\": []}");
+    assertThat(served.status()).isEqualTo(200);
+    assertThat(served.header(Response.LEAVING_HEADER)).isNotNull();
+  }
+
+  @Test
   void aTakenPortIsNamed() {
     try (var others = new EventLoops()) {
       var second = new HttpServer(new Metrics(), 1, _ -> _ -> false);

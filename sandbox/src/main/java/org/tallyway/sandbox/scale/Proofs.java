@@ -66,7 +66,8 @@ public final class Proofs {
       int proofs,
       Pass cold,
       Pass warm,
-      Statement ordinary,
+      Statement ordinaryCold,
+      Statement ordinaryWarm,
       Statement busy,
       Map<String, Long> faults)
       implements Findings {}
@@ -99,9 +100,10 @@ public final class Proofs {
       warm = pass(requests, proofs);
     }
     site.evictArchives();
-    Statement ordinary = statement(history.ordinaryAccount());
-    return new Report(
-        proofs, cold, warm, ordinary, statement(history.busyAccount()), faults.byName());
+    Statement ordinaryCold = statement(history.ordinaryAccount());
+    Statement ordinaryWarm = statement(history.ordinaryAccount());
+    Statement busy = statement(history.busyAccount());
+    return new Report(proofs, cold, warm, ordinaryCold, ordinaryWarm, busy, faults.byName());
   }
 
   private Pass pass(List<List<Long>> requests, int proofs) throws IOException {

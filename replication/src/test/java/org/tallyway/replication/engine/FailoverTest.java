@@ -24,6 +24,22 @@ class FailoverTest {
   }
 
   @Test
+  void aLoneNodeConfirmsNothingUntilItsOwnDiskHasIt() {
+    Rig rig = Rig.running(1, 1);
+    Life alone = rig.awaitLeader();
+    alone.syncTime = Duration.ofSeconds(2);
+    var outcome = rig.submit(alone);
+
+    rig.clock.runFor(Duration.ofMillis(900));
+    assertThat(outcome).isNotDone();
+    rig.await("an outcome", outcome::isDone);
+    rig.kill(alone.name);
+    rig.start(alone.name);
+    rig.assertAllHoldEverything();
+    assertThat(rig.confirmed).hasSize(2);
+  }
+
+  @Test
   void aFollowerRefusesCommandsAndNamesTheLeader() {
     Rig rig = Rig.running(3, 1);
     Life follower = rig.life(rig.followers().getFirst());

@@ -3,6 +3,7 @@ package org.tallyway.log.ids;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.Encoder;
@@ -40,6 +41,18 @@ public final class StoredIds {
     List<Optional<Placement>> found = new ArrayList<>(ids.size());
     store.getAll(keys).forEach(value -> found.add(placement(value, below)));
     return found;
+  }
+
+  public boolean isEmpty() {
+    var empty = new AtomicBoolean(true);
+    store.scan(
+        new byte[] {PREFIX},
+        new byte[] {PREFIX + 1},
+        (_, _) -> {
+          empty.set(false);
+          return false;
+        });
+    return empty.get();
   }
 
   /** Adds the ids of one signed batch to a write. */

@@ -1,5 +1,6 @@
 package org.tallyway.log.store;
 
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,6 +22,7 @@ import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.receipt.Leaf;
 import org.tallyway.protocol.window.ReservedWindow;
 import org.tallyway.protocol.window.Seal;
+import org.tallyway.protocol.window.Windows;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.Encoder;
 import org.tallyway.runtime.store.Batch;
@@ -48,6 +50,9 @@ public final class LaneStore {
 
   private static final int WINDOW_PREFIX = 'w';
 
+  /** Holds the next slot as of the index's last flush. */
+  private static final byte[] FLUSHED_KEY = {'f'};
+
   /**
    * The store's threads. The first two run their tasks one at a time, in order.
    *
@@ -67,6 +72,8 @@ public final class LaneStore {
 
   private List<Run> lot = new ArrayList<>();
   private int lotSize;
+  private long openWindow;
+  private long nextSlot;
   private long indexedWindow = -1;
 
   /**
@@ -82,8 +89,31 @@ public final class LaneStore {
     this.index = index;
     pipeline = new Pipeline(writers.index(), writers.archive());
     archive = openArchive.apply(pipeline.whileOpen(writers.sealers()));
+    openWindow = archive.openWindow();
+    nextSlot = archive.nextSlot();
+    ids = new StoredIds(index, nextSlot);
+    try {
+      requireIndexAsNewAsArchive();
+    } catch (DamagedException damage) {
+      close();
+      throw damage;
+    }
     bookkeeper = bookkeepers.apply(archive);
-    ids = new StoredIds(index, archive.nextSlot());
+  }
+
+  /**
+   * RocksDB opens without complaint at an earlier flush if the end of its manifest is lost, and
+   * empty if its directory is. The lane would then give an id a second slot.
+   */
+  private void requireIndexAsNewAsArchive() {
+    byte[] flushed = index.get(FLUSHED_KEY);
+    boolean current =
+        flushed == null
+            ? (archive.subjects() == 0 && archive.used() == 0) || !ids.isEmpty()
+            : ByteBuffer.wrap(flushed).getLong() >= nextSlot;
+    if (!current) {
+      throw new DamagedException("The id index is older than the archive.");
+    }
   }
 
   /** Both listeners run on any thread. */
@@ -111,6 +141,7 @@ public final class LaneStore {
 
   public void add(Run run) {
     lot.add(run);
+    nextSlot = run.firstSlot() + run.size();
     lotSize += run.size();
     if (lotSize >= LOT) {
       writeLot();
@@ -118,6 +149,7 @@ public final class LaneStore {
   }
 
   public void closeWindow() {
+    nextSlot = Windows.firstSlot(++openWindow);
     writeLot();
     pipeline.add(
         () -> {},
@@ -235,8 +267,12 @@ public final class LaneStore {
       Runnable onIndex, Supplier<CompletableFuture<Void>> onArchive) {
     writeLot();
     var saved = new CompletableFuture<Boolean>();
+    var mark = new Batch().put(FLUSHED_KEY, new Encoder().i64(nextSlot).toArray());
     pipeline.add(
-        onIndex,
+        () -> {
+          index.write(mark);
+          onIndex.run();
+        },
         () -> pipeline.succeeded(onArchive.get()).thenAccept(saved::complete),
         begun -> {
           if (!begun) {

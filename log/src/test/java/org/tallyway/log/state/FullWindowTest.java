@@ -1,6 +1,7 @@
 package org.tallyway.log.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -21,6 +22,8 @@ import org.tallyway.protocol.decision.Body;
 import org.tallyway.protocol.window.ReservedWindow;
 import org.tallyway.protocol.window.Windows;
 import org.tallyway.protocol.wire.Bytes;
+import org.tallyway.runtime.store.DamagedException;
+import org.tallyway.runtime.store.FileTrees;
 import org.tallyway.runtime.store.RocksKeyValue;
 
 /** On a real disk, since a window is a million decisions. */
@@ -65,6 +68,26 @@ class FullWindowTest {
         .containsOnly(Fate.Passed.OVER);
     assertThat(slot(issue(copy, drafts(1)).getFirst())).isEqualTo(Windows.SIZE + 2);
     copy.close();
+  }
+
+  @Test
+  void anIdIndexThatIsOlderThanItsArchiveOrMissingIsDamage(@TempDir Path directory)
+      throws IOException {
+    LaneMachine machine = open(directory.resolve("live"));
+    machine.apply(++index, new Command.Steer(List.of(window(0)), 0, Grant.NONE).toBytes());
+    for (String copy : List.of("early", "late")) {
+      issue(machine, drafts(1));
+      machine.export(Files.createDirectory(directory.resolve(copy))).join();
+    }
+    machine.close();
+    Path late = directory.resolve("late");
+
+    FileTrees.delete(late.resolve(LaneStore.IDS));
+    assertThatThrownBy(() -> open(late)).isInstanceOf(DamagedException.class);
+
+    FileTrees.delete(late.resolve(LaneStore.IDS));
+    Files.move(directory.resolve("early").resolve(LaneStore.IDS), late.resolve(LaneStore.IDS));
+    assertThatThrownBy(() -> open(late)).isInstanceOf(DamagedException.class);
   }
 
   private static LaneMachine open(Path directory) {

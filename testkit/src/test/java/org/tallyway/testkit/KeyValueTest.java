@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.tallyway.runtime.store.Batch;
 import org.tallyway.runtime.store.DamagedException;
@@ -78,6 +79,20 @@ class KeyValueTest {
       assertThatThrownBy(() -> store.get(KEY)).isInstanceOf(DamagedException.class);
       assertThatThrownBy(store::verify).isInstanceOf(DamagedException.class);
     }
+  }
+
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void aManifestRecordOfTheWrongTypeIsDamageAndNotAHang(@TempDir Path directory) throws IOException {
+    RocksKeyValue.open(directory).close();
+    Path manifest = directory.resolve(Files.readString(directory.resolve("CURRENT")).strip());
+    byte[] bytes = Files.readAllBytes(manifest);
+    int firstLength = Byte.toUnsignedInt(bytes[4]);
+    int secondType = 7 + firstLength + 6;
+    bytes[secondType] ^= 4;
+    Files.write(manifest, bytes);
+
+    assertThatThrownBy(() -> RocksKeyValue.open(directory)).isInstanceOf(DamagedException.class);
   }
 
   @Test

@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.locks.StampedLock;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -70,10 +71,16 @@ public final class RocksKeyValue implements KeyValue {
     this.directory = directory;
     try {
       Files.createDirectories(directory);
+      // RocksDB syncs its own directory, but not that directory's name.
+      DiskAppendFile.syncDirectory(Objects.requireNonNull(directory.toAbsolutePath().getParent()));
+      RocksManifests.check(directory);
       db = own(RocksDB.open(options(memory), directory.toString()));
     } catch (RocksDBException failure) {
       owned.forEach(AbstractNativeReference::close);
       throw damageOrHalt(failure);
+    } catch (DamagedException damage) {
+      withoutLog.close();
+      throw damage;
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }

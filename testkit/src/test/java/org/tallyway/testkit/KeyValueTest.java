@@ -83,7 +83,8 @@ class KeyValueTest {
 
   @Test
   @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
-  void aManifestRecordOfTheWrongTypeIsDamageAndNotAHang(@TempDir Path directory) throws IOException {
+  void aManifestRecordOfTheWrongTypeIsDamageAndNotAHang(@TempDir Path directory)
+      throws IOException {
     RocksKeyValue.open(directory).close();
     Path manifest = directory.resolve(Files.readString(directory.resolve("CURRENT")).strip());
     byte[] bytes = Files.readAllBytes(manifest);

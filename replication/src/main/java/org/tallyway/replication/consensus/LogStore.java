@@ -1,10 +1,10 @@
 package org.tallyway.replication.consensus;
 
 import io.microraft.model.log.LogEntry;
-import io.microraft.model.persistence.RaftTermPersistentState;
 import io.microraft.model.log.RaftGroupMembersView;
 import io.microraft.model.log.SnapshotChunk;
 import io.microraft.model.persistence.RaftEndpointPersistentState;
+import io.microraft.model.persistence.RaftTermPersistentState;
 import io.microraft.persistence.RaftStore;
 import java.util.List;
 import java.util.Optional;
@@ -16,7 +16,8 @@ import org.tallyway.replication.model.Ballot;
  * exchange no vote or acknowledgement leaves, and no entry is counted, until the log says it is
  * durable. MicroRaft's snapshots only free its heap, so they are not stored.
  *
- * <p>It must not extend {@code NopRaftStore}: MicroRaft looks for that class, and then lets a group of one commit without waiting for any disk.
+ * <p>It must not extend {@code NopRaftStore}: MicroRaft looks for that class, and then lets a group
+ * of one commit without waiting for any disk.
  */
 final class LogStore implements RaftStore {
   private final GroupLog log;

@@ -57,8 +57,8 @@ public final class ReplicationBench implements AutoCloseable {
   }
 
   /**
-   * Takes an empty directory and a free port, then any of "latency", "bulk", "copy", "KILL", "STOP"
-   * and "TERM".
+   * Takes an empty directory and a free port, then any of "latency", "bulk", "flood", "copy",
+   * "KILL", "STOP" and "TERM".
    */
   public static void main(String[] args) throws IOException, InterruptedException {
     try (var bench = new ReplicationBench(Path.of(args[0]), Integer.parseInt(args[1]))) {
@@ -89,6 +89,10 @@ public final class ReplicationBench implements AutoCloseable {
       case "bulk" -> {
         load("150 MB/s in 50 kB", 3_000, 50_000, 10);
         load("150 MB/s in 1 MB", 150, 1_000_000, 10);
+      }
+      case "flood" -> {
+        load("400 MB/s in 50 kB", 8_000, 50_000, 5);
+        load("1,000 MB/s in 1 MB", 1_000, 1_000_000, 5);
       }
       case "copy" -> copy();
       case "KILL", "STOP", "TERM" -> failover(part);

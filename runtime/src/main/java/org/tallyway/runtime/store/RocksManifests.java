@@ -30,7 +30,8 @@ final class RocksManifests {
     try (DirectoryStream<Path> manifests = Files.newDirectoryStream(store, "MANIFEST-*")) {
       for (Path manifest : manifests) {
         try (InputStream in = Files.newInputStream(manifest)) {
-          for (byte[] block; (block = in.readNBytes(BLOCK_BYTES)).length > 0; ) {
+          for (long left = Files.size(manifest); left > 0; left -= BLOCK_BYTES) {
+            byte[] block = in.readNBytes(BLOCK_BYTES);
             checkBlock(manifest, ByteBuffer.wrap(block).order(ByteOrder.LITTLE_ENDIAN));
           }
         }

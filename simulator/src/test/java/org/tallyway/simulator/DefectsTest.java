@@ -40,9 +40,17 @@ import org.tallyway.simulator.cluster.Cluster;
 import org.tallyway.simulator.cluster.Deployment;
 import org.tallyway.simulator.cluster.Host;
 
-/** Each test plants a defect in a seed that passes without it, and sees the check for it fail. */
+/**
+ * Each test plants a defect in a run without faults, and sees the check for it fail. None depends
+ * on the seed.
+ */
 class DefectsTest {
-  private static final long SEED = 1;
+  private static final long SEED = Long.getLong("seed", 1);
+
+  @Test
+  void withNoDefectNothingIsCaught() {
+    assertThat(Simulation.runPlanted(SEED, Defect.NONE, _ -> {}).breaches()).isEmpty();
+  }
 
   @Test
   void aReceiptForAWindowThatWasNeverConfirmedIsCaught() {
@@ -110,7 +118,7 @@ class DefectsTest {
 
   @Test
   void aBoardThatForgetsCertifiedBlocksIsCaught() {
-    assertCaught(Promise.BOARD_DURABLE, "two statuses", rollingBack(Role.BOARD));
+    assertCaught(Promise.BOARD_DURABLE, "are gone", rollingBack(Role.BOARD));
   }
 
   @Test
@@ -200,7 +208,7 @@ class DefectsTest {
   private static void assertCaught(Promise promise, String detail, Defect defect) {
     var trace = new ArrayList<String>();
 
-    Simulation.Result result = Simulation.run(SEED, defect, trace::add);
+    Simulation.Result result = Simulation.runPlanted(SEED, defect, trace::add);
 
     assertThat(result.breaches()).extracting(Journal.Breach::promise).contains(promise);
     assertThat(trace.stream().filter(line -> line.contains("BREACH of " + promise)))

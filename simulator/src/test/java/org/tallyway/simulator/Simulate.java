@@ -44,9 +44,7 @@ public final class Simulate implements Callable<Integer> {
     Runnable work =
         () -> {
           for (long seed = next.getAndIncrement(); seed <= end; seed = next.getAndIncrement()) {
-            report(
-                Simulation.run(
-                    seed, Simulation.Defect.NONE, trace ? System.out::println : _ -> {}));
+            report(Simulation.run(seed, trace ? System.out::println : _ -> {}));
           }
         };
     for (Thread thread :

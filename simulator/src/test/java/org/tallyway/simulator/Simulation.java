@@ -41,6 +41,13 @@ public final class Simulation {
   /** How long each stage after the faults may take. */
   private static final Duration PATIENCE = Duration.ofSeconds(40);
 
+  private static final Duration PLANTED_RUN = Duration.ofSeconds(6);
+
+  /** The longest pauses between requests. A long run has as many as a usual one. */
+  private static final int USUAL_PAUSE_MILLIS = 500;
+
+  private static final int LONG_PAUSE_MILLIS = 2500;
+
   /**
    * How a run ended.
    *
@@ -80,11 +87,21 @@ public final class Simulation {
   }
 
   public static Result run(long seed) {
-    return run(seed, Defect.NONE, _ -> {});
+    return run(seed, _ -> {});
   }
 
   /** Runs on the calling thread alone. {@code trace} gets a line for each event. */
-  public static Result run(long seed, Defect defect, Consumer<String> trace) {
+  public static Result run(long seed, Consumer<String> trace) {
+    return run(seed, Defect.NONE, trace, Simulation::workUnderFaults);
+  }
+
+  /** Runs with no faults, so that the defect alone is to blame for any breach. */
+  static Result runPlanted(long seed, Defect defect, Consumer<String> trace) {
+    return run(seed, defect, trace, run -> run.work(PLANTED_RUN, USUAL_PAUSE_MILLIS, () -> {}));
+  }
+
+  private static Result run(
+      long seed, Defect defect, Consumer<String> trace, Consumer<Simulation> work) {
     var clock = new SimulatedClock();
     var journal = new Journal(clock, trace);
     var dice = new Dice(new SplittableRandom(seed));
@@ -93,7 +110,7 @@ public final class Simulation {
     NodeLogs.sendTo(journal);
     try (var cluster = new Cluster(clock, deployment, dice.split(), defect, referee)) {
       defect.plant(cluster);
-      new Simulation(clock, journal, dice, cluster, referee).play();
+      new Simulation(clock, journal, dice, cluster, referee).play(work);
     } catch (RuntimeException | Halt.Halted | AssertionError failure) {
       journal.breach(Promise.NO_HALT, NodeLogs.stackOf(failure));
     } finally {
@@ -102,7 +119,7 @@ public final class Simulation {
     return journal.result(seed);
   }
 
-  private void play() {
+  private void play(Consumer<Simulation> work) {
     Genesis genesis = cluster.deployment().genesis();
     journal.note(
         "start",
@@ -118,12 +135,16 @@ public final class Simulation {
         Promise.PROGRESS,
         "a first window",
         () -> referee.board.newest().lane(0).reservedWindows() > 0);
-    workUnderFaults();
+    work.accept(this);
     journal.note("calm", "at board time " + referee.board.newest().timeMs());
     Status atCalm = referee.board.newest();
     journal.collect(PATIENCE);
     engine.onReceipt(_ -> {});
     engine.decideLast();
+    engine.presentAllAgain();
+    referee.receipts.honest().stream()
+        .limit(1)
+        .forEach(first -> crowd.demandInclusion(first.publicPart()));
     await(Promise.SEALED_IN_TIME, "the seal of every window", () -> hasSealed(atCalm));
     conclude();
     journal.note("end", referee.board.newest().blockHash().hex());
@@ -149,21 +170,26 @@ public final class Simulation {
           });
     }
     nemesis.start();
-    long end =
-        clock.nanoTime()
-            + (longRun ? dice.millis(32_000, 45_000) : dice.millis(3_000, 9_000)).toNanos();
+    work(
+        longRun ? dice.millis(32_000, 45_000) : dice.millis(3_000, 9_000),
+        longRun ? LONG_PAUSE_MILLIS : USUAL_PAUSE_MILLIS,
+        nemesis::ambush);
+    nemesis.stop();
+  }
+
+  private void work(Duration time, int longestPauseMillis, Runnable afterSending) {
+    long end = clock.nanoTime() + time.toNanos();
     while (clock.nanoTime() < end) {
       engine.decideSome();
-      nemesis.ambush();
+      afterSending.run();
       if (dice.oneIn(2)) {
         crowd.act();
       }
       if (dice.oneIn(60)) {
         treasurer.rotateKey(referee.board.newest());
       }
-      clock.runFor(dice.millis(0, longRun ? 2500 : 500));
+      clock.runFor(dice.millis(0, longestPauseMillis));
     }
-    nemesis.stop();
   }
 
   private boolean hasSealed(Status earlier) {

@@ -38,10 +38,10 @@ class SimulationTest {
     var first = new ArrayList<String>();
     var second = new ArrayList<String>();
 
-    Simulation.Result result = Simulation.run(2, Simulation.Defect.NONE, first::add);
+    Simulation.Result result = Simulation.run(2, first::add);
     assertThat(Simulation.run(3).digest()).isNotEqualTo(result.digest());
 
-    assertThat(Simulation.run(2, Simulation.Defect.NONE, second::add)).isEqualTo(result);
+    assertThat(Simulation.run(2, second::add)).isEqualTo(result);
     assertThat(second).isEqualTo(first).hasSizeGreaterThan(100);
   }
 }

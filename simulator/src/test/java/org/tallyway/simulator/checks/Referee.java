@@ -104,7 +104,7 @@ public final class Referee implements Onlooker {
             ms ->
                 journal.note(
                     "closest seal spared at least %02d s"
-                        .formatted(ms / SPARE_STEP_MS * SPARE_STEP_MS / 1000),
+                        .formatted(Math.floorDiv(ms, SPARE_STEP_MS) * SPARE_STEP_MS / 1000),
                     ms + " ms"));
   }
 

@@ -111,7 +111,7 @@ public final class Crowd {
   }
 
   /** A true receipt must get its proof, and a false one must convict. */
-  void demandInclusion(PublicPart part) {
+  public void demandInclusion(PublicPart part) {
     boolean honest =
         referee.receipts.honest().stream().anyMatch(receipt -> receipt.publicPart().equals(part));
     expect(

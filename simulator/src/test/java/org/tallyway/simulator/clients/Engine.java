@@ -4,7 +4,9 @@ import static org.tallyway.simulator.Promise.PROGRESS;
 
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -48,6 +50,7 @@ public final class Engine {
   private final List<Sender> senders;
   private final DoubtDesk doubts;
   private final Set<String> cancelled = new HashSet<>();
+  private final Map<String, Receipt> settled = new LinkedHashMap<>();
   private Consumer<Receipt> onReceipt = _ -> {};
   private int decisions;
 
@@ -98,6 +101,14 @@ public final class Engine {
             .map(kind -> newDecision(kind, Deployment.USUAL_BANK, ACCOUNTS.getFirst()))
             .toList(),
         receipt -> present(receipt, false));
+  }
+
+  /**
+   * Presents each receipt that has had a final answer once more, which shows up a claim that was
+   * lost.
+   */
+  public void presentAllAgain() {
+    settled.values().forEach(receipt -> present(receipt, false));
   }
 
   /** Presents a receipt for payment or cancellation until the answer is final. */
@@ -232,6 +243,7 @@ public final class Engine {
 
   private void judge(Receipt receipt, PaymentResult result) {
     referee.transfers.answered(receipt, result);
+    settled.put(receipt.open().id(), receipt);
     if (result instanceof PaymentResult.Refused refused) {
       Decision decision = receipt.open();
       boolean rightly =

@@ -68,6 +68,10 @@ public final class Cluster implements AutoCloseable {
         .toList();
   }
 
+  public List<Host> groupOf(Host host) {
+    return group(host.node().role(), host.node().group());
+  }
+
   public Loop newLoop() {
     return clock.newLoop();
   }

@@ -142,14 +142,13 @@ public final class Host {
   }
 
   /**
-   * Starts the node again on another disk, with its address. The first copy goes on until the
+   * Starts an awake node again on another disk, with its address. The first copy goes on until the
    * result is run.
    */
   public Runnable startSecondCopy(boolean fromBackup) {
     Life first = Objects.requireNonNull(life);
-    first.loops().forEach(SimulatedLoop::resume);
+
     life = null;
-    pauses = 0;
     dataDir = cluster.root.resolve(name() + "." + upsets);
     replaceDisk(fromBackup);
     start();

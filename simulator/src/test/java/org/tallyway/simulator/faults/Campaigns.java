@@ -1,0 +1,105 @@
+package org.tallyway.simulator.faults;
+
+import java.time.Duration;
+import java.util.List;
+import org.tallyway.runtime.config.Role;
+import org.tallyway.simulator.Dice;
+import org.tallyway.simulator.cluster.Cluster;
+import org.tallyway.simulator.cluster.Host;
+
+/** Faults in an order that matters, and that chance alone would seldom find. */
+record Campaigns(Cluster cluster, Dice dice, Timeline timeline, Blows blows) {
+  /** The longest outage of a lane that must be forgiven, less the time that a restart takes. */
+  private static final int SIEGE_MILLIS = 9700;
+
+  private static final Duration UNTIL_STOPPED = Duration.ofHours(1);
+
+  /** Takes a lane out again and again, each time for almost as long as must be forgiven. */
+  void besiege() {
+    timeline.after(
+        dice.millis(2500, 4000),
+        () -> {
+          Duration time = dice.millis(SIEGE_MILLIS - 1000, SIEGE_MILLIS);
+          timeline.hold("SIEGE", lane(), time, this::takeOutLane);
+          timeline.after(time, this::besiege);
+        });
+  }
+
+  /** Only its followers can now get the leader's seals to the board. */
+  void cutLeaderFromBoard() {
+    timeline.after(
+        dice.millis(500, 2000),
+        () -> {
+          List<Host> leader = lane().stream().filter(Host::leads).toList();
+          timeline.hold(
+              "LEADER_CUT_FROM_BOARD",
+              leader,
+              UNTIL_STOPPED,
+              () -> blows.cutFromBoard(leader, true));
+        });
+  }
+
+  /** Copying a long history takes hours, in which another replica of the lane may fail. */
+  void loseOneDuringRepair() {
+    Host repaired = dice.oneOf(lane());
+    Host lost = dice.oneOf(lane().stream().filter(host -> !host.equals(repaired)).toList());
+    timeline.after(
+        dice.millis(500, 2000),
+        () -> {
+          if (repaired.awake() && blows.mayLoseState(repaired)) {
+            timeline.hold("LONG_REPAIR", repaired, UNTIL_STOPPED, repaired::stallCopies);
+            repaired.damage();
+            timeline.after(
+                dice.millis(0, 3000),
+                () ->
+                    timeline.hold(
+                        "CRASH",
+                        lost,
+                        UNTIL_STOPPED,
+                        () -> blows.crash(List.of(lost), dice.oneIn(2))));
+          }
+        });
+  }
+
+  /**
+   * Leaves a minority behind, then takes the leader away and the disks of the followers that kept
+   * up. Without the safe restart, those that remain would elect a leader that lacks what was
+   * confirmed.
+   */
+  void loseTheWitnesses(List<Host> group) {
+    List<Host> followers = group.stream().filter(host -> !host.leads()).toList();
+    List<Host> behind = followers.subList(0, group.size() / 2);
+    List<Host> witnesses = followers.subList(group.size() / 2, followers.size());
+    Duration time = dice.millis(500, 1500);
+    timeline.hold(
+        "LEFT_BEHIND",
+        behind,
+        time,
+        () -> Blows.all(behind.stream().filter(Host::running).map(Host::pause).toList()));
+    timeline.after(
+        time,
+        () -> {
+          List<Host> leader = group.stream().filter(Host::leads).toList();
+          timeline.hold(
+              "CRASH", leader, dice.millis(1000, 3000), () -> blows.crash(leader, dice.oneIn(2)));
+          witnesses.forEach(
+              host ->
+                  timeline.hold(
+                      "REPLACED_DISK", host, dice.millis(0, 200), () -> blows.replaceDisk(host)));
+        });
+  }
+
+  private Runnable takeOutLane() {
+    List<Host> lane = lane();
+    List<Host> majority = lane.subList(dice.between(0, lane.size() / 2), lane.size());
+    return switch (dice.between(1, 3)) {
+      case 1 -> blows.crash(majority, dice.oneIn(2));
+      case 2 -> Blows.all(majority.stream().filter(Host::running).map(Host::pause).toList());
+      default -> blows.cutFromBoard(lane, true);
+    };
+  }
+
+  private List<Host> lane() {
+    return cluster.group(Role.LOG, 0);
+  }
+}

@@ -22,8 +22,12 @@ could leave one disk holding the only state, so they do not count until the copy
   change, since an old disk has an old list. A lone voter calls everybody in the trust file.
 - **Every life gets a join entry**, even one that the roll call admitted. The first version named only
   those that were waiting, and a test with two copies of a node then let the first copy acknowledge after
-  the second had run. This fences acknowledgements. A first copy that gets its address back could still
-  vote before it sees the entry.
+  the second had run. This fences acknowledgements.
+- **A candidate shows each voter that voter's last join.** Without it, a first copy that got its address
+  back voted for a node that lacked what the second copy had confirmed, and five commands were lost in a
+  scripted test. A join that the others committed is in every log that can win, so the candidate has it.
+  It is remembered after the log is trimmed, but only in memory: keeping it on disk would change the
+  anchor's format, and would still miss a copy that a roll call admitted just before a partition.
 - **A forced recovery skips 10,000 terms**, so that a returning node can see that its committed entries
   are not the group's. MicroRaft would have taken them on trust.
 
@@ -45,5 +49,28 @@ command or read a stale one. Three kinds of run did not recover:
 The second and third each have a scripted test, which failed before its fix. With all three fixed,
 seeds 0 to 7,999 pass.
 
-The first test of hand-moved schedules around `SafeRestart` also failed to recover, because its toy Raft
-did not pass terms on when it refused a vote. The toy was corrected; seeds and limits stayed as they were.
+## Is the hand-moved test as strict as the model?
+
+Its first version failed to recover, because its toy Raft did not pass terms on when it refused a vote.
+The toy was corrected, and steps were added to three of the model's four schedules. The earlier version
+was never committed, so the review could not compare the two. It compared the test with the model, and
+weakened the real rule in twelve ways to see which the test would notice.
+
+- **The correction is right.** The model's refusals carry the term too, and so do the engine's.
+- **Two of the longer schedules are sound.** The model wrote them against a one-round rule, so they need
+  a second roll call to get the node admitted at all. One also repeats an election, which only adds a chance
+  to fail.
+- **The third had become empty.** The second round's reports were never delivered, so the node did not
+  cast the vote that it was then meant to forget.
+- **The search is smaller**: 3,000 seeds for each size against up to 25,000, with no aimed steps or partial
+  appends. `ChaosTest` and `LostDiskTest` cover the leader's side, which the toy leaves out.
+
+| Weakened rule | At review | Now |
+| --- | --- | --- |
+| one round; hears only n − q + 1; roll call not repeated | caught | caught |
+| term not adopted; vote not spent | caught | caught |
+| stands, or votes, below the floor; joins before the commit | caught | caught |
+| no nonce | **missed**, though the model catches it | caught by a new schedule |
+| joins on another life's entry; votes before admission; boot ids not compared | **missed** | caught by direct tests |
+
+So it was not as strict as the model. Tests were added; no schedule, seed or limit was changed.

@@ -1,5 +1,8 @@
 package org.tallyway.replication.restart;
 
+import java.util.stream.Stream;
+import org.tallyway.replication.wire.Message;
+import org.tallyway.replication.model.Position;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -27,6 +30,7 @@ class SafeRestartTest {
     "5, elect 0 1; rollback 1; call 1 234; call 1 234; late 4 0; elect 2 13",
     "5, elect 0 1234; send 0 1; rollback 1; call 1 234; call 1 234; send 0 4; elect 2 13; elect 2 13",
     "5, elect 0 1; rollback 1; call 1 234; late 4 0; rollback 0; call 1 0; elect 2 13",
+    "3, restart 1; call! 1 02; late 1 0; late 1 2; call! 1 02; late 1 0; late 1 2; elect 0 1; rollback 1; late 1 0; late 1 2; late 1 0; late 1 2; elect 2 1",
     "3, restart 1; call! 1 02; late 1 0; late 1 2; call! 1 02; elect 0 1; rollback 1; late 1 0; late 1 2; late 1 0; late 1 2; elect 2 1",
   })
   void aScheduleThatBreaksPlainRaftIsHarmless(int size, String schedule) {
@@ -61,6 +65,31 @@ class SafeRestartTest {
     play(group, "elect 0 1234; send 0 1234; rollback 1");
     assertThat(heals(group, List.of(0, 1, 2))).isFalse();
     assertThat(heals(group, List.of(0, 1, 2, 3))).isTrue();
+  }
+
+  @Test
+  void aNodeVotesOnlyOnceItsOwnLifeHasBeenNamedInACommittedEntry() {
+    var rule = new SafeRestart("a", new SplittableRandom(0));
+    rule.seeJoin(1, rule.boot() + 1, true, 1);
+    rule.seeJoin(2, rule.boot(), false, 1);
+    assertThat(rule.mayVoteFor(2, Position.START)).isFalse();
+    rule.seeJoin(2, rule.boot(), true, 1);
+    assertThat(rule.mayVoteFor(2, Position.START)).isTrue();
+  }
+
+  @Test
+  void aPeerThatRestartsBetweenTwoRoundsCostsAThird() {
+    var rule = new SafeRestart("a", new SplittableRandom(0));
+    List<Boolean> admitted = Stream.of(1L, 2L, 2L).map(peerBoot -> {
+      rule.hear("b", report(rule.nonce(), peerBoot));
+      rule.closeRound(report(0, rule.boot()));
+      return rule.admitted();
+    }).toList();
+    assertThat(admitted).containsExactly(false, false, true);
+  }
+
+  private static Message.Report report(long nonce, long boot) {
+    return new Message.Report(nonce, boot, 1, Position.START, 0, List.of("a", "b"));
   }
 
   private static void play(ToyGroup group, String schedule) {

@@ -11,6 +11,9 @@ thread hops to every payment, and its one loop would still write every bank requ
 
 **What it costs.** Each loop polls the board and the watches, and learns for itself that a bank is
 slow: two mixed requests in a row each waited 770 ms for the same slow bank, apparently on different loops.
+Only the answer waits; the other banks have their transfers by then. The 750 ms was kept, by reasoning: a
+shorter limit would answer `in_doubt` for a bank that is merely far away, or for a busy machine, and the
+client's next try would report a first payment as `already_spent`.
 
 **Measured**, on 32 cores shared with other work (load average near 30), three gateways of four loops:
 

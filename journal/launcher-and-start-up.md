@@ -73,3 +73,17 @@ may belong to a zombie, and is unknown to `up` when somebody restarted the node 
 The collectors in `jvm.options` (serial for watches and small gateways, G1 elsewhere) have not been
 compared for tail latency. The board began on the serial one, to save 45 MB a node; under a flood of
 2 million demands it then changed leader in both of two runs, and did not in one run with G1.
+
+## The whole cluster on two cores
+
+Nineteen JVMs were pinned to two cores, which other work also used (load average 60 to 90 on 32), and
+given two runs of 200 payments a second for 15 s. One trial of each:
+
+| Compilers | `up` | CPU in all | First run: p99, retries | Second run: p99, retries |
+| --- | --- | --- | --- | --- |
+| both | 42 s | 168 s, 47 of them in C2 | 6.9 s, 92 | 0.46 s, none |
+| the first only | 29 s | 111 s | 2.4 s, 68 | 0.15 s, none |
+
+The retries come from cold code on a starved machine, and every payment was then made once. The board
+also held a second election within a second of its first. The tests use the first compiler only. Nodes
+keep both, because only the second has the fast SHA-256 that any lasting load needs.

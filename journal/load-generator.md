@@ -37,6 +37,20 @@ On an overbooked machine a saturated thread looks half idle.
 
 A short time-out cannot find a frozen gateway, because a healthy one may wait seconds for a slow bank.
 Sending every slow request twice would double the load just when the cluster is slow. The client asks a
-node that has been quiet for 0.2 s for its `/health`, on a separate connection, and moves its requests
-only if that goes unanswered for 0.6 s. This was reasoned and then tested in simulated time; no other
-way was measured.
+quiet node for its `/health`, on a separate connection, and moves its requests only if that goes unanswered.
+
+The first limits, 0.2 s of quiet and 0.6 s for the answer, could add up to a second, three times what the
+election takes. Giving up on a log is harmless, since a repeat gets the same receipt, so it now gets 0.1 s
+and 0.25 s. A gateway gets 0.5 s, because a false alarm turns `executed` into `already_spent`. New requests
+avoid either after 0.1 s of an unanswered question. Worst waits at 3,000 payments a second, on one machine
+with a load average of 20 to 40 from other work:
+
+| Fault | First limits | Now |
+| --- | --- | --- |
+| log leader frozen, three runs | 1.09, 1.17, 1.52 s | 0.49, 0.58, 0.85 s |
+| gateway frozen, one run | 2.12 s | 0.74 s |
+| all log nodes killed, and started 8 s later, one run | 19.1 s | 13.7 s |
+
+In the last case 32,000 waiting requests each dialled the dead nodes five times a second. A node that
+refuses the probe is now not dialled until it takes one. Of the 13.7 s, 8 are the outage, 3.8 the start and
+warm-up of three JVMs, and the rest the backlog.

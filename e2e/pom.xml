@@ -9,6 +9,10 @@
   <artifactId>tallyway-e2e</artifactId>
   <description>Tests of the whole product, on real processes</description>
 
+  <properties>
+    <excludedGroups>long</excludedGroups>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>org.tallyway</groupId>
@@ -27,4 +31,13 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
+
+  <profiles>
+    <profile>
+      <id>all</id>
+      <properties>
+        <excludedGroups />
+      </properties>
+    </profile>
+  </profiles>
 </project>

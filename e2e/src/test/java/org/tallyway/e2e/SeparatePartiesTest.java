@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.tallyway.cli.Main;
@@ -29,6 +30,7 @@ import org.tallyway.sandbox.cluster.Throwaway;
  * each machine.
  */
 @SuppressWarnings("NullAway.Init")
+@Tag("long")
 class SeparatePartiesTest {
   private static final int REPLICAS = 5;
 

@@ -1,8 +1,5 @@
 package org.tallyway.replication.restart;
 
-import java.util.stream.Stream;
-import org.tallyway.replication.wire.Message;
-import org.tallyway.replication.model.Position;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,10 +8,13 @@ import java.util.SplittableRandom;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.tallyway.replication.model.Position;
+import org.tallyway.replication.wire.Message;
 
 class SafeRestartTest {
   private static final int RUNS = Integer.getInteger("tallyway.restart.runs", 3_000);
@@ -80,11 +80,15 @@ class SafeRestartTest {
   @Test
   void aPeerThatRestartsBetweenTwoRoundsCostsAThird() {
     var rule = new SafeRestart("a", new SplittableRandom(0));
-    List<Boolean> admitted = Stream.of(1L, 2L, 2L).map(peerBoot -> {
-      rule.hear("b", report(rule.nonce(), peerBoot));
-      rule.closeRound(report(0, rule.boot()));
-      return rule.admitted();
-    }).toList();
+    List<Boolean> admitted =
+        Stream.of(1L, 2L, 2L)
+            .map(
+                peerBoot -> {
+                  rule.hear("b", report(rule.nonce(), peerBoot));
+                  rule.closeRound(report(0, rule.boot()));
+                  return rule.admitted();
+                })
+            .toList();
     assertThat(admitted).containsExactly(false, false, true);
   }
 

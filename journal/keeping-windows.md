@@ -59,3 +59,11 @@ decisions, and there was no conviction.
 
 If a forced recovery loses windows that the board has sealed, the lane cannot rebuild their counts,
 and so it stops issuing.
+
+## A leader that is short of disk
+
+At first a leader under its reserve stopped the lane, and the promise check saw 8 s of refusals in 8 s
+while both followers had room. A hand-over was considered, but two such replicas could pass leadership back
+and forth. The leader now counts as any replica does: the lane stops once those that answer and have room
+are not a quorum. That also closed a hole, since a dead replica used to count as having room. A leader
+that goes on until its disk is full halts, which cost 1.1 s in the same check.

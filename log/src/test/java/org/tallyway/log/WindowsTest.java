@@ -8,6 +8,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tallyway.client.log.DecisionResult;
 import org.tallyway.client.log.DecisionResult.Delay;
 import org.tallyway.client.log.DecisionResult.Issued;
@@ -149,6 +151,19 @@ class WindowsTest {
     assertThat(delayOf("a")).isEmpty();
 
     rig.node(2).diskLow = true;
+    rig.run(2);
+    assertThat(delayOf("b")).contains(Delay.DISK_LOW);
+    assertThat(windows.open()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void oneReplicaShortOfDiskStopsTheLogOnlyOnceAnotherIsLost(int shortOfDisk) {
+    rig.node(shortOfDisk).diskLow = true;
+    rig.run(1);
+    assertThat(delayOf("a")).isEmpty();
+
+    rig.node(2).crash();
     rig.run(2);
     assertThat(delayOf("b")).contains(Delay.DISK_LOW);
     assertThat(windows.open()).isEmpty();

@@ -40,7 +40,9 @@ final class Peers {
   private final Supplier<List<String>> names;
   private final Runnable onReport;
   private final Map<String, Peer> peers = new TreeMap<>();
-  private boolean quorumShortOfDisk;
+  private int replicas = 1;
+  private long shortOfDisk;
+  private long withRoom;
 
   Peers(Loop loop, Rpc rpc, Genesis genesis, Supplier<List<String>> names, Runnable onReport) {
     this.loop = loop;
@@ -71,9 +73,9 @@ final class Peers {
       peer.report = report;
       peer.askedAtNanos = askedAtNanos;
     }
-    int replicas = names.get().size() + 1;
-    quorumShortOfDisk =
-        replicas - reports().stream().filter(Report::diskLow).count() <= replicas / 2;
+    replicas = names.get().size() + 1;
+    shortOfDisk = reports().stream().filter(Report::diskLow).count();
+    withRoom = reports().size() - shortOfDisk;
     if (peer.report != null) {
       onReport.run();
     }
@@ -92,9 +94,9 @@ final class Peers {
         .toList();
   }
 
-  /** Whether so many peers are short of disk that the rest could not form a quorum. */
-  boolean quorumShortOfDisk() {
-    return quorumShortOfDisk;
+  /** Whether the lane depends on a replica that is short of disk. A silent one is no help. */
+  boolean quorumShortOfDisk(boolean selfShort) {
+    return (selfShort || shortOfDisk > 0) && withRoom + (selfShort ? 0 : 1) <= replicas / 2;
   }
 
   /** The peers' views of the board, aged by the time since they were asked for. */

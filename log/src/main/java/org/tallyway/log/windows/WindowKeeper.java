@@ -180,7 +180,7 @@ public final class WindowKeeper implements AutoCloseable {
   }
 
   private Optional<WindowPolicy> policy(Schedule schedule) {
-    boolean diskLow = around.diskLow().getAsBoolean() || peers.quorumShortOfDisk();
+    boolean diskLow = peers.quorumShortOfDisk(around.diskLow().getAsBoolean());
     return outlook()
         .map(seen -> new WindowPolicy(lane.number(), operator, schedule, seen, diskLow));
   }

@@ -20,12 +20,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One of a client's connections, which carries one request at a time. */
 final class ClientConnection extends SimpleChannelInboundHandler<HttpObject> {
-  /**
-   * Common servers close an idle connection after as little as 5 s, and a request that crosses the
-   * close ends unknown.
-   */
-  private static final long MAX_IDLE_NANOS = Duration.ofSeconds(4).toNanos();
-
   private final Channel channel;
   private final int maxResponseBytes;
   private final ServerPool pool;
@@ -40,8 +34,8 @@ final class ClientConnection extends SimpleChannelInboundHandler<HttpObject> {
     this.pool = pool;
   }
 
-  boolean isFresh() {
-    return channel.isActive() && System.nanoTime() - idleSince < MAX_IDLE_NANOS;
+  boolean isFresh(Duration maxIdle) {
+    return channel.isActive() && System.nanoTime() - idleSince < maxIdle.toNanos();
   }
 
   void send(Call next, FullHttpRequest encoded) {

@@ -1,5 +1,6 @@
 package org.tallyway.runtime.http;
 
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -21,26 +22,40 @@ public interface HttpClient extends AutoCloseable {
    * @param trust whom to believe over TLS, or null for the system's authorities
    * @param credentials the certificate to present, if the server wants one
    * @param connectionsPerServer how many requests may be out at once; others wait their turn
+   * @param maxIdle after which a connection is not used again, since a request that crosses the
+   *     server's close ends unknown
    */
   record Settings(
       @Nullable TrustManager trust,
       @Nullable Credentials credentials,
       int connectionsPerServer,
-      int maxResponseBytes) {
+      int maxResponseBytes,
+      Duration maxIdle) {
+    /** Common servers close an idle connection after as little as 5 s. */
+    private static final Duration ANY_SERVER_IDLE = Duration.ofSeconds(4);
+
+    /** A node waits 75 s. Spare connections absorb a burst, and a handshake costs ten requests. */
+    private static final Duration NODE_IDLE = Duration.ofSeconds(60);
+
     /** For servers outside the deployment, and for loopback. */
-    public static final Settings DEFAULT = new Settings(null, null, 256, 64 << 20);
+    public static final Settings DEFAULT = new Settings(null, null, 256, 64 << 20, ANY_SERVER_IDLE);
 
     /** For a deployment's own nodes. */
     public static Settings forNodes(Supplier<Trust> trust) {
-      return DEFAULT.trusting(new NodeTrustManager(trust));
+      return new Settings(
+          new NodeTrustManager(trust),
+          null,
+          DEFAULT.connectionsPerServer,
+          DEFAULT.maxResponseBytes,
+          NODE_IDLE);
     }
 
     public Settings trusting(TrustManager believed) {
-      return new Settings(believed, credentials, connectionsPerServer, maxResponseBytes);
+      return new Settings(believed, credentials, connectionsPerServer, maxResponseBytes, maxIdle);
     }
 
     public Settings withConnections(int connections) {
-      return new Settings(trust, credentials, connections, maxResponseBytes);
+      return new Settings(trust, credentials, connections, maxResponseBytes, maxIdle);
     }
   }
 

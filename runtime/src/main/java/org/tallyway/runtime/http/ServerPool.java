@@ -29,7 +29,7 @@ final class ServerPool {
   private static final int MAX_WAITING_CALLS = 1 << 16;
 
   /** After a stall, a storm of handshakes would only slow both ends further. */
-  private static final int MAX_DIALS_AT_ONCE = 32;
+  private static final int MAX_DIALS_AT_ONCE = 8;
 
   private final EventLoop loop;
   private final HttpClient.Settings settings;
@@ -79,7 +79,7 @@ final class ServerPool {
     while (!waiting.isEmpty() && (waiting.element().isFinished() || !idle.isEmpty())) {
       if (waiting.element().isFinished()) {
         waiting.remove();
-      } else if (idle.element().isFresh()) {
+      } else if (idle.element().isFresh(settings.maxIdle())) {
         send(waiting.remove());
       } else {
         idle.pop().close();

@@ -7,6 +7,7 @@ import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.cli.shell.Exit;
 import org.tallyway.cli.shell.Failure;
@@ -18,6 +19,9 @@ import picocli.CommandLine.ParameterException;
 
 /** Turns whatever stopped a command into one line and an exit code. */
 final class Errors {
+  /** The parser names Java's types, which mean nothing to a user. */
+  private static final Pattern NOT_A_NUMBER = Pattern.compile("is not an? (int|long|double)$");
+
   private Errors() {}
 
   static int badUsage(ParameterException e) {
@@ -26,7 +30,10 @@ final class Errors {
         .getErr()
         .printf(
             "tallyway: %s. Run `%s --help` for an example.%n",
-            e.getMessage(), command.getCommandSpec().qualifiedName());
+            NOT_A_NUMBER
+                .matcher(String.valueOf(e.getMessage()))
+                .replaceFirst("is not a number that fits"),
+            command.getCommandSpec().qualifiedName());
     return Exit.USAGE.code();
   }
 

@@ -8,12 +8,15 @@ import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import picocli.CommandLine;
 
 class MainTest {
+  private static final Pattern EXAMPLE = Pattern.compile("(?m)(?:^ +|[|&] )tallyway ([^|&>#\\n]+)");
+
   @Test
   void everyCommandHasHelpWithAnExample() {
     for (Commands.Entry entry : Commands.all()) {
@@ -23,6 +26,26 @@ class MainTest {
         assertThat(run(0, "help", entry.name(), inner)).containsPattern("Example:\\n  .*tallyway ");
       }
     }
+  }
+
+  @Test
+  void everyExampleInTheHelpIsAcceptedByItsCommand() {
+    var all = new CommandLine(CommandLine.Model.CommandSpec.create());
+    Commands.all().forEach(entry -> all.addSubcommand(entry.name(), entry.type()));
+    List<String> examples =
+        all.getSubcommands().values().stream()
+            .flatMap(
+                command ->
+                    Stream.concat(Stream.of(command), command.getSubcommands().values().stream()))
+            .map(command -> String.join("\n", command.getCommandSpec().usageMessage().footer()))
+            .flatMap(footer -> EXAMPLE.matcher(footer.formatted().replace("\\\n", " ")).results())
+            .map(example -> example.group(1).strip())
+            .toList();
+    assertThat(examples).hasSizeGreaterThan(Commands.all().size());
+    assertThat(examples)
+        .allSatisfy(
+            example ->
+                all.setCaseInsensitiveEnumValuesAllowed(true).parseArgs(example.split(" +", -1)));
   }
 
   @Test

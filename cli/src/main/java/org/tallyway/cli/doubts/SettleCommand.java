@@ -40,6 +40,7 @@ public final class SettleCommand extends Subcommand {
 
   @Option(
       names = "--attempt",
+      paramLabel = "HEX",
       required = true,
       order = 1,
       description = "The attempt that you asked the bank about, as listed.")
@@ -47,6 +48,7 @@ public final class SettleCommand extends Subcommand {
 
   @Option(
       names = "--outcome",
+      paramLabel = "OUTCOME",
       required = true,
       order = 2,
       description = "executed, rejected or not_executed.")

@@ -79,7 +79,9 @@ final class GroupCalls implements AutoCloseable {
     }
     if (response.status() != 200) {
       throw new Failure(
-          Exit.REFUSED, node.name() + " refused the request", Problem.from(response).detail());
+          response.status() == 401 ? Exit.USAGE : Exit.REFUSED,
+          node.name() + " refused the request",
+          Problem.from(response).detail());
     }
     return Optional.of(response.body());
   }

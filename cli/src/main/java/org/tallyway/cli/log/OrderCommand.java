@@ -41,7 +41,7 @@ abstract class OrderCommand extends Subcommand {
       state = give(log, Duration.ofSeconds(timeoutSeconds)).orElseThrow(OrderCommand::unanswered);
     } catch (Problem refusal) {
       throw new Failure(
-          Exit.REFUSED,
+          Exit.USAGE,
           "the log answered HTTP " + refusal.status(),
           "Check that --dir or --token-file gives the log's token.");
     }

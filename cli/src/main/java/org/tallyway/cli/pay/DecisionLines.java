@@ -30,7 +30,8 @@ final class DecisionLines implements Rows<Decision> {
       Decision decision = DecisionJson.read(json);
       return new Row.Send<>(lines.number(), decision.id(), decision);
     } catch (JsonException | InvalidException invalid) {
-      var refusal = DecisionResultJson.invalid(json, String.valueOf(invalid.getMessage()));
+      String advice = json.isObject() ? "" : " Write one JSON object a line, or name a table .csv.";
+      var refusal = DecisionResultJson.invalid(json, invalid.getMessage() + advice);
       return new Row.Settled<>(ResultLine.of(lines.number(), refusal));
     }
   }

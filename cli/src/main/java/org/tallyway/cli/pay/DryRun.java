@@ -116,6 +116,9 @@ final class DryRun {
         valid,
         repeats,
         errors);
+    if (errors > 0) {
+      out.println("Correct those lines, and check the file again.");
+    }
   }
 
   private void writeSummary(JsonGenerator summary) throws IOException {

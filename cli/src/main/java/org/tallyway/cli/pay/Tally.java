@@ -48,7 +48,12 @@ final class Tally {
   /** Prints the summary, and returns the exit code that the lines earned. */
   Exit finish() {
     Exit exit = counts.keySet().stream().map(ending -> ending.exit).reduce(Exit.DONE, Exit::and);
-    String next = exit == Exit.UNKNOWN ? " Run the same file again; nothing is done twice." : "";
+    String next =
+        switch (exit) {
+          case UNKNOWN -> " Run the same file again; nothing is done twice.";
+          case REFUSED, USAGE -> " Each line of the output says what became of it.";
+          case DONE -> "";
+        };
     err.println((terminal ? REWRITE_LINE : "") + this + "." + next);
     return exit;
   }

@@ -82,7 +82,7 @@ final class WatchClearCommand extends Subcommand {
                   + ": "
                   + problem.detail()
                   + " Check `tallyway status` and the token.");
-      return problem.status() >= 500 ? Exit.UNKNOWN : Exit.REFUSED;
+      return problem.status() >= 500 ? Exit.UNKNOWN : Exit.USAGE;
     }
   }
 }

@@ -70,7 +70,7 @@ public record GatewayQueries(HttpClient http, List<URI> gateways, String token) 
         }
       }
     }
-    throw Problem.unavailable("No gateway could reach the ledger.");
+    throw Problem.unavailable("No gateway answers, or none can reach the ledger.");
   }
 
   private static String path(SlotId slot) {

@@ -1,0 +1,48 @@
+package org.tallyway.gateway.bank.iso;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.tallyway.gateway.bank.Attempt;
+import org.tallyway.gateway.bank.BankAnswer;
+import org.tallyway.gateway.bank.Transfer;
+import org.tallyway.protocol.decision.Decision;
+import org.tallyway.protocol.decision.Kind;
+import org.tallyway.testkit.SimulatedClock;
+
+class FileBankTest {
+  @Test
+  void aHungDiskGetsOneAnswerInTimeAndItsFileNeverLeavesLate(@TempDir Path directory)
+      throws IOException {
+    for (String folder : FileExchange.FOLDERS) {
+      Files.createDirectory(directory.resolve(folder));
+    }
+    var clock = new SimulatedClock();
+    var hung = new ArrayList<Runnable>();
+    var exchange =
+        new FileExchange(
+            directory, new Debtor("Acme", "1", "DEUTDEFF", true), new SplittableRandom(1));
+    var bank = new FileBank(clock.newLoop(), hung::add, exchange, true);
+    var attempt = new Attempt("TW3FA91C-0-1", 1);
+    var decision = Decision.of("id", "w", Kind.PAY, 1, "EUR", "bank-0", "2", null, null, null);
+    var answers = new ArrayList<BankAnswer>();
+
+    bank.handOver(List.of(new Transfer(attempt, decision)), answers::addAll);
+    clock.runFor(Duration.ofSeconds(6));
+    assertThat(answers).containsExactly(BankAnswer.UNKNOWN);
+
+    bank.enquire(List.of(attempt), true, answers::addAll);
+    hung.forEach(Runnable::run);
+    clock.runFor(Duration.ofSeconds(6));
+    assertThat(answers).containsExactly(BankAnswer.UNKNOWN, BankAnswer.NOT_EXECUTED);
+    assertThat(directory.resolve("outbox")).isEmptyDirectory();
+  }
+}

@@ -1,0 +1,39 @@
+# Files leave at most once, through marks in a shared directory
+
+**Problem.** A bank that takes pain.001 files cannot be asked about an attempt, and cannot fence one. A
+gateway has no disk, and any gateway must be able to match a report to a claim, though the report may
+name only the file. A gateway killed after claiming may hold a thousand payments that it never wrote.
+
+| Option (reasoned) | Why not |
+| --- | --- |
+| Write the file, and never fence | Every crash leaves its claims to a person, one command each. It remains as `"fences": "false"`, for gateways with separate directories. |
+| Look in the outbox, and write again if the file is absent | The transport removes files. Absent also means sent. |
+| Rely on the bank's duplicate check | No schema requires one. |
+| Keep the file's name in the ledger | A third quorum sync, and a paused gateway could still write its file after being fenced. |
+| A lock on the directory | A paused holder stops all the others, or wakes after its lock was broken. |
+
+**Chosen.** The directory does the fencing. Making a hard link is atomic and fails if the name exists,
+so it sets a value once. A sender drafts its file, links each attempt to it, links the file's fate to
+"released", and renames it into the outbox. A fencer links the same names to "no file" and "withdrawn".
+The first link wins, and each side syncs before it acts on what it reads.
+
+The rename alone could have been the decision, and then no file could be stranded. But a power cut can
+undo a rename after the transport has read the file. The draft would reappear, be withdrawn, and be paid
+again. For the same reason no other gateway finishes a released file's rename. The price is that a crash
+in that one gap needs a person to move one file.
+
+Reports are kept beside their file and read together, so the order in which they are taken in does not
+matter. A rejection as a duplicate settles nothing, since it is about a copy.
+
+## Measured
+
+Two gateways shared one local directory. Two `pay` commands raced over the same receipts, while a script
+played the bank and killed or froze (for 3 s) a gateway at random. The machine's load average was 50 to 85.
+
+| Payments | Faults | Files released | Drafts withdrawn | References in two files | Left for a person | Time |
+| --- | --- | --- | --- | --- | --- | --- |
+| 100,000 | 2 | 322 | 2 | 0 | 0 | 11 s |
+| 400,000 | 7 | 1,226 | 16 | 0 | 0 | 55 s |
+
+One crash left a draft with no attempt bound to it, which harms nothing. Power cuts and network file
+systems were only reasoned about.

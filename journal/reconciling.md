@@ -1,0 +1,24 @@
+# The ledger remembers each payment's bank
+
+**Problem.** `reconcile` must name a payment that is missing from one bank's statement. The log cannot
+say whose a slot is: a leaf's tag hides the bank, and its body opens only with the account, which is
+exactly what a missing line does not supply. The ledger knew the bank while a claim was held, and then
+shrank it to two bits. So a payment missing at one bank looked like any payment at the other thirteen.
+
+| Option (reasoned) | Why not |
+| --- | --- |
+| Ask for the receipts too | They come from the operator, whom this checks, and one left out of both files is never noticed. |
+| Know only the accounts that are on the statement | A worker paid once a week is then never missed. |
+| Let the bank's key open every body | It changes the receipt format, and puts all of a bank's workers behind one look-up. |
+
+**Chosen.** A page lists its banks, and each shrunk claim keeps its place in that list: four bits for
+fourteen banks, none for one. A test holds 40,000 claims over fourteen banks under one byte each. In a
+quiet window the names dominate, at about 8 bytes for each bank present.
+
+The ledger has no time of execution, so a statement's period is matched against the time of sealing. By
+default that is whole days rather than the span from the statement's first payment to its last, which
+could never miss the first or the last.
+
+The statement is sorted by slot in a scratch RocksDB, so that log and ledger are each read in pages, in
+order. With a 64 MB heap, 100,000 lines took 3.7 s, and 500,000 took 19 s, at a load average of 50 to 85.
+Both runs named exactly the three payments that had gone to that bank and were not on the statement.

@@ -40,5 +40,10 @@
       <artifactId>rocksdbjni</artifactId>
       <optional>true</optional>
     </dependency>
+    <dependency>
+      <groupId>io.netty</groupId>
+      <artifactId>netty-transport-classes-epoll</artifactId>
+      <scope>compile</scope>
+    </dependency>
   </dependencies>
 </project>

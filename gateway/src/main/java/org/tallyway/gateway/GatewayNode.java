@@ -41,8 +41,9 @@ import org.tallyway.runtime.metrics.Metrics;
 
 /** Runs a gateway as a process: a core on each of a few loops, behind one HTTP port. */
 public final class GatewayNode implements RunningNode {
-  /** One loop pays about 25,000 a second, and a machine usually has other work too. */
-  private static final int PROCESSORS_FOR_LOOP = 8;
+
+  /** Loops of their own take the long lists, at about 30,000 payments a second each. */
+  private static final int PROCESSORS_FOR_BULK = 8;
 
   /** A receipt's text, its parsed form and its share of the buffers, with room for garbage. */
   private static final int HEAP_BYTES_FOR_PAYMENT = 6 << 10;
@@ -72,10 +73,8 @@ public final class GatewayNode implements RunningNode {
   private void open() {
     NodeConfig config = context.config();
     Runtime machine = Runtime.getRuntime();
-    int loops =
-        (int)
-            Math.max(
-                1, config.limit(Limit.LOOPS, machine.availableProcessors() / PROCESSORS_FOR_LOOP));
+    int fronts = context.frontLoops();
+    int loops = fronts + machine.availableProcessors() / PROCESSORS_FOR_BULK;
     long inHand =
         config.limit(Limit.PAYMENTS_IN_HAND, machine.maxMemory() / HEAP_BYTES_FOR_PAYMENT);
     var adapters = new BankAdapters(context);
@@ -94,11 +93,12 @@ public final class GatewayNode implements RunningNode {
     long warmUp =
         Math.min(WARM_UP_REQUESTS, WARM_UP_REQUESTS_FOR_PROCESSOR * machine.availableProcessors());
     new WarmUp(config.trust().genesis()).run(config.limit(Limit.WARM_UP_REQUESTS, warmUp));
+    List<Loop> all = List.copyOf(cores.keySet());
     context.serveHttp(
         Token.GATEWAY,
         this::health,
-        new GatewayRoutes(cores, context.metrics())::addTo,
-        List.copyOf(cores.keySet()));
+        new GatewayRoutes(cores, all.subList(fronts, loops), context.metrics())::addTo,
+        all.subList(0, fronts));
   }
 
   private World world(Loop loop, List<BankAdapters.Factory> adapters) {

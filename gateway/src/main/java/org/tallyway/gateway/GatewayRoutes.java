@@ -10,6 +10,10 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 import org.tallyway.client.gateway.DoubtPage;
 import org.tallyway.client.gateway.PaymentJson;
@@ -19,6 +23,7 @@ import org.tallyway.client.ledger.DoubtQuery;
 import org.tallyway.client.ledger.HandOvers;
 import org.tallyway.client.ledger.Settlement;
 import org.tallyway.client.ledger.SlotId;
+import org.tallyway.gateway.pay.Payments;
 import org.tallyway.gateway.pay.ServedBank;
 import org.tallyway.protocol.decision.Kind;
 import org.tallyway.protocol.genesis.Genesis;
@@ -36,17 +41,29 @@ import org.tallyway.runtime.json.Json;
 import org.tallyway.runtime.json.JsonValue;
 import org.tallyway.runtime.metrics.Metrics;
 
-/** The gateway's HTTP API. A request is served by the core on its connection's loop. */
+/**
+ * The gateway's HTTP API. A request is served by the core on its connection's loop, unless it is a
+ * long list.
+ */
 public final class GatewayRoutes {
   private static final int DOUBTS_IN_PAGE = 1000;
   private static final Pattern ATTEMPT = Pattern.compile("[0-9a-f]{16}");
 
+  /** About 16 receipts. Checking more would hold up the single payments on the same loop. */
+  private static final int LONG_LIST_BYTES = 12 << 10;
+
   private final Map<Loop, Gateway> cores;
+  private final List<Loop> bulkLoops;
+  private final AtomicInteger longLists = new AtomicInteger();
   private final ListRequest.Form<String, PaymentResult> paymentForm;
   private final ListRequest.Form<String, PaymentResult> cancellationForm;
 
-  public GatewayRoutes(Map<Loop, Gateway> cores, Metrics metrics) {
+  /**
+   * {@code bulkLoops} are those of {@code cores} that take long lists in turn. There may be none.
+   */
+  public GatewayRoutes(Map<Loop, Gateway> cores, List<Loop> bulkLoops, Metrics metrics) {
     this.cores = cores;
+    this.bulkLoops = bulkLoops;
     paymentForm =
         form(
             new ResultCounts(
@@ -63,17 +80,29 @@ public final class GatewayRoutes {
     routes.post(
         "/v1/payments",
         Access.TOKEN,
-        call -> paymentForm.handler(core(call).payments()::pay).accept(call));
+        call -> serveList(call, paymentForm, payments -> payments::pay));
     routes.post(
         "/v1/cancellations",
         Access.TOKEN,
-        call -> cancellationForm.handler(core(call).payments()::cancel).accept(call));
+        call -> serveList(call, cancellationForm, payments -> payments::cancel));
     routes.get("/v1/payments/{lane}/{slot}", Access.TOKEN, this::state);
     routes.get("/v1/banks", Access.TOKEN, this::banks);
     routes.get("/v1/banks/{bank}/payments", Access.TOKEN, this::handOvers);
     routes.get("/v1/doubts", Access.TOKEN, this::doubts);
     // The operator's engine holds the gateway token, and a false ruling is a second payment.
     routes.post("/v1/doubts/{lane}/{slot}", Access.ADMIN, this::rule);
+  }
+
+  private void serveList(
+      Exchange call,
+      ListRequest.Form<String, PaymentResult> form,
+      Function<Payments, BiConsumer<List<String>, Consumer<List<PaymentResult>>>> service) {
+    Loop loop =
+        bulkLoops.isEmpty() || call.body().length < LONG_LIST_BYTES
+            ? call.loop()
+            : bulkLoops.get(Math.floorMod(longLists.getAndIncrement(), bulkLoops.size()));
+    Payments payments = Objects.requireNonNull(cores.get(loop)).payments();
+    loop.dispatch(() -> call.guard(() -> form.handler(service.apply(payments)).accept(call)));
   }
 
   private static ListRequest.Form<String, PaymentResult> form(ResultCounts counts) {

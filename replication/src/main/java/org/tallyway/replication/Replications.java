@@ -38,7 +38,7 @@ public final class Replications {
         new World(
             loop,
             context.newLoop("raft-copy"),
-            context.newWorker("raft-sync"),
+            context.newUrgentWorker("raft-sync"),
             context.newWorker("raft-files"),
             context.newWorker("raft-mover"),
             context.rpc(),

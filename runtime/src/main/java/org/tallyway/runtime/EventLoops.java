@@ -7,6 +7,8 @@ import io.vertx.core.Vertx;
 import io.vertx.core.VertxOptions;
 import io.vertx.core.file.FileSystemOptions;
 import io.vertx.core.internal.VertxInternal;
+import io.vertx.core.transport.Transport;
+import java.time.Duration;
 import java.util.Iterator;
 import java.util.concurrent.TimeUnit;
 
@@ -15,16 +17,25 @@ public final class EventLoops implements AutoCloseable {
   /** A loop has no thread until it is asked for. */
   public static final int MAX_LOOPS = 24;
 
+  /** For processes on a payment's path. With few processors, none is spare to poll on. */
+  public static final Duration PAYMENT_POLLING =
+      Duration.ofMillis(Runtime.getRuntime().availableProcessors() >= 8 ? 1 : 0);
+
   private final VertxInternal vertx;
   private final Iterator<EventExecutor> unused;
 
+  /** Loops that sleep whenever they have nothing to do. */
   public EventLoops() {
+    this(Duration.ZERO);
+  }
+
+  /** Loops that, while busy, look for more work for up to {@code polling} before they sleep. */
+  public EventLoops(Duration polling) {
     // Sampling for leaks takes stack traces on the hot path.
     ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
     var options =
         new VertxOptions()
             .setEventLoopPoolSize(MAX_LOOPS)
-            .setPreferNativeTransport(true)
             .setUseDaemonThread(true)
             .setBlockedThreadCheckInterval(1)
             .setBlockedThreadCheckIntervalUnit(TimeUnit.MINUTES)
@@ -32,7 +43,14 @@ public final class EventLoops implements AutoCloseable {
                 new FileSystemOptions()
                     .setClassPathResolvingEnabled(false)
                     .setFileCachingEnabled(false));
-    vertx = (VertxInternal) Vertx.vertx(options).exceptionHandler(EventLoop::uncaught);
+    var epoll = new PollingTransport(polling);
+    vertx =
+        (VertxInternal)
+            Vertx.builder()
+                .with(options)
+                .withTransport(epoll.available() ? epoll : Transport.NIO)
+                .build()
+                .exceptionHandler(EventLoop::uncaught);
     unused = vertx.nettyEventLoopGroup().iterator();
   }
 

@@ -4,11 +4,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -41,8 +44,9 @@ public final class NodeContext implements AutoCloseable {
   private static final Health STOPPING = new Health(false, false, "It is stopping.");
 
   private final NodeConfig config;
-  private final EventLoops loops = new EventLoops();
-  private final Loop main = loops.newLoop("main-loop");
+  private final Duration polling;
+  private final EventLoops loops;
+  private final Loop main;
   private final Metrics metrics = new Metrics();
   private final Deque<Runnable> closers = new ConcurrentLinkedDeque<>();
   private final List<Reloaded<?>> files = new CopyOnWriteArrayList<>();
@@ -56,6 +60,9 @@ public final class NodeContext implements AutoCloseable {
 
   public NodeContext(NodeConfig config) {
     this.config = config;
+    polling = pollingFor(config);
+    loops = new EventLoops(polling);
+    main = loops.newLoop("main-loop");
     trust = reloaded(config.files().trust(), this::readTrust);
     ProcessMetrics.addTo(metrics);
     freeDisk = new FreeDisk(config.dataDir());
@@ -63,6 +70,16 @@ public final class NodeContext implements AutoCloseable {
     Executor reloader = newWorker("reload");
     main.every(RELOAD_PERIOD, () -> reloader.execute(() -> files.forEach(Reloaded::refresh)));
     main.every(DISK_PERIOD, () -> reloader.execute(freeDisk::measure));
+  }
+
+  private static Duration pollingFor(NodeConfig config) {
+    Duration usual =
+        switch (config.role()) {
+          case LOG, LEDGER, GATEWAY, BANK -> EventLoops.PAYMENT_POLLING;
+          case BOARD, WATCH -> Duration.ZERO;
+        };
+    return Duration.of(
+        config.limit(Limit.POLL_US, TimeUnit.MICROSECONDS.convert(usual)), ChronoUnit.MICROS);
   }
 
   public NodeConfig config() {
@@ -92,6 +109,15 @@ public final class NodeContext implements AutoCloseable {
     return loops.newLoop(name);
   }
 
+  /**
+   * How many loops should hold a payment API's connections. They are few, since a busy loop stays
+   * awake and answers sooner, but one alone has no room to catch up after a stall.
+   */
+  public int frontLoops() {
+    int processors = Runtime.getRuntime().availableProcessors();
+    return (int) config.limit(Limit.LOOPS, processors < 4 ? 1 : Math.clamp(processors / 16, 2, 8));
+  }
+
   /** Starts a thread for blocking or slow work, done in order. Its users bound what they queue. */
   public Executor newWorker(String name) {
     return newWorkers(name, 1);
@@ -99,7 +125,15 @@ public final class NodeContext implements AutoCloseable {
 
   /** Starts several threads that share one queue. A task that throws halts the node. */
   public Executor newWorkers(String name, int threads) {
-    var workers = new Workers(name, threads);
+    return owned(new Workers(name, threads, new LinkedBlockingQueue<>()));
+  }
+
+  /** As {@link #newWorker}, for work that a payment waits for: it polls as the loops do. */
+  public Executor newUrgentWorker(String name) {
+    return owned(new Workers(name, 1, new PollingQueue(polling)));
+  }
+
+  private Executor owned(Workers workers) {
     closers.push(workers::close);
     return workers;
   }

@@ -1,6 +1,10 @@
 package org.tallyway.runtime;
 
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.lang.System.Logger.Level;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.tallyway.runtime.config.NodeConfig;
@@ -15,27 +19,48 @@ public final class NodeProcess {
   /**
    * Starts a node, and runs it until SIGTERM or SIGINT stops it in good order. It returns only by
    * throwing what kept the node from starting.
+   *
+   * @param twin a node of a scratch deployment, run as well until standard input ends, whose load
+   *     gets this process's code compiled
    */
-  public static void run(NodeConfig config, Function<NodeContext, RunningNode> role) {
+  public static void run(
+      NodeConfig config, Optional<NodeConfig> twin, Function<NodeContext, RunningNode> role) {
     System.getProperties().putIfAbsent("java.util.logging.SimpleFormatter.format", LOG_FORMAT);
     Halt.install();
     try (var _ = NodeLock.acquire(config.files(), config.name())) {
-      serve(config, role);
+      Runtime.getRuntime().addShutdownHook(new Thread(start(config, role), "stop"));
+      note(config.name() + " is serving " + config.self().url());
+      twin.ifPresent(other -> runTwin(other, role));
+      new CompletableFuture<Void>().join();
     }
   }
 
-  private static void serve(NodeConfig config, Function<NodeContext, RunningNode> role) {
+  private static void runTwin(NodeConfig twin, Function<NodeContext, RunningNode> role) {
+    try (var _ = NodeLock.acquire(twin.files(), twin.name())) {
+      note("A twin runs here to warm the process up, and writes to this log too.");
+      Runnable stop = start(twin, role);
+      System.in.transferTo(OutputStream.nullOutputStream());
+      stop.run();
+      note("The twin has stopped.");
+    } catch (IOException unreadableInput) {
+      throw new UncheckedIOException(unreadableInput);
+    }
+    // What the twin left behind would otherwise be collected while payments wait.
+    System.gc();
+  }
+
+  private static void note(String text) {
+    System.getLogger(NodeProcess.class.getName()).log(Level.INFO, text);
+  }
+
+  /** Returns what stops the node in good order. */
+  private static Runnable start(NodeConfig config, Function<NodeContext, RunningNode> role) {
     var context = new NodeContext(config);
     RunningNode node = role.apply(context);
-    Runnable stop =
-        () -> {
-          context.drain();
-          node.close();
-          context.close();
-        };
-    Runtime.getRuntime().addShutdownHook(new Thread(stop, "stop"));
-    System.getLogger(NodeProcess.class.getName())
-        .log(Level.INFO, config.name() + " is serving " + config.self().url());
-    new CompletableFuture<Void>().join();
+    return () -> {
+      context.drain();
+      node.close();
+      context.close();
+    };
   }
 }

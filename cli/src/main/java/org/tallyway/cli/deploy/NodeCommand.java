@@ -1,10 +1,16 @@
 package org.tallyway.cli.deploy;
 
+import java.nio.file.Path;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import org.tallyway.cli.shell.Exit;
 import org.tallyway.cli.shell.Subcommand;
 import org.tallyway.runtime.NodeProcess;
+import org.tallyway.runtime.config.NodeConfig;
+import org.tallyway.runtime.config.PartyDirectory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 
 @Command(
     name = "node",
@@ -16,9 +22,18 @@ import picocli.CommandLine.Mixin;
 public final class NodeCommand extends Subcommand {
   @Mixin private OwnNode node = new OwnNode();
 
+  /** For {@code up} alone: the party's directory in its scratch deployment. */
+  @Option(names = "--twin", hidden = true)
+  private @Nullable Path twin;
+
   @Override
   protected Exit run() {
-    NodeProcess.run(node.config(), Roles::start);
+    NodeConfig config = node.config();
+    NodeProcess.run(
+        config,
+        Optional.ofNullable(twin)
+            .map(files -> NodeConfig.load(new PartyDirectory(files), config.name())),
+        Roles::start);
     return Exit.DONE;
   }
 }

@@ -3,16 +3,19 @@ package org.tallyway.cli.local;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.cli.deploy.Deadlines;
 import org.tallyway.cli.shell.Exit;
 import org.tallyway.cli.shell.Failure;
+import org.tallyway.cli.shell.Installation;
 import org.tallyway.cli.shell.Network;
 import org.tallyway.cli.shell.Subcommand;
 import org.tallyway.protocol.genesis.Timing;
 import org.tallyway.runtime.ceremony.Terms;
 import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.config.Trust;
+import org.tallyway.sandbox.cluster.DressRehearsal;
 import org.tallyway.sandbox.cluster.Hosts;
 import org.tallyway.sandbox.cluster.LocalCluster;
 import org.tallyway.sandbox.cluster.LocalNode;
@@ -48,6 +51,13 @@ public final class UpCommand extends Subcommand {
       description = "Give up after this long with no progress. Default: 120")
   private int timeoutSeconds = 120;
 
+  @Option(
+      names = "--cold",
+      order = 50,
+      description =
+          "Return sooner, without warming the nodes up. The first seconds of heavy load are then slow.")
+  private boolean cold;
+
   private record Report(
       String fingerprint, int nodes, int started, boolean suspended, String dir) {}
 
@@ -55,7 +65,12 @@ public final class UpCommand extends Subcommand {
   protected Exit run() throws IOException, InterruptedException {
     try (var _ = where.takeTurn()) {
       prepare(where.dir());
-      LocalCluster cluster = where.open(chooseCrooked());
+      boolean cheating = chooseCrooked();
+      LocalCluster cluster = where.open(cheating);
+      Optional<DressRehearsal> rehearsal =
+          cold || cheating
+              ? Optional.empty()
+              : DressRehearsal.prepare(cluster, where.dir(), Installation.launcher());
       Trust trust = cluster.trust();
       int started;
       boolean suspended;
@@ -64,6 +79,11 @@ public final class UpCommand extends Subcommand {
             new Startup(
                 cluster, network.loop(), network.http(), Duration.ofSeconds(timeoutSeconds));
         started = startup.run();
+        if (rehearsal.isPresent()) {
+          rehearsal.get().run();
+          // A twin that failed would have taken its process with it.
+          startup.run();
+        }
         suspended = cluster.whole() && startup.suspended();
       }
       if (suspended) {

@@ -134,7 +134,7 @@ public final class LogNode {
           LogRoutes.addTo(routes, core, operator);
           proofs.addTo(routes);
         },
-        IntStream.range(0, Math.clamp(CORES / 8, 1, 8))
+        IntStream.range(0, context.frontLoops())
             .mapToObj(i -> context.newLoop("log-front-" + i))
             .toList());
   }

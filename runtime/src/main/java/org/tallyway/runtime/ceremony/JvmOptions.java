@@ -21,7 +21,7 @@ final class JvmOptions {
         switch (role) {
           // A serial collection under a flood of demands lasts long enough to cost the leadership.
           case BOARD ->
-              "-Xms48m -Xmx768m -XX:+UseG1GC -XX:MaxGCPauseMillis=50\n-XX:ParallelGCThreads=2 -XX:ConcGCThreads=1\n";
+              "-Xms48m -Xmx768m -XX:+UseG1GC -XX:MaxNewSize=48m\n-XX:ParallelGCThreads=2 -XX:ConcGCThreads=1\n";
           case WATCH ->
               "-Xms192m -Xmx%dg -Xmn128m -XX:+UseParallelGC -XX:ParallelGCThreads=4\n"
                   .formatted(1 + lanes);
@@ -36,6 +36,6 @@ final class JvmOptions {
   private static String onPaymentPath(String maxHeap) {
     return "-Xms192m -Xmx"
         + maxHeap
-        + " -Xmn128m -XX:+UseG1GC -XX:ParallelGCThreads=4 -XX:CICompilerCount=3\n";
+        + " -Xmn128m -XX:+UseG1GC -XX:ParallelGCThreads=4 -XX:CICompilerCount=4\n-XX:+UseTransparentHugePages -XX:TrimNativeHeapInterval=5000\n";
   }
 }

@@ -23,8 +23,16 @@ public final class DiskAppendFile extends RecordFile {
   /** The JDK keeps a direct buffer for each thread, as big as its biggest transfer. */
   private static final int MAX_TRANSFER_BYTES = 1 << 20;
 
+  /** A journal is filled with zeros this far ahead of a small write. */
+  private static final int JOURNAL_LEAD_BYTES = 128 << 10;
+
+  private static final int SMALL_WRITE_BYTES = 16 << 10;
+
   private final Path file;
   private final FileChannel channel;
+  private final Trickle trickle = new Trickle();
+  private boolean journal;
+  private long zeroedUntil;
 
   private DiskAppendFile(Path file, FileChannel channel) throws IOException {
     super(file.toString(), channel.size() - HEADER_BYTES);
@@ -46,7 +54,17 @@ public final class DiskAppendFile extends RecordFile {
     }
   }
 
-  private static AppendFile open(Path file, boolean newHeader) {
+  /**
+   * Opens a file that is synced after every small write. Its blocks are written ahead, so that such
+   * a sync commits no file-system journal. Truncate it to its {@link #soundSize} before any use.
+   */
+  public static AppendFile openJournal(Path file) {
+    DiskAppendFile journal = open(file, false);
+    journal.journal = true;
+    return journal;
+  }
+
+  private static DiskAppendFile open(Path file, boolean newHeader) {
     try {
       FileChannel channel = FileChannel.open(file, CREATE, READ, WRITE);
       ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
@@ -102,9 +120,17 @@ public final class DiskAppendFile extends RecordFile {
   protected void writeBytes(long position, ByteBuffer bytes) {
     int length = bytes.limit();
     try {
+      if (journal && length < SMALL_WRITE_BYTES && position + length > zeroedUntil) {
+        zeroedUntil =
+            position
+                + channel.write(ByteBuffer.allocate(JOURNAL_LEAD_BYTES), HEADER_BYTES + position);
+      }
       while (bytes.position() < length) {
-        bytes.limit(bytes.position() + Math.min(length - bytes.position(), MAX_TRANSFER_BYTES));
-        channel.write(bytes, HEADER_BYTES + position + bytes.position());
+        bytes.limit(bytes.position() + Math.min(length - bytes.position(), Trickle.PIECE_BYTES));
+        int written = channel.write(bytes, HEADER_BYTES + position + bytes.position());
+        if (!journal && trickle.isDueAfter(written)) {
+          sync();
+        }
       }
     } catch (IOException failure) {
       throw Halt.because("cannot write " + file, failure);
@@ -123,6 +149,7 @@ public final class DiskAppendFile extends RecordFile {
 
   @Override
   public void sync() {
+    trickle.syncing();
     try {
       channel.force(false);
     } catch (IOException failure) {

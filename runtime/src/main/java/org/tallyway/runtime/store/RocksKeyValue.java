@@ -120,7 +120,8 @@ public final class RocksKeyValue implements KeyValue {
         .setMaxBackgroundJobs(4)
         .setMaxOpenFiles(1024)
         // Writing out steadily keeps a big flush from delaying the Raft log's syncs.
-        .setBytesPerSync(1 << 20)
+        .setBytesPerSync(Trickle.PIECE_BYTES)
+        .setWritableFileMaxBufferSize(Trickle.PIECE_BYTES)
         .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
         .setKeepLogFileNum(2);
   }

@@ -11,7 +11,6 @@ import java.util.concurrent.Executor;
 import org.tallyway.runtime.Health;
 import org.tallyway.runtime.NodeContext;
 import org.tallyway.runtime.RunningNode;
-import org.tallyway.runtime.config.Limit;
 import org.tallyway.runtime.config.NodeConfig;
 import org.tallyway.runtime.config.Token;
 import org.tallyway.runtime.store.AppendFile;
@@ -21,7 +20,6 @@ import org.tallyway.runtime.store.RocksKeyValue;
 
 /** Runs all the sandbox's banks as one process. */
 public final class BankNode {
-  private static final int PROCESSORS_FOR_LOOP = 8;
 
   private BankNode() {}
 
@@ -33,9 +31,9 @@ public final class BankNode {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    AppendFile journal = DiskAppendFile.open(data.resolve("journal"));
+    AppendFile journal = DiskAppendFile.openJournal(data.resolve("journal"));
     KeyValue index = RocksKeyValue.open(data.resolve("index"));
-    Executor clerk = context.newWorker("bank-clerk");
+    Executor clerk = context.newUrgentWorker("bank-clerk");
     var books = new Books(journal, index, clerk);
     context
         .metrics()
@@ -45,9 +43,7 @@ public final class BankNode {
             () -> (double) books.executionCount());
 
     var loops = new ArrayList<>(List.of(context.loop()));
-    while (loops.size()
-        < config.limit(
-            Limit.LOOPS, Runtime.getRuntime().availableProcessors() / PROCESSORS_FOR_LOOP)) {
+    while (loops.size() < context.frontLoops()) {
       loops.add(context.newLoop("bank-" + loops.size()));
     }
     var routes =

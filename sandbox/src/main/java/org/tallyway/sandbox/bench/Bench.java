@@ -41,6 +41,9 @@ public final class Bench {
   private static final double LIMBERING_RATE = 5000;
   private static final Duration LEAD_TIME = Duration.ofMillis(20);
 
+  private static final int EXERCISE_CONCURRENCY = 24;
+  private static final double EXERCISE_LIST_RATE = 2000;
+
   private final Plan plan;
   private final Endpoints endpoints;
   private final Trust trust;
@@ -61,11 +64,42 @@ public final class Bench {
    * @throws Problem if a token is refused, or the banks' records cannot be read
    */
   public static BenchReport run(Plan plan, Endpoints endpoints, Endpoints.Service banks) {
-    try (var loops = new EventLoops()) {
+    try (var loops = new EventLoops(EventLoops.PAYMENT_POLLING)) {
       return new Bench(plan, endpoints, loops).run(banks);
     } catch (CompletionException failed) {
       throw failed.getCause() instanceof Problem problem ? problem : failed;
     }
+  }
+
+  /** Keeps a cluster busy with single payments and a few lists. Nothing is timed or reported. */
+  public static void exercise(Endpoints endpoints, EventLoops loops, Duration length)
+      throws InterruptedException {
+    if (!length.isPositive()) {
+      return;
+    }
+    for (Plan load :
+        List.of(
+            exercising(OptionalDouble.empty(), 1, length),
+            exercising(OptionalDouble.empty(), 1, length),
+            exercising(OptionalDouble.of(EXERCISE_LIST_RATE), 50, length))) {
+      var bench = new Bench(load, endpoints, loops);
+      Sender sender = Sender.open(loops.newLoop("exercise"), endpoints);
+      new Driver(load, new Driver.Share(0, 1), sender, bench.workload, bench.unreadAudit())
+          .start(System.nanoTime());
+    }
+    Thread.sleep(length);
+  }
+
+  private static Plan exercising(OptionalDouble perSecond, int batch, Duration length) {
+    return new Plan(perSecond, Duration.ZERO, length, batch, EXERCISE_CONCURRENCY, 1, length);
+  }
+
+  private Audit unreadAudit() {
+    return new Audit(
+        trust.genesis(),
+        workload,
+        () -> new ReceiptCheck(Optional.empty(), Optional.empty()),
+        Runnable::run);
   }
 
   private BenchReport run(Endpoints.Service bankService) {
@@ -99,15 +133,10 @@ public final class Bench {
 
   /** Runs the generator's own code until it is compiled, without touching the cluster. */
   private void limberUp() {
-    try (var own = new EventLoops()) {
+    try (var own = new EventLoops(EventLoops.PAYMENT_POLLING)) {
       Endpoints treadmill = Treadmill.start(List.of(own.newLoop("bench-treadmill")));
       List<Sender> sender = List.of(Sender.open(own.newLoop("bench-limber"), treadmill));
-      var unread =
-          new Audit(
-              trust.genesis(),
-              workload,
-              () -> new ReceiptCheck(Optional.empty(), Optional.empty()),
-              Runnable::run);
+      Audit unread = unreadAudit();
       Plan flatOut = limbering(OptionalDouble.empty());
       long rounds = Math.min(MAX_LIMBERING_ROUNDS, plan.length().toSeconds());
       for (long requests = 0; requests < LIMBERING_REQUESTS && rounds > 0; rounds--) {

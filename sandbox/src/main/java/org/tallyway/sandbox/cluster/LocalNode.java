@@ -8,6 +8,7 @@ import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.runtime.config.Node;
 import org.tallyway.runtime.config.NodeLock;
@@ -23,6 +24,7 @@ public final class LocalNode {
   private final Node node;
   private final List<String> command;
   private @Nullable Process started;
+  private List<String> twinOptions = List.of();
 
   LocalNode(Path deployment, Node node, Path launcher, boolean crooked) {
     this.deployment = deployment;
@@ -61,12 +63,28 @@ public final class LocalNode {
   public void start() throws IOException {
     PrivateFiles.createDirectory(deployment.resolve("logs"));
     started =
-        new ProcessBuilder(command)
+        new ProcessBuilder(Stream.concat(command.stream(), twinOptions.stream()).toList())
             .directory(deployment.toFile())
             .redirectErrorStream(true)
             .redirectOutput(Redirect.appendTo(logFile().toFile()))
             .start();
-    started.getOutputStream().close();
+    if (twinOptions.isEmpty()) {
+      started.getOutputStream().close();
+    }
+  }
+
+  /** Makes {@link #start} also run this node's namesake in another deployment. */
+  void startWithTwinIn(Path otherDeployment) {
+    twinOptions =
+        List.of("--twin", PartyDirectory.within(otherDeployment, node.party()).root().toString());
+  }
+
+  /** A twin runs until its process's input ends, so it also ends if this process dies. */
+  void endTwin() throws IOException {
+    twinOptions = List.of();
+    if (started != null) {
+      started.getOutputStream().close();
+    }
   }
 
   /** Fails, with the end of its log, if the process that {@link #start} made has ended. */

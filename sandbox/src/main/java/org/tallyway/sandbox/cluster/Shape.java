@@ -2,6 +2,7 @@ package org.tallyway.sandbox.cluster;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.IntFunction;
 import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.runtime.ceremony.Seat;
@@ -54,6 +55,11 @@ public record Shape(int port, int gateways, int replicas, int lanes, int shards)
 
   public Shape at(int otherPort) {
     return new Shape(otherPort, gateways, replicas, lanes, shards);
+  }
+
+  /** The same shape on higher ports, if those exist. */
+  Optional<Shape> shifted(int ports) {
+    return port + ports + PORTS - 1 <= LAST_PORT ? Optional.of(at(port + ports)) : Optional.empty();
   }
 
   public List<Seat> seats(Hosts hosts) {

@@ -195,7 +195,8 @@ final class Shells {
                 banks),
             PAYMENTS_IN_HAND);
     core.sweepDoubts();
-    new GatewayRoutes(Map.of(life.loop, core), life.metrics).addTo(life.listen(lookout::isReady));
+    new GatewayRoutes(Map.of(life.loop, core), List.of(), life.metrics)
+        .addTo(life.listen(lookout::isReady));
   }
 
   static void watch(Life life) {

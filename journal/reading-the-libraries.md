@@ -1,0 +1,65 @@
+# Reading the product against MicroRaft, RocksDB and Netty
+
+A test shows what a library did once. Here the product's assumptions were read against the library,
+and each doubt was turned into an experiment. Three were real faults. The simulator and the fault
+tests had passed over all three.
+
+## MicroRaft 0.9, from its source
+
+**A group of one confirmed commands before its sync.** `LogStore` extended `NopRaftStore`, to save six
+empty methods. `RaftNodeImpl.initTasks` tests for that class, takes it to mean "there is no disk", and
+then lets a lone voter commit inside `replicate`. Larger groups were safe, since MicroRaft hears of
+their progress only from `majorityHolds`. But a lane or shard with one voter could release a receipt or
+a grant that a power loss would take back. With a sync that takes over a second, the new test in
+`FailoverTest` got its confirmation early. `LogStore` now implements the interface. This also voided
+the first figures of the [leaderless ledger](leaderless-ledger.md), whose replicas are groups of one.
+
+| Also read | Found |
+| --- | --- |
+| Term and vote | Stored before the answer is made. Our store returns early, and `Voter` holds every election message until the sync. |
+| A follower's commit index | The lower of the leader's and the last *new* entry, as the paper says, so a heartbeat cannot commit a stale tail |
+| An append that starts below the commit index | Its entries are ignored, and it is answered as a success at the commit index. The next append is then rejected and `Feed` rewinds. |
+| A full ring of entries | The tail of an append is dropped silently. We acknowledge the index in MicroRaft's answer, and not the one that was sent. |
+| Snapshots | Taken only at applied indexes, and ours are empty. The flush that follows is submitted to an executor that drops it. |
+| Retries | It never proposes a command again by itself. Its resent appends and snapshot messages are dropped. |
+| A lone voter's election | It runs its flush directly, and so commits the term's empty first entry early. Entries before that were synced by recovery. Left as it is. |
+
+## RocksDB 11.8, by experiment
+
+The product runs it without its write-ahead log, and assumed that a store opens at its last flush or
+reports damage. A store with three flushes was copied, harmed and opened:
+
+| Harm | Reported | Harmless | **Opened at an earlier flush** | **Hung** |
+| --- | --- | --- | --- | --- |
+| One bit in each of a table's 1,506 bytes; 377 truncations | all | | | |
+| The same for `CURRENT`; deleting it, a table or the manifest | all | | | |
+| Each of the manifest's 3,344 bits, once the hang was fixed | 3,285 | 15 | 44 | |
+| 105 truncations of the manifest | 32 | 4 | 69 | |
+| Bit 2 of the type of the manifest's second record | | | | yes |
+
+**The hang.** That bit turns the type into one from a recycled log, and `open` then spins: it had used
+80 s of CPU when it was stopped. The node would neither start nor repair itself. `RocksManifests` now
+walks the record headers first.
+
+**The silent step back.** RocksDB takes a record that seems to run past the end of the manifest for a
+torn write. The board, the ledger and the archive keep their position inside the store, so for them
+that is an old disk, which is allowed for. The log's id index did not: its position is the archive's.
+An index that stepped back, or whose directory was gone, had forgotten ids, and that replica would have
+given a repeated decision a second slot. The index now records the slot that it was flushed at, and one
+that is behind its archive is damage, repaired from a peer.
+
+RocksDB syncs its own directory but not the entry that names it, so `RocksKeyValue` now does. That was
+reasoned, and no loss was seen. A checkpoint may hold writes later than the flush before it. That is
+harmless, because the position travels in the same atomic batch, and ids beyond the archive are ignored.
+
+## The HTTP client
+
+The product uses Netty's codec and nothing above it; the pool is its own. So this was read in the
+product, and Netty's source was not. A call is written once, after it has left the queue, and nothing
+puts it back. From that moment any failure is `Unknown`, and closes the connection so that a late answer
+cannot be taken for the next one. `Failover`, which does repeat, is not used for banks. `HttpClientTest`
+already covers lost answers, redirects and cut-off bodies. No fault was found.
+
+The manual was wrong, though. It called `Idempotency-Key` a guard against proxies that resend. Go's
+`net/http` reads that header the other way: `Request.isReplayable` resends a POST *because* it has one.
+What a bank owes now says that it must honour the key or have no such proxy.

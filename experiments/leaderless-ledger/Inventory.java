@@ -110,6 +110,7 @@ public record Inventory(List<Long> begun, NavigableMap<Run, Page> pages) impleme
     Fate shrunk = page.shrunk(offset);
     return shrunk == null
         ? page.whole(offset)
-        : WholeClaim.cancelled(Hash.ZERO).ended(Phase.valueOf(shrunk.name()));
+        : WholeClaim.held(Hash.ZERO, 0, shrunk == Fate.CANCELLED ? "" : page.shrunkBank(offset), 0)
+            .ended(Phase.valueOf(shrunk.name()));
   }
 }

@@ -197,6 +197,12 @@ public final class QuorumLedger implements LedgerApi {
         .toList();
   }
 
+  /** Reconciling is not part of the comparison, and is answered as out of reach. */
+  @Override
+  public void handOvers(int shard, HandOvers.Query query, Consumer<Optional<HandOvers>> done) {
+    loop.execute(() -> done.accept(Optional.empty()));
+  }
+
   @Override
   public void beginCheck(int shard, Check.Begin begin, Consumer<Optional<ClaimPage>> done) {
     throw notForGateways();

@@ -25,18 +25,18 @@ import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.replication.Replica;
 import org.tallyway.replication.Replication;
 import org.tallyway.replication.StateMachine;
-import org.tallyway.replication.memory.MemoryGroup;
 import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.metrics.Metrics;
 import org.tallyway.testkit.MemoryKeyValue;
 import org.tallyway.testkit.SimulatedClock;
 import org.tallyway.testkit.SimulatedLoop;
 import org.tallyway.testkit.SimulatedNetwork;
+import org.tallyway.testkit.replication.MemoryGroup;
 
 /**
  * The leaderless ledger on a simulated clock. Gateways race, cancel and die; messages are late or
  * lost; replicas restart with their own disk, an old one or none. No receipt may be spent twice, and
- * once the faults stop every one must be spent. Takes the number of seeds.
+ * once the faults stop, two replicas must be enough to spend every one. Takes the number of seeds.
  */
 final class Faults {
   private static final List<String> REPLICAS = List.of("a", "b", "c");
@@ -91,6 +91,12 @@ final class Faults {
       }
       clock.runFor(Duration.ofMillis(random.nextInt(120)));
     }
+    clock.runFor(Duration.ofSeconds(20));
+    boolean whole = seats.stream().allMatch(seat -> seat.acceptor.health().ready());
+    // What the races left must not need all three replicas.
+    Seat lost = seats.get(random.nextInt(seats.size()));
+    lost.loop.crash();
+    network.detach(lost.name);
     for (int second = 0; second < 20; second++) {
       clock.runFor(Duration.ofSeconds(1));
       spends.keySet().forEach(slot -> gateways.getFirst().present(slot, false));
@@ -98,7 +104,6 @@ final class Faults {
     if (spends.values().stream().anyMatch(ways -> ways.size() > 1)) {
       return "spent twice";
     }
-    boolean whole = seats.stream().allMatch(seat -> seat.acceptor.health().ready());
     return !whole ? "replica stuck" : spends.containsValue(Set.of()) ? "stranded" : "sound";
   }
 

@@ -27,6 +27,7 @@ WARM_UP_S = 12
 CALM_S = 3
 MOST_STAGGER_S = 2
 ENDING_PATIENCE_S = 60
+PATIENCE_AFTER_FAILURE_S = 10
 
 
 @dataclass(frozen=True)
@@ -78,7 +79,11 @@ class LocalRun:
             cluster.open()
             with Load(deployment, self.launcher, record, self.rate, self.seed).running(twins):
                 self._inject(cluster, isolation, record)
-            collect_ending(deployment, record, ENDING_PATIENCE_S)
+            collect_ending(
+                deployment,
+                record,
+                PATIENCE_AFTER_FAILURE_S if record.incidents.exists() else ENDING_PATIENCE_S,
+            )
         finally:
             cluster.close()
             if isolation:

@@ -22,6 +22,7 @@ ACCOUNTS = 20_000
 MOST_BACKLOG_S = 3
 """With this much load unfinished, new decisions are held back. Their wait counts from when they were due."""
 DRAIN_S = 120
+DRAIN_AFTER_FAILURE_S = 10
 LATEST_REPEAT_S = 20
 READ_GAP_S = 0.25
 SAMPLED_ACCOUNT_DECISIONS_A_SECOND = 1
@@ -63,7 +64,7 @@ class Client:
         self._streams.append(Stream(route, nodes, self._http, self._tape, self._rng))
         return self._streams[-1]
 
-    async def run(self, stop: Event) -> None:
+    async def run(self, stop: Event, failed: Event) -> None:
         reads = asyncio.create_task(self._keep_reading(stop))
         began, serial = time.time(), 0
         while not stop.is_set():
@@ -72,7 +73,7 @@ class Client:
                 self._new_decision(serial, began + serial / self._rate)
                 serial += 1
             await self._tick()
-        await self._drain()
+        await self._drain(DRAIN_AFTER_FAILURE_S if failed.is_set() else DRAIN_S)
         await reads
         self._tape.close()
 
@@ -81,8 +82,8 @@ class Client:
             stream.flush()
         await asyncio.sleep(TICK_S)
 
-    async def _drain(self) -> None:
-        deadline = time.monotonic() + DRAIN_S
+    async def _drain(self, patience_s: float) -> None:
+        deadline = time.monotonic() + patience_s
         while time.monotonic() < deadline and not all(stream.idle for stream in self._streams):
             for stream in self._streams:
                 stream.hurry()
@@ -204,8 +205,8 @@ class Client:
 
 
 def run_client(
-    deployment: Deployment, record: Record, number: int, more_logs: list[Node], stop: Event
+    deployment: Deployment, record: Record, number: int, more_logs: list[Node], stop: Event, failed: Event
 ) -> None:
     # A full collection over a backlog takes long enough to be mistaken for a wait of the cluster's.
     gc.set_threshold(50_000, 20, 100)
-    asyncio.run(Client(deployment, record, number, more_logs).run(stop))
+    asyncio.run(Client(deployment, record, number, more_logs).run(stop, failed))

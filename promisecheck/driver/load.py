@@ -36,11 +36,11 @@ class Load:
         """Keeps the load on during the block. Leaving it waits until every item is final, or given up."""
         run = self._prepare()
         context = multiprocessing.get_context("spawn")
-        stop_clients, stop_observer = context.Event(), context.Event()
+        stop_clients, stop_observer, failed = context.Event(), context.Event(), context.Event()
         observer = context.Process(target=run_observer, args=(self.deployment, self.record, stop_observer))
         clients = [
             context.Process(
-                target=run_client, args=(self.deployment, self.record, n, more_logs, stop_clients)
+                target=run_client, args=(self.deployment, self.record, n, more_logs, stop_clients, failed)
             )
             for n in range(run.clients)
         ]
@@ -49,6 +49,8 @@ class Load:
         try:
             yield
         finally:
+            if self.record.incidents.exists():
+                failed.set()
             stop_clients.set()
             for client in clients:
                 client.join()

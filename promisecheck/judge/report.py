@@ -94,7 +94,9 @@ def _violations(verdict: Verdict) -> list[str]:
         lines.append(f"VIOLATED: {promise.value}")
         for when, problem in examples:
             near = [
-                trial.label for trial in verdict.trials if trial.start - 1 <= when <= trial.end + AFTERMATH_S
+                trial.label
+                for trial in verdict.trials
+                if when and trial.start - 1 <= when <= trial.end + AFTERMATH_S
             ]
             moment = (
                 f"{datetime.fromtimestamp(when, UTC):%H:%M:%S.%f}"[:-3] if 0 < when < float("inf") else ""

@@ -91,7 +91,7 @@ def trials_of(faults: list[Fault], experience: Experience) -> list[Trial]:
 def goal_s(kind: str) -> float | None:
     """The longest wait allowed while one node is lost or restarted. Other faults may cost any time."""
     action, _, target = kind.partition(":")
-    if target == "bank" or target.endswith(("-three", "-all")):
+    if target in ("bank", "all") or target.endswith(("-three", "-all")):
         return None
     if action == "restart":
         return 0.25

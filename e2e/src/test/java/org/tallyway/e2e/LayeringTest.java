@@ -30,6 +30,7 @@ class LayeringTest {
   private static final JavaClasses PRODUCT =
       new ClassFileImporter()
           .withImportOption(new ImportOption.DoNotIncludeTests())
+          .withImportOption(location -> !location.contains("/org/tallyway/testkit/"))
           .importPackages("org.tallyway");
 
   @Test

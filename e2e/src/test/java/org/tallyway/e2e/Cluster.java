@@ -1,26 +1,36 @@
 package org.tallyway.e2e;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.config.Token;
+import org.tallyway.runtime.config.Trust;
 import org.tallyway.sandbox.cluster.LocalNode;
 import org.tallyway.sandbox.cluster.Shell;
 import org.tallyway.sandbox.cluster.Throwaway;
 
 /**
  * A real cluster for a test, started by {@code ./tallyway up}. Starting one takes some seconds, so
- * let the tests of a class share it.
+ * prefer the {@link SharedCluster}.
  */
 final class Cluster implements AutoCloseable {
-  static final Path LAUNCHER = Path.of(System.getProperty("tallyway.root"), "tallyway");
+  static final Path ROOT = Path.of(System.getProperty("tallyway.root"));
+  static final Path LAUNCHER = ROOT.resolve("tallyway");
 
   private final Throwaway trial;
 
   private Cluster(Throwaway trial) {
     this.trial = trial;
+  }
+
+  /** A place for a cluster, with no files yet. */
+  static Cluster empty() throws IOException {
+    return new Cluster(new Throwaway(LAUNCHER));
   }
 
   static Cluster up(String... options) throws IOException, InterruptedException {
@@ -58,6 +68,40 @@ final class Cluster implements AutoCloseable {
 
   List<LocalNode> nodes(Role role) {
     return trial.cluster().nodes(role);
+  }
+
+  List<LocalNode> nodes() {
+    return trial.cluster().nodes();
+  }
+
+  Trust trust() {
+    return Trust.read(dir().resolve("trust.json"));
+  }
+
+  /** The address of the role's first node. */
+  URI url(Role role) {
+    return trust().nodes(role).getFirst().url();
+  }
+
+  /** Sets the mode of the bank that {@link Payroll} pays to. */
+  void setBank(String mode) {
+    String fault = "{\"bank\": \"bank-3\", \"mode\": \"" + mode + "\"}";
+    assertThat(Web.post(url(Role.BANK), "/v1/faults", token(Token.SANDBOX), fault).status())
+        .isEqualTo(200);
+  }
+
+  /** Ends a node with SIGTERM. */
+  void stop(LocalNode node) throws InterruptedException {
+    node.process().orElseThrow().destroy();
+    Web.until(node.node().name() + " ends", () -> !node.running());
+  }
+
+  /** Starts a node, and waits until it is ready. */
+  void start(LocalNode node) throws IOException, InterruptedException {
+    node.start();
+    Web.until(
+        node.node().name() + " is ready",
+        () -> Web.get(node.node().url(), "/health", "").status() == 200);
   }
 
   LocalNode node(String name) {

@@ -8,8 +8,6 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.config.Token;
@@ -20,18 +18,12 @@ import org.tallyway.sandbox.cluster.LocalNode;
 import org.tallyway.sandbox.cluster.Shell;
 
 /** The main job, and the commands that look after a cluster. Each test leaves every node up. */
-@SuppressWarnings("NullAway.Init")
+@SharedCluster
 class LocalClusterTest {
-  private static Cluster cluster;
+  private final Cluster cluster;
 
-  @BeforeAll
-  static void up() throws Exception {
-    cluster = Cluster.up("--gateways", "2");
-  }
-
-  @AfterAll
-  static void remove() {
-    cluster.close();
+  LocalClusterTest(Cluster cluster) {
+    this.cluster = cluster;
   }
 
   @Test
@@ -85,7 +77,7 @@ class LocalClusterTest {
     Files.writeString(cluster.file("lost.jsonl"), lost);
     Files.writeString(cluster.file("both.jsonl"), lost + payroll.decide(List.of("unwanted")).out());
 
-    setBank("lose_replies");
+    cluster.setBank("lose_replies");
     try {
       assertThat(
               Payroll.field(cluster.run("pay", "lost.jsonl", "--timeout", "3").expect(3), "status"))
@@ -105,7 +97,7 @@ class LocalClusterTest {
                   .list("doubts", doubt -> doubt.text("bank")))
           .containsExactly("bank-3");
     } finally {
-      setBank("up");
+      cluster.setBank("up");
     }
 
     assertThat(Payroll.field(cluster.run("cancel", "both.jsonl").expect(1), "status"))
@@ -177,19 +169,7 @@ class LocalClusterTest {
     }
   }
 
-  private static void setBank(String mode) {
-    String fault = "{\"bank\": \"bank-3\", \"mode\": \"" + mode + "\"}";
-    assertThat(
-            Web.post(
-                    cluster.node("bank").node().url(),
-                    "/v1/faults",
-                    cluster.token(Token.SANDBOX),
-                    fault)
-                .status())
-        .isEqualTo(200);
-  }
-
-  private static ClusterFile.Entry entry(String name) {
+  private ClusterFile.Entry entry(String name) {
     return ClusterFile.read(cluster.dir()).nodes().stream()
         .filter(node -> node.name().equals(name))
         .findFirst()

@@ -1,196 +1,140 @@
 package org.tallyway.e2e;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.contentOf;
 
 import java.io.IOException;
-import java.io.PrintWriter;
-import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.tallyway.cli.Main;
+import org.tallyway.client.engine.Endpoints;
+import org.tallyway.runtime.config.Credentials;
 import org.tallyway.runtime.config.Node;
+import org.tallyway.runtime.config.PartyDirectory;
 import org.tallyway.runtime.config.Role;
+import org.tallyway.runtime.config.Token;
 import org.tallyway.runtime.config.Trust;
 import org.tallyway.sandbox.cluster.Shell;
-import org.tallyway.sandbox.cluster.Throwaway;
 
-/**
- * Follows the operator's manual from the release archive, with a directory for each party and for
- * each machine.
- */
-@SuppressWarnings("NullAway.Init")
+/** Parties who share no key run a deployment, as the operator's manual says. */
 @Tag("long")
 class SeparatePartiesTest {
-  private static final int REPLICAS = 5;
-
-  @TempDir Path temporary;
-  private Path root;
-  private final Map<String, List<String>> parties = new LinkedHashMap<>();
-  private final Map<String, Shell.Running> running = new LinkedHashMap<>();
-
   @Test
-  void partiesWhoShareNoKeyFoundADeploymentAndPayThroughARotationAndRestarts() throws Exception {
-    root = Files.createDirectory(temporary.resolve("with a space"));
-    Trust trust = found(Throwaway.freePorts());
-    try (var shell = new Shell(installRelease(), root)) {
-      for (Role role :
-          List.of(Role.LOG, Role.LEDGER, Role.BANK, Role.BOARD, Role.WATCH, Role.GATEWAY)) {
-        for (Node node : trust.nodes(role)) {
-          pack(node);
-          start(shell, node);
-        }
-      }
-      for (Node node : trust.nodes()) {
-        awaitReady(node);
-      }
-      var payroll = new Payroll(shell, root, List.of("--dir", "acme"), List.of("--dir", "payer"));
+  void theyFoundADeploymentAndPayThroughACertificateRotationAndARestart(@TempDir Path temporary)
+      throws Exception {
+    try (var parties = new Parties(temporary)) {
+      parties.startAll();
+      Payroll payroll = parties.payroll();
       List<String> before = Payroll.ids("before", 300);
       payroll.pay(payroll.decide(before));
 
-      tallyway("rotate", "certificates", "--dir", at("acme"));
-      for (Node node : trust.nodes(Role.LOG)) {
-        pack(node);
+      Parties.tallyway("rotate", "certificates", "--dir", parties.at("acme"));
+      for (Node node : parties.trust().nodes(Role.LOG)) {
+        parties.pack(node);
+        var renewed =
+            Credentials.read(
+                new PartyDirectory(Path.of(parties.at("acme"))).credentials(node.name()));
+        Web.until(
+            node.name() + " presents its new certificate to peers",
+            () ->
+                PeerSocket.presented(node, parties.trust(), renewed).equals(renewed.certificate()));
       }
-      Node restarted = trust.nodes(Role.LOG).getFirst();
-      Shell.Running old = Objects.requireNonNull(running.remove(restarted.name()));
-      old.process().destroy();
-      old.await();
-      start(shell, restarted);
-      awaitReady(restarted);
+      parties.restart(parties.trust().nodes(Role.LOG).getFirst());
       List<String> after = Payroll.ids("after", 300);
       payroll.pay(payroll.decide(after));
 
-      String token = Files.readString(root.resolve("banks/keys/sandbox.token")).strip();
-      assertThat(Payroll.paidIds(trust.nodes(Role.BANK).getFirst().url(), token))
+      assertThat(parties.paidIds())
           .containsExactlyInAnyOrderElementsOf(
               Stream.concat(before.stream(), after.stream()).toList());
-      assertThat(
-              shell
-                  .run("status", "--json", "--trust", "guild-0/trust.json")
-                  .json()
-                  .get("board")
-                  .number("convictions"))
-          .isZero();
+      assertThat(parties.convictions()).isZero();
+      assertThat(Path.of(parties.at("machines/log-0-0/offline"))).doesNotExist();
+      assertThat(Path.of(parties.at("machines/watch-payer/keys/banks"))).doesNotExist();
     }
-    assertThat(root.resolve("machines/log-0-0/offline")).doesNotExist();
-    assertThat(root.resolve("machines/watch-payer/keys/banks")).doesNotExist();
   }
 
-  /** Builds and unpacks the release archive, and returns its command. */
-  private Path installRelease() throws IOException, InterruptedException {
-    String install = "\"$1\" . && tar -xzf tallyway-*.tar.gz --strip-components=1";
-    Path script = Cluster.LAUNCHER.resolveSibling("scripts/release");
-    Path home = Files.createDirectory(root.resolve("release"));
-    new Shell(Path.of("/bin/sh"), home).run("-c", install, "sh", script.toString()).expect(0);
-    return home.resolve("bin/tallyway");
-  }
+  @Test
+  void aNewKeyMovedReplicasAndARollingRestartUnderLoadRefuseNothing(@TempDir Path temporary)
+      throws Exception {
+    try (var parties = new Parties(temporary)) {
+      parties.startAll();
+      List<String> old = Payroll.ids("old-key", 20);
+      Shell.Output oldReceipts = parties.payroll().decide(old);
+      var load =
+          new SteadyLoad(
+              () ->
+                  Endpoints.of(
+                      parties.trust(),
+                      parties.token("acme", Token.LOG),
+                      parties.token("payer", Token.GATEWAY)));
+      try (load) {
+        load.awaitProgress();
+        rotateKey(parties);
+        load.awaitProgress();
+        moveReplicas(parties, load);
+        for (Node node : parties.trust().nodes()) {
+          parties.restart(node);
+          load.awaitProgress();
+        }
+      }
 
-  private Trust found(int port) throws IOException {
-    IntStream.range(0, 7)
-        .forEach(i -> parties.put("guild-" + i, List.of(node("board-" + i, port + i, 10))));
-    parties.put("acme", replicas("log", port + 100));
-    List<String> payer = new ArrayList<>(replicas("ledger", port + 300));
-    payer.addAll(List.of(node("gateway-0", port + 500, 1), node("watch-payer", port + 20, 1)));
-    parties.put("payer", payer);
-    parties.put("union", List.of(node("watch-union", port + 21, 1)));
-    parties.put("banks", List.of(node("bank", port + 30, 1), "--bank=bank-3"));
-
-    parties.forEach(
-        (party, options) ->
-            tallyway(options, "init", "party", "--name", party, "--dir", at(party)));
-    for (String party : List.of("acme", "payer")) {
-      Files.createDirectories(root.resolve(party + "/keys/banks"));
-      Files.copy(
-          root.resolve("banks/keys/banks/bank-3.key"),
-          root.resolve(party + "/keys/banks/bank-3.key"));
+      assertThat(Payroll.field(parties.payroll().decide(old), "receipt"))
+          .isEqualTo(Payroll.field(oldReceipts, "receipt"));
+      assertThat(Payroll.field(parties.payroll().pay(oldReceipts), "status"))
+          .containsOnly("executed");
+      assertVerifiable(parties, oldReceipts, parties.payroll().decide(Payroll.ids("new-key", 20)));
+      assertThat(parties.paidIds().stream().sorted().toList())
+          .isEqualTo(Stream.concat(old.stream(), load.paidIds().stream()).sorted().toList());
+      assertThat(parties.convictions()).isZero();
     }
-    Files.copy(root.resolve("banks/keys/sandbox.token"), root.resolve("payer/keys/sandbox.token"));
-    List<String> cards = parties.keySet().stream().map(party -> at(party + "/card.json")).toList();
-    parties.keySet().forEach(party -> tallyway(cards, "init", "genesis", "--dir", at(party)));
-    Trust agreed = Trust.read(root.resolve("union/trust.json"));
-    for (String party : parties.keySet()) {
-      tallyway(
-          "init",
-          "join",
-          "--fingerprint",
-          agreed.fingerprint(),
-          "--pin",
-          "watch-payer,watch-union",
-          "--dir",
-          at(party));
+  }
+
+  private static void rotateKey(Parties parties) throws IOException, InterruptedException {
+    assertThat(
+            parties.shell().run("key", "rotate", "--timeout", "1", "--dir", "acme").expect(1).err())
+        .contains("not yet on");
+    parties.trust().nodes(Role.LOG).forEach(parties::pack);
+    parties.shell().run("key", "rotate", "--timeout", "60", "--dir", "acme").expect(0);
+  }
+
+  /** The whole ledger moves, so the gateway and the watches must find replicas new to them. */
+  private static void moveReplicas(Parties parties, SteadyLoad load)
+      throws IOException, InterruptedException {
+    Trust before = parties.trust();
+    parties.add("acme", "log-0-new", 150);
+    parties.remove(before.nodes(Role.LOG).getFirst());
+    for (int i = 0; i < 3; i++) {
+      parties.add("payer", "ledger-0-new" + i, 350 + i);
     }
-    return agreed;
+    for (Node replica : before.nodes(Role.LEDGER)) {
+      parties.remove(replica);
+      load.awaitProgress();
+    }
+    for (Node watch : before.nodes(Role.WATCH)) {
+      double audited = Web.metric(watch.url(), "tallyway_watch_audited_windows{lane=\"0\"}");
+      Web.until(
+          watch.name() + " checks claims on the new ledger",
+          () ->
+              Web.metric(watch.url(), "tallyway_watch_spent_checked_windows{lane=\"0\"}")
+                  > audited + 2);
+    }
   }
 
-  private static List<String> replicas(String role, int port) {
-    return IntStream.range(0, REPLICAS)
-        .mapToObj(i -> node(role + "-0-" + i, port + i, 100))
-        .toList();
-  }
+  private static void assertVerifiable(Parties parties, Shell.Output oldKey, Shell.Output newKey)
+      throws IOException, InterruptedException {
+    Shell shell = parties.shell();
+    Files.writeString(Path.of(parties.at("both.jsonl")), oldKey.out() + newKey.out());
+    Files.writeString(
+        Path.of(parties.at("proofs.jsonl")),
+        shell.run("prove", "both.jsonl", "--dir", "union").expect(0).out());
+    shell.run("verify", "proofs.jsonl", "--dir", "union").expect(0);
 
-  private static String node(String name, int port, int peerOffset) {
-    return "--node=%s=127.0.0.1:%d/%d".formatted(name, port, port + peerOffset);
-  }
-
-  private void pack(Node node) {
-    tallyway(
-        "init",
-        "pack",
-        node.name(),
-        "--dir",
-        at(node.party()),
-        "--out",
-        at("machines/" + node.name()));
-  }
-
-  private void start(Shell shell, Node node) throws IOException {
-    running.put(
-        node.name(), shell.start(List.of("node", node.name(), "--dir", "machines/" + node.name())));
-  }
-
-  private void awaitReady(Node node) throws InterruptedException {
-    Web.until(
-        node.name() + " is ready",
-        () -> {
-          running
-              .values()
-              .forEach(
-                  each ->
-                      assertThat(each.process().isAlive())
-                          .as(() -> contentOf(each.err().toFile()))
-                          .isTrue());
-          return Web.get(node.url(), "/health", "").status() == 200;
-        });
-  }
-
-  private String at(String path) {
-    return root.resolve(path).toString();
-  }
-
-  private static void tallyway(String... arguments) {
-    tallyway(List.of(), arguments);
-  }
-
-  /** Runs a command that only works on files, in this process. */
-  private static void tallyway(List<String> more, String... arguments) {
-    var output = new StringWriter();
-    var writer = new PrintWriter(output, true);
-    int code =
-        Main.run(
-            writer,
-            writer,
-            Stream.concat(Stream.of(arguments), more.stream()).toArray(String[]::new));
-    assertThat(code).as("%s", output).isZero();
+    shell.run("verify", "both.jsonl", "--dir", "acme").expect(0);
+    assertThat(shell.run("verify", "both.jsonl", "--dir", "union").expect(1).out())
+        .contains("tallyway key fetch");
+    shell.run("key", "fetch", "--trust", "union/trust.json").expect(0);
+    shell.run("verify", "both.jsonl", "--dir", "union").expect(0);
   }
 }

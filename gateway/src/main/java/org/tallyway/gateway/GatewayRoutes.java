@@ -4,7 +4,6 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.Collection;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -14,7 +13,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.regex.Pattern;
 import org.tallyway.client.gateway.DoubtPage;
 import org.tallyway.client.gateway.PaymentJson;
 import org.tallyway.client.gateway.PaymentResult;
@@ -47,7 +45,6 @@ import org.tallyway.runtime.metrics.Metrics;
  */
 public final class GatewayRoutes {
   private static final int DOUBTS_IN_PAGE = 1000;
-  private static final Pattern ATTEMPT = Pattern.compile("[0-9a-f]{16}");
 
   /** About 16 receipts. Checking more would hold up the single payments on the same loop. */
   private static final int LONG_LIST_BYTES = 12 << 10;
@@ -172,14 +169,11 @@ public final class GatewayRoutes {
 
   private void rule(Exchange call) {
     JsonValue body = call.json().only(Set.of("attempt", "outcome"));
-    if (!ATTEMPT.matcher(body.text("attempt")).matches()) {
-      throw Problem.badRequest(
-          "'attempt' must be the 16 hex digits that the list of doubts shows.");
-    }
+
     var ruling =
         new Settlement(
             slot(call),
-            HexFormat.fromHexDigitsToLong(body.text("attempt")),
+            DoubtPage.attemptIn(body),
             Codes.read(body, "outcome", Ruling.values()).ending());
     core(call)
         .inquiries()

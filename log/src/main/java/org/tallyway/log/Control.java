@@ -52,7 +52,14 @@ public final class Control {
     this.lane = lane;
     this.keeper = keeper;
     this.leaders = leaders;
-    leaders.serve(ORDER, request -> loop.execute(() -> obey(request)));
+    leaders.serve(
+        ORDER,
+        request -> {
+          // Read here, where a bad request fails alone. On the replica's loop it would halt the
+          // node.
+          Order order = Decoder.parse(request.body(), in -> in.choice(Order.values()));
+          loop.execute(() -> obey(order, request));
+        });
   }
 
   /** Empty if some lane has no leader; the others may have obeyed. Any thread. */
@@ -78,8 +85,7 @@ public final class Control {
     return state;
   }
 
-  private void obey(RpcRequest request) {
-    Order order = Decoder.parse(request.body(), in -> in.choice(Order.values()));
+  private void obey(Order order, RpcRequest request) {
     CompletableFuture<Boolean> current =
         order == Order.LOOK
             ? lane.replica().awaitCurrent()

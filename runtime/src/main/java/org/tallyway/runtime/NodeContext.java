@@ -261,6 +261,8 @@ public final class NodeContext implements AutoCloseable {
     if (!read.genesis().equals(config.trust().genesis())) {
       throw new ConfigException(file, "it belongs to another deployment", "Put the old one back.");
     }
+    // Refused now, a damaged authority cannot fail a later handshake.
+    var _ = read.authorities();
     return read;
   }
 

@@ -43,8 +43,8 @@ public final class MemoryAppendFile extends RecordFile {
   }
 
   @Override
-  protected synchronized ByteBuffer readBytes(long position, int length) {
-    return ByteBuffer.wrap(Arrays.copyOfRange(bytes, (int) position, (int) position + length));
+  protected synchronized ByteBuffer readBytes(long position, ByteBuffer into) {
+    return into.put(bytes, (int) position, into.limit()).flip();
   }
 
   @Override

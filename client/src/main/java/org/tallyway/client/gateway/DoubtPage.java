@@ -4,10 +4,12 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.tallyway.client.ledger.Doubt;
 import org.tallyway.client.ledger.SlotId;
 import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.runtime.json.Json;
+import org.tallyway.runtime.json.JsonException;
 import org.tallyway.runtime.json.JsonValue;
 
 /**
@@ -16,6 +18,8 @@ import org.tallyway.runtime.json.JsonValue;
  * @param more whether others may follow the last one
  */
 public record DoubtPage(List<Listed> doubts, boolean more) {
+  private static final Pattern ATTEMPT = Pattern.compile("[0-9a-f]{16}");
+
   /** A doubt, with the reference that its bank knows it by. */
   public record Listed(Doubt doubt, String reference) {
     public String attempt() {
@@ -33,11 +37,19 @@ public record DoubtPage(List<Listed> doubts, boolean more) {
 
     private static Listed read(JsonValue json) {
       var slot = new SlotId(json.count("lane"), json.number("slot"));
-      long attempt = HexFormat.fromHexDigitsToLong(json.text("attempt"));
+      long attempt = attemptIn(json);
       return new Listed(
           new Doubt(slot, json.text("bank"), attempt, json.number("age_ms")),
           json.text("reference"));
     }
+  }
+
+  /** The attempt number in an object's {@code attempt} field. */
+  public static long attemptIn(JsonValue json) {
+    if (!ATTEMPT.matcher(json.text("attempt")).matches()) {
+      throw new JsonException("'attempt' must be the 16 hex digits that the list of doubts shows.");
+    }
+    return HexFormat.fromHexDigitsToLong(json.text("attempt"));
   }
 
   public static DoubtPage of(List<Doubt> doubts, int limit, Genesis genesis) {

@@ -43,12 +43,14 @@ public final class StoredIds {
     return found;
   }
 
+  /** It reads one placement, so a store of a newer version is refused when its lane opens. */
   public boolean isEmpty() {
     var empty = new AtomicBoolean(true);
     store.scan(
         new byte[] {PREFIX},
         new byte[] {PREFIX + 1},
-        (_, _) -> {
+        (_, value) -> {
+          var _ = Decoder.parse(value, Placement::decode);
           empty.set(false);
           return false;
         });

@@ -106,10 +106,11 @@ public final class LaneStore {
    * empty if its directory is. The lane would then give an id a second slot.
    */
   private void requireIndexAsNewAsArchive() {
+    boolean noIds = ids.isEmpty();
     byte[] flushed = index.get(FLUSHED_KEY);
     boolean current =
         flushed == null
-            ? (archive.subjects() == 0 && archive.used() == 0) || !ids.isEmpty()
+            ? (archive.subjects() == 0 && archive.used() == 0) || !noIds
             : ByteBuffer.wrap(flushed).getLong() >= nextSlot;
     if (!current) {
       throw new DamagedException("The id index is older than the archive.");

@@ -3,6 +3,7 @@ package org.tallyway.protocol.decision;
 import static org.tallyway.protocol.wire.InvalidException.require;
 
 import java.util.Arrays;
+import java.util.regex.Pattern;
 import org.tallyway.protocol.crypto.Domain;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.genesis.Genesis;
@@ -12,11 +13,15 @@ import org.tallyway.protocol.wire.Encoder;
 /** A worker's secret. It finds and opens every entry about one account, and cannot move money. */
 public record Passbook(Hash secret) {
   private static final String PREFIX = "twp1.";
+  private static final Pattern LATER = Pattern.compile("twp[0-9]+\\.");
   private static final int CHECK_BYTES = 4;
 
   /** Refuses a mistyped passbook, which would otherwise give an empty but complete statement. */
   public static Passbook parse(String text, Genesis genesis) {
     String rule = "this is not a passbook of this deployment; check that it was copied whole";
+    require(
+        text.startsWith(PREFIX) || !LATER.matcher(text).lookingAt(),
+        "the passbook is in a newer format; upgrade Tallyway");
     require(text.startsWith(PREFIX), rule);
     byte[] bytes = Bytes.fromBase64Url(text.substring(PREFIX.length())).array();
     require(bytes.length == Hash.BYTES + CHECK_BYTES, rule);

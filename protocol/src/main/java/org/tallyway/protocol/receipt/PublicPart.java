@@ -46,7 +46,9 @@ public final class PublicPart implements Wire {
 
   /** Reads {@code tw1.PUBLIC}. */
   public static PublicPart parse(String text) {
-    require(text.startsWith(PREFIX), "a receipt starts with tw1.");
+    require(
+        text.startsWith(PREFIX),
+        "a receipt starts with tw1., and one in a newer format needs a newer Tallyway");
     require(text.length() <= Receipt.MAX_CHARS, "the receipt is too long");
     require(
         text.indexOf('.', PREFIX.length()) < 0,

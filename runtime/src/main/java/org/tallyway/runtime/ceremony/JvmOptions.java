@@ -3,7 +3,7 @@ package org.tallyway.runtime.ceremony;
 import org.tallyway.runtime.config.Role;
 
 /** The first content of a node's {@code jvm.options}, which is its party's to edit. */
-final class JvmOptions {
+public final class JvmOptions {
   private static final String SMALL =
       """
       -Xms8m -Xmx64m -Xss256k -XX:MaxDirectMemorySize=48m -XX:ReservedCodeCacheSize=32m
@@ -16,7 +16,7 @@ final class JvmOptions {
    * @param lanes a watch holds a counts map for each, of 0.7 GB at 9 million subjects
    * @param small for a gateway that shares a machine with hundreds of others
    */
-  static String of(Role role, int lanes, boolean small) {
+  public static String of(Role role, int lanes, boolean small) {
     String options =
         switch (role) {
           // A serial collection under a flood of demands lasts long enough to cost the leadership.

@@ -4,6 +4,7 @@ import java.net.URI;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.protocol.crypto.PublicKey;
+import org.tallyway.protocol.wire.InvalidException;
 
 /**
  * One node, as everybody may know it.
@@ -46,7 +47,12 @@ public record Node(
 
   /** A board node's signing key, or a watch's vouch key. */
   public PublicKey publicKey() {
-    return PublicKey.fromBase64(Objects.requireNonNull(key, "this role has no key"));
+    try {
+      return PublicKey.fromBase64(Objects.requireNonNullElse(key, ""));
+    } catch (InvalidException wrong) {
+      throw new ConfigException(
+          "the key of " + name, "it is missing or damaged", "Get a fresh copy of the trust file.");
+    }
   }
 
   /** Whether its HTTP API is served over TLS. The peer port always is. */

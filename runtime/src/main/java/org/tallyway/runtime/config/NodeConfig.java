@@ -1,5 +1,6 @@
 package org.tallyway.runtime.config;
 
+import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -67,7 +68,12 @@ public record NodeConfig(Node self, Trust trust, NodeSettings settings, PartyDir
 
   /** A path from the settings, which may be relative to the party's directory. */
   public Path resolve(String path) {
-    return files.root().resolve(path).toAbsolutePath();
+    try {
+      return files.root().resolve(path).toAbsolutePath();
+    } catch (InvalidPathException e) {
+      throw new ConfigException(
+          files.settings(name()), "a path holds a character that no file name may", "Correct it.");
+    }
   }
 
   /** Where to bind the HTTP API. Serve TLS if {@code self().https()}. */

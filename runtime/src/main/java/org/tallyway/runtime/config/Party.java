@@ -16,6 +16,13 @@ public record Party(String name, List<Role> roles, String authority) {
   }
 
   public X509Certificate authorityCertificate() {
-    return Pem.certificates(authority).getFirst();
+    try {
+      return Pem.certificates(authority).getFirst();
+    } catch (IllegalArgumentException damaged) {
+      throw new ConfigException(
+          "the authority of " + name,
+          String.valueOf(damaged.getMessage()),
+          "Get a fresh copy of the trust file, or of that party's card.");
+    }
   }
 }

@@ -99,8 +99,8 @@ public final class DiskAppendFile extends RecordFile {
   }
 
   @Override
-  protected ByteBuffer readBytes(long position, int length) {
-    ByteBuffer bytes = ByteBuffer.allocate(length);
+  protected ByteBuffer readBytes(long position, ByteBuffer bytes) {
+    int length = bytes.limit();
     try {
       while (bytes.position() < length) {
         bytes.limit(bytes.position() + Math.min(length - bytes.position(), MAX_TRANSFER_BYTES));

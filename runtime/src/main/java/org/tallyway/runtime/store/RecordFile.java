@@ -11,6 +11,12 @@ import java.util.zip.CRC32C;
  * misplaced write, or a run of zeros, cannot pass.
  */
 public abstract class RecordFile implements AppendFile {
+  /**
+   * A damaged length can claim the rest of the file, so more than this is checked before it is
+   * held.
+   */
+  private static final int TRUSTED_LENGTH = 256 << 10;
+
   private final String name;
   private volatile long size;
 
@@ -19,8 +25,8 @@ public abstract class RecordFile implements AppendFile {
     this.size = size;
   }
 
-  /** Reads bytes that lie within the size. */
-  protected abstract ByteBuffer readBytes(long position, int length);
+  /** Fills a cleared buffer to its limit with bytes that lie within the size, and flips it. */
+  protected abstract ByteBuffer readBytes(long position, ByteBuffer into);
 
   protected abstract void writeBytes(long position, ByteBuffer bytes);
 
@@ -46,7 +52,11 @@ public abstract class RecordFile implements AppendFile {
 
   @Override
   public final byte[] read(long position) {
-    int length = span(position, position + OVERHEAD).getInt();
+    ByteBuffer header = span(position, position + OVERHEAD);
+    int length = header.getInt();
+    if (length > TRUSTED_LENGTH) {
+      checkInPieces(position, length, header.getInt());
+    }
     return next(span(position, position + OVERHEAD + Math.max(0, length)), position);
   }
 
@@ -87,11 +97,26 @@ public abstract class RecordFile implements AppendFile {
     truncateBytes(newSize);
   }
 
+  private void checkInPieces(long position, int length, int expected) {
+    long end = position + OVERHEAD + length;
+    if (end > size) {
+      throw damaged(position);
+    }
+    CRC32C crc = startChecksum(position, length);
+    ByteBuffer piece = ByteBuffer.allocate(TRUSTED_LENGTH);
+    for (long at = position + OVERHEAD; at < end; at += TRUSTED_LENGTH) {
+      crc.update(readBytes(at, piece.clear().limit((int) Math.min(end - at, TRUSTED_LENGTH))));
+    }
+    if ((int) crc.getValue() != expected) {
+      throw damaged(position);
+    }
+  }
+
   private ByteBuffer span(long from, long to) {
     if (from < 0 || to < from || to > size || to - from > Integer.MAX_VALUE) {
       throw damaged(from);
     }
-    return readBytes(from, (int) (to - from));
+    return readBytes(from, ByteBuffer.allocate((int) (to - from)));
   }
 
   private byte[] next(ByteBuffer in, long position) {
@@ -113,9 +138,14 @@ public abstract class RecordFile implements AppendFile {
   }
 
   private static int checksum(long position, byte[] record) {
-    var crc = new CRC32C();
-    crc.update(ByteBuffer.allocate(12).putLong(position).putInt(record.length).array());
+    CRC32C crc = startChecksum(position, record.length);
     crc.update(record);
     return (int) crc.getValue();
+  }
+
+  private static CRC32C startChecksum(long position, int length) {
+    var crc = new CRC32C();
+    crc.update(ByteBuffer.allocate(12).putLong(position).putInt(length).array());
+    return crc;
   }
 }

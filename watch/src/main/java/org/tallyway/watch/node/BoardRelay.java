@@ -26,6 +26,8 @@ import org.tallyway.runtime.http.Routes;
 final class BoardRelay {
   private static final String PREFIX = "/board";
   private static final List<String> QUERY = List.of("from", "limit", "local");
+  private static final List<String> KEPT_TYPES =
+      List.of("application/octet-stream", "application/problem+json");
   private static final Pattern PARAMETER = Pattern.compile("\\{(\\w+)}");
   private static final Duration TIMEOUT = Duration.ofSeconds(8);
   private static final int MAX_BODY_BYTES = 256 << 10;
@@ -106,8 +108,9 @@ final class BoardRelay {
 
   /** A board node must not be able to serve a page, or set a header, under the watch's origin. */
   private static Response inert(Response reply) {
-    return "application/octet-stream".equals(reply.header("content-type"))
-        ? Response.of(reply.status(), "application/octet-stream", reply.body())
+    String type = String.valueOf(reply.header("content-type"));
+    return KEPT_TYPES.contains(type)
+        ? Response.of(reply.status(), type, reply.body())
         : Response.json(reply.status(), reply.body());
   }
 

@@ -1,0 +1,1174 @@
+openapi: 3.1.0
+info:
+  title: Tallyway
+  version: 0.1.0
+  description: >-
+    Every HTTP route of every node. An operation's tags name the roles that serve it, and
+    trust.json gives each node's address. api.md has the conventions, and formats.md the encoded
+    values. A later release may add fields to a reply.
+  license: {name: Apache-2.0, identifier: Apache-2.0}
+servers:
+  - {url: "http://127.0.0.1:7100", description: a local cluster's log}
+  - {url: "http://127.0.0.1:7500", description: its gateway}
+  - {url: "http://127.0.0.1:7000", description: its board}
+  - {url: "http://127.0.0.1:7020", description: its watch}
+security: []
+tags:
+  - {name: log, description: "The operator's log, which issues receipts."}
+  - {name: gateway, description: Takes each receipt to its bank at most once.}
+  - {name: ledger, description: Remembers spent receipts. Its own API is on the peer port.}
+  - {name: board, description: "Holds the bond, windows, demands and convictions."}
+  - {name: watch, description: "Audits the log, and serves workers."}
+  - {name: bank, description: The sandbox bank.}
+  - {name: crooked-log, description: "The sandbox's cheating log, which also serves all that a log does."}
+paths:
+  /v1/decisions:
+    post:
+      tags: [log]
+      summary: Give each decision a slot and a receipt
+      description: The same decision again gets the same receipt. A follower names its lane's leader in the Tallyway-Leader header.
+      security: [log: []]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, required: [decisions], properties: {decisions: {type: array, maxItems: 10000, items: {$ref: "#/components/schemas/Decision"}}}}
+            example:
+              decisions:
+                - {id: wk01-000017, worker: w-48211, kind: pay, amount_minor: 12550, currency: EUR, bank: bank-3, account: DE89370400440532013000, reason: week 1 trips}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/DecisionResults"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/lanes:
+    get:
+      tags: [log]
+      summary: Whether each lane issues receipts
+      security: [log: []]
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Lanes"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/pause:
+    post:
+      tags: [log]
+      summary: Seal everything and stop reserving
+      description: Repeat it until `sealed` is true.
+      security: [log: []]
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Lanes"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/resume:
+    post:
+      tags: [log]
+      summary: End a pause
+      description: Repeat it until `issuing` is true.
+      security: [log: []]
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Lanes"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/keys:
+    get:
+      tags: [log]
+      summary: The public halves of the signing keys that this node holds
+      security: [log: []]
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Keys"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/payments:
+    post:
+      tags: [gateway]
+      summary: Pay receipts, each at most once
+      security: [gateway: []]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, required: [receipts], properties: {receipts: {type: array, maxItems: 10000, items: {$ref: "#/components/schemas/Receipt"}}}}
+            example: {receipts: [tw1.PUBLIC.PRIVATE]}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/PaymentResults"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/cancellations:
+    post:
+      tags: [gateway]
+      summary: Spend receipts without paying them
+      security: [gateway: []]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, required: [receipts], properties: {receipts: {type: array, maxItems: 10000, items: {$ref: "#/components/schemas/Receipt"}}}}
+            example: {receipts: [tw1.PUBLIC.PRIVATE]}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/PaymentResults"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/payments/{lane}/{slot}:
+    get:
+      tags: [gateway]
+      summary: A payment's state, without paying it
+      security: [gateway: []]
+      parameters:
+        - $ref: "#/components/parameters/Lane"
+        - $ref: "#/components/parameters/Slot"
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/PaymentState"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/banks:
+    get:
+      tags: [gateway]
+      summary: The banks that this gateway serves
+      security: [gateway: []]
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Banks"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/banks/{bank}/payments:
+    get:
+      tags: [gateway]
+      summary: The payments that went to one bank, in slot order
+      description: Ask again from `next` until it reaches `end`.
+      security: [gateway: []]
+      parameters:
+        - $ref: "#/components/parameters/Bank"
+        - $ref: "#/components/parameters/FromLane"
+        - $ref: "#/components/parameters/FromSlot"
+        - $ref: "#/components/parameters/EndSlot"
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/BankPayments"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/doubts:
+    get:
+      tags: [gateway]
+      summary: Up to 1,000 payments in doubt, from a slot on
+      security: [gateway: []]
+      parameters:
+        - $ref: "#/components/parameters/FromLane"
+        - $ref: "#/components/parameters/FromSlot"
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Doubts"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/doubts/{lane}/{slot}:
+    post:
+      tags: [gateway]
+      summary: Record the bank's word on a payment in doubt
+      description: A false `not_executed` or `rejected` can lead to a second payment.
+      security: [admin: []]
+      parameters:
+        - $ref: "#/components/parameters/Lane"
+        - $ref: "#/components/parameters/Slot"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Ruling"}
+            example: {attempt: 9f2c01d47be35a68, outcome: not_executed}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/PaymentState"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/proofs:
+    post:
+      tags: [log, watch]
+      summary: RFC 6962 inclusion proofs for sealed slots, used or void
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, required: [slots], properties: {slots: {type: array, maxItems: 10000, items: {$ref: "#/components/schemas/SlotAddress"}}}}
+            example: {slots: [{lane: 0, slot: 5}]}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/ProofResults"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/consistency:
+    get:
+      tags: [log, watch]
+      summary: The RFC 6962 proof that one checkpoint extends another
+      parameters:
+        - $ref: "#/components/parameters/QueryLane"
+        - $ref: "#/components/parameters/OlderSize"
+        - $ref: "#/components/parameters/NewerSize"
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Consistency"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/statements:
+    post:
+      tags: [log, watch]
+      summary: One page of an account's history in one lane
+      description: The count can rise between pages, so keep the first page's and ask for no ordinal beyond it.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/StatementRequest"}
+            example: {token: "AAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAA=", lane: 0}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/StatementPage"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/leaves:
+    post:
+      tags: [log, watch]
+      summary: Up to 16,384 leaves of one window under one proof
+      description: Takes a LeavesRequest, and gives CertifiedLeaves.
+      requestBody:
+        required: true
+        content: {application/octet-stream: {}}
+      responses:
+        "200": {description: OK, content: {application/octet-stream: {}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/entries:
+    get:
+      tags: [log, watch]
+      summary: An EntryPage of up to 4,096 entries of one window, from a used slot on
+      parameters:
+        - $ref: "#/components/parameters/QueryLane"
+        - $ref: "#/components/parameters/QuerySlot"
+        - $ref: "#/components/parameters/Limit"
+      responses:
+        "200": {description: OK, content: {application/octet-stream: {}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/status:
+    get:
+      tags: [board]
+      summary: The bond and every lane's state
+      parameters:
+        - $ref: "#/components/parameters/Local"
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/funds:
+    get:
+      tags: [board]
+      summary: The bond and all balances
+      parameters:
+        - $ref: "#/components/parameters/Local"
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Funds"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/windows/{lane}/{window}:
+    get:
+      tags: [board]
+      summary: One window, or 404 if it is not reserved
+      parameters:
+        - $ref: "#/components/parameters/Lane"
+        - $ref: "#/components/parameters/Window"
+        - $ref: "#/components/parameters/Local"
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Window"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/convictions:
+    get:
+      tags: [board]
+      summary: Convictions, oldest first
+      parameters:
+        - $ref: "#/components/parameters/From"
+        - $ref: "#/components/parameters/Limit"
+        - $ref: "#/components/parameters/Local"
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Convictions"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/blocks:
+    get:
+      tags: [board]
+      summary: The blocks that this node keeps
+      parameters:
+        - $ref: "#/components/parameters/From"
+        - $ref: "#/components/parameters/Limit"
+        - $ref: "#/components/parameters/Local"
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Blocks"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/evidence:
+    post:
+      tags: [board]
+      summary: File evidence of an offence
+      description: The reply waits up to 2 s, and 2 ms more for each item.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/EvidenceRequest"}
+            example: {evidence: [{offence: missed_seal, lane: 0, window: 0}]}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/BoardResults"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/calls/{name}:
+    post:
+      tags: [board]
+      summary: A binary call, as formats.md defines
+      parameters:
+        - $ref: "#/components/parameters/Call"
+      requestBody:
+        required: true
+        content: {application/octet-stream: {}}
+      responses:
+        "200": {description: OK, content: {application/octet-stream: {}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/demands:
+    get:
+      tags: [board]
+      summary: Open demands, oldest first
+      parameters:
+        - $ref: "#/components/parameters/From"
+        - $ref: "#/components/parameters/Limit"
+        - $ref: "#/components/parameters/Local"
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/OpenDemands"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+    post:
+      tags: [board, watch]
+      summary: File demands, or follow them by sending them again
+      description: A watch takes inclusion and entry demands with no credential, up to 1 MiB a request, and files them in its own account's turn.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, required: [demands], properties: {demands: {type: array, maxItems: 10000, items: {$ref: "#/components/schemas/Demand"}}}}
+            example: {demands: [{receipt: tw1.PUBLIC}]}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/BoardResults"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /:
+    get:
+      tags: [watch]
+      summary: The worker's page
+      responses:
+        "200": {description: OK, content: {text/html: {}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /dashboard:
+    get:
+      tags: [watch]
+      summary: The public dashboard
+      responses:
+        "200": {description: OK, content: {text/html: {}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/audit:
+    get:
+      tags: [watch]
+      summary: The audit's progress, and each lane's vouch
+      parameters:
+        - $ref: "#/components/parameters/After"
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Audit"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/clear:
+    post:
+      tags: [watch]
+      summary: Resume vouching after a stop
+      security: [admin: []]
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Cleared"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/genesis:
+    get:
+      tags: [watch]
+      summary: The encoded Genesis
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Genesis"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/parties:
+    get:
+      tags: [watch]
+      summary: Each board node's health, as this watch sees it
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Parties"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /board/v1/status:
+    get:
+      tags: [watch]
+      summary: The board's /v1/status, relayed
+      parameters:
+        - $ref: "#/components/parameters/Local"
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /board/v1/windows/{lane}/{window}:
+    get:
+      tags: [watch]
+      summary: The board's /v1/windows, relayed
+      parameters:
+        - $ref: "#/components/parameters/Lane"
+        - $ref: "#/components/parameters/Window"
+        - $ref: "#/components/parameters/Local"
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Window"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /board/v1/convictions:
+    get:
+      tags: [watch]
+      summary: The board's /v1/convictions, relayed
+      parameters:
+        - $ref: "#/components/parameters/From"
+        - $ref: "#/components/parameters/Limit"
+        - $ref: "#/components/parameters/Local"
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Convictions"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /board/v1/blocks:
+    get:
+      tags: [watch]
+      summary: The board's /v1/blocks, relayed
+      parameters:
+        - $ref: "#/components/parameters/From"
+        - $ref: "#/components/parameters/Limit"
+        - $ref: "#/components/parameters/Local"
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Blocks"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /board/v1/evidence:
+    post:
+      tags: [watch]
+      summary: The board's /v1/evidence, relayed
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/EvidenceRequest"}
+            example: {evidence: [{offence: missed_seal, lane: 0, window: 0}]}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/BoardResults"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /board/v1/calls/{name}:
+    post:
+      tags: [watch]
+      summary: The board's /v1/calls, relayed
+      parameters:
+        - $ref: "#/components/parameters/RelayedCall"
+      requestBody:
+        required: true
+        content: {application/octet-stream: {}}
+      responses:
+        "200": {description: OK, content: {application/octet-stream: {}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /board/v1/demands:
+    post:
+      tags: [watch]
+      summary: The board's /v1/demands, relayed
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, required: [demands], properties: {demands: {type: array, maxItems: 10000, items: {$ref: "#/components/schemas/Demand"}}}}
+            example: {demands: [{receipt: tw1.PUBLIC}]}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/BoardResults"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/group/members:
+    get:
+      tags: [board, log, ledger]
+      summary: The members of this node's group
+      security: [admin: []]
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Members"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/group/add:
+    post:
+      tags: [board, log, ledger]
+      summary: Make a node a voter
+      description: Repeat it while it is `waiting`.
+      security: [admin: []]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/MemberRequest"}
+            example: {node: log-0-9}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Change"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/group/remove:
+    post:
+      tags: [board, log, ledger]
+      summary: Take a node out of the group
+      description: Repeat it while it is `waiting`.
+      security: [admin: []]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/MemberRequest"}
+            example: {node: log-0-9}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Change"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/group/recover:
+    post:
+      tags: [board, log, ledger]
+      summary: Say whom this node waits for, or stop waiting
+      description: Forcing can lose confirmed data. Read replication.md first.
+      security: [admin: []]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/RecoverRequest"}
+            example: {force: false}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Change"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /health:
+    get:
+      tags: [log, gateway, ledger, board, watch, bank]
+      summary: Whether the node is ready
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Health"}}}}
+        "503": {description: Not ready, content: {application/json: {schema: {$ref: "#/components/schemas/Health"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /metrics:
+    get:
+      tags: [log, gateway, ledger, board, watch, bank]
+      summary: Prometheus metrics
+      responses:
+        "200": {description: OK, content: {text/plain: {}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/transfers:
+    get:
+      tags: [bank]
+      summary: Executed transfers, repeats included, 10,000 at a time
+      security: [sandbox: []]
+      parameters:
+        - $ref: "#/components/parameters/From"
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Transfers"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/faults:
+    post:
+      tags: [bank, crooked-log]
+      summary: Set a bank's mode, or arm a cheat for a decision not yet sent
+      security: [sandbox: []]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Fault"}
+            example: {bank: bank-3, mode: up}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Fault"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/banks/{bank}:
+    get:
+      tags: [bank]
+      summary: Whether the bank takes transfers
+      description: This route and the next two are what the HTTP adapter asks of any bank. See banks.md.
+      security: [sandbox: []]
+      parameters:
+        - $ref: "#/components/parameters/Bank"
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/BankUp"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/banks/{bank}/transfers:
+    post:
+      tags: [bank]
+      summary: Hand transfers over
+      security: [sandbox: []]
+      parameters:
+        - $ref: "#/components/parameters/Bank"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, required: [transfers], properties: {transfers: {type: array, maxItems: 10000, items: {$ref: "#/components/schemas/HandOver"}}}}
+            example:
+              transfers:
+                - {reference: TW3FA91C-0-1048593, attempt: 9f2c01d47be35a68, id: example-1, kind: pay, amount_minor: 12550, currency: EUR, account: DE89370400440532013000}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Verdicts"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/banks/{bank}/enquiries:
+    post:
+      tags: [bank]
+      summary: Ask what became of attempts
+      security: [sandbox: []]
+      parameters:
+        - $ref: "#/components/parameters/Bank"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Enquiry"}
+            example: {attempts: [{reference: TW3FA91C-0-1048593, attempt: 9f2c01d47be35a68}], fence: false}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Verdicts"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+components:
+  securitySchemes:
+    log: {type: http, scheme: bearer, description: "The operator's keys/log.token."}
+    gateway: {type: http, scheme: bearer, description: "The payment side's keys/gateway.token."}
+    admin: {type: http, scheme: bearer, description: keys/admin.token of the party that runs the node.}
+    sandbox: {type: http, scheme: bearer, description: keys/sandbox.token.}
+  responses:
+    Problem:
+      description: The whole request is refused, and did nothing. api.md lists the codes.
+      content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+  parameters:
+    Lane: {name: lane, in: path, required: true, example: 0, schema: {$ref: "#/components/schemas/Count"}}
+    Slot: {name: slot, in: path, required: true, example: 5, schema: {$ref: "#/components/schemas/Count"}}
+    Window: {name: window, in: path, required: true, example: 0, schema: {$ref: "#/components/schemas/Count"}}
+    Bank: {name: bank, in: path, required: true, example: bank-3, schema: {type: string}}
+    Call: {name: name, in: path, required: true, example: status, schema: {enum: [status, funds, windows, convictions, open-demands, demand, answer, report, order]}}
+    RelayedCall: {name: name, in: path, required: true, example: status, schema: {type: string}}
+    QueryLane: {name: lane, in: query, required: true, example: 0, schema: {$ref: "#/components/schemas/Count"}}
+    QuerySlot: {name: slot, in: query, required: true, example: 0, schema: {$ref: "#/components/schemas/Count"}}
+    OlderSize: {name: from, in: query, required: true, example: 1048576, schema: {$ref: "#/components/schemas/Count"}}
+    NewerSize: {name: to, in: query, required: true, example: 2097152, schema: {$ref: "#/components/schemas/Count"}}
+    FromLane: {name: lane, in: query, schema: {$ref: "#/components/schemas/Count"}}
+    FromSlot: {name: slot, in: query, schema: {$ref: "#/components/schemas/Count"}}
+    EndSlot: {name: end, in: query, schema: {$ref: "#/components/schemas/Count"}, description: The first slot to leave out.}
+    From: {name: from, in: query, schema: {$ref: "#/components/schemas/Count"}, description: "An earlier reply's next."}
+    Limit: {name: limit, in: query, schema: {$ref: "#/components/schemas/Count"}, description: "The most items to give. A board node gives 1,000 at most."}
+    Local: {name: local, in: query, schema: {enum: [0, 1]}, description: "1 answers from this node's newest certificate, however old."}
+    After: {name: after, in: query, schema: {$ref: "#/components/schemas/Count"}, description: "Waits up to 3 s while the lanes' audited_windows add up to this."}
+  schemas:
+    Count: {type: integer, minimum: 0, maximum: 9007199254740991}
+    Bytes: {type: string, contentEncoding: base64, pattern: "^[A-Za-z0-9+/]*={0,2}$"}
+    Receipt: {type: string, pattern: '^tw1\.[\w-]+\.[\w-]+$'}
+    PublicPart: {type: string, pattern: '^tw1\.[\w-]+$', description: A receipt cut at its second dot. The rest would open the decision.}
+    Attempt: {type: string, pattern: "^[0-9a-f]{16}$"}
+    Kind: {enum: [pay, hold, clawback]}
+    Offence: {enum: [missed_seal, missed_demand, double_receipt, receipt_contradicts_seal, receipt_outside_window, malformed_leaf, ordinal_misuse, count_too_low]}
+    Problem:
+      description: RFC 9457.
+      type: object
+      required: [type, title, status, reason, detail]
+      properties:
+        type: {type: string}
+        title: {type: string}
+        status: {$ref: "#/components/schemas/Count"}
+        reason: {type: string, description: "A stable code."}
+        detail: {type: string}
+    Health:
+      type: object
+      required: [ready, leader]
+      properties:
+        ready: {type: boolean}
+        leader: {type: boolean}
+        detail: {type: string}
+    Decision:
+      type: object
+      additionalProperties: false
+      required: [id, worker, kind, amount_minor, currency, bank, account]
+      properties:
+        id: {type: string, minLength: 1, maxLength: 128, description: "Up to 128 bytes of UTF-8, with no control characters."}
+        worker: {type: string, minLength: 1, maxLength: 128, description: "Up to 128 bytes of UTF-8, with no control characters."}
+        kind: {$ref: "#/components/schemas/Kind"}
+        amount_minor: {type: integer, minimum: 1, maximum: 9007199254740991, description: "In the currency's ISO 4217 minor unit."}
+        currency: {type: string, description: "An ISO 4217 code."}
+        bank: {type: string}
+        account: {type: string, description: "1 to 34 ASCII letters and digits. Spaces and letter case are ignored."}
+        reason: {type: [string, "null"], maxLength: 512, description: "Up to 512 bytes."}
+        payee_name: {type: [string, "null"], maxLength: 140, description: "Up to 140 bytes."}
+        ref: {type: [string, "null"], maxLength: 128, description: "The id of the decision that this one follows."}
+    DecisionResults:
+      type: object
+      required: [results]
+      properties:
+        results: {type: array, items: {$ref: "#/components/schemas/DecisionResult"}}
+    DecisionResult:
+      description: "`issued` has the lane, slot, window and receipt. log.md explains each reason."
+      type: object
+      required: [status]
+      properties:
+        status: {enum: [issued, refused, retry, unknown]}
+        id: {type: string}
+        lane: {$ref: "#/components/schemas/Count"}
+        slot: {$ref: "#/components/schemas/Count"}
+        window: {$ref: "#/components/schemas/Count"}
+        receipt: {$ref: "#/components/schemas/Receipt"}
+        reason: {enum: [invalid, id_conflict, no_window, suspended, overloaded, no_leader, disk_low, leader_changed, key_missing]}
+        detail: {type: string}
+        retry_after_ms: {$ref: "#/components/schemas/Count"}
+        second_receipt: {$ref: "#/components/schemas/Receipt", description: "From the crooked log only."}
+    Lanes:
+      type: object
+      required: [paused, sealed, issuing, lanes]
+      properties:
+        paused: {type: boolean}
+        sealed: {type: boolean}
+        issuing: {type: boolean}
+        lanes: {type: array, items: {$ref: "#/components/schemas/LaneState"}}
+    LaneState:
+      type: object
+      required: [lane, leader, paused, sealed, obstacle]
+      properties:
+        lane: {$ref: "#/components/schemas/Count"}
+        leader: {type: string}
+        paused: {type: boolean}
+        sealed: {type: boolean}
+        obstacle: {type: string, description: "Why it issues nothing, or empty."}
+    Keys:
+      type: object
+      required: [keys]
+      properties:
+        keys: {type: array, items: {$ref: "#/components/schemas/Bytes"}}
+    PaymentResults:
+      type: object
+      required: [results]
+      properties:
+        results: {type: array, items: {$ref: "#/components/schemas/PaymentResult"}}
+    PaymentResult:
+      description: payments.md explains each status and reason.
+      type: object
+      required: [status]
+      properties:
+        status: {enum: [executed, already_spent, in_doubt, cancelled, refused, retry]}
+        reference: {type: string, description: "As on the bank statement."}
+        spendable: {type: boolean, description: "Issue a payment anew only when this is false."}
+        reason: {enum: [invalid_receipt, outside_window, not_in_log, slot_conflict, wrong_bank, bank_rejected, cancelled, awaiting_audit, stale_status, suspended, ledger_unreachable, bank_down, overloaded]}
+        detail: {type: string}
+        retry_after_ms: {$ref: "#/components/schemas/Count"}
+    PaymentState:
+      type: object
+      required: [status, lane, slot, reference]
+      properties:
+        status: {enum: [unclaimed, in_doubt, executed, bank_rejected, cancelled]}
+        lane: {$ref: "#/components/schemas/Count"}
+        slot: {$ref: "#/components/schemas/Count"}
+        reference: {type: string}
+        spendable: {type: boolean}
+    Banks:
+      type: object
+      required: [banks]
+      properties:
+        banks: {type: array, items: {$ref: "#/components/schemas/ServedBank"}}
+    ServedBank:
+      type: object
+      required: [bank, condition, kinds, can_fence, waits_for_seal]
+      properties:
+        bank: {type: string}
+        condition: {enum: [up, slow, down]}
+        kinds: {type: array, items: {$ref: "#/components/schemas/Kind"}}
+        can_fence: {type: boolean}
+        waits_for_seal: {type: boolean}
+    BankPayments:
+      type: object
+      required: [payments, next]
+      properties:
+        payments: {type: array, items: {$ref: "#/components/schemas/BankPayment"}}
+        next: {$ref: "#/components/schemas/Count"}
+    BankPayment:
+      type: object
+      required: [slot, status]
+      properties:
+        slot: {$ref: "#/components/schemas/Count"}
+        status: {enum: [executed, bank_rejected, in_doubt]}
+    Doubts:
+      type: object
+      required: [doubts, more]
+      properties:
+        doubts: {type: array, items: {$ref: "#/components/schemas/Doubt"}}
+        more: {type: boolean}
+    Doubt:
+      type: object
+      required: [reference, bank, lane, slot, age_ms, attempt]
+      properties:
+        reference: {type: string}
+        bank: {type: string}
+        lane: {$ref: "#/components/schemas/Count"}
+        slot: {$ref: "#/components/schemas/Count"}
+        age_ms: {$ref: "#/components/schemas/Count"}
+        attempt: {$ref: "#/components/schemas/Attempt"}
+    Ruling:
+      type: object
+      additionalProperties: false
+      required: [attempt, outcome]
+      properties:
+        attempt: {$ref: "#/components/schemas/Attempt"}
+        outcome: {enum: [executed, rejected, not_executed]}
+    SlotAddress:
+      type: object
+      additionalProperties: false
+      required: [lane, slot]
+      properties:
+        lane: {$ref: "#/components/schemas/Count"}
+        slot: {$ref: "#/components/schemas/Count"}
+    ProofResults:
+      type: object
+      required: [results]
+      properties:
+        results: {type: array, items: {$ref: "#/components/schemas/ProofResult"}}
+    ProofResult:
+      type: object
+      required: [status]
+      properties:
+        status: {enum: [sealed, refused, retry]}
+        leaf: {$ref: "#/components/schemas/Bytes"}
+        void: {type: boolean}
+        path: {type: array, items: {$ref: "#/components/schemas/Bytes"}, description: "Leaf first."}
+        tree_size: {$ref: "#/components/schemas/Count"}
+        checkpoint: {type: string, description: "A C2SP signed note."}
+        reason: {enum: [invalid, not_sealed, unavailable]}
+        detail: {type: string}
+        retry_after_ms: {$ref: "#/components/schemas/Count"}
+    Consistency:
+      type: object
+      required: [path]
+      properties:
+        path: {type: array, items: {$ref: "#/components/schemas/Bytes"}}
+    StatementRequest:
+      type: object
+      additionalProperties: false
+      required: [token]
+      properties:
+        token: {$ref: "#/components/schemas/Bytes", description: "The look-up token, which the passbook gives."}
+        lane: {$ref: "#/components/schemas/Count"}
+        from_ordinal: {type: integer, minimum: 1}
+        limit: {$ref: "#/components/schemas/Count", description: "1,000 at most."}
+    StatementPage:
+      type: object
+      required: [page, lane, lanes, count, entries]
+      properties:
+        page: {$ref: "#/components/schemas/Bytes", description: "A StatementPage. It alone is evidence; the other fields are hints."}
+        lane: {$ref: "#/components/schemas/Count"}
+        lanes: {$ref: "#/components/schemas/Count"}
+        count: {$ref: "#/components/schemas/Count"}
+        entries: {$ref: "#/components/schemas/Count"}
+        next_ordinal: {$ref: "#/components/schemas/Count", description: "Absent on the last page."}
+    Status:
+      type: object
+      required: [fingerprint, height, time_ms, utc_ms, block_hash, signing_key, standing, bond, bond_number, convictions, open_demands, lanes, certificate]
+      properties:
+        fingerprint: {type: string}
+        height: {$ref: "#/components/schemas/Count"}
+        time_ms: {$ref: "#/components/schemas/Count"}
+        utc_ms: {$ref: "#/components/schemas/Count"}
+        block_hash: {$ref: "#/components/schemas/Bytes"}
+        signing_key: {$ref: "#/components/schemas/Bytes"}
+        standing: {enum: [active, suspended]}
+        bond: {$ref: "#/components/schemas/Count"}
+        bond_number: {$ref: "#/components/schemas/Count"}
+        convictions: {$ref: "#/components/schemas/Count"}
+        open_demands: {$ref: "#/components/schemas/Count"}
+        lanes: {type: array, items: {$ref: "#/components/schemas/LaneStatus"}}
+        certificate: {$ref: "#/components/schemas/Bytes"}
+    LaneStatus:
+      type: object
+      required: [lane, reserved_windows, sealed_windows, decisions, open, counts_root, checkpoint]
+      properties:
+        lane: {$ref: "#/components/schemas/Count"}
+        reserved_windows: {$ref: "#/components/schemas/Count"}
+        sealed_windows: {$ref: "#/components/schemas/Count"}
+        decisions: {$ref: "#/components/schemas/Count"}
+        open: {type: array, items: {$ref: "#/components/schemas/Window"}}
+        counts_root: {$ref: "#/components/schemas/Bytes"}
+        checkpoint: {type: string, description: "A C2SP signed note."}
+    Funds:
+      type: object
+      required: [time_ms, standing, bond, bond_number, minimum_bond, burned, total, balances, certificate]
+      properties:
+        time_ms: {$ref: "#/components/schemas/Count"}
+        standing: {enum: [active, suspended]}
+        bond: {$ref: "#/components/schemas/Count"}
+        bond_number: {$ref: "#/components/schemas/Count"}
+        minimum_bond: {$ref: "#/components/schemas/Count"}
+        burned: {$ref: "#/components/schemas/Count"}
+        total: {$ref: "#/components/schemas/Count"}
+        withdrawable_at_ms: {$ref: "#/components/schemas/Count"}
+        balances: {type: object, additionalProperties: {$ref: "#/components/schemas/Count"}}
+        certificate: {$ref: "#/components/schemas/Bytes"}
+    Window:
+      description: A sealed window also has the times of its seal, `used`, its roots and a proof.
+      type: object
+      required: [lane, window, first_slot, size, reserved_at_ms, deadline_ms, bond_number, block_hash, signing_key]
+      properties:
+        lane: {$ref: "#/components/schemas/Count"}
+        window: {$ref: "#/components/schemas/Count"}
+        first_slot: {$ref: "#/components/schemas/Count"}
+        size: {$ref: "#/components/schemas/Count"}
+        reserved_at_ms: {$ref: "#/components/schemas/Count"}
+        deadline_ms: {$ref: "#/components/schemas/Count"}
+        bond_number: {$ref: "#/components/schemas/Count"}
+        block_hash: {$ref: "#/components/schemas/Bytes"}
+        signing_key: {$ref: "#/components/schemas/Bytes"}
+        sealed_at_ms: {$ref: "#/components/schemas/Count"}
+        sealed_utc_ms: {$ref: "#/components/schemas/Count"}
+        used: {$ref: "#/components/schemas/Count"}
+        root: {$ref: "#/components/schemas/Bytes"}
+        counts_root: {$ref: "#/components/schemas/Bytes"}
+        proof: {$ref: "#/components/schemas/Bytes"}
+        certificate: {$ref: "#/components/schemas/Bytes"}
+    Convictions:
+      type: object
+      required: [convictions, next, total, certificate]
+      properties:
+        convictions: {type: array, items: {$ref: "#/components/schemas/Conviction"}}
+        next: {$ref: "#/components/schemas/Count"}
+        total: {$ref: "#/components/schemas/Count"}
+        certificate: {$ref: "#/components/schemas/Bytes"}
+    Conviction:
+      type: object
+      required: [offence, index, lane, window, bond_number, forfeited, height, time_ms, utc_ms, reporter, evidence, proof]
+      properties:
+        offence: {$ref: "#/components/schemas/Offence"}
+        index: {$ref: "#/components/schemas/Count"}
+        lane: {$ref: "#/components/schemas/Count"}
+        window: {$ref: "#/components/schemas/Count"}
+        bond_number: {$ref: "#/components/schemas/Count"}
+        forfeited: {$ref: "#/components/schemas/Count"}
+        height: {$ref: "#/components/schemas/Count"}
+        time_ms: {$ref: "#/components/schemas/Count"}
+        utc_ms: {$ref: "#/components/schemas/Count"}
+        reporter: {type: [string, "null"]}
+        evidence: {$ref: "#/components/schemas/Bytes"}
+        proof: {$ref: "#/components/schemas/Bytes"}
+    Blocks:
+      type: object
+      required: [blocks, first_kept, next, certificate]
+      properties:
+        blocks: {type: array, items: {$ref: "#/components/schemas/Block"}}
+        first_kept: {$ref: "#/components/schemas/Count"}
+        next: {$ref: "#/components/schemas/Count"}
+        certificate: {$ref: "#/components/schemas/Bytes"}
+    Block:
+      type: object
+      required: [height, time_ms, utc_ms, items, kind, raw, prev, hash]
+      properties:
+        height: {$ref: "#/components/schemas/Count"}
+        time_ms: {$ref: "#/components/schemas/Count"}
+        utc_ms: {$ref: "#/components/schemas/Count"}
+        items: {$ref: "#/components/schemas/Count"}
+        kind: {enum: [empty, windows, orders, evidence, answers, demands]}
+        raw: {$ref: "#/components/schemas/Bytes"}
+        prev: {$ref: "#/components/schemas/Bytes"}
+        hash: {$ref: "#/components/schemas/Bytes"}
+    OpenDemands:
+      type: object
+      required: [demands, next, certificate]
+      properties:
+        demands: {type: array, items: {$ref: "#/components/schemas/OpenDemand"}}
+        next: {$ref: "#/components/schemas/Count"}
+        certificate: {$ref: "#/components/schemas/Bytes"}
+    OpenDemand:
+      type: object
+      required: [demand, lane, window, deadline_ms, deadline_height, overdue, raw]
+      properties:
+        demand: {$ref: "#/components/schemas/Bytes", description: "Its id."}
+        lane: {$ref: "#/components/schemas/Count"}
+        window: {$ref: "#/components/schemas/Count"}
+        deadline_ms: {$ref: "#/components/schemas/Count"}
+        deadline_height: {$ref: "#/components/schemas/Count"}
+        overdue: {type: boolean}
+        raw: {$ref: "#/components/schemas/Bytes"}
+    Demand:
+      description: >-
+        An inclusion demand is a `receipt`. An entry demand is a `lane`, `tag` and `ordinal`, with a
+        `receipt` of that tag. A range demand is a `lane`, `first_slot` and `count`, and needs a board
+        account, which signs any kind with `account`, `expires_at_ms` and `signature`.
+      type: object
+      additionalProperties: false
+      properties:
+        receipt: {$ref: "#/components/schemas/PublicPart"}
+        lane: {$ref: "#/components/schemas/Count"}
+        tag: {$ref: "#/components/schemas/Bytes"}
+        ordinal: {$ref: "#/components/schemas/Count"}
+        sealed_windows: {$ref: "#/components/schemas/Count", description: "The least number of seals that a count must cover. Raise it to ask again."}
+        first_slot: {$ref: "#/components/schemas/Count"}
+        count: {$ref: "#/components/schemas/Count"}
+        demand: {$ref: "#/components/schemas/Bytes", description: "An encoded Demand, in place of the fields that describe it."}
+        account: {type: string}
+        expires_at_ms: {$ref: "#/components/schemas/Count"}
+        signature: {$ref: "#/components/schemas/Bytes"}
+    EvidenceRequest:
+      type: object
+      additionalProperties: false
+      required: [evidence]
+      properties:
+        evidence: {type: array, maxItems: 10000, items: {$ref: "#/components/schemas/Evidence"}}
+        reporter: {type: string, description: "The board account that gets the reward."}
+    Evidence:
+      description: >-
+        `missed_seal` takes `lane` and `window`; `missed_demand` a demand's id as `demand`, or its
+        `receipt`; `double_receipt` and `ordinal_misuse` two `receipts`; `receipt_outside_window`,
+        `malformed_leaf` and, for an unused slot, `receipt_contradicts_seal` a `receipt`. Any offence
+        takes the encoded `evidence`.
+      type: object
+      additionalProperties: false
+      properties:
+        offence: {$ref: "#/components/schemas/Offence"}
+        lane: {$ref: "#/components/schemas/Count"}
+        window: {$ref: "#/components/schemas/Count"}
+        demand: {$ref: "#/components/schemas/Bytes"}
+        receipt: {$ref: "#/components/schemas/PublicPart"}
+        receipts: {type: array, items: {$ref: "#/components/schemas/PublicPart"}}
+        evidence: {$ref: "#/components/schemas/Bytes"}
+        reporter: {type: string}
+    BoardResults:
+      type: object
+      required: [results, certificate]
+      properties:
+        results: {type: array, items: {$ref: "#/components/schemas/Progress"}}
+        certificate: {$ref: "#/components/schemas/Bytes"}
+    Progress:
+      description: >-
+        `queued` is not filed yet. `open` has the `demand` id and its deadline. `answered` has the
+        `window`, and a `leaf` with its `path` or a `count`. `convicted` has a Conviction's fields.
+      type: object
+      required: [status]
+      properties:
+        status: {enum: [queued, open, answered, convicted, refused, retry, unknown]}
+        demand: {$ref: "#/components/schemas/Bytes"}
+        filed_at_ms: {$ref: "#/components/schemas/Count"}
+        deadline_ms: {$ref: "#/components/schemas/Count"}
+        lane: {$ref: "#/components/schemas/Count"}
+        window: {$ref: "#/components/schemas/Count"}
+        slot: {$ref: "#/components/schemas/Count"}
+        count: {$ref: "#/components/schemas/Count"}
+        window_root: {$ref: "#/components/schemas/Bytes"}
+        leaf: {$ref: "#/components/schemas/Bytes"}
+        path: {type: array, items: {$ref: "#/components/schemas/Bytes"}, description: "20 hashes, from the leaf to the window's root."}
+        answer: {$ref: "#/components/schemas/Bytes", description: "The encoded Answer to an entry or range demand."}
+        offence: {$ref: "#/components/schemas/Offence"}
+        index: {$ref: "#/components/schemas/Count"}
+        bond_number: {$ref: "#/components/schemas/Count"}
+        forfeited: {$ref: "#/components/schemas/Count"}
+        height: {$ref: "#/components/schemas/Count"}
+        time_ms: {$ref: "#/components/schemas/Count"}
+        utc_ms: {$ref: "#/components/schemas/Count"}
+        reporter: {type: [string, "null"]}
+        evidence: {$ref: "#/components/schemas/Bytes"}
+        proof: {$ref: "#/components/schemas/Bytes"}
+        progress: {$ref: "#/components/schemas/Bytes", description: "From a watch, the encoded Progress."}
+        reason: {enum: [invalid_receipt, groundless, overloaded, not_certified]}
+        detail: {type: string}
+        retry_after_ms: {$ref: "#/components/schemas/Count"}
+    Audit:
+      type: object
+      required: [key, lanes]
+      properties:
+        key: {$ref: "#/components/schemas/Bytes"}
+        lanes: {type: array, items: {$ref: "#/components/schemas/LaneAudit"}}
+        fork: {$ref: "#/components/schemas/Fork"}
+    LaneAudit:
+      type: object
+      required: [lane, mirrored_windows, audited_windows]
+      properties:
+        lane: {$ref: "#/components/schemas/Count"}
+        sealed_windows: {$ref: "#/components/schemas/Count", description: "Sealed on the board."}
+        mirrored_windows: {$ref: "#/components/schemas/Count", description: "Copied, rebuilt and synced, whether or not they passed."}
+        audited_windows: {$ref: "#/components/schemas/Count", description: "Spanned by the vouch."}
+        lag_ms: {$ref: "#/components/schemas/Count", description: "How long, in board time, the oldest sealed window has waited for a vouch."}
+        stopped_at_window: {$ref: "#/components/schemas/Count", description: "Present while a wrong root stops the vouching."}
+        vouch: {$ref: "#/components/schemas/Vouch"}
+    Vouch:
+      type: object
+      required: [window, root, counts_root, signed, excluded]
+      properties:
+        window: {$ref: "#/components/schemas/Count"}
+        root: {$ref: "#/components/schemas/Bytes"}
+        counts_root: {$ref: "#/components/schemas/Bytes"}
+        signed: {$ref: "#/components/schemas/Bytes"}
+        excluded: {type: array, items: {type: array, items: {$ref: "#/components/schemas/Count"}}, description: "Pairs of a first and a last window."}
+    Fork:
+      type: object
+      required: [height, double_signers, certificates]
+      properties:
+        height: {$ref: "#/components/schemas/Count"}
+        double_signers: {type: array, items: {type: string}}
+        certificates: {type: array, items: {$ref: "#/components/schemas/Bytes"}}
+    Cleared:
+      type: object
+      required: [was_stopped]
+      properties:
+        was_stopped: {type: boolean}
+    Genesis:
+      type: object
+      required: [genesis]
+      properties:
+        genesis: {$ref: "#/components/schemas/Bytes"}
+    Parties:
+      type: object
+      required: [parties]
+      properties:
+        parties: {type: array, items: {$ref: "#/components/schemas/Party"}}
+    Party:
+      type: object
+      required: [name, ready, leader]
+      properties:
+        name: {type: string}
+        ready: {type: boolean}
+        leader: {type: boolean}
+    Members:
+      type: object
+      required: [voters, learners]
+      properties:
+        voters: {type: array, items: {type: string}}
+        learners: {type: array, items: {type: string}}
+    MemberRequest:
+      type: object
+      additionalProperties: false
+      required: [node]
+      properties:
+        node: {type: string}
+    RecoverRequest:
+      type: object
+      additionalProperties: false
+      required: [force]
+      properties:
+        force: {type: boolean}
+    Change:
+      type: object
+      required: [status, detail]
+      properties:
+        status: {enum: [done, waiting, refused]}
+        detail: {type: string}
+    Transfers:
+      type: object
+      required: [transfers, next]
+      properties:
+        transfers: {type: array, items: {$ref: "#/components/schemas/Transfer"}}
+        next: {$ref: "#/components/schemas/Count"}
+    Transfer:
+      description: What the bank was told, exactly as it came.
+      type: object
+      required: [reference, bank, id, currency, account, kind, amount_minor]
+      properties:
+        reference: {type: string}
+        bank: {type: string}
+        id: {type: string}
+        currency: {type: string}
+        account: {type: string}
+        kind: {type: string}
+        amount_minor: {type: integer}
+    Fault:
+      description: The bank takes `bank` and `mode`, and the crooked log `cheat` and `id`.
+      type: object
+      properties:
+        bank: {type: string}
+        mode: {enum: [up, down, slow, lose_replies]}
+        cheat: {enum: [void_receipted, alter_leaf, double_receipt, outside_window, skip_seal, ignore_demands, hide_entry, undercount, reuse_ordinal, withhold_data]}
+        id: {type: string}
+        status: {enum: [armed]}
+    BankUp:
+      type: object
+      required: [status]
+      properties:
+        status: {enum: [up]}
+    HandOver:
+      type: object
+      required: [reference, attempt, id, currency, account, kind, amount_minor]
+      properties:
+        reference: {type: string}
+        attempt: {$ref: "#/components/schemas/Attempt"}
+        id: {type: string}
+        currency: {type: string}
+        account: {type: string}
+        kind: {$ref: "#/components/schemas/Kind"}
+        amount_minor: {$ref: "#/components/schemas/Count"}
+        payee_name: {type: string}
+    Enquiry:
+      type: object
+      required: [attempts, fence]
+      properties:
+        attempts: {type: array, items: {$ref: "#/components/schemas/AttemptId"}}
+        fence: {type: boolean}
+    AttemptId:
+      type: object
+      required: [reference, attempt]
+      properties:
+        reference: {type: string}
+        attempt: {$ref: "#/components/schemas/Attempt"}
+    Verdicts:
+      type: object
+      required: [results]
+      properties:
+        results: {type: array, items: {$ref: "#/components/schemas/Verdict"}}
+    Verdict:
+      type: object
+      required: [status]
+      properties:
+        status: {enum: [executed, rejected, pending, fenced, not_seen]}

@@ -1,0 +1,198 @@
+package org.tallyway.e2e;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.tallyway.runtime.EventLoops;
+import org.tallyway.runtime.Loop;
+import org.tallyway.runtime.ceremony.Rehearsal;
+import org.tallyway.runtime.config.Authority;
+import org.tallyway.runtime.config.Credentials;
+import org.tallyway.runtime.config.Node;
+import org.tallyway.runtime.config.PartyDirectory;
+import org.tallyway.runtime.config.Role;
+import org.tallyway.runtime.config.Token;
+import org.tallyway.runtime.config.Tokens;
+import org.tallyway.runtime.config.Trust;
+import org.tallyway.runtime.rpc.RpcMethod;
+import org.tallyway.runtime.rpc.RpcPeer;
+import org.tallyway.runtime.rpc.RpcResult;
+import org.tallyway.runtime.rpc.TlsRpc;
+import org.tallyway.sandbox.cluster.LocalNode;
+
+/**
+ * Every credential, and none, against everything that the nodes serve. The routes and their tokens
+ * are those of docs/openapi.yaml, which {@link OpenApiTest} shows to be all of them.
+ */
+@SharedCluster
+class AccessTest {
+  private static final Duration PATIENCE = Duration.ofMinutes(1);
+  private static final RpcMethod NO_SUCH_METHOD = RpcMethod.of("no.such.method");
+
+  /** No handler can act on this, so a permitted call changes nothing. */
+  private static final byte[] UNREADABLE = {(byte) 0xff};
+
+  private static final String RAFT =
+      "raft.message raft.members raft.copy.offer raft.copy.read raft.copy.release ";
+  private static final String LOG_TO_BOARD =
+      "board.status board.funds board.windows board.convictions board.open-demands board.write board.order board.demand board.answer board.report";
+
+  /** By the role that serves, then the role that calls. */
+  private static final Map<Role, Map<Role, String>> PEER_METHODS =
+      Map.of(
+          Role.BOARD,
+              Map.of(
+                  Role.BOARD,
+                  RAFT + "board.vote board.offer-operator board.offer-public",
+                  Role.LOG,
+                  LOG_TO_BOARD),
+          Role.LOG, Map.of(Role.LOG, RAFT + "log.leads log.decide log.order log.report"),
+          Role.LEDGER,
+              Map.of(
+                  Role.LEDGER,
+                  RAFT,
+                  Role.GATEWAY,
+                  "ledger.leads ledger.present ledger.settle ledger.look ledger.handOvers ledger.doubts",
+                  Role.WATCH,
+                  "ledger.leads ledger.beginCheck ledger.receipts ledger.finishCheck"));
+
+  private final Cluster cluster;
+
+  AccessTest(Cluster cluster) {
+    this.cluster = cluster;
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aGuardedRouteTakesItsOwnTokenAndNoOther(Role role) {
+    LocalNode node = cluster.nodes(role).getFirst();
+    Set<String> tokens = new TreeSet<>(List.of("", Tokens.generate()));
+    for (PartyDirectory party : PartyDirectory.all(cluster.dir())) {
+      Arrays.stream(Token.values())
+          .map(party::token)
+          .filter(Files::exists)
+          .forEach(file -> tokens.add(Tokens.read(file).newest()));
+    }
+
+    for (OpenApi.Operation operation : OpenApi.operations(role)) {
+      String own = operation.tokenOn(node);
+      byte[] body = operation.method().equals("POST") ? UNREADABLE : new byte[0];
+      for (String token : tokens) {
+        int status =
+            Web.call(node.node().url(), operation.method(), operation.examplePath(), token, body)
+                .status();
+        assertThat(status).as("%s", operation).isNotIn(0, 404, 405, 500);
+        assertThat(status != 401)
+            .as("%s on the %s, with its own token: %s", operation, role, token.equals(own))
+            .isEqualTo(own.isEmpty() || token.equals(own));
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aPeerMethodTakesOnlyTheRolesThatNeedIt(Role role) {
+    Node server = cluster.trust().nodes(role).getFirst();
+    Map<Role, String> intended = PEER_METHODS.getOrDefault(role, Map.of());
+    List<String> served =
+        Web.endpoints(server.url()).stream()
+            .filter(endpoint -> endpoint.startsWith("peer "))
+            .map(endpoint -> endpoint.substring("peer ".length()))
+            .toList();
+    assertThat(served)
+        .hasSameElementsAs(
+            intended.values().stream().flatMap(names -> split(names).stream()).toList());
+
+    for (Role calling : served.isEmpty() ? List.<Role>of() : List.of(Role.values())) {
+      LocalNode caller = cluster.nodes(calling).getLast();
+      assertThat(
+              admitted(
+                  Credentials.read(caller.files().credentials(caller.node().name())),
+                  server,
+                  served))
+          .as("what a %s may call on a %s", calling, role)
+          .hasValueSatisfying(
+              methods ->
+                  assertThat(methods).hasSameElementsAs(split(intended.getOrDefault(calling, ""))));
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"BOARD", "LOG", "LEDGER"})
+  void noAuthorityCanCertifyAnotherPartysNodeOrRole(Role role) {
+    Trust trust = cluster.trust();
+    Node server = trust.nodes(role).getFirst();
+    for (String party :
+        List.of(
+            Rehearsal.OPERATOR,
+            Rehearsal.PAYMENTS,
+            Rehearsal.UNION,
+            Rehearsal.BANKS,
+            "party-1",
+            "stranger")) {
+      Authority authority =
+          party.equals("stranger")
+              ? Authority.create(party)
+              : new Authority(
+                  Credentials.read(PartyDirectory.within(cluster.dir(), party).authority()));
+      for (Role posed : Role.values()) {
+        Node real = trust.nodes(posed).getLast();
+        var invented =
+            new Node(
+                real.name() + "9", posed, real.group(), party, real.url(), real.peer(), real.key());
+        boolean mayAdd =
+            posed != Role.BOARD
+                && trust.party(party).filter(known -> known.roles().contains(posed)).isPresent();
+
+        assertThat(admitted(authority.issue(real), server, List.of()).isPresent())
+            .as("%s certifies %s", party, real.name())
+            .isEqualTo(real.party().equals(party));
+        assertThat(admitted(authority.issue(invented), server, List.of()).isPresent())
+            .as("%s adds a %s", party, posed)
+            .isEqualTo(mayAdd);
+      }
+    }
+  }
+
+  /** The methods that reach their handlers, or nothing if the connection is refused. */
+  private Optional<List<String>> admitted(
+      Credentials credentials, Node server, List<String> methods) {
+    Trust trust = cluster.trust();
+    try (var loops = new EventLoops()) {
+      Loop loop = loops.newLoop("caller");
+      RpcPeer peer =
+          new TlsRpc(loop, null, () -> trust, () -> credentials).connect(server.name(), loop);
+      Map<String, CompletableFuture<RpcResult>> calls = new TreeMap<>();
+      methods.forEach(name -> calls.put(name, call(peer, RpcMethod.of(name))));
+      // Refusals come in order, so all are in once this one is. A permitted call may get no reply.
+      if (!call(peer, NO_SUCH_METHOD).join().toString().contains("does not serve this method")) {
+        return Optional.empty();
+      }
+      calls
+          .values()
+          .removeIf(call -> call.isDone() && call.join().toString().contains("node may not call"));
+      return Optional.of(List.copyOf(calls.keySet()));
+    }
+  }
+
+  private static CompletableFuture<RpcResult> call(RpcPeer peer, RpcMethod method) {
+    var result = new CompletableFuture<RpcResult>();
+    peer.call(method, UNREADABLE, PATIENCE, result::complete);
+    return result;
+  }
+
+  private static List<String> split(String names) {
+    return names.isEmpty() ? List.of() : List.of(names.split(" "));
+  }
+}

@@ -1,0 +1,153 @@
+package org.tallyway.e2e;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.tallyway.e2e.formats.Frozen;
+import org.tallyway.protocol.wire.Wire;
+import org.tallyway.runtime.json.Json;
+import org.tallyway.runtime.json.JsonValue;
+import org.tallyway.runtime.store.Batch;
+import org.tallyway.runtime.store.KeyValue;
+import org.tallyway.runtime.store.RocksKeyValue;
+import org.tallyway.sandbox.cluster.LocalNode;
+import org.tallyway.sandbox.cluster.Shape;
+import org.tallyway.sandbox.cluster.Shell;
+import org.tallyway.sandbox.cluster.Throwaway;
+
+/** Every build opens, whole, the data that each earlier release left, and refuses a later one's. */
+class FrozenDataTest {
+  private static final int FROZEN_PAYMENTS = 42;
+
+  static List<Path> packs() throws IOException {
+    return Frozen.packs();
+  }
+
+  @ParameterizedTest
+  @MethodSource("packs")
+  void anOldClusterStartsWithNothingLostOrRepaired(Path pack) throws Exception {
+    try (var cluster = thaw(pack)) {
+      for (String saved :
+          List.of(
+              "paid.receipts",
+              "cancelled.receipts",
+              "proofs.jsonl",
+              "demands.jsonl",
+              "statement.json")) {
+        cluster.run("verify", saved).expect(0);
+      }
+      cluster.run("up", "--cold").expect(0);
+
+      for (LocalNode node : cluster.nodes()) {
+        Web.metrics(node.node().url())
+            .forEach(
+                (series, value) -> {
+                  if (series.matches(".*(damage|copies|discarded|watch_entries)_total.*")) {
+                    assertThat(value).as("%s on %s", series, node.node().name()).isZero();
+                  }
+                });
+      }
+      assertThat(Payroll.field(cluster.run("decide", "paid.jsonl").expect(0), "receipt"))
+          .isEqualTo(
+              Files.readAllLines(cluster.file("paid.receipts")).stream()
+                  .map(line -> Json.parse(line.getBytes(UTF_8)).text("receipt"))
+                  .toList());
+      assertThat(Payroll.field(cluster.run("pay", "paid.receipts").expect(0), "status"))
+          .containsOnly("already_spent");
+      assertThat(Payroll.field(cluster.run("pay", "cancelled.receipts").expect(1), "reason"))
+          .containsOnly("cancelled");
+      assertThat(cluster.paidIds()).hasSize(FROZEN_PAYMENTS);
+      assertThat(Payroll.field(cluster.run("pay", "unpaid.receipts").expect(0), "status"))
+          .containsOnly("executed");
+
+      Payroll payroll = cluster.payroll();
+      payroll.pay(payroll.decideLines(List.of(Payroll.decision("thawed", "clawback", "FROZEN1"))));
+      JsonValue statement =
+          cluster
+              .run(
+                  "statement",
+                  "--json",
+                  "--passbook",
+                  Files.readString(cluster.file("passbook.txt")).strip())
+              .expect(0)
+              .json();
+      assertThat(statement.get("entries").list())
+          .hasSize(
+              Json.parse(Files.readAllBytes(cluster.file("statement.json")))
+                      .get("entries")
+                      .list()
+                      .size()
+                  + 1);
+      cluster.run("board", "audit", "--node", "board-3", "--state", "audit").expect(0);
+    }
+  }
+
+  /** Taking newer data for damage would throw it away. */
+  @ParameterizedTest
+  @Timeout(value = 2, unit = TimeUnit.MINUTES)
+  @CsvSource({
+    "board-0, state/board",
+    "log-0-0, state/archive/index",
+    "log-0-0, state/ids",
+    "ledger-0-0, state/claims",
+    "watch-0, lane-0/index"
+  })
+  void aNodeStopsAtAStoreOfANewerVersionAndLeavesItAlone(String name, String store)
+      throws Exception {
+    try (var cluster = thaw(Frozen.packs().getLast())) {
+      Path directory =
+          cluster.node(name).files().root().resolve("data").resolve(name).resolve(store);
+      assertThat(raiseVersions(directory)).isPositive();
+
+      Shell.Output output = cluster.run("node", name);
+
+      assertThat(output.code()).isNotZero();
+      assertThat(output.out() + output.err()).contains("format version 2");
+      assertThat(raiseVersions(directory)).as("values rewritten in this build's version").isZero();
+    }
+  }
+
+  private static int raiseVersions(Path directory) {
+    var raised = new Batch();
+    try (KeyValue store = RocksKeyValue.open(directory)) {
+      store.scan(
+          new byte[1],
+          new byte[] {-1, -1, -1},
+          (key, value) -> {
+            if (value.length > 0 && value[0] == Wire.VERSION) {
+              value[0]++;
+              raised.put(key, value);
+            }
+            return true;
+          });
+      store.write(raised);
+    }
+    return raised.changes().size();
+  }
+
+  /** Moves the pack to free ports, and renews its certificates, which expire. */
+  private static Cluster thaw(Path pack) throws IOException, InterruptedException {
+    var cluster = Cluster.empty();
+    Frozen.unpack(pack, cluster.file(""));
+    int shift = Throwaway.freePorts() - Shape.of(cluster.trust()).port();
+    for (Path file : Frozen.find(cluster.dir(), "(trust|node)\\.json")) {
+      Files.writeString(
+          file,
+          Pattern.compile("(?<=127\\.0\\.0\\.1:)\\d+")
+              .matcher(Files.readString(file))
+              .replaceAll(port -> "" + (Integer.parseInt(port.group()) + shift)));
+    }
+    cluster.run("rotate", "certificates").expect(0);
+    return cluster;
+  }
+}

@@ -1,0 +1,132 @@
+package org.tallyway.e2e;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.tallyway.client.board.wire.BoardCall;
+import org.tallyway.client.board.wire.BoardCalls;
+import org.tallyway.protocol.archive.LeavesRequest;
+import org.tallyway.protocol.receipt.Receipt;
+import org.tallyway.runtime.config.Role;
+import org.tallyway.runtime.json.JsonValue;
+import org.tallyway.sandbox.cluster.LocalNode;
+
+/** Holds docs/openapi.yaml against running nodes. */
+@SharedCluster
+class OpenApiTest {
+  private final Cluster cluster;
+
+  OpenApiTest(Cluster cluster) {
+    this.cluster = cluster;
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aNodeServesExactlyTheRoutesListedForItsRole(Role role) {
+    assertThat(
+            Web.endpoints(cluster.url(role)).stream()
+                .filter(endpoint -> !endpoint.startsWith("peer "))
+                .map(OpenApi::withoutNames))
+        .containsExactlyInAnyOrderElementsOf(
+            OpenApi.operations(role).stream().flatMap(OpenApi.Operation::routes).toList());
+  }
+
+  @Test
+  void everyOperationAnswersItsExampleAsDocumented() throws Exception {
+    long slot = cluster.payroll().decide(List.of("documented")).json().number("slot");
+    Map<String, String> paths = Map.of("/v1/entries", "/v1/entries?lane=0&slot=" + slot);
+    byte[] status = BoardCalls.STATUS.asked().toBytes(new BoardCall.Asked<>(0, true));
+    Map<String, byte[]> bodies =
+        Map.of(
+            "/v1/leaves",
+            LeavesRequest.of(0, slot).toBytes(),
+            "/v1/calls/{name}",
+            status,
+            "/board/v1/calls/{name}",
+            status);
+
+    for (Role role : Role.values()) {
+      for (OpenApi.Operation operation : OpenApi.operations(role)) {
+        String path = paths.getOrDefault(operation.path(), operation.examplePath());
+        byte[] body = bodies.getOrDefault(operation.path(), operation.exampleBody());
+        Web.until(
+            role + " answers " + operation,
+            () -> {
+              Web.Reply reply = call(cluster, role, operation, path, body);
+              assertThat(reply.status()).as("%s: %s", operation, reply).isIn(200, 503);
+              return reply.status() == 200;
+            });
+      }
+    }
+  }
+
+  @Test
+  void eachStageOfAPaymentIsAsDocumented() throws Exception {
+    JsonValue issued =
+        result(
+            cluster,
+            Role.LOG,
+            "/v1/decisions",
+            "decisions",
+            Payroll.decision("staged", "pay", "STAGED1"),
+            "issued");
+    String receipt = '"' + issued.text("receipt") + '"';
+    String demand =
+        "{\"receipt\": \"" + Receipt.publicPartOf(issued.text("receipt")).format() + "\"}";
+    String slot = "{\"lane\": 0, \"slot\": " + issued.number("slot") + "}";
+
+    result(
+        cluster,
+        Role.LOG,
+        "/v1/decisions",
+        "decisions",
+        Payroll.decision("staged", "hold", "STAGED1"),
+        "refused");
+    result(cluster, Role.GATEWAY, "/v1/payments", "receipts", receipt, "executed");
+    result(cluster, Role.GATEWAY, "/v1/cancellations", "receipts", receipt, "already_spent");
+    result(cluster, Role.WATCH, "/v1/proofs", "slots", slot, "sealed");
+    result(
+        cluster,
+        Role.LOG,
+        "/v1/proofs",
+        "slots",
+        "{\"lane\": 0, \"slot\": 9007199254740991}",
+        "retry");
+    result(cluster, Role.BOARD, "/v1/demands", "demands", demand, "answered");
+    result(cluster, Role.WATCH, "/v1/demands", "demands", demand, "answered");
+  }
+
+  /** Sends a list of one item until its result has the wanted status, checking each exchange. */
+  static JsonValue result(
+      Cluster cluster, Role role, String path, String field, String item, String wanted)
+      throws InterruptedException {
+    byte[] body = ("{\"" + field + "\": [" + item + "]}").getBytes(UTF_8);
+    List<JsonValue> results = new ArrayList<>();
+    Web.until(
+        path + " answers " + wanted,
+        () -> {
+          Web.Reply reply = call(cluster, role, new OpenApi.Operation("POST", path), path, body);
+          return reply.status() == 200
+              && results.addAll(reply.json().get("results").list())
+              && results.getLast().text("status").equals(wanted);
+        });
+    return results.getLast();
+  }
+
+  /** Makes one call with the documented token, and checks the request and the reply. */
+  static Web.Reply call(
+      Cluster cluster, Role role, OpenApi.Operation operation, String path, byte[] body) {
+    LocalNode node = cluster.nodes(role).getFirst();
+    operation.checkRequest(body);
+    Web.Reply reply =
+        Web.call(node.node().url(), operation.method(), path, operation.tokenOn(node), body);
+    operation.checkReply(reply);
+    return reply;
+  }
+}

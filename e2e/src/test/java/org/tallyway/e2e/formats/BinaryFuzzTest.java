@@ -1,0 +1,189 @@
+package org.tallyway.e2e.formats;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.lang.reflect.Field;
+import java.lang.reflect.Method;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Named;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.tallyway.board.block.Block;
+import org.tallyway.board.block.ItemPacker;
+import org.tallyway.board.block.WriteKind;
+import org.tallyway.client.board.wire.BoardCall;
+import org.tallyway.client.board.wire.BoardCalls;
+import org.tallyway.client.ledger.LedgerWire;
+import org.tallyway.client.ledger.PackedReceipts;
+import org.tallyway.protocol.crypto.Hash;
+import org.tallyway.protocol.receipt.Receipt;
+import org.tallyway.protocol.wire.Bytes;
+import org.tallyway.protocol.wire.Decoder;
+import org.tallyway.protocol.wire.Encoder;
+import org.tallyway.protocol.wire.Wire;
+import org.tallyway.replication.wire.MessageCodec;
+import org.tallyway.runtime.json.Json;
+
+/**
+ * Fuzzes every binary decoder, found by its signature so that a new one is covered unasked. An
+ * input that gets further than any before, or is refused for a new reason, is kept and changed
+ * again.
+ */
+@Timeout(value = 10, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class BinaryFuzzTest {
+  private static final int INPUTS = 4000 * Trial.EFFORT;
+  private static final int PADDING_BYTES = 600;
+  private static final Path VECTORS =
+      Path.of(System.getProperty("tallyway.root"), "docs/vectors.json");
+
+  private record Kept(byte[] input, int read) {}
+
+  /** Reads a value, and throws if there is none. */
+  interface Reader {
+    Object read(Decoder in) throws Throwable;
+  }
+
+  static Stream<Named<Reader>> decoders() throws ReflectiveOperationException {
+    List<Named<Reader>> all = new ArrayList<>();
+    for (Method method : Trial.staticMethodsTaking(Decoder.class)) {
+      all.add(Named.of(Trial.name(method), in -> method.invoke(null, in)));
+    }
+    for (Field field : LedgerWire.class.getFields()) {
+      if (field.get(null) instanceof LedgerWire.Format<?> format) {
+        all.add(Named.of("ledger " + field.getName(), format.reader()::apply));
+      }
+    }
+    for (Field field : BoardCalls.class.getFields()) {
+      if (field.get(null) instanceof BoardCall<?, ?> call) {
+        all.add(Named.of(call.path() + " request", call.request().read()::apply));
+        all.add(Named.of(call.path() + " reply", call.reply().read()::apply));
+      }
+    }
+    return all.stream();
+  }
+
+  /** Each takes a version and a whole value. */
+  static Stream<Named<Trial.Parser>> wholeValues() throws ReflectiveOperationException {
+    Method commands = Trial.method("ledger.Command", "split", byte[].class);
+    Method findings = Trial.method("watch.audit.Findings", "read", byte[].class);
+    Method lines = Trial.method("sandbox.bank.Line", "parseRecord", byte[].class);
+    Method entry = Trial.method("archive.window.StoredEntry", "parse", byte[].class);
+    return Stream.of(
+        Named.of("a replication message", MessageCodec::decode),
+        Named.of("a block and its items", input -> Block.parse(input).items()),
+        Named.of("packed receipts", PackedReceipts::unpack),
+        Named.of("a ledger entry", input -> commands.invoke(null, (Object) input)),
+        Named.of("a watch's findings", input -> findings.invoke(null, (Object) input)),
+        Named.of("the bank's journal", input -> lines.invoke(null, (Object) input)),
+        Named.of("an archive's entry", input -> entry.invoke(null, (Object) input)));
+  }
+
+  @ParameterizedTest
+  @MethodSource("decoders")
+  void aDecoderAcceptsOrRefusesAnything(Reader reader) throws IOException {
+    var mutator = new Mutator();
+    List<Kept> kept = new ArrayList<>();
+    Set<String> seen = new HashSet<>();
+    List<byte[]> vectors = vectors();
+    int accepted = 0;
+
+    for (int i = 0; i < INPUTS; i++) {
+      byte[] input;
+      if (i < vectors.size()) {
+        input = vectors.get(i);
+      } else if (i % 4 == 0) {
+        // A value that nests in a published one starts somewhere in its bytes.
+        byte[] vector = mutator.pick(vectors);
+        input =
+            new Encoder()
+                .raw(Arrays.copyOfRange(vector, mutator.below(vector.length + 1), vector.length))
+                .raw(mutator.noise(mutator.below(PADDING_BYTES)))
+                .toArray();
+      } else {
+        Kept parent = mutator.pick(kept);
+        input = mutator.bytes(parent.input(), parent.read());
+      }
+      var read = new AtomicInteger();
+      Optional<String> refusal =
+          Trial.run(
+              bytes -> {
+                var in = new Decoder(bytes);
+                try {
+                  reader.read(in);
+                } finally {
+                  read.set(bytes.length - in.remaining());
+                }
+              },
+              input);
+      accepted += refusal.isEmpty() ? 1 : 0;
+      if (seen.add(refusal + " " + (int) Math.sqrt(read.get()))) {
+        kept.add(new Kept(input, read.get()));
+      }
+    }
+
+    assertThat(accepted).as("inputs that reached the value's end").isPositive();
+  }
+
+  @ParameterizedTest
+  @MethodSource("wholeValues")
+  void aWholeValueIsAcceptedOrRefused(Trial.Parser parser) throws IOException {
+    var mutator = new Mutator();
+    Map<Optional<String>, byte[]> kept = new LinkedHashMap<>();
+    for (byte[] sample : samples()) {
+      kept.putIfAbsent(Trial.run(parser, sample), sample);
+    }
+    for (int i = 0; i < 10 * INPUTS; i++) {
+      byte[] input =
+          i % 2 == 0
+              ? new Encoder().u8(Wire.VERSION).raw(mutator.noise(mutator.below(120))).toArray()
+              : mutator.bytes(mutator.pick(List.copyOf(kept.values())));
+      kept.put(Trial.run(parser, input), input);
+    }
+
+    assertThat(kept).containsKey(Optional.empty());
+  }
+
+  /** Values that chance would not hit on. */
+  private static List<byte[]> samples() throws IOException {
+    String receipt =
+        Json.parse(Files.readAllBytes(VECTORS)).get("receipts").list().getFirst().text("receipt");
+    byte[] packed = PackedReceipts.pack(List.of(Receipt.publicPartOf(receipt)));
+    try (var items = new ItemPacker()) {
+      items.add(Bytes.wrap(packed));
+      items.add(Bytes.wrap(packed));
+      Hash hash = Hash.of(new byte[Hash.BYTES]);
+      return List.of(
+          packed,
+          new Block(1, hash, 50, 0, hash, WriteKind.DEMANDS, items.count(), items.packed())
+              .toBytes());
+    }
+  }
+
+  /** Zeros, and the published values without their version. */
+  private static List<byte[]> vectors() throws IOException {
+    String text = Files.readString(VECTORS);
+    List<byte[]> vectors = new ArrayList<>(List.of(new byte[PADDING_BYTES]));
+    Pattern.compile("\"(A[Q-Za-f][A-Za-z0-9+/]{20,}=*)\"")
+        .matcher(text)
+        .results()
+        .map(match -> Base64.getDecoder().decode(match.group(1)))
+        .forEach(bytes -> vectors.add(Arrays.copyOfRange(bytes, 1, bytes.length)));
+    return vectors;
+  }
+}

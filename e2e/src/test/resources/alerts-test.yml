@@ -1,0 +1,298 @@
+# Each alert stays quiet while all is well, and fires once its fault has lasted.
+rule_files: [../../../../packaging/prometheus/alerts.yml]
+evaluation_interval: 10s
+tests:
+  - name: TallywaySealDeadlineNear
+    interval: 1m
+    input_series:
+      - {series: 'tallyway_board_seal_deadline_seconds', values: 27x9 13x15}
+      - {series: 'tallyway_log_seal_deadline_seconds', values: NaN}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: TallywaySealDeadlineNear, exp_alerts: []}
+      - eval_time: 15m
+        alertname: TallywaySealDeadlineNear
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations:
+              summary: A window is close to its seal deadline, and missing it forfeits the bond.
+              runbook: docs/operating/alerts.md#tallywaysealdeadlinenear
+  - name: TallywayDemandDeadlineNear
+    interval: 1m
+    input_series:
+      - {series: 'tallyway_board_demand_deadline_seconds', values: 450x9 200x15}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: TallywayDemandDeadlineNear, exp_alerts: []}
+      - eval_time: 15m
+        alertname: TallywayDemandDeadlineNear
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations:
+              summary: A demand is close to its deadline, and missing it forfeits the bond.
+              runbook: docs/operating/alerts.md#tallywaydemanddeadlinenear
+  - name: TallywayOperatorSuspended
+    interval: 1m
+    input_series:
+      - {series: 'tallyway_board_operator_active', values: 1x9 0x15}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: TallywayOperatorSuspended, exp_alerts: []}
+      - eval_time: 15m
+        alertname: TallywayOperatorSuspended
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations:
+              summary: The operator is suspended, and no receipt can be issued.
+              runbook: docs/operating/alerts.md#tallywayoperatorsuspended
+  - name: TallywayNewConviction
+    interval: 1m
+    input_series:
+      - {series: 'tallyway_board_convictions', values: 1x9 2x15}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: TallywayNewConviction, exp_alerts: []}
+      - eval_time: 15m
+        alertname: TallywayNewConviction
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations:
+              summary: The board has convicted the operator.
+              runbook: docs/operating/alerts.md#tallywaynewconviction
+  - name: TallywayNoWindowInHand
+    interval: 1m
+    input_series:
+      - {series: 'tallyway_log_windows_in_hand', values: 3x9 0x15}
+      - {series: 'tallyway_raft_leading', values: 1x9 1x15}
+      - {series: 'tallyway_log_paused', values: 0x9 0x15}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: TallywayNoWindowInHand, exp_alerts: []}
+      - eval_time: 15m
+        alertname: TallywayNoWindowInHand
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations:
+              summary: A lane has no window, so it refuses every new decision.
+              runbook: docs/operating/alerts.md#tallywaynowindowinhand
+  - name: TallywayBoardStalled
+    interval: 1m
+    input_series:
+      - {series: 'tallyway_board_certificate_age_seconds', values: 0.3x9 20x15}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: TallywayBoardStalled, exp_alerts: []}
+      - eval_time: 15m
+        alertname: TallywayBoardStalled
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations:
+              summary: A board node has completed no certificate for several seconds.
+              runbook: docs/operating/alerts.md#tallywayboardstalled
+  - name: TallywayBoardDisagrees
+    interval: 1m
+    input_series:
+      - {series: 'tallyway_board_disagreements_total', values: 0x9 1x15}
+      - {series: 'tallyway_watch_board_forked', values: 0x9 0x15}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: TallywayBoardDisagrees, exp_alerts: []}
+      - eval_time: 15m
+        alertname: TallywayBoardDisagrees
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations:
+              summary: Board nodes have signed different states.
+              runbook: docs/operating/alerts.md#tallywayboarddisagrees
+  - name: TallywayAuditBehind
+    interval: 1m
+    input_series:
+      - {series: 'tallyway_watch_audit_lag_seconds', values: 1x9 130x15}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: TallywayAuditBehind, exp_alerts: []}
+      - eval_time: 15m
+        alertname: TallywayAuditBehind
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations:
+              summary: A watch is minutes behind, and payments stop when all pinned watches are 10 minutes behind.
+              runbook: docs/operating/alerts.md#tallywayauditbehind
+  - name: TallywayWatchStopped
+    interval: 1m
+    input_series:
+      - {series: 'tallyway_watch_stopped', values: 0x9 1x15}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: TallywayWatchStopped, exp_alerts: []}
+      - eval_time: 15m
+        alertname: TallywayWatchStopped
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations:
+              summary: A watch has found a wrong root, and vouches for nothing more.
+              runbook: docs/operating/alerts.md#tallywaywatchstopped
+  - name: TallywayPaymentsInDoubt
+    interval: 1m
+    input_series:
+      - {series: 'tallyway_ledger_payments_in_doubt', values: 0x9 3x15}
+      - {series: 'tallyway_raft_leading', values: 1x9 1x15}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: TallywayPaymentsInDoubt, exp_alerts: []}
+      - eval_time: 16m
+        alertname: TallywayPaymentsInDoubt
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations:
+              summary: Payments have been claimed for minutes with no answer from the bank.
+              runbook: docs/operating/alerts.md#tallywaypaymentsindoubt
+  - name: TallywayBankDown
+    interval: 1m
+    input_series:
+      - {series: 'tallyway_gateway_bank_up', values: 1x9 0x15}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: TallywayBankDown, exp_alerts: []}
+      - eval_time: 15m
+        alertname: TallywayBankDown
+        exp_alerts:
+          - exp_labels: {severity: warn}
+            exp_annotations:
+              summary: A gateway cannot hand payments to a bank.
+              runbook: docs/operating/alerts.md#tallywaybankdown
+  - name: TallywayGatewayStatusStale
+    interval: 1m
+    input_series:
+      - {series: 'tallyway_gateway_status_age_seconds', values: 0.5x9 40x15}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: TallywayGatewayStatusStale, exp_alerts: []}
+      - eval_time: 15m
+        alertname: TallywayGatewayStatusStale
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations:
+              summary: A gateway has lost the board, and stops paying from open windows at 15 s.
+              runbook: docs/operating/alerts.md#tallywaygatewaystatusstale
+  - name: TallywayGroupHasNoLeader
+    interval: 1m
+    input_series:
+      - {series: 'tallyway_raft_has_leader', values: 1x9 0x15}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: TallywayGroupHasNoLeader, exp_alerts: []}
+      - eval_time: 15m
+        alertname: TallywayGroupHasNoLeader
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations:
+              summary: A replica knows of no leader.
+              runbook: docs/operating/alerts.md#tallywaygrouphasnoleader
+  - name: TallywayDamageFound
+    interval: 1m
+    input_series:
+      - {series: 'tallyway_raft_damage_total', values: 0x9 1x15}
+      - {series: 'tallyway_watch_mirrors_discarded_total', values: 0x9 0x15}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: TallywayDamageFound, exp_alerts: []}
+      - eval_time: 15m
+        alertname: TallywayDamageFound
+        exp_alerts:
+          - exp_labels: {severity: warn}
+            exp_annotations:
+              summary: A node's files failed a checksum.
+              runbook: docs/operating/alerts.md#tallywaydamagefound
+  - name: TallywayDiskLow
+    interval: 1m
+    input_series:
+      - {series: 'tallyway_disk_free_bytes', values: 90000000000x9 5000000000x15}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: TallywayDiskLow, exp_alerts: []}
+      - eval_time: 21m
+        alertname: TallywayDiskLow
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations:
+              summary: A node's disk has under 10 GiB free, or will be full within six hours.
+              runbook: docs/operating/alerts.md#tallywaydisklow
+  - name: TallywayCertificateExpiring
+    interval: 1m
+    input_series:
+      - {series: 'tallyway_certificate_expiry_time_seconds', values: 60000000x9 1000000x15}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: TallywayCertificateExpiring, exp_alerts: []}
+      - eval_time: 15m
+        alertname: TallywayCertificateExpiring
+        exp_alerts:
+          - exp_labels: {severity: warn}
+            exp_annotations:
+              summary: A node's TLS certificate expires within 30 days.
+              runbook: docs/operating/alerts.md#tallywaycertificateexpiring
+  - name: TallywayNodeDown
+    interval: 1m
+    input_series:
+      - {series: 'up{job="tallyway"}', values: 1x9 0x15}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: TallywayNodeDown, exp_alerts: []}
+      - eval_time: 15m
+        alertname: TallywayNodeDown
+        exp_alerts:
+          - exp_labels: {severity: warn, job: tallyway}
+            exp_annotations:
+              summary: Prometheus cannot reach a node, so its other alerts are blind.
+              runbook: docs/operating/alerts.md#tallywaynodedown
+  - name: the log's own view of the deadline
+    interval: 1m
+    input_series:
+      - {series: 'tallyway_log_seal_deadline_seconds', values: 27x9 5x15}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: TallywaySealDeadlineNear, exp_alerts: []}
+      - eval_time: 15m
+        alertname: TallywaySealDeadlineNear
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations:
+              summary: A window is close to its seal deadline, and missing it forfeits the bond.
+              runbook: docs/operating/alerts.md#tallywaysealdeadlinenear
+  - name: a fork that a watch saw
+    interval: 1m
+    input_series:
+      - {series: 'tallyway_watch_board_forked', values: 0x9 1x15}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: TallywayBoardDisagrees, exp_alerts: []}
+      - eval_time: 15m
+        alertname: TallywayBoardDisagrees
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations:
+              summary: Board nodes have signed different states.
+              runbook: docs/operating/alerts.md#tallywayboarddisagrees
+  - name: a watch's damaged mirror
+    interval: 1m
+    input_series:
+      - {series: 'tallyway_watch_mirrors_discarded_total', values: 0x9 1x15}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: TallywayDamageFound, exp_alerts: []}
+      - eval_time: 15m
+        alertname: TallywayDamageFound
+        exp_alerts:
+          - exp_labels: {severity: warn}
+            exp_annotations:
+              summary: A node's files failed a checksum.
+              runbook: docs/operating/alerts.md#tallywaydamagefound
+  - name: a large disk that fills fast
+    interval: 1m
+    input_series:
+      - {series: 'tallyway_disk_free_bytes', values: 500000000000-2000000000x30}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: TallywayDiskLow, exp_alerts: []}
+      - eval_time: 15m
+        alertname: TallywayDiskLow
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations:
+              summary: A node's disk has under 10 GiB free, or will be full within six hours.
+              runbook: docs/operating/alerts.md#tallywaydisklow
+  - name: a paused log needs no window
+    interval: 1m
+    input_series:
+      - {series: 'tallyway_log_windows_in_hand', values: 0x10}
+      - {series: 'tallyway_raft_leading', values: 1x10}
+      - {series: 'tallyway_log_paused', values: 1x10}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: TallywayNoWindowInHand, exp_alerts: []}
+  - name: doubts that settle by themselves
+    interval: 1m
+    input_series:
+      - {series: 'tallyway_ledger_payments_in_doubt', values: 0 4 4 0 2 2 2 0 1 1}
+      - {series: 'tallyway_raft_leading', values: 1x10}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: TallywayPaymentsInDoubt, exp_alerts: []}

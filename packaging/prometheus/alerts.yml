@@ -1,0 +1,118 @@
+# Alerts on the promises. docs/operating/alerts.md says what to do about each.
+# The deadlines assume the default terms: 30 s to seal, and 600 s to answer a demand.
+groups:
+  - name: tallyway
+    interval: 2s
+    rules:
+      - alert: TallywaySealDeadlineNear
+        expr: tallyway_board_seal_deadline_seconds < 14 or tallyway_log_seal_deadline_seconds < 14
+        labels: {severity: page}
+        annotations:
+          summary: A window is close to its seal deadline, and missing it forfeits the bond.
+          runbook: docs/operating/alerts.md#tallywaysealdeadlinenear
+      - alert: TallywayDemandDeadlineNear
+        expr: tallyway_board_demand_deadline_seconds < 240
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: A demand is close to its deadline, and missing it forfeits the bond.
+          runbook: docs/operating/alerts.md#tallywaydemanddeadlinenear
+      - alert: TallywayOperatorSuspended
+        expr: tallyway_board_operator_active == 0
+        labels: {severity: page}
+        annotations:
+          summary: The operator is suspended, and no receipt can be issued.
+          runbook: docs/operating/alerts.md#tallywayoperatorsuspended
+      - alert: TallywayNewConviction
+        expr: delta(tallyway_board_convictions[10m]) > 0
+        labels: {severity: page}
+        annotations:
+          summary: The board has convicted the operator.
+          runbook: docs/operating/alerts.md#tallywaynewconviction
+      - alert: TallywayNoWindowInHand
+        expr: tallyway_log_windows_in_hand == 0 and tallyway_raft_leading == 1 and tallyway_log_paused == 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: A lane has no window, so it refuses every new decision.
+          runbook: docs/operating/alerts.md#tallywaynowindowinhand
+      - alert: TallywayBoardStalled
+        expr: tallyway_board_certificate_age_seconds > 5
+        for: 15s
+        labels: {severity: page}
+        annotations:
+          summary: A board node has completed no certificate for several seconds.
+          runbook: docs/operating/alerts.md#tallywayboardstalled
+      - alert: TallywayBoardDisagrees
+        expr: tallyway_board_disagreements_total > 0 or tallyway_watch_board_forked == 1
+        labels: {severity: page}
+        annotations:
+          summary: Board nodes have signed different states.
+          runbook: docs/operating/alerts.md#tallywayboarddisagrees
+      - alert: TallywayAuditBehind
+        expr: tallyway_watch_audit_lag_seconds > 120
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: A watch is minutes behind, and payments stop when all pinned watches are 10 minutes behind.
+          runbook: docs/operating/alerts.md#tallywayauditbehind
+      - alert: TallywayWatchStopped
+        expr: tallyway_watch_stopped == 1
+        labels: {severity: page}
+        annotations:
+          summary: A watch has found a wrong root, and vouches for nothing more.
+          runbook: docs/operating/alerts.md#tallywaywatchstopped
+      - alert: TallywayPaymentsInDoubt
+        expr: tallyway_ledger_payments_in_doubt > 0 and tallyway_raft_leading == 1
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: Payments have been claimed for minutes with no answer from the bank.
+          runbook: docs/operating/alerts.md#tallywaypaymentsindoubt
+      - alert: TallywayBankDown
+        expr: tallyway_gateway_bank_up == 0
+        for: 2m
+        labels: {severity: warn}
+        annotations:
+          summary: A gateway cannot hand payments to a bank.
+          runbook: docs/operating/alerts.md#tallywaybankdown
+      - alert: TallywayGatewayStatusStale
+        expr: tallyway_gateway_status_age_seconds > 10
+        for: 15s
+        labels: {severity: page}
+        annotations:
+          summary: A gateway has lost the board, and stops paying from open windows at 15 s.
+          runbook: docs/operating/alerts.md#tallywaygatewaystatusstale
+      - alert: TallywayGroupHasNoLeader
+        expr: tallyway_raft_has_leader == 0
+        for: 10s
+        labels: {severity: page}
+        annotations:
+          summary: A replica knows of no leader.
+          runbook: docs/operating/alerts.md#tallywaygrouphasnoleader
+      - alert: TallywayDamageFound
+        expr: increase(tallyway_raft_damage_total[1h]) > 0 or increase(tallyway_watch_mirrors_discarded_total[1h]) > 0
+        labels: {severity: warn}
+        annotations:
+          summary: A node's files failed a checksum.
+          runbook: docs/operating/alerts.md#tallywaydamagefound
+      - alert: TallywayDiskLow
+        expr: tallyway_disk_free_bytes < 10 * 2^30 or predict_linear(tallyway_disk_free_bytes[1h], 6 * 3600) < 0
+        for: 10m
+        labels: {severity: page}
+        annotations:
+          summary: A node's disk has under 10 GiB free, or will be full within six hours.
+          runbook: docs/operating/alerts.md#tallywaydisklow
+      - alert: TallywayCertificateExpiring
+        expr: tallyway_certificate_expiry_time_seconds - time() < 30 * 86400
+        labels: {severity: warn}
+        annotations:
+          summary: A node's TLS certificate expires within 30 days.
+          runbook: docs/operating/alerts.md#tallywaycertificateexpiring
+      - alert: TallywayNodeDown
+        expr: up{job="tallyway"} == 0
+        for: 1m
+        labels: {severity: warn}
+        annotations:
+          summary: Prometheus cannot reach a node, so its other alerts are blind.
+          runbook: docs/operating/alerts.md#tallywaynodedown

@@ -6,20 +6,28 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.tallyway.archive.serve.ArchiveRoutes;
+import org.tallyway.client.board.Certified;
 import org.tallyway.client.board.wire.BoardCall;
 import org.tallyway.client.board.wire.BoardCalls;
 import org.tallyway.client.board.wire.BoardTransport;
 import org.tallyway.gateway.outlook.Outlook;
 import org.tallyway.protocol.archive.ArchivePaths;
+import org.tallyway.protocol.board.Certificate;
+import org.tallyway.protocol.board.PartySignature;
+import org.tallyway.protocol.board.Status;
 import org.tallyway.protocol.crypto.Hash;
+import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.receipt.Receipt;
 import org.tallyway.protocol.statement.StatementPage;
 import org.tallyway.protocol.window.ReservedWindow;
@@ -57,22 +65,7 @@ class DefectsTest {
     assertCaught(
         Promise.WINDOW_FIRST,
         "in no window",
-        new Defect() {
-          private @Nullable Deployment deployment;
-
-          @Override
-          public void plant(Cluster cluster) {
-            deployment = cluster.deployment();
-          }
-
-          @Override
-          public HttpClient http(String host, HttpClient client) {
-            return amending(
-                client,
-                "/v1/decisions",
-                body -> issuedEarly(Objects.requireNonNull(deployment), body));
-          }
-        });
+        lyingTo("engine", "/v1/decisions", DefectsTest::issuedEarly));
   }
 
   @Test
@@ -119,6 +112,14 @@ class DefectsTest {
   @Test
   void aBoardThatForgetsCertifiedBlocksIsCaught() {
     assertCaught(Promise.BOARD_DURABLE, "are gone", rollingBack(Role.BOARD));
+  }
+
+  @Test
+  void aBoardThatCertifiesTwoStatusesAtOneHeightIsCaught() {
+    assertCaught(
+        Promise.BOARD_DURABLE,
+        "two statuses",
+        lyingTo("gateway", BoardCalls.STATUS.path(), DefectsTest::forked));
   }
 
   @Test
@@ -187,7 +188,13 @@ class DefectsTest {
         new Defect() {
           @Override
           public HttpClient http(String host, HttpClient client) {
-            return amending(client, "/v1/banks", _ -> new byte[0]);
+            return around(
+                client,
+                (request, done) -> {
+                  if (!request.path().endsWith("/transfers")) {
+                    client.send(request, done);
+                  }
+                });
           }
         });
   }
@@ -237,6 +244,60 @@ class DefectsTest {
       }
     }
     return text.getBytes(UTF_8);
+  }
+
+  /** The same reply, under a certificate for another block of that height. */
+  private static byte[] forked(Deployment deployment, byte[] reply) {
+    Certified<List<String>> real = BoardCalls.STATUS.answered().parse(reply);
+    Status was = real.status();
+    var other =
+        new Status(
+            was.height(),
+            Hash.ZERO,
+            was.timeMs(),
+            was.utcMs(),
+            was.standing(),
+            was.bondNumber(),
+            was.bond(),
+            was.balancesHash(),
+            was.keys(),
+            was.lanes(),
+            was.convictions(),
+            was.notices(),
+            was.openDemands());
+    List<PartySignature> signatures =
+        IntStream.range(0, Genesis.QUORUM)
+            .mapToObj(
+                party ->
+                    new PartySignature(
+                        party,
+                        Deployment.BOARD_KEYS
+                            .get(party)
+                            .sign(other.signedBytes(deployment.genesis()))))
+            .toList();
+    return BoardCalls.STATUS
+        .answered()
+        .toBytes(new Certified<>(new Certificate(other, signatures), real.value()));
+  }
+
+  /** Changes what the hosts whose names start so are told at one path. */
+  private static Defect lyingTo(
+      String hosts, String path, BiFunction<Deployment, byte[], byte[]> lie) {
+    return new Defect() {
+      private @Nullable Deployment deployment;
+
+      @Override
+      public void plant(Cluster cluster) {
+        deployment = cluster.deployment();
+      }
+
+      @Override
+      public HttpClient http(String host, HttpClient client) {
+        return host.startsWith(hosts)
+            ? amending(client, path, body -> lie.apply(Objects.requireNonNull(deployment), body))
+            : client;
+      }
+    };
   }
 
   /** Every client drops one kind of call to the board, between two times in seconds. */

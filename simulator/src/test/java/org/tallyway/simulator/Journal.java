@@ -14,6 +14,11 @@ public final class Journal {
   /** One broken promise. */
   public record Breach(Promise promise, String detail) {}
 
+  private static final Duration PATIENCE = Duration.ofSeconds(40);
+
+  /** A run that has failed goes on only to show what else follows from that. */
+  private static final Duration PATIENCE_AFTER_BREACH = Duration.ofSeconds(3);
+
   private final SimulatedClock clock;
   private final Consumer<String> trace;
   private final Map<Promise, Breach> breaches = new LinkedHashMap<>();
@@ -54,9 +59,9 @@ public final class Journal {
     return () -> owed.remove(debt);
   }
 
-  /** Runs until nothing is owed. What is still owed after the limit is a breach. */
-  void collect(Duration limit) {
-    clock.runUntil(owed::isEmpty, limit);
+  /** Runs until nothing is owed. What is still owed after a while is a breach. */
+  void collect() {
+    clock.runUntil(owed::isEmpty, breaches.isEmpty() ? PATIENCE : PATIENCE_AFTER_BREACH);
     owed.values().forEach(debt -> breach(debt.promise(), debt.detail()));
     owed.clear();
   }

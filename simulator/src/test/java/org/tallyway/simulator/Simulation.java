@@ -38,8 +38,6 @@ import org.tallyway.testkit.SimulatedClock;
  * One seed's run: work under faults, then calm, in which all must finish, then the final checks.
  */
 public final class Simulation {
-  /** How long each stage after the faults may take. */
-  private static final Duration PATIENCE = Duration.ofSeconds(40);
 
   private static final Duration PLANTED_RUN = Duration.ofSeconds(6);
 
@@ -138,7 +136,7 @@ public final class Simulation {
     work.accept(this);
     journal.note("calm", "at board time " + referee.board.newest().timeMs());
     Status atCalm = referee.board.newest();
-    journal.collect(PATIENCE);
+    journal.collect();
     engine.onReceipt(_ -> {});
     engine.decideLast();
     engine.presentAllAgain();
@@ -213,7 +211,7 @@ public final class Simulation {
           Math.max(covered.lane(lane).sealedWindows(), referee.receipts.windowsUsed(lane));
       passbooks.forEach(passbook -> crowd.readStatement(passbook, number, windows));
     }
-    journal.collect(PATIENCE);
+    journal.collect();
     BoardRecords records = readBoard();
     records
         .late()
@@ -221,7 +219,7 @@ public final class Simulation {
             late ->
                 crowd.convict(
                     new Evidence.MissedSeal(late.lane(), late.window()), Promise.SEALED_IN_TIME));
-    journal.collect(PATIENCE);
+    journal.collect();
     referee.conclude(records, covered);
   }
 
@@ -255,7 +253,7 @@ public final class Simulation {
                     done.run();
                   }
                 });
-    journal.collect(PATIENCE);
+    journal.collect();
     polls.cancel();
   }
 }

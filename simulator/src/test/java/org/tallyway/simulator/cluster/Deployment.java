@@ -45,7 +45,8 @@ public final class Deployment {
   public static final SigningKey OPERATOR_KEY = keys("operator", 1).getFirst();
   public static final SigningKey UNION_KEY = keys(UNION, 1).getFirst();
 
-  private static final List<SigningKey> BOARD_KEYS = keys("board", Genesis.PARTIES);
+  public static final List<SigningKey> BOARD_KEYS = keys("board", Genesis.PARTIES);
+
   private static final List<SigningKey> WATCH_KEYS = keys("watch", 2);
   private static final int GATEWAYS = 3;
   private static final int PORT = 1;

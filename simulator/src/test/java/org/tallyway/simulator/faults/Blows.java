@@ -42,6 +42,10 @@ final class Blows {
 
   static void nothing() {}
 
+  static List<String> names(List<Host> hosts) {
+    return hosts.stream().map(Host::name).toList();
+  }
+
   Runnable crash(List<Host> hosts, boolean silently) {
     List<Host> running = hosts.stream().filter(Host::running).toList();
     journal.note("crashed", running);
@@ -86,7 +90,7 @@ final class Blows {
 
   Runnable cutFromBoard(List<Host> hosts, boolean wholly) {
     List<String> board = cluster.deployment().names(Role.BOARD, 0);
-    return partition(hosts.stream().map(Host::name).toList(), wholly ? board : dice.someOf(board));
+    return partition(names(hosts), wholly ? board : dice.someOf(board));
   }
 
   Runnable spoilNetwork() {

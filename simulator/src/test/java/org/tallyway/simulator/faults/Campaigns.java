@@ -75,7 +75,7 @@ record Campaigns(Cluster cluster, Dice dice, Timeline timeline, Blows blows) {
         "LEFT_BEHIND",
         behind,
         time,
-        () -> Blows.all(behind.stream().filter(Host::running).map(Host::pause).toList()));
+        () -> blows.partition(Blows.names(behind), Blows.names(group)));
     timeline.after(
         time,
         () -> {

@@ -1,5 +1,7 @@
 package org.tallyway.sandbox.scale;
 
+import org.tallyway.protocol.board.Standing;
+
 import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -19,6 +21,7 @@ import org.tallyway.sandbox.scale.preload.History;
 /** Follows the board and the archives from the side, while a scenario loads them. */
 final class BoardMonitor {
   private static final Duration POLL = Duration.ofMillis(100);
+  private static final Duration QUIET = Duration.ofSeconds(2);
 
   /**
    * What was seen.
@@ -59,8 +62,13 @@ final class BoardMonitor {
     crew.start(1, _ -> followStatus()).start(1, _ -> askForProofs());
   }
 
-  Status latest() {
-    return latest;
+  /** Waits until the board has answered every demand, those still in its waiting room included. */
+  void awaitNoDemands() throws InterruptedException {
+    long filed;
+    do {
+      filed = filed();
+      Thread.sleep(QUIET);
+    } while ((filed() > filed || latest.openDemands() > 0) && latest.standing() == Standing.ACTIVE);
   }
 
   /** How many demands have been filed since the start. Each answered one has two notices. */

@@ -117,9 +117,7 @@ public final class Flood {
     new Crew().start(lots.size(), this::press).finish();
     ended = true;
     bystanders.finish();
-    do {
-      Thread.sleep(SHORTEST_PAUSE);
-    } while (monitor.latest().openDemands() > 0 && monitor.latest().standing() == Standing.ACTIVE);
+    monitor.awaitNoDemands();
     BoardMonitor.Seen seen = monitor.stop();
     return new Report(
         plan.demands(),

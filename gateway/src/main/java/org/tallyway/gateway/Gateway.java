@@ -20,8 +20,11 @@ public record Gateway(World world, Payments payments, Inquiries inquiries, Settl
         world, new Payments(world, settler, inHandLimit), new Inquiries(world, settler), settler);
   }
 
-  /** Starts settling overdue claims. One core of each process is enough. Call it on the loop. */
-  public void sweepDoubts() {
-    Sweep.start(world, settler);
+  /**
+   * Starts settling overdue claims, as one of so many gateways. One core of each process is enough.
+   * Call it on the loop.
+   */
+  public void sweepDoubts(int gateways) {
+    Sweep.start(world, settler, gateways);
   }
 }

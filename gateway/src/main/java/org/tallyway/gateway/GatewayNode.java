@@ -53,6 +53,14 @@ public final class GatewayNode implements RunningNode {
 
   private static final int WARM_UP_REQUESTS_FOR_PROCESSOR = 400;
 
+  /**
+   * Hundreds of gateways call the same watch, and the one process that is all the sandbox's banks.
+   * At the usual limit they would use up its file descriptors.
+   */
+  private static final int CONNECTIONS_TO_NODE_BY_ALL = 9600;
+
+  private static final int LEAST_CONNECTIONS_TO_NODE = 16;
+
   private static final Duration SETTLING_PATIENCE = Duration.ofSeconds(2);
   private static final Duration SETTLING_REVIEW = Duration.ofMillis(20);
 
@@ -88,7 +96,7 @@ public final class GatewayNode implements RunningNode {
               Math.clamp(inHand / loops, ListRequest.MAX_ITEMS, Integer.MAX_VALUE)));
     }
     Gateway first = cores.values().iterator().next();
-    context.loop().execute(first::sweepDoubts);
+    context.loop().execute(() -> first.sweepDoubts(config.trust().nodes(Role.GATEWAY).size()));
     addGauges(first);
     long warmUp =
         Math.min(WARM_UP_REQUESTS, WARM_UP_REQUESTS_FOR_PROCESSOR * machine.availableProcessors());
@@ -104,7 +112,14 @@ public final class GatewayNode implements RunningNode {
   private World world(Loop loop, List<BankAdapters.Factory> adapters) {
     NodeConfig config = context.config();
     Trust trust = config.trust();
-    HttpClient inside = context.httpClient(loop);
+    int connections =
+        Math.clamp(
+            CONNECTIONS_TO_NODE_BY_ALL / trust.nodes(Role.GATEWAY).size(),
+            LEAST_CONNECTIONS_TO_NODE,
+            HttpClient.Settings.DEFAULT.connectionsPerServer());
+    HttpClient inside =
+        HttpClient.open(
+            loop, HttpClient.Settings.forNodes(context::trust).withConnections(connections));
     HttpClient outside = HttpClient.open(loop, HttpClient.Settings.DEFAULT);
     Set<PublicKey> pinned = config.pinnedWatches();
     List<Node> watches =

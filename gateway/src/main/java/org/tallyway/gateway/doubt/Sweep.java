@@ -21,7 +21,13 @@ import org.tallyway.gateway.pay.World;
  */
 public final class Sweep {
   /** With the ledger's grace, a dead gateway's claims settle in about 3 s. */
-  private static final Duration PERIOD = Duration.ofSeconds(1);
+  private static final Duration SHORTEST_PERIOD = Duration.ofSeconds(1);
+
+  /**
+   * Every sweep asks about the same claims, and they are overdue just when a bank is slow. So more
+   * gateways than this sweep less often, or between them they would bury that bank in enquiries.
+   */
+  private static final int SWEEPS_PER_SHORTEST_PERIOD = 10;
 
   private static final Duration PAUSE_BETWEEN_PAGES = Duration.ofMillis(100);
   private static final int PAGE_LIMIT = 2000;
@@ -29,12 +35,14 @@ public final class Sweep {
   private final World world;
   private final Settler settler;
   private final int shard;
+  private final Duration period;
   private final List<ServedBank> banks;
 
   /** By bank, the enquiries that are still out. The sweep goes on without a bank that has any. */
   private final Map<String, Integer> awaited = new HashMap<>();
 
-  private Sweep(World world, Settler settler, int shard, List<ServedBank> banks) {
+  private Sweep(World world, Settler settler, int shard, Duration period, List<ServedBank> banks) {
+    this.period = period;
     this.world = world;
     this.settler = settler;
     this.shard = shard;
@@ -45,15 +53,17 @@ public final class Sweep {
    * Sweeps every shard from now on. Banks whose claims may rightly stay held for hours, by the
    * million, get a sweep of their own.
    */
-  public static void start(World world, Settler settler) {
+  public static void start(World world, Settler settler, int gateways) {
+    Duration period =
+        SHORTEST_PERIOD.multipliedBy(Math.ceilDiv(gateways, SWEEPS_PER_SHORTEST_PERIOD));
     for (boolean slow : List.of(false, true)) {
       List<ServedBank> banks =
           world.banks().values().stream()
               .filter(bank -> bank.desk().holdsClaimsLong() == slow)
               .toList();
       for (int shard = 0; shard < world.ledger().shards() && !banks.isEmpty(); shard++) {
-        Duration stagger = Duration.ofMillis(world.random().nextLong(PERIOD.toMillis()));
-        new Sweep(world, settler, shard, banks).pageAfter(stagger, SlotId.FIRST);
+        Duration stagger = Duration.ofMillis(world.random().nextLong(period.toMillis()));
+        new Sweep(world, settler, shard, period, banks).pageAfter(stagger, SlotId.FIRST);
       }
     }
   }
@@ -72,7 +82,7 @@ public final class Sweep {
             .map(ServedBank::name)
             .toList();
     if (free.isEmpty()) {
-      pageAfter(PERIOD, from);
+      pageAfter(period, from);
       return;
     }
     world
@@ -86,7 +96,7 @@ public final class Sweep {
               if (doubts.size() == PAGE_LIMIT) {
                 pageAfter(PAUSE_BETWEEN_PAGES, doubts.getLast().slot().next());
               } else {
-                pageAfter(PERIOD, SlotId.FIRST);
+                pageAfter(period, SlotId.FIRST);
               }
             });
   }

@@ -1,7 +1,5 @@
 package org.tallyway.sandbox.scale;
 
-import org.tallyway.protocol.board.Standing;
-
 import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -13,6 +11,7 @@ import org.tallyway.client.board.BoardApi;
 import org.tallyway.client.board.BoardClient;
 import org.tallyway.client.board.Certified;
 import org.tallyway.protocol.archive.LeavesRequest;
+import org.tallyway.protocol.board.Standing;
 import org.tallyway.protocol.board.Status;
 import org.tallyway.protocol.merkle.Proven;
 import org.tallyway.protocol.window.WindowRecord;

@@ -19,7 +19,6 @@ import java.util.stream.Stream;
 import org.tallyway.client.board.Certified;
 import org.tallyway.client.board.Progress;
 import org.tallyway.client.demand.WatchedDemands;
-import org.tallyway.protocol.board.Standing;
 import org.tallyway.protocol.demand.Answer;
 import org.tallyway.protocol.demand.Demand;
 import org.tallyway.protocol.demand.Filing;

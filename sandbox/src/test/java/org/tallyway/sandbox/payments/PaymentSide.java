@@ -137,7 +137,7 @@ final class PaymentSide {
                 ledger,
                 banks),
             IN_HAND_LIMIT);
-    loop.execute(gateway::sweepDoubts);
+    loop.execute(() -> gateway.sweepDoubts(1));
     gateways.put(number, gateway);
   }
 

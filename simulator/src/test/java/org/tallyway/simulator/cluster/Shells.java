@@ -194,7 +194,7 @@ final class Shells {
                 LedgerClient.connect(life.rpc, life.loop, () -> deployment.trust()),
                 banks),
             PAYMENTS_IN_HAND);
-    core.sweepDoubts();
+    core.sweepDoubts(1);
     new GatewayRoutes(Map.of(life.loop, core), List.of(), life.metrics)
         .addTo(life.listen(lookout::isReady));
   }

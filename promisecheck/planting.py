@@ -35,7 +35,7 @@ BUGS = [
     Bug(Plan("receipt-before-quorum", ["kill:log-leader", "split:log", "kill:log-leader"]), LOST_RECEIPT),
     Bug(Plan("claim-granted-twice", ["kill:ledger-leader"]), (Promise.AT_MOST_ONCE,)),
     Bug(
-        Plan("no-safe-restart", ["empty-behind:ledger", "empty-behind:log"]),
+        Plan("no-safe-restart", ["empty-behind:ledger", "empty-stale:log"]),
         (Promise.AT_MOST_ONCE, *LOST_RECEIPT),
     ),
 ]

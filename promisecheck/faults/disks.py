@@ -3,7 +3,8 @@
 import re
 import shutil
 from collections import defaultdict
-from contextlib import ExitStack, suppress
+from collections.abc import Callable
+from contextlib import AbstractContextManager, ExitStack, suppress
 from pathlib import Path
 
 from promisecheck.deployment import Node
@@ -12,6 +13,9 @@ from promisecheck.faults.trial import REPLICATED, Trial
 
 LOW_BYTES = 1 << 30
 """Under the log's reserve of 2 GiB."""
+PEERS_HANG_UP_S = 4
+"""After a shorter partition, the kernel still delivers what the dead leader had sent."""
+_Absence = Callable[[list[Node]], AbstractContextManager[None]]
 _NUMBERS = re.compile(r"[0-9a-f]{16}|\d+")
 
 
@@ -29,7 +33,7 @@ def _replace_disk(trial: Trial, node: Node, old_copy: Path | None) -> None:
         shutil.copytree(old_copy, directory, dirs_exist_ok=True)
 
 
-def _lose_disks(trial: Trial, from_old_copy: bool, others_behind: bool) -> None:
+def _lose_disks(trial: Trial, from_old_copy: bool, put_behind: _Absence | None) -> None:
     """As many followers as may do so lose their disks, and the leader is killed as they start again.
 
     With the other followers behind, the newest commands are then on the dead leader's disk alone.
@@ -42,36 +46,42 @@ def _lose_disks(trial: Trial, from_old_copy: bool, others_behind: bool) -> None:
         trial.hold(3, 5)
     leader = trial.leader_first()[0] if trial.role in REPLICATED else order[-1]
     leaders = [] if leader in losers else [leader]
-    behind = [node for node in order if others_behind and node not in (*losers, leader)]
+    behind = [node for node in order if put_behind and node not in (*losers, leader)]
     with ExitStack() as leader_dead:
         with ExitStack() as lagging:
-            if behind:
-                lagging.enter_context(trial.partitioned(behind))
-                trial.hold(2, 3)
+            if put_behind and behind:
+                lagging.enter_context(put_behind(behind))
+                trial.hold(PEERS_HANG_UP_S + 1, PEERS_HANG_UP_S + 2)
             with trial.stopped(losers, "restored" if from_old_copy else "emptied"):
                 leader_dead.enter_context(trial.stopped(leaders))
                 for node in losers:
                     _replace_disk(trial, node, copies.get(node))
         # The survivors get their chance to elect a leader without what the dead one alone holds.
         with suppress(StuckError):
-            wait_until("they ran", lambda: all(trial.cluster.ask(node, "/health") for node in losers), 5)
+            wait_until(
+                "they ran", lambda: all(trial.cluster.ask(node, "/health") for node in losers + behind), 5
+            )
         trial.hold(2, 3)
 
 
 def empty(trial: Trial) -> None:
-    _lose_disks(trial, from_old_copy=False, others_behind=False)
+    _lose_disks(trial, from_old_copy=False, put_behind=None)
 
 
 def restore(trial: Trial) -> None:
-    _lose_disks(trial, from_old_copy=True, others_behind=False)
+    _lose_disks(trial, from_old_copy=True, put_behind=None)
 
 
 def empty_behind(trial: Trial) -> None:
-    _lose_disks(trial, from_old_copy=False, others_behind=True)
+    _lose_disks(trial, from_old_copy=False, put_behind=trial.partitioned)
 
 
 def restore_behind(trial: Trial) -> None:
-    _lose_disks(trial, from_old_copy=True, others_behind=True)
+    _lose_disks(trial, from_old_copy=True, put_behind=trial.partitioned)
+
+
+def empty_stale(trial: Trial) -> None:
+    _lose_disks(trial, from_old_copy=False, put_behind=trial.stopped)
 
 
 def _files_by_kind(trial: Trial, node: Node) -> dict[str, list[Path]]:

@@ -27,6 +27,7 @@ ACTIONS: dict[str, Callable[[Trial], None]] = {
     "restart": processes.restart,
     "twin": processes.twin,
     "empty": disks.empty,
+    "empty-stale": disks.empty_stale,
     "restore": disks.restore,
     "flip": disks.flip,
     "flip-each": disks.flip_each,
@@ -82,14 +83,18 @@ ALONE = [
         + each("no-board", "log-all log-leader"),
     ),
     Plan("lost-disks", each("empty restore", STATEFUL) + each("twin", "log-leader log")),
-    Plan("lost-disks-behind", each("empty-behind restore-behind", "log ledger board"), FIVE),
+    Plan(
+        "lost-disks-behind",
+        each("empty-behind restore-behind", "log ledger board") + each("empty-stale", "log ledger"),
+        FIVE,
+    ),
     Plan("damage", ["+".join(each(action, STATEFUL)) for action in ("flip-each", "flip-live")]),
     Plan("full-disks", each("full", f"{LEADERS} watch") + each("low", "log-leader log-all")),
     Plan("outside", each("clock", f"{LEADERS} all") + BANK_FAULTS + ["lose-replies:bank+kill:gateway"], WIDE),
     Plan("slashes", ["outage:log-all", "double-receipt:log", "kill:board-all"], Shape(crooked=True)),
 ]
 SHORT = Plan(
-    "short", ["kill:log-leader", "kill:ledger-leader+lose-replies:bank", "empty:ledger+pause:gateway"]
+    "short", ["kill:log-leader", "kill:ledger-leader+lose-replies:bank", "empty-stale:ledger+pause:gateway"]
 )
 MIXABLE = (
     each("kill pause cut", ONE_NODE)

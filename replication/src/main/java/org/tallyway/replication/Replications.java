@@ -12,6 +12,7 @@ import org.tallyway.runtime.NodeContext;
 import org.tallyway.runtime.config.Limit;
 import org.tallyway.runtime.config.Node;
 import org.tallyway.runtime.config.NodeConfig;
+import org.tallyway.runtime.config.Role;
 
 /** Puts the Raft engine into a real node. */
 public final class Replications {
@@ -57,6 +58,7 @@ public final class Replications {
         Duration.ofMillis(
             config.limit(Limit.ELECTION_TIMEOUT_MS, usual.electionTimeout().toMillis())),
         usual.segmentBytes(),
+        config.role() == Role.BOARD ? 1 : usual.spareSegments(),
         usual.cachedBytes(),
         MIB * config.limit(Limit.RAFT_RETAINED_MIB, usual.retainedBytes() / MIB),
         usual.persistBytes(),

@@ -56,9 +56,9 @@ final class SegmentFiles {
     }
   }
 
-  /** Fills a first spare file on the calling thread, if there is none. */
+  /** Fills the first spare files, on the calling thread. */
   void prepare() throws IOException {
-    if (spare.isEmpty()) {
+    while (spare.size() < world.tuning().spareSegments()) {
       Path file = newName();
       fill(file, 0, world.tuning().segmentBytes());
       spare.add(file);

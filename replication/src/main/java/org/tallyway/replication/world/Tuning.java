@@ -7,6 +7,7 @@ import java.time.Duration;
  *
  * @param electionTimeout the silence after which a leader is taken for lost
  * @param segmentBytes the size of a write-ahead log file
+ * @param spareSegments files prepared at the start, so that none has to be while payments wait
  * @param cachedBytes committed entries kept on the heap for followers that lag
  * @param retainedBytes the most log kept on disk for a member that is away
  * @param persistBytes commands applied between persists, which bounds the replay after a crash
@@ -16,6 +17,7 @@ import java.time.Duration;
 public record Tuning(
     Duration electionTimeout,
     int segmentBytes,
+    int spareSegments,
     long cachedBytes,
     long retainedBytes,
     long persistBytes,
@@ -28,6 +30,7 @@ public record Tuning(
       new Tuning(
           Duration.ofMillis(300),
           16 << 20,
+          5,
           16L << 20,
           2L << 30,
           256L << 20,

@@ -24,6 +24,7 @@ public final class Worlds {
       new Tuning(
           Duration.ofMillis(300),
           16 << 10,
+          2,
           4 << 10,
           128 << 10,
           8 << 10,

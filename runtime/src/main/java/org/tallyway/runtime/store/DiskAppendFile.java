@@ -24,13 +24,12 @@ public final class DiskAppendFile extends RecordFile {
   private static final int MAX_TRANSFER_BYTES = 1 << 20;
 
   /** A journal is filled with zeros this far ahead of a small write. */
-  private static final int JOURNAL_LEAD_BYTES = 128 << 10;
+  private static final int JOURNAL_LEAD_BYTES = 1 << 20;
 
   private static final int SMALL_WRITE_BYTES = 16 << 10;
 
   private final Path file;
   private final FileChannel channel;
-  private final Trickle trickle = new Trickle();
   private boolean journal;
   private long zeroedUntil;
 
@@ -126,11 +125,8 @@ public final class DiskAppendFile extends RecordFile {
                 + channel.write(ByteBuffer.allocate(JOURNAL_LEAD_BYTES), HEADER_BYTES + position);
       }
       while (bytes.position() < length) {
-        bytes.limit(bytes.position() + Math.min(length - bytes.position(), Trickle.PIECE_BYTES));
-        int written = channel.write(bytes, HEADER_BYTES + position + bytes.position());
-        if (!journal && trickle.isDueAfter(written)) {
-          sync();
-        }
+        bytes.limit(bytes.position() + Math.min(length - bytes.position(), MAX_TRANSFER_BYTES));
+        channel.write(bytes, HEADER_BYTES + position + bytes.position());
       }
     } catch (IOException failure) {
       throw Halt.because("cannot write " + file, failure);
@@ -149,7 +145,6 @@ public final class DiskAppendFile extends RecordFile {
 
   @Override
   public void sync() {
-    trickle.syncing();
     try {
       channel.force(false);
     } catch (IOException failure) {

@@ -120,8 +120,7 @@ public final class RocksKeyValue implements KeyValue {
         .setMaxBackgroundJobs(4)
         .setMaxOpenFiles(1024)
         // Writing out steadily keeps a big flush from delaying the Raft log's syncs.
-        .setBytesPerSync(Trickle.PIECE_BYTES)
-        .setWritableFileMaxBufferSize(Trickle.PIECE_BYTES)
+        .setBytesPerSync(1 << 20)
         .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
         .setKeepLogFileNum(2);
   }

@@ -38,11 +38,12 @@ public final class Bench {
   /** Several times the calls after which the optimising compiler takes a method. */
   private static final long LIMBERING_REQUESTS = 30_000;
 
+  private static final int LIMBERING_CONCURRENCY = 128;
   private static final double LIMBERING_RATE = 5000;
   private static final Duration LEAD_TIME = Duration.ofMillis(20);
 
-  private static final int EXERCISE_CONCURRENCY = 24;
-  private static final double EXERCISE_LIST_RATE = 2000;
+  private static final int EXERCISE_LIST = 50;
+  private static final double EXERCISE_RATE = 1500;
 
   private final Plan plan;
   private final Endpoints endpoints;
@@ -79,9 +80,10 @@ public final class Bench {
     }
     for (Plan load :
         List.of(
-            exercising(OptionalDouble.empty(), 1, length),
-            exercising(OptionalDouble.empty(), 1, length),
-            exercising(OptionalDouble.of(EXERCISE_LIST_RATE), 50, length))) {
+            exercising(1, length),
+            exercising(1, length),
+            exercising(1, length),
+            exercising(EXERCISE_LIST, length))) {
       var bench = new Bench(load, endpoints, loops);
       Sender sender = Sender.open(loops.newLoop("exercise"), endpoints);
       new Driver(load, new Driver.Share(0, 1), sender, bench.workload, bench.unreadAudit())
@@ -90,8 +92,8 @@ public final class Bench {
     Thread.sleep(length);
   }
 
-  private static Plan exercising(OptionalDouble perSecond, int batch, Duration length) {
-    return new Plan(perSecond, Duration.ZERO, length, batch, EXERCISE_CONCURRENCY, 1, length);
+  private static Plan exercising(int batch, Duration length) {
+    return new Plan(OptionalDouble.of(EXERCISE_RATE), Duration.ZERO, length, batch, 1, 1, length);
   }
 
   private Audit unreadAudit() {
@@ -156,7 +158,7 @@ public final class Bench {
         length.dividedBy(10),
         length,
         Math.min(plan.batch(), 100),
-        8,
+        LIMBERING_CONCURRENCY,
         plan.seed(),
         length);
   }

@@ -35,6 +35,7 @@ final class Life {
       new Tuning(
           Tuning.DEFAULT.electionTimeout(),
           16 << 10,
+          2,
           8 << 10,
           32 << 10,
           16 << 10,

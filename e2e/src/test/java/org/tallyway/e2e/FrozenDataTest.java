@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -26,6 +27,7 @@ import org.tallyway.sandbox.cluster.Shell;
 import org.tallyway.sandbox.cluster.Throwaway;
 
 /** Every build opens, whole, the data that each earlier release left, and refuses a later one's. */
+@Tag("long")
 class FrozenDataTest {
   private static final int FROZEN_PAYMENTS = 42;
 

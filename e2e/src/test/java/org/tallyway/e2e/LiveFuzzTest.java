@@ -8,6 +8,7 @@ import java.net.Socket;
 import java.util.List;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -22,6 +23,7 @@ import org.tallyway.sandbox.cluster.LocalNode;
 
 /** Changed requests and frames, sent to running nodes, which must answer and stay up. */
 @SharedCluster
+@Tag("long")
 class LiveFuzzTest {
   private static final int REQUESTS_FOR_ROUTE = 100;
   private static final int CONNECTIONS = 40;

@@ -125,7 +125,7 @@ class FileFuzzTest {
 
     parsers.forEach(
         (place, parser) ->
-            fuzz(
+            Trial.fuzz(
                 vectors.at(place).asText().getBytes(UTF_8),
                 10 * INPUTS,
                 sound -> mutator.text(new String(sound, UTF_8)).getBytes(UTF_8),
@@ -148,7 +148,7 @@ class FileFuzzTest {
     for (String item : items) {
       byte[] sound =
           item.replace("PUBLIC_PART", Receipt.publicPartOf(receipt).format()).getBytes(UTF_8);
-      fuzz(
+      Trial.fuzz(
           ("{\"items\": [" + item + "]}").getBytes(UTF_8),
           INPUTS,
           mutator::json,
@@ -157,7 +157,7 @@ class FileFuzzTest {
         Trial.Parser parser = input -> reader.invoke(null, Json.parseItem(input).sound());
         if (Trial.run(parser, sound).isEmpty()) {
           unreached.remove(Trial.name(reader));
-          fuzz(sound, INPUTS, mutator::json, parser);
+          Trial.fuzz(sound, INPUTS, mutator::json, parser);
         }
       }
     }
@@ -169,7 +169,7 @@ class FileFuzzTest {
   void framesOfTheWriteAheadLog() throws Exception {
     Method next = Trial.method("replication.wal.Frame", "next", ByteBuffer.class);
     for (Path log : Frozen.find(frozen, "(log-0-0|ledger-0-0)/raft/.*wal")) {
-      fuzz(
+      Trial.fuzz(
           Arrays.copyOf(Files.readAllBytes(log), LOG_PREFIX_BYTES),
           10 * INPUTS,
           mutator::bytes,
@@ -203,7 +203,7 @@ class FileFuzzTest {
       throws IOException {
     byte[] sound = Files.readAllBytes(file);
     try {
-      fuzz(
+      Trial.fuzz(
           sound,
           INPUTS,
           change,
@@ -213,14 +213,6 @@ class FileFuzzTest {
           });
     } finally {
       Files.write(file, sound);
-    }
-  }
-
-  private static void fuzz(
-      byte[] sound, int inputs, UnaryOperator<byte[]> change, Trial.Parser parser) {
-    assertThat(Trial.run(parser, sound)).as("the refusal of the unchanged input").isEmpty();
-    for (int i = 0; i < inputs; i++) {
-      var _ = Trial.run(parser, change.apply(sound));
     }
   }
 }

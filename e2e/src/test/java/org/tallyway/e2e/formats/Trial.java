@@ -16,6 +16,8 @@ import java.lang.reflect.Modifier;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
+import org.tallyway.cli.shell.Failure;
 import org.tallyway.protocol.wire.Bytes;
 import org.tallyway.protocol.wire.InvalidException;
 import org.tallyway.runtime.config.ConfigException;
@@ -52,6 +54,14 @@ final class Trial {
           .isLessThan(allowed);
     }
     return refusal;
+  }
+
+  /** Shows that the sound input is accepted, and then tries changed copies of it. */
+  static void fuzz(byte[] sound, int inputs, UnaryOperator<byte[]> change, Parser parser) {
+    assertThat(run(parser, sound)).as("the refusal of the unchanged input").isEmpty();
+    for (int i = 0; i < inputs; i++) {
+      var _ = run(parser, change.apply(sound));
+    }
   }
 
   /** The product's static methods that take just one value of the given type. */
@@ -105,6 +115,7 @@ final class Trial {
         || thrown instanceof JsonException
         || thrown instanceof JsonProcessingException
         || thrown instanceof CharConversionException
+        || thrown instanceof Failure
         || thrown instanceof ConfigException
         || thrown instanceof DamagedException
         || (thrown instanceof IllegalStateException

@@ -31,13 +31,16 @@ public final class Donor {
   private static final class Loan {
     final long id;
 
+ /** Not named after the id, since a late request can ask again for one that was released. */
+ final Path root;
+
     /** Empty until the export is made. */
     List<CopyProtocol.Item> items = List.of();
 
     @Nullable String refusal;
     boolean used = true;
 
-    Loan(long id) {
+    Loan(long id, Path root) { this.root = root;
       this.id = id;
     }
   }
@@ -48,6 +51,7 @@ public final class Donor {
   private final Applier<?> applier;
   private final Consumer<Position> learnCommitted;
   private final Map<String, Loan> loans = new TreeMap<>();
+ private long exports;
 
   public Donor(
       Seat seat,
@@ -90,7 +94,7 @@ public final class Donor {
     Loan loan = loans.get(request.caller());
     if (loan == null || loan.id != need.id()) {
       release(request.caller());
-      loan = new Loan(need.id());
+      loan = new Loan(need.id(), directories.export(++exports));
       loans.put(request.caller(), loan);
       export(loan, need.prefix());
     }
@@ -103,7 +107,7 @@ public final class Donor {
   }
 
   private void export(Loan loan, Anchor prefix) {
-    Path root = directories.export(loan.id);
+    Path root = loan.root;
     world
         .mover()
         .execute(
@@ -128,7 +132,7 @@ public final class Donor {
         .execute(
             () -> {
               List<CopyProtocol.Item> items = new ArrayList<>();
-              FileWork.orHalt("list an export", () -> list(directories.export(loan.id), items));
+              FileWork.orHalt("list an export", () -> list(loan.root, items));
               world
                   .bulkLoop()
                   .execute(
@@ -136,7 +140,7 @@ public final class Donor {
                         loan.items = items;
                         loan.refusal = worked ? null : "its own state is damaged or too old";
                         if (!loans.containsValue(loan)) {
-                          delete(loan.id);
+                          delete(loan.root);
                         }
                       });
             });
@@ -159,7 +163,7 @@ public final class Donor {
       return;
     }
     loan.used = true;
-    Path file = directories.export(loan.id).resolve(loan.items.get(chunk.item()).name());
+    Path file = loan.root.resolve(loan.items.get(chunk.item()).name());
     world.mover().execute(() -> answer(request, file, chunk));
   }
 
@@ -190,16 +194,16 @@ public final class Donor {
     Loan loan = loans.remove(borrower);
     // An export that is still being made is deleted when it is done.
     if (loan != null && !loan.items.isEmpty()) {
-      delete(loan.id);
+      delete(loan.root);
     }
   }
 
-  private void delete(long id) {
+  private void delete(Path root) {
     world
         .mover()
         .execute(
             () ->
                 FileWork.orHalt(
-                    "delete an export", () -> FileTrees.delete(directories.export(id))));
+                    "delete an export", () -> FileTrees.delete(root)));
   }
 }

@@ -55,6 +55,20 @@ class BoardCoreTest {
   }
 
   @Test
+  void aFeedHearsTheBoardWithinASecondHoweverLongItWasCutOff() {
+    var feed = new StatusFeed(rig.client, rig.loop, StatusFeed.Pace.EVERY_BLOCK);
+    for (int cutMillis = 1000; cutMillis <= 10_000; cutMillis += 500) {
+      rig.cutOffClient();
+      rig.clock.runFor(Duration.ofMillis(cutMillis));
+      var before = feed.latest();
+      rig.silence();
+      assertThat(rig.clock.runUntil(() -> !feed.latest().equals(before), Duration.ofSeconds(1)))
+          .as("after %d ms", cutMillis)
+          .isTrue();
+    }
+  }
+
+  @Test
   void noSecondHoldsOverTwentyBlocksAndBoardTimeNeverRunsAheadThroughLeaderChanges() {
     Cast.Filled window = cast.fill(rig.reserve(0), 2_000);
     Deque<Long> heights = new ArrayDeque<>();

@@ -80,6 +80,11 @@ public final class BoardRig {
     network.setReachable((from, to) -> !silent.contains(from) && !silent.contains(to));
   }
 
+  /** Loses the board's replies to the client, until the next {@link #silence}. */
+  public void cutOffClient() {
+    network.setReachable((_, to) -> NAMES.contains(to));
+  }
+
   public <T> Certified<T> await(CompletableFuture<Certified<T>> call) {
     return clock.await(call);
   }

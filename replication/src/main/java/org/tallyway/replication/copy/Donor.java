@@ -31,8 +31,8 @@ public final class Donor {
   private static final class Loan {
     final long id;
 
- /** Not named after the id, since a late request can ask again for one that was released. */
- final Path root;
+    /** Not named after the id, since a late request can ask again for one that was released. */
+    final Path root;
 
     /** Empty until the export is made. */
     List<CopyProtocol.Item> items = List.of();
@@ -40,7 +40,8 @@ public final class Donor {
     @Nullable String refusal;
     boolean used = true;
 
-    Loan(long id, Path root) { this.root = root;
+    Loan(long id, Path root) {
+      this.root = root;
       this.id = id;
     }
   }
@@ -51,7 +52,7 @@ public final class Donor {
   private final Applier<?> applier;
   private final Consumer<Position> learnCommitted;
   private final Map<String, Loan> loans = new TreeMap<>();
- private long exports;
+  private long exports;
 
   public Donor(
       Seat seat,
@@ -199,11 +200,6 @@ public final class Donor {
   }
 
   private void delete(Path root) {
-    world
-        .mover()
-        .execute(
-            () ->
-                FileWork.orHalt(
-                    "delete an export", () -> FileTrees.delete(root)));
+    world.mover().execute(() -> FileWork.orHalt("delete an export", () -> FileTrees.delete(root)));
   }
 }

@@ -30,7 +30,9 @@ class DonorTest {
       call(protocol.offer(), need);
       rig.clock.runFor(Duration.ofMillis(100));
 
-      var offer = Decoder.parse(((RpcResult.Reply) call(protocol.offer(), need)).body(), CopyProtocol.Offer::decode);
+      var offer =
+          Decoder.parse(
+              ((RpcResult.Reply) call(protocol.offer(), need)).body(), CopyProtocol.Offer::decode);
       var chunk = new CopyProtocol.Chunk(id, offer.items().size() - 1, 0, 1);
       assertThat(call(protocol.read(), chunk.toBytes())).isInstanceOf(RpcResult.Reply.class);
     }

@@ -1,0 +1,65 @@
+# The black-box promise check
+
+The check was written from the manual, `--help` and the running product, without reading any Java or
+TypeScript. [docs/promise-check.md](../docs/promise-check.md) lists the promises and how each is judged.
+The verifier, written from `docs/formats.md` alone, accepted the live cluster's bytes at its first run.
+
+## Choices
+
+| Problem | Chosen | Instead of, and why |
+| --- | --- | --- |
+| Driving 6,000 a second | Python, six processes, a request every 10 ms from each. Measured: 43 CPU seconds for 20 s of load over TLS | One request a decision was not tried. The waits therefore include up to 20 ms of the driver's ticks, and are no speed figures |
+| An HTTP client | about 100 lines on asyncio streams | A library may resend, and the judge must know if a failed request can have arrived. The test machines also have no package source |
+| Judging millions of decisions | each client owns its ids and accounts, so its record is judged alone, against a mapped file of all sealed leaves. Measured: 4 s for 119,000 | One global table of slots. Two receipts for a slot show anyway, since one differs from the sealed leaf |
+| "Not before", from outside | a read that *began* after a hold was executed, and still shows its window unvouched, is a proof. Reads come ten times a second | Comparing clocks of machines. The cost: a hold under about 100 ms early would be missed |
+| Partitions on loopback | each node runs under its own group id, and nftables marks each connection with its dialler's, in a private namespace | A namespace for each node, which needs addresses and TLS |
+| A full disk | a tmpfs for each node, shrunk to what it holds | Filling a real one. Plans with such faults, most mixes among them, do not touch a real disk |
+| When a slash is right | the lane lacked a quorum for over 10 s while the board had one, counted until every replica is back. A fault ends when the process is started, so start-up time is the product's | Ending it when the node is ready, which would excuse a slow start |
+
+## Planted bugs
+
+| Bug | Faults | Result |
+| --- | --- | --- |
+| A receipt before the quorum | killing the log's leader, at 6,000 a second | Caught: 3,583 violations of promise 2, 3,004 of one slot for an id, 5,257 convictions. The first came before the kill, from an election that the busy machine caused |
+| A claim granted twice | raced receipts, at 1,000 a second | Caught: 956 decisions executed more than once, in 20 s |
+| No safe restart | an emptied disk with the third replica behind, then the leader killed, at 1,000 a second | **Missed at first.** Then caught with the same seed: 121 decisions executed twice, and settled payments read `unclaimed` |
+
+The miss: the third replica was cut off for 2 to 3 s, was elected, and had lost nothing. The likely cause
+(reasoned, not traced) is that the kernel delivered the dead leader's buffered sends once the partition healed.
+It is now cut off for 5 to 6 s, past the 4 s after which peers hang up, and `empty-stale` kills it instead.
+The plain case, an emptied disk and then the leader's loss with nobody behind, cannot show this bug by reasoning:
+the up-to-date follower wins the election.
+
+The three ran as `local` against patched builds, with the faults that `planted` uses or nearly so.
+
+## What it found
+
+| Plan, seed | Finding | Outcome |
+| --- | --- | --- |
+| `damage`, 101 | One flipped bit in a watch's 8-byte `fork` file, and the watch could never start again | Fixed. The same seed then passed, with 90 flips over 47 kinds of file |
+| `full-disks`, 105 | A leader with under 2 GiB free stopped its lane for as long as that lasted (8 s of 8), though both followers had room | No promise broken. Changed: `disk_low` now needs a quorum's worth of short replicas |
+| most runs | The first 2 to 4 s of load on a cold cluster get `bank_down` and `in_doubt` | No promise broken. Reported; the sandbox bank seemed to be cold |
+| every run | A watch's least heap reading rises, as from 45 to 505 MiB in 166 s; other roles rise less or not at all | Open. The metric includes garbage, so only a long run can tell |
+
+Faults in the check itself: it armed the crooked log with the wrong token (the run crashed, and was repeated with
+its seed), and it listed the one-machine goal of 1 s against `kill:all`.
+
+## Runs on one machine
+
+All at 6,000 a second but the last. The machine had 32 cores and a load average of 20 to 230 from other
+work, so **the waits are upper bounds, from one trial each**, and `--timed` was off. With no fault at all, the
+longest wait was 1.5 to 9 s, mostly in the cold start.
+
+| Plan, seed | Shape | Decisions | Result | Longest wait of a payment, s |
+| --- | --- | --- | --- | --- |
+| five faults, 1 | 3 replicas | 542,509 | passed | split of all groups 9.0; clocks 4.0; second copy 1.8; lost replies 0.4 (other banks) |
+| `kills`, 106 | 3 | 1,034,448 | passed | leader of log 0.36, ledger 1.14, board 1.80; followers 0.32 to 0.61; gateway 2.3; watch 0.22; three board nodes 0.51; whole log 8.0, ledger 14.1, board 8.0; everything 18.8 |
+| `one-way`, 103 | 3 | 993,914 | passed | log leader 0.65 to 1.01; ledger leader 0.45 to 0.98; board leader 0.18, 0.24 and 7.0; mute gateway 6.5; log without the board 0.87. The two long ones are one backlog, during builds on the same machine; its cause was not established |
+| `lost-disks-behind`, 102 | 5 | 932,651 | passed, with the weak 2 s lag | log 12 to 14.5, ledger 9 to 11 (both wait for the old leader); board 0.5 to 1.2 |
+| `damage`, 101 | 3 | 497,501 | passed after the fix | 0.39 |
+| `full-disks`, 105 | 3 | 666,435 | passed | leader of log 1.14, ledger 0.47, board 0.06; watch 0.11 |
+| `slashes`, 104 | 3, crooked | 616,082 | passed, with 4 rightful convictions | 69, through a 35 s outage and two new bonds |
+| `short`, 1 | 3, 200 a second, on two cores that others also used | 14,182 | passed | 78 |
+
+On separate 8-core virtual machines at 3,000 a second, `mix` (seed 437), `mix-five` (438), `mix-wide` (439) and
+`pauses` (440) passed, with the weak lag.

@@ -3,10 +3,10 @@ package org.tallyway.board.certify;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.time.Duration;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +18,7 @@ public final class Tips {
   private static final Duration STALE = Duration.ofMillis(1500);
 
   private final Loop loop;
-  private final Set<Waiter> waiters = new LinkedHashSet<>();
+  private final Map<Waiter, Loop.Timer> waiters = new LinkedHashMap<>();
   private volatile @Nullable Tip newest;
 
   private record Waiter(Predicate<Tip> enough, CompletableFuture<Optional<Tip>> done) {}
@@ -42,9 +42,9 @@ public final class Tips {
   /** On the loop. */
   public void publish(Tip tip) {
     newest = tip;
-    for (Waiter waiter : List.copyOf(waiters)) {
+    for (Waiter waiter : List.copyOf(waiters.keySet())) {
       if (waiter.enough().test(tip)) {
-        waiter.done().complete(Optional.of(tip));
+        answer(waiter, Optional.of(tip));
       }
     }
   }
@@ -66,17 +66,18 @@ public final class Tips {
     Waiter waiter = new Waiter(enough, new CompletableFuture<>());
     loop.dispatch(
         () -> {
-          waiters.add(waiter);
-          Loop.Timer timeout = loop.schedule(wait, () -> waiter.done().complete(Optional.empty()));
-          waiter
-              .done()
-              .thenRun(
-                  () -> {
-                    timeout.cancel();
-                    waiters.remove(waiter);
-                  });
-          newest().filter(enough).ifPresent(tip -> waiter.done().complete(Optional.of(tip)));
+          waiters.put(waiter, loop.schedule(wait, () -> answer(waiter, Optional.empty())));
+          newest().filter(enough).ifPresent(tip -> answer(waiter, Optional.of(tip)));
         });
     return waiter.done();
+  }
+
+  /** Not a stage of the future: a caller that adds its own stage may run ours, off the loop. */
+  private void answer(Waiter waiter, Optional<Tip> tip) {
+    Loop.Timer timeout = waiters.remove(waiter);
+    if (timeout != null) {
+      timeout.cancel();
+      waiter.done().complete(tip);
+    }
   }
 }

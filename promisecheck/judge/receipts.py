@@ -30,6 +30,8 @@ class Receipts:
         self._sampled_tags = set(self._tags.values())
         self._last_header: BatchHeader | None = None
         self._counts: list[Counter[bytes]] = [Counter() for _ in sealed]
+        self.last_sent = 0.0
+        """When the last new decision went out."""
         self.stories: dict[str, Story] = {}
         self.sampled: dict[tuple[int, bytes], dict[int, Decision]] = defaultdict(dict)
         """By lane and tag, then by slot: the decisions about the accounts whose statements are read."""
@@ -43,6 +45,7 @@ class Receipts:
                 sent["due"], transfer_digest(decision), sys.intern(decision["bank"]), is_pay, closed
             )
             self.stories[decision["id"]] = story
+            self.last_sent = max(self.last_sent, exchange.start)
         if result["status"] != "issued":
             delayed = result["status"] in ("retry", "unknown")
             self._findings.check(

@@ -159,6 +159,8 @@ def _judge_client(facts: _Facts, number: int) -> Verdict:
     proofs.finish()
     stories = receipts.stories.values()
     verdict.experience.add_payments(stories, facts.faults)
+    last_due = max((story.due for story in stories), default=0.0)
+    verdict.experience.add_unsent(last_due, receipts.last_sent)
     verdict.totals["decisions"] = len(stories)
     verdict.totals["executed"] = sum(story.transfers for story in stories)
     verdict.totals["cancelled or rejected"] = sum(story.never_at is not None for story in stories)

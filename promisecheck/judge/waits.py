@@ -36,6 +36,11 @@ class Experience:
                 self._waited(int(story.due * BUCKETS_A_SECOND), story.paid_at - story.due)
                 self.wait_ms[round((story.paid_at - story.due) * 1000)] += 1
 
+    def add_unsent(self, last_due: float, last_sent: float) -> None:
+        """A client that ended behind its schedule never sent what was due meanwhile. That waited too."""
+        for bucket in range(int(last_due * BUCKETS_A_SECOND), int(last_sent * BUCKETS_A_SECOND)):
+            self._waited(bucket, last_sent - bucket / BUCKETS_A_SECOND)
+
     def add_delay(self, when: float, what: str) -> None:
         self.told[int(when * BUCKETS_A_SECOND)].add(what)
 

@@ -6,7 +6,7 @@ tests had passed over all three.
 
 ## MicroRaft 0.9, from its source
 
-**A group of one confirmed commands before its sync.** `LogStore` extended `NopRaftStore`, to save six
+**A group of one confirmed commands before its sync.** `LogStore` extended `NopRaftStore` for its
 empty methods. `RaftNodeImpl.initTasks` tests for that class, takes it to mean "there is no disk", and
 then lets a lone voter commit inside `replicate`. Larger groups were safe, since MicroRaft hears of
 their progress only from `majorityHolds`. But a lane or shard with one voter could release a receipt or
@@ -33,7 +33,7 @@ reports damage. A store with three flushes was copied, harmed and opened:
 | --- | --- | --- | --- | --- |
 | One bit in each of a table's 1,506 bytes; 377 truncations | all | | | |
 | The same for `CURRENT`; deleting it, a table or the manifest | all | | | |
-| Each of the manifest's 3,344 bits, once the hang was fixed | 3,285 | 15 | 44 | |
+| Each of the manifest's 3,344 bits, once the hang was fixed | 3,284 | 15 | 45 | |
 | 105 truncations of the manifest | 32 | 4 | 69 | |
 | Bit 2 of the type of the manifest's second record | | | | yes |
 

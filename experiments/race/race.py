@@ -70,6 +70,7 @@ class Round:
 
     def up(self) -> None:
         command = [self.build / "bin/tallyway", "up", "--dir", self.directory, "--host", self.host]
+        command.append("--cold")
         subprocess.run(command, stdout=subprocess.DEVNULL, check=False)
 
     def finish(self) -> None:

@@ -179,7 +179,9 @@ public final class RatisReplica<R> implements Replica<R> {
 
   @Override
   public void close() {
-    loop.execute(poller::cancel);
+    CompletableFuture.runAsync(poller::cancel, loop)
+        .thenRunAsync(() -> announce(false, false), loop)
+        .join();
     try {
       server.close();
     } catch (IOException failure) {

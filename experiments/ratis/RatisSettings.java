@@ -59,8 +59,11 @@ final class RatisSettings {
     Log.Appender.setWaitTimeMin(set, TimeDuration.ZERO);
     Log.setLogMetadataEnabled(set, false);
     Log.setReadLockEnabled(set, false);
-    // A whole segment at once stalls the writer; a megabyte at a time does not.
-    Log.setPreallocatedSize(set, SizeInBytes.valueOf("1MB"));
+    Log.setAppendEntriesComposeEnabled(set, false);
+    Log.setPreallocatedSize(set, SizeInBytes.valueOf("32MB"));
+    GrpcConfigKeys.Server.setWorkerGroupSize(set, 1);
+    GrpcConfigKeys.Server.setLeaderOutstandingAppendsMax(set, 128);
+    GrpcConfigKeys.Server.setHeartbeatChannel(set, false);
     Log.Appender.setBufferByteLimit(set, SizeInBytes.valueOf("5MB"));
     Log.setSegmentCacheNumMax(set, 2);
     GrpcConfigKeys.setFlowControlWindow(set, SizeInBytes.valueOf("8MB"));

@@ -25,7 +25,19 @@ A seed takes about 0.2 s of CPU. The full traces of 120 seeds were identical in 
 
 ## Bugs found
 
-**No run broke a promise.** Two things came out of building it:
+The first 100,000 seeds found nothing. The second, with ordered faults, found two bugs in three seeds.
+
+- **An honest operator was slashed** (seeds 31253 and 58281 of that version). A lane lost the board
+  three times for 9 s, with 2.6 s between, and used neither gap. A call to the board asked each of the
+  7 nodes once, 0.4 s apart, and then waited 3.4 s for the last to time out, asking nobody. A window
+  reserved just before the first cut stayed unknown to the log. The call now goes round again while
+  any node is silent. The two seeds went from 1.5 and 2.3 s late to 19.7 and 18.7 s early. Archive
+  calls still ask once, since repeating a large page would swamp a slow server.
+- **A donor halted** (seed 89739). An export's directory was named by the borrower's id. A request
+  that came again after its release started a second export there while the first was being deleted.
+  The donor now numbers its exports itself.
+
+Two more things came out of building it:
 
 - `Failover` hedged on the JDK's shared timer thread, so the archive client could not be replayed,
   and ran continuations off its loop. It now uses its HTTP client's loop.

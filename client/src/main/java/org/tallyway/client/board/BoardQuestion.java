@@ -31,7 +31,7 @@ final class BoardQuestion<T> implements Race.Question<RpcResult, T> {
 
   /** Fails with {@link BoardUnreachableException} if no node gives a sound reply. */
   CompletableFuture<Race.Won<T>> race(Loop loop, int firstNode) {
-    return Race.run(loop, Genesis.PARTIES, firstNode, call.patience(), this)
+    return Race.runInRounds(loop, Genesis.PARTIES, firstNode, call.patience(), this)
         .thenApply(end -> end.orElseThrow(() -> new BoardUnreachableException(lastFailure)));
   }
 

@@ -8,10 +8,8 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.tallyway.client.board.wire.BoardCalls;
 import org.tallyway.protocol.board.Certificate;
 import org.tallyway.protocol.board.Status;
-import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.runtime.Loop;
 
 /**
@@ -25,13 +23,6 @@ public final class StatusFeed implements AutoCloseable {
   public static final Duration UNKNOWN_AGE = Duration.ofDays(365);
 
   private static final Duration RETRY_PAUSE = Duration.ofMillis(100);
-
-  /**
-   * By now every node has had its turn. A read that sat out their timeouts would ask nobody for
-   * seconds, which a log that has just regained the board needs for its seals.
-   */
-  private static final Duration READ_LIMIT =
-      BoardCalls.STATUS.patience().multipliedBy(Genesis.PARTIES);
 
   /** How closely to follow. */
   public enum Pace {
@@ -128,20 +119,19 @@ public final class StatusFeed implements AutoCloseable {
     }
     long sentAtNanos = loop.nanoTime();
     long leastHeight = latest().map(reading -> reading.status().height() + 1).orElse(0L);
-    var reading = board.status(leastHeight, pace == Pace.EVERY_BLOCK).copy();
-    Loop.Timer limit = loop.schedule(READ_LIMIT, () -> reading.cancel(false));
-    reading.whenComplete(
-        (reply, failure) ->
-            loop.execute(
-                () -> {
-                  limit.cancel();
-                  boolean rose = failure == null && !closed;
-                  if (rose) {
-                    take(new Reading(reply.certificate(), reply.value()), sentAtNanos);
-                  }
-                  asked.complete(rose);
-                  readAgain(rose);
-                }));
+    board
+        .status(leastHeight, pace == Pace.EVERY_BLOCK)
+        .whenComplete(
+            (reply, failure) ->
+                loop.execute(
+                    () -> {
+                      boolean rose = failure == null && !closed;
+                      if (rose) {
+                        take(new Reading(reply.certificate(), reply.value()), sentAtNanos);
+                      }
+                      asked.complete(rose);
+                      readAgain(rose);
+                    }));
   }
 
   /** Counts from the request, since a reply may have sat in a socket while this process slept. */

@@ -28,6 +28,7 @@ public final class Race<R, T> {
 
   private final Loop loop;
   private final int servers;
+  private final boolean inRounds;
   private final int first;
   private final Duration patience;
   private final Question<R, T> question;
@@ -35,7 +36,14 @@ public final class Race<R, T> {
   private int asked;
   private int failed;
 
-  private Race(Loop loop, int servers, int first, Duration patience, Question<R, T> question) {
+  private Race(
+      Loop loop,
+      int servers,
+      boolean inRounds,
+      int first,
+      Duration patience,
+      Question<R, T> question) {
+    this.inRounds = inRounds;
     this.loop = loop;
     this.servers = servers;
     this.first = first;
@@ -51,16 +59,30 @@ public final class Race<R, T> {
    */
   public static <R, T> CompletableFuture<Optional<Won<T>>> run(
       Loop loop, int servers, int first, Duration patience, Question<R, T> question) {
+    return new Race<>(loop, servers, false, first, patience, question).start();
+  }
+
+  /**
+   * As {@link #run}, but while any first call is unanswered it goes round again, a server for each
+   * spell of patience. A network that heals is then noticed at once, and not when the calls time
+   * out.
+   */
+  public static <R, T> CompletableFuture<Optional<Won<T>>> runInRounds(
+      Loop loop, int servers, int first, Duration patience, Question<R, T> question) {
+    return new Race<>(loop, servers, true, first, patience, question).start();
+  }
+
+  private CompletableFuture<Optional<Won<T>>> start() {
     if (servers == 0) {
-      return CompletableFuture.completedFuture(Optional.empty());
+      end.complete(Optional.empty());
+    } else {
+      loop.dispatch(this::askNext);
     }
-    var race = new Race<>(loop, servers, first, patience, question);
-    loop.dispatch(race::askNext);
-    return race.end;
+    return end;
   }
 
   private void askNext() {
-    if (end.isDone() || asked == servers) {
+    if (end.isDone() || (asked == servers && !inRounds)) {
       return;
     }
     int server = (first + asked) % servers;
@@ -69,18 +91,20 @@ public final class Race<R, T> {
     question.ask(
         server,
         result -> {
-          impatience.cancel();
-          settle(server, result);
-          if (attempt == asked) {
+          settle(server, result, attempt <= servers);
+          // Only the timer drives later rounds, or servers that refuse would be asked without
+          // pause.
+          if (end.isDone() || (attempt == asked && attempt < servers)) {
+            impatience.cancel();
             askNext();
           }
         });
   }
 
-  private void settle(int server, R result) {
+  private void settle(int server, R result, boolean firstRound) {
     if (!end.isDone()) {
       Optional<T> sound = question.read(result);
-      if (sound.isPresent() || ++failed == servers) {
+      if (sound.isPresent() || (firstRound && ++failed == servers)) {
         end.complete(sound.map(reply -> new Won<>(server, reply)));
       }
     }

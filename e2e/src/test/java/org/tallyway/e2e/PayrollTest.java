@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.tallyway.gateway.bank.iso.FileExchange;
 import org.tallyway.runtime.config.BankSettings;
@@ -27,6 +28,7 @@ import org.tallyway.testkit.Iso20022;
 
 /** A payout from a spreadsheet to the bank's statement. Here bank-9 takes ISO 20022 files. */
 @SuppressWarnings("NullAway.Init")
+@Tag("long")
 class PayrollTest {
   private static Cluster cluster;
 

@@ -7,6 +7,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.tallyway.runtime.json.JsonValue;
@@ -16,6 +17,7 @@ import org.tallyway.sandbox.cluster.Throwaway;
 /** Each scale scenario in miniature, on one preloaded cluster. A scenario exits 1 on any fault. */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 @SuppressWarnings("NullAway.Init") // Set before all tests.
+@Tag("long")
 class ScaleTest {
   private static final int LEAVES = 81_920;
   private static Throwaway trial;

@@ -21,7 +21,14 @@ A seed takes about 0.2 s of CPU. The full traces of 120 seeds were identical in 
 | Version | Seeds | Failed |
 | --- | --- | --- |
 | Random faults only | 100,000, in about 13 minutes on four 8-core virtual machines | 0 |
+| With ordered faults, ambushes, second copies and full disks | 100,000 | 3 |
+| The same after both fixes, with one ordered fault sharpened | 100,000 | 0 |
 
+Counts were kept for 97,500 of the last run's seeds. They made 4.9 million transfers, and 5,096 seals
+were late after an outage that explains them. With no such outage, one seed had 3 to 6 s to spare and
+every other at least 6 s.
+
+A real run found what no seed could: a race between threads in the board's `Tips`.
 
 ## Bugs found
 

@@ -23,6 +23,9 @@ final class Server {
   /** Silence after which a node is probed, and then the wait after which new requests avoid it. */
   private static final Duration QUIET = Duration.ofMillis(100);
 
+  /** With no request waiting on the answer, a distant node gets the time that it needs. */
+  private static final Duration IDLE_PROBE_TIMEOUT = Duration.ofSeconds(2);
+
   /** A request that is out. */
   private static final class Flight {
     private final BooleanSupplier canGoElsewhere;
@@ -44,9 +47,7 @@ final class Server {
   private boolean watching;
   private boolean heard;
 
-  /**
-   * Set while probes cannot connect, when thousands of waiting retries should not each dial too.
-   */
+  /** Set while probes are refused, when thousands of waiting retries should not each dial too. */
   private HttpResult.@Nullable NotSent unreachable;
 
   /** {@code probes} has connections of its own, so that a probe never waits behind requests. */
@@ -119,17 +120,21 @@ final class Server {
       watch();
     } else {
       Loop.Timer suspicion = loop.schedule(QUIET, () -> up &= heard);
+      Duration timeout = flights.isEmpty() ? IDLE_PROBE_TIMEOUT : probeTimeout;
+      long sentAt = loop.nanoTime();
       probes.send(
-          Request.get(url, "/health", probeTimeout),
+          Request.get(url, "/health", timeout),
           health -> {
             suspicion.cancel();
+            boolean prompt = loop.nanoTime() - sentAt < QUIET.toNanos();
+            unreachable =
+                prompt && !heard && health instanceof HttpResult.NotSent refused ? refused : null;
             probed(health);
           });
     }
   }
 
   private void probed(HttpResult health) {
-    unreachable = !heard && health instanceof HttpResult.NotSent refused ? refused : null;
     if (health instanceof HttpResult.Answered answered) {
       up = answered.response().status() == 200;
     } else if (!heard) {

@@ -12,11 +12,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.tallyway.client.gateway.PaymentJson;
 import org.tallyway.client.gateway.PaymentResult;
+import org.tallyway.runtime.Loop;
+import org.tallyway.runtime.http.HttpClient;
 import org.tallyway.runtime.http.HttpResult;
 import org.tallyway.runtime.http.Problem;
 import org.tallyway.runtime.http.Request;
@@ -111,6 +114,37 @@ class SenderTest {
   }
 
   @Test
+  void aNodeThatTakesLongerToDialThanAProbeWaitsIsStillUsed() {
+    Duration dial = Duration.ofMillis(900);
+    HttpClient distant =
+        new HttpClient() {
+          @Override
+          public void send(Request request, Consumer<HttpResult> done) {
+            if (request.timeout().compareTo(dial) < 0) {
+              loop.schedule(
+                  request.timeout(), () -> done.accept(new HttpResult.NotSent("still dialling")));
+            } else {
+              loop.schedule(dial, () -> http.send(request, done));
+            }
+          }
+
+          @Override
+          public Loop loop() {
+            return loop;
+          }
+
+          @Override
+          public void close() {}
+        };
+    serve(A, () -> results(PAID));
+    Sender sender = sender(distant, A);
+    for (int i = 0; i < 3; i++) {
+      assertThat(pay(sender, "receipt")).containsExactly(new Outcome.Answered<>(PAID));
+      clock.runFor(Duration.ofSeconds(1));
+    }
+  }
+
+  @Test
   void aSlowNodeThatIsAliveIsWaitedFor() {
     serve(A, () -> SILENCE);
     serve(B, () -> SILENCE);
@@ -201,9 +235,13 @@ class SenderTest {
   }
 
   private Sender sender(URI... urls) {
+    return sender(http, urls);
+  }
+
+  private Sender sender(HttpClient client, URI... urls) {
     var service = new Endpoints.Service(List.of(urls), "token");
     return new Sender(
-        loop, new Endpoints(Optional.empty(), service, service), http, http, new Random(1));
+        loop, new Endpoints(Optional.empty(), service, service), client, client, new Random(1));
   }
 
   private List<Outcome<PaymentResult>> pay(Sender sender, String... receipts) {

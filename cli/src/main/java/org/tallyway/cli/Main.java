@@ -1,5 +1,6 @@
 package org.tallyway.cli;
 
+import java.util.List;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.FileDescriptor;
@@ -18,7 +19,8 @@ public final class Main {
 
   private Main() {}
 
-  public static void main(String[] args) {
+  public static void main(String[] args) throws InterruptedException {
+    var headStart = new HeadStart(List.of(args));
     var out = new PrintWriter(new FileOutputStream(FileDescriptor.out), false, UTF_8);
     var err = new PrintWriter(new FileOutputStream(FileDescriptor.err), true, UTF_8);
     int code = run(out, err, args);
@@ -27,6 +29,7 @@ public final class Main {
       code = Exit.UNKNOWN.code();
     }
     err.flush();
+    headStart.finish();
     System.exit(code);
   }
 

@@ -1,5 +1,6 @@
 package org.tallyway.cli;
 
+import java.util.stream.Stream;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.Writer;
@@ -22,10 +23,15 @@ import org.tallyway.sandbox.cluster.LocalCluster;
 import org.tallyway.sandbox.cluster.Shape;
 import org.tallyway.sandbox.cluster.Throwaway;
 
-/** The run from which Java builds its ahead-of-time cache: it loads what real runs will load. */
+/** The run from which Java builds its class cache: it loads what real runs will load. */
 public final class Training {
   private static final PrintWriter NOWHERE = new PrintWriter(Writer.nullWriter());
   private static final String CLASS = ".class";
+  private static final String PATIENCE = "--timeout=10";
+  private static final String DECISION =
+      """
+      {"id":"1","worker":"1","kind":"pay","amount_minor":1,"currency":"EUR","bank":"bank-0","account":"1"}
+      """;
 
   private Training() {}
 
@@ -55,7 +61,7 @@ public final class Training {
     }
   }
 
-  /** Starts every role in this process, on loopback, and asks after them as a user would. */
+  /** Starts every role in this process, on loopback, and uses them as a user would. */
   private static void runSmallDeployment(Path directory) throws Exception {
     var shape = new Shape(Throwaway.freePorts(), 1, 1, 1, 1);
     Deque<AutoCloseable> opened = new ArrayDeque<>();
@@ -68,10 +74,34 @@ public final class Training {
       opened.push(context);
       opened.push(Roles.start(context));
     }
-    Main.run(NOWHERE, NOWHERE, "status", "--json", "--dir", directory.toString());
-    Main.run(NOWHERE, NOWHERE, "passbook", "--bank=bank-0", "--account=1", "--dir=" + directory);
+    payAndCheck(directory);
     for (AutoCloseable each : opened) {
       each.close();
     }
+  }
+
+  /** A command that fails here only leaves its classes out of the cache. */
+  private static void payAndCheck(Path directory) throws IOException {
+    Path decisions = Files.writeString(directory.resolve("decisions"), DECISION);
+    Path receipts = run(directory, "decide", decisions.toString(), PATIENCE);
+    run(directory, "pay", receipts.toString(), PATIENCE);
+    run(directory, "prove", receipts.toString(), PATIENCE);
+    String passbook = Files.readString(run(directory, "passbook", "--bank=bank-0", "--account=1"));
+    String opener = "--passbook=" + passbook.lines().findFirst().orElse("");
+    run(directory, "statement", opener);
+    run(directory, "verify", run(directory, "statement", opener, "--json").toString());
+    run(directory, "status");
+  }
+
+  /** Returns the file that holds the command's output. */
+  private static Path run(Path directory, String... args) throws IOException {
+    Path output = directory.resolve(args[0] + ".out");
+    try (var out = new PrintWriter(Files.newBufferedWriter(output))) {
+      Main.run(
+          out,
+          NOWHERE,
+          Stream.concat(Stream.of(args), Stream.of("--dir=" + directory)).toArray(String[]::new));
+    }
+    return output;
   }
 }

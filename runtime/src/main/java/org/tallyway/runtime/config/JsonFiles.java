@@ -77,6 +77,11 @@ public final class JsonFiles {
     }
   }
 
+  /** Works out how to read a type, which takes far longer than reading one does. */
+  public static void prepare(Class<?> type) {
+    var _ = MAPPER.readerFor(type);
+  }
+
   /** The same value always gives the same text. */
   public static String text(Object value) {
     try {

@@ -1,5 +1,7 @@
 package org.tallyway.runtime;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Set;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
@@ -24,6 +26,8 @@ import org.tallyway.runtime.config.Trust;
 
 /** A founded deployment on free loopback ports, whose nodes a test starts as bare contexts. */
 public final class TestDeployment implements AutoCloseable {
+  private static final Set<Address> GIVEN = ConcurrentHashMap.newKeySet();
+
   private final Path directory;
   private final Trust trust;
   private final List<NodeContext> started = new ArrayList<>();
@@ -39,7 +43,12 @@ public final class TestDeployment implements AutoCloseable {
     trust = Rehearsal.run(directory, seats, Terms.standard(Timing.DEFAULT), _ -> {});
   }
 
+  /** The system may offer a port again once it is closed, so one that was given is passed over. */
   public static Address freeAddress() {
+    return Stream.generate(TestDeployment::unusedNow).filter(GIVEN::add).findFirst().orElseThrow();
+  }
+
+  private static Address unusedNow() {
     try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       return new Address("127.0.0.1", socket.getLocalPort());
     } catch (IOException e) {

@@ -15,6 +15,12 @@ final class BucketTree {
   private static final int TIERS = CountsTree.DEPTH / Tile.HEIGHT;
   private static final int HASH_LONGS = 4;
 
+  /** A tile also keeps the root of each four hashes, so that one change costs 10 hashes, not 31. */
+  private static final int GROUP_HEIGHT = 2;
+
+  private static final int GROUP_WIDTH = 1 << GROUP_HEIGHT;
+  private static final int GROUPS = Tile.WIDTH / GROUP_WIDTH;
+
   /** Hashes for some nodes of one tier, by rising index. */
   static final class Nodes {
     private final int[] indexes;
@@ -75,15 +81,37 @@ final class BucketTree {
       int index = nodes.indexes[i] / Tile.WIDTH;
       long[] stored = stored(tier, index);
       tiers.get(tier).set(index, stored);
-      for (; i < nodes.size && nodes.indexes[i] / Tile.WIDTH == index; i++) {
-        int at = nodes.indexes[i] % Tile.WIDTH * HASH_LONGS;
-        Hash old = Rows.tag(stored, at);
-        System.arraycopy(nodes.hashes, i * HASH_LONGS, stored, at, HASH_LONGS);
-        Rows.putTag(nodes.hashes, i * HASH_LONGS, old);
+      while (i < nodes.size && nodes.indexes[i] / Tile.WIDTH == index) {
+        i = swapGroup(stored, nodes, i);
       }
-      above.add(index, tile(tier, index, List.of()).root());
+      above.add(index, rootOf(stored, Tile.WIDTH, GROUPS));
     }
     return above;
+  }
+
+  /** Exchanges the nodes that share a group with the first, and returns where the others begin. */
+  private static int swapGroup(long[] stored, Nodes nodes, int first) {
+    int group = nodes.indexes[first] / GROUP_WIDTH;
+    int i = first;
+    for (; i < nodes.size && nodes.indexes[i] / GROUP_WIDTH == group; i++) {
+      int at = nodes.indexes[i] % Tile.WIDTH * HASH_LONGS;
+      Hash old = Rows.tag(stored, at);
+      System.arraycopy(nodes.hashes, i * HASH_LONGS, stored, at, HASH_LONGS);
+      Rows.putTag(nodes.hashes, i * HASH_LONGS, old);
+    }
+    int inTile = group % GROUPS;
+    Rows.putTag(
+        stored,
+        (Tile.WIDTH + inTile) * HASH_LONGS,
+        rootOf(stored, inTile * GROUP_WIDTH, GROUP_WIDTH));
+    return i;
+  }
+
+  private static Hash rootOf(long[] stored, int first, int count) {
+    int half = count / 2;
+    return count == 1
+        ? Rows.tag(stored, first * HASH_LONGS)
+        : Merkle.node(rootOf(stored, first, half), rootOf(stored, first + half, half));
   }
 
   private Tile tile(int tier, int index, List<Replaced> undone) {
@@ -102,9 +130,10 @@ final class BucketTree {
   private long[] stored(int tier, int index) {
     long[] stored = tiers.get(tier).get(index);
     if (stored.length == 0) {
-      stored = new long[Tile.WIDTH * HASH_LONGS];
-      for (int at = 0; at < stored.length; at += HASH_LONGS) {
-        Rows.putTag(stored, at, CountsTree.emptySubtree(tier * Tile.HEIGHT));
+      stored = new long[(Tile.WIDTH + GROUPS) * HASH_LONGS];
+      for (int i = 0; i < Tile.WIDTH + GROUPS; i++) {
+        int height = tier * Tile.HEIGHT + (i < Tile.WIDTH ? 0 : GROUP_HEIGHT);
+        Rows.putTag(stored, i * HASH_LONGS, CountsTree.emptySubtree(height));
       }
     }
     return stored;

@@ -165,6 +165,7 @@ public final class ClaimStore {
   /** Ends a command. */
   public void applied(long index) {
     appliedIndex = index;
+    receipts.write();
     if (changed.size() >= CHANGED_PAGES_LIMIT) {
       writeBack();
     }

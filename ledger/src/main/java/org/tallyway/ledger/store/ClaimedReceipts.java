@@ -15,11 +15,12 @@ import org.tallyway.runtime.store.Batch;
 import org.tallyway.runtime.store.KeyValue;
 
 /**
- * The public parts of claimed receipts, kept as evidence. They are written at once, ahead of the
+ * The public parts of claimed receipts, kept as evidence. They are written with each command, ahead of the
  * applied index; that is harmless, because a replay writes the same bytes under the same keys.
  */
 public final class ClaimedReceipts {
   private final KeyValue store;
+  private Batch unwritten = new Batch();
 
   /** A voided window's receipts are asked for in order, so most are in the bundle last opened. */
   private List<PublicPart> lastOpened = List.of();
@@ -30,8 +31,15 @@ public final class ClaimedReceipts {
 
   /** Keeps a bundle's receipts until its run is checked. */
   public void keep(SlotId lowestNewClaim, byte[] packed) {
-    store.write(
-        new Batch().put(Keys.BUNDLE.of(lowestNewClaim.lane(), lowestNewClaim.slot()), packed));
+    unwritten.put(Keys.BUNDLE.of(lowestNewClaim.lane(), lowestNewClaim.slot()), packed);
+  }
+
+  /** Writes the bundles kept so far. A command has one for each of its single payments. */
+  void write() {
+    if (!unwritten.changes().isEmpty()) {
+      store.write(unwritten);
+      unwritten = new Batch();
+    }
   }
 
   public void keepForEver(PublicPart receipt) {
@@ -49,6 +57,7 @@ public final class ClaimedReceipts {
     if (contradicted != null) {
       return Optional.of(Decoder.parse(contradicted, PublicPart::decode));
     }
+    write();
     store.scanBackward(
         Keys.BUNDLE.of(slot.lane(), Math.max(0, slot.slot() - BatchHeader.MAX_COUNT)),
         Keys.BUNDLE.of(slot.lane(), slot.slot() + 1),

@@ -1,5 +1,6 @@
 package org.tallyway.runtime.store;
 
+import java.util.Collections;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -132,7 +133,12 @@ public final class RocksKeyValue implements KeyValue {
 
   @Override
   public List<byte @Nullable []> getAll(List<byte[]> keys) {
-    return keys.isEmpty() ? List.of() : use(() -> db.multiGetAsList(keys));
+    return switch (keys.size()) {
+      case 0 -> List.of();
+      // Setting up a batched look-up costs more than one look-up does.
+      case 1 -> Collections.<byte @Nullable []>singletonList(get(keys.getFirst()));
+      default -> use(() -> db.multiGetAsList(keys));
+    };
   }
 
   @Override

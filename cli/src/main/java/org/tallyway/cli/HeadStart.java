@@ -1,13 +1,13 @@
 package org.tallyway.cli;
 
-import org.tallyway.runtime.config.Trust;
 import java.util.ArrayList;
-import java.util.Set;
 import java.util.List;
+import java.util.Set;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.crypto.SigningKey;
 import org.tallyway.runtime.EventLoops;
 import org.tallyway.runtime.config.JsonFiles;
+import org.tallyway.runtime.config.Trust;
 
 /**
  * Starts the libraries that a client command is about to need, each on its own thread, while the
@@ -19,7 +19,8 @@ final class HeadStart {
 
   /** The commands that read a trust file, call nodes and check signatures. */
   private static final Set<String> CLIENTS =
-      Set.of("decide", "prove", "statement", "demand", "slash", "status", "pay", "cancel", "verify");
+      Set.of(
+          "decide", "prove", "statement", "demand", "slash", "status", "pay", "cancel", "verify");
 
   private final List<Thread> threads = new ArrayList<>();
 

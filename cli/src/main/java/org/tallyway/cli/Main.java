@@ -1,12 +1,12 @@
 package org.tallyway.cli;
 
-import java.util.List;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.PrintWriter;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
 import org.tallyway.cli.shell.Exit;
 import picocli.CommandLine;

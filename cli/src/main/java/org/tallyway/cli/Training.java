@@ -1,6 +1,5 @@
 package org.tallyway.cli;
 
-import java.util.stream.Stream;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.Writer;
@@ -10,6 +9,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.jar.JarEntry;
 import java.util.jar.JarFile;
+import java.util.stream.Stream;
 import org.tallyway.cli.deploy.Roles;
 import org.tallyway.protocol.genesis.Timing;
 import org.tallyway.runtime.NodeContext;

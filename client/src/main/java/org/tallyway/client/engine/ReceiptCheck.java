@@ -3,28 +3,22 @@ package org.tallyway.client.engine;
 import static org.tallyway.protocol.wire.InvalidException.require;
 
 import java.util.Optional;
-import org.jspecify.annotations.Nullable;
 import org.tallyway.client.log.DecisionResult;
 import org.tallyway.protocol.board.KeySchedule;
 import org.tallyway.protocol.board.Status;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.genesis.Genesis;
-import org.tallyway.protocol.genesis.Signed;
-import org.tallyway.protocol.receipt.BatchHeader;
 import org.tallyway.protocol.receipt.PublicPart;
 import org.tallyway.protocol.receipt.Receipt;
 import org.tallyway.protocol.wire.InvalidException;
 
 /**
  * Checks that a receipt is the operator's signed promise for exactly the decision that was sent. It
- * proves no inclusion. For one thread at a time.
+ * proves no inclusion.
  */
 public final class ReceiptCheck {
   private final Optional<Genesis> genesis;
   private final Optional<Status> status;
-
-  /** Each lane's receipts come in runs under one signature, which is checked once. */
-  private final @Nullable Object[] lastSigned = new Object[Genesis.MAX_LANES];
 
   /**
    * @param genesis without it the signature goes unchecked
@@ -55,18 +49,13 @@ public final class ReceiptCheck {
   }
 
   private void checkBatch(PublicPart part, Genesis deployment) {
-    Signed<BatchHeader> batch = part.batch();
-    if (batch.equals(lastSigned[part.lane()])) {
-      return;
-    }
     KeySchedule keys = status.map(Status::keys).orElseGet(() -> KeySchedule.initial(deployment));
     part.checkSignature(keys.keyFor(part.lane(), part.window()), deployment);
     require(
         status
             .flatMap(known -> known.lane(part.lane()).openWindow(part.window()))
-            .map(batch.message()::isWithin)
+            .map(part.header()::isWithin)
             .orElse(true),
         "the receipt is outside the window that the board reserved");
-    lastSigned[part.lane()] = batch;
   }
 }

@@ -105,7 +105,7 @@ public final class ItemVerifier {
     if (!part.batch().equals(lastBatch)) {
       require(
           part.lane() < genesis.lanes()
-              && part.batch().isSignedBy(keys.keyFor(part.lane(), part.window()), genesis),
+              && part.isSignedBy(keys.keyFor(part.lane(), part.window()), genesis),
           "it is not signed by the operator's key in the trust file; if the operator has changed keys, run `tallyway key fetch` and try again");
       lastBatch = part.batch();
     }

@@ -44,13 +44,13 @@ final class Admission {
       new Answer(Answers.invalid("it is not signed by this deployment's operator"));
 
   private final Outlook outlook;
-  private final Signatures signatures;
+  private final Genesis genesis;
   private final Map<String, ServedBank> banks;
 
   Admission(Genesis genesis, Outlook outlook, Map<String, ServedBank> banks) {
     this.outlook = outlook;
     this.banks = banks;
-    signatures = new Signatures(genesis);
+    this.genesis = genesis;
   }
 
   Verdict judge(Payment payment) {
@@ -63,7 +63,7 @@ final class Admission {
     if (payment.sealedIn == null && part.window() >= lane.reservedWindows()) {
       return windowNotShown(payment, status);
     }
-    if (!signatures.isSigned(part, status)) {
+    if (!isSigned(part, status)) {
       return FORGED;
     }
     if (payment.goal == Payment.Goal.CANCEL) {
@@ -90,7 +90,7 @@ final class Admission {
     if (!payment.statusReadAgain) {
       return new ReadStatusAgain();
     }
-    if (!signatures.isSigned(payment.part, status)) {
+    if (!isSigned(payment.part, status)) {
       return payment.statusRose ? FORGED : new Answer(Answers.WINDOW_NOT_SHOWN);
     }
     // The board judges by its own state, so a status that only lags convicts nobody.
@@ -118,7 +118,10 @@ final class Admission {
     if (status.standing() != Standing.ACTIVE) {
       return new AnswerIfUnspent(Answers.SUSPENDED);
     }
-    if (payment.decision.kind() != Kind.PAY || bank.waitForSeal()) {
+    if (payment.decision.kind() != Kind.PAY) {
+      return untilVouch(payment, Answers.AWAITING_SEAL);
+    }
+    if (bank.waitForSeal()) {
       return new Answer(Answers.AWAITING_SEAL);
     }
     return audit == Audit.EXPECTED ? spendAt(bank) : awaitAudit(audit);
@@ -131,7 +134,7 @@ final class Admission {
     // Spares the watches a proof for a hold that has to wait anyway.
     boolean early = payment.decision.kind() != Kind.PAY && audit(payment) == Audit.EXPECTED;
     return early
-        ? new Answer(Answers.awaitingVouch(lane.sealedWindows() - payment.part.window()))
+        ? untilVouch(payment, Answers.awaitingVouch(lane.sealedWindows() - payment.part.window()))
         : new CompareWithSeal();
   }
 
@@ -146,6 +149,16 @@ final class Admission {
     boolean payable =
         audit == Audit.VOUCHED || (audit == Audit.EXPECTED && payment.decision.kind() == Kind.PAY);
     return payable ? spendAt(bank) : awaitAudit(audit);
+  }
+
+  private boolean isSigned(PublicPart part, Status status) {
+    return part.isSignedBy(status.keys().keyFor(part.lane(), part.window()), genesis);
+  }
+
+  /** Each early return of a hold is checked in full, so it is told when its vouch is due. */
+  private Verdict untilVouch(Payment payment, PaymentResult.Retry atLeast) {
+    long dueMillis = outlook.millisUntilVouch(payment.part.lane(), payment.part.window());
+    return new Answer(Answers.putOff(atLeast, dueMillis, payment.slot.slot()));
   }
 
   private Audit audit(Payment payment) {

@@ -70,6 +70,9 @@ final class Answers {
   private static final long VOUCH_MILLIS = 150;
   private static final long LONGEST_WAIT_MILLIS = 5000;
 
+  /** A watch that is far behind catches up much faster than a window a second. */
+  private static final long LONGEST_FORECAST_MILLIS = 2000;
+
   private Answers() {}
 
   /**
@@ -80,6 +83,12 @@ final class Answers {
         Delay.AWAITING_AUDIT,
         "No pinned watch has vouched for this receipt's window yet.",
         Math.min(VOUCH_MILLIS * windowsSealedSince, LONGEST_WAIT_MILLIS));
+  }
+
+  /** The same delay, lasting until a vouch that is due later. Slots spread out the returns. */
+  static Retry putOff(Retry retry, long dueMillis, long slot) {
+    long spread = Math.min(dueMillis, LONGEST_FORECAST_MILLIS) + slot % VOUCH_MILLIS;
+    return new Retry(retry.reason(), retry.detail(), Math.max(retry.afterMillis(), spread));
   }
 
   /** A damaged copy says nothing about the original, which may well be payable. */

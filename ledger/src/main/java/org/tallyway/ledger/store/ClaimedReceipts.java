@@ -15,8 +15,9 @@ import org.tallyway.runtime.store.Batch;
 import org.tallyway.runtime.store.KeyValue;
 
 /**
- * The public parts of claimed receipts, kept as evidence. They are written with each command, ahead of the
- * applied index; that is harmless, because a replay writes the same bytes under the same keys.
+ * The public parts of claimed receipts, kept as evidence. They are written with each command, ahead
+ * of the applied index; that is harmless, because a replay writes the same bytes under the same
+ * keys.
  */
 public final class ClaimedReceipts {
   private final KeyValue store;

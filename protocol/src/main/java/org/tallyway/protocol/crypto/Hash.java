@@ -8,6 +8,7 @@ import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 import org.tallyway.protocol.wire.Bytes;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.Encoder;
@@ -79,6 +80,22 @@ public record Hash(long w0, long w1, long w2, long w3) implements Wire, Comparab
       return Long.compareUnsigned(w0, that.w0);
     }
     return Arrays.compareUnsigned(raw(), that.raw());
+  }
+
+  /** Written out, as the generated one costs a short-lived command more than all its calls. */
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof Hash that
+        && w0 == that.w0
+        && w1 == that.w1
+        && w2 == that.w2
+        && w3 == that.w3;
+  }
+
+  @Override
+  public int hashCode() {
+    return 31 * (31 * (31 * Long.hashCode(w0) + Long.hashCode(w1)) + Long.hashCode(w2))
+        + Long.hashCode(w3);
   }
 
   @Override

@@ -25,6 +25,9 @@ public final class PublicPart implements Wire {
 
   private static final int MAX_PATH = 8;
 
+  /** Room for a signed header and a well-formed leaf. */
+  private static final int BYTES_BESIDES_PATH = 240;
+
   private final Signed<BatchHeader> batch;
   private final int index;
   private final Bytes leafBytes;
@@ -55,6 +58,14 @@ public final class PublicPart implements Wire {
         "send only the receipt's public part, up to its second dot");
     return Decoder.parse(
         Bytes.fromBase64Url(text.substring(PREFIX.length())).array(), PublicPart::decode);
+  }
+
+  @Override
+  public byte[] toBytes() {
+    return new Encoder(BYTES_BESIDES_PATH + path.size() * Hash.BYTES)
+        .u8(VERSION)
+        .put(this)
+        .toArray();
   }
 
   public String format() {
@@ -125,11 +136,15 @@ public final class PublicPart implements Wire {
     return Leaf.at(leafBytes, slot());
   }
 
+  /** Cheap for all but the first part of a batch. */
+  public boolean isSignedBy(PublicKey windowKey, Genesis genesis) {
+    return VerifiedBatches.isSignedBy(batch, windowKey, genesis);
+  }
+
   /** Refuses unless the key for this part's window signed it. */
   public void checkSignature(PublicKey windowKey, Genesis genesis) {
     require(
-        batch.isSignedBy(windowKey, genesis),
-        "the receipt is not signed by this deployment's operator");
+        isSignedBy(windowKey, genesis), "the receipt is not signed by this deployment's operator");
   }
 
   /** Parts are equal when they put the same leaf in the same slot, however they were signed. */

@@ -106,8 +106,9 @@ public final class Encoder {
     return buffer.position();
   }
 
+  /** A full buffer is handed over as it is: any later write goes to a larger one. */
   public byte[] toArray() {
-    return Arrays.copyOf(buffer.array(), size());
+    return !buffer.hasRemaining() ? buffer.array() : Arrays.copyOf(buffer.array(), size());
   }
 
   private ByteBuffer room(int bytes) {

@@ -10,6 +10,8 @@ import java.util.Locale;
 import org.junit.jupiter.api.Test;
 import org.tallyway.protocol.Model;
 import org.tallyway.protocol.Verdicts;
+import org.tallyway.protocol.crypto.Hash;
+import org.tallyway.protocol.crypto.SigningKey;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.decision.Kind;
 import org.tallyway.protocol.decision.Passbook;
@@ -45,6 +47,14 @@ class ReceiptTest {
                     .publicPart()
                     .checkSignature(model.operator.publicKey(), new Model(2).genesis))
         .hasMessageContaining("this deployment");
+  }
+
+  @Test
+  void aGoodSignatureIsRememberedOnlyForItsKeyAndDeployment() {
+    PublicPart part = receipt.publicPart();
+    assertThat(part.isSignedBy(model.operator.publicKey(), model.genesis)).isTrue();
+    assertThat(part.isSignedBy(new SigningKey(Hash.ZERO).publicKey(), model.genesis)).isFalse();
+    assertThat(part.isSignedBy(model.operator.publicKey(), new Model(2).genesis)).isFalse();
   }
 
   @Test

@@ -77,6 +77,18 @@ class AdmissionTest {
   }
 
   @Test
+  void aHoldIsToldToComeBackWhenItsVouchIsDueAndSoonerOnceThatIsLate() {
+    side.issue(Kind.PAY, "bank-0");
+    stage.seal();
+    stage.vouch();
+    side.runFor(Duration.ofMillis(200));
+    Receipt hold = side.issue(Kind.HOLD, "bank-0");
+    assertThat(side.retryAfterMillis(0, hold)).isBetween(700L, 1150L);
+    side.runFor(Duration.ofSeconds(2));
+    assertThat(side.retryAfterMillis(0, hold)).isBetween(100L, 400L);
+  }
+
+  @Test
   void nothingIsPaidFromAWindowThatFailedItsAudit() {
     Receipt pay = side.issue(Kind.PAY, "bank-0");
     Receipt hold = side.issue(Kind.HOLD, "bank-0");

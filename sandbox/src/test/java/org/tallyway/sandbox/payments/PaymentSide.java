@@ -182,6 +182,11 @@ final class PaymentSide {
     return describe(clock.await(send(gateway, List.of(receipt))).getFirst());
   }
 
+  long retryAfterMillis(int gateway, Receipt receipt) {
+    return ((PaymentResult.Retry) clock.await(send(gateway, List.of(receipt))).getFirst())
+        .afterMillis();
+  }
+
   String cancel(int gateway, Receipt receipt) {
     return describe(clock.await(sendCancellation(gateway, List.of(receipt))).getFirst());
   }

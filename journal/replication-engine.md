@@ -23,8 +23,8 @@ read again. It is a fair question whether a Raft of our own would now be smaller
 
 `scripts/bench-replication`: three processes on one 32-vCPU virtual machine, mutual TLS, every entry
 synced, open loop, from when an item was due until it was applied on the leader. **Other work kept the
-load average between 40 and 60**, so the tails measure that as much as the engine. They need repeating
-on a quiet machine. A flight recording of a further run showed `fdatasync` taking 20 to 50 ms in all
+load average between 40 and 60**, so the tails measure that as much as the engine. Quieter figures
+are in [the comparison with Ratis](ratis-or-microraft.md). A flight recording of a further run showed `fdatasync` taking 20 to 50 ms in all
 three processes at the same instants, and one collector pause over 15 ms.
 
 | Load | p50, ms | p99, ms |

@@ -30,7 +30,8 @@ It is now cut off for 5 to 6 s, past the 4 s after which peers hang up, and `emp
 The plain case, an emptied disk and then the leader's loss with nobody behind, cannot show this bug by reasoning:
 the up-to-date follower wins the election.
 
-The three ran as `local` against patched builds, with the faults that `planted` uses or nearly so.
+The three ran as `local` against patched builds, with the faults that `planted` uses or nearly so. The
+`planted` command itself was run for the second.
 
 ## What it found
 
@@ -42,11 +43,12 @@ The three ran as `local` against patched builds, with the faults that `planted` 
 | every run | A watch's least heap reading rises, as from 45 to 505 MiB in 166 s; other roles rise less or not at all | Open. The metric includes garbage, so only a long run can tell |
 
 Faults in the check itself: it armed the crooked log with the wrong token (the run crashed, and was repeated with
-its seed), and it listed the one-machine goal of 1 s against `kill:all`.
+its seed), and it listed the one-machine goal of 1 s against `kill:all`. A run that fell far behind showed waits of
+0 s for its later faults, because nothing due then was ever sent; such decisions now count as waiting.
 
 ## Runs on one machine
 
-All at 6,000 a second but the last. The machine had 32 cores and a load average of 20 to 230 from other
+All were offered 6,000 a second but the last. The machine had 32 cores and a load average of 20 to 230 from other
 work, so **the waits are upper bounds, from one trial each**, and `--timed` was off. With no fault at all, the
 longest wait was 1.5 to 9 s, mostly in the cold start.
 
@@ -59,7 +61,15 @@ longest wait was 1.5 to 9 s, mostly in the cold start.
 | `damage`, 101 | 3 | 497,501 | passed after the fix | 0.39 |
 | `full-disks`, 105 | 3 | 666,435 | passed | leader of log 1.14, ledger 0.47, board 0.06; watch 0.11 |
 | `slashes`, 104 | 3, crooked | 616,082 | passed, with 4 rightful convictions | 69, through a 35 s outage and two new bonds |
+| eight steps, 108 | 3 | 937,719 | passed | three leaders and a gateway frozen together for 40 s 3.2; planned restarts of log 0.10, of ledger and gateways 0.24; leader of log cut off 0.54, of ledger 0.39; frozen gateway with a slow bank 2.2; an emptied watch with a bank down 4.8; restored log disk, then the leader killed 15.7 (cause not established) |
+| five steps, 112 | 5 | 727,188 | passed, with the 5 s lag | log and ledger 7.2 to 8.6; split of all groups 2.7 |
+| `mix-wide`, 107 | 3; 2 lanes, 2 shards | 531,305 | passed, but **kept only about a third of the rate** | 225, at a load average of 140 to 230, with 68 elections won in the log and ledger |
 | `short`, 1 | 3, 200 a second, on two cores that others also used | 14,182 | passed | 78 |
 
 On separate 8-core virtual machines at 3,000 a second, `mix` (seed 437), `mix-five` (438), `mix-wide` (439) and
 `pauses` (440) passed, with the weak lag.
+
+Not run as whole plans: `cuts`, `long-pauses`, `restarts`, `lost-disks` and `outside`. Each of their actions ran
+at least once above, but not against every target. In `docs/faults.md`, the rows for a board without a quorum
+for over 15 s, for low disks since the change, and for banks that cannot fence come from the manual and not
+from these runs.

@@ -85,5 +85,7 @@ given two runs of 200 payments a second for 15 s. One trial of each:
 | the first only | 29 s | 111 s | 2.4 s, 68 | 0.15 s, none |
 
 The retries come from cold code on a starved machine, and every payment was then made once. The board
-also held a second election within a second of its first. The tests use the first compiler only. Nodes
-keep both, because only the second has the fast SHA-256 that any lasting load needs.
+also held a second election within a second of its first. The tests use the first compiler only. So does a
+local cluster on fewer than four cores: on a two-core virtual machine with both, the second took 40% of the
+CPU and the start took minutes. Other nodes keep both, because only the second has the fast SHA-256 that any
+lasting load needs.

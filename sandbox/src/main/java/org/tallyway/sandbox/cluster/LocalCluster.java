@@ -3,6 +3,7 @@ package org.tallyway.sandbox.cluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -29,6 +30,15 @@ import org.tallyway.runtime.http.HttpClient;
 
 /** A sandbox deployment's directory, and those of its nodes that belong on this machine. */
 public final class LocalCluster {
+  /** On fewer, the optimising compilers of a whole cluster leave its nodes no time to run. */
+  private static final int LEAST_PROCESSORS_TO_OPTIMISE = 4;
+
+  private static final String QUICK_COMPILER_ONLY =
+      """
+      # This machine has too few processors for every node's optimising compiler.
+      -XX:TieredStopAtLevel=1
+      """;
+
   private final Path directory;
   private final Trust trust;
   private final boolean crooked;
@@ -86,7 +96,16 @@ public final class LocalCluster {
     if (hosts.equals(Hosts.LOOPBACK)) {
       seats.forEach(seat -> Ports.requireFree(seat, "Stop what uses it, or give another --port."));
     }
-    return Rehearsal.run(directory, seats, terms, GroupMarker::write);
+    Trust trust = Rehearsal.run(directory, seats, terms, GroupMarker::write);
+    if (hosts.equals(Hosts.LOOPBACK)
+        && Runtime.getRuntime().availableProcessors() < LEAST_PROCESSORS_TO_OPTIMISE) {
+      for (Node node : trust.nodes()) {
+        Path options =
+            PartyDirectory.within(directory, node.party()).node(node.name()).resolve("jvm.options");
+        Files.writeString(options, QUICK_COMPILER_ONLY, StandardOpenOption.APPEND);
+      }
+    }
+    return trust;
   }
 
   /** Brings a cluster on loopback to the wanted shape. Only the number of gateways can grow. */

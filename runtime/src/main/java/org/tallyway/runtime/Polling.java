@@ -24,6 +24,7 @@ final class Polling {
   private long idleSince;
   private long crowdedUntil;
   private boolean worked = true;
+  private boolean begun;
 
   /** The thread sleeps after {@code limit} with no work, or at once if that is zero. */
   Polling(Duration limit) {
@@ -40,6 +41,10 @@ final class Polling {
   /** False means sleep, and whatever then wakes the thread counts as work. */
   @SuppressWarnings("ThreadPriorityCheck") // Only speed depends on the yield.
   boolean lookAgain() {
+    if (!begun && limitNanos > 0) {
+      begun = true;
+      ShortTurns.forThisThread();
+    }
     long now = System.nanoTime();
     if (worked) {
       long gap = Math.min(now - idleSince, LONGEST_GAP_IN_LIMITS * limitNanos);

@@ -30,9 +30,6 @@ public final class Lookout implements Outlook, AutoCloseable {
   /** An estimate of the lag that has grown this large is replaced by the board's record. */
   private static final long ESTIMATE_LIMIT_MILLIS = Duration.ofSeconds(30).toMillis();
 
-  /** A busy lane closes a window this often, and so its vouches come this far apart. */
-  private static final Duration USUAL_WINDOW = Duration.ofSeconds(1);
-
   private static final Duration REFRESH_PATIENCE = Duration.ofMillis(750);
 
   /** Evidence beyond this is dropped. The receipt's holder can file it, or present it again. */
@@ -49,15 +46,6 @@ public final class Lookout implements Outlook, AutoCloseable {
     long exactFor = -1;
 
     boolean fetching;
-
-    /** How many windows are audited, and when that was first heard. */
-    long audited;
-
-    long auditedAtNanos;
-
-    Lag(long nowNanos) {
-      auditedAtNanos = nowNanos;
-    }
   }
 
   private final Loop loop;
@@ -72,7 +60,7 @@ public final class Lookout implements Outlook, AutoCloseable {
   public Lookout(Loop loop, Genesis genesis, BoardApi board, List<VouchFeed.Source> pinnedWatches) {
     this.loop = loop;
     this.board = board;
-    lags = Stream.generate(() -> new Lag(loop.nanoTime())).limit(genesis.lanes()).toList();
+    lags = Stream.generate(Lag::new).limit(genesis.lanes()).toList();
     reports = Errands.reports(board, loop);
     statuses = new StatusFeed(board, loop, StatusFeed.Pace.LIGHT);
     vouches = new VouchFeed(loop, genesis, pinnedWatches, this::updateLags);
@@ -113,15 +101,6 @@ public final class Lookout implements Outlook, AutoCloseable {
       return vouches.covering(lane, window).isPresent() ? Audit.VOUCHED : Audit.FAILED;
     }
     return auditLagMillis(lane) < AUDIT_LAG_LIMIT_MILLIS ? Audit.EXPECTED : Audit.OVERDUE;
-  }
-
-  @Override
-  public long millisUntilVouch(int lane, long window) {
-    Lag lag = lags.get(lane);
-    return USUAL_WINDOW
-        .multipliedBy(window - lag.audited + 1)
-        .minusNanos(loop.nanoTime() - lag.auditedAtNanos)
-        .toMillis();
   }
 
   /** Whether a payment from an open window would pass, as far as the status and audit go. */
@@ -176,10 +155,6 @@ public final class Lookout implements Outlook, AutoCloseable {
   private void updateLag(int lane, Status status) {
     Lag lag = lags.get(lane);
     long audited = vouches.auditedWindows(lane);
-    if (audited > lag.audited) {
-      lag.audited = audited;
-      lag.auditedAtNanos = loop.nanoTime();
-    }
     if (audited >= status.lane(lane).sealedWindows()) {
       lag.auditedUntilMillis = Math.max(lag.auditedUntilMillis, status.timeMs());
     } else if (status.timeMs() - lag.auditedUntilMillis > ESTIMATE_LIMIT_MILLIS

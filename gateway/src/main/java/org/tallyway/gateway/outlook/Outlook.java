@@ -20,9 +20,6 @@ public interface Outlook {
 
   Audit audit(int lane, long window);
 
-  /** A forecast for a window that is not audited yet. Negative if its vouch is late. */
-  long millisUntilVouch(int lane, long window);
-
   /** Files evidence against the operator, and keeps trying for a while. */
   void report(Evidence evidence);
 

@@ -119,7 +119,7 @@ final class Admission {
       return new AnswerIfUnspent(Answers.SUSPENDED);
     }
     if (payment.decision.kind() != Kind.PAY) {
-      return untilVouch(payment, Answers.AWAITING_SEAL);
+      return new Answer(Answers.AWAITING_SEAL_AND_VOUCH);
     }
     if (bank.waitForSeal()) {
       return new Answer(Answers.AWAITING_SEAL);
@@ -134,7 +134,7 @@ final class Admission {
     // Spares the watches a proof for a hold that has to wait anyway.
     boolean early = payment.decision.kind() != Kind.PAY && audit(payment) == Audit.EXPECTED;
     return early
-        ? untilVouch(payment, Answers.awaitingVouch(lane.sealedWindows() - payment.part.window()))
+        ? new Answer(Answers.awaitingVouch(lane.sealedWindows() - payment.part.window()))
         : new CompareWithSeal();
   }
 
@@ -153,12 +153,6 @@ final class Admission {
 
   private boolean isSigned(PublicPart part, Status status) {
     return part.isSignedBy(status.keys().keyFor(part.lane(), part.window()), genesis);
-  }
-
-  /** Each early return of a hold is checked in full, so it is told when its vouch is due. */
-  private Verdict untilVouch(Payment payment, PaymentResult.Retry atLeast) {
-    long dueMillis = outlook.millisUntilVouch(payment.part.lane(), payment.part.window());
-    return new Answer(Answers.putOff(atLeast, dueMillis, payment.slot.slot()));
   }
 
   private Audit audit(Payment payment) {

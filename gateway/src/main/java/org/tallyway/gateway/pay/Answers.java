@@ -21,6 +21,15 @@ final class Answers {
   static final Retry AWAITING_SEAL =
       new Retry(Delay.AWAITING_AUDIT, "The receipt must wait for its window's seal.", 400);
 
+  /**
+   * Long enough for nearly any open window. The wait is the same for all, so that holds return as
+   * evenly as they came: a second's worth returning at the vouch would delay the payments around
+   * it.
+   */
+  static final Retry AWAITING_SEAL_AND_VOUCH =
+      new Retry(
+          Delay.AWAITING_AUDIT, "The receipt must wait for its window's seal and audit.", 1500);
+
   static final Retry AUDIT_OVERDUE =
       new Retry(
           Delay.AWAITING_AUDIT, "The audit is over 10 minutes behind. Check the watches.", 1000);
@@ -70,9 +79,6 @@ final class Answers {
   private static final long VOUCH_MILLIS = 150;
   private static final long LONGEST_WAIT_MILLIS = 5000;
 
-  /** A watch that is far behind catches up much faster than a window a second. */
-  private static final long LONGEST_FORECAST_MILLIS = 2000;
-
   private Answers() {}
 
   /**
@@ -83,12 +89,6 @@ final class Answers {
         Delay.AWAITING_AUDIT,
         "No pinned watch has vouched for this receipt's window yet.",
         Math.min(VOUCH_MILLIS * windowsSealedSince, LONGEST_WAIT_MILLIS));
-  }
-
-  /** The same delay, lasting until a vouch that is due later. Slots spread out the returns. */
-  static Retry putOff(Retry retry, long dueMillis, long slot) {
-    long spread = Math.min(dueMillis, LONGEST_FORECAST_MILLIS) + slot % VOUCH_MILLIS;
-    return new Retry(retry.reason(), retry.detail(), Math.max(retry.afterMillis(), spread));
   }
 
   /** A damaged copy says nothing about the original, which may well be payable. */

@@ -77,13 +77,16 @@ class AdmissionTest {
   }
 
   @Test
-  void aHoldIsToldToComeBackWhenItsVouchIsDueAndSoonerOnceThatIsLate() {
+  void aHoldWaitsTheSameWheneverItComesInItsWindowAndLessOnceThatIsSealed() {
     side.issue(Kind.PAY, "bank-0");
     stage.seal();
     stage.vouch();
     side.runFor(Duration.ofMillis(200));
     Receipt hold = side.issue(Kind.HOLD, "bank-0");
-    assertThat(side.retryAfterMillis(0, hold)).isBetween(700L, 1150L);
+    assertThat(side.retryAfterMillis(0, hold)).isEqualTo(1500);
+    side.runFor(Duration.ofMillis(500));
+    assertThat(side.retryAfterMillis(0, hold)).isEqualTo(1500);
+    stage.seal();
     side.runFor(Duration.ofSeconds(2));
     assertThat(side.retryAfterMillis(0, hold)).isBetween(100L, 400L);
   }

@@ -61,7 +61,7 @@ longest wait was 1.5 to 9 s, mostly in the cold start.
 | `damage`, 101 | 3 | 497,501 | passed after the fix | 0.39 |
 | `full-disks`, 105 | 3 | 666,435 | passed | leader of log 1.14, ledger 0.47, board 0.06; watch 0.11 |
 | `slashes`, 104 | 3, crooked | 616,082 | passed, with 4 rightful convictions | 69, through a 35 s outage and two new bonds |
-| eight steps, 108 | 3 | 937,719 | passed | three leaders and a gateway frozen together for 40 s 3.2; planned restarts of log 0.10, of ledger and gateways 0.24; leader of log cut off 0.54, of ledger 0.39; frozen gateway with a slow bank 2.2; an emptied watch with a bank down 4.8; restored log disk, then the leader killed 15.7 (cause not established) |
+| eight steps, 108 | 3 | 937,719 | passed | three leaders and a gateway frozen together for 40 s 3.2; planned restarts of log 0.10, of ledger and gateways 0.24; leader of log cut off 0.54, of ledger 0.39; frozen gateway with a slow bank 2.2; an emptied watch with a bank down 4.8; restored log disk, then the leader killed 15.7: the restored node rightly waited 10.6 s for the old leader to be restarted and serve, and the rest was backlog |
 | five steps, 112 | 5 | 727,188 | passed, with the 5 s lag | log and ledger 7.2 to 8.6; split of all groups 2.7 |
 | `mix-wide`, 107 | 3; 2 lanes, 2 shards | 531,305 | passed, but **kept only about a third of the rate** | 225, at a load average of 140 to 230, with 68 elections won in the log and ledger |
 | `short`, 1 | 3, 200 a second, on two cores that others also used | 14,182 | passed | 78 |
@@ -73,3 +73,7 @@ Not run as whole plans: `cuts`, `long-pauses`, `restarts`, `lost-disks` and `out
 at least once above, but not against every target. In `docs/faults.md`, the rows for a board without a quorum
 for over 15 s, for low disks since the change, and for banks that cannot fence come from the manual and not
 from these runs.
+
+The three changes to the check that followed a run were each read by someone who had not written them. The
+longer lag and the charge for unsent decisions only make it stricter. The shorter drain applies once a run has
+already failed, and the one-second goal was never meant for the loss of every node at once.

@@ -15,12 +15,14 @@ import org.tallyway.protocol.board.Standing;
 import org.tallyway.protocol.board.Status;
 import org.tallyway.protocol.merkle.Proven;
 import org.tallyway.protocol.window.WindowRecord;
+import org.tallyway.sandbox.cluster.ClusterException;
 import org.tallyway.sandbox.scale.preload.History;
 
 /** Follows the board and the archives from the side, while a scenario loads them. */
 final class BoardMonitor {
   private static final Duration POLL = Duration.ofMillis(100);
   private static final Duration QUIET = Duration.ofSeconds(2);
+  private static final Duration BOARD_PATIENCE = Duration.ofSeconds(60);
 
   /**
    * What was seen.
@@ -46,6 +48,7 @@ final class BoardMonitor {
   private final Stopwatch clock = new Stopwatch();
   private final Crew crew = new Crew();
   private volatile Status latest;
+  private volatile Stopwatch sinceBlock = new Stopwatch();
   private volatile boolean stopped;
   private long longestSealGapMs;
   private long mostOpenDemands;
@@ -61,12 +64,22 @@ final class BoardMonitor {
     crew.start(1, _ -> followStatus()).start(1, _ -> askForProofs());
   }
 
+  /** Ends a scenario whose board has stopped, which would otherwise wait out every deadline. */
+  void requireBoard() {
+    if (sinceBlock.isPast(BOARD_PATIENCE)) {
+      throw new ClusterException(
+          "the board has made no block for " + BOARD_PATIENCE.toSeconds() + " s",
+          "See `tallyway status`.");
+    }
+  }
+
   /** Waits until the board has answered every demand, those still in its waiting room included. */
   void awaitNoDemands() throws InterruptedException {
     long filed;
     do {
       filed = filed();
       Thread.sleep(QUIET);
+      requireBoard();
     } while ((filed() > filed || latest.openDemands() > 0) && latest.standing() == Standing.ACTIVE);
   }
 
@@ -116,6 +129,9 @@ final class BoardMonitor {
         sinceSeal = new Stopwatch();
       }
       mostOpenDemands = Math.max(mostOpenDemands, now.openDemands());
+      if (now.height() > latest.height()) {
+        sinceBlock = new Stopwatch();
+      }
       latest = now;
     }
   }

@@ -113,7 +113,7 @@ public final class Flood {
     var monitor = new BoardMonitor(site, faults);
     Crew bystanders =
         new Crew().start(1, _ -> askAsWorker()).start(plan.kill() ? 1 : 0, _ -> kill(monitor));
-    new Crew().start(lots.size(), this::press).finish();
+    new Crew().start(lots.size(), lot -> press(lot, monitor)).finish();
     ended = true;
     bystanders.finish();
     monitor.awaitNoDemands();
@@ -130,7 +130,7 @@ public final class Flood {
         faults.byName());
   }
 
-  private void press(int number) throws InterruptedException {
+  private void press(int number, BoardMonitor monitor) throws InterruptedException {
     Thread.sleep(plan.over().multipliedBy(number).dividedBy(lots.size()));
     var waited = new Stopwatch();
     List<PublicPart> pending = send(lots.get(number), noise(lots.get(number).size()), waited);
@@ -144,6 +144,7 @@ public final class Flood {
     Duration deadline = Duration.ofMillis(site.genesis().timing().demandMs());
     while (!pending.isEmpty() && !waited.isPast(plan.giveUp().orElse(deadline))) {
       Thread.sleep(ThreadLocalRandom.current().nextLong(pauseMs / 2, pauseMs));
+      monitor.requireBoard();
       pending = send(pending, Noise.NONE, waited);
     }
     if (plan.giveUp().isEmpty()) {

@@ -3,7 +3,6 @@ package org.tallyway.cli;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.Writer;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -17,7 +16,6 @@ import org.tallyway.runtime.ceremony.Terms;
 import org.tallyway.runtime.config.Node;
 import org.tallyway.runtime.config.NodeConfig;
 import org.tallyway.runtime.config.PartyDirectory;
-import org.tallyway.runtime.store.FileTrees;
 import org.tallyway.sandbox.cluster.Hosts;
 import org.tallyway.sandbox.cluster.LocalCluster;
 import org.tallyway.sandbox.cluster.Shape;
@@ -35,18 +33,14 @@ public final class Training {
 
   private Training() {}
 
+  /** Takes an empty directory. The caller deletes it afterwards, when no thread can write to it. */
   public static void main(String[] args) throws Exception {
     loadOwnClasses();
     Main.run(NOWHERE, NOWHERE, "--help");
     for (Commands.Entry entry : Commands.all()) {
       Main.run(NOWHERE, NOWHERE, entry.name(), "--help");
     }
-    Path directory = Files.createTempDirectory("tallyway-");
-    try {
-      runSmallDeployment(directory);
-    } finally {
-      FileTrees.delete(directory);
-    }
+    runSmallDeployment(Path.of(args[0]));
     System.exit(0);
   }
 

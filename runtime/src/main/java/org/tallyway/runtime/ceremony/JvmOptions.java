@@ -22,8 +22,9 @@ public final class JvmOptions {
           // A serial collection under a flood of demands lasts long enough to cost the leadership.
           case BOARD ->
               "-Xms48m -Xmx768m -XX:+UseG1GC -XX:MaxNewSize=48m\n-XX:ParallelGCThreads=2 -XX:ConcGCThreads=1\n";
+          // The parallel collector lets promoted garbage fill the whole heap before it looks.
           case WATCH ->
-              "-Xms192m -Xmx%dg -Xmn128m -XX:+UseParallelGC -XX:ParallelGCThreads=4\n"
+              "-Xms192m -Xmx%dg -Xmn128m -XX:+UseG1GC -XX:ParallelGCThreads=4\n"
                   .formatted(1 + lanes);
           case LOG -> onPaymentPath("2g");
           case LEDGER, BANK -> onPaymentPath("1g");

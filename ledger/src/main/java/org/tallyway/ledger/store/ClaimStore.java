@@ -27,8 +27,11 @@ import org.tallyway.runtime.store.KeyValue;
  * costs no call to the store of its own. Used on one loop.
  */
 public final class ClaimStore {
-  /** At most 3 MB a write, which holds the loop up for about a millisecond. */
-  private static final int CHANGED_PAGES_LIMIT = 32;
+  /**
+   * Enough that a page is seldom written before its holds have come and its check has shrunk it.
+   * Pages that are all whole, as at the highest rates, hold the loop up for about 10 ms.
+   */
+  private static final int CHANGED_PAGES_LIMIT = 256;
 
   /** Over 3 s of whole claims at 300,000 a second, in about 100 MB. */
   private static final int CACHED_PAGES_LIMIT = 1024;

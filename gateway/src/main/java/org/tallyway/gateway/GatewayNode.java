@@ -45,6 +45,9 @@ public final class GatewayNode implements RunningNode {
   /** Loops of their own take the long lists, at about 30,000 payments a second each. */
   private static final int PROCESSORS_FOR_BULK = 8;
 
+  /** Fewer would serve lists more slowly than the front loops of a smaller machine do. */
+  private static final int LEAST_BULK_LOOPS = 4;
+
   /** A receipt's text, its parsed form and its share of the buffers, with room for garbage. */
   private static final int HEAP_BYTES_FOR_PAYMENT = 6 << 10;
 
@@ -82,7 +85,8 @@ public final class GatewayNode implements RunningNode {
     NodeConfig config = context.config();
     Runtime machine = Runtime.getRuntime();
     int fronts = context.frontLoops();
-    int loops = fronts + machine.availableProcessors() / PROCESSORS_FOR_BULK;
+    int bulkShare = machine.availableProcessors() / PROCESSORS_FOR_BULK;
+    int loops = fronts + (bulkShare == 0 ? 0 : Math.max(bulkShare, LEAST_BULK_LOOPS));
     long inHand =
         config.limit(Limit.PAYMENTS_IN_HAND, machine.maxMemory() / HEAP_BYTES_FOR_PAYMENT);
     var adapters = new BankAdapters(context);

@@ -19,7 +19,7 @@ One run each, on a 32-core machine with a load average near 45.
 | **A page for each 1,024 slots, written back** | 3,263,000 | 13 s | 0.27 |
 
 A key for each claim would use the whole thread before Raft got any. With pages, a claim changes an
-object in a cache, and changed pages go to the store 32 at a time, in one batch with the applied index.
+object in a cache, and changed pages go to the store in lots (at first of 32: see [throughput](throughput.md)), in one batch with the applied index.
 The Raft log is the only write-ahead log. The cache holds 1,024 pages.
 
 The price is that a quiet window costs a key and a page, about 15 bytes plus the store's overhead, so at

@@ -16,8 +16,8 @@ is stated in `docs/proofs.md`. The tests are `JudgeTest`, `DemandTest`, `Receipt
 | Put a tag in a bucket twice, with two counts | The first row counts, for every verifier. |
 | Stuff a victim's bucket until its proof is too large to be evidence | The victim's statement cannot verify, and an entry demand past the count cannot be answered. |
 | Answer "fewer entries" under an old seal | The seal must be no older than the newest when the demand was confirmed. |
-| File and answer the victim's demand first, before adding the entry | **Worked** against the starting design. Fixed: see `formats.md`. |
-| Sign a receipt that only some board nodes accept | **Worked** with mixed Ed25519 providers. Fixed: see `formats.md`. |
+| File and answer the victim's demand first, before adding the entry | **Worked** against the first rules. Fixed: see [formats.md](formats.md). |
+| Sign a receipt that only some board nodes accept | **Worked** with mixed Ed25519 providers. Fixed: see [formats.md](formats.md). |
 | Seal late, or answer late, before anyone slashes | The record keeps the seal's time. A late answer does not close an overdue demand unconvicted. |
 | Rotate the key to disown receipts | A rotation reaches only unreserved windows, and each record keeps its key. |
 | Rotate to disown a receipt for an unreserved window | Works, but that receipt was never payable. Limit. |

@@ -1,10 +1,10 @@
-# Byte formats: what changed from the starting design
+# Byte formats: what each one has to prevent
 
 These choices were reasoned, not measured, unless a number is given.
 
 ## One certificate for everything
 
-**Problem.** "Whatever the board reports as confirmed comes with a certificate." Nodes sign a block
+**Problem.** Whatever the board reports as confirmed must come with a certificate. Nodes sign a block
 after it commits. A node that was down has no signatures for the blocks it missed, and blocks are
 pruned, so a certificate for each block cannot be served for ever by any 4 survivors.
 

@@ -14,7 +14,7 @@ promises here are about *all* of them: every endpoint checks its caller, every p
 | Each node lists what it serves, as `tallyway_endpoint_info` | Chosen. The test reads it from real processes, and so can an auditor. |
 
 The OpenAPI file is the one statement of who may call which route. One test shows that it equals what
-the nodes serve, and another tries every party's tokens against it. It worked on its first day: the peer
+the nodes serve, and another tries every party's tokens against it. It proved itself at once: the peer
 method `ledger.handOvers` was added while the test was being written, and the test failed on it.
 
 A permitted peer call may get no reply at all (`raft.message`), so a timeout cannot tell "allowed" from

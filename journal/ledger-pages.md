@@ -5,7 +5,7 @@ a claim, its outcome, its check and its shrinking together. A settled claim must
 and the heap must stay flat even while no watch checks anything.
 
 A shrunk claim also keeps its bank, in up to four more bits; see [reconciling.md](reconciling.md). The
-figures above were measured without them.
+figures below were measured without them.
 
 ## The store
 
@@ -50,4 +50,5 @@ check falling behind or absent, the live heap stayed at 100 to 120 MB; with it k
 The ledger, not the watch, holds the position of the check. So a watch keeps nothing, several share the
 work, and one that crashes before its evidence is filed simply meets the same claims again.
 
-A leaderless ledger, with write-once claims on intersecting quorums, has not been built or measured.
+A leaderless ledger, with write-once claims on intersecting quorums, is compared in
+[leaderless-ledger.md](leaderless-ledger.md).

@@ -9,7 +9,7 @@ The verifier, written from `docs/formats.md` alone, accepted the live cluster's 
 | Problem | Chosen | Instead of, and why |
 | --- | --- | --- |
 | Driving 6,000 a second | Python, six processes, a request every 10 ms from each. Measured: 43 CPU seconds for 20 s of load over TLS | One request a decision was not tried. The waits therefore include up to 20 ms of the driver's ticks, and are no speed figures |
-| An HTTP client | about 100 lines on asyncio streams | A library may resend, and the judge must know if a failed request can have arrived. The test machines also have no package source |
+| An HTTP client | about 100 lines on asyncio streams | A library may resend, and the judge must know if a failed request can have arrived.  |
 | Judging millions of decisions | each client owns its ids and accounts, so its record is judged alone, against a mapped file of all sealed leaves. Measured: 4 s for 119,000 | One global table of slots. Two receipts for a slot show anyway, since one differs from the sealed leaf |
 | "Not before", from outside | a read that *began* after a hold was executed, and still shows its window unvouched, is a proof. Reads come ten times a second | Comparing clocks of machines. The cost: a hold under about 100 ms early would be missed |
 | Partitions on loopback | each node runs under its own group id, and nftables marks each connection with its dialler's, in a private namespace | A namespace for each node, which needs addresses and TLS |
@@ -64,7 +64,7 @@ longest wait was 1.5 to 9 s, mostly in the cold start.
 | eight steps, 108 | 3 | 937,719 | passed | three leaders and a gateway frozen together for 40 s 3.2; planned restarts of log 0.10, of ledger and gateways 0.24; leader of log cut off 0.54, of ledger 0.39; frozen gateway with a slow bank 2.2; an emptied watch with a bank down 4.8; restored log disk, then the leader killed 15.7: the restored node rightly waited 10.6 s for the old leader to be restarted and serve, and the rest was backlog |
 | five steps, 112 | 5 | 727,188 | passed, with the 5 s lag | log and ledger 7.2 to 8.6; split of all groups 2.7 |
 | `mix-wide`, 107 | 3; 2 lanes, 2 shards | 531,305 | passed, but **kept only about a third of the rate** | 225, at a load average of 140 to 230, with 68 elections won in the log and ledger |
-| `short`, 1 | 3, 200 a second, on two cores that others also used | 14,182 | passed | 78 |
+| `short`, 1 | 3, 200 a second, on two cores that other work also used | 14,182 | passed | 78 |
 
 On separate 8-core virtual machines at 3,000 a second, `mix` (seed 437), `mix-five` (438), `mix-wide` (439) and
 `pauses` (440) passed, with the weak lag.

@@ -1,8 +1,8 @@
 # The safe restart, and catching up
 
 The rule is in [docs/replication.md](../docs/replication.md). `SafeRestart` holds it with no I/O, and the
-engine only filters votes and marks acknowledgements. This entry records what the rule as first modelled
-left out: snapshots, pre-vote, changes of members, and second copies.
+engine only filters votes and marks acknowledgements. The rule was first checked in a small model of Raft.
+This entry records what that model left out: snapshots, pre-vote, changes of members, and second copies.
 
 ## Who keeps the log during a copy
 
@@ -49,12 +49,12 @@ command or read a stale one. Three kinds of run did not recover:
 The second and third each have a scripted test, which failed before its fix. With all three fixed,
 seeds 0 to 7,999 pass.
 
-## Is the hand-moved test as strict as the model?
+## Is the rule's test as strict as the model?
 
-Its first version failed to recover, because its toy Raft did not pass terms on when it refused a vote.
+The test moves each message of a toy Raft by script, around the real rule. Its first version failed to recover, because its toy Raft did not pass terms on when it refused a vote.
 The toy was corrected, and steps were added to three of the model's four schedules. The earlier version
-was never committed, so the review could not compare the two. It compared the test with the model, and
-weakened the real rule in twelve ways to see which the test would notice.
+was never committed, so the two could not be compared. Instead the test was compared with the model, and
+the real rule was weakened in twelve ways to see which the test would notice.
 
 - **The correction is right.** The model's refusals carry the term too, and so do the engine's.
 - **Two of the longer schedules are sound.** The model wrote them against a one-round rule, so they need
@@ -65,7 +65,7 @@ weakened the real rule in twelve ways to see which the test would notice.
 - **The search is smaller**: 3,000 seeds for each size against up to 25,000, with no aimed steps or partial
   appends. `ChaosTest` and `LostDiskTest` cover the leader's side, which the toy leaves out.
 
-| Weakened rule | At review | Now |
+| Weakened rule | At first | Now |
 | --- | --- | --- |
 | one round; hears only n − q + 1; roll call not repeated | caught | caught |
 | term not adopted; vote not spent | caught | caught |

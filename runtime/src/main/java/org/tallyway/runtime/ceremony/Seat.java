@@ -18,7 +18,7 @@ public record Seat(String name, Role role, int group, Address http, @Nullable Ad
     Matcher parts = TEXT.matcher(text);
     if (!parts.matches()) {
       throw new IllegalArgumentException(
-          "write a node as NAME=HOST:PORT, as in log-0-a=node1:7100");
+          "write a node as NAME=HOST:PORT, as in log-0-a=a.example:7100");
     }
     Address http = Address.parse(parts.group(2));
     String peerPort = parts.group(3);

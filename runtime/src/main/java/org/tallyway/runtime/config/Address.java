@@ -24,7 +24,7 @@ public record Address(String host, int port) {
 
   public static Address of(URI url) {
     if (url.getHost() == null || url.getPort() < 0) {
-      throw new IllegalArgumentException("an address needs a host and a port, as in node1:7100");
+      throw new IllegalArgumentException("an address needs a host and a port, as in host:7100");
     }
     return new Address(url.getHost(), url.getPort());
   }

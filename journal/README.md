@@ -1,0 +1,68 @@
+# Journal
+
+One entry for each design decision: the problem, the options tried with their numbers, the wrong guesses,
+and the choice. An entry's figures compare options as the code then stood. The product's own figures are in
+[performance.md](../docs/performance.md).
+
+## Rules and formats
+
+| Entry | Decision |
+| --- | --- |
+| [formats](formats.md) | One certificate proves everything, bodies are deterministic, and each value has one spelling. |
+| [attacks-on-the-rules](attacks-on-the-rules.md) | Each way to win that was tried as the operator or a crowd, and what stops it. |
+| [signatures](signatures.md) | One signature for each batch, measured against one for each receipt. |
+| [counts-map](counts-map.md) | Buckets, measured against a trie; and a seal each second. |
+| [ceremony-and-trust](ceremony-and-trust.md) | Each party is its own certificate authority, under one fingerprint. |
+
+## Replication and transport
+
+| Entry | Decision |
+| --- | --- |
+| [replication-engine](replication-engine.md) | MicroRaft keeps the rules of consensus; feeding, storage and timing are built around it. |
+| [ratis-or-microraft](ratis-or-microraft.md) | That engine, measured against Apache Ratis. |
+| [safe-restart](safe-restart.md) | Every start is suspect, and a copier keeps the log itself. |
+| [write-ahead-log](write-ahead-log.md) | Files are written once and then overwritten, which halves a sync. |
+| [http-and-peer-transport](http-and-peer-transport.md) | One loop from socket to core, and Netty's client measured against Vert.x's. |
+| [reading-the-libraries](reading-the-libraries.md) | Three faults found by holding the product's assumptions against its libraries. |
+
+## Board and log
+
+| Entry | Decision |
+| --- | --- |
+| [board-blocks](board-blocks.md) | One block in flight, votes from all to all, and a write limit held by two clocks. |
+| [board-flood](board-flood.md) | A flood of demands is compressed and rationed to fit 20 writes a second. |
+| [keeping-windows](keeping-windows.md) | Replicas compare the board with a replicated schedule, so no window is left unminded. |
+| [id-index](id-index.md) | An id is looked up before its command is replicated, and not in the state machine. |
+| [archive-layout](archive-layout.md) | Tiles of 32, a chain in place of an index, and a scrub. |
+
+## Paying
+
+| Entry | Decision |
+| --- | --- |
+| [payments-in-doubt](payments-in-doubt.md) | A doubt is settled by fencing at the bank, never by a timeout. |
+| [ledger-pages](ledger-pages.md) | Claims are kept in pages, measured against a key for each. |
+| [leaderless-ledger](leaderless-ledger.md) | A Raft leader, measured against claims on a majority. |
+| [gateway-cores](gateway-cores.md) | Each of a gateway's loops is an independent gateway. |
+| [file-rail](file-rail.md) | Hard links in a shared directory let a payment file leave at most once. |
+| [reconciling](reconciling.md) | The ledger remembers each payment's bank, so that a missing one can be named. |
+| [amounts-in-spreadsheets](amounts-in-spreadsheets.md) | An amount that can be read two ways is refused. |
+
+## Auditing
+
+| Entry | Decision |
+| --- | --- |
+| [mirroring-from-untrusted-sources](mirroring-from-untrusted-sources.md) | A watch proves each page before it stores it, and vouches only for what is synced. |
+| [pinning-down-a-wrong-count](pinning-down-a-wrong-count.md) | At most 21 demands lead from a wrong counts root to evidence. |
+| [saved-statements](saved-statements.md) | The verifier regenerates a statement from its proofs, and compares. |
+| [worker-page](worker-page.md) | The page is one file, the same on every watch. |
+
+## Testing and running
+
+| Entry | Decision |
+| --- | --- |
+| [simulator](simulator.md) | The real cores under seeded faults: the bugs found, and the planted ones caught. |
+| [promise-check](promise-check.md) | A judge that sees only what clients see, and its runs. |
+| [crooked-log](crooked-log.md) | The cheating log wraps the real one, which holds no cheat. |
+| [holding-the-edges](holding-the-edges.md) | Tests of access, parsers and old data that cover new code unasked. |
+| [load-generator](load-generator.md) | Checking every answer without measuring the generator itself. |
+| [launcher-and-start-up](launcher-and-start-up.md) | A folder for each build, the class cache, and the cost of a start. |

@@ -41,8 +41,9 @@ The cache also cost far more than it saved, at first. It carries method profiles
 used only the quick compiler, and replaying those profiles kept every trained method out of the
 optimising one. A watch caught up at 60,000 leaves a second with the cache and 220,000 without. A
 benchmark that fell seconds behind was first put down to a limit on requests in flight, a guess that
-was never checked. `-XX:-AOTReplayTraining` now keeps the classes and drops the profiles. The
-figures for `up` below are from before that.
+was never checked. `-XX:-AOTReplayTraining` kept the classes and dropped the profiles. The
+figures for `up` below are from before that. The cache has since become a classic class-data archive,
+which holds no profiles.
 
 The cache holds addresses and is not expected to be reproducible, so a release leaves it out, and
 `tallyway prepare` makes it after unpacking. Two builds of the archive in different folders had the

@@ -46,7 +46,7 @@ machine whose load average was 30 to 130:
 The first guess was the collector, and changing it did nothing. The clue was that profiling made the watch
 faster. The class cache is recorded by a run limited to the first compiler, and it carries that run's
 profiles; with them replayed, the optimising compiler did about half as much work and hashing ran five
-times slower. Every node had the same launcher, so the flag is now common to all.
+times slower. Every node had the same launcher, so the fix was common to all.
 
 Each stage then takes about 1.2 to 2.4 µs an entry on its own thread: checking pages, appending, sealing.
 These are catch-up rates. Following a live log at 300,000 a second has not been measured.

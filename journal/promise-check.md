@@ -9,7 +9,7 @@ The verifier, written from `docs/formats.md` alone, accepted the live cluster's 
 | Problem | Chosen | Instead of, and why |
 | --- | --- | --- |
 | Driving 6,000 a second | Python, six processes, a request every 10 ms from each. Measured: 43 CPU seconds for 20 s of load over TLS | One request a decision was not tried. The waits therefore include up to 20 ms of the driver's ticks, and are no speed figures |
-| An HTTP client | about 100 lines on asyncio streams | A library may resend, and the judge must know if a failed request can have arrived.  |
+| An HTTP client | about 100 lines on asyncio streams | A library may resend, and the judge must know if a failed request can have arrived |
 | Judging millions of decisions | each client owns its ids and accounts, so its record is judged alone, against a mapped file of all sealed leaves. Measured: 4 s for 119,000 | One global table of slots. Two receipts for a slot show anyway, since one differs from the sealed leaf |
 | "Not before", from outside | a read that *began* after a hold was executed, and still shows its window unvouched, is a proof. Reads come ten times a second | Comparing clocks of machines. The cost: a hold under about 100 ms early would be missed |
 | Partitions on loopback | each node runs under its own group id, and nftables marks each connection with its dialler's, in a private namespace | A namespace for each node, which needs addresses and TLS |
@@ -74,6 +74,6 @@ at least once above, but not against every target. In `docs/faults.md`, the rows
 for over 15 s, for low disks since the change, and for banks that cannot fence come from the manual and not
 from these runs.
 
-The three changes to the check that followed a run were each read by someone who had not written them. The
+The three changes to the check that followed a run were each reviewed apart from their writing. The
 longer lag and the charge for unsent decisions only make it stricter. The shorter drain applies once a run has
 already failed, and the one-second goal was never meant for the loss of every node at once.

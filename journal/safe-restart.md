@@ -51,7 +51,8 @@ seeds 0 to 7,999 pass.
 
 ## Is the rule's test as strict as the model?
 
-The test moves each message of a toy Raft by script, around the real rule. Its first version failed to recover, because its toy Raft did not pass terms on when it refused a vote.
+The test moves each message of a toy Raft by script, around the real rule. Its first version failed to
+recover, because the toy did not pass terms on when it refused a vote.
 The toy was corrected, and steps were added to three of the model's four schedules. The earlier version
 was never committed, so the two could not be compared. Instead the test was compared with the model, and
 the real rule was weakened in twelve ways to see which the test would notice.

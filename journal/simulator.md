@@ -55,7 +55,8 @@ Two more things came out of building it:
   for election as a last resort. Neither changed one seed. The engine counts a copying replica
   towards no quorum, on purpose, so the lane had none and `missed_seal` was the right verdict: the
   check's model of an outage was wrong. Both fixes were dropped, the model was corrected and checked
-  again against the engine, and the case is in the manual's table. It is the practical reason for five replicas: with three, a second
+  again against the engine, and the case is in the manual's table.
+  It is the practical reason for five replicas: with three, a second
   failure during a repair of hours costs the bond.
 
 A reading of the ledger, gateway and log cores for double payments and lost receipts found nothing.

@@ -5,6 +5,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedSet;
 import java.util.stream.LongStream;
 import org.tallyway.client.ledger.Check;
 import org.tallyway.client.ledger.ClaimPage;
@@ -23,6 +24,12 @@ public final class Checking {
    * trips through a queue of claims, so at 300,000 a second a smaller one falls behind.
    */
   private static final int PAGE_CLAIMS = 32_768;
+
+  /**
+   * A page takes only this share of what is unchecked. Claims wait while the loop builds and
+   * finishes one, so at an ordinary rate each page should be a single run.
+   */
+  private static final int PAGES_IN_BACKLOG = 8;
 
   /** Bounds the work of one step when the runs are nearly empty. */
   private static final int PAGE_RUNS = 256;
@@ -43,8 +50,12 @@ public final class Checking {
     var slots = LongStream.builder();
     var leaves = new ArrayList<Hash>();
     int runs = 0;
-    for (Run run : store.unchecked(begin.lane(), endRun)) {
-      if (leaves.size() >= PAGE_CLAIMS || ++runs > PAGE_RUNS) {
+    SortedSet<Run> backlog = store.unchecked(begin.lane(), endRun);
+    int enough =
+        Math.clamp(
+            (long) backlog.size() * Run.SLOTS / PAGES_IN_BACKLOG, Run.SLOTS / 2, PAGE_CLAIMS);
+    for (Run run : backlog) {
+      if (leaves.size() >= enough || ++runs > PAGE_RUNS) {
         endRun = run.number();
         break;
       }

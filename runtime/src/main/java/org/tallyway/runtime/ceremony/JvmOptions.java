@@ -10,6 +10,18 @@ public final class JvmOptions {
       -XX:+UseSerialGC -XX:TieredStopAtLevel=1 -XX:ActiveProcessorCount=1
       """;
 
+  /**
+   * Under G1 the log's leader stops for over 1% of the time. ZGC needs spare processors, and fills
+   * its whole heap unless it is told to collect every second.
+   */
+  private static final String PAUSELESS_LOG =
+      """
+      -Xms256m -Xmx3g -XX:+UseZGC -XX:ZCollectionIntervalMinor=1 -XX:ZUncommitDelay=20
+      -XX:TrimNativeHeapInterval=5000
+      """;
+
+  private static final int PROCESSORS_FOR_ZGC = 16;
+
   private JvmOptions() {}
 
   /**
@@ -26,7 +38,10 @@ public final class JvmOptions {
           case WATCH ->
               "-Xms192m -Xmx%dg -Xmn128m -XX:+UseG1GC -XX:ParallelGCThreads=4\n"
                   .formatted(1 + lanes);
-          case LOG -> onPaymentPath("2g");
+          case LOG ->
+              Runtime.getRuntime().availableProcessors() >= PROCESSORS_FOR_ZGC
+                  ? PAUSELESS_LOG
+                  : onPaymentPath("2g");
           case LEDGER, BANK -> onPaymentPath("1g");
           case GATEWAY -> small ? SMALL : onPaymentPath("1g");
         };

@@ -22,7 +22,7 @@ signed jar nor loads one before checking it. Shading into one jar drops the sign
 
 ## The class cache
 
-JDK 25's ahead-of-time cache is written by a training run that starts every role in one process.
+At first (see the last section), JDK 25's ahead-of-time cache was written by a training run that starts every role in one process.
 Median of five interleaved runs, wall seconds and CPU seconds:
 
 | Cache | `decide --help` | `passbook` | `status`, nodes down |
@@ -44,6 +44,8 @@ benchmark that fell seconds behind was first put down to a limit on requests in 
 was never checked. `-XX:-AOTReplayTraining` kept the classes and dropped the profiles. The
 figures for `up` below are from before that. The cache has since become a classic class-data archive,
 which holds no profiles.
+
+figures for `up` below are from before that.
 
 The cache holds addresses and is not expected to be reproducible, so a release leaves it out, and
 `tallyway prepare` makes it after unpacking. Two builds of the archive in different folders had the
@@ -90,3 +92,31 @@ also held a second election within a second of its first. The tests use the firs
 local cluster on fewer than four cores: on a two-core virtual machine with both, the second took 40% of the
 CPU and the start took minutes. Other nodes keep both, because only the second has the fast SHA-256 that any
 lasting load needs.
+
+## A classic archive, and a head start
+
+The class log of one `decide` showed 709 of 4,660 classes made or parsed at run time. Most were lambdas,
+which the ahead-of-time cache leaves out unless classes are linked ahead, and the training run had never
+paid anything. The cache is now a classic shared archive from a class list, which holds lambdas, loads
+lazily and carries no profiles. Training decides, pays, proves and verifies. That left 236 classes.
+
+Parsing the command line, data binding, the socket library and the signature library each took 70 to
+150 ms, one after another. The last three now start on threads of their own (`HeadStart`).
+
+Median wall seconds of seven alternating runs, on an 8-core virtual machine that also ran the idle
+cluster. The second trial added preparing the reader of `trust.json`, on a noisier machine.
+
+| Command | Before, after | Second trial |
+| --- | --- | --- |
+| `decide --help` | 0.24, 0.23 | 0.25, 0.24 |
+| `passbook` | 0.34, 0.31 | 0.37, 0.34 |
+| `status` | 0.59, 0.35 | 0.83, 0.47 |
+| `decide`, one line | 0.70, 0.45 | 0.75, 0.43 |
+| `pay`, one line | 0.57, 0.46 | 0.56, 0.40 |
+| `prove`, one line | 0.68, 0.41 | 0.73, 0.44 |
+| `statement --out`, 1,000 entries | 1.01, 0.74 | 1.45, 0.96 |
+| `verify`, 1,000 entries | 0.72, 0.57 | 1.01, 0.70 |
+
+The aim of 0.3 s is still missed. picocli's classes are too old a format to archive, and it takes about
+130 ms before any command can begin. A linked cache trained on `decide` alone used about as much CPU as
+the archive, in three noisy runs, and would have been a second file.

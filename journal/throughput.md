@@ -1,0 +1,125 @@
+# Throughput: where a payment's CPU goes
+
+On 32 cores, with one lane and one shard, `bench --rate max` gave about 23,000 payments a second
+singly and 90,000 to 115,000 in lists of 100. The aims were 40,000 and 600,000. **Neither was
+reached.** These rounds took about a fifth off the CPU of a listed payment, and showed no gain for a
+single one. Rounds were still gaining over 5% when they stopped.
+
+## Method
+
+The 32-core machine was not free, so every figure here is from separate 8-core virtual machines (AMD
+EPYC), with 3 replicas, syncs, TLS between peers, both watches, and polling off. Unless said otherwise
+all 19 nodes and the generator share one machine and saturate it. The measure is each process's CPU
+time over 13 s, divided by the rate, after 55 s of load. Profiles are from async-profiler.
+
+These machines are noisy. The same build did 6,900 and 11,100 single payments a second on two of them,
+and the optimising compiler still took a tenth of the CPU after a minute. So builds ran alternately on
+one machine, in both orders, and only differences within a machine mean anything.
+
+## The first profile is flat
+
+Lists of 100, at 44,900 a second, in microseconds of CPU a payment:
+
+| 3 logs | 3 gateways | 3 ledgers | 2 watches | generator | board | bank | all |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 64.5 | 31.5 | 21.1 | 19.9 | 17.0 | 13.0 | 3.9 | 171 |
+
+No method had over 7%. The largest were the counts seal (6%, as five nodes each do it), inserting
+ids (3%), and the ledger's apply (2.5%). A single payment cost 600 to 1,070 microseconds, mostly in
+socket writes, wake-ups and signature checks.
+
+Allocation was as flat. On the log, `Hash` objects were 18% of it, mostly the seal's, and `Encoder`
+buffers and their copies 24%. On a gateway, setting up AES-GCM was 11% and base64 10%.
+
+## Round 1: work that was done several times
+
+- A changed tile of the counts tree was hashed whole, 31 nodes. It now keeps the root of each four
+  hashes, so one change costs 10, for a quarter more memory (8 MB when full).
+- Each gateway loop and each checking thread verified a batch's signature for itself. One table now
+  serves the process.
+- A hold came back every 400 ms, then every 150, and was checked in full each time. It was told when
+  its vouch was due.
+- The ledger called RocksDB for every bundle, and the log used a batched look-up for one id.
+- `Encoder` copied a buffer that was exactly full.
+
+| Load | Machine, order | Before: rate, CPU | After: rate, CPU |
+| --- | --- | --- | --- |
+| lists | A, before first | 26,400, 289 | 32,000, 240 |
+| lists | B, after first | 29,300, 263 | 33,700, 230 |
+| singly | C, before first | 8,990, 753 | 6,860, 863 |
+| singly | D, after first | 7,120, 904 | 11,080, 603 |
+
+Lists gained 13 to 17%. For single payments the first run won on both machines, so nothing is shown.
+The changes were not measured apart. Three of the single runs and all four list runs had some payments
+turned away and retried (3 to 1,578), and none had a wrong answer.
+
+**The forecast was a mistake.** It brought a second's holds back within about 100 ms, and that became
+the largest part of the p99 of other payments. A hold in an open window now waits a fixed time, which
+saves the same checks and spreads the returns.
+
+## Round 2: the ledger's pages, and two things that did not help
+
+Encoding pages and flushing them was about a third of the ledger. Pages were written whenever 32 had
+changed, and returning holds and checks change each one again, so a page of whole claims was written
+several times. The limit is now 256, which lengthens the rare write.
+
+| Machine, order | Before: rate, ledgers' CPU, all | After: rate, ledgers' CPU, all |
+| --- | --- | --- |
+| C, before first | 34,000, 28.6, 227 | 37,800, 24.6, 204 |
+| D, after first | 32,500, 34.2, 239 | 35,500, 20.6, 217 |
+| A, before first | 30,200, 33.1, 256 | 29,600, 30.0, 254 |
+| B, after first | 37,600, 27.1, 206 | 43,100, 18.3, 178 |
+
+The ledgers' CPU fell by 9 to 40%, and the total by 1 to 14%, some of which must be noise. Seven of
+these saturated runs had retries (up to 3,997), whose reasons were not recorded. None had a wrong answer.
+
+- Half of the generator's samples were system calls under allocation, taken to be ZGC growing its
+  heap. With `SoftMaxHeapSize=1g` they were gone, but its share of all CPU was 9.4%, against 8.4 to
+  9.5% without, and 9.1% on the parallel collector. The growth is probably over by then. Not kept.
+- Sorting ids before they go to RocksDB, alone on a busy machine: 2.8 microseconds an id as it is, 2.5
+  sorted in lots of 512, 2.4 in lots of 4,096 and 1.9 in lots of 16,384. That is under 1% of a payment.
+  Not kept.
+
+## Round 3: five machines, to find the first thread that fills
+
+Log, ledger and board on three machines, gateways and bank on one, watches and clients on one, all
+over TLS. At 110,000 a second the busiest threads were:
+
+| Thread | Busy | Would be full at |
+| --- | --- | --- |
+| each gateway's only loop for long lists | 66 to 69% | 165,000 |
+| the leader's two workers (more on more cores) | 60% | 185,000 |
+| each log's id writer | 56 to 60% | 190,000 |
+| the log's main loop, a watch's audit | 30 to 33% | 330,000 |
+
+A gateway had one such loop for each 8 processors, fewer than on 4, where its two
+front loops take the lists. It now has at least four.
+
+One old and one new gateway then took all the load in turn, for 10 s: 71,300 a second with four
+loops, 46,900 with one, and 69,500 with four. The old one had had less time to warm up. The
+change does nothing on 32 cores, which had four already.
+
+With three gateways, and 9 million decisions already in the log, this cluster did 78,700 a second in
+lists (p99 290 ms) and 18,650 singly (p99 50 ms), for 20 s each. No run here lasted five minutes.
+
+## Nine million workers
+
+`decide FILE | pay -` on those five machines, from a cold cluster, with 9,000,000 accounts:
+
+| Run | Seconds | Outcome | Peak memory of `decide`, `pay` |
+| --- | --- | --- | --- |
+| default heap | 99.6 | all executed | 7.6, 2.6 GiB |
+| heap capped at 2 GiB, four list loops | 118.7 | 72 reported as already spent, the rest executed | 1.0, 2.2 GiB |
+
+The cap is kept. Whether it or the machines' noise cost the 19 s was not found out. A payment is
+reported as already spent when its first answer was in doubt.
+
+## What would close the gap (reasoned)
+
+600,000 a second on 32 cores leaves 53 microseconds a payment, and the least seen here was 159. More lanes
+lift the single threads but not that sum. Five nodes each keep the counts map and write every entry,
+and three index every id. The likely gains are an id index that writes sorted runs and has no skip
+list, counts buckets outside the heap, and a binary form of receipts between engine and gateway.
+
+For single payments, the log's front loops cost 50 to 70 microseconds a decision here, and 32 cores
+get two of them, which is close to the 23,000 seen. `limits.loops` raises that, and was not tried.

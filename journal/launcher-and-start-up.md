@@ -45,8 +45,6 @@ was never checked. `-XX:-AOTReplayTraining` kept the classes and dropped the pro
 figures for `up` below are from before that. The cache has since become a classic class-data archive,
 which holds no profiles.
 
-figures for `up` below are from before that.
-
 The cache holds addresses and is not expected to be reproducible, so a release leaves it out, and
 `tallyway prepare` makes it after unpacking. Two builds of the archive in different folders had the
 same SHA-256.

@@ -15,9 +15,9 @@ import org.tallyway.runtime.store.FileTrees;
  * files.
  */
 public final class Throwaway implements AutoCloseable {
-  // Below the ports that systems hand to outgoing connections.
-  private static final int FIRST_PORT = 20_000;
-  private static final int LAST_PORT = 32_000;
+  // Below the ports that systems hand to outgoing connections, which on some begin at 16,384.
+  private static final int FIRST_PORT = 8_000;
+  private static final int LAST_PORT = 16_000;
   private static final int PORT_TRIES = 50;
 
   private final Path launcher;

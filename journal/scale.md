@@ -1,0 +1,60 @@
+# Meeting a billion leaves, a flood and 300 gateways on one disk
+
+**Problem.** Three failures were expected to show only at full size. The figures are in
+[sizing.md](../docs/sizing.md); this is how the runs were made, and what broke.
+
+## Building the history
+
+Through a running cluster, a billion decisions would take 310 GB for each of five copies, and the
+disk had 50 GB to spare. So one archive is built offline and hard-linked into every node, and most leaves keep only a hash.
+
+- **No replication log is forged.** The board's blocks are stored under index 0, and the log's marker
+  says that nothing is applied. Each group then founds itself as usual, on a state that is not empty.
+  The other way, a replication log whose base matches the state, was not built.
+- **Each window has its own 9,400 subjects.** The archive takes 3.1 million such leaves a second, and
+  0.4 million with subjects at random. With encryption and the board beside it, the whole made 1.7 million.
+- **Ids are written in key order,** so RocksDB moves its files and never rewrites them: 300 million took
+  under three minutes. The price is a tidier index than traffic leaves, so compaction at that size is untested.
+- **Receipts are signed afterwards.** A sampled leaf's first eight path hashes are its path in an aligned
+  batch of 256. So the flood signs real, full-size receipts without the neighbours' entries. Batches of one
+  would have made each demand 256 bytes smaller, and the flood easier.
+
+## What broke
+
+The billion leaves and both floods broke nothing. 300 gateways did, within about a minute of the first race.
+
+**The sandbox bank ran out of file descriptors at 20,000, and then of heap.** Reading the gateway gave two
+causes. Each one swept the ledger every second and asked the bank about every overdue claim. Claims are
+overdue when the bank is slow, so a slow bank got each question 300 times, and slowed further. And 300
+gateways with 12 requests out to each of 14 banks may open 50,400 connections to the one process that plays them all.
+
+| Option | |
+| --- | --- |
+| The ledger hands each doubt to one sweeper | Exact, and indifferent to dead gateways. It needs leases in the ledger. Not built. |
+| **Gateways sweep ten times a second between them** | No new state. If only one of 300 is alive, or serves a bank, a doubt that nobody presents again waits up to 30 s. |
+| **Gateways share 9,600 connections to a node** | 32 each at 300. In the sandbox, three slow banks at once could then delay the others. |
+
+Both bold changes went in together, so which mattered more is not known. The same race then ran to ten
+million presentations, with the bank at under 5,900 descriptors when sampled.
+
+## What was missed
+
+**The headline run.** The first attempt ran for about six minutes, until the shared disk ran low and it was
+stopped with no figures. The second lasted four, with a p99 of 23.5 s against 211 ms for the empty cluster.
+Nothing was wrong or refused, but the goal of 1.25 times is missed by far.
+
+What is known: the backlog was 18 s when the timing and the flood began, and stayed between 14 and 24 s. It
+lay before the receipt, while the log's leader used under one core. A preload and a long statement ran on
+the same machine during the warm-up. In the empty run, which kept up, the generator's two threads already
+waited for a core 35 s for each 19 s that they ran. The same log took 6,000 a second through three gateways
+with a p99 of 18 and 24 ms. So a starved generator is the likely cause, but no run isolated it.
+
+**A small gateway costs 2.1 ms of processor time a payment** at 20 payments a second, polling the board included. The
+guess was signatures; a profile gave them 4%. It was flat, with three quarters in compiled Java and no entry
+over 5%. That fits 300 copies of unoptimised code that each wake to cold caches, and has no local cure.
+
+**Separate machines.** The virtual machines at hand had 32 GB disks, too small for the hash tiles alone.
+The race was not run across machines either.
+
+**A statement of 1,001 entries takes 1.1 s cold,** over the goal of 1 s. Entries are found by following a
+chain, one read after another, and the test's entries lie in 954 windows. Fetching their tiles in parallel was not tried.

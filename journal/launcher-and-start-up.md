@@ -42,8 +42,7 @@ used only the quick compiler, and replaying those profiles kept every trained me
 optimising one. A watch caught up at 60,000 leaves a second with the cache and 220,000 without. A
 benchmark that fell seconds behind was first put down to a limit on requests in flight, a guess that
 was never checked. `-XX:-AOTReplayTraining` kept the classes and dropped the profiles. The
-figures for `up` below are from before that. The cache has since become a classic class-data archive,
-which holds no profiles.
+figures for `up` below are from before that.
 
 The cache holds addresses and is not expected to be reproducible, so a release leaves it out, and
 `tallyway prepare` makes it after unpacking. Two builds of the archive in different folders had the

@@ -7,6 +7,7 @@ import java.lang.System.Logger.Level;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.tallyway.runtime.config.NodeConfig;
 import org.tallyway.runtime.config.NodeLock;
 
@@ -20,11 +21,13 @@ public final class NodeProcess {
    * Starts a node, and runs it until SIGTERM or SIGINT stops it in good order. It returns only by
    * throwing what kept the node from starting.
    *
-   * @param twin a node of a scratch deployment, run as well until standard input ends, whose load
-   *     gets this process's code compiled
+   * @param twin a node of a scratch deployment, run as well from the first byte of standard input
+   *     to its end, whose load gets this process's code compiled
    */
   public static void run(
-      NodeConfig config, Optional<NodeConfig> twin, Function<NodeContext, RunningNode> role) {
+      NodeConfig config,
+      Optional<Supplier<NodeConfig>> twin,
+      Function<NodeContext, RunningNode> role) {
     System.getProperties().putIfAbsent("java.util.logging.SimpleFormatter.format", LOG_FORMAT);
     Halt.install();
     try (var _ = NodeLock.acquire(config.files(), config.name())) {
@@ -35,13 +38,20 @@ public final class NodeProcess {
     }
   }
 
-  private static void runTwin(NodeConfig twin, Function<NodeContext, RunningNode> role) {
-    try (var _ = NodeLock.acquire(twin.files(), twin.name())) {
-      note("A twin runs here to warm the process up, and writes to this log too.");
-      Runnable stop = start(twin, role);
-      System.in.transferTo(OutputStream.nullOutputStream());
-      stop.run();
-      note("The twin has stopped.");
+  private static void runTwin(
+      Supplier<NodeConfig> config, Function<NodeContext, RunningNode> role) {
+    try {
+      if (System.in.read() < 0) {
+        return;
+      }
+      NodeConfig twin = config.get();
+      try (var _ = NodeLock.acquire(twin.files(), twin.name())) {
+        note("A twin runs here to warm the process up, and writes to this log too.");
+        Runnable stop = start(twin, role);
+        System.in.transferTo(OutputStream.nullOutputStream());
+        stop.run();
+        note("The twin has stopped.");
+      }
     } catch (IOException unreadableInput) {
       throw new UncheckedIOException(unreadableInput);
     }

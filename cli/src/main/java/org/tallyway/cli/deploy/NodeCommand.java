@@ -32,7 +32,7 @@ public final class NodeCommand extends Subcommand {
     NodeProcess.run(
         config,
         Optional.ofNullable(twin)
-            .map(files -> NodeConfig.load(new PartyDirectory(files), config.name())),
+            .map(files -> () -> NodeConfig.load(new PartyDirectory(files), config.name())),
         Roles::start);
     return Exit.DONE;
   }

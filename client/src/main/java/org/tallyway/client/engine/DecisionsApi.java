@@ -59,6 +59,11 @@ final class DecisionsApi implements ListApi<Decision, DecisionResult> {
   }
 
   @Override
+  public List<Route> routes() {
+    return lanes;
+  }
+
+  @Override
   public Request request(URI server, List<Decision> decisions, Duration timeout) {
     byte[] body = Json.list("decisions", decisions, DecisionJson::write);
     return Request.post(server, "/v1/decisions", body, timeout).withToken(token);

@@ -19,6 +19,9 @@ interface ListApi<T, R> {
 
   Route routeOf(T item);
 
+  /** Routes that between them reach every node. */
+  List<Route> routes();
+
   Request request(URI server, List<T> items, Duration timeout);
 
   R read(JsonValue result);

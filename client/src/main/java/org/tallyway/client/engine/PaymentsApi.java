@@ -45,6 +45,11 @@ final class PaymentsApi implements ListApi<String, PaymentResult> {
   }
 
   @Override
+  public List<Route> routes() {
+    return hasGateways() ? List.of(anyGateway) : List.of();
+  }
+
+  @Override
   public Request request(URI server, List<String> receipts, Duration timeout) {
     byte[] body = Json.list("receipts", receipts, (out, receipt) -> out.writeString(receipt));
     return Request.post(server, path, body, timeout).withToken(token);

@@ -9,6 +9,7 @@ import org.tallyway.client.log.DecisionResult;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.http.HttpClient;
+import org.tallyway.runtime.http.HttpResult;
 
 /**
  * Sends decisions and receipts from one loop, with retries and failover, and reports each item as
@@ -23,6 +24,8 @@ public final class Sender {
 
   /** A payment that is given up on may be reported as already spent, so gateways get longer. */
   private static final Duration GATEWAY_PROBE_TIMEOUT = Duration.ofMillis(500);
+
+  private static final Duration GREETING_TIMEOUT = Duration.ofSeconds(2);
 
   private final Loop loop;
   private final DecisionsApi decisions;
@@ -62,6 +65,26 @@ public final class Sender {
 
   public Loop loop() {
     return loop;
+  }
+
+  /** Sends an empty list along each route, which opens a connection and finds the lane's leader. */
+  public void greet() {
+    greet(decisions);
+    greet(payments);
+  }
+
+  private static void greet(ListApi<?, ?> api) {
+    for (Route route : api.routes()) {
+      Server server = route.pick();
+      server.send(
+          api.request(server.url(), List.of(), GREETING_TIMEOUT),
+          () -> true,
+          result -> {
+            if (result instanceof HttpResult.Answered(var response)) {
+              api.learn(route, response);
+            }
+          });
+    }
   }
 
   boolean canPay() {

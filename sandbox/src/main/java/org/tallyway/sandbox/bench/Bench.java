@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.tallyway.client.engine.Endpoints;
 import org.tallyway.client.engine.KnownStatus;
@@ -41,6 +42,9 @@ public final class Bench {
   private static final int LIMBERING_CONCURRENCY = 128;
   private static final double LIMBERING_RATE = 5000;
   private static final Duration LEAD_TIME = Duration.ofMillis(20);
+
+  private static final int GREETING_ROUNDS = 20;
+  private static final int GREETINGS_AT_ONCE = 32;
 
   private static final int EXERCISE_LIST = 50;
   private static final double EXERCISE_RATE = 1500;
@@ -119,6 +123,7 @@ public final class Bench {
             .toList();
     status.firstRead().join();
     limberUp();
+    connect(senders);
 
     Instant started = Instant.now().plus(LEAD_TIME).plus(plan.warmup());
     Audit audit;
@@ -131,6 +136,18 @@ public final class Bench {
       readBank(banks.get(i), firstTransfers.get(i), audit);
     }
     return BenchReport.of(plan, started, timings, audit.conclude());
+  }
+
+  /** An engine holds its connections open and knows the leaders, so the run starts that way. */
+  private static void connect(List<Sender> senders) {
+    for (int round = 0; round < GREETING_ROUNDS; round++) {
+      for (Sender sender : senders) {
+        sender
+            .loop()
+            .execute(() -> IntStream.range(0, GREETINGS_AT_ONCE).forEach(_ -> sender.greet()));
+      }
+      LockSupport.parkNanos(LEAD_TIME.toNanos());
+    }
   }
 
   /** Runs the generator's own code until it is compiled, without touching the cluster. */

@@ -3,6 +3,7 @@ package org.tallyway.sandbox.cluster;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -12,6 +13,12 @@ import org.tallyway.runtime.EventLoops;
 import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.ceremony.Seat;
 import org.tallyway.runtime.ceremony.Terms;
+import org.tallyway.runtime.config.JsonFiles;
+import org.tallyway.runtime.config.Limit;
+import org.tallyway.runtime.config.Node;
+import org.tallyway.runtime.config.NodeSettings;
+import org.tallyway.runtime.config.PrivateFiles;
+import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.config.Token;
 import org.tallyway.runtime.http.HttpClient;
 import org.tallyway.runtime.store.FileTrees;
@@ -32,7 +39,9 @@ public final class DressRehearsal {
   private static final int MOST_NODES = 40;
 
   /** From the first node's start, so that {@code up} ends within 20 s. */
-  private static final Duration TIME_ALLOWED = Duration.ofSeconds(15);
+  private static final Duration TIME_ALLOWED = Duration.ofSeconds(16);
+
+  private static final long FOLLOWER_TIMEOUT_MILLIS = 1200;
 
   private static final Duration STOP_PATIENCE = Duration.ofSeconds(10);
   private static final Duration POLL = Duration.ofMillis(20);
@@ -80,6 +89,10 @@ public final class DressRehearsal {
     try (var loops = new EventLoops()) {
       Loop loop = loops.newLoop("rehearsal");
       HttpClient http = HttpClient.open(loop, HttpClient.Settings.DEFAULT);
+      favourTheRealLeaders(http);
+      for (LocalNode local : real.nodes()) {
+        local.startTwin();
+      }
       while (timeLeft().isPositive()
           && !Readiness.ask(http, twins.trust().nodes()).stream().allMatch(Readiness::ready)) {
         Thread.sleep(POLL);
@@ -101,6 +114,28 @@ public final class DressRehearsal {
       Thread.sleep(POLL);
     }
     FileTrees.delete(directory);
+  }
+
+  /** A leader runs other code than a follower, so the same processes should lead both clusters. */
+  private void favourTheRealLeaders(HttpClient http) {
+    List<String> leaders =
+        Readiness.ask(http, real.trust().nodes()).stream()
+            .filter(report -> report.health().leader())
+            .map(report -> report.node().name())
+            .toList();
+    for (LocalNode twin : twins.nodes()) {
+      Node node = twin.node();
+      if ((node.role() == Role.LOG || node.role() == Role.LEDGER)
+          && !leaders.contains(node.name())) {
+        Path file = twin.files().settings(node.name());
+        NodeSettings settings =
+            JsonFiles.read(file, NodeSettings.class, "Run `tallyway up` again.");
+        PrivateFiles.write(
+            file,
+            JsonFiles.text(
+                settings.withOnlyLimit(Limit.ELECTION_TIMEOUT_MS, FOLLOWER_TIMEOUT_MILLIS)));
+      }
+    }
   }
 
   private Duration timeLeft() {

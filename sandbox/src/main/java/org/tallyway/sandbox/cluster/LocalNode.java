@@ -73,10 +73,17 @@ public final class LocalNode {
     }
   }
 
-  /** Makes {@link #start} also run this node's namesake in another deployment. */
+  /** Makes {@link #start} ready to run this node's namesake in another deployment. */
   void startWithTwinIn(Path otherDeployment) {
     twinOptions =
         List.of("--twin", PartyDirectory.within(otherDeployment, node.party()).root().toString());
+  }
+
+  void startTwin() throws IOException {
+    if (started != null) {
+      started.getOutputStream().write(0);
+      started.getOutputStream().flush();
+    }
   }
 
   /** A twin runs until its process's input ends, so it also ends if this process dies. */

@@ -9,6 +9,7 @@ import org.tallyway.cli.shell.Exit;
 import org.tallyway.cli.shell.Failure;
 import org.tallyway.cli.shell.Subcommand;
 import org.tallyway.cli.shell.Target;
+import org.tallyway.replication.AdminRoutes;
 import org.tallyway.replication.model.Progress;
 import org.tallyway.runtime.config.Node;
 import org.tallyway.runtime.json.Codes;
@@ -19,6 +20,11 @@ import picocli.CommandLine.Parameters;
 /** Asks a group for one change of members, again and again, until it is made. */
 abstract class MemberChangeCommand extends Subcommand {
   private static final Duration PAUSE = Duration.ofMillis(200);
+
+  /**
+   * Nodes read the trust file about once a second, so a leader may not know a new node just yet.
+   */
+  private static final Duration TRUST_FILE_GRACE = Duration.ofSeconds(10);
 
   @Parameters(paramLabel = "NODE", description = "The node's name in the trust file.")
   private String name = "";
@@ -41,6 +47,7 @@ abstract class MemberChangeCommand extends Subcommand {
   protected Exit run() throws InterruptedException {
     Node node = GroupCalls.replica(target, name);
     long deadline = System.nanoTime() + Duration.ofSeconds(timeoutSeconds).toNanos();
+    long graceEnds = System.nanoTime() + TRUST_FILE_GRACE.toNanos();
     Set<String> said = new HashSet<>();
     try (var calls = new GroupCalls(target)) {
       List<Node> own = calls.ownNodesBeside(node);
@@ -53,7 +60,12 @@ abstract class MemberChangeCommand extends Subcommand {
             calls
                 .post(via, path, out -> out.writeStringField("node", name))
                 .orElse(Progress.waiting(via.name() + " does not answer."));
-        if (progress.stage() != Progress.Stage.WAITING) {
+        boolean tooEarly =
+            path.equals(AdminRoutes.ADD)
+                && progress.stage() == Progress.Stage.REFUSED
+                && progress.detail().contains("does not list")
+                && System.nanoTime() - graceEnds < 0;
+        if (progress.stage() != Progress.Stage.WAITING && !tooEarly) {
           report(
               Map.of("status", Codes.of(progress.stage()), "detail", progress.detail()),
               progress.detail());

@@ -261,6 +261,12 @@ public final class NodeContext implements AutoCloseable {
     if (!read.genesis().equals(config.trust().genesis())) {
       throw new ConfigException(file, "it belongs to another deployment", "Put the old one back.");
     }
+    if (!read.parties().equals(config.trust().parties())) {
+      throw new ConfigException(
+          file,
+          "its parties, their roles or their authorities are not those this node started with",
+          "Put the old one back.");
+    }
     // Refused now, a damaged authority cannot fail a later handshake.
     var _ = read.authorities();
     return read;

@@ -4,12 +4,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.tallyway.runtime.config.JsonFiles;
+import org.tallyway.runtime.config.Party;
 import org.tallyway.runtime.config.PrivateFiles;
+import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.config.Token;
 import org.tallyway.runtime.config.Tokens;
+import org.tallyway.runtime.config.Trust;
 import org.tallyway.runtime.http.HttpClient;
 import org.tallyway.runtime.http.HttpResult;
 import org.tallyway.runtime.http.Request;
@@ -51,6 +58,54 @@ class NodeContextTest {
       }
       assertThat(get(client, node, "/secret", old).status()).isEqualTo(401);
     }
+  }
+
+  @Test
+  void aNodeFollowsChangedNodesButNotChangedAuthoritiesOrRoles(@TempDir Path directory)
+      throws InterruptedException {
+    try (var deployment = new TestDeployment(directory)) {
+      NodeContext node = deployment.start("gateway-0");
+      Trust first = node.trust();
+      Party party = first.parties().getFirst();
+      String otherAuthority = first.parties().getLast().authority();
+
+      offer(node, withFirstParty(first, new Party(party.name(), party.roles(), otherAuthority)));
+      assertThat(node.trust()).isEqualTo(first);
+      offer(
+          node,
+          withFirstParty(
+              first, new Party(party.name(), List.of(Role.values()), party.authority())));
+      assertThat(node.trust()).isEqualTo(first);
+
+      Trust moved = first.withNodes(first.nodes(Role.BOARD));
+      offer(node, moved);
+      while (!node.trust().equals(moved)) {
+        Thread.sleep(20);
+      }
+    }
+  }
+
+  /** Replaces the trust file, and waits for a round of reloading to read it. */
+  private static void offer(NodeContext node, Trust trust) throws InterruptedException {
+    Path file = node.config().files().trust();
+    Supplier<Trust> unchecked = node.reloaded(file, () -> Trust.read(file));
+    PrivateFiles.publish(file, JsonFiles.text(trust));
+    while (!unchecked.get().equals(trust)) {
+      Thread.sleep(20);
+    }
+  }
+
+  private static Trust withFirstParty(Trust trust, Party party) {
+    List<Party> parties = new ArrayList<>(trust.parties());
+    parties.set(0, party);
+    return new Trust(
+        trust.version(),
+        trust.fingerprint(),
+        trust.genesis(),
+        parties,
+        trust.nodes(),
+        trust.banks(),
+        trust.keyCertificate());
   }
 
   private static Response get(HttpClient client, NodeContext node, String path, String token) {

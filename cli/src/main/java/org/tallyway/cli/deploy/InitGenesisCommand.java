@@ -65,6 +65,7 @@ public final class InitGenesisCommand extends Subcommand {
         Founding.derive(
             cards.stream().map(Card::read).toList(),
             new Terms(bond, opening, deadlines.over(Timing.DEFAULT)));
+    Founding.requireEnoughReplicas(trust);
     Path file = out == null ? new PartyDirectory(directory.dir()).trust() : out;
     if (!Files.exists(file)) {
       PrivateFiles.publish(file, JsonFiles.text(trust));

@@ -9,6 +9,7 @@ import org.tallyway.cli.shell.Directory;
 import org.tallyway.cli.shell.Exit;
 import org.tallyway.cli.shell.Subcommand;
 import org.tallyway.replication.GroupMarker;
+import org.tallyway.runtime.ceremony.Founding;
 import org.tallyway.runtime.ceremony.Joining;
 import org.tallyway.runtime.config.Node;
 import org.tallyway.runtime.config.PartyDirectory;
@@ -49,6 +50,7 @@ public final class InitJoinCommand extends Subcommand {
   protected Exit run() {
     PartyDirectory files = new PartyDirectory(directory.dir());
     Trust trust = Trust.read(trustFile == null ? files.trust() : trustFile);
+    Founding.requireEnoughReplicas(trust);
     List<String> nodes =
         Joining.join(files, trust, fingerprint, pins, GroupMarker::write).stream()
             .map(Node::name)

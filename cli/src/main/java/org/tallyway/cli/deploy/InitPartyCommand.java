@@ -18,7 +18,7 @@ import picocli.CommandLine.Option;
     name = "party",
     description = "Make your own keys, and the public card that you send to the other parties.",
     footer =
-        "  tallyway init party --name acme --node log-0-a=a.acme.example:7100 --node log-0-b=b.acme.example:7100")
+        "  tallyway init party --name acme --node log-0-a=a.acme.example:7100 \\%n      --node log-0-b=b.acme.example:7100 --node log-0-c=c.acme.example:7100")
 public final class InitPartyCommand extends Subcommand {
   @Option(
       names = "--name",

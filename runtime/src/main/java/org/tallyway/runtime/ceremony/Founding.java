@@ -50,6 +50,11 @@ public final class Founding {
     }
   }
 
+  /** Refuses a lane or shard too small for real use. Only a {@link Rehearsal} may found one. */
+  public static void requireEnoughReplicas(Trust trust) {
+    Rules.checkReplicas(trust);
+  }
+
   /** Refuses a trust file that has another fingerprint, was edited, or misstates this card. */
   static void check(Trust trust, String fingerprint, Card card) {
     Genesis genesis = trust.genesis();

@@ -10,10 +10,12 @@ import org.tallyway.runtime.config.KnownBank;
 import org.tallyway.runtime.config.Node;
 import org.tallyway.runtime.config.Party;
 import org.tallyway.runtime.config.Role;
+import org.tallyway.runtime.config.Trust;
 
 /** What a deployment must look like for its promises to mean anything. */
 final class Rules {
 
+  private static final int MIN_REPLICAS = 3;
   private static final String NEW_CARD =
       "Have that party run `tallyway init party` again, in a new directory.";
 
@@ -71,6 +73,19 @@ final class Rules {
         "no party runs a watch",
         "Add the card of one that does.");
     require(!banks.isEmpty(), "they name no bank", "Add a card made with --bank.");
+  }
+
+  static void checkReplicas(Trust trust) {
+    for (Node node : trust.nodes()) {
+      if (node.role() == Role.LOG || node.role() == Role.LEDGER) {
+        int replicas = trust.group(node.role(), node.group()).size();
+        require(
+            replicas >= MIN_REPLICAS,
+            "%s group %d has only %d of the %d replicas that it needs to survive an old disk"
+                .formatted(node.role().label(), node.group(), replicas, MIN_REPLICAS),
+            NEW_CARD);
+      }
+    }
   }
 
   static void checkNodes(List<Node> nodes) {

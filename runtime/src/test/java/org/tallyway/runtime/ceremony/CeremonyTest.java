@@ -1,6 +1,7 @@
 package org.tallyway.runtime.ceremony;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
@@ -112,6 +113,25 @@ class CeremonyTest {
     List<Card> six =
         cards().stream().filter(card -> !card.party().name().equals("party-3")).toList();
     assertRefused(() -> Founding.derive(six, TERMS), "6 board nodes");
+  }
+
+  @Test
+  void everyLaneAndShardOfARealDeploymentNeedsThreeReplicas() {
+    assertRefused(
+        () -> requireEnoughWith("log-0-b", "ledger-0-b", "ledger-0-c"), "log group 0 has only 2");
+    assertRefused(() -> requireEnoughWith("log-0-b", "log-0-c"), "ledger group 0 has only 1");
+    assertRefused(
+        () -> requireEnoughWith("log-0-b", "log-0-c", "ledger-0-b", "ledger-0-c", "log-1-a"),
+        "log group 1 has only 1");
+    assertThatCode(() -> requireEnoughWith("log-0-b", "log-0-c", "ledger-0-b", "ledger-0-c"))
+        .doesNotThrowAnyException();
+  }
+
+  private static void requireEnoughWith(String... moreReplicas) {
+    Stream<Node> more =
+        Stream.of(moreReplicas).map(name -> Seat.parse(name + "=a.example:7000").node("a", null));
+    Founding.requireEnoughReplicas(
+        trust.withNodes(Stream.concat(trust.nodes().stream(), more).toList()));
   }
 
   @Test

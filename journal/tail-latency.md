@@ -52,7 +52,7 @@ About 240 syncs in 9 s took over 2.5 ms.
   machine would starve the seal and cost the bond. Short turns for the payment threads are safe, and
   cut stalls over 5 ms from 55 to 6, but not those under it. Real-time priority gave a p99 of 48 ms.
 - **Collectors.** G1 stopped the log's leader 20 times in 12 s for 6.6 ms each. The receipt's p99 was
-  7.8 ms under G1 and 4.2 under ZGC. ZGC on all ten nodes passes 8 GiB, so only the log has it.
+  7.8 ms under G1 and 4.2 under ZGC. ZGC on all ten nodes takes the cluster to 8 GiB, so only the log has it.
   Shenandoah gave 9.7 ms overall but took 10.8 GB; a 600 MB young generation gave 12.1 and 12.8 GB.
 - **Work once a second.** With all data in memory the p50 was 0.8 ms and the p99 still 8.9. Holds that
   all return at the vouch were blamed first; a fixed wait spreads them, but the p99 stayed near 11. The

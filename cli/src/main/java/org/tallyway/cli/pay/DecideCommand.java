@@ -28,7 +28,7 @@ import picocli.CommandLine.Option;
     name = "decide",
     description = {
       "Turn a file of decisions into verified receipts.",
-      "FILE is a .csv with a header, or JSON lines. Prints one JSON line for each decision, in order. Running a file again is always safe."
+      "FILE is a .csv with a header, or JSON lines. Prints one JSON line for each decision, in order. Running a file again is always safe. With no trust file, each line says that its signature is unchecked."
     },
     footer = {
       "  tallyway decide week1.csv --check",
@@ -70,19 +70,20 @@ public final class DecideCommand extends StreamingCommand {
       throws InterruptedException {
     var log = new Endpoints.Service(target.urls(Role.LOG), target.token(Token.LOG));
     var endpoints = new Endpoints(target.trustIfKnown(), log, Endpoints.Service.UNUSED);
-    if (endpoints.trust().isEmpty()) {
-      err().println("Receipts' signatures are not checked. Give --trust to check them.");
-    }
     try (var client = new TallywayClient(endpoints)) {
-      return new Pipeline<>(new Deciding(client), patience()).run(in, format, out(), err());
+      return new Pipeline<>(new Deciding(client, endpoints.trust().isPresent()), patience())
+          .run(in, format, out(), err());
     }
   }
 
-  private record Deciding(TallywayClient client) implements Pipeline.Job<Decision, DecisionResult> {
+  private record Deciding(TallywayClient client, boolean checksSignatures)
+      implements Pipeline.Job<Decision, DecisionResult> {
     @Override
     public CompletableFuture<List<Outcome<DecisionResult>>> send(
         List<Decision> decisions, Duration patience, Runnable underWay) {
-      return client.decide(decisions, patience, underWay);
+      return checksSignatures
+          ? client.decide(decisions, patience, underWay)
+          : client.decideUnchecked(decisions, patience, underWay);
     }
 
     @Override
@@ -97,7 +98,9 @@ public final class DecideCommand extends StreamingCommand {
 
     @Override
     public ResultLine line(Row.Send<Decision> row, DecisionResult result) {
-      return ResultLine.of(row.line(), result);
+      return result instanceof DecisionResult.Issued issued
+          ? ResultLine.issued(row.line(), issued, checksSignatures)
+          : ResultLine.of(row.line(), result);
     }
   }
 }

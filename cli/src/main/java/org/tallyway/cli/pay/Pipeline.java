@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 import org.tallyway.cli.shell.Exit;
 import org.tallyway.cli.shell.Failure;
 import org.tallyway.client.engine.Outcome;
+import org.tallyway.client.engine.TallywayClient;
 import org.tallyway.runtime.http.Problem;
 
 /**
@@ -32,9 +33,12 @@ final class Pipeline<T, R> {
   /** Chunks with nothing answered yet: enough to keep every node busy, too few to swamp one. */
   private static final int MAX_UNANSWERED_CHUNKS = 24;
 
-  /** Chunks not printed yet. A hold waits two seconds for its audit, and all behind it wait too. */
+  /**
+   * Chunks not printed yet. A hold waits two seconds for its audit, and all behind it wait too. The
+   * client must have room for these, and for one in each thread's hands.
+   */
   private static final int MAX_UNPRINTED_CHUNKS =
-      Math.clamp(Runtime.getRuntime().maxMemory() / (CHUNK_ROWS * 8192), 4, 512);
+      TallywayClient.MAX_UNFINISHED_ITEMS / CHUNK_ROWS - 2;
 
   /** What a command does with its rows. */
   interface Job<T, R> {

@@ -33,6 +33,18 @@ record ResultLine(String json, Ending ending) {
     return of(line, null, ending, out -> DecisionResultJson.writeFields(out, result));
   }
 
+  /** The line itself says whether its signature was checked, since it outlives any warning. */
+  static ResultLine issued(long line, DecisionResult.Issued issued, boolean checked) {
+    return of(
+        line,
+        null,
+        checked ? Ending.ISSUED : Ending.ISSUED_UNCHECKED,
+        out -> {
+          DecisionResultJson.writeFields(out, issued);
+          out.writeStringField("signature", checked ? "checked" : "unchecked");
+        });
+  }
+
   static ResultLine of(long line, @Nullable String id, PaymentResult result) {
     Ending ending =
         switch (result) {

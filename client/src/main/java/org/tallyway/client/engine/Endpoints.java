@@ -11,7 +11,7 @@ import org.tallyway.runtime.http.HttpClient;
 /**
  * Where decisions and payments go.
  *
- * @param trust without it, a receipt's content is checked but its signature cannot be
+ * @param trust without it, only {@link TallywayClient#decideUnchecked} gets receipts
  */
 public record Endpoints(Optional<Trust> trust, Service log, Service gateways) {
   /** The nodes of one role, and the token that they take. */

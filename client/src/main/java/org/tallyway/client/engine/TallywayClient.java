@@ -2,12 +2,14 @@ package org.tallyway.client.engine;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.tallyway.client.gateway.PaymentResult;
 import org.tallyway.client.log.DecisionResult;
@@ -24,19 +26,28 @@ import org.tallyway.runtime.http.Problem;
  * <p>Any thread may use it. Futures complete on its own threads, so do not block in their
  * callbacks. A future fails only with a {@link Problem}, when a server refuses the request as a
  * whole, as for a wrong token; or by being cancelled, when the client is closed. Some of its items
- * may have taken effect even so.
+ * may have taken effect even so. A call made while {@link #MAX_UNFINISHED_ITEMS} are unfinished
+ * ends at once, as {@link Outcome.NotSent}.
  */
 public final class TallywayClient implements AutoCloseable {
   /** Long enough for a failover, or for a hold to be sealed and audited. */
   public static final Duration DEFAULT_PATIENCE = Duration.ofSeconds(60);
 
+  /** An item sent by itself takes about 3 KiB, so a full client leaves over half the heap free. */
+  public static final int MAX_UNFINISHED_ITEMS =
+      Math.clamp(Runtime.getRuntime().maxMemory() / 8192, 4000, 256_000);
+
+  private static final String FULL =
+      "The client has its limit of " + MAX_UNFINISHED_ITEMS + " unfinished items. Send this again.";
   private static final int MAX_THREADS = 4;
 
   private final EventLoops loops = new EventLoops();
   private final List<Sender> senders;
   private final Optional<KnownStatus> status;
+  private final boolean hasTrust;
   private final AtomicInteger turn = new AtomicInteger();
   private final Set<Runnable> unfinished = ConcurrentHashMap.newKeySet();
+  private final AtomicInteger unfinishedItems = new AtomicInteger();
   private volatile boolean closed;
 
   public TallywayClient(Endpoints endpoints) {
@@ -45,6 +56,7 @@ public final class TallywayClient implements AutoCloseable {
         IntStream.range(0, threads)
             .mapToObj(i -> Sender.open(loops.newLoop("tallyway-client-" + i), endpoints))
             .toList();
+    hasTrust = endpoints.trust().isPresent();
     status =
         endpoints.log().urls().isEmpty()
             ? Optional.empty()
@@ -65,16 +77,32 @@ public final class TallywayClient implements AutoCloseable {
   /** Also runs {@code underWay} when the first item ends, which lets a caller pace a long file. */
   public CompletableFuture<List<Outcome<DecisionResult>>> decide(
       List<Decision> decisions, Duration patience, Runnable underWay) {
+    if (!hasTrust) {
+      throw new IllegalStateException(
+          "no trust file was given, so no signature can be checked; give one, or call decideUnchecked");
+    }
+    return decideUnchecked(decisions, patience, underWay);
+  }
+
+  /**
+   * For a client that may have no trust file. Without one, a receipt is matched to its decision,
+   * and <em>nothing shows that the operator signed it</em>.
+   */
+  public CompletableFuture<List<Outcome<DecisionResult>>> decideUnchecked(
+      List<Decision> decisions, Duration patience, Runnable underWay) {
     KnownStatus known = status.orElseThrow(() -> new IllegalStateException("no log was given"));
     List<Decision> sent = List.copyOf(decisions);
-    var collector = new Collector<DecisionResult>(sent.size(), underWay);
-    Sender sender = nextSender();
-    sender.loop().execute(() -> sender.decide(sent, patience, collector));
-    return tracked(
-        collector
-            .all()
-            .thenCombine(known.firstRead(), (outcomes, _) -> outcomes)
-            .thenCompose(outcomes -> verified(sent, outcomes, known)));
+    return admitted(
+        sent.size(),
+        underWay,
+        collector -> {
+          Sender sender = nextSender();
+          sender.loop().execute(() -> sender.decide(sent, patience, collector));
+          return collector
+              .all()
+              .thenCombine(known.firstRead(), (outcomes, _) -> outcomes)
+              .thenCompose(outcomes -> verified(sent, outcomes, known));
+        });
   }
 
   /** Pays one receipt. */
@@ -114,13 +142,36 @@ public final class TallywayClient implements AutoCloseable {
   private CompletableFuture<List<Outcome<PaymentResult>>> toGateways(
       List<String> receipts, Runnable underWay, GatewayCall call) {
     List<String> sent = List.copyOf(receipts);
-    var collector = new Collector<PaymentResult>(sent.size(), underWay);
     Sender sender = nextSender();
     if (!sender.canPay()) {
       throw new IllegalStateException("no gateway was given");
     }
-    sender.loop().execute(() -> call.start(sender, sent, collector));
-    return tracked(collector.all());
+    return admitted(
+        sent.size(),
+        underWay,
+        collector -> {
+          sender.loop().execute(() -> call.start(sender, sent, collector));
+          return collector.all();
+        });
+  }
+
+  /** A call is taken or refused whole, so one list may be longer than the limit. */
+  private <R> CompletableFuture<List<Outcome<R>>> admitted(
+      int items,
+      Runnable underWay,
+      Function<Collector<R>, CompletableFuture<List<Outcome<R>>>> start) {
+    if (unfinishedItems.getAndAdd(items) >= MAX_UNFINISHED_ITEMS && items > 0) {
+      unfinishedItems.addAndGet(-items);
+      underWay.run();
+      return CompletableFuture.completedFuture(
+          Collections.nCopies(items, new Outcome.NotSent<>(FULL)));
+    }
+    // The room is given back before the caller hears, and even if the caller has cancelled.
+    return tracked(
+        start
+            .apply(new Collector<>(items, underWay))
+            .whenComplete((_, _) -> unfinishedItems.addAndGet(-items))
+            .copy());
   }
 
   @Override

@@ -38,6 +38,39 @@
       <id>dist</id>
       <build>
         <plugins>
+          <!-- Java cannot cache the Java 5 classes in picocli's jar, so its source is compiled here. -->
+          <plugin>
+            <artifactId>maven-dependency-plugin</artifactId>
+            <version>3.8.1</version>
+            <executions>
+              <execution>
+                <phase>generate-sources</phase>
+                <goals>
+                  <goal>unpack-dependencies</goal>
+                </goals>
+                <configuration>
+                  <includeArtifactIds>picocli</includeArtifactIds>
+                  <classifier>sources</classifier>
+                  <includes>picocli/CommandLine.java</includes>
+                  <outputDirectory>${project.build.directory}/picocli</outputDirectory>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
+          <plugin>
+            <artifactId>maven-compiler-plugin</artifactId>
+            <executions>
+              <execution>
+                <id>default-compile</id>
+                <configuration>
+                  <compileSourceRoots>
+                    <root>${project.build.sourceDirectory}</root>
+                    <root>${project.build.directory}/picocli</root>
+                  </compileSourceRoots>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
           <plugin>
             <artifactId>maven-shade-plugin</artifactId>
             <version>3.6.2</version>
@@ -48,6 +81,11 @@
                 </goals>
                 <configuration>
                   <outputFile>${project.build.directory}/tallyway.jar</outputFile>
+                  <artifactSet>
+                    <excludes>
+                      <exclude>info.picocli:picocli</exclude>
+                    </excludes>
+                  </artifactSet>
                   <filters>
                     <filter>
                       <artifact>*:*</artifact>

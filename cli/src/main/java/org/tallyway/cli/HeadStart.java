@@ -1,32 +1,27 @@
 package org.tallyway.cli;
 
+import io.netty.buffer.ByteBufAllocator;
+import java.security.Security;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import org.tallyway.protocol.crypto.Hash;
+import org.tallyway.protocol.crypto.PublicKey;
 import org.tallyway.protocol.crypto.SigningKey;
 import org.tallyway.runtime.EventLoops;
 import org.tallyway.runtime.config.JsonFiles;
 import org.tallyway.runtime.config.Trust;
+import org.tallyway.runtime.json.Json;
 
 /**
- * Starts the libraries that a client command is about to need, each on its own thread, while the
+ * Starts the libraries that a client command is about to need, on threads of their own, while the
  * main one parses the command line. Each takes about as long to start as that does.
  */
 final class HeadStart {
-  private static final List<Runnable> LIBRARIES =
-      List.of(HeadStart::signatures, HeadStart::sockets, HeadStart::configuration);
-
-  /** The commands that read a trust file, call nodes and check signatures. */
-  private static final Set<String> CLIENTS =
-      Set.of(
-          "decide", "prove", "statement", "demand", "slash", "status", "pay", "cancel", "verify");
-
   private final List<Thread> threads = new ArrayList<>();
 
   HeadStart(List<String> args) {
-    if (args.size() > 1 && CLIENTS.contains(args.getFirst()) && !args.contains("--help")) {
-      for (Runnable library : LIBRARIES) {
+    if (!args.isEmpty() && !args.contains("--help")) {
+      for (Runnable library : librariesOf(args.getFirst())) {
         threads.add(Thread.ofPlatform().name("head-start").start(library));
       }
     }
@@ -39,17 +34,29 @@ final class HeadStart {
     }
   }
 
-  private static void signatures() {
-    var key = new SigningKey(Hash.ZERO);
-    byte[] message = {0};
-    var _ = key.publicKey().verifies(message, key.sign(message));
-  }
-
-  private static void sockets() {
-    new EventLoops().close();
+  private static List<Runnable> librariesOf(String command) {
+    return switch (command) {
+      case "passbook", "verify" -> List.of(HeadStart::configuration, HeadStart::checks);
+      case "decide", "pay", "prove", "cancel", "statement", "demand", "slash", "status" ->
+          List.of(HeadStart::configuration, HeadStart::checks, HeadStart::sockets);
+      default -> List.of();
+    };
   }
 
   private static void configuration() {
     JsonFiles.prepare(Trust.class);
+  }
+
+  /** Parsing, signatures and ciphers, in the order that a command comes to them. */
+  private static void checks() {
+    PublicKey.expectFewChecks();
+    var _ = Json.parse(new byte[] {'{', '}'});
+    var _ = new SigningKey(Hash.ZERO).publicKey().isSound();
+    var _ = Security.getProvider("SunJCE");
+  }
+
+  private static void sockets() {
+    EventLoops.upTo(1).close();
+    ByteBufAllocator.DEFAULT.directBuffer().release();
   }
 }

@@ -31,11 +31,20 @@ public final class EventLoops implements AutoCloseable {
 
   /** Loops that, while busy, look for more work for up to {@code polling} before they sleep. */
   public EventLoops(Duration polling) {
+    this(polling, MAX_LOOPS);
+  }
+
+  /** No more than {@code loops}, since closing starts a thread for each, even if it is unused. */
+  public static EventLoops upTo(int loops) {
+    return new EventLoops(Duration.ZERO, loops);
+  }
+
+  private EventLoops(Duration polling, int loops) {
     // Sampling for leaks takes stack traces on the hot path.
     ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
     var options =
         new VertxOptions()
-            .setEventLoopPoolSize(MAX_LOOPS)
+            .setEventLoopPoolSize(loops)
             .setUseDaemonThread(true)
             .setBlockedThreadCheckInterval(1)
             .setBlockedThreadCheckIntervalUnit(TimeUnit.MINUTES)
@@ -57,7 +66,7 @@ public final class EventLoops implements AutoCloseable {
   /** Starts a loop on a thread of its own, with the given name. */
   public synchronized Loop newLoop(String name) {
     if (!unused.hasNext()) {
-      throw new IllegalStateException("a process has at most " + MAX_LOOPS + " loops");
+      throw new IllegalStateException("every loop is taken");
     }
     var loop =
         new EventLoop(

@@ -41,7 +41,7 @@ public final class TallywayClient implements AutoCloseable {
       "The client has its limit of " + MAX_UNFINISHED_ITEMS + " unfinished items. Send this again.";
   private static final int MAX_THREADS = 4;
 
-  private final EventLoops loops = new EventLoops();
+  private final EventLoops loops;
   private final List<Sender> senders;
   private final Optional<KnownStatus> status;
   private final boolean hasTrust;
@@ -52,6 +52,7 @@ public final class TallywayClient implements AutoCloseable {
 
   public TallywayClient(Endpoints endpoints) {
     int threads = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_THREADS);
+    loops = EventLoops.upTo(threads);
     senders =
         IntStream.range(0, threads)
             .mapToObj(i -> Sender.open(loops.newLoop("tallyway-client-" + i), endpoints))

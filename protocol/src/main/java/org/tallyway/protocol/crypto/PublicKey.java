@@ -2,6 +2,7 @@ package org.tallyway.protocol.crypto;
 
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.bouncycastle.math.ec.rfc8032.Ed25519;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.Encoder;
@@ -14,6 +15,11 @@ public record PublicKey(Hash point) implements Wire {
   /** Preparing a key costs more than a signature, and each status repeats the same few keys. */
   private static final Map<PublicKey, Ed25519Provider.Verifier> PREPARED =
       new ConcurrentHashMap<>();
+
+  /** So many checks in plain Java take about as long as loading the native library does. */
+  private static final int PLAIN_CHECKS = 100;
+
+  private static final AtomicInteger PLAIN_CHECKS_LEFT = new AtomicInteger();
 
   public static PublicKey fromBase64(String text) {
     return new PublicKey(Hash.fromBase64(text));
@@ -37,7 +43,19 @@ public record PublicKey(Hash point) implements Wire {
     return Ed25519.validatePublicKeyFull(point.raw(), 0);
   }
 
+  /**
+   * For a process that may check only a few signatures. It checks the first ones in plain Java, and
+   * loads the native library only if there are more. The verdicts are the same.
+   */
+  public static void expectFewChecks() {
+    PLAIN_CHECKS_LEFT.set(PLAIN_CHECKS);
+  }
+
   public boolean verifies(byte[] message, Signature signature) {
+    if (PLAIN_CHECKS_LEFT.get() > 0 && PLAIN_CHECKS_LEFT.decrementAndGet() >= 0) {
+      return isSound()
+          && new BouncyCastleEd25519().verifier(point.raw()).verify(message, signature.raw());
+    }
     if (PREPARED.size() > MAX_PREPARED) {
       PREPARED.clear();
     }

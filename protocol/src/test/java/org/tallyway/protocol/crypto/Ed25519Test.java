@@ -44,6 +44,18 @@ class Ed25519Test {
   }
 
   @Test
+  void verdictsStayTheSameWhenFewChecksTurnOutToBeMany() {
+    Signature honest = key.sign(MESSAGE);
+    var unsound = new PublicKey(Hash.of(IDENTITY));
+    PublicKey.expectFewChecks();
+    for (int round = 0; round < 100; round++) {
+      assertThat(key.publicKey().verifies(MESSAGE, honest)).isTrue();
+      assertThat(key.publicKey().verifies(new byte[] {4}, honest)).isFalse();
+      assertThat(unsound.verifies(MESSAGE, honest)).isFalse();
+    }
+  }
+
+  @Test
   void everyProviderRefusesTheSignaturesThatLibrariesDisagreeOn() throws GeneralSecurityException {
     SigningKey nonce = SigningKey.generate(new Random(2));
     byte[] point = nonce.publicKey().point().raw();

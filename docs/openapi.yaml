@@ -149,7 +149,10 @@ paths:
     post:
       tags: [gateway]
       summary: Record the bank's word on a payment in doubt
-      description: A false `not_executed` or `rejected` can lead to a second payment.
+      description: >-
+        A false `not_executed` or `rejected` can lead to a second payment. A gateway that does not serve
+        the bank answers them 503. `not_executed` leaves the payment in doubt unless the bank answers
+        that it has not seen the attempt.
       security: [admin: []]
       parameters:
         - $ref: "#/components/parameters/Lane"

@@ -6,7 +6,7 @@ name only the file. A gateway killed after claiming may hold a thousand payments
 
 | Option (reasoned) | Why not |
 | --- | --- |
-| Write the file, and never fence | Every crash leaves its claims to a person, one command each. It remains as `"fences": "false"`, for gateways with separate directories. |
+| Write the file, and never fence | A paused gateway could send after a person had freed its claims. |
 | Look in the outbox, and write again if the file is absent | The transport removes files. Absent also means sent. |
 | Rely on the bank's duplicate check | No schema requires one. |
 | Keep the file's name in the ledger | A third quorum sync, and a paused gateway could still write its file after being fenced. |
@@ -25,9 +25,27 @@ in that one gap needs a person to move one file.
 Reports are kept beside their file and read together, so the order in which they are taken in does not
 matter. A rejection as a duplicate settles nothing, since it is about a copy.
 
+## A missing mark proves nothing
+
+At first a fence that won also freed the claim. That read the absence of a mark as proof that no file
+had left. A test that sent a file and emptied `records` got "not executed" from the next enquiry, which
+is a second payment. The sweep asks each second, so even a deletion still under way would do it.
+
+| Option (reasoned) | Why not |
+| --- | --- |
+| An identity file in `records` | A backup restores it too, and a clean-up by age or a running `rm` takes marks and leaves it. |
+| A counter that each gateway remembers | It is forgotten when all are stopped for the restore, and it does not see single marks go. |
+| Free only young claims | The ledger's age is a lower bound, which starts again with each leader. |
+| A token on disk before each claim, named by the attempt | Sound against deletion. A snapshot taken while tokens are open brings them back. |
+| Have the ledger record "leaving" before the rename, unless the claim was released | Sound, and it would free claims without a person. It needs a new state in the ledger's stored format. Not built. |
+
+**Chosen.** A fence bars the future and says nothing of the past. Only the gateway that held a transfer
+back, and knows so from its own memory, frees it. The price is that a crash leaves its unwritten claims
+to a person, so `doubts settle` takes a list, and refuses to free any payment that is in a released file.
+
 ## Measured
 
-Two gateways shared one local directory. Two `pay` commands raced over the same receipts, while a script
+This ran while a fence still freed claims, which is why none was left for a person. Two gateways shared one local directory. Two `pay` commands raced over the same receipts, while a script
 played the bank and killed or froze (for 3 s) a gateway at random. The machine's load average was 50 to 85.
 
 | Payments | Faults | Files released | Drafts withdrawn | References in two files | Left for a person | Time |

@@ -23,39 +23,32 @@ import org.tallyway.runtime.config.PrivateFiles;
 import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.config.Token;
 import org.tallyway.runtime.json.JsonValue;
+import org.tallyway.runtime.store.FileTrees;
 import org.tallyway.sandbox.cluster.LocalNode;
 import org.tallyway.testkit.Iso20022;
 
-/** A payout from a spreadsheet to the bank's statement. Here bank-9 takes ISO 20022 files. */
+/** A payout from a spreadsheet to the bank's statement. Here two banks take ISO 20022 files. */
 @SuppressWarnings("NullAway.Init")
 @Tag("long")
 class PayrollTest {
+  private static final List<String> FILE_BANKS = List.of("bank-8", "bank-9");
+
   private static Cluster cluster;
 
   @BeforeAll
   static void up() throws Exception {
     cluster = Cluster.up("--gateways", "2", "--shards", "2", "--replicas", "1");
-    for (String folder : FileExchange.FOLDERS) {
-      Files.createDirectories(cluster.file("rail").resolve(folder));
+    for (String bank : FILE_BANKS) {
+      for (String folder : FileExchange.FOLDERS) {
+        Files.createDirectories(cluster.file(bank).resolve(folder));
+      }
     }
-    var rail =
-        new BankSettings(
-            "bank-9",
-            "iso20022",
-            false,
-            Map.of(
-                "directory", cluster.file("rail").toString(),
-                "debtor_name", "Acme Deliveries",
-                "debtor_account", "DE89370400440532013000",
-                "debtor_bic", "DEUTDEFF",
-                "sepa_characters", "true",
-                "fences", "true"));
     for (LocalNode gateway : cluster.nodes(Role.GATEWAY)) {
       Path file = gateway.files().settings(gateway.node().name());
       NodeSettings settings = JsonFiles.read(file, NodeSettings.class, "");
       List<BankSettings> banks =
           settings.banks().stream()
-              .map(bank -> bank.name().equals(rail.name()) ? rail : bank)
+              .map(bank -> FILE_BANKS.contains(bank.name()) ? rail(bank.name()) : bank)
               .toList();
       PrivateFiles.write(
           file,
@@ -69,6 +62,20 @@ class PayrollTest {
                   settings.limits())));
     }
     crashGateways();
+  }
+
+  private static BankSettings rail(String bank) {
+    return new BankSettings(
+        bank,
+        "iso20022",
+        false,
+        Map.of(
+            "directory", cluster.file(bank).toString(),
+            "debtor_name", "Acme Deliveries",
+            "debtor_account", "DE89370400440532013000",
+            "debtor_bic", "DEUTDEFF",
+            "sepa_characters", "true",
+            "fences", "true"));
   }
 
   @AfterAll
@@ -154,13 +161,13 @@ class PayrollTest {
 
     crashGateways();
     assertThat(statuses(pay())).isEqualTo(statuses(sent));
-    List<String> files = outbox();
+    List<String> files = outbox("bank-9");
     assertThat(files)
         .flatMap(file -> Iso20022.texts(file, "EndToEndId"))
         .containsExactlyInAnyOrderElementsOf(references);
     for (int i = 0; i < files.size(); i++) {
       save(
-          "rail/inbox/report" + i + ".xml",
+          "bank-9/inbox/report" + i + ".xml",
           Iso20022.report(
               files.get(i),
               "PART",
@@ -170,11 +177,11 @@ class PayrollTest {
     }
     Web.until(
         "the reports are read",
-        () -> requireNonNull(cluster.file("rail/inbox").toFile().list()).length == 0);
+        () -> requireNonNull(cluster.file("bank-9/inbox").toFile().list()).length == 0);
     List<JsonValue> reported = pay();
     assertThat(statuses(reported)).startsWith("already_spent", "bank_rejected", "in_doubt");
     assertThat(reported.get(1).bool("spendable")).isFalse();
-    assertThat(outbox()).hasSameElementsAs(files);
+    assertThat(outbox("bank-9")).hasSameElementsAs(files);
 
     save(
         "camt.xml",
@@ -192,6 +199,36 @@ class PayrollTest {
     for (String file : files) {
       Iso20022.validate("pain.001.001.09", file);
     }
+  }
+
+  @Test
+  void emptiedRecordsPayNobodyTwiceAndOnlyAPersonFreesWhatNoFileHolds() throws Exception {
+    save(
+        "wiped.csv",
+        """
+        id,worker,kind,amount,currency,bank,account
+        wiped-1,w-1,pay,1,EUR,bank-8,0011
+        wiped-2,w-2,pay,2,EUR,bank-8,0022
+        """);
+    save("wiped.jsonl", cluster.run("decide", "wiped.csv").expect(0).out());
+    List<String> references =
+        Payroll.field(cluster.run("pay", "wiped.jsonl", "--timeout", "11").expect(3), "reference");
+    List<String> rows =
+        cluster.run("doubts").out().lines().filter(row -> row.contains("bank-8")).toList();
+    assertThat(rows).hasSize(2);
+    save("rows.txt", String.join("\n", rows));
+    String[] free = {"doubts", "settle", "--list", "rows.txt", "--outcome", "not_executed"};
+    assertThat(cluster.run(free).expect(1).out().lines()).allMatch(row -> row.contains("in doubt"));
+
+    FileTrees.delete(cluster.file("bank-8/records"));
+    Files.createDirectory(cluster.file("bank-8/records"));
+    cluster.run("pay", "wiped.jsonl", "--timeout", "4").expect(3);
+    assertThat(outbox("bank-8"))
+        .flatMap(file -> Iso20022.texts(file, "EndToEndId"))
+        .containsExactlyInAnyOrderElementsOf(references);
+
+    cluster.run(free).expect(0);
+    cluster.run("cancel", "wiped.jsonl").expect(0);
   }
 
   private static void crashGateways() throws Exception {
@@ -235,9 +272,9 @@ class PayrollTest {
         .formatted(amount, reference, iban);
   }
 
-  private static List<String> outbox() throws IOException {
+  private static List<String> outbox(String bank) throws IOException {
     var contents = new ArrayList<String>();
-    for (File file : requireNonNull(cluster.file("rail/outbox").toFile().listFiles())) {
+    for (File file : requireNonNull(cluster.file(bank + "/outbox").toFile().listFiles())) {
       contents.add(Files.readString(file.toPath()));
     }
     return contents;

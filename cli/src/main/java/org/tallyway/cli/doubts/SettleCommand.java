@@ -2,7 +2,18 @@ package org.tallyway.cli.doubts;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import org.tallyway.cli.pay.Lines;
 import org.tallyway.cli.shell.Exit;
 import org.tallyway.cli.shell.Failure;
 import org.tallyway.cli.shell.Network;
@@ -33,18 +44,27 @@ import picocli.CommandLine.Parameters;
         "  tallyway doubts settle TW3FA91C-0-1048593 --attempt 9f2c01d47be35a68 --outcome executed")
 @SuppressWarnings("NullAway.Init") // picocli fills the fields.
 public final class SettleCommand extends Subcommand {
+  private static final Pattern ATTEMPT = Pattern.compile("(?i)(?<![\\w-])[0-9a-f]{16}\\b");
+
   @Parameters(
       paramLabel = "REFERENCE",
+      arity = "0..1",
       description = "The payment's reference, as `doubts` lists it.")
-  String reference;
+  @Nullable String reference;
 
   @Option(
       names = "--attempt",
       paramLabel = "HEX",
-      required = true,
       order = 1,
       description = "The attempt that you asked the bank about, as listed.")
-  String attempt;
+  @Nullable String attempt;
+
+  @Option(
+      names = "--list",
+      paramLabel = "FILE",
+      order = 1,
+      description = "In place of both: the rows of `doubts` that the bank gave this outcome for.")
+  @Nullable Path list;
 
   @Option(
       names = "--outcome",
@@ -56,8 +76,10 @@ public final class SettleCommand extends Subcommand {
 
   @Mixin Target target;
 
+  private record Held(SlotId slot, String attempt) {}
+
   @Override
-  protected Exit run() {
+  protected Exit run() throws IOException {
     Ruling ruling =
         Arrays.stream(Ruling.values())
             .filter(each -> Codes.of(each).equals(outcome))
@@ -68,29 +90,56 @@ public final class SettleCommand extends Subcommand {
                         Exit.USAGE,
                         "there is no such outcome",
                         "Give executed, rejected or not_executed."));
-    Reference payment =
-        Reference.findIn(reference, target.trust().genesis())
-            .orElseThrow(
-                () ->
-                    new Failure(
-                        Exit.USAGE,
-                        "that is no reference of this deployment",
-                        "Copy it from `tallyway doubts`."));
+    List<Held> asked = asked();
     String token = target.adminToken(target.trust().nodes(Role.GATEWAY).getFirst());
-    PaymentState state;
+    Exit exit = Exit.DONE;
     try (var network = new Network(target::trust)) {
-      state =
-          new GatewayQueries(network.http(), target.urls(Role.GATEWAY), token)
-              .rule(new SlotId(payment.lane(), payment.slot()), attempt, ruling);
+      var gateways = new GatewayQueries(network.http(), target.urls(Role.GATEWAY), token);
+      for (Held held : asked) {
+        PaymentState state = gateways.rule(held.slot(), held.attempt(), ruling);
+        out()
+            .println(
+                json
+                    ? new String(Json.object(state::writeFields), UTF_8)
+                    : state.reference() + ": " + inWords(state.status()));
+        exit = exit.and(state.status() == expected(ruling) ? Exit.DONE : Exit.REFUSED);
+      }
     } catch (Problem problem) {
       throw Failure.of(problem);
     }
-    out()
-        .println(
-            json
-                ? new String(Json.object(state::writeFields), UTF_8)
-                : state.reference() + ": " + inWords(state.status()));
-    return state.status() == expected(ruling) ? Exit.DONE : Exit.REFUSED;
+    return exit;
+  }
+
+  /** A list is read whole first, so that a damaged one settles nothing. */
+  private List<Held> asked() throws IOException {
+    if (list == null && reference != null && attempt != null) {
+      return List.of(held(reference + " " + attempt, "that"));
+    }
+    if (list == null || reference != null || attempt != null) {
+      throw new Failure(
+          Exit.USAGE,
+          "it is not clear what to settle",
+          "Give a reference and --attempt, or --list.");
+    }
+    var asked = new ArrayList<Held>();
+    try (InputStream in = Files.newInputStream(list)) {
+      for (var lines = new Lines(in); lines.advance(); ) {
+        asked.add(held(new String(lines.bytes(), UTF_8), "line " + lines.number()));
+      }
+    }
+    return asked;
+  }
+
+  private Held held(String row, String name) {
+    Optional<Reference> payment = Reference.findIn(row, target.trust().genesis());
+    List<String> attempts = ATTEMPT.matcher(row).results().map(MatchResult::group).toList();
+    if (payment.isEmpty() || attempts.size() != 1) {
+      throw new Failure(
+          Exit.USAGE,
+          name + " is not one reference of this deployment with its attempt",
+          "Copy them from `tallyway doubts`, without the heading and the count.");
+    }
+    return new Held(new SlotId(payment.get().lane(), payment.get().slot()), attempts.getFirst());
   }
 
   private static PaymentState.Status expected(Ruling ruling) {
@@ -108,7 +157,7 @@ public final class SettleCommand extends Subcommand {
       case CANCELLED -> "cancelled. The payment may be issued anew.";
       case UNCLAIMED -> "not executed. Pay the same receipt again, or cancel it.";
       case IN_DOUBT ->
-          "still in doubt, because another attempt holds it or this one is under 10 s old. Run `tallyway doubts` again.";
+          "still in doubt: another attempt holds it, this one is under 10 s old, or the bank has it or does not answer. Run `tallyway doubts` again.";
     };
   }
 }

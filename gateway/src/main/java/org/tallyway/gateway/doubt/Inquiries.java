@@ -13,6 +13,7 @@ import org.tallyway.client.ledger.DoubtQuery;
 import org.tallyway.client.ledger.Fate;
 import org.tallyway.client.ledger.HandOvers;
 import org.tallyway.client.ledger.Settlement;
+import org.tallyway.client.ledger.Settlement.Ending;
 import org.tallyway.client.ledger.SlotId;
 import org.tallyway.client.ledger.SlotState;
 import org.tallyway.gateway.bank.Attempt;
@@ -23,8 +24,8 @@ import org.tallyway.gateway.pay.World;
 import org.tallyway.runtime.flow.Countdown;
 
 /**
- * What people ask about payments. An empty answer means that the ledger is out of reach. Used on
- * one loop.
+ * What people ask about payments. An empty answer means that this gateway cannot say: the ledger is
+ * out of reach, or a ruling needs a bank that it does not serve. Used on one loop.
  */
 public final class Inquiries {
   /** By now a gateway that still holds the grant has sent the transfer, or has given it up. */
@@ -107,7 +108,8 @@ public final class Inquiries {
   /**
    * Records what a person has found out from the bank, and gives the slot's state afterwards. It
    * does nothing unless the ruling names the attempt that is held, and that is old enough. The bank
-   * is asked once more, and if it has an answer, that wins.
+   * is asked once more, and if it has an answer, that wins. A receipt is freed only if the bank
+   * answers that it does not have the attempt.
    */
   public void rule(Settlement ruling, Consumer<Optional<PaymentState>> done) {
     world
@@ -118,20 +120,35 @@ public final class Inquiries {
               if (reply.orElse(null) instanceof SlotState.Held(Doubt doubt)
                   && doubt.attempt() == ruling.attempt()
                   && doubt.ageMillis() >= RULING_AGE_MILLIS) {
-                askBank(
-                    doubt,
-                    true,
-                    answer ->
-                        settler.now(
-                            new Settlement(
-                                doubt.slot(),
-                                doubt.attempt(),
-                                Settler.endingOf(answer).orElse(ruling.ending())),
-                            _ -> state(doubt.slot(), done)));
+                apply(ruling.ending(), doubt, done);
               } else {
                 state(ruling.slot(), done);
               }
             });
+  }
+
+  private void apply(Ending ruled, Doubt doubt, Consumer<Optional<PaymentState>> done) {
+    if (ruled != Ending.EXECUTED && !world.banks().containsKey(doubt.bank())) {
+      // The caller goes on to a gateway that can ask the bank.
+      done.accept(Optional.empty());
+      return;
+    }
+    askBank(
+        doubt,
+        true,
+        answer -> {
+          Optional<Ending> allowed =
+              Optional.of(ruled)
+                  .filter(_ -> ruled != Ending.RELEASED || answer == BankAnswer.NOT_SEEN);
+          Settler.endingOf(answer)
+              .or(() -> allowed)
+              .ifPresentOrElse(
+                  ending ->
+                      settler.now(
+                          new Settlement(doubt.slot(), doubt.attempt(), ending),
+                          _ -> state(doubt.slot(), done)),
+                  () -> done.accept(Optional.of(stateOf(doubt.slot(), Status.IN_DOUBT))));
+        });
   }
 
   private void askBank(Doubt doubt, boolean fence, Consumer<BankAnswer> done) {

@@ -2,9 +2,12 @@ package org.tallyway.gateway.doubt;
 
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Collectors;
 import org.tallyway.client.ledger.Doubt;
 import org.tallyway.client.ledger.DoubtQuery;
 import org.tallyway.client.ledger.Settlement;
@@ -50,18 +53,21 @@ public final class Sweep {
   }
 
   /**
-   * Sweeps every shard from now on. Banks whose claims may rightly stay held for hours, by the
-   * million, get a sweep of their own.
+   * Sweeps every shard from now on. A bank whose claims may rightly stay held for hours, by the
+   * million, gets a sweep of its own: a shared one would go on without it after its first page.
    */
   public static void start(World world, Settler settler, int gateways) {
     Duration period =
         SHORTEST_PERIOD.multipliedBy(Math.ceilDiv(gateways, SWEEPS_PER_SHORTEST_PERIOD));
-    for (boolean slow : List.of(false, true)) {
-      List<ServedBank> banks =
-          world.banks().values().stream()
-              .filter(bank -> bank.desk().holdsClaimsLong() == slow)
-              .toList();
-      for (int shard = 0; shard < world.ledger().shards() && !banks.isEmpty(); shard++) {
+    Map<Optional<String>, List<ServedBank>> sweeps =
+        world.banks().values().stream()
+            .collect(
+                Collectors.groupingBy(
+                    bank -> Optional.of(bank.name()).filter(_ -> bank.desk().holdsClaimsLong()),
+                    LinkedHashMap::new,
+                    Collectors.toList()));
+    for (List<ServedBank> banks : sweeps.values()) {
+      for (int shard = 0; shard < world.ledger().shards(); shard++) {
         Duration stagger = Duration.ofMillis(world.random().nextLong(period.toMillis()));
         new Sweep(world, settler, shard, period, banks).pageAfter(stagger, SlotId.FIRST);
       }

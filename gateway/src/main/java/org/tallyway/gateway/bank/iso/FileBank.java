@@ -35,7 +35,7 @@ public final class FileBank implements Bank {
 
   /**
    * @param worker one thread, shared by all who use this exchange
-   * @param fences whether every gateway of this bank uses the same directory
+   * @param fences whether to keep an overdue attempt from leaving
    */
   public FileBank(Loop loop, Executor worker, FileExchange exchange, boolean fences) {
     this.loop = loop;
@@ -68,6 +68,11 @@ public final class FileBank implements Bank {
 
   @Override
   public void handOver(List<Transfer> transfers, Consumer<List<BankAnswer>> answers) {
+    if (queued == MAX_QUEUED_TASKS) {
+      loop.execute(
+          () -> answers.accept(Collections.nCopies(transfers.size(), BankAnswer.NOT_EXECUTED)));
+      return;
+    }
     Instant now = Instant.ofEpochMilli(loop.utcMillis());
     offLoop(
         inTime -> exchange.handOver(transfers, now, inTime),

@@ -14,9 +14,11 @@ import java.util.Collections;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
@@ -29,12 +31,19 @@ import org.tallyway.protocol.wire.InvalidException;
 /**
  * The directory through which one bank is reached: files leave by {@code outbox}, reports arrive in
  * {@code inbox}, and {@code records} is the gateways' own. Calls block; make one at a time.
+ *
+ * <p>Records that lack an attempt may have been emptied, restored or swapped, and nothing in them
+ * can show that they were not. So only the gateway that held an attempt back says that it never
+ * left. Any other can only keep it from leaving later.
  */
 public final class FileExchange {
   public static final List<String> FOLDERS = List.of("outbox", "inbox", "records");
 
   private static final System.Logger LOG = System.getLogger(FileExchange.class.getName());
   private static final int WARNINGS_REMEMBERED = 1000;
+
+  /** More than can be waiting behind a hung disk, whose callers have stopped listening. */
+  private static final int HELD_BACK_REMEMBERED = 50_000;
 
   /** How far a drafted file has come, with the reports on it. */
   private record Progress(BankAnswer unlessReported, List<StatusReport> reports) {}
@@ -44,6 +53,7 @@ public final class FileExchange {
   private final Records records;
   private final Inbox inbox;
   private final Set<String> warnings = new HashSet<>();
+  private final SequencedSet<Attempt> heldBack = new LinkedHashSet<>();
 
   public FileExchange(Path directory, Debtor debtor, RandomGenerator random) {
     this.directory = directory;
@@ -105,13 +115,13 @@ public final class FileExchange {
       bound = records.bind(batch.stream().map(Transfer::attempt).toList(), messageId);
     } catch (IOException | InvalidException failure) {
       warnOf(failure);
-      return BankAnswer.NOT_EXECUTED;
+      return holdBack(batch);
     }
     try {
       Records.Fate wanted =
           bound && stillWanted.getAsBoolean() ? Records.Fate.RELEASED : Records.Fate.WITHDRAWN;
       if (records.decide(messageId, wanted) == Records.Fate.WITHDRAWN) {
-        return BankAnswer.NOT_EXECUTED;
+        return holdBack(batch);
       }
       Path draft = records.draftOf(messageId);
       Path outbox = directory.resolve("outbox");
@@ -124,12 +134,22 @@ public final class FileExchange {
     }
   }
 
+  private BankAnswer holdBack(List<Transfer> batch) {
+    batch.forEach(transfer -> heldBack.add(transfer.attempt()));
+    while (heldBack.size() > HELD_BACK_REMEMBERED) {
+      heldBack.removeFirst();
+    }
+    return BankAnswer.NOT_EXECUTED;
+  }
+
   private BankAnswer answer(Attempt attempt, boolean fence, Map<String, Progress> files) {
+    if (heldBack.contains(attempt)) {
+      return BankAnswer.NOT_EXECUTED;
+    }
     try {
       String messageId = records.fileOf(attempt).orElse(null);
       if (messageId == null || messageId.equals(Records.NO_FILE)) {
-        // Only a fence that this call has synced counts.
-        return fence && messageId != null ? BankAnswer.NOT_EXECUTED : BankAnswer.NOT_SEEN;
+        return BankAnswer.NOT_SEEN;
       }
       Progress progress = files.get(messageId);
       if (progress == null) {
@@ -153,16 +173,14 @@ public final class FileExchange {
         records.fateOf(messageId).equals(Optional.of(Records.Fate.RELEASED))
             || (fence
                 && records.decide(messageId, Records.Fate.WITHDRAWN) == Records.Fate.RELEASED);
-    if (!released) {
-      return new Progress(fence ? BankAnswer.NOT_EXECUTED : BankAnswer.NOT_SEEN, List.of());
-    }
     // No other gateway finishes the move: a power cut can undo one that the bank has already seen.
-    if (Files.exists(records.draftOf(messageId))) {
+    if (released && Files.exists(records.draftOf(messageId))) {
       warn(
           records.draftOf(messageId)
               + " was released and has not reached the outbox. If it stays, and the bank does not have it, move it there.");
     }
-    return new Progress(BankAnswer.PENDING, inbox.reportsOn(messageId));
+    return new Progress(
+        released ? BankAnswer.PENDING : BankAnswer.NOT_SEEN, inbox.reportsOn(messageId));
   }
 
   private void warnOf(Exception failure) {

@@ -24,8 +24,8 @@ import org.tallyway.gateway.bank.Attempt;
  * The gateways' shared memory of which attempt is in which file, and which files were released.
  *
  * <p>A file is drafted, its attempts are bound to it, and only then is its fate set. A gateway that
- * fences sets the same marks the other way, and whoever is first wins. So an attempt is either in a
- * released file, or can never be in one. Calls block.
+ * fences sets the same marks the other way, and whoever is first wins. So while no mark is lost, an
+ * attempt is either in a released file or can never be in one. Calls block.
  */
 final class Records {
   /** Whether a drafted file may go to the bank. */

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.tallyway.gateway.bank.Attempt;
 import org.tallyway.gateway.bank.BankAnswer;
@@ -25,6 +26,7 @@ final class StatusReport {
   private static final String BATCH = "/Document/CstmrPmtStsRpt/OrgnlPmtInfAndSts";
   private static final String ITEM = BATCH + "/TxInfAndSts";
   private static final String REJECTED = "RJCT";
+  private static final String PARTLY_ACCEPTED = "PART";
 
   /** Settled at the payer's bank or the payee's. No other kind of acceptance is settlement. */
   private static final Set<String> SETTLED = Set.of("ACSC", "ACCC");
@@ -32,6 +34,10 @@ final class StatusReport {
   /** A copy was rejected. That says nothing of the original, which may well have been paid. */
   private static final Set<String> DUPLICATE =
       Set.of("AM05", "DUPL", "DU01", "DU02", "DU03", "DU04", "DU05", "RF01");
+
+  /** The same in a bank's own code or words, as the main European languages spell it. */
+  private static final Pattern DUPLICATE_IN_WORDS =
+      Pattern.compile("(?i)dupl|doppel|doubl|dubbe?l");
 
   /** What is said of one transfer. */
   private static final class Item {
@@ -50,6 +56,7 @@ final class StatusReport {
   private boolean someItemIsDuplicate;
   private boolean someItemIsNameless;
   private boolean someItemIsNotRejected;
+  private boolean countIsZero;
   private int batches;
 
   private StatusReport() {}
@@ -90,14 +97,20 @@ final class StatusReport {
     String status = batchStatus.isEmpty() ? groupStatus : batchStatus;
     boolean doubtful =
         status.equals(REJECTED)
-            ? someItemIsDuplicate || someItemIsNotRejected
-            : said.hasReason || someItemIsNameless;
+            ? someItemIsDuplicate
+                || someItemIsNotRejected
+                || groupStatus.equals(PARTLY_ACCEPTED)
+                || SETTLED.contains(groupStatus)
+            : said.hasReason || someItemIsNameless || groupStatus.equals(REJECTED);
     return doubtful || batches > 1 ? "" : status;
   }
 
   private void take(XmlWalk.Element element) {
     String text = element.text();
-    boolean duplicate = element.path().contains("/StsRsnInf/Rsn/") && DUPLICATE.contains(text);
+    boolean duplicate =
+        (element.path().contains("/StsRsnInf/Rsn/")
+                || element.path().endsWith("/StsRsnInf/AddtlInf"))
+            && (DUPLICATE.contains(text) || DUPLICATE_IN_WORDS.matcher(text).find());
     if (element.below(ITEM).isPresent()) {
       item.duplicate |= duplicate;
     } else {
@@ -108,6 +121,10 @@ final class StatusReport {
       case GROUP + "/GrpSts" -> groupStatus = text;
       case BATCH + "/PmtInfSts" -> batchStatus = text;
       case BATCH -> batches++;
+      case GROUP + "/NbOfTxsPerSts/DtldNbOfTxs", BATCH + "/NbOfTxsPerSts/DtldNbOfTxs" ->
+          countIsZero = text.matches("0+");
+      case GROUP + "/NbOfTxsPerSts/DtldSts", BATCH + "/NbOfTxsPerSts/DtldSts" ->
+          someItemIsNotRejected |= !countIsZero && !text.equals(REJECTED);
       case ITEM + "/OrgnlEndToEndId", ITEM + "/OrgnlInstrId" ->
           item.names.add(text.toUpperCase(Locale.ROOT));
       case ITEM + "/TxSts" -> item.status = text;

@@ -44,5 +44,15 @@ class FileBankTest {
     clock.runFor(Duration.ofSeconds(6));
     assertThat(answers).containsExactly(BankAnswer.UNKNOWN, BankAnswer.NOT_EXECUTED);
     assertThat(directory.resolve("outbox")).isEmptyDirectory();
+
+    for (int i = 0; i < 32; i++) {
+      bank.probe(_ -> {});
+    }
+    bank.handOver(List.of(new Transfer(new Attempt("TW3FA91C-0-1", 2), decision)), answers::addAll);
+    clock.runFor(Duration.ofSeconds(1));
+    assertThat(answers)
+        .as("turned away by a full queue")
+        .hasSize(3)
+        .endsWith(BankAnswer.NOT_EXECUTED);
   }
 }

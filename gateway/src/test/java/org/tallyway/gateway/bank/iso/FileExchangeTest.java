@@ -26,12 +26,14 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tallyway.gateway.bank.Attempt;
 import org.tallyway.gateway.bank.BankAnswer;
 import org.tallyway.gateway.bank.Transfer;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.decision.Kind;
 import org.tallyway.protocol.wire.Decoder;
+import org.tallyway.runtime.store.FileTrees;
 import org.tallyway.testkit.Iso20022;
 
 @SuppressWarnings("NullAway.Init")
@@ -151,9 +153,10 @@ class FileExchangeTest {
   @Test
   void aFencedAttemptNeverLeavesAndNeitherDoesItsFile() throws IOException {
     assertThat(ask(other, false)).containsOnly(NOT_SEEN);
-    assertThat(other.enquire(List.of(SECOND.attempt()), true)).containsExactly(NOT_EXECUTED);
+    assertThat(other.enquire(List.of(SECOND.attempt()), true)).containsExactly(NOT_SEEN);
     assertThat(sender.handOver(BOTH, NOW, () -> true)).containsOnly(NOT_EXECUTED);
-    assertThat(ask(other, true)).containsOnly(NOT_EXECUTED);
+    assertThat(ask(other, true)).containsOnly(NOT_SEEN);
+    assertThat(ask(sender, true)).containsOnly(NOT_EXECUTED);
     assertThat(outbox()).isEmpty();
   }
 
@@ -162,7 +165,7 @@ class FileExchangeTest {
     var meanwhile = new ArrayList<BankAnswer>();
     assertThat(sender.handOver(BOTH, NOW, () -> meanwhile.addAll(ask(other, true))))
         .containsOnly(NOT_EXECUTED);
-    assertThat(meanwhile).containsOnly(NOT_EXECUTED);
+    assertThat(meanwhile).containsOnly(NOT_SEEN);
     assertThat(outbox()).isEmpty();
   }
 
@@ -189,6 +192,53 @@ class FileExchangeTest {
     assertThat(other.isUsable()).isFalse();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"", "attempts-TW3FA91C-0-x"})
+  void emptiedRecordsFreeNothing(String lost) throws IOException {
+    send(sender);
+    FileTrees.delete(directory.resolve("records").resolve(lost));
+    Files.createDirectories(directory.resolve("records"));
+    for (FileExchange gateway : List.of(sender, other, gateway(false))) {
+      assertThat(ask(gateway, true)).containsOnly(NOT_SEEN);
+    }
+  }
+
+  @Test
+  void recordsFromJustBeforeAReleaseFreeNothingAndTheReportStillCounts() throws IOException {
+    String file = send(sender);
+    String messageId = Iso20022.texts(file, "MsgId").getFirst();
+    Files.delete(directory.resolve("records/files-20270105/" + messageId + "/fate"));
+    assertThat(ask(other, true)).containsOnly(NOT_SEEN);
+    deliver("a.xml", Iso20022.report(file, "ACSC"));
+    assertThat(ask(other, true)).containsOnly(EXECUTED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "RJCT, '', '', REJECTED",
+    "ACTC, RJCT, '', REJECTED",
+    "PART, RJCT, '', PENDING",
+    "ACSC, RJCT, '', PENDING",
+    "RJCT, ACSC, '', PENDING",
+    "RJCT, '', <StsRsnInf><Rsn><Cd>NARR</Cd></Rsn><AddtlInf>Duplicate file</AddtlInf></StsRsnInf>, PENDING",
+    "RJCT, '', <StsRsnInf><Rsn><Prtry>DOPPELEINREICHUNG</Prtry></Rsn></StsRsnInf>, PENDING",
+    "RJCT, '', <NbOfTxsPerSts><DtldNbOfTxs>1</DtldNbOfTxs><DtldSts>ACSP</DtldSts></NbOfTxsPerSts>, PENDING",
+    "RJCT, '', <NbOfTxsPerSts><DtldNbOfTxs>0</DtldNbOfTxs><DtldSts>ACSP</DtldSts></NbOfTxsPerSts>, REJECTED",
+    "RJCT, '', <NbOfTxsPerSts><DtldNbOfTxs>2</DtldNbOfTxs><DtldSts>RJCT</DtldSts></NbOfTxsPerSts>, REJECTED"
+  })
+  void aRejectionOfTheWholeCountsOnlyIfTheRestOfTheReportAgrees(
+      String group, String batch, String more, BankAnswer answer) throws IOException {
+    deliver(
+        "a.xml",
+        Iso20022.report(send(sender), group)
+            .replace("</OrgnlGrpInfAndSts>", more + "</OrgnlGrpInfAndSts>")
+            .replace(
+                "</OrgnlPmtInfId>",
+                "</OrgnlPmtInfId>"
+                    + (batch.isEmpty() ? "" : "<PmtInfSts>" + batch + "</PmtInfSts>")));
+    assertThat(ask(other, true)).containsOnly(answer);
+  }
+
   @Test
   void ofASenderAndAFencerThatRaceBothAgreeWithTheOutbox() throws IOException {
     var released = new ArrayList<String>();
@@ -197,7 +247,9 @@ class FileExchangeTest {
       var sent =
           CompletableFuture.supplyAsync(() -> sender.handOver(List.of(transfer), NOW, () -> true));
       LockSupport.parkNanos(i * 250_000L);
-      assertThat(other.enquire(List.of(transfer.attempt()), true)).isEqualTo(sent.join());
+      List<BankAnswer> fenced = other.enquire(List.of(transfer.attempt()), true);
+      assertThat(sent.join()).containsExactly(fenced.contains(NOT_SEEN) ? NOT_EXECUTED : PENDING);
+      assertThat(fenced).containsAnyOf(NOT_SEEN, PENDING);
       if (sent.join().contains(PENDING)) {
         released.add(transfer.attempt().reference());
       }

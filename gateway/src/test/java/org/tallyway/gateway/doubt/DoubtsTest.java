@@ -1,0 +1,175 @@
+package org.tallyway.gateway.doubt;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.tallyway.client.archive.ArchiveApi;
+import org.tallyway.client.ledger.Doubt;
+import org.tallyway.client.ledger.DoubtQuery;
+import org.tallyway.client.ledger.LedgerApi;
+import org.tallyway.client.ledger.Settlement;
+import org.tallyway.client.ledger.SlotId;
+import org.tallyway.client.ledger.SlotState;
+import org.tallyway.gateway.bank.Attempt;
+import org.tallyway.gateway.bank.Bank;
+import org.tallyway.gateway.bank.BankAnswer;
+import org.tallyway.gateway.bank.BankDesk;
+import org.tallyway.gateway.bank.Transfer;
+import org.tallyway.gateway.outlook.Outlook;
+import org.tallyway.gateway.pay.ServedBank;
+import org.tallyway.gateway.pay.Settler;
+import org.tallyway.gateway.pay.World;
+import org.tallyway.protocol.decision.BankKey;
+import org.tallyway.protocol.decision.Kind;
+import org.tallyway.protocol.genesis.Genesis;
+import org.tallyway.runtime.Loop;
+import org.tallyway.testkit.ReceiptPrinter;
+import org.tallyway.testkit.SimulatedClock;
+
+class DoubtsTest {
+  private static final Genesis GENESIS = new ReceiptPrinter(1).genesis();
+
+  private final SimulatedClock clock = new SimulatedClock();
+  private final Loop loop = clock.newLoop();
+  private final List<Doubt> held = new ArrayList<>();
+  private final List<Object> settled = new ArrayList<>();
+  private final Set<Attempt> askedAbout = new HashSet<>();
+  private final LedgerApi ledger = ledger();
+  private final Settler settler = new Settler(loop, ledger);
+
+  @Test
+  void aSweepReachesEveryClaimOfABankThatKeepsThousandsPending() {
+    LongStream.range(0, 5000).forEach(this::hold);
+    Sweep.start(serving(BankAnswer.PENDING, "east", "west"), settler, 1);
+    clock.runFor(Duration.ofSeconds(30));
+    assertThat(askedAbout.size()).isEqualTo(5000);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "east, NOT_SEEN, RELEASED, RELEASED",
+    "east, PENDING, RELEASED,",
+    "east, UNKNOWN, RELEASED,",
+    "east, EXECUTED, RELEASED, EXECUTED",
+    "east, PENDING, REJECTED, REJECTED",
+    "west, EXECUTED, RELEASED,",
+    "west, EXECUTED, REJECTED,",
+    "west, EXECUTED, EXECUTED, EXECUTED"
+  })
+  void aRulingFreesNothingThatTheBankHasOrWasNotAskedAbout(
+      String served, BankAnswer answer, Settlement.Ending ruling, Settlement.Ending recorded) {
+    hold(1);
+    var slot = new SlotId(0, 1);
+    new Inquiries(serving(answer, served), settler).rule(new Settlement(slot, 7, ruling), _ -> {});
+    clock.runFor(Duration.ofSeconds(5));
+    assertThat(settled)
+        .isEqualTo(recorded == null ? List.of() : List.of(new Settlement(slot, 7, recorded)));
+  }
+
+  private void hold(long slot) {
+    held.add(new Doubt(new SlotId(0, slot), "east", 7, Inquiries.RULING_AGE_MILLIS));
+  }
+
+  private World serving(BankAnswer answer, String... names) {
+    var banks = new TreeMap<String, ServedBank>();
+    for (String name : names) {
+      var desk = new BankDesk(loop, new SlowRail(answer));
+      banks.put(name, new ServedBank(name, new BankKey(GENESIS.fingerprint()), false, desk));
+    }
+    InvocationHandler unused =
+        (_, method, _) -> {
+          throw new AssertionError(method);
+        };
+    return new World(
+        GENESIS,
+        loop,
+        new SplittableRandom(1),
+        stub(Outlook.class, unused),
+        stub(ArchiveApi.class, unused),
+        ledger,
+        banks);
+  }
+
+  @SuppressWarnings("unchecked")
+  private LedgerApi ledger() {
+    return stub(
+        LedgerApi.class,
+        (_, method, given) -> {
+          if (method.getName().equals("shards")) {
+            return 1;
+          }
+          Object reply =
+              switch (method.getName()) {
+                case "doubts" -> Optional.of(page((DoubtQuery) given[1]));
+                case "look" -> Optional.of(new SlotState.Held(held.getFirst()));
+                case "settle" -> settled.addAll((List<?>) given[1]);
+                default -> throw new AssertionError(method);
+              };
+          loop.execute(() -> ((Consumer<Object>) given[given.length - 1]).accept(reply));
+          return null;
+        });
+  }
+
+  private List<Doubt> page(DoubtQuery query) {
+    return held.stream()
+        .filter(doubt -> query.wants(doubt.bank()) && doubt.slot().compareTo(query.from()) >= 0)
+        .limit(query.limit())
+        .toList();
+  }
+
+  private static <T> T stub(Class<T> type, InvocationHandler handler) {
+    return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, handler));
+  }
+
+  /** Gives one answer to every enquiry, after longer than a sweep pauses between pages. */
+  private final class SlowRail implements Bank {
+    private final BankAnswer answer;
+
+    SlowRail(BankAnswer answer) {
+      this.answer = answer;
+    }
+
+    @Override
+    public boolean carries(Kind kind) {
+      return true;
+    }
+
+    @Override
+    public boolean canFence() {
+      return false;
+    }
+
+    @Override
+    public void probe(Consumer<Boolean> up) {
+      loop.execute(() -> up.accept(true));
+    }
+
+    @Override
+    public void handOver(List<Transfer> transfers, Consumer<List<BankAnswer>> answers) {
+      throw new AssertionError("settling a doubt pays nothing");
+    }
+
+    @Override
+    public void enquire(List<Attempt> attempts, boolean fence, Consumer<List<BankAnswer>> answers) {
+      askedAbout.addAll(attempts);
+      loop.schedule(
+          Duration.ofMillis(300),
+          () -> answers.accept(Collections.nCopies(attempts.size(), answer)));
+    }
+  }
+}

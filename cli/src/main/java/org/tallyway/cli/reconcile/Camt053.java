@@ -42,7 +42,14 @@ final class Camt053 {
     private long line;
     private @Nullable Amount booked;
     private @Nullable Amount instructed;
+    private @Nullable Amount exchanged;
     private String direction = "";
+
+    /**
+     * The entry's direction, if this is its sole transfer. A return may keep the original's own.
+     */
+    private String moved = "";
+
     private String creditor = "";
     private String debtor = "";
 
@@ -53,6 +60,7 @@ final class Camt053 {
         case "Amt" -> booked = amount;
         case "AmtDtls/TxAmt/Amt" -> booked = booked == null ? amount : booked;
         case "AmtDtls/InstdAmt/Amt" -> instructed = amount;
+        case "AmtDtls/CntrValAmt/Amt" -> exchanged = amount;
         case "CdtDbtInd" -> direction = text;
         case "RltdPties/CdtrAcct/Id/IBAN", "RltdPties/CdtrAcct/Id/Othr/Id" -> creditor = text;
         case "RltdPties/DbtrAcct/Id/IBAN", "RltdPties/DbtrAcct/Id/Othr/Id" -> debtor = text;
@@ -139,10 +147,11 @@ final class Camt053 {
     } else if (first != null) {
       // The entry is what moved the money, whatever its one detail says.
       first.booked = entry.booked;
+      first.moved = entry.direction;
       first.words.append(entry.words);
       book(first);
     } else {
-      explained.ifPresent(this::bookRest);
+      bookRest();
     }
     entry = new Facts();
     first = null;
@@ -153,14 +162,26 @@ final class Camt053 {
 
   private void bookPart(Facts part) {
     book(part);
-    Amount amount = part.booked == null ? part.instructed : part.booked;
-    explained = explained.flatMap(sum -> signed(amount, part).map(sum::add));
+    Optional<BigInteger> moved =
+        signed(part.booked, part)
+            .or(() -> signed(part.exchanged, part))
+            .or(() -> signed(part.instructed, part));
+    explained = explained.flatMap(sum -> moved.map(sum::add));
   }
 
   /** Money that an entry moved and none of its transfers accounts for. */
-  private void bookRest(BigInteger sum) {
-    BigInteger rest = signed(entry.booked, entry).orElse(sum).subtract(sum);
-    if (rest.signum() != 0) {
+  private void bookRest() {
+    BigInteger rest =
+        explained
+            .flatMap(sum -> signed(entry.booked, entry).map(all -> all.subtract(sum)))
+            .orElse(null);
+    if (rest == null) {
+      if (!pending) {
+        var fault =
+            new InvalidException("the entry's transfers cannot be added up in its currency");
+        bookings.accept(Booking.unreadable(entry.line, "", fault));
+      }
+    } else if (rest.signum() != 0) {
       String currency = requireNonNull(entry.booked).currency();
       var facts = new Facts();
       facts.line = entry.line;
@@ -206,7 +227,9 @@ final class Camt053 {
           new Booking(
               facts.line,
               text,
-              isCredit(facts) ? Booking.Movement.CREDIT : Booking.Movement.PAY,
+              (facts.moved.isEmpty() ? isCredit(facts) : facts.moved.equals("CRDT"))
+                  ? Booking.Movement.CREDIT
+                  : Booking.Movement.PAY,
               Math.abs(amount.minor()),
               amount.currency(),
               account.isEmpty() ? "" : Decision.canonicalAccount(account),

@@ -22,7 +22,9 @@ record Finding(
   enum Type {
     MISSING(Exit.REFUSED, "Ask the bank. If it was booked on another day, set --from and --to."),
     REPEATED(Exit.REFUSED, "Ask the bank to recall each repeat."),
-    ALTERED(Exit.REFUSED, "Take it up with the bank. `tallyway prove` shows what was decided."),
+    ALTERED(
+        Exit.REFUSED,
+        "Take it up with the bank. `tallyway prove --reveal` shows what was decided."),
     UNBACKED(Exit.REFUSED, "Find out who ordered it. No gateway did."),
     IN_DOUBT(Exit.UNKNOWN, "Do not issue it anew. See `tallyway doubts`."),
     UNCHECKED(Exit.UNKNOWN, "Get a statement with each payee's account, or run this again later."),

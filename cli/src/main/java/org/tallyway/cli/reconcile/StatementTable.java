@@ -4,6 +4,8 @@ import static org.tallyway.protocol.wire.InvalidException.require;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.EnumMap;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -34,6 +36,23 @@ final class StatementTable {
   private static final String COUNTERPARTY = "counterparty";
   private static final List<String> AMOUNTS = List.of(AMOUNT, AMOUNT_MINOR, DEBIT, CREDIT);
 
+  /** Statuses of a row that moved no money. */
+  private static final Set<String> NOT_BOOKED =
+      Set.of(
+          "pending",
+          "pdng",
+          "info",
+          "futr",
+          "scheduled",
+          "rejected",
+          "rjct",
+          "declined",
+          "failed",
+          "cancelled",
+          "canceled");
+
+  private static final Set<String> UNDONE = Set.of("returned", "reversed");
+
   private static final Map<String, List<String>> HEADINGS =
       Map.ofEntries(
           Map.entry(AMOUNT, List.of(AMOUNT)),
@@ -47,9 +66,22 @@ final class StatementTable {
               Stream.of("counterparty", "payee", "beneficiary", "creditor")
                   .flatMap(party -> Stream.of(party + " account", party + " iban"))
                   .toList()),
-          Map.entry("direction", List.of("direction", "debit/credit", "credit/debit", "CdtDbtInd")),
+          Map.entry(
+              "direction",
+              List.of(
+                  "direction",
+                  "debit/credit",
+                  "credit/debit",
+                  "CdtDbtInd",
+                  "D/C",
+                  "C/D",
+                  "Dr/Cr",
+                  "Cr/Dr",
+                  "debit/credit indicator",
+                  "credit/debit indicator")),
           Map.entry("reference", List.of("reference")),
           Map.entry("description", List.of("description")),
+          Map.entry("status", List.of("status")),
           Map.entry("kind", List.of("kind")),
           Map.entry("bank", List.of("bank")));
 
@@ -78,6 +110,9 @@ final class StatementTable {
   /** Whether debits are written with a minus, as some amount shows. */
   private boolean signed;
 
+  /** The stated directions in which some amount has no minus. */
+  private final Set<Booking.Movement> unsigned = EnumSet.noneOf(Booking.Movement.class);
+
   private StatementTable(CsvTable whole, Terms terms) {
     this.terms = terms;
     if (AMOUNTS.stream().noneMatch(whole::has)) {
@@ -91,6 +126,13 @@ final class StatementTable {
       Stream.of(AMOUNT, DEBIT, CREDIT).map(whole::cell).forEach(amounts::observe);
       signed |=
           Amounts.isNegative(whole.cell(AMOUNT)) || Amounts.isNegative(whole.cell(AMOUNT_MINOR));
+      directed(whole)
+          .forEach(
+              (direction, cell) -> {
+                if (!Amounts.isNegative(cell)) {
+                  unsigned.add(direction);
+                }
+              });
     }
   }
 
@@ -99,7 +141,8 @@ final class StatementTable {
         CsvTable rows = CsvTable.open(file, COLUMNS)) {
       var statement = new StatementTable(whole, terms);
       while (rows.advance()) {
-        if (!terms.otherBanks().contains(Cells.word(rows.cell("bank")).toLowerCase(Locale.ROOT))) {
+        if (!terms.otherBanks().contains(Cells.word(rows.cell("bank")).toLowerCase(Locale.ROOT))
+            && !NOT_BOOKED.contains(Columns.key(rows.cell("status")))) {
           bookings.accept(statement.booking(rows));
         }
       }
@@ -113,6 +156,15 @@ final class StatementTable {
       String stated = Cells.word(row.cell(CURRENCY));
       String currency = (stated.isEmpty() ? terms.currency() : stated).toUpperCase(Locale.ROOT);
       long amount = amount(row, currency);
+      require(
+          !UNDONE.contains(Columns.key(row.cell("status"))),
+          "its status says that the money came back");
+      directed(row)
+          .forEach(
+              (direction, cell) ->
+                  require(
+                      !Amounts.isNegative(cell) || !unsigned.contains(direction),
+                      "the amount has a minus and others in its direction do not, so it may be a reversal; give it the direction that the money went"));
       String account = row.cell(row.has(COUNTERPARTY) ? COUNTERPARTY : ACCOUNT);
       return new Booking(
           row.line(),
@@ -146,19 +198,44 @@ final class StatementTable {
     return cell.isBlank() ? 0 : Math.abs(amounts.major(cell, currency));
   }
 
+  /** A row's kind never hides that its money went the other way, as a returned payment's does. */
   private Booking.Movement movement(CsvTable row, long amount) {
-    if (!row.cell("kind").isBlank()) {
-      return Booking.Movement.of(Kind.of(Columns.key(row.cell("kind"))));
+    Booking.Movement flow = direction(row);
+    require(
+        flow != Booking.Movement.UNSTATED || Columns.key(row.cell("direction")).isEmpty(),
+        "the direction must be debit or credit");
+    if (flow == Booking.Movement.UNSTATED && (signed || isTwoSided(row))) {
+      flow = amount < 0 ? Booking.Movement.PAY : Booking.Movement.CREDIT;
     }
-    boolean twoSided = !row.has(AMOUNT) && !row.has(AMOUNT_MINOR);
+    if (row.cell("kind").isBlank()) {
+      return flow;
+    }
+    Kind kind = Kind.of(Columns.key(row.cell("kind")));
+    return kind == Kind.HOLD || flow.fits(kind) ? Booking.Movement.of(kind) : flow;
+  }
+
+  /** The row's amounts, other than zero, whose direction a column or a word states. */
+  private static Map<Booking.Movement, String> directed(CsvTable row) {
+    var cells = new EnumMap<Booking.Movement, String>(Booking.Movement.class);
+    if (isTwoSided(row)) {
+      cells.put(Booking.Movement.PAY, row.cell(DEBIT));
+      cells.put(Booking.Movement.CREDIT, row.cell(CREDIT));
+    } else if (direction(row) != Booking.Movement.UNSTATED) {
+      cells.put(direction(row), row.cell(row.has(AMOUNT) ? AMOUNT : AMOUNT_MINOR));
+    }
+    cells.values().removeIf(cell -> cell.chars().noneMatch(c -> c >= '1' && c <= '9'));
+    return cells;
+  }
+
+  private static boolean isTwoSided(CsvTable row) {
+    return !row.has(AMOUNT) && !row.has(AMOUNT_MINOR);
+  }
+
+  private static Booking.Movement direction(CsvTable row) {
     return switch (Columns.key(row.cell("direction"))) {
       case "d", "dr", "dbit", "debit" -> Booking.Movement.PAY;
       case "c", "cr", "crdt", "credit" -> Booking.Movement.CREDIT;
-      case "" ->
-          !signed && !twoSided
-              ? Booking.Movement.UNSTATED
-              : amount < 0 ? Booking.Movement.PAY : Booking.Movement.CREDIT;
-      default -> throw new InvalidException("the direction must be debit or credit");
+      default -> Booking.Movement.UNSTATED;
     };
   }
 }

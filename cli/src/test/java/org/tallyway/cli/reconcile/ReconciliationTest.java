@@ -15,8 +15,11 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.tallyway.cli.shell.Failure;
 import org.tallyway.client.ledger.Fate;
 import org.tallyway.client.ledger.HandOvers;
@@ -112,6 +115,50 @@ class ReconciliationTest {
                     + entry("9.00", "BOOK", "")))
         .containsExactlyInAnyOrder(
             "unbacked 3 null", "missing null @4", "altered 5 @5", "unbacked 6 null");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          kind,amount       | pay,-1     | pay,2        | altered 3 @2
+          kind,amount,D/C   | pay,1,D    | pay,2,C      | altered 3 @2
+          amount,Dr/Cr      | 1,DR       | 2,CR         | altered 3 @2
+          amount,direction  | 1,debit    | -2,debit     | unreadable 3 @2
+          debit,credit      | 1,         | -2,          | unreadable 3 @2
+          amount,status     | 1,Booked   | 2,Rejected   | missing null @2
+          amount,status     | 1,Booked   | 2,Returned   | unreadable 3 @2
+          debit,credit      | -1,        | -2,0         |
+          """)
+  void moneyThatCameBackOrNeverLeftIsNotThePayment(
+      String columns, String first, String second, @Nullable String finding) throws IOException {
+    execute(1, 2);
+    assertThat(
+            csv(
+                "reference,currency,account,%s\n@1,EUR,001,%s\n@2,EUR,002,%s"
+                    .formatted(columns, first, second)))
+        .isEqualTo(finding == null ? List.of() : List.of(finding));
+  }
+
+  @Test
+  void aCamt053sReturnIsNotThePaymentWhateverItsDetailSays() throws IOException {
+    execute(1);
+    String original =
+        detail(1, "1").replace("<RltdPties>", "<CdtDbtInd>DBIT</CdtDbtInd><RltdPties>");
+    assertThat(camt(entry("1.00", "BOOK", original).replaceFirst("DBIT", "CRDT")))
+        .containsExactly("altered 2 @1");
+  }
+
+  @Test
+  void aCamt053EntryInAnotherCurrencyIsAddedUpOrNamed() throws IOException {
+    execute(1, 2);
+    String entry =
+        entry("900.00", "BOOK", detail(1, "1") + detail(2, "2")).replaceFirst("EUR", "USD");
+    assertThat(camt(entry)).containsExactly("unreadable 2 null");
+    String exchanged =
+        "<AmtDtls><CntrValAmt><Amt Ccy='USD'>450</Amt></CntrValAmt></AmtDtls><RltdPties>";
+    assertThat(camt(entry.replace("<RltdPties>", exchanged))).isEmpty();
   }
 
   @Test

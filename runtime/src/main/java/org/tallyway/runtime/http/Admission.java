@@ -38,24 +38,29 @@ final class Admission {
   private final long multiplier = new SecureRandom().nextLong() | 1;
   private final AtomicReferenceArray<Allowance> allowances =
       new AtomicReferenceArray<>(1 << ALLOWANCE_BITS);
+  private final Allowance ofLoopback;
   private volatile boolean leaving;
   private volatile boolean calledWhileLeaving;
   private volatile boolean draining;
 
   Admission(long publicRequestsPerSecond) {
     this.publicRequestsPerSecond = publicRequestsPerSecond;
+    ofLoopback = new Allowance(publicRequestsPerSecond);
   }
 
   Budget budget(Routes.Access access) {
     return access == Routes.Access.PUBLIC ? forPublic : forTokens;
   }
 
-  /** Every local program has the same address, so there each connection counts as a caller. */
+  /**
+   * All of loopback has one rate, or a proxy there would give each of its requests a new one. Its
+   * connections are not counted together: a local cluster and its load hold thousands.
+   */
   Allowance allowance(InetAddress caller) {
-    var fresh = new Allowance(publicRequestsPerSecond);
     if (caller.isLoopbackAddress()) {
-      return fresh;
+      return ofLoopback.withOwnConnections();
     }
+    var fresh = new Allowance(publicRequestsPerSecond);
     byte[] address = caller.getAddress();
     long prefix = 0;
     for (int i = 0; i < Math.min(address.length, CALLER_ADDRESS_BYTES); i++) {

@@ -21,6 +21,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.tallyway.runtime.EventLoops;
+import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.TestDeployment;
 import org.tallyway.runtime.config.Address;
 import org.tallyway.runtime.config.ConfigException;
@@ -166,6 +167,18 @@ class HttpServerTest {
     assertThat(IntStream.range(0, 100).map(_ -> get("/sum/1").status())).contains(200, 429);
     assertThat(IntStream.range(0, 100).map(_ -> shout("{\"words\": []}").status()))
         .containsOnly(200);
+  }
+
+  @Test
+  void aProxyOnLoopbackGetsNoNewAllowanceWithEachConnection() {
+    Loop proxy = loops.newLoop("proxy");
+    Request request = Request.get(address.url(), "/sum/1", LONG);
+    assertThat(
+            IntStream.range(0, 100)
+                .mapToObj(
+                    _ -> HttpClient.open(proxy, HttpClient.Settings.DEFAULT).send(request).join())
+                .map(result -> ((HttpResult.Answered) result).response().status()))
+        .contains(200, 429);
   }
 
   @Test

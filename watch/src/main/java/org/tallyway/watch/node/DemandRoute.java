@@ -1,9 +1,11 @@
 package org.tallyway.watch.node;
 
+import java.net.InetAddress;
 import java.util.Arrays;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.tallyway.client.board.Progress;
 import org.tallyway.client.board.json.CertifiedJson;
 import org.tallyway.client.board.json.DemandJson;
@@ -56,6 +58,26 @@ final class DemandRoute {
     return Decoder.parse(DemandJson.demand(item).toBytes(), Demand::decode);
   }
 
+  /**
+   * Behind a proxy on loopback, whom the proxy says that it heard from, which is the last address
+   * in its header. Otherwise one of its callers could fill the places of all.
+   */
+  static String callerOf(String peer, @Nullable String forwardedFor) {
+    InetAddress caller = InetAddress.ofLiteral(peer);
+    if (forwardedFor != null && caller.isLoopbackAddress()) {
+      try {
+        caller =
+            InetAddress.ofLiteral(
+                forwardedFor.substring(forwardedFor.lastIndexOf(',') + 1).strip());
+      } catch (IllegalArgumentException noAddress) {
+        // It counts as the proxy's own request.
+      }
+    }
+    return Arrays.stream(caller.getHostAddress().split(":", -1))
+        .limit(IPV6_PREFIX_GROUPS)
+        .collect(Collectors.joining(":"));
+  }
+
   private void file(Exchange exchange) {
     DemandDesk open =
         desk.orElseThrow(
@@ -64,10 +86,7 @@ final class DemandRoute {
       throw Problem.tooLarge("Send a request of over 1 MiB to a board node itself.");
     }
     ListRequest<Demand, Progress> request = FORM.read(exchange);
-    String caller =
-        Arrays.stream(exchange.remoteAddress().split(":", -1))
-            .limit(IPV6_PREFIX_GROUPS)
-            .collect(Collectors.joining(":"));
+    String caller = callerOf(exchange.remoteAddress(), exchange.header("x-forwarded-for"));
     var _ =
         CompletableFuture.supplyAsync(() -> open.submit(caller, request.items()), loop)
             .thenCompose(results -> results)

@@ -1,0 +1,20 @@
+package org.tallyway.watch.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class DemandRouteTest {
+  @ParameterizedTest
+  @CsvSource({
+    "127.0.0.1, , 127.0.0.1",
+    "127.0.0.1, '192.0.2.1, 192.0.2.2', 192.0.2.2",
+    "127.0.0.1, 2001:db8::7, 2001:db8:0:0",
+    "127.0.0.1, unknown, 127.0.0.1",
+    "192.0.2.9, 192.0.2.2, 192.0.2.9"
+  })
+  void onlyAProxyOnLoopbackNamesItsCaller(String peer, String header, String caller) {
+    assertThat(DemandRoute.callerOf(peer, header)).isEqualTo(caller);
+  }
+}

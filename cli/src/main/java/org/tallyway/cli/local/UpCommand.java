@@ -1,6 +1,7 @@
 package org.tallyway.cli.local;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
@@ -20,6 +21,7 @@ import org.tallyway.sandbox.cluster.Hosts;
 import org.tallyway.sandbox.cluster.LocalCluster;
 import org.tallyway.sandbox.cluster.LocalNode;
 import org.tallyway.sandbox.cluster.Shape;
+import org.tallyway.sandbox.cluster.Shutdown;
 import org.tallyway.sandbox.cluster.Startup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -85,6 +87,11 @@ public final class UpCommand extends Subcommand {
           startup.run();
         }
         suspended = cluster.whole() && startup.suspended();
+        if (Files.deleteIfExists(where.pauseMark()) && !Shutdown.resume(cluster, network.http())) {
+          err()
+              .println(
+                  "The log issues nothing yet. The last of its and the board's machines to come up ends the pause; so does `tallyway resume`.");
+        }
       }
       if (suspended) {
         err().println("The operator is suspended, and issues nothing until `tallyway bond post`.");

@@ -3,8 +3,11 @@ package org.tallyway.sandbox.cluster;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.tallyway.client.log.LogState;
+import org.tallyway.runtime.config.Node;
 import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.http.HttpClient;
 
@@ -12,7 +15,9 @@ import org.tallyway.runtime.http.HttpClient;
 public final class Shutdown {
   private static final Duration TO_SEAL = Duration.ofSeconds(20);
   private static final Duration TO_STOP = Duration.ofSeconds(20);
+  private static final Duration TO_RESUME = Duration.ofSeconds(60);
   private static final Duration POLL = Duration.ofMillis(25);
+  private static final Set<Role> WINDOW_ROLES = Set.of(Role.BOARD, Role.LOG);
 
   /**
    * @param stopped how many nodes were running
@@ -22,13 +27,23 @@ public final class Shutdown {
 
   private Shutdown() {}
 
-  /** A machine that has only some of the nodes just stops them, since the rest may carry on. */
-  public static Result run(LocalCluster cluster, HttpClient http) throws InterruptedException {
+  /**
+   * Pausing is the whole log's affair, even when this machine has only some of the nodes. It cannot
+   * tell whether the others are being stopped at the same moment.
+   *
+   * @param seal false to stop without sealing
+   */
+  public static Result run(LocalCluster cluster, HttpClient http, boolean seal)
+      throws InterruptedException {
     int running = (int) cluster.nodes().stream().filter(LocalNode::running).count();
+    boolean trying = seal && keepsWindows(cluster) && canSeal(cluster, http);
     boolean sealed =
-        cluster.whole()
-            && canSeal(cluster)
-            && cluster.logAdmin(http).pause(TO_SEAL).filter(LogState::sealed).isPresent();
+        trying && cluster.logAdmin(http).pause(TO_SEAL).filter(LogState::sealed).isPresent();
+    if (trying && !sealed && !cluster.whole() && canSeal(cluster, http)) {
+      throw new ClusterException(
+          "the board has not confirmed the log's last seals, so nothing was stopped",
+          "See `tallyway status`, then run this again, or `tallyway resume`.");
+    }
     // Gateways finish their payments while the ledger and the bank are there. The board stops
     // before the log, so that its time cannot run on over a window that was left open.
     stop(cluster, Set.of(Role.GATEWAY, Role.WATCH, Role.BOARD));
@@ -42,12 +57,39 @@ public final class Shutdown {
     end(cluster.nodes(), Duration.ZERO);
   }
 
-  private static boolean canSeal(LocalCluster cluster) {
-    return hasMajority(cluster.nodes(Role.BOARD)) && hasMajority(cluster.nodes(Role.LOG));
+  /** Whether this machine runs a log or board node just now. */
+  public static boolean keepsWindows(LocalCluster cluster) {
+    return cluster.nodes().stream()
+        .anyMatch(local -> WINDOW_ROLES.contains(local.node().role()) && local.running());
   }
 
-  private static boolean hasMajority(List<LocalNode> nodes) {
-    return 2 * nodes.stream().filter(LocalNode::running).count() > nodes.size();
+  /** Ends the pause if every log and board node is back, and says whether the log issues again. */
+  public static boolean resume(LocalCluster cluster, HttpClient http) throws InterruptedException {
+    return windowNodes(cluster, http).stream().allMatch(Readiness::reachable)
+        && cluster.logAdmin(http).resume(TO_RESUME).filter(LogState::issuing).isPresent();
+  }
+
+  /** Whether the board and every lane have a majority. */
+  private static boolean canSeal(LocalCluster cluster, HttpClient http) {
+    Map<Node, Boolean> runningHere =
+        cluster.nodes().stream().collect(Collectors.toMap(LocalNode::node, LocalNode::running));
+    return windowNodes(cluster, http).stream()
+        .collect(
+            Collectors.groupingBy(
+                each -> List.of(each.node().role(), each.node().group()),
+                Collectors.summingInt(
+                    each -> runningHere.getOrDefault(each.node(), each.reachable()) ? 1 : -1)))
+        .values()
+        .stream()
+        .allMatch(lead -> lead > 0);
+  }
+
+  private static List<Readiness> windowNodes(LocalCluster cluster, HttpClient http) {
+    return Readiness.ask(
+        http,
+        cluster.trust().nodes().stream()
+            .filter(node -> WINDOW_ROLES.contains(node.role()))
+            .toList());
   }
 
   /** Asks the nodes of these roles to stop, and waits until they have. */

@@ -1,0 +1,59 @@
+package org.tallyway.e2e;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.tallyway.runtime.config.Role;
+import org.tallyway.runtime.config.Trust;
+import org.tallyway.runtime.json.JsonValue;
+import org.tallyway.sandbox.cluster.LocalCluster;
+import org.tallyway.sandbox.cluster.Shell;
+import org.tallyway.sandbox.cluster.Shutdown;
+import org.tallyway.sandbox.cluster.Throwaway;
+
+/** Two names for loopback stand for two machines: the log's, and that of every other node. */
+@Tag("long")
+class SeveralMachinesTest {
+  private static final String LOG = "localhost";
+  private static final String REST = "127.0.0.1";
+  private static final int SEAL_DEADLINE_SECONDS = 15;
+
+  @Test
+  void aLogWhoseMachineIsDownPastTheDeadlineKeepsItsBondAndIssuesOnceItIsUp(@TempDir Path scratch)
+      throws Exception {
+    Path dir = scratch.resolve(".tallyway");
+    try (var shell = new Shell(Cluster.LAUNCHER, scratch)) {
+      String found =
+          "init sandbox --hosts %s --place log=%s --replicas 1 --gateways 1 --seal-deadline %d --port %d"
+              .formatted(REST, LOG, SEAL_DEADLINE_SECONDS, Throwaway.freePorts());
+      shell.run(found.split(" ", -1)).expect(0);
+      try {
+        var payroll = new Payroll(shell, scratch, List.of(), List.of());
+        shell.run("up", "--host", LOG).expect(0);
+        shell.run("up", "--host", REST).expect(0);
+        payroll.decide(List.of("before"));
+
+        shell.run("down", "--host", LOG).expect(0);
+        long overdue = board(dir).number("time_ms") + (SEAL_DEADLINE_SECONDS + 3) * 1000L;
+        Web.until("the deadline has passed", () -> board(dir).number("time_ms") > overdue);
+        shell.run("up", "--host", LOG).expect(0);
+
+        assertThat(board(dir).number("convictions")).isZero();
+        payroll.pay(payroll.decide(List.of("after")));
+      } finally {
+        for (String host : List.of(LOG, REST)) {
+          Shutdown.kill(new LocalCluster(dir, Cluster.LAUNCHER, false, host));
+        }
+      }
+    }
+  }
+
+  private static JsonValue board(Path dir) {
+    Trust trust = Trust.read(dir.resolve("trust.json"));
+    return Web.get(trust.nodes(Role.BOARD).getFirst().url(), "/v1/status", "").json();
+  }
+}

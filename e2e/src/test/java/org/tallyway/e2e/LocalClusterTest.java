@@ -71,6 +71,40 @@ class LocalClusterTest {
   }
 
   @Test
+  void aProofOrADemandShowsNoDecisionUnlessItIsAskedTo() throws Exception {
+    Shell.Output issued = cluster.payroll().decide(List.of("discreet"));
+    String receipt = issued.json().text("receipt");
+    String secret = receipt.substring(receipt.lastIndexOf('.'));
+    Files.writeString(cluster.file("one.jsonl"), issued.out());
+    Files.writeString(cluster.file("odd.jsonl"), issued.out().replace("issued", "unverified"));
+
+    for (String command : List.of("prove", "demand")) {
+      String shown = cluster.run(command, "one.jsonl").expect(0).out();
+      assertThat(shown).contains(receipt.replace(secret, "")).doesNotContain(secret);
+      Files.writeString(cluster.file("shown.jsonl"), shown);
+      assertThat(cluster.run("verify", "shown.jsonl").expect(0).out()).doesNotContain("12.50");
+    }
+    assertThat(cluster.run("prove", "odd.jsonl").expect(1).out()).doesNotContain(secret);
+    Files.writeString(
+        cluster.file("shown.jsonl"), cluster.run("prove", "one.jsonl", "--reveal").expect(0).out());
+    assertThat(cluster.run("verify", "shown.jsonl").expect(0).out()).contains("12.50");
+  }
+
+  @Test
+  void aLineSaysWhetherItsSignatureWasChecked() throws Exception {
+    Files.writeString(cluster.file("bare.jsonl"), Payroll.decision("bare", "pay", "A1"));
+    Files.writeString(cluster.file("token"), cluster.token(Token.LOG));
+    String log = cluster.url(Role.LOG).toString();
+
+    Shell.Output bare =
+        cluster.run("decide", "bare.jsonl", "--dir", "none", "--log", log, "--token-file", "token");
+
+    assertThat(bare.expect(0).json().text("status")).isEqualTo("issued");
+    assertThat(bare.json().text("signature")).isEqualTo("unchecked");
+    assertThat(cluster.run("decide", "bare.jsonl").json().text("signature")).isEqualTo("checked");
+  }
+
+  @Test
   void aLostBankReplyIsListedAsADoubtAndOnlyAnUnpaidReceiptCanBeCancelled() throws Exception {
     Payroll payroll = cluster.payroll();
     String lost = payroll.decide(List.of("reply-lost")).out();

@@ -46,6 +46,11 @@ final class Pipeline<T, R> {
 
     ResultLine line(Row.Send<T> row, R result);
 
+    /** What is printed of a line, whether it was sent or only passed through. */
+    default String printed(String line) {
+      return line;
+    }
+
     /** Whether rows that trickle in must also take effect in order. Full chunks always overlap. */
     default boolean keepsOrder() {
       return false;
@@ -84,7 +89,7 @@ final class Pipeline<T, R> {
     var tally = new Tally(err);
     for (List<ResultLine> lines = take(); !lines.isEmpty(); lines = take()) {
       for (ResultLine line : lines) {
-        out.append(line.json()).append('\n');
+        out.append(job.printed(line.json())).append('\n');
         tally.count(line.ending());
       }
       // This also flushes. With nobody to see the results, nothing more should be done.

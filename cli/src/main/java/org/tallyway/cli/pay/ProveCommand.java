@@ -6,6 +6,7 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.tallyway.cli.shell.Exit;
@@ -18,6 +19,7 @@ import org.tallyway.runtime.config.Node;
 import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.config.Trust;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 
 /** {@code tallyway prove}. */
 @Command(
@@ -25,11 +27,19 @@ import picocli.CommandLine.Command;
     description = {
       "Turn receipts into proofs that they are sealed.",
       "Reads the lines that decide wrote, and prints one JSON line for each, in order. A proof"
-          + " stands alone: verify checks it offline. It holds the receipt as given, so it shows"
-          + " the decision unless the receipt is cut to tw1.PUBLIC."
+          + " stands alone: verify checks it offline. It shows no worker, account or amount."
     },
     footer = "  tallyway prove receipts.jsonl > proofs.jsonl")
 public final class ProveCommand extends StreamingCommand {
+  private static final Pattern PRIVATE_PART =
+      Pattern.compile("(receipt\"\\s*:\\s*\"tw1\\.[^.\"]*)\\.[^\"]*");
+
+  @Option(
+      names = "--reveal",
+      order = 0,
+      description = "Keep each receipt's private part, so that its proof shows the whole decision.")
+  boolean reveal;
+
   @Override
   protected Exit run() throws IOException, InterruptedException {
     Trust trust = target.trust();
@@ -38,7 +48,7 @@ public final class ProveCommand extends StreamingCommand {
         var network = new Network(() -> trust)) {
       var archive = new HttpArchive(network.http(), trust.genesis(), servers::get);
       var prover = new ReceiptProver(archive, network.loop(), trust.genesis());
-      return new Pipeline<>(new Proving(prover), patience())
+      return new Pipeline<>(new Proving(prover, reveal), patience())
           .run(in, ReceiptLines::new, out(), err());
     }
   }
@@ -54,7 +64,8 @@ public final class ProveCommand extends StreamingCommand {
         .toList();
   }
 
-  private record Proving(ReceiptProver prover) implements Pipeline.Job<String, ProofResult> {
+  private record Proving(ReceiptProver prover, boolean reveal)
+      implements Pipeline.Job<String, ProofResult> {
     @Override
     public CompletableFuture<List<Outcome<ProofResult>>> send(
         List<String> receipts, Duration patience, Runnable underWay) {
@@ -67,6 +78,12 @@ public final class ProveCommand extends StreamingCommand {
           .thenApply(
               results ->
                   results.stream().<Outcome<ProofResult>>map(Outcome.Answered::new).toList());
+    }
+
+    /** Lines that pass through hold receipts too, so the cut is made last. */
+    @Override
+    public String printed(String line) {
+      return reveal ? line : PRIVATE_PART.matcher(line).replaceAll("$1");
     }
 
     @Override

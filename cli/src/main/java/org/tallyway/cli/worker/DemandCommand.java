@@ -29,7 +29,7 @@ import picocli.CommandLine.Parameters;
     name = "demand",
     description = {
       "Demand proof on the board that receipts are sealed, and wait for the answers or the slash.",
-      "Only each receipt's public part is sent. The output is one JSON line each, which `verify` takes."
+      "Only each receipt's public part is sent or printed. The output is one JSON line each, which `verify` takes."
     },
     footer = "  tallyway demand receipts.jsonl --trust trust.json > outcome.jsonl")
 public final class DemandCommand extends Subcommand {
@@ -107,7 +107,7 @@ public final class DemandCommand extends Subcommand {
         out.writeStringField("id", id);
       }
       if (receipt != null) {
-        out.writeStringField("receipt", receipt);
+        out.writeStringField("receipt", Receipt.withoutPrivatePart(receipt));
       }
     };
   }

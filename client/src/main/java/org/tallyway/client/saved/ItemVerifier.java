@@ -19,9 +19,7 @@ import org.tallyway.protocol.demand.Answer;
 import org.tallyway.protocol.demand.Demand;
 import org.tallyway.protocol.evidence.Conviction;
 import org.tallyway.protocol.genesis.Genesis;
-import org.tallyway.protocol.genesis.Signed;
 import org.tallyway.protocol.merkle.Proven;
-import org.tallyway.protocol.receipt.BatchHeader;
 import org.tallyway.protocol.receipt.PublicPart;
 import org.tallyway.protocol.receipt.Receipt;
 import org.tallyway.protocol.statement.ProvenLeaves;
@@ -33,7 +31,6 @@ public final class ItemVerifier {
   private final Genesis genesis;
   private final KeySchedule keys;
   private @Nullable Certificate lastCertificate;
-  private @Nullable Signed<BatchHeader> lastBatch;
 
   /** For a deployment whose operator is not known to have changed its signing key. */
   public ItemVerifier(Genesis genesis) {
@@ -102,13 +99,10 @@ public final class ItemVerifier {
 
   private Verified receipt(JsonNode item) {
     PublicPart part = partOf(item);
-    if (!part.batch().equals(lastBatch)) {
-      require(
-          part.lane() < genesis.lanes()
-              && part.isSignedBy(keys.keyFor(part.lane(), part.window()), genesis),
-          "it is not signed by the operator's key in the trust file; if the operator has changed keys, run `tallyway key fetch` and try again");
-      lastBatch = part.batch();
-    }
+    require(
+        part.lane() < genesis.lanes()
+            && part.isSignedBy(keys.keyFor(part.lane(), part.window()), genesis),
+        "it is not signed by the operator's key in the trust file; if the operator has changed keys, run `tallyway key fetch` and try again");
     SavedJson.requireAgrees(item, out -> out.writeStringField("status", DecisionResultJson.ISSUED));
     return new Verified.SignedReceipt(part, decision(item));
   }
@@ -124,7 +118,7 @@ public final class ItemVerifier {
           out.writeNumberField("slot", part.slot());
           out.writeNumberField("window", part.window());
         });
-    if (text.indexOf('.') == text.lastIndexOf('.')) {
+    if (Receipt.withoutPrivatePart(text).equals(text)) {
       return Optional.empty();
     }
     Decision decision = Receipt.parse(text).open();

@@ -25,8 +25,13 @@ public record Receipt(PublicPart publicPart, KeyedBody body) {
 
   /** The public part of a receipt that is written with or without its private part. */
   public static PublicPart publicPartOf(String text) {
+    return PublicPart.parse(withoutPrivatePart(text));
+  }
+
+  /** A receipt's text up to its private part, whether or not it is sound. */
+  public static String withoutPrivatePart(String text) {
     int dot = text.indexOf('.', PublicPart.PREFIX.length());
-    return PublicPart.parse(dot < 0 ? text : text.substring(0, dot));
+    return dot < 0 ? text : text.substring(0, dot);
   }
 
   public String format() {

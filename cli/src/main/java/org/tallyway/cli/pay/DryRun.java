@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.Comparator;
 import java.util.List;
@@ -14,6 +13,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import org.tallyway.cli.shell.Exit;
+import org.tallyway.cli.shell.Money;
 import org.tallyway.cli.shell.Terminal;
 import org.tallyway.client.log.DecisionResult;
 import org.tallyway.client.log.DecisionResult.Refusal;
@@ -108,7 +108,7 @@ final class DryRun {
                 "%s %-8s %20s in %,d%n",
                 heading.currency(),
                 heading.kind().code(),
-                major(heading, total),
+                Money.major(total.amountMinor(), heading.currency()),
                 total.count()));
     out.printf(
         Locale.ROOT,
@@ -135,13 +135,9 @@ final class DryRun {
           item.writeStringField("kind", each.getKey().kind().code());
           item.writeNumberField("count", each.getValue().count());
           item.writeNumberField("amount_minor", each.getValue().amountMinor());
-          item.writeStringField("amount", major(each.getKey(), each.getValue()));
+          item.writeStringField(
+              "amount", Money.major(each.getValue().amountMinor(), each.getKey().currency()));
           item.writeEndObject();
         });
-  }
-
-  private static String major(Heading heading, Total total) {
-    return new BigDecimal(total.amountMinor(), Decision.decimalsOf(heading.currency()))
-        .toPlainString();
   }
 }

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,6 +16,7 @@ import org.tallyway.cli.csv.Amounts;
 import org.tallyway.cli.csv.DecimalMark;
 import org.tallyway.cli.shell.Exit;
 import org.tallyway.cli.shell.Failure;
+import org.tallyway.cli.shell.Money;
 import org.tallyway.cli.shell.Terminal;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.wire.InvalidException;
@@ -187,9 +187,7 @@ final class Camt053 {
       facts.line = entry.line;
       facts.words.append("the part of an entry that its details leave unexplained");
       facts.direction = rest.signum() < 0 ? "DBIT" : "CRDT";
-      facts.booked =
-          new Amount(
-              new BigDecimal(rest.abs(), Decision.decimalsOf(currency)).toPlainString(), currency);
+      facts.booked = new Amount(Money.major(rest.abs(), currency), currency);
       book(facts);
     }
   }

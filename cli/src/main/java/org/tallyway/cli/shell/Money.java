@@ -1,6 +1,7 @@
 package org.tallyway.cli.shell;
 
 import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.util.Optional;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.wire.InvalidException;
@@ -9,11 +10,15 @@ import org.tallyway.protocol.wire.InvalidException;
 public final class Money {
   private Money() {}
 
+  /** A sum in major units. Refuses an unknown currency. */
+  public static String major(BigInteger amountMinor, String currency) {
+    return new BigDecimal(amountMinor, Decision.decimalsOf(currency)).toPlainString();
+  }
+
   /** The amount in major units, or empty for a currency whose decimals this JDK does not know. */
   public static Optional<String> majorUnits(long amountMinor, String currency) {
     try {
-      return Optional.of(
-          BigDecimal.valueOf(amountMinor, Decision.decimalsOf(currency)).toPlainString());
+      return Optional.of(major(BigInteger.valueOf(amountMinor), currency));
     } catch (InvalidException unknownCurrency) {
       return Optional.empty();
     }

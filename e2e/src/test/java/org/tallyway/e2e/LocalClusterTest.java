@@ -174,6 +174,8 @@ class LocalClusterTest {
     assertThat(cluster.run("restore", "ledger-0-1", "--from", "backup").expect(2).err())
         .contains("not empty");
     FileTrees.delete(Path.of(entry("ledger-0-1").dataDir()));
+    assertThat(cluster.run("restore", "ledger-0-1", "--from", "backup", "--force").expect(1).err())
+        .contains("gateway-0");
     cluster.run("restore", "ledger-0-1", "--from", "backup").expect(0);
     cluster.run("up").expect(0);
     cluster.kill(cluster.node("ledger-0-0"));

@@ -10,6 +10,7 @@ import org.tallyway.cli.shell.Network;
 import org.tallyway.cli.shell.Subcommand;
 import org.tallyway.runtime.config.Node;
 import org.tallyway.runtime.config.NodeConfig;
+import org.tallyway.runtime.config.Role;
 import org.tallyway.sandbox.cluster.Readiness;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -45,10 +46,31 @@ public final class RestoreCommand extends Subcommand {
     if (config.role().replicated() && !force) {
       requireWorkingGroup(config);
     }
+    if (config.role() == Role.LEDGER && force) {
+      requireNoGateway(config);
+    }
     backup.restore(config, from);
     int files = backup.files().size();
     report(Map.of("files", files), "Restored " + files + " files. Start " + config.name() + ".");
     return Exit.DONE;
+  }
+
+  /** A running gateway would pay a forgotten receipt again as soon as the shard was back. */
+  private static void requireNoGateway(NodeConfig config) {
+    try (var network = new Network(config::trust)) {
+      List<String> running =
+          Readiness.ask(network.http(), config.trust().nodes(Role.GATEWAY)).stream()
+              .filter(Readiness::reachable)
+              .map(each -> each.node().name())
+              .toList();
+      if (!running.isEmpty()) {
+        throw new Failure(
+            Exit.REFUSED,
+            "a ledger restored by force forgets payments, and these gateways would make them again: "
+                + String.join(", ", running),
+            "Stop them, and read docs/operating/backup.md.");
+      }
+    }
   }
 
   /** A group whose majority was restored forgets what it confirmed since, and cannot tell. */

@@ -55,3 +55,12 @@ played the bank and killed or froze (for 3 s) a gateway at random. The machine's
 
 One crash left a draft with no attempt bound to it, which harms nothing. Power cuts and network file
 systems were only reasoned about.
+
+Then two gateways took 30,000 payments from two racing `pay` commands. `records` was copied after the third
+file, one gateway was killed and the other frozen for 3 s, and at the end the copy was put back and the
+receipts were presented again. One run each:
+
+| Rule | Left for a person by the faults | References in two files after the restore |
+| --- | --- | --- |
+| A fence frees the claim | 0 | 28,500 |
+| Only the sender frees it | 500, settled as one list in 4 s and then paid | 0 |

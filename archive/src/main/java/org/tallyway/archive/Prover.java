@@ -3,7 +3,9 @@ package org.tallyway.archive;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.Executor;
 import java.util.function.LongFunction;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.archive.counts.CountsMap;
@@ -51,6 +53,7 @@ public final class Prover {
   private final LongFunction<Proven<WindowRecord>> provenRecords;
   private final Subtrees roots;
   private @Nullable Agreed lastWindow;
+  private @Nullable Proven<WindowRecord> lastProven;
 
   Prover(
       int lane,
@@ -144,6 +147,18 @@ public final class Prover {
     return proven;
   }
 
+  /** The same, with each stretch of the chain read by a prover of its own. */
+  private List<ProvenEntry> entries(Hash tag, long first, long last, Executor helpers) {
+    List<Supplier<List<ProvenEntry>>> parts = new ArrayList<>();
+    for (OrdinalIndex.Stretch stretch : byOrdinal.stretches(tag, first, last)) {
+      parts.add(
+          () ->
+              new Prover(lane, certified, mirror, windows, counts, byOrdinal)
+                  .entries(tag, stretch.first(), stretch.last()));
+    }
+    return SideBySide.run(parts, helpers).stream().flatMap(List::stream).toList();
+  }
+
   /** A tag's count as of the newest window whose counts root is the board's. */
   public Optional<ProvenCount> count(Hash tag) {
     return countedWindow()
@@ -160,6 +175,11 @@ public final class Prover {
    * After a long dispute the page has entries and no count.
    */
   public Optional<StatementPage> statement(Hash tag, long first, int limit) {
+    return statement(tag, first, limit, Runnable::run);
+  }
+
+  /** The same page, with {@code helpers} sharing the reads. */
+  public Optional<StatementPage> statement(Hash tag, long first, int limit, Executor helpers) {
     if (certifiedWindows == 0) {
       return Optional.of(new StatementPage(certificate(), lane, Optional.empty(), List.of()));
     }
@@ -168,7 +188,7 @@ public final class Prover {
       // This copy is only behind or ahead of the board, and another can give a whole page.
       return Optional.empty();
     }
-    List<ProvenEntry> entries = entries(tag, first, first + limit - 1);
+    List<ProvenEntry> entries = entries(tag, first, first + limit - 1, helpers);
     return count.isEmpty() && entries.isEmpty()
         ? Optional.empty()
         : Optional.of(new StatementPage(certificate(), lane, count, entries));
@@ -205,8 +225,10 @@ public final class Prover {
   }
 
   private ProvenLeaves proven(Agreed window, List<WindowProof.Placed> leaves) {
-    return new ProvenLeaves(
-        provenRecords.apply(window.record().window()), window.reader().prove(leaves));
+    if (lastProven == null || lastProven.index() != window.record().window()) {
+      lastProven = provenRecords.apply(window.record().window());
+    }
+    return new ProvenLeaves(lastProven, window.reader().prove(leaves));
   }
 
   private Optional<Agreed> agreed(long window) {

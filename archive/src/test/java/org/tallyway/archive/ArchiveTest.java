@@ -6,10 +6,12 @@ import static org.tallyway.archive.TestLane.tag;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -98,6 +100,24 @@ class ArchiveTest {
       Merkle.checkConsistency(older, heads.getLast(), path);
     }
     assertThat(archive.<List<Hash>>prove(prover -> prover.consistency(1, 41))).isEmpty();
+  }
+
+  @Test
+  void aPageIsTheSameWhoeverReadsItsStretches() {
+    for (int window = 0; window < 5; window++) {
+      lane.append(Collections.nCopies(70, tag(1)));
+      lane.seal();
+    }
+    Executor ownThreads = task -> Thread.ofPlatform().start(task);
+    Executor closed = _ -> {};
+    for (Executor helpers : List.of(ownThreads, closed)) {
+      for (long first : new long[] {1, 63, 64, 65, 128, 350, 351}) {
+        StatementPage page =
+            archive.prove(prover -> prover.statement(tag(1), first, 257, helpers)).orElseThrow();
+        assertThat(page.entries().stream().map(its -> its.verify(lane.board.status()).ordinal()))
+            .isEqualTo(LongStream.range(first, Math.min(first + 257, 351)).boxed().toList());
+      }
+    }
   }
 
   @Test

@@ -23,6 +23,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -159,6 +160,28 @@ class StatementTest {
     seal(2, 3);
 
     assertTrue(fetch(logsOnly(hiding(0, Set.of(2L, 6L)), hiding(0, Set.of(1L, 3L)))).complete());
+  }
+
+  @Test
+  void aLongHistoryIsWholeDespiteALostPageAndGapsOnPageEdges() throws IOException {
+    seal(2, 600);
+    var lostOne = new AtomicBoolean();
+    var flaky =
+        new Server(() -> logs.getFirst().archive) {
+          @Override
+          public CompletableFuture<Optional<StatementPage>> statement(
+              Hash token, int lane, long first, int limit) {
+            return first > 300 && !lostOne.getAndSet(true)
+                ? completedFuture(Optional.empty())
+                : super.statement(token, lane, first, limit);
+          }
+        };
+    HistorySource gappy = hiding(0, Set.of(1L, 256L, 257L, 900L, 1200L));
+
+    assertTrue(fetch(logsOnly(HistorySource.of(flaky, PASSBOOK, 0))).complete());
+    assertTrue(lostOne.get());
+    assertTrue(fetch(logsOnly(gappy, hiding(0, Set.of(2L, 258L, 1199L)))).complete());
+    assertEquals(2 * 2400, entries.size());
   }
 
   @Test

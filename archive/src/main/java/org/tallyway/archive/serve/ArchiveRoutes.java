@@ -48,6 +48,9 @@ public final class ArchiveRoutes {
 
   private static final int MAX_READERS = 8;
 
+  /** A cold statement waits for the disk several times an entry, so these outnumber the readers. */
+  private static final int HELPERS = 7;
+
   private final Shelf shelf;
   private final Forwarder forwarder;
   private final Readers forJson;
@@ -94,7 +97,7 @@ public final class ArchiveRoutes {
     return new ArchiveRoutes(
         shelf,
         new Forwarder(node.httpClient(loop), others),
-        new Readers(node.newWorkers("proofs", threads)),
+        new Readers(node.newWorkers("proofs", threads), node.newWorkers("statements", HELPERS)),
         new Readers(node.newWorkers("entries", Math.max(2, threads))));
   }
 
@@ -125,7 +128,10 @@ public final class ArchiveRoutes {
         exchange,
         lane,
         ArchivePaths.STATEMENTS,
-        prover -> prover.statement(tag, first, limit).map(page -> describe(page, first + limit)));
+        prover ->
+            prover
+                .statement(tag, first, limit, forJson.helpers())
+                .map(page -> describe(page, first + limit)));
   }
 
   private void leaves(Exchange exchange) {

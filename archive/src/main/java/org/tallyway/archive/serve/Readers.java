@@ -11,10 +11,22 @@ public final class Readers {
   private static final int MAX_REQUESTS = 256;
 
   private final Executor threads;
+  private final Executor helpers;
   private final Semaphore room = new Semaphore(MAX_REQUESTS);
 
+  /** Readers that each answer a request alone. */
   public Readers(Executor threads) {
+    this(threads, Runnable::run);
+  }
+
+  Readers(Executor threads, Executor helpers) {
     this.threads = threads;
+    this.helpers = helpers;
+  }
+
+  /** Takes over parts of a request while its reader waits for the disk. */
+  Executor helpers() {
+    return helpers;
   }
 
   /** For work whose amount is already bounded. */

@@ -23,6 +23,12 @@ public final class OrdinalIndex {
   /** Sets the anchors apart from the store's other keys. */
   private static final int ANCHOR = 'a';
 
+  /** A page of a statement then has 16 stretches, and each still shares its upper tiles widely. */
+  private static final int STRETCH_ORDINALS = 2 * ANCHOR_EVERY;
+
+  /** The ordinals from {@code first} to {@code last}, both included. */
+  public record Stretch(long first, long last) {}
+
   private final KeyValue anchors;
   private final WindowStore windows;
   private final CountsMap counts;
@@ -47,6 +53,20 @@ public final class OrdinalIndex {
       link = leaf.ordinal() > first ? stored.previous() : 0;
     }
     return found.reversed();
+  }
+
+  /**
+   * Cuts the sealed part of a range at anchors, so that the pieces can be followed at once and with
+   * no spare reads.
+   */
+  public List<Stretch> stretches(Hash tag, long first, long last) {
+    long end = Math.min(last, counts.latest(tag).count());
+    var stretches = new ArrayList<Stretch>();
+    for (long from = first; from <= end; from = stretches.getLast().last() + 1) {
+      long anchored = Math.ceilDiv(from, STRETCH_ORDINALS) * STRETCH_ORDINALS;
+      stretches.add(new Stretch(from, Math.min(end, anchored)));
+    }
+    return stretches;
   }
 
   static void anchor(Batch batch, Leaf leaf, long link) {

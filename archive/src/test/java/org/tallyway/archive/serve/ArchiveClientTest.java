@@ -3,6 +3,9 @@ package org.tallyway.archive.serve;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
@@ -19,6 +22,8 @@ import org.tallyway.client.archive.HttpArchive;
 import org.tallyway.client.archive.ProofResult;
 import org.tallyway.client.archive.ReceiptProof;
 import org.tallyway.client.archive.ReceiptProver;
+import org.tallyway.client.saved.ItemVerifier;
+import org.tallyway.client.saved.Verified;
 import org.tallyway.protocol.archive.ArchivePaths;
 import org.tallyway.protocol.archive.CertifiedLeaves;
 import org.tallyway.protocol.archive.EntryPage;
@@ -32,6 +37,7 @@ import org.tallyway.protocol.receipt.PublicPart;
 import org.tallyway.protocol.statement.ProvenLeaves;
 import org.tallyway.protocol.statement.StatementPage;
 import org.tallyway.protocol.window.Windows;
+import org.tallyway.protocol.wire.InvalidException;
 import org.tallyway.protocol.wire.Wire;
 import org.tallyway.runtime.http.Exchange;
 import org.tallyway.runtime.http.Problem;
@@ -143,6 +149,26 @@ class ArchiveClientTest {
     var another = ReceiptProof.of(receiptAt(Windows.SIZE + 20).format(), saved.text("proof"));
     assertThatThrownBy(() -> another.verify(TestBoard.GENESIS))
         .hasMessageContaining("not the receipt's");
+  }
+
+  @Test
+  void aSavedProofWithNoQuorumFailsEvenAfterATrueOneOfTheSameStatus() throws IOException {
+    String receipt = TestBoard.receipt(lane.entries.get(70).leaf()).format();
+    var honestProof = ((ProofResult.Proven) prove(Duration.ZERO, receipt).getFirst()).proof();
+    var unsigned = new Certificate(honestProof.sealed().certificate().status(), List.of());
+    var falseProof =
+        new ReceiptProof(receipt, new CertifiedLeaves(unsigned, honestProof.sealed().leaves()));
+    var verifier = new ItemVerifier(TestBoard.GENESIS);
+
+    assertThat(verifier.verify(saved(honestProof))).isInstanceOf(Verified.SealedReceipt.class);
+    JsonNode falseItem = saved(falseProof);
+    assertThatThrownBy(() -> verifier.verify(falseItem)).isInstanceOf(InvalidException.class);
+    assertThatThrownBy(() -> falseProof.verify(TestBoard.GENESIS))
+        .isInstanceOf(InvalidException.class);
+  }
+
+  private static JsonNode saved(ReceiptProof proof) throws IOException {
+    return new ObjectMapper().readTree(Json.object(proof::write));
   }
 
   @Test

@@ -31,11 +31,20 @@ public record ReceiptProof(String receipt, CertifiedLeaves sealed) {
 
   /** Refuses unless the operator signed the receipt and its leaf is sealed under a certificate. */
   public WindowRecord verify(Genesis genesis) {
-    PublicPart part = Receipt.publicPartOf(receipt);
-    WindowRecord window = sealed.verify(genesis);
+    sealed.certificate().verify(genesis);
+    WindowRecord window = checkLeaf(Receipt.publicPartOf(receipt), genesis);
+    decision();
+    return window;
+  }
+
+  /**
+   * Part of {@link #verify}, for a caller who has many proofs. It must itself verify the
+   * certificate, parse this receipt's {@code part} and open the decision.
+   */
+  public WindowRecord checkLeaf(PublicPart part, Genesis genesis) {
+    WindowRecord window = sealed.leaves().verify(sealed.certificate().status());
     part.checkSignature(window.signingKey(), genesis);
     require(sealed.leaves().includes(part), "the sealed leaf is not the receipt's");
-    decision();
     return window;
   }
 

@@ -65,8 +65,9 @@ public final class ItemVerifier {
     var progress = new Progress.Convicted(proven);
     SavedJson.requireAgrees(item, out -> DemandOutcome.writeFields(out, progress));
     if (item.has("receipt")) {
-      ReplyChecks.demand(new Demand.Inclusion(partOf(item)), progress, status, genesis);
-      var _ = decision(item);
+      PublicPart part = partOf(item);
+      ReplyChecks.demand(new Demand.Inclusion(part), progress, status, genesis);
+      var _ = decision(item, part);
     }
     return new Verified.Convicted(conviction);
   }
@@ -76,7 +77,7 @@ public final class ItemVerifier {
     Progress progress = SavedJson.decode(item, "progress", Progress::decode);
     ReplyChecks.demand(new Demand.Inclusion(part), progress, status(item), genesis);
     SavedJson.requireAgrees(item, out -> DemandOutcome.writeFields(out, progress));
-    Optional<Decision> decision = decision(item);
+    Optional<Decision> decision = decision(item, part);
     return switch (progress) {
       case Progress.Open(var filed) -> new Verified.FiledDemand(part, filed.item());
       case Progress.Answered(Answer.Leaves leaves, var window) -> {
@@ -92,9 +93,11 @@ public final class ItemVerifier {
 
   private Verified proof(JsonNode item) {
     var proof = ReceiptProof.of(SavedJson.text(item, "receipt"), SavedJson.text(item, "proof"));
-    WindowRecord window = proof.verify(genesis);
+    PublicPart part = partOf(item);
+    verified(proof.sealed().certificate());
+    WindowRecord window = proof.checkLeaf(part, genesis);
     SavedJson.requireAgrees(item, proof::write);
-    return new Verified.SealedReceipt(partOf(item), decision(item), window);
+    return new Verified.SealedReceipt(part, decision(item, part), window);
   }
 
   private Verified receipt(JsonNode item) {
@@ -104,13 +107,12 @@ public final class ItemVerifier {
             && part.isSignedBy(keys.keyFor(part.lane(), part.window()), genesis),
         "it is not signed by the operator's key in the trust file; if the operator has changed keys, run `tallyway key fetch` and try again");
     SavedJson.requireAgrees(item, out -> out.writeStringField("status", DecisionResultJson.ISSUED));
-    return new Verified.SignedReceipt(part, decision(item));
+    return new Verified.SignedReceipt(part, decision(item, part));
   }
 
   /** The decision, if the receipt has its private part. It also checks the fields beside it. */
-  private static Optional<Decision> decision(JsonNode item) {
+  private static Optional<Decision> decision(JsonNode item, PublicPart part) {
     String text = SavedJson.text(item, "receipt");
-    PublicPart part = partOf(item);
     SavedJson.requireAgrees(
         item,
         out -> {
@@ -131,7 +133,11 @@ public final class ItemVerifier {
   }
 
   private Status status(JsonNode item) {
-    Certificate certificate = SavedJson.decode(item, "certificate", Certificate::decode);
+    return verified(SavedJson.decode(item, "certificate", Certificate::decode));
+  }
+
+  /** Neighbouring items nearly always share one. */
+  private Status verified(Certificate certificate) {
     if (!certificate.equals(lastCertificate)) {
       certificate.verify(genesis);
       lastCertificate = certificate;

@@ -94,8 +94,9 @@ public final class AccountHistory {
     }
     if (!proof.certificate().equals(lane.lastVerified)) {
       proof.certificate().verify(genesis);
-      lane.lastVerified = proof.certificate();
     }
+    // Kept even if equal, so that the rest of its page compares by identity.
+    lane.lastVerified = proof.certificate();
     Status status = proof.certificate().status();
     Leaf leaf = proof.leaf();
     require(leaf.slot() > lane.lastSlot, "the entry is repeated or out of order");

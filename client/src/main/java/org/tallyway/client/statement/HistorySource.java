@@ -21,9 +21,18 @@ public interface HistorySource {
   /** The most that one call of {@link #entries} should ask for. */
   int pageSize();
 
+  /** How many pages may be asked for at once, before it is known that the later are needed. */
+  default int pagesAtOnce() {
+    return 1;
+  }
+
   /** A log node or a watch. */
   static HistorySource of(ArchiveApi server, Passbook passbook, int lane) {
     return new HistorySource() {
+      // Small pages let the server's reading, the decoding and the checking go on side by side.
+      private static final int PAGE_ENTRIES = 256;
+      private static final int PAGES_AT_ONCE = 4;
+
       @Override
       public CompletableFuture<Optional<CertifiedCount>> count() {
         return page(1, 1)
@@ -41,7 +50,12 @@ public interface HistorySource {
 
       @Override
       public int pageSize() {
-        return StatementPage.MAX_ENTRIES;
+        return PAGE_ENTRIES;
+      }
+
+      @Override
+      public int pagesAtOnce() {
+        return PAGES_AT_ONCE;
       }
 
       private CompletableFuture<Optional<StatementPage>> page(long first, int limit) {

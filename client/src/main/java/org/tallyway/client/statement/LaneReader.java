@@ -1,9 +1,11 @@
 package org.tallyway.client.statement;
 
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -102,6 +104,10 @@ final class LaneReader {
     private long pageEnd = 1;
     private int failures;
 
+    /** The pages from {@code pageEnd} on that are already on their way. */
+    private final Queue<CompletableFuture<Optional<List<CertifiedEntry>>>> asked =
+        new ArrayDeque<>();
+
     Feed(HistorySource source) {
       this.source = source;
     }
@@ -123,17 +129,29 @@ final class LaneReader {
     }
 
     private void fetchFrom(long first) {
-      int limit = (int) Math.min(source.pageSize(), count - first + 1);
+      if (first != pageEnd) {
+        asked.clear();
+      }
+      askAhead(first);
       page.clear();
       try {
-        for (CertifiedEntry entry :
-            source.entries(first, limit).join().orElseThrow(LaneReader::noAnswer)) {
+        for (CertifiedEntry entry : asked.remove().join().orElseThrow(LaneReader::noAnswer)) {
           page.put(entry.leaf().ordinal(), entry);
         }
-        pageEnd = first + limit;
+        pageEnd = first + source.pageSize();
         failures = 0;
       } catch (InvalidException silentOrMalformed) {
+        asked.clear();
         failures++;
+      }
+    }
+
+    private void askAhead(long first) {
+      int size = source.pageSize();
+      for (long from = first + (long) asked.size() * size;
+          from <= count && asked.size() < source.pagesAtOnce();
+          from += size) {
+        asked.add(source.entries(from, (int) Math.min(size, count - from + 1)));
       }
     }
   }

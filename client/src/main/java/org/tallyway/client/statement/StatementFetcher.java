@@ -20,7 +20,7 @@ import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.wire.InvalidException;
 
 /**
- * Fetches and verifies an account's whole history, over all lanes, holding about a page of each in
+ * Fetches and verifies an account's whole history, over all lanes, holding a few pages of each in
  * memory. It trusts no server: what one hides or falsifies is asked of the next. It blocks.
  */
 public final class StatementFetcher {

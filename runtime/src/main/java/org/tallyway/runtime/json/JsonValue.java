@@ -152,8 +152,11 @@ public final class JsonValue {
 
   /** The bytes that this string holds in base64. */
   public byte[] bytes() {
+    if (!(content instanceof String text)) {
+      throw expected("a string");
+    }
     try {
-      return Base64.getDecoder().decode(text());
+      return Base64.getDecoder().decode(text);
     } catch (IllegalArgumentException notBase64) {
       throw expected("base64");
     }

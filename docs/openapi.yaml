@@ -151,8 +151,8 @@ paths:
       summary: Record the bank's word on a payment in doubt
       description: >-
         A false `not_executed` or `rejected` can lead to a second payment. A gateway that does not serve
-        the bank answers them 503. `not_executed` leaves the payment in doubt unless the bank answers
-        that it has not seen the attempt.
+        the bank answers them 503, and one on another rail than the attempt's answers `not_executed` so.
+        `not_executed` leaves the payment in doubt unless the bank answers that it has not seen the attempt.
       security: [admin: []]
       parameters:
         - $ref: "#/components/parameters/Lane"

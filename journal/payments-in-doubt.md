@@ -22,6 +22,24 @@ The sweep releases and does not pay, because the ledger holds no account or amou
 takes the admin token: the operator's engine holds the gateway token, and could otherwise release a
 claim that was paid.
 
+## A fence counts only on the attempt's own rail
+
+A rail that never saw an attempt will gladly fence it. So when a bank moved from files to HTTP, or to
+another address, every payment still pending on the old rail was released and paid again.
+
+| Option (reasoned) | Why not |
+| --- | --- |
+| Store the rail with the claim | A new stored format in the ledger. |
+| Refuse to start with changed settings while doubts exist | A gateway has no disk, so it does not know that they changed. |
+| Mark the adapter alone | A new `url` can be a new provider. |
+| The same mark on all of a rail's attempts | A pain.002 may name a transfer by its number alone, and among a file's 1,000 two would collide 65,536 times as often. |
+
+**Chosen.** The top 16 bits of the number are a hash of the rail's name, combined by XOR with a hash of the
+reference. Two rails then differ on every payment or on none, and the chance of none is 1 in 65,536 for a
+change. The other 48 bits stay random: two racing claims for one slot share a number once in 2.8 × 10^14.
+Another rail's attempt is still asked about, without a fence, because "executed" frees nothing and settles
+most of what an upgrade leaves unmarked.
+
 ## How it was tested
 
 `RacesTest` runs the production cores in simulated time with lost and late messages, crashes, pauses,

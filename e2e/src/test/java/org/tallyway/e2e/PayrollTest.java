@@ -74,8 +74,7 @@ class PayrollTest {
             "debtor_name", "Acme Deliveries",
             "debtor_account", "DE89370400440532013000",
             "debtor_bic", "DEUTDEFF",
-            "sepa_characters", "true",
-            "fences", "true"));
+            "sepa_characters", "true"));
   }
 
   @AfterAll

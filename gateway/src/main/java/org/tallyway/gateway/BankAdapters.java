@@ -46,18 +46,18 @@ final class BankAdapters {
   Factory of(BankSettings bank) {
     return switch (bank.adapter()) {
       case "sandbox" -> {
-        HttpBank.Terms terms = httpTerms(bank, EnumSet.allOf(Kind.class), true);
+        HttpBank.Terms terms = httpTerms(bank, "sandbox", EnumSet.allOf(Kind.class), true);
         yield (_, _, inside) -> new HttpBank(inside, terms);
       }
       case "http" -> {
-        HttpBank.Terms terms = httpTerms(bank, kinds(bank), flag(bank, "fences"));
+        String rail = bank.options().getOrDefault("rail", bank.option("url"));
+        HttpBank.Terms terms = httpTerms(bank, rail, kinds(bank), flag(bank, "fences"));
         yield (_, outside, _) -> new HttpBank(outside, terms);
       }
       case "iso20022" -> {
         FileExchange exchange = exchange(bank);
         Executor worker = context.newWorker("files-" + bank.name());
-        boolean fences = flag(bank, "fences");
-        yield (loop, _, _) -> new FileBank(loop, worker, exchange, fences);
+        yield (loop, _, _) -> new FileBank(loop, worker, exchange);
       }
       default ->
           throw wrong(
@@ -65,12 +65,14 @@ final class BankAdapters {
     };
   }
 
-  private HttpBank.Terms httpTerms(BankSettings bank, Set<Kind> kinds, boolean fences) {
+  private HttpBank.Terms httpTerms(
+      BankSettings bank, String rail, Set<Kind> kinds, boolean fences) {
     Supplier<Tokens> tokens =
         tokenFiles.computeIfAbsent(
             context.config().resolve(bank.option("token_file")),
             file -> context.reloaded(file, () -> Tokens.read(file)));
-    return new HttpBank.Terms(bank.name(), url(bank), () -> tokens.get().newest(), kinds, fences);
+    return new HttpBank.Terms(
+        bank.name(), rail, url(bank), () -> tokens.get().newest(), kinds, fences);
   }
 
   private static URI url(BankSettings bank) {

@@ -177,7 +177,10 @@ public final class GatewayRoutes {
             Codes.read(body, "outcome", Ruling.values()).ending());
     core(call)
         .inquiries()
-        .rule(ruling, state -> answer(call, state.map(known -> known::writeFields)));
+        .rule(
+            ruling,
+            state -> answer(call, state.map(known -> known::writeFields)),
+            why -> call.respond(Problem.unavailable(why).response()));
   }
 
   private static void answer(Exchange call, Optional<Json.Fields> fields) {

@@ -17,7 +17,7 @@ import org.tallyway.runtime.json.JsonValue;
 
 /**
  * Asks gateways about payments, trying each in turn. Calls block, so make them on no loop. Each
- * throws a {@link Problem} if a gateway refuses it, or a 503 if none can answer.
+ * throws a {@link Problem} if a gateway refuses it, or the last one's if none can answer.
  */
 public record GatewayQueries(HttpClient http, List<URI> gateways, String token) {
   /** Longer than a gateway waits for the ledger and then for a bank. */
@@ -59,18 +59,20 @@ public record GatewayQueries(HttpClient http, List<URI> gateways, String token) 
   }
 
   private JsonValue ask(Function<URI, Request> request) {
+    Problem last = Problem.unavailable("No gateway answers.");
     for (URI gateway : gateways) {
       if (http.send(request.apply(gateway).withToken(token)).join()
           instanceof HttpResult.Answered(Response response)) {
         if (response.status() == 200) {
           return Json.parse(response.body());
         }
+        last = Problem.from(response);
         if (response.status() < 500) {
-          throw Problem.from(response);
+          break;
         }
       }
     }
-    throw Problem.unavailable("No gateway answers, or none can reach the ledger.");
+    throw last;
   }
 
   private static String path(SlotId slot) {

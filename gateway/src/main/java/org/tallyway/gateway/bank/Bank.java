@@ -9,6 +9,12 @@ import org.tallyway.protocol.decision.Kind;
  * callback runs exactly once, on that loop, never inside the call, and within a bounded time.
  */
 public interface Bank {
+  /**
+   * Names the records that this adapter's answers come from. Two adapters may share a name only if
+   * a fence set through one stops a transfer sent through the other.
+   */
+  String rail();
+
   /** Whether the rail can carry this kind of decision. Asked before anything is claimed. */
   boolean carries(Kind kind);
 

@@ -5,6 +5,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
 import org.tallyway.protocol.decision.Kind;
 import org.tallyway.runtime.Halt;
 import org.tallyway.runtime.Loop;
@@ -39,6 +40,7 @@ public final class BankDesk {
 
   private final Loop loop;
   private final Bank bank;
+  private final Rail rail;
   private final Conveyor<HandOver> handOvers;
   private final Conveyor<Enquiry> enquiries;
   private final Conveyor<Enquiry> fences;
@@ -53,6 +55,7 @@ public final class BankDesk {
   public BankDesk(Loop loop, Bank bank) {
     this.loop = loop;
     this.bank = bank;
+    rail = new Rail(bank.rail());
     handOvers = new Conveyor<>(loop, BATCH_LIMIT, REQUESTS_IN_FLIGHT, this::sendTransfers);
     enquiries = enquiryConveyor(false);
     fences = enquiryConveyor(true);
@@ -85,6 +88,16 @@ public final class BankDesk {
     return handOvers.isFull() && condition() == Condition.SLOW;
   }
 
+  /** A new try at a payment, to be claimed and then handed over here. */
+  public Attempt newAttempt(String reference, RandomGenerator random) {
+    return rail.newAttempt(reference, random);
+  }
+
+  /** Whether an attempt was made for the rail that this desk uses, by any gateway. */
+  public boolean isOwn(Attempt attempt) {
+    return rail.made(attempt);
+  }
+
   /**
    * Sends a transfer at most once.
    *
@@ -94,9 +107,19 @@ public final class BankDesk {
     handOvers.add(new HandOver(transfer, claimedAt, done));
   }
 
-  /** Asks about an attempt, and fences it if that is wanted and the bank can. */
+  /**
+   * Asks about an attempt, and fences it if that is wanted and the bank can. Another rail's attempt
+   * may have been paid whatever this one says, so no answer that could free it is passed on.
+   */
   public void enquire(Attempt attempt, boolean fence, Consumer<BankAnswer> done) {
-    (fence && canFence() ? fences : enquiries).add(new Enquiry(attempt, done));
+    if (isOwn(attempt)) {
+      (fence && canFence() ? fences : enquiries).add(new Enquiry(attempt, done));
+    } else {
+      enquiries.add(
+          new Enquiry(
+              attempt,
+              answer -> done.accept(answer == BankAnswer.EXECUTED ? answer : BankAnswer.UNKNOWN)));
+    }
   }
 
   private void sendTransfers(List<HandOver> batch, Runnable returned) {

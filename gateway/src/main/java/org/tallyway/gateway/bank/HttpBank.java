@@ -31,12 +31,13 @@ public final class HttpBank implements Bank {
   private static final String NOT_TAKEN = "not_taken";
 
   /**
+   * @param rail see {@link Bank#rail}
    * @param token the bearer token, asked for on each request so that it can rotate
    * @param kinds the kinds of decision that the bank carries
    * @param fences whether the bank honours {@code "fence": true}
    */
   public record Terms(
-      String name, URI url, Supplier<String> token, Set<Kind> kinds, boolean fences) {}
+      String name, String rail, URI url, Supplier<String> token, Set<Kind> kinds, boolean fences) {}
 
   private final HttpClient http;
   private final Terms terms;
@@ -46,6 +47,11 @@ public final class HttpBank implements Bank {
     this.http = http;
     this.terms = terms;
     path = "/v1/banks/" + terms.name();
+  }
+
+  @Override
+  public String rail() {
+    return terms.rail();
   }
 
   @Override

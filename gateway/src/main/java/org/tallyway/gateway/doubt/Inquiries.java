@@ -24,8 +24,8 @@ import org.tallyway.gateway.pay.World;
 import org.tallyway.runtime.flow.Countdown;
 
 /**
- * What people ask about payments. An empty answer means that this gateway cannot say: the ledger is
- * out of reach, or a ruling needs a bank that it does not serve. Used on one loop.
+ * What people ask about payments. An empty answer means that the ledger is out of reach. Used on
+ * one loop.
  */
 public final class Inquiries {
   /** By now a gateway that still holds the grant has sent the transfer, or has given it up. */
@@ -109,9 +109,12 @@ public final class Inquiries {
    * Records what a person has found out from the bank, and gives the slot's state afterwards. It
    * does nothing unless the ruling names the attempt that is held, and that is old enough. The bank
    * is asked once more, and if it has an answer, that wins. A receipt is freed only if the bank
-   * answers that it does not have the attempt.
+   * answers, on the attempt's own rail, that it does not have it.
+   *
+   * @param declined told why, in place of {@code done}, if only another gateway could take it
    */
-  public void rule(Settlement ruling, Consumer<Optional<PaymentState>> done) {
+  public void rule(
+      Settlement ruling, Consumer<Optional<PaymentState>> done, Consumer<String> declined) {
     world
         .ledger()
         .look(
@@ -120,19 +123,29 @@ public final class Inquiries {
               if (reply.orElse(null) instanceof SlotState.Held(Doubt doubt)
                   && doubt.attempt() == ruling.attempt()
                   && doubt.ageMillis() >= RULING_AGE_MILLIS) {
-                apply(ruling.ending(), doubt, done);
+                obstacle(ruling.ending(), doubt)
+                    .ifPresentOrElse(declined, () -> apply(ruling.ending(), doubt, done));
               } else {
                 state(ruling.slot(), done);
               }
             });
   }
 
-  private void apply(Ending ruled, Doubt doubt, Consumer<Optional<PaymentState>> done) {
-    if (ruled != Ending.EXECUTED && !world.banks().containsKey(doubt.bank())) {
-      // The caller goes on to a gateway that can ask the bank.
-      done.accept(Optional.empty());
-      return;
+  private Optional<String> obstacle(Ending ruled, Doubt doubt) {
+    ServedBank bank = world.banks().get(doubt.bank());
+    if (bank == null && ruled != Ending.EXECUTED) {
+      return Optional.of("This gateway does not serve " + doubt.bank() + ".");
     }
+    if (bank != null && ruled == Ending.RELEASED && !bank.desk().isOwn(attemptOf(doubt))) {
+      return Optional.of(
+          "That attempt went to "
+              + doubt.bank()
+              + " by another rail than this gateway's. Give one gateway the bank's old settings, or say rejected and issue the payment anew.");
+    }
+    return Optional.empty();
+  }
+
+  private void apply(Ending ruled, Doubt doubt, Consumer<Optional<PaymentState>> done) {
     askBank(
         doubt,
         true,
@@ -156,10 +169,12 @@ public final class Inquiries {
     if (bank == null) {
       done.accept(BankAnswer.UNKNOWN);
     } else {
-      bank.desk()
-          .enquire(
-              new Attempt(doubt.slot().reference(world.genesis()), doubt.attempt()), fence, done);
+      bank.desk().enquire(attemptOf(doubt), fence, done);
     }
+  }
+
+  private Attempt attemptOf(Doubt doubt) {
+    return new Attempt(doubt.slot().reference(world.genesis()), doubt.attempt());
   }
 
   private PaymentState stateOf(SlotId slot, Status status) {

@@ -24,7 +24,8 @@ import org.tallyway.runtime.Halt;
  *
  * <p>Nothing is paid twice because of two things here. A transfer is handed over only in {@link
  * #handOver}, once for each grant. And a claim is released only on proof that its attempt can never
- * be executed: the bank's word, or this gateway's own knowledge that it never sent it.
+ * be executed: the word of the rail that it went by, or this gateway's own knowledge that it never
+ * sent it.
  */
 final class Payer {
   /** Enough to wait out a rival that is about to succeed, or to fence one and claim anew. */
@@ -81,29 +82,30 @@ final class Payer {
   }
 
   private void claim(Payment payment) {
-    long attempt = world.random().nextLong();
+    BankDesk bank = Objects.requireNonNull(world.banks().get(payment.decision.bank())).desk();
+    Attempt attempt = bank.newAttempt(payment.reference, world.random());
     long claimedAt = world.loop().nanoTime();
     presenter.present(
         payment,
-        new Presentation.Claim(payment.decision.bank(), attempt),
+        new Presentation.Claim(payment.decision.bank(), attempt.number()),
         reply -> {
           if (reply.isEmpty()) {
             // The claim may stand, and this gateway alone knows that it will never be used.
-            settler.soon(new Settlement(payment.slot, attempt, Ending.RELEASED));
+            settler.soon(new Settlement(payment.slot, attempt.number(), Ending.RELEASED));
             payment.finish(Answers.LEDGER_UNREACHABLE);
           } else if (reply.get() instanceof SlotState.Granted) {
-            handOver(payment, attempt, claimedAt);
+            handOver(payment, bank, attempt, claimedAt);
           } else {
             notGranted(payment, reply.get());
           }
         });
   }
 
-  private void handOver(Payment payment, long number, long claimedAt) {
-    BankDesk bank = Objects.requireNonNull(world.banks().get(payment.decision.bank())).desk();
-    var attempt = new Attempt(payment.reference, number);
+  private void handOver(Payment payment, BankDesk bank, Attempt attempt, long claimedAt) {
     Consumer<BankAnswer> conclude =
-        answer -> conclude(payment, number, answer, new PaymentResult.Executed(payment.reference));
+        answer ->
+            conclude(
+                payment, attempt.number(), answer, new PaymentResult.Executed(payment.reference));
     payment.awaitedBank = bank;
     bank.handOver(
         new Transfer(attempt, payment.decision),

@@ -106,7 +106,7 @@ class HttpBankTest {
     return new HttpBank(
         http,
         new HttpBank.Terms(
-            "bank", URI.create("http://127.0.0.1"), () -> "token", Set.of(Kind.PAY), true));
+            "bank", "rail", URI.create("http://127.0.0.1"), () -> "token", Set.of(Kind.PAY), true));
   }
 
   private static HttpResult answered(int status, String body) {

@@ -15,9 +15,11 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.tallyway.client.archive.ArchiveApi;
 import org.tallyway.client.ledger.Doubt;
 import org.tallyway.client.ledger.DoubtQuery;
@@ -43,18 +45,21 @@ import org.tallyway.testkit.SimulatedClock;
 
 class DoubtsTest {
   private static final Genesis GENESIS = new ReceiptPrinter(1).genesis();
+  private static final String RAIL = "own";
 
   private final SimulatedClock clock = new SimulatedClock();
   private final Loop loop = clock.newLoop();
   private final List<Doubt> held = new ArrayList<>();
   private final List<Object> settled = new ArrayList<>();
+  private final List<String> declined = new ArrayList<>();
+  private final SplittableRandom random = new SplittableRandom(1);
   private final Set<Attempt> askedAbout = new HashSet<>();
   private final LedgerApi ledger = ledger();
   private final Settler settler = new Settler(loop, ledger);
 
   @Test
   void aSweepReachesEveryClaimOfABankThatKeepsThousandsPending() {
-    LongStream.range(0, 5000).forEach(this::hold);
+    LongStream.range(0, 5000).forEach(slot -> hold(RAIL, slot));
     Sweep.start(serving(BankAnswer.PENDING, "east", "west"), settler, 1);
     clock.runFor(Duration.ofSeconds(30));
     assertThat(askedAbout.size()).isEqualTo(5000);
@@ -73,22 +78,69 @@ class DoubtsTest {
   })
   void aRulingFreesNothingThatTheBankHasOrWasNotAskedAbout(
       String served, BankAnswer answer, Settlement.Ending ruling, Settlement.Ending recorded) {
-    hold(1);
-    var slot = new SlotId(0, 1);
-    new Inquiries(serving(answer, served), settler).rule(new Settlement(slot, 7, ruling), _ -> {});
-    clock.runFor(Duration.ofSeconds(5));
-    assertThat(settled)
-        .isEqualTo(recorded == null ? List.of() : List.of(new Settlement(slot, 7, recorded)));
+    hold(RAIL, 1);
+    rule(serving(answer, served), ruling);
+    assertSettledAs(recorded);
+    assertThat(declined)
+        .isEqualTo(
+            served.equals("west") && recorded == null
+                ? List.of("This gateway does not serve east.")
+                : List.of());
   }
 
-  private void hold(long slot) {
-    held.add(new Doubt(new SlotId(0, slot), "east", 7, Inquiries.RULING_AGE_MILLIS));
+  @ParameterizedTest
+  @EnumSource(BankAnswer.class)
+  void ofAnotherRailsAttemptASweepBelievesOnlyThatItWasExecuted(BankAnswer answer) {
+    hold("another", 1);
+    Sweep.start(serving(answer, "east"), settler, 1);
+    clock.runFor(Duration.ofSeconds(5));
+    assertThat(askedAbout).hasSize(1);
+    assertSettledAs(answer == BankAnswer.EXECUTED ? Settlement.Ending.EXECUTED : null);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"RELEASED,", "REJECTED, REJECTED", "EXECUTED, EXECUTED"})
+  void aPersonCanCloseAnotherRailsAttemptAndNotReleaseIt(
+      Settlement.Ending ruling, Settlement.Ending recorded) {
+    hold("another", 1);
+    rule(serving(BankAnswer.NOT_SEEN, "east"), ruling);
+    assertSettledAs(recorded);
+    assertThat(declined).hasSize(recorded == null ? 1 : 0).allMatch(why -> why.contains("rail"));
+  }
+
+  /** The ledger holds such numbers across upgrades. */
+  @Test
+  void aRailsMarkNeverChanges() {
+    var desk = new BankDesk(loop, new SlowRail("iso20022", BankAnswer.UNKNOWN));
+    assertThat(desk.newAttempt("TW3FA91C-0-1", random).numberInHex()).startsWith("2a1b");
+  }
+
+  private void hold(String rail, long number) {
+    var slot = new SlotId(0, number);
+    Attempt attempt =
+        new BankDesk(loop, new SlowRail(rail, BankAnswer.UNKNOWN))
+            .newAttempt(slot.reference(GENESIS), random);
+    held.add(new Doubt(slot, "east", attempt.number(), Inquiries.RULING_AGE_MILLIS));
+  }
+
+  private void rule(World world, Settlement.Ending ruling) {
+    new Inquiries(world, settler).rule(ofFirstHeld(ruling), _ -> {}, declined::add);
+    clock.runFor(Duration.ofSeconds(5));
+  }
+
+  private void assertSettledAs(Settlement.@Nullable Ending ending) {
+    assertThat(Set.copyOf(settled))
+        .isEqualTo(ending == null ? Set.of() : Set.of(ofFirstHeld(ending)));
+  }
+
+  private Settlement ofFirstHeld(Settlement.Ending ending) {
+    return new Settlement(held.getFirst().slot(), held.getFirst().attempt(), ending);
   }
 
   private World serving(BankAnswer answer, String... names) {
     var banks = new TreeMap<String, ServedBank>();
     for (String name : names) {
-      var desk = new BankDesk(loop, new SlowRail(answer));
+      var desk = new BankDesk(loop, new SlowRail(RAIL, answer));
       banks.put(name, new ServedBank(name, new BankKey(GENESIS.fingerprint()), false, desk));
     }
     InvocationHandler unused =
@@ -138,10 +190,17 @@ class DoubtsTest {
 
   /** Gives one answer to every enquiry, after longer than a sweep pauses between pages. */
   private final class SlowRail implements Bank {
+    private final String name;
     private final BankAnswer answer;
 
-    SlowRail(BankAnswer answer) {
+    SlowRail(String name, BankAnswer answer) {
+      this.name = name;
       this.answer = answer;
+    }
+
+    @Override
+    public String rail() {
+      return name;
     }
 
     @Override

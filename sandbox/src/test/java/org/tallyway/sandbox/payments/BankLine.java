@@ -36,11 +36,13 @@ final class BankLine {
   /** How long each request takes to arrive. It arrives even if its sender has given up or died. */
   Supplier<Duration> delay = () -> Duration.ofMillis(1);
 
+  private final String rail;
   private final Loop wire;
   private final Books books;
   private final RandomGenerator random;
 
-  BankLine(Loop wire, Books books, RandomGenerator random) {
+  BankLine(String rail, Loop wire, Books books, RandomGenerator random) {
+    this.rail = rail;
     this.wire = wire;
     this.books = books;
     this.random = random;
@@ -48,6 +50,11 @@ final class BankLine {
 
   Bank adapterOn(Loop loop) {
     return new Bank() {
+      @Override
+      public String rail() {
+        return rail;
+      }
+
       @Override
       public boolean carries(Kind kind) {
         return kinds.contains(kind);

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Test;
 import org.tallyway.client.gateway.PaymentResult;
 import org.tallyway.client.gateway.PaymentState;
@@ -21,6 +22,7 @@ import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.decision.Kind;
 import org.tallyway.protocol.receipt.Receipt;
 import org.tallyway.runtime.config.Role;
+import org.tallyway.sandbox.bank.Books;
 
 /** Payments while gateways, banks and ledger nodes fail. All times are simulated. */
 class FaultsTest {
@@ -79,6 +81,25 @@ class FaultsTest {
     assertThat(release(attempt + 1)).as("another attempt").isEqualTo(PaymentState.Status.IN_DOUBT);
     assertThat(release(attempt)).isEqualTo(PaymentState.Status.UNCLAIMED);
     assertThat(side.pay(1, receipt)).isEqualTo("executed");
+  }
+
+  @Test
+  void aPaymentInDoubtIsNotMadeAgainOverTheBanksNewRail() {
+    bank.replyLoss = 1;
+    assertThat(side.pay(0, receipt)).isEqualTo("in_doubt");
+    Books newRail = side.moveToNewRail("bank-0");
+    side.startGateway(0);
+    side.startGateway(1);
+    side.runFor(Duration.ofMinutes(1));
+    assertThat(side.pay(0, receipt)).isEqualTo("in_doubt");
+    assertThat(side.cancel(1, receipt)).isEqualTo("in_doubt");
+    assertThat(newRail.executions(0, 10)).isEmpty();
+    assertThat(side.pay(0, side.issue(Kind.PAY, "bank-0"))).isEqualTo("executed");
+
+    bank.replyLoss = 0;
+    side.runFor(Duration.ofSeconds(10));
+    assertThat(side.pay(0, receipt)).as("settled by the old rail").isEqualTo("already_spent");
+    assertThat(side.executed()).hasSize(1);
   }
 
   @Test
@@ -169,7 +190,7 @@ class FaultsTest {
     var ruling =
         new Settlement(SlotId.of(receipt.publicPart()), attempt, Ruling.NOT_EXECUTED.ending());
     CompletableFuture<Optional<PaymentState>> after =
-        side.on(1, (core, done) -> core.inquiries().rule(ruling, done));
+        side.on(1, (core, done) -> core.inquiries().rule(ruling, done, Assertions::fail));
     return side.clock.await(after).orElseThrow().status();
   }
 }

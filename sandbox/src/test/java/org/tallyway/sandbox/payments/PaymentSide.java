@@ -86,7 +86,7 @@ final class PaymentSide {
     network.setReachable((from, to) -> !cutOff.contains(from) && !cutOff.contains(to));
     stage = new Stage(outside, random, SHARDS);
     for (String bank : List.of("bank-0", "bank-1", PATIENT_BANK)) {
-      lines.put(bank, new BankLine(outside, books, random));
+      lines.put(bank, new BankLine("first", outside, books, random));
     }
     IntStream.range(0, SHARDS).forEach(this::startShard);
     IntStream.range(0, GATEWAYS).forEach(this::startGateway);
@@ -151,6 +151,13 @@ final class PaymentSide {
 
   BankLine line(String bank) {
     return Objects.requireNonNull(lines.get(bank));
+  }
+
+  /** Gateways that start from now on reach the bank by a rail with records of its own. */
+  Books moveToNewRail(String bank) {
+    var own = new Books(new MemoryAppendFile(), new MemoryKeyValue(), outside);
+    lines.put(bank, new BankLine("second", outside, own, random));
+    return own;
   }
 
   Receipt issue(Kind kind, String bank) {

@@ -171,6 +171,7 @@ final class Shells {
       var terms =
           new HttpBank.Terms(
               bank,
+              "sandbox",
               deployment.bankUrl(),
               () -> "",
               EnumSet.allOf(Kind.class),

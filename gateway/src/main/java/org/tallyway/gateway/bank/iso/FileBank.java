@@ -29,20 +29,23 @@ public final class FileBank implements Bank {
   private final Loop loop;
   private final Executor worker;
   private final FileExchange exchange;
-  private final boolean fences;
   private int queued;
   private long collectedAt;
 
   /**
    * @param worker one thread, shared by all who use this exchange
-   * @param fences whether to keep an overdue attempt from leaving
    */
-  public FileBank(Loop loop, Executor worker, FileExchange exchange, boolean fences) {
+  public FileBank(Loop loop, Executor worker, FileExchange exchange) {
     this.loop = loop;
     this.worker = worker;
     this.exchange = exchange;
-    this.fences = fences;
     collectedAt = loop.nanoTime() - COLLECTION_PERIOD_NANOS;
+  }
+
+  /** Not the directory's path, which may differ among the gateways that mount it. */
+  @Override
+  public String rail() {
+    return "iso20022";
   }
 
   /** A credit transfer can neither freeze money nor take it back. */
@@ -53,7 +56,7 @@ public final class FileBank implements Bank {
 
   @Override
   public boolean canFence() {
-    return fences;
+    return true;
   }
 
   @Override

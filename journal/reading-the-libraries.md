@@ -1,8 +1,8 @@
 # Reading the product against MicroRaft, RocksDB and Netty
 
 A test shows what a library did once. Here the product's assumptions were read against the library,
-and each doubt was turned into an experiment. Three were real faults. The simulator and the fault
-tests had passed over all three.
+and each doubt was turned into an experiment. Four were real faults. The simulator and the fault
+tests had passed over all four.
 
 ## MicroRaft 0.9, from its source
 
@@ -47,6 +47,19 @@ that is an old disk, which is allowed for. The log's id index did not: its posit
 An index that stepped back, or whose directory was gone, had forgotten ids, and that replica would have
 given a repeated decision a second slot. The index now records the slot that it was flushed at, and one
 that is behind its archive is damage, repaired from a peer.
+
+**The batched look-up hides damage.** The table above was made with `get`. In the Java binding's source
+(`jni_multiget_helpers.cc`), `multiGetAsList` returns null for a key whose read failed, just as for one that
+is absent, and a table with one flipped bit confirmed it. The log looked up every list of ids that way, so
+a repeated decision whose id lay in a damaged block would have got a second slot, and a second payment.
+Absent keys, in lists of 100, among 2 million, three rounds on a busy machine:
+
+| Look-up | µs a key | Reports damage |
+| --- | --- | --- |
+| `multiGetAsList` | 2.2 to 2.5 | no |
+| `multiGetByteBuffers` | 2.6 to 3.4 | yes, by its source; it needs direct buffers of a known size |
+| `keyMayExist`, then `get` | 2.9 to 3.1 | no, by its source |
+| **`get` for each key** | 2.9 to 3.1 | yes |
 
 RocksDB syncs its own directory but not the entry that names it, so `RocksKeyValue` now does. That was
 reasoned, and no loss was seen. A checkpoint may hold writes later than the flush before it. That is

@@ -77,6 +77,8 @@ class KeyValueTest {
     }
     try (KeyValue store = RocksKeyValue.open(directory)) {
       assertThatThrownBy(() -> store.get(KEY)).isInstanceOf(DamagedException.class);
+      assertThatThrownBy(() -> store.getAll(List.of(new byte[] {0}, KEY)))
+          .isInstanceOf(DamagedException.class);
       assertThatThrownBy(store::verify).isInstanceOf(DamagedException.class);
     }
   }

@@ -23,7 +23,7 @@ public interface KeyValue extends AutoCloseable {
 
   byte @Nullable [] get(byte[] key);
 
-  /** The keys' values, in the keys' order. Much cheaper than asking one at a time. */
+  /** The keys' values, in order. RocksDB's own batched look-up takes a damaged key for absent. */
   default List<byte @Nullable []> getAll(List<byte[]> keys) {
     var values = new ArrayList<byte @Nullable []>(keys.size());
     keys.forEach(key -> values.add(get(key)));

@@ -132,16 +132,6 @@ public final class RocksKeyValue implements KeyValue {
   }
 
   @Override
-  public List<byte @Nullable []> getAll(List<byte[]> keys) {
-    return switch (keys.size()) {
-      case 0 -> List.of();
-      // Setting up a batched look-up costs more than one look-up does.
-      case 1 -> Collections.<byte @Nullable []>singletonList(get(keys.getFirst()));
-      default -> use(() -> db.multiGetAsList(keys));
-    };
-  }
-
-  @Override
   public void scan(byte[] from, byte[] to, Visitor visitor) {
     scan(from, to, true, visitor);
   }

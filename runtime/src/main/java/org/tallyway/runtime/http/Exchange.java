@@ -23,6 +23,7 @@ public interface Exchange {
   /** A parameter of the route's path, or else of the query. */
   @Nullable String parameter(String name);
 
+  /** A header given on several lines comes joined by commas, in order. */
   @Nullable String header(String name);
 
   /** Sends the answer. Only the first counts. */

@@ -5,6 +5,7 @@ import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.HttpServerResponse;
 import io.vertx.core.internal.buffer.BufferInternal;
+import java.util.List;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.runtime.Loop;
@@ -142,7 +143,8 @@ final class ServerExchange implements Exchange {
 
   @Override
   public @Nullable String header(String name) {
-    return request.getHeader(name);
+    List<String> lines = request.headers().getAll(name);
+    return lines.isEmpty() ? null : String.join(", ", lines);
   }
 
   @Override

@@ -46,6 +46,7 @@ class HttpServerTest {
   private final HttpClient client =
       HttpClient.open(loops.newLoop("client"), HttpClient.Settings.DEFAULT);
   private final BlockingQueue<Exchange> held = new LinkedBlockingQueue<>();
+  private final BlockingQueue<String> via = new LinkedBlockingQueue<>();
 
   @BeforeEach
   void start() {
@@ -56,6 +57,13 @@ class HttpServerTest {
         SHOUT.handler(
             (words, done) -> done.accept(words.stream().map(word -> word + "!").toList())));
     routes.post("/hold", Routes.Access.TOKEN, held::add);
+    routes.get(
+        "/via",
+        Routes.Access.PUBLIC,
+        call -> {
+          via.add(String.valueOf(call.header("via")));
+          call.respond(Response.json(_ -> {}));
+        });
     routes.get(
         "/sum/{a}",
         Routes.Access.PUBLIC,
@@ -179,6 +187,13 @@ class HttpServerTest {
                     _ -> HttpClient.open(proxy, HttpClient.Settings.DEFAULT).send(request).join())
                 .map(result -> ((HttpResult.Answered) result).response().status()))
         .contains(200, 429);
+  }
+
+  @Test
+  void aHeaderLineThatAProxyAddsIsNotHiddenByTheCallersOwn() throws IOException {
+    assertThat(statusLine("GET /via HTTP/1.1\r\nHost: a\r\nVia: caller\r\nvia: proxy\r\n\r\n"))
+        .contains("200");
+    assertThat(via).containsExactly("caller, proxy");
   }
 
   @Test

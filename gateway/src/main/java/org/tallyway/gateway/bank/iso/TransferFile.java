@@ -26,7 +26,8 @@ final class TransferFile {
   private static final String NO_NAME = "NOTPROVIDED";
   private static final int MAX_SUM_DIGITS = 18;
   private static final int MAX_SEPA_NAME_CHARS = 70;
-  private static final Pattern IBAN = Pattern.compile("[A-Z]{2}[0-9]{2}[A-Z0-9]{11,30}");
+  private static final Pattern IBAN =
+      Pattern.compile("[A-Z]{2}(?!00|01|99)[0-9]{2}[A-Z0-9]{11,30}");
   private static final BigInteger IBAN_MODULUS = BigInteger.valueOf(97);
   private static final Pattern NOT_IN_XML = Pattern.compile("[\\p{Cc}\\uFFFE\\uFFFF]");
   private static final Pattern ACCENT = Pattern.compile("\\p{M}");

@@ -68,6 +68,15 @@ class FileExchangeTest {
     assertThat(Iso20022.texts(file, "Cdtr/Nm")).containsExactly("Zoë <b>& Söhne", "NOTPROVIDED");
   }
 
+  @ParameterizedTest
+  @CsvSource({"DE02120300000000202051, IBAN", "DE99120300000000202051, Othr/Id"})
+  void checkDigitsThatAddUpAndAreOutOfRangeMakeNoIban(String account, String element)
+      throws IOException {
+    sender.handOver(List.of(transfer(1, "EUR", 1, account, null)), NOW, () -> true);
+    assertThat(Iso20022.texts(outbox().getFirst(), "CdtrAcct/Id/" + element))
+        .containsExactly(account);
+  }
+
   @Test
   void aSepaBankGetsNamesInItsOwnCharacters() throws IOException {
     assertThat(Iso20022.texts(send(other), "Cdtr/Nm")).startsWith("Zoe .b.+ Sohne");

@@ -10,7 +10,6 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -20,8 +19,6 @@ import org.tallyway.protocol.archive.LeavesRequest;
 import org.tallyway.protocol.board.Certificate;
 import org.tallyway.protocol.crypto.PublicKey;
 import org.tallyway.protocol.genesis.Genesis;
-import org.tallyway.protocol.genesis.Signed;
-import org.tallyway.protocol.receipt.BatchHeader;
 import org.tallyway.protocol.receipt.PublicPart;
 import org.tallyway.protocol.receipt.Receipt;
 import org.tallyway.protocol.statement.ProvenLeaves;
@@ -63,7 +60,6 @@ public final class ReceiptProver {
     private final long deadlineNanos;
     private final Deque<List<Wanted>> toAsk;
     private final List<List<Wanted>> toRetry = new ArrayList<>();
-    private final Map<Signed<BatchHeader>, Boolean> signedBatches = new HashMap<>();
 
     Call(List<String> receipts, long deadlineNanos) {
       this.deadlineNanos = deadlineNanos;
@@ -149,8 +145,7 @@ public final class ReceiptProver {
     private boolean checkSigned(Wanted wanted, Certificate certificate) {
       PublicPart part = wanted.part();
       PublicKey key = certificate.status().keys().keyFor(part.lane(), part.window());
-      boolean signed =
-          signedBatches.computeIfAbsent(part.batch(), batch -> batch.isSignedBy(key, genesis));
+      boolean signed = part.isSignedBy(key, genesis);
       if (!signed) {
         results.set(
             wanted.position(),

@@ -5,7 +5,6 @@ import static org.tallyway.protocol.wire.InvalidException.require;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.regex.Matcher;
@@ -45,15 +44,6 @@ public record SignedNote(String text, List<Line> lines) {
       lines.add(new Line(match.group(1), Bytes.fromBase64(match.group(2))));
     }
     return new SignedNote(note.substring(0, blank + 1), lines);
-  }
-
-  /** The key as other tools take it: {@code name+id+key}. */
-  public static String verifierKey(String name, PublicKey key) {
-    return name
-        + '+'
-        + HexFormat.of().formatHex(keyId(name, key))
-        + '+'
-        + Bytes.wrap(new Encoder().u8(ED25519).put(key).toArray()).base64();
   }
 
   public String format() {

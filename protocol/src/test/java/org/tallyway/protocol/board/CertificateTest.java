@@ -100,7 +100,6 @@ class CertificateTest {
     String[] parts = verifierKey.split("\\+", 3);
     PublicKey key = new PublicKey(Hash.read(Bytes.fromBase64(parts[2]).array(), 1));
     SignedNote note = SignedNote.parse(text);
-    assertThat(SignedNote.verifierKey(parts[0], key)).isEqualTo(verifierKey);
     assertThat(note.format()).isEqualTo(text);
     assertThat(
             key.verifies(

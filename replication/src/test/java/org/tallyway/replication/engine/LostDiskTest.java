@@ -154,6 +154,24 @@ class LostDiskTest {
   }
 
   @Test
+  void aMajorityReinstalledWithTheFoundersMarkWaitsForTheNodeThatRemembers() {
+    Rig rig = Rig.running(3, 16);
+    rig.commit(20);
+    rig.listed.forEach(rig::kill);
+    for (String name : List.of("n0", "n1")) {
+      rig.wipe(name);
+      GroupMarker.write(rig.dataDir(name));
+      rig.start(name);
+    }
+    rig.clock.runFor(Duration.ofSeconds(30));
+
+    assertThat(rig.lives.values())
+        .noneMatch(life -> life.replica.serving() || life.replica.leader().isPresent());
+    rig.start("n2");
+    rig.assertAllHoldEverything();
+  }
+
+  @Test
   void aSecondCopyThatIsNotAtTheListedAddressNeverServesAndDisturbsNobody() {
     Rig rig = Rig.running(3, 9);
     rig.commit(5);

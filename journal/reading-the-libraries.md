@@ -76,3 +76,19 @@ already covers lost answers, redirects and cut-off bodies. No fault was found.
 The manual was wrong, though. It called `Idempotency-Key` a guard against proxies that resend. Go's
 `net/http` reads that header the other way: `Request.isReplayable` resends a POST *because* it has one.
 What a bank owes now says that it must honour the key or have no such proxy.
+
+On the server, Vert.x gives the first of a header's lines. A proxy that adds `X-Forwarded-For` as a line of
+its own was therefore outranked by its caller's. The lines are now joined, as HTTP defines them.
+
+## Signatures and formats
+
+These were read in the product, against what is known of the standards; their texts were not opened again.
+The published vectors and schemas that the tests use are the check on that.
+
+| Read | Found |
+| --- | --- |
+| Ed25519 | One provider's equation forgives a small-order part and the other's does not. With the key and R both required to have prime order, they agree. A command's first checks, in plain Java, apply both tests too. |
+| RFC 6962 | Prefixes, the split at a power of two, and both proofs match. Paths that are too short or too long are refused. |
+| C2SP notes and checkpoints | What is written conforms. The reader is stricter than the format: no extension lines, and 16,384 characters, too few for a note cosigned with large keys. It reads only the board's own. |
+| pain.001 | Lengths and digits fit. Check digits 00, 01 and 99 can pass the mod-97 test and are never valid, so such an account went as an IBAN that could get its file refused. It now goes as another kind of account. |
+| pain.002 | Only `ACSC` and `ACCC` are settlement. `ACSP` and `ACWC` rightly stay in doubt. |

@@ -22,8 +22,11 @@ The cost is that there is no revocation. A stolen TLS key works until it expires
 The genesis names the deployment in every signature, and knows nothing of TLS. It carries a hash of
 all the cards, so the one value that people compare also covers authorities, addresses and bank
 keys. That hash is over the binary encoding, since JSON layout may change with a library. Only
-`init join` checks it, because nodes are added later. A later `trust.json` is therefore as good as
-the channel that it came over; signed updates would close that.
+`init join` checks it, because nodes are added later. The hash is flat, so a later `trust.json`
+cannot be checked against it even in part: one that gave the operator the gateway role would keep the
+fingerprint. Keeping the founders' list in the file would not help, since a forger would leave it out, as
+older files do. So each node keeps the fingerprint and the parties that it joined with. For addresses, and
+for clients, a file is as good as the channel that it came over; signed updates would close that.
 
 ## The operator runs only the log
 
@@ -36,6 +39,10 @@ A replica may begin a new group only if `init join` left a mark in its data dire
 way to deploy, copying the party's directory to each machine, keeps a copy of every mark at home,
 and hands it out again when a lost machine is replaced. So `init pack` moves the mark, and `backup`
 leaves it out. Packing also keeps the authority's key, and other roles' secrets, off a node.
+
+A kept first pack still holds the mark. On one node, or on a majority, it makes only the oldest possible
+disk, which the roll call catches. On every node of a group it is the same as restoring them all, and
+nothing inside the group can tell. A mark that expires would only shorten that time, and strand a slow ceremony.
 
 ## Backups need a stopped node
 

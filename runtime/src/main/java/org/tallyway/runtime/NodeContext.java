@@ -182,7 +182,7 @@ public final class NodeContext implements AutoCloseable {
     var server =
         new HttpServer(
             metrics,
-            config.limit(Limit.PUBLIC_REQUESTS_PER_S, HttpServer.PUBLIC_REQUESTS_PER_SECOND),
+            config.publicRequestsPerSecond(),
             access ->
                 switch (access) {
                   case PUBLIC -> _ -> true;

@@ -16,6 +16,7 @@ import org.tallyway.runtime.config.KeyFiles;
 import org.tallyway.runtime.config.Node;
 import org.tallyway.runtime.config.NodeSettings;
 import org.tallyway.runtime.config.PartyDirectory;
+import org.tallyway.runtime.config.Pin;
 import org.tallyway.runtime.config.PrivateFiles;
 import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.config.Token;
@@ -91,7 +92,7 @@ public final class Joining {
    */
   public static Trust addNodes(PartyDirectory files, List<Seat> seats) {
     String party = Card.read(files.card()).party().name();
-    Trust before = Trust.read(files.trust());
+    Trust before = pinnedTrust(files);
     List<Node> all = new ArrayList<>(before.nodes());
     List<NodeSettings> models = new ArrayList<>();
     for (Seat seat : seats) {
@@ -117,9 +118,16 @@ public final class Joining {
   /** Gives each of the party's nodes a new TLS key and certificate, and returns those nodes. */
   public static List<Node> renewCertificates(PartyDirectory files) {
     Authority authority = authority(files);
-    List<Node> nodes = ownNodes(files, Trust.read(files.trust()));
-    nodes.forEach(node -> authority.issue(node).write(files.credentials(node.name())));
+    Trust trust = pinnedTrust(files);
+    List<Node> nodes = ownNodes(files, trust);
+    nodes.forEach(node -> certify(files, trust, authority, node));
     return nodes;
+  }
+
+  private static Trust pinnedTrust(PartyDirectory files) {
+    Trust trust = Trust.read(files.trust());
+    Card.read(files.card()).nodes().forEach(node -> Pin.check(files, node.name(), trust));
+    return trust;
   }
 
   private static List<Node> ownNodes(PartyDirectory files, Trust trust) {
@@ -151,11 +159,16 @@ public final class Joining {
         trust.nodes(Role.GATEWAY).stream()
             .filter(other -> other.httpAddress().host().equals(node.httpAddress().host()))
             .count();
-    authority.issue(node).write(files.credentials(node.name()));
+    certify(files, trust, authority, node);
     PrivateFiles.write(
         files.node(node.name()).resolve("jvm.options"),
         JvmOptions.of(node.role(), trust.lanes(), neighbours > MOST_LARGE_GATEWAYS_ON_A_HOST));
     PrivateFiles.write(files.settings(node.name()), JsonFiles.text(settings));
+  }
+
+  private static void certify(PartyDirectory files, Trust trust, Authority authority, Node node) {
+    Pin.write(files, node.name(), trust);
+    authority.issue(node).write(files.credentials(node.name()));
   }
 
   private static Authority authority(PartyDirectory files) {

@@ -18,8 +18,11 @@ import org.tallyway.protocol.decision.BankKey;
  */
 public record NodeConfig(Node self, Trust trust, NodeSettings settings, PartyDirectory files) {
 
+  private static final long PUBLIC_REQUESTS_PER_SECOND = 5000;
+
   public static NodeConfig load(PartyDirectory files, String name) {
     Trust trust = Trust.read(files.trust());
+    Pin.check(files, name, trust);
     Node self =
         trust
             .node(name)
@@ -161,6 +164,15 @@ public record NodeConfig(Node self, Trust trust, NodeSettings settings, PartyDir
   /** The value in node.json, or else the default. */
   public long limit(Limit limit, long byDefault) {
     return settings.limits().getOrDefault(limit.key(), byDefault);
+  }
+
+  /**
+   * The rate that each address may call at without a token. All of loopback is one address, and in
+   * a local cluster it stands for every node, which must not crowd each other out.
+   */
+  public long publicRequestsPerSecond() {
+    long sharing = self.https() ? 1 : trust.nodes().stream().filter(node -> !node.https()).count();
+    return limit(Limit.PUBLIC_REQUESTS_PER_S, sharing * PUBLIC_REQUESTS_PER_SECOND);
   }
 
   private static Address listenOn(NodeSettings settings, Address advertised) {

@@ -84,6 +84,10 @@ public record PartyDirectory(Path root) {
     return node(node).resolve("node.json");
   }
 
+  public Path pin(String node) {
+    return node(node).resolve("pin.json");
+  }
+
   public Path credentials(String node) {
     return node(node).resolve("tls.pem");
   }

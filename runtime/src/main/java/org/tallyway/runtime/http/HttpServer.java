@@ -32,9 +32,6 @@ import org.tallyway.runtime.tls.Tls;
  * An HTTP/1.1 server with tokens and limits. Add its routes, then listen. It ends with its loops.
  */
 public final class HttpServer {
-  /** For each remote address, with two seconds' worth allowed at once. */
-  public static final long PUBLIC_REQUESTS_PER_SECOND = 5000;
-
   private static final int MAX_CONNECTIONS_PER_LOOP = 16_384;
   private static final Duration NOTICE_STEP = Duration.ofMillis(100);
   private static final int MAX_NOTICE_STEPS = 10;

@@ -185,6 +185,32 @@ class CeremonyTest {
   }
 
   @Test
+  void aTrustFileThatGivesAPartyAnotherRoleIsRefusedThoughItsFingerprintIsRight() {
+    PartyDirectory payments = party("payments");
+    List<ThrowingCallable> uses =
+        List.of(
+            () -> config("ledger-0-a"),
+            () -> Joining.addNodes(payments, List.of(Seat.parse("gateway-1=127.0.0.1:7501"))),
+            () -> Joining.renewCertificates(payments));
+    for (ThrowingCallable use : uses) {
+      assertRefused(
+          () ->
+              afterEditing(
+                  payments.trust(),
+                  text -> text.replaceFirst("\"log\"\\s*]", "\"log\", \"gateway\"]"),
+                  use),
+          "their roles",
+          "pin.json");
+    }
+  }
+
+  @Test
+  void loopbackGetsAPublicRateForEachNodeOnIt() {
+    assertThat(config("watch-0").publicRequestsPerSecond()).isEqualTo(6 * 5000);
+    assertThat(config("board-0").publicRequestsPerSecond()).isEqualTo(5000);
+  }
+
+  @Test
   void aLimitThatIsMisspeltForeignOrOutOfRangeIsRefused() {
     assertRefused(
         () -> setLimit("payment_in_hand", 5), "limits.payment_in_hand", "payments_in_hand");

@@ -30,6 +30,13 @@ list_sources() {
   (cd "$root" && find pom.xml .mvn packaging scripts/build ./*/pom.xml ./*/src/main -type f -print0 | LC_ALL=C sort -z)
 }
 
+# Prints the folder for a build of these sources with this JDK.
+build_home() {
+  local stamp
+  stamp=$({ list_sources | (cd "$root" && xargs -0 sha256sum); cat "$JAVA_HOME/release"; } | sha256sum)
+  echo "$root/.build/${stamp:0:16}"
+}
+
 # Builds a fresh copy of the sources in the folder $1, so that nothing stale can get in.
 build_copy() {
   need_maven

@@ -52,6 +52,7 @@ public final class ClientTraining {
     String opener = "--passbook=" + passbook.lines().findFirst().orElse("");
     run(directory, "statement", opener);
     run(directory, "verify", run(directory, "statement", opener, "--json").toString());
+    run(directory, "demand", receipts.toString(), PATIENCE);
     run(directory, "status");
     run(directory, "status", "--json");
     shakeHands(Trust.read(new PartyDirectory(directory).trust()));

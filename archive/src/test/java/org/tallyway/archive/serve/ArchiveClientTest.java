@@ -172,6 +172,22 @@ class ArchiveClientTest {
   }
 
   @Test
+  void receiptsFromManyWindowsAreProvedInTheOrderGiven() {
+    for (int window = 0; window < 30; window++) {
+      lane.fill(1, 5);
+      lane.seal();
+    }
+    List<String> receipts =
+        lane.entries.reversed().stream()
+            .map(its -> TestBoard.receipt(its.leaf()).format())
+            .toList();
+
+    assertThat(prove(Duration.ZERO, receipts.toArray(String[]::new)))
+        .map(result -> ((ProofResult.Proven) result).proof().receipt())
+        .isEqualTo(receipts);
+  }
+
+  @Test
   void aReceiptInAnOpenWindowIsProvedOnceItSeals() {
     lane.fill(1, 1);
     String receipt = TestBoard.receipt(lane.entries.getLast().leaf()).format();

@@ -31,8 +31,9 @@ import picocli.CommandLine.Option;
     },
     footer = "  tallyway prove receipts.jsonl > proofs.jsonl")
 public final class ProveCommand extends StreamingCommand {
+  /** It starts with plain text, which Java finds much faster than it finds a group. */
   private static final Pattern PRIVATE_PART =
-      Pattern.compile("(receipt\"\\s*:\\s*\"tw1\\.[^.\"]*)\\.[^\"]*");
+      Pattern.compile("receipt(\"\\s*:\\s*\"tw1\\.[^.\"]*)\\.[^\"]*");
 
   @Option(
       names = "--reveal",
@@ -83,7 +84,7 @@ public final class ProveCommand extends StreamingCommand {
     /** Lines that pass through hold receipts too, so the cut is made last. */
     @Override
     public String printed(String line) {
-      return reveal ? line : PRIVATE_PART.matcher(line).replaceAll("$1");
+      return reveal ? line : PRIVATE_PART.matcher(line).replaceAll("receipt$1");
     }
 
     @Override

@@ -31,6 +31,9 @@ import org.tallyway.runtime.Loop;
 public final class ReceiptProver {
   static final Duration RETRY_PAUSE = Duration.ofMillis(250);
 
+  /** {@code prove} has 24 calls under way, and a server lets 256 requests wait. */
+  private static final int WINDOWS_AT_ONCE = 8;
+
   private record Wanted(int position, String receipt, PublicPart part) {}
 
   private record Place(int lane, long window) {}
@@ -53,13 +56,14 @@ public final class ReceiptProver {
     return call.done;
   }
 
-  /** One list of receipts. It asks for one window at a time, on the loop. */
+  /** One list of receipts. It asks for a few windows at a time, on the loop. */
   private final class Call {
     final CompletableFuture<List<ProofResult>> done = new CompletableFuture<>();
     private final List<ProofResult> results;
     private final long deadlineNanos;
     private final Deque<List<Wanted>> toAsk;
     private final List<List<Wanted>> toRetry = new ArrayList<>();
+    private int asking;
 
     Call(List<String> receipts, long deadlineNanos) {
       this.deadlineNanos = deadlineNanos;
@@ -81,10 +85,14 @@ public final class ReceiptProver {
     }
 
     void askNext() {
-      List<Wanted> group = toAsk.poll();
-      if (group != null) {
-        ask(group);
-      } else if (toRetry.isEmpty() || isLate()) {
+      while (asking < WINDOWS_AT_ONCE && !toAsk.isEmpty()) {
+        asking++;
+        ask(toAsk.remove());
+      }
+      if (asking > 0) {
+        return;
+      }
+      if (toRetry.isEmpty() || isLate()) {
         done.complete(results);
       } else {
         toAsk.addAll(toRetry);
@@ -101,7 +109,7 @@ public final class ReceiptProver {
           reply -> {
             if (reply.isPresent()) {
               settle(group, reply.get());
-              askNext();
+              answered();
             } else {
               // Any other proof brings the operator's keys, so a forgery need not be waited for.
               then(archive.leaves(LeavesRequest.of(lane, 0)), other -> putOff(group, other));
@@ -120,6 +128,11 @@ public final class ReceiptProver {
       if (other.isEmpty() && isLate()) {
         toAsk.clear();
       }
+      answered();
+    }
+
+    private void answered() {
+      asking--;
       askNext();
     }
 

@@ -48,7 +48,12 @@ build_copy() {
 }
 
 run_maven() {
-  MAVEN_OPTS=${MAVEN_OPTS--XX:TieredStopAtLevel=1 -XX:+UseSerialGC} mvn -B --no-transfer-progress "$@"
+  local options=${MAVEN_OPTS--XX:TieredStopAtLevel=1 -XX:+UseSerialGC} authorities=/etc/ssl/certs/java/cacerts
+  # The JDK that find_jdk suggests brings its own authorities, without those of a company's mirror.
+  if [[ ${JAVA_HOME-} == */.tallyway-jdk/* && -r $authorities ]]; then
+    options="-Djavax.net.ssl.trustStore=$authorities $options"
+  fi
+  MAVEN_OPTS=$options mvn -B --no-transfer-progress "$@"
 }
 
 # Compiles the module $1 with its tests, and prints the class path that runs them.

@@ -1,7 +1,7 @@
 package org.tallyway.replication;
 
 import java.util.List;
-import java.util.concurrent.Executor;
+import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.flow.Conveyor;
 
 /**
@@ -26,26 +26,29 @@ public final class Batcher<T, R> {
   /**
    * @param commandBytes a command takes no further item once it is this large
    * @param commandsInFlight commands submitted and not yet complete
+   * @param spacedInFlight the same, for commands that leave some time apart, as to a distant quorum
    * @param queuedBytes items waiting for room in the pipeline
    */
-  public record Limits(int commandBytes, int commandsInFlight, long queuedBytes) {
-    public static final Limits DEFAULT = new Limits(1 << 20, 4, 64L << 20);
+  public record Limits(
+      int commandBytes, int commandsInFlight, int spacedInFlight, long queuedBytes) {
+    public static final Limits DEFAULT = new Limits(1 << 20, 4, 32, 64L << 20);
   }
 
-  private final Executor loop;
+  private final Loop loop;
   private final Replica<R> replica;
   private final Limits limits;
   private final Codec<T, R> codec;
   private final Conveyor<T> conveyor;
 
-  public Batcher(Executor loop, Replica<R> replica, Limits limits, Codec<T, R> codec) {
+  public Batcher(Loop loop, Replica<R> replica, Limits limits, Codec<T, R> codec) {
     this.loop = loop;
     this.replica = replica;
     this.limits = limits;
     this.codec = codec;
     conveyor =
-        new Conveyor<>(
-            loop, codec::size, limits.commandBytes(), limits.commandsInFlight(), this::submit);
+        new Conveyor<T>(
+                loop, codec::size, limits.commandBytes(), limits.commandsInFlight(), this::submit)
+            .spacedUpTo(limits.spacedInFlight());
   }
 
   /** Queues an item, or returns false, having done nothing, if the queue is full. */

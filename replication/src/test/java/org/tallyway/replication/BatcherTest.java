@@ -20,7 +20,7 @@ class BatcherTest {
 
   @Test
   void itemsOfOneTurnShareCommandsUpToTheSizeLimit() {
-    Batcher<Integer, Long> batcher = batcher(rig.awaitLeader(), new Batcher.Limits(30, 1, 1000));
+    Batcher<Integer, Long> batcher = batcher(rig.awaitLeader(), new Batcher.Limits(30, 1, 1, 1000));
     long last = rig.awaitLeader().metric("last_index");
     IntStream.range(0, 5).forEach(batcher::offer);
     rig.clock.runFor(Duration.ofSeconds(1));
@@ -31,7 +31,7 @@ class BatcherTest {
 
   @Test
   void aFullQueueRefusesUntilItDrains() {
-    Batcher<Integer, Long> batcher = batcher(rig.awaitLeader(), new Batcher.Limits(30, 1, 20));
+    Batcher<Integer, Long> batcher = batcher(rig.awaitLeader(), new Batcher.Limits(30, 1, 1, 20));
     assertThat(Stream.of(0, 1, 2).map(batcher::offer)).containsExactly(true, true, false);
     rig.clock.runFor(Duration.ofSeconds(1));
     assertThat(batcher.offer(3)).isTrue();

@@ -20,6 +20,7 @@ final class Presenter {
   private static final int BATCH_LIMIT = 2000;
 
   private static final int BATCHES_IN_FLIGHT = 8;
+  private static final int SPACED_BATCHES_IN_FLIGHT = 32;
 
   private record Waiting(
       Payment payment, Presentation.Intent intent, Consumer<Optional<SlotState>> done) {}
@@ -34,10 +35,11 @@ final class Presenter {
             .mapToObj(
                 shard ->
                     new Conveyor<Waiting>(
-                        loop,
-                        BATCH_LIMIT,
-                        BATCHES_IN_FLIGHT,
-                        (batch, returned) -> send(shard, batch, returned)))
+                            loop,
+                            BATCH_LIMIT,
+                            BATCHES_IN_FLIGHT,
+                            (batch, returned) -> send(shard, batch, returned))
+                        .spacedUpTo(SPACED_BATCHES_IN_FLIGHT))
             .toList();
   }
 

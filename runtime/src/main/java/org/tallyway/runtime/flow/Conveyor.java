@@ -1,10 +1,11 @@
 package org.tallyway.runtime.flow;
 
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.Executor;
 import java.util.function.ToIntFunction;
+import org.tallyway.runtime.Loop;
 
 /**
  * Sends items off in batches of whatever has arrived: at the end of the loop's turn, or as soon as
@@ -13,38 +14,47 @@ import java.util.function.ToIntFunction;
  * @param <T> an item
  */
 public final class Conveyor<T> {
+  private static final long SPACING_NANOS = Duration.ofMillis(2).toNanos();
+
   /** Takes a batch away, and runs {@code returned} once, on the loop, when it is dealt with. */
   public interface Carrier<T> {
     void carry(List<T> batch, Runnable returned);
   }
 
-  private final Executor loop;
+  private final Loop loop;
   private final ToIntFunction<T> weight;
   private final int batchLimit;
   private final int inFlightLimit;
   private final Carrier<T> carrier;
   private final ArrayDeque<T> queue = new ArrayDeque<>();
   private long queuedWeight;
+  private int spacedLimit;
+  private long departedAt;
   private int inFlight;
   private boolean departureScheduled;
 
   /** A conveyor whose batches hold at most {@code batchLimit} items. */
-  public Conveyor(Executor loop, int batchLimit, int inFlightLimit, Carrier<T> carrier) {
+  public Conveyor(Loop loop, int batchLimit, int inFlightLimit, Carrier<T> carrier) {
     this(loop, _ -> 1, batchLimit, inFlightLimit, carrier);
   }
 
   /** A conveyor whose batches take no further item once they weigh {@code batchLimit}. */
   public Conveyor(
-      Executor loop,
-      ToIntFunction<T> weight,
-      int batchLimit,
-      int inFlightLimit,
-      Carrier<T> carrier) {
+      Loop loop, ToIntFunction<T> weight, int batchLimit, int inFlightLimit, Carrier<T> carrier) {
     this.weight = weight;
     this.loop = loop;
     this.batchLimit = batchLimit;
     this.inFlightLimit = inFlightLimit;
     this.carrier = carrier;
+  }
+
+  /**
+   * Lets further batches leave 2 ms apart, up to {@code limit} in flight. The first few leave close
+   * together and so return together, and over a long way every item would wait for them.
+   */
+  public Conveyor<T> spacedUpTo(int limit) {
+    spacedLimit = limit;
+    return this;
   }
 
   public void add(T item) {
@@ -60,7 +70,8 @@ public final class Conveyor<T> {
 
   /** Whether a new item would have to wait for a batch to return. */
   public boolean isFull() {
-    return inFlight >= inFlightLimit;
+    return inFlight >= inFlightLimit
+        && (inFlight >= spacedLimit || loop.nanoTime() - departedAt < SPACING_NANOS);
   }
 
   private void scheduleDeparture() {
@@ -81,6 +92,7 @@ public final class Conveyor<T> {
       }
       queuedWeight -= load;
       inFlight++;
+      departedAt = loop.nanoTime();
       carrier.carry(batch, this::returned);
     }
   }

@@ -127,6 +127,23 @@ class IssuingTest {
   }
 
   @Test
+  void aFollowerWaitsForALeaderThatIsBehindButNotForEver() {
+    DecisionResult first = rig.decide(decision("a"));
+    // A repeat of a decision that is not yet written has to wait for the writers.
+    rig.node(0).writers.pause();
+    var abandoned = rig.send(rig.node(1), List.of(decision("a")));
+    rig.run(7);
+    var awaited = rig.send(rig.node(2), List.of(decision("a")));
+    rig.run(4);
+    rig.node(0).writers.resume();
+
+    assertThat(abandoned.getNow(List.of()))
+        .singleElement()
+        .isInstanceOf(DecisionResult.Unknown.class);
+    assertThat(rig.clock.await(awaited)).containsExactly(first);
+  }
+
+  @Test
   void beyondItsBoundANodeAnswersOverloadedAtOnce() {
     rig.node(0).loop.pause();
     List<Decision> full = Collections.nCopies(10_000, decision("a"));

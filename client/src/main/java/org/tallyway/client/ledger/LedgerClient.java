@@ -31,7 +31,11 @@ public final class LedgerClient implements LedgerApi, AutoCloseable {
             .mapToObj(
                 shard ->
                     new LeaderCalls(
-                        loop, rpc, () -> replicasOfShard.apply(shard), LedgerMethods.LEADS))
+                        loop,
+                        rpc,
+                        () -> replicasOfShard.apply(shard),
+                        LedgerMethods.LEADS,
+                        LeaderCalls.PATIENCE))
             .toList();
   }
 

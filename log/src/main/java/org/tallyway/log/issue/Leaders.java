@@ -1,5 +1,6 @@
 package org.tallyway.log.issue;
 
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +17,12 @@ import org.tallyway.runtime.rpc.RpcRequest;
 /** Calls from any log node to the leader of any lane, which may be itself. Any thread may call. */
 public final class Leaders {
   private static final RpcMethod LEADS = RpcMethod.of("log.leads", Role.LOG);
+
+  /**
+   * A leader that is behind still does all that it was sent. If its answers were no longer awaited,
+   * each decision would come again, and it would never catch up.
+   */
+  private static final Duration BUSY_LEADER_WAIT = Duration.ofSeconds(10);
 
   private final Loop loop;
   private final Rpc rpc;
@@ -66,6 +73,7 @@ public final class Leaders {
 
   private LeaderCalls callsTo(int lane) {
     return groups.computeIfAbsent(
-        lane, _ -> new LeaderCalls(loop, rpc, () -> nodesOfLane.apply(lane), LEADS));
+        lane,
+        _ -> new LeaderCalls(loop, rpc, () -> nodesOfLane.apply(lane), LEADS, BUSY_LEADER_WAIT));
   }
 }

@@ -17,7 +17,7 @@ import org.tallyway.runtime.Loop;
  */
 public final class LeaderCalls implements AutoCloseable {
   /** Long enough for an election, and short enough for a client to try elsewhere. */
-  private static final Duration PATIENCE = Duration.ofMillis(1500);
+  public static final Duration PATIENCE = Duration.ofMillis(1500);
 
   private static final long OVERDUE_NANOS = Duration.ofMillis(100).toNanos();
   private static final Duration SEARCH_PERIOD = Duration.ofMillis(25);
@@ -65,27 +65,34 @@ public final class LeaderCalls implements AutoCloseable {
 
   private final BitSet dropped = new BitSet();
   private final RpcMethod leads;
+  private final Duration longestWait;
   private final Set<Call> calls = new LinkedHashSet<>();
   private final BitSet beingAsked = new BitSet();
   private int leader;
+  private long leaderHeardAt;
   private boolean reviewScheduled;
 
   /**
    * @param names the replicas as they are now; asked whenever the leader is sought
    * @param leads a method that only the leader replies to. To any other method, a replica that does
    *     not lead declines, and an empty reply means that leadership was lost midway.
+   * @param longestWait for a leader that has the call and keeps saying that it leads; at least
+   *     {@link #PATIENCE}
    */
-  public LeaderCalls(Loop loop, Rpc rpc, Supplier<List<String>> names, RpcMethod leads) {
+  public LeaderCalls(
+      Loop loop, Rpc rpc, Supplier<List<String>> names, RpcMethod leads, Duration longestWait) {
+    this.longestWait = longestWait;
     this.leads = leads;
     this.loop = loop;
     this.rpc = rpc;
     this.names = names;
+    leaderHeardAt = loop.nanoTime();
     followNames();
     // Opens every connection now, so that no call waits for a handshake.
     loop.execute(this::search);
   }
 
-  /** Calls back once: with the reply, or within about 1.5 s with whether the call may have run. */
+  /** Calls back once: with the reply, or when patience ends with whether the call may have run. */
   public void call(RpcMethod method, byte[] body, Ending done) {
     var call = new Call(method, body, done, loop.nanoTime());
     calls.add(call);
@@ -97,7 +104,7 @@ public final class LeaderCalls implements AutoCloseable {
     call.awaited.set(replica);
     replicas
         .get(replica)
-        .call(call.method, call.body, PATIENCE, result -> ended(call, replica, result));
+        .call(call.method, call.body, longestWait, result -> ended(call, replica, result));
   }
 
   private void ended(Call call, int replica, RpcResult result) {
@@ -105,7 +112,7 @@ public final class LeaderCalls implements AutoCloseable {
     boolean otherCopy = call.inDoubt();
     call.mayHaveRun |= !(result instanceof RpcResult.NotDone);
     if (result instanceof RpcResult.Reply(byte[] body) && body.length > 0) {
-      leader = replica;
+      follow(replica);
       if (calls.remove(call)) {
         call.done.ended(result, otherCopy);
       }
@@ -126,7 +133,7 @@ public final class LeaderCalls implements AutoCloseable {
   private void review() {
     reviewScheduled = false;
     for (Call call : List.copyOf(calls)) {
-      if (loop.nanoTime() - call.startedAt >= PATIENCE.toNanos()) {
+      if (givenUp(call)) {
         calls.remove(call);
         call.done.ended(
             call.inDoubt() ? new RpcResult.Unknown(NO_LEADER) : new RpcResult.NotDone(NO_LEADER),
@@ -137,6 +144,17 @@ public final class LeaderCalls implements AutoCloseable {
       search();
     }
     scheduleReview();
+  }
+
+  private void follow(int replica) {
+    leader = replica;
+    leaderHeardAt = loop.nanoTime();
+  }
+
+  private boolean givenUp(Call call) {
+    long now = loop.nanoTime();
+    boolean inGoodHands = call.awaited.get(leader) && now - leaderHeardAt < PATIENCE.toNanos();
+    return now - call.startedAt >= (inGoodHands ? longestWait : PATIENCE).toNanos();
   }
 
   private boolean stuck(Call call) {
@@ -168,7 +186,7 @@ public final class LeaderCalls implements AutoCloseable {
   private void heard(int replica, RpcResult result) {
     beingAsked.clear(replica);
     if (result instanceof RpcResult.Reply) {
-      leader = replica;
+      follow(replica);
       calls.stream()
           .filter(call -> !call.awaited.get(replica))
           .forEach(call -> send(call, replica));

@@ -1,0 +1,67 @@
+package org.tallyway.log.issue;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.junit.jupiter.api.Test;
+import org.tallyway.client.log.DecisionResult;
+import org.tallyway.protocol.decision.Decision;
+import org.tallyway.protocol.decision.Kind;
+
+class CopiesTest {
+  private static final Decision A = decision("a", 1);
+  private static final Decision B = decision("b", 1);
+
+  private final List<List<Decision>> passedOn = new ArrayList<>();
+  private final List<Consumer<List<DecisionResult>>> waiting = new ArrayList<>();
+  private final Copies copies =
+      new Copies(
+          (decisions, _, done) -> {
+            passedOn.add(decisions);
+            waiting.add(done);
+          });
+
+  @Test
+  void aCopyInHandCostsNoWorkAndGetsTheResultOfTheFirst() {
+    var first = send(A);
+    var second = send(B, A, A);
+    assertThat(passedOn).containsExactly(List.of(A), List.of(B));
+
+    answer(0, Setbacks::leaderChanged);
+    assertThat(first).isCompletedWithValue(List.of(Setbacks.leaderChanged("a")));
+    assertThat(second).isNotDone();
+
+    answer(1, Setbacks::conflict);
+    assertThat(second.join())
+        .containsExactly(
+            Setbacks.conflict("b"), Setbacks.leaderChanged("a"), Setbacks.leaderChanged("a"));
+  }
+
+  @Test
+  void otherContentUnderTheSameIdAndALaterTryAreNoCopies() {
+    send(A);
+    send(decision("a", 2));
+    answer(0, Setbacks::overloaded);
+    send(A);
+
+    assertThat(passedOn).containsExactly(List.of(A), List.of(decision("a", 2)), List.of(A));
+  }
+
+  private CompletableFuture<List<DecisionResult>> send(Decision... decisions) {
+    var results = new CompletableFuture<List<DecisionResult>>();
+    copies.decide(List.of(decisions), Runnable::run, results::complete);
+    return results;
+  }
+
+  private void answer(int request, Function<String, DecisionResult> result) {
+    waiting.get(request).accept(Setbacks.forAll(passedOn.get(request), result));
+  }
+
+  private static Decision decision(String id, long amount) {
+    return new Decision(id, "w", Kind.PAY, amount, "EUR", "bank", "A1", null, null, null);
+  }
+}

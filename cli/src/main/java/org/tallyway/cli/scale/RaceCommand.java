@@ -2,6 +2,7 @@ package org.tallyway.cli.scale;
 
 import java.nio.file.Path;
 import java.util.Optional;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.sandbox.scale.Findings;
 import org.tallyway.sandbox.scale.Race;
@@ -25,9 +26,16 @@ final class RaceCommand extends ScenarioCommand {
           "Cuts off the gateways named as its arguments, and heals the rest. It is run with a changing third of them.")
   private @Nullable Path cutter;
 
+  @Option(
+      names = "--seed",
+      paramLabel = "N",
+      description = "Fixes which gateways are cut off in each turn. Default: a new draw")
+  private long seed = RandomGenerator.getDefault().nextLong();
+
   @Override
   Findings runOn(Site site) {
     requirePositive("--presentations", presentations);
-    return Race.run(site, presentations, Optional.ofNullable(cutter).map(Path::toAbsolutePath));
+    return Race.run(
+        site, presentations, Optional.ofNullable(cutter).map(Path::toAbsolutePath), seed);
   }
 }

@@ -9,8 +9,11 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Random;
+import java.util.StringJoiner;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.tallyway.client.engine.Endpoints;
@@ -49,6 +52,7 @@ public final class Race {
    *
    * @param presentations receipts that a gateway answered for
    * @param slowestResumeMs for each heal, the time until the last of its gateways paid again
+   * @param slowestResumes for each heal, that gateway, and what it answered when
    */
   public record Report(
       int gateways,
@@ -56,16 +60,19 @@ public final class Race {
       long presentations,
       long presentationsPerS,
       List<Long> slowestResumeMs,
+      List<String> slowestResumes,
       Map<String, Long> replies,
       Map<String, Long> faults)
       implements Findings {}
+
+  private record Resumption(long millis, String story) {}
 
   private final Site site;
   private final Tickets tickets;
   private final Counts faults;
   private final long presentations;
   private final List<URI> gateways;
-  private final List<Long> slowestResumeMs = new ArrayList<>();
+  private final List<Resumption> slowest = new ArrayList<>();
 
   private Race(Site site, Tickets tickets, Counts faults, long presentations) {
     this.site = site;
@@ -77,21 +84,23 @@ public final class Race {
 
   /**
    * @param cutter a program that cuts off the gateways named as its arguments, and heals all others
+   * @param seed fixes which gateways are cut off in each turn
    */
-  public static Report run(Site site, long presentations, Optional<Path> cutter) {
+  public static Report run(Site site, long presentations, Optional<Path> cutter, long seed) {
     LocalCluster cluster = site.cluster();
     var endpoints =
         Endpoints.of(site.trust(), cluster.token(Token.LOG), cluster.token(Token.GATEWAY));
     try (var client = new TallywayClient(endpoints)) {
       var faults = new Counts();
-      return new Race(site, new Tickets(site, client, faults), faults, presentations).run(cutter);
+      return new Race(site, new Tickets(site, client, faults), faults, presentations)
+          .run(cutter, seed);
     }
   }
 
-  private Report run(Optional<Path> cutter) {
+  private Report run(Optional<Path> cutter, long seed) {
     var clock = new Stopwatch();
     Crew crew = new Crew().start(Math.min(RACERS, gateways.size()), _ -> race());
-    cutter.ifPresent(program -> crew.start(1, _ -> cutInTurns(program)));
+    cutter.ifPresent(program -> crew.start(1, _ -> cutInTurns(program, new Random(seed))));
     crew.finish();
     long rate = clock.perSecond(tickets.presented());
     tickets.settle();
@@ -100,7 +109,8 @@ public final class Race {
         tickets.issued(),
         tickets.presented(),
         rate,
-        slowestResumeMs,
+        slowest.stream().map(Resumption::millis).toList(),
+        slowest.stream().map(Resumption::story).toList(),
         tickets.replies(),
         faults.byName());
   }
@@ -130,10 +140,10 @@ public final class Race {
     rounds.forEach(CompletableFuture::join);
   }
 
-  private void cutInTurns(Path program) throws IOException, InterruptedException {
+  private void cutInTurns(Path program, Random random) throws IOException, InterruptedException {
     for (int turn = 0; goesOn(); turn++) {
       List<Node> all = new ArrayList<>(site.trust().nodes(Role.GATEWAY));
-      Collections.shuffle(all);
+      Collections.shuffle(all, random);
       List<Node> cut = all.subList(0, all.size() / CUT_ONE_IN);
       List<Tickets.Ticket> unpaid;
       try {
@@ -145,7 +155,7 @@ public final class Race {
       } finally {
         Site.run(List.of(program.toString()));
       }
-      slowestResumeMs.add(timeResumption(cut, unpaid));
+      slowest.add(timeResumption(cut, unpaid));
     }
   }
 
@@ -162,23 +172,32 @@ public final class Race {
                 "a cut-off gateway gave a final answer"));
   }
 
-  private long timeResumption(List<Node> healed, List<Tickets.Ticket> unpaid) {
+  private Resumption timeResumption(List<Node> healed, List<Tickets.Ticket> unpaid) {
     var sinceHeal = new Stopwatch();
+    var last = new AtomicReference<>("");
     new Crew()
-        .start(
-            unpaid.size(),
-            i -> {
-              while (offer(unpaid.get(i), healed.get(i)).join().stream()
-                  .noneMatch(PaymentResult::isFinal)) {
-                if (sinceHeal.isPast(RESUME_PATIENCE)) {
-                  faults.add("a gateway did not pay again after its heal");
-                  return;
-                }
-                Thread.sleep(PROBE_PAUSE);
-              }
-            })
+        .start(unpaid.size(), i -> last.set(resume(unpaid.get(i), healed.get(i), sinceHeal)))
         .finish();
-    return sinceHeal.millis();
+    return new Resumption(sinceHeal.millis(), String.valueOf(last.get()));
+  }
+
+  /** Offers a receipt until it is settled, and tells what the gateway answered when. */
+  private String resume(Tickets.Ticket ticket, Node gateway, Stopwatch sinceHeal)
+      throws InterruptedException {
+    var story = new StringJoiner(", ", gateway.name() + ": ", "");
+    while (true) {
+      Optional<PaymentResult> result = offer(ticket, gateway).join().stream().findFirst();
+      story.add(
+          result.map(Tickets::nameOf).orElse("nothing") + " at " + sinceHeal.millis() + " ms");
+      if (result.filter(PaymentResult::isFinal).isPresent()) {
+        return story.toString();
+      }
+      if (sinceHeal.isPast(RESUME_PATIENCE)) {
+        faults.add("a gateway did not pay again after its heal");
+        return story.toString();
+      }
+      Thread.sleep(PROBE_PAUSE);
+    }
   }
 
   private CompletableFuture<List<PaymentResult>> offer(Tickets.Ticket ticket, Node gateway) {

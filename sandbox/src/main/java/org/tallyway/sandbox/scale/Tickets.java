@@ -163,10 +163,21 @@ final class Tickets {
     }
   }
 
+  static String nameOf(PaymentResult result) {
+    return switch (result) {
+      case PaymentResult.Executed _ -> "executed";
+      case PaymentResult.AlreadySpent _ -> "already_spent";
+      case PaymentResult.InDoubt _ -> "in_doubt";
+      case PaymentResult.Retry retry -> "retry " + Codes.of(retry.reason());
+      case PaymentResult.Refused _ -> "refused";
+      case PaymentResult.Cancelled _ -> "cancelled";
+    };
+  }
+
   private void judge(Ticket ticket, PaymentResult result, boolean paidBefore) {
+    replies.add(nameOf(result));
     switch (result) {
       case PaymentResult.Executed(String reference) -> {
-        replies.add("executed");
         faults.unless(
             !ticket.executed.getAndSet(true) && !paidBefore,
             "a paid receipt was reported as executed again");
@@ -174,12 +185,10 @@ final class Tickets {
         ticket.paid = true;
       }
       case PaymentResult.AlreadySpent(String reference) -> {
-        replies.add("already_spent");
         checkReference(ticket, reference);
         ticket.paid = true;
       }
-      case PaymentResult.InDoubt _ -> replies.add("in_doubt");
-      case PaymentResult.Retry retry -> replies.add("retry " + Codes.of(retry.reason()));
+      case PaymentResult.InDoubt _, PaymentResult.Retry _ -> {}
       case PaymentResult.Refused _, PaymentResult.Cancelled _ ->
           faults.add("a sound receipt was refused");
     }

@@ -102,9 +102,9 @@ public final class GatewayNode implements RunningNode {
     Gateway first = cores.values().iterator().next();
     context.loop().execute(() -> first.sweepDoubts(config.trust().nodes(Role.GATEWAY).size()));
     addGauges(first);
-    long warmUp =
-        Math.min(WARM_UP_REQUESTS, WARM_UP_REQUESTS_FOR_PROCESSOR * machine.availableProcessors());
-    new WarmUp(config.trust().genesis()).run(config.limit(Limit.WARM_UP_REQUESTS, warmUp));
+    context.practise(
+        GatewayRoutes.practice(new WarmUp(config.trust().genesis())),
+        Math.min(WARM_UP_REQUESTS, WARM_UP_REQUESTS_FOR_PROCESSOR * machine.availableProcessors()));
     List<Loop> all = List.copyOf(cores.keySet());
     context.serveHttp(
         Token.GATEWAY,

@@ -23,6 +23,7 @@ import org.tallyway.client.ledger.Settlement;
 import org.tallyway.client.ledger.SlotId;
 import org.tallyway.gateway.pay.Payments;
 import org.tallyway.gateway.pay.ServedBank;
+import org.tallyway.gateway.pay.WarmUp;
 import org.tallyway.protocol.decision.Kind;
 import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.wire.Decoder;
@@ -30,6 +31,7 @@ import org.tallyway.protocol.wire.InvalidException;
 import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.http.Exchange;
 import org.tallyway.runtime.http.ListRequest;
+import org.tallyway.runtime.http.Practice;
 import org.tallyway.runtime.http.Problem;
 import org.tallyway.runtime.http.Response;
 import org.tallyway.runtime.http.Routes;
@@ -44,6 +46,7 @@ import org.tallyway.runtime.metrics.Metrics;
  * long list.
  */
 public final class GatewayRoutes {
+  private static final String PAYMENTS_PATH = "/v1/payments";
   private static final int DOUBTS_IN_PAGE = 1000;
 
   /** About 16 receipts. Checking more would hold up the single payments on the same loop. */
@@ -73,9 +76,15 @@ public final class GatewayRoutes {
                 "Receipts presented for cancellation."));
   }
 
+  /** Requests for payment that stop short of the ledger, and that no real metric counts. */
+  static Practice practice(WarmUp warmUp) {
+    var counts = new ResultCounts(new Metrics(), "practice_total", "Made-up receipts.");
+    return new Practice(PAYMENTS_PATH, warmUp.requests(), form(counts).handler(warmUp::pay));
+  }
+
   public void addTo(Routes routes) {
     routes.post(
-        "/v1/payments",
+        PAYMENTS_PATH,
         Access.TOKEN,
         call -> serveList(call, paymentForm, payments -> payments::pay));
     routes.post(

@@ -1,8 +1,11 @@
 package org.tallyway.log;
 
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.IntFunction;
@@ -23,6 +26,8 @@ import org.tallyway.runtime.rpc.Rpc;
 
 /** All of a log node's behaviour, put together from the world that it is handed. */
 public final class LogCore {
+  private static final Duration STEP_DOWN_PATIENCE = Duration.ofSeconds(2);
+
   /**
    * Where work runs. A simulation may give one loop for all of them.
    *
@@ -104,6 +109,17 @@ public final class LogCore {
 
   public Lane lane() {
     return lane;
+  }
+
+  /**
+   * Hands over, and goes on forwarding. Clients are then told of the new leader, and move straight
+   * to it. Blocks, so not on the loop.
+   */
+  public void stepDown() {
+    CompletableFuture.supplyAsync(lane.replica()::handOver, loop)
+        .thenCompose(done -> done)
+        .completeOnTimeout(null, STEP_DOWN_PATIENCE.toMillis(), TimeUnit.MILLISECONDS)
+        .join();
   }
 
   /** Hands over, persists and stops. Blocks, so not on the loop. */

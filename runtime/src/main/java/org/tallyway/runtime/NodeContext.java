@@ -25,6 +25,7 @@ import org.tallyway.runtime.config.Tokens;
 import org.tallyway.runtime.config.Trust;
 import org.tallyway.runtime.http.HttpClient;
 import org.tallyway.runtime.http.HttpServer;
+import org.tallyway.runtime.http.Practice;
 import org.tallyway.runtime.http.Response;
 import org.tallyway.runtime.http.Routes;
 import org.tallyway.runtime.json.Json;
@@ -159,6 +160,19 @@ public final class NodeContext implements AutoCloseable {
   /** A client for this deployment's nodes, whose I/O and callbacks run on the given loop. */
   public HttpClient httpClient(Loop loop) {
     return HttpClient.open(loop, HttpClient.Settings.forNodes(trust));
+  }
+
+  /**
+   * Gets the code for the node's requests compiled. It blocks for a few seconds at most.
+   *
+   * @param requests how many, unless the node's settings say otherwise
+   */
+  public void practise(Practice practice, long requests) {
+    practice.run(
+        config.limit(Limit.WARM_UP_REQUESTS, requests),
+        config.self().url(),
+        config.self().https() ? config.credentials() : null,
+        HttpClient.Settings.forNodes(trust));
   }
 
   /** Adds routes that are not the role's own. Call it before {@link #serveHttp}. */

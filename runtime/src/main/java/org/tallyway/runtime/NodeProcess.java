@@ -68,6 +68,7 @@ public final class NodeProcess {
     var context = new NodeContext(config);
     RunningNode node = role.apply(context);
     return () -> {
+      node.stepDown();
       context.drain();
       node.close();
       context.close();

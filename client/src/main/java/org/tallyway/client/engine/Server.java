@@ -85,6 +85,8 @@ final class Server {
     watch();
     requests.send(
         request,
+        // Or a node that thaws would be sent everything that has since gone elsewhere.
+        () -> flights.contains(flight),
         result -> {
           if (flights.remove(flight)) {
             if (result instanceof HttpResult.Answered(Response response)) {

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.tallyway.client.gateway.PaymentJson;
@@ -48,20 +49,17 @@ public final class WarmUp {
     this.genesis = genesis;
   }
 
-  public void run(long requests) {
-    List<byte[]> bodies = Arrays.stream(BATCH_SIZES).mapToObj(this::madeUpRequest).toList();
-    for (long i = 0; i < requests; i++) {
-      serve(bodies.get((int) (i % bodies.size())));
-    }
+  /** Bodies of requests: mostly single receipts, and some short lists. */
+  public List<byte[]> requests() {
+    return Arrays.stream(BATCH_SIZES).mapToObj(this::madeUpRequest).toList();
   }
 
-  private void serve(byte[] body) {
-    var payments = new ArrayList<Payment>();
-    Json.readList(
-        body,
-        "receipts",
-        item ->
-            payments.add(Payment.read(Payment.Goal.PAY, item.text(), genesis, _ -> bank, _ -> {})));
+  /** Stands in for {@link Payments#pay}. */
+  public void pay(List<String> receipts, Consumer<List<PaymentResult>> done) {
+    List<Payment> payments =
+        receipts.stream()
+            .map(receipt -> Payment.read(Payment.Goal.PAY, receipt, genesis, _ -> bank, _ -> {}))
+            .toList();
     Halt.check(
         payments.getFirst().part.batch().isSignedBy(operator.publicKey(), genesis),
         "a sound signature was refused");
@@ -80,6 +78,7 @@ public final class WarmUp {
         Json.list(ListRequest.RESULTS, results, PaymentJson::write),
         results.size(),
         result -> result.text("status"));
+    done.accept(results);
   }
 
   private byte[] madeUpRequest(int size) {

@@ -4,8 +4,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.tallyway.client.log.DecisionJson;
-import org.tallyway.client.log.DecisionResultJson;
+import org.tallyway.client.log.DecisionResult;
 import org.tallyway.log.state.Command;
 import org.tallyway.log.state.Draft;
 import org.tallyway.log.state.LeafBatch;
@@ -19,13 +21,12 @@ import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.receipt.Leaf;
 import org.tallyway.protocol.window.ReservedWindow;
 import org.tallyway.protocol.wire.Decoder;
-import org.tallyway.runtime.http.ListRequest;
 import org.tallyway.runtime.json.Json;
 
 /**
- * Takes made-up decisions from JSON to receipts, under keys of its own, so that the compiler has
- * done its work before the first real one. A follower needs this most: it meets the front's code
- * only when it takes over, under full load.
+ * Takes made-up decisions to receipts, under keys of its own, so that the compiler has done its
+ * work before the first real one. A follower needs this most: it meets the front's code only when
+ * it takes over, under full load.
  */
 public final class WarmUp {
   private static final int LONG_REQUEST = 40;
@@ -42,23 +43,21 @@ public final class WarmUp {
     window = new ReservedWindow(0, 0, Hash.ZERO, key.publicKey(), 1, 0, 0);
   }
 
-  public void run(long requests) {
-    for (long i = 0; i < requests; i++) {
-      request(i % ONE_LONG_IN == 0 ? LONG_REQUEST : 1);
-    }
+  /** Bodies of requests: mostly single decisions, and a list. */
+  public List<byte[]> requests() {
+    return IntStream.range(0, ONE_LONG_IN)
+        .mapToObj(i -> random.longs(i == 0 ? LONG_REQUEST : 1, 1, 1L << 40))
+        .map(numbers -> numbers.mapToObj(WarmUp::madeUp).toList())
+        .map(sent -> Json.list("decisions", sent, DecisionJson::write))
+        .toList();
   }
 
-  private void request(int size) {
-    List<Decision> sent = random.longs(size, 1, 1L << 40).mapToObj(WarmUp::madeUp).toList();
-    var answers =
-        new Answers(
-            size, results -> Json.list(ListRequest.RESULTS, results, DecisionResultJson::write));
+  /** Stands in for a lane. */
+  public void decide(List<Decision> decisions, Consumer<List<DecisionResult>> done) {
+    var answers = new Answers(decisions.size(), done);
     List<Ticket> tickets = new ArrayList<>();
-    Json.readList(
-        Json.list("decisions", sent, DecisionJson::write),
-        "decisions",
-        item ->
-            tickets.add(Ticket.prepare(DecisionJson.read(item), bank, answers, tickets.size())));
+    decisions.forEach(
+        decision -> tickets.add(Ticket.prepare(decision, bank, answers, tickets.size())));
     var command = new Command.Issue(0, 0, tickets.stream().map(Ticket::draft).toList());
     List<Leaf> leaves = new ArrayList<>();
     for (Draft draft :

@@ -30,6 +30,7 @@ import org.tallyway.runtime.config.Node;
 import org.tallyway.runtime.config.NodeConfig;
 import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.config.Token;
+import org.tallyway.runtime.http.Practice;
 import org.tallyway.runtime.http.Routes;
 import org.tallyway.runtime.store.DamagedException;
 import org.tallyway.runtime.store.KeyValue;
@@ -87,11 +88,7 @@ public final class LogNode {
             context.newWorkers("log-read", Math.clamp(CORES / 4, 2, 8)),
             context.newWorker("log-publish"));
     CompletableFuture<Void> warm =
-        CompletableFuture.runAsync(
-            () ->
-                new WarmUp(operator.genesis())
-                    .run(config.limit(Limit.WARM_UP_REQUESTS, WARM_UP_REQUESTS)),
-            context.newWorker("log-warm-up"));
+        CompletableFuture.runAsync(() -> warmUp(context), context.newWorker("log-warm-up"));
     IntFunction<List<String>> nodesOfLane =
         lane -> context.trust().group(Role.LOG, lane).stream().map(Node::name).toList();
     var core =
@@ -110,16 +107,31 @@ public final class LogNode {
                     BoardClient.overPeerPort(config.trust(), threads.board(), context.rpc())),
                 () -> context.freeDisk().bytes() < reserveBytes,
                 context.metrics()));
-    serve(context, core, operator, parts, warm);
-    return core::close;
+    // The replica votes and seals meanwhile. Only clients, who have other nodes, are kept waiting.
+    warm.join();
+    serve(context, core, operator, parts);
+    return new RunningNode() {
+      @Override
+      public void stepDown() {
+        core.stepDown();
+      }
+
+      @Override
+      public void close() {
+        core.close();
+      }
+    };
   }
 
-  private static void serve(
-      NodeContext context,
-      LogCore core,
-      Operator operator,
-      Parts parts,
-      CompletableFuture<?> warm) {
+  private static void warmUp(NodeContext context) {
+    var lane = new WarmUp(context.trust().genesis());
+    context.practise(
+        new Practice(
+            LogRoutes.DECISIONS_PATH, lane.requests(), LogRoutes.DECISIONS.handler(lane::decide)),
+        WARM_UP_REQUESTS);
+  }
+
+  private static void serve(NodeContext context, LogCore core, Operator operator, Parts parts) {
     Lane lane = core.lane();
     ArchiveRoutes proofs =
         ArchiveRoutes.forNode(
@@ -128,7 +140,7 @@ public final class LogNode {
             (_, damage) -> lane.reportDamage(String.valueOf(damage.getMessage())));
     context.serveHttp(
         Token.LOG,
-        () -> health(lane, warm.isDone()),
+        () -> health(lane),
         server -> {
           Routes routes = parts.routes(server, core);
           LogRoutes.addTo(routes, core, operator);
@@ -140,9 +152,8 @@ public final class LogNode {
   }
 
   /** A node without a window is ready all the same: the log starts before the board does. */
-  private static Health health(Lane lane, boolean warm) {
-    String lacking =
-        lane.machine().isEmpty() ? "catching up with its lane" : warm ? "" : "warming up";
+  private static Health health(Lane lane) {
+    String lacking = lane.machine().isEmpty() ? "catching up with its lane" : "";
     return new Health(lacking.isEmpty(), lane.replica().leading(), lacking);
   }
 

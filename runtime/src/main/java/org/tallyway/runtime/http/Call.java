@@ -1,6 +1,7 @@
 package org.tallyway.runtime.http;
 
 import io.netty.channel.Channel;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.runtime.Loop;
@@ -9,12 +10,14 @@ import org.tallyway.runtime.Loop;
 final class Call {
   private final Loop loop;
   private final Request request;
+  private final BooleanSupplier wanted;
   private final Consumer<HttpResult> done;
   private final Loop.Timer timeout;
   private @Nullable Channel sentOn;
   private boolean finished;
 
-  Call(Loop loop, Request request, Consumer<HttpResult> done) {
+  Call(Loop loop, Request request, BooleanSupplier wanted, Consumer<HttpResult> done) {
+    this.wanted = wanted;
     this.loop = loop;
     this.request = request;
     this.done = done;
@@ -28,6 +31,14 @@ final class Call {
   /** A finished call that was not sent has been reported so, and must never go. */
   boolean isFinished() {
     return finished;
+  }
+
+  /** Says whether it may still go, and ends it if its sender has lost interest. */
+  boolean mayGo() {
+    if (!finished && !wanted.getAsBoolean()) {
+      fail("it was withdrawn");
+    }
+    return !finished;
   }
 
   /** From here on, a failure leaves the outcome unknown. */

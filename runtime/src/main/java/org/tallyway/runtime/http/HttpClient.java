@@ -2,6 +2,7 @@ package org.tallyway.runtime.http;
 
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import javax.net.ssl.TrustManager;
@@ -61,7 +62,7 @@ public interface HttpClient extends AutoCloseable {
 
   /** A client whose I/O and callbacks run on a real loop. It never blocks. */
   static HttpClient open(Loop loop, Settings settings) {
-    return new PooledClient(EventLoop.of(loop), settings);
+    return new PooledClient(EventLoop.of(loop), settings, address -> address);
   }
 
   /**
@@ -69,6 +70,14 @@ public interface HttpClient extends AutoCloseable {
    * inside this call.
    */
   void send(Request request, Consumer<HttpResult> done);
+
+  /**
+   * The same, but a request that has had to wait for a connection may end as not sent if it is no
+   * longer {@code wanted}. That is asked on this client's loop.
+   */
+  default void send(Request request, BooleanSupplier wanted, Consumer<HttpResult> done) {
+    send(request, done);
+  }
 
   /** Sends a request. The future never fails. */
   default CompletableFuture<HttpResult> send(Request request) {

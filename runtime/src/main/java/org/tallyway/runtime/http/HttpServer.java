@@ -32,6 +32,8 @@ import org.tallyway.runtime.tls.Tls;
  * An HTTP/1.1 server with tokens and limits. Add its routes, then listen. It ends with its loops.
  */
 public final class HttpServer {
+
+  private static final String LOOPBACK = "127.0.0.1";
   private static final int MAX_CONNECTIONS_PER_LOOP = 16_384;
   private static final Duration NOTICE_STEP = Duration.ofMillis(100);
   private static final int MAX_NOTICE_STEPS = 10;
@@ -75,15 +77,24 @@ public final class HttpServer {
     }
     routes.names().forEach(metrics::endpoint);
     for (Loop loop : loops) {
-      var bound = new CompletableFuture<Object>();
-      var listener = new Listener(EventLoop.of(loop));
-      listener.loop.context().runOnContext(_ -> listener.bind(address, credentials, bound));
       try {
-        bound.join();
+        open(address.host(), address.port(), credentials, loop);
       } catch (CompletionException failed) {
         throw ConfigException.cannotListen(address, failed);
       }
     }
+  }
+
+  /** Opens a loopback port that the system picks. It blocks, so call it from no loop. */
+  Address listenPrivately(@Nullable Credentials credentials, Loop loop) {
+    return new Address(LOOPBACK, open(LOOPBACK, 0, credentials, loop));
+  }
+
+  private int open(String host, int port, @Nullable Credentials credentials, Loop loop) {
+    var bound = new CompletableFuture<Integer>();
+    var listener = new Listener(EventLoop.of(loop));
+    listener.loop.context().runOnContext(_ -> listener.bind(host, port, credentials, bound));
+    return bound.join();
   }
 
   /** Presents another certificate to new connections. */
@@ -145,7 +156,11 @@ public final class HttpServer {
       this.loop = loop;
     }
 
-    void bind(Address address, @Nullable Credentials credentials, CompletableFuture<Object> bound) {
+    void bind(
+        String host,
+        int port,
+        @Nullable Credentials credentials,
+        CompletableFuture<Integer> bound) {
       var server = loop.context().owner().createHttpServer(options(credentials));
       listeners.add(server);
       server
@@ -153,8 +168,8 @@ public final class HttpServer {
           .exceptionHandler(_ -> {})
           .invalidRequestHandler(this::malformed)
           .requestHandler(this::requested)
-          .listen(address.port(), address.host())
-          .onSuccess(bound::complete)
+          .listen(port, host)
+          .onSuccess(open -> bound.complete(open.actualPort()))
           .onFailure(bound::completeExceptionally);
       loop.every(
           Duration.ofSeconds(1),

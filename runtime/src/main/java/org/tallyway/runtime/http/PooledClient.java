@@ -5,7 +5,9 @@ import io.netty.handler.ssl.SslContextBuilder;
 import java.net.URI;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.runtime.EventLoop;
@@ -17,6 +19,7 @@ import org.tallyway.runtime.tls.Tls;
 final class PooledClient implements HttpClient {
   private final EventLoop loop;
   private final Settings settings;
+  private final UnaryOperator<Address> route;
   private final Map<URI, ServerPool> pools = new HashMap<>();
 
   /** Made on first use, because TLS takes long to load. */
@@ -24,16 +27,23 @@ final class PooledClient implements HttpClient {
 
   private boolean closed;
 
-  PooledClient(EventLoop loop, Settings settings) {
+  /** {@code route} gives the address to dial for a server's. */
+  PooledClient(EventLoop loop, Settings settings, UnaryOperator<Address> route) {
+    this.route = route;
     this.loop = loop;
     this.settings = settings;
   }
 
   @Override
   public void send(Request request, Consumer<HttpResult> done) {
+    send(request, () -> true, done);
+  }
+
+  @Override
+  public void send(Request request, BooleanSupplier wanted, Consumer<HttpResult> done) {
     loop.dispatch(
         () -> {
-          var call = new Call(loop, request, done);
+          var call = new Call(loop, request, wanted, done);
           if (closed) {
             call.fail("the client is closed");
             return;
@@ -69,7 +79,7 @@ final class PooledClient implements HttpClient {
     if (!https && !address.loopback()) {
       throw new IllegalArgumentException("plain HTTP is for loopback only; use https");
     }
-    return new ServerPool(loop, settings, url, address, https ? tls() : null);
+    return new ServerPool(loop, settings, url, address, route.apply(address), https ? tls() : null);
   }
 
   private SslContext tls() {

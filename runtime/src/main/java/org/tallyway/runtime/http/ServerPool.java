@@ -34,6 +34,7 @@ final class ServerPool {
   private final EventLoop loop;
   private final HttpClient.Settings settings;
   private final Address address;
+  private final Address dialled;
   private final String hostHeader;
   private final String pathPrefix;
   private final @Nullable SslContext tls;
@@ -51,10 +52,12 @@ final class ServerPool {
       HttpClient.Settings settings,
       URI url,
       Address address,
+      Address dialled,
       @Nullable SslContext tls) {
     this.loop = loop;
     this.settings = settings;
     this.address = address;
+    this.dialled = dialled;
     this.tls = tls;
     hostHeader = url.getPort() > 0 ? address.toString() : address.host();
     pathPrefix = url.getRawPath().replaceAll("/$", "");
@@ -76,7 +79,7 @@ final class ServerPool {
   }
 
   private void serveWaiting() {
-    while (!waiting.isEmpty() && (waiting.element().isFinished() || !idle.isEmpty())) {
+    while (!waiting.isEmpty() && (!waiting.element().mayGo() || !idle.isEmpty())) {
       if (waiting.element().isFinished()) {
         waiting.remove();
       } else if (idle.element().isFresh(settings.maxIdle())) {
@@ -122,7 +125,7 @@ final class ServerPool {
     dialling++;
     var connecting =
         loop.dial(
-            address,
+            dialled,
             new ChannelInitializer<>() {
               @Override
               protected void initChannel(Channel channel) {

@@ -15,6 +15,8 @@ import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -90,6 +92,48 @@ class HttpClientTest {
 
     assertThat(second).isInstanceOf(HttpResult.NotSent.class);
     assertThat(arrived.take().body()).hasSize(3);
+  }
+
+  @Test
+  void aRequestThatIsNoLongerWantedWhenItsTurnComesNeverGoes() throws InterruptedException {
+    serve(address, null);
+    client.send(transfer(1, LONG));
+    Exchange first = arrived.take();
+    var wanted = new AtomicBoolean(true);
+    var second = new CompletableFuture<HttpResult>();
+    client.send(transfer(2, LONG), wanted::get, second::complete);
+    client.send(transfer(3, LONG));
+
+    wanted.set(false);
+    first.respond(OK);
+
+    assertThat(second.join()).isInstanceOf(HttpResult.NotSent.class);
+    assertThat(arrived.take().body()).hasSize(3);
+  }
+
+  @Test
+  void practiceGoesOverTlsWithoutCallingTheNodesOwnAddress(@TempDir Path directory) {
+    var deployment = new TestDeployment(directory);
+    Node gateway = deployment.trust().node("gateway-0").orElseThrow();
+    Credentials credentials = deployment.config("gateway-0").credentials();
+    serve(gateway.httpAddress(), credentials);
+    var bytes = new AtomicInteger();
+    var practice =
+        new Practice(
+            "/transfers",
+            List.of(new byte[1], new byte[2]),
+            call -> {
+              bytes.addAndGet(call.body().length);
+              call.respond(OK);
+            });
+    URI url = TestDeployment.https(gateway);
+    var settings = HttpClient.Settings.forNodes(deployment::trust);
+
+    assertThat(practice.run(20, url, credentials, settings)).isEqualTo(20);
+    assertThat(practice.run(20, url, deployment.config("log-0-a").credentials(), settings))
+        .isZero();
+    assertThat(bytes).hasValue(30);
+    assertThat(arrived).isEmpty();
   }
 
   @ParameterizedTest

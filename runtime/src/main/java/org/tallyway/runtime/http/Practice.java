@@ -1,0 +1,89 @@
+package org.tallyway.runtime.http;
+
+import java.lang.System.Logger.Level;
+import java.net.URI;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.tallyway.runtime.EventLoop;
+import org.tallyway.runtime.EventLoops;
+import org.tallyway.runtime.config.Address;
+import org.tallyway.runtime.config.Credentials;
+import org.tallyway.runtime.config.Tokens;
+import org.tallyway.runtime.metrics.Metrics;
+
+/**
+ * Made-up requests that a node sends to itself before it opens its port, so that Java has compiled
+ * its handshakes, HTTP and JSON when a full load first arrives. They go to a server of their own,
+ * on a loopback port that the system picks, and touch nothing of the node's.
+ *
+ * @param path where the real requests go
+ * @param bodies sent in turn
+ * @param handler does what the real one does, under keys of its own
+ */
+public record Practice(String path, List<byte[]> bodies, Consumer<Exchange> handler) {
+  private static final System.Logger LOG = System.getLogger(Practice.class.getName());
+
+  /** A restarted log replica has 10 s to serve, and a slow machine must not spend them here. */
+  private static final Duration TIME_ALLOWED = Duration.ofSeconds(3);
+
+  private static final Duration TIMEOUT = Duration.ofSeconds(5);
+  private static final int CONNECTIONS = 8;
+  private static final int REQUESTS_A_CONNECTION = 25;
+
+  /**
+   * Blocks until the requests are answered or time is up, and returns how many were answered.
+   *
+   * @param node the node's own address, which its certificate names. It is never dialled.
+   * @param credentials null if the node serves plain HTTP
+   */
+  public long run(
+      long requests, URI node, @Nullable Credentials credentials, HttpClient.Settings settings) {
+    if (requests == 0) {
+      return 0;
+    }
+    long began = System.nanoTime();
+    long answered = 0;
+    try (var loops = new EventLoops()) {
+      String token = Tokens.generate();
+      var server = new HttpServer(new Metrics(), 1, _ -> token::equals);
+      server.routes().post(path, Routes.Access.TOKEN, handler);
+      Address port = server.listenPrivately(credentials, loops.newLoop("practice-server"));
+      EventLoop loop = EventLoop.of(loops.newLoop("practice-client"));
+      List<Request> all =
+          bodies.stream()
+              .map(body -> Request.post(node, path, body, TIMEOUT).withToken(token))
+              .toList();
+      while (answered < requests && System.nanoTime() - began < TIME_ALLOWED.toNanos()) {
+        int count = (int) Math.min(requests - answered, CONNECTIONS * REQUESTS_A_CONNECTION);
+        // A new client for each round makes new connections, and so handshakes.
+        try (var client =
+            new PooledClient(loop, settings.withConnections(CONNECTIONS), _ -> port)) {
+          if (!allAnswered(client, all, count)) {
+            break;
+          }
+        }
+        answered += count;
+      }
+    }
+    return answered;
+  }
+
+  private static boolean allAnswered(HttpClient client, List<Request> requests, int count) {
+    List<CompletableFuture<HttpResult>> sent =
+        IntStream.range(0, count)
+            .mapToObj(i -> client.send(requests.get(i % requests.size())))
+            .toList();
+    for (HttpResult result : sent.stream().map(CompletableFuture::join).toList()) {
+      if (!(result instanceof HttpResult.Answered(Response response)) || response.status() != 200) {
+        LOG.log(
+            Level.WARNING, "The warm-up ended early, so the first requests may be slow: " + result);
+        return false;
+      }
+    }
+    return true;
+  }
+}

@@ -4,6 +4,7 @@ import java.lang.System.Logger.Level;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -57,12 +58,17 @@ public record Practice(String path, List<byte[]> bodies, Consumer<Exchange> hand
           bodies.stream()
               .map(body -> Request.post(node, path, body, TIMEOUT).withToken(token))
               .toList();
-      while (answered < requests && System.nanoTime() - began < TIME_ALLOWED.toNanos()) {
+      while (answered < requests && hasTime(began)) {
         int count = (int) Math.min(requests - answered, CONNECTIONS * REQUESTS_A_CONNECTION);
         // A new client for each round makes new connections, and so handshakes.
         try (var client =
             new PooledClient(loop, settings.withConnections(CONNECTIONS), _ -> port)) {
-          if (!allAnswered(client, all, count)) {
+          Optional<HttpResult> failure = firstFailure(client, all, count);
+          if (failure.isPresent()) {
+            // On a machine that is only slow, time simply runs out.
+            LOG.log(
+                hasTime(began) ? Level.WARNING : Level.DEBUG,
+                "The warm-up ended early, so the first requests may be slow: " + failure.get());
             break;
           }
         }
@@ -72,18 +78,21 @@ public record Practice(String path, List<byte[]> bodies, Consumer<Exchange> hand
     return answered;
   }
 
-  private static boolean allAnswered(HttpClient client, List<Request> requests, int count) {
+  private static boolean hasTime(long began) {
+    return System.nanoTime() - began < TIME_ALLOWED.toNanos();
+  }
+
+  private static Optional<HttpResult> firstFailure(
+      HttpClient client, List<Request> requests, int count) {
     List<CompletableFuture<HttpResult>> sent =
         IntStream.range(0, count)
             .mapToObj(i -> client.send(requests.get(i % requests.size())))
             .toList();
-    for (HttpResult result : sent.stream().map(CompletableFuture::join).toList()) {
-      if (!(result instanceof HttpResult.Answered(Response response)) || response.status() != 200) {
-        LOG.log(
-            Level.WARNING, "The warm-up ended early, so the first requests may be slow: " + result);
-        return false;
-      }
-    }
-    return true;
+    return sent.stream()
+        .map(CompletableFuture::join)
+        .filter(
+            result ->
+                !(result instanceof HttpResult.Answered(var answer) && answer.status() == 200))
+        .findFirst();
   }
 }

@@ -117,3 +117,58 @@ cluster. The second trial added preparing the reader of `trust.json`, on a noisi
 The aim of 0.3 s is still missed. picocli's classes are too old a format to archive, and it takes about
 130 ms before any command can begin. A linked cache trained on `decide` alone used about as much CPU as
 the archive, in three noisy runs, and would have been a second file.
+
+## Under 0.3 s
+
+A profile of one `decide` showed 1.4 s of CPU on four cores: the compilers 0.6, Corretto 0.2 (unpacking
+9.6 MB, then self-tests), picocli 0.13, data binding 0.14. Closing started a thread for each of 24 unused
+loops. Medians of 10 to 40 alternating runs, on four cores of a shared machine; compare within a row.
+
+| Option | Without, with (ms) | |
+| --- | --- | --- |
+| picocli compiled from its source, in an archive for `decide` alone | 486, 439 | kept; about 15 ms of that is the launcher, left out of the second run |
+| a linked cache of the client commands alone, with no profiles | 439, 384 | kept, as a second file |
+| the same with profiles | 384, 409 | no |
+| Corretto unpacked beforehand | 372, 363 | no: its self-tests remain |
+| the first 100 signatures checked by BouncyCastle | 372, 323 | kept, for client commands only, so that no node loads Corretto in the middle of traffic |
+| compile thresholds times 5 | 292, 260 | no: `verify` of 100,000 receipts went from 2.7 to 3.1 s |
+| times 2.5 | 292, 266 | kept |
+| the first compiler only, if the file is under 100 KB | 293, 260 | kept |
+| the serial collector; no relocation of the cache; huge pages | 260, 269; 269, 268; 293, 287 | no |
+| TLS started on threads of its own, over HTTPS | 351, 312 | no: it would have to guess the trust file before the command line is parsed |
+| SHA-256 warmed while `statement` waits for a block | 955, 991 | no |
+
+Reflection through the native accessor, two properties for picocli and Netty, and the fewer loops went in
+together and were not timed apart. The earlier verdict against a linked cache was for one that held every
+role. Training on loopback speaks no HTTPS, so it dials a peer port once to get TLS into the cache.
+
+Seven alternating runs each, at load 6, in ms:
+
+| Command | Before | After | `./tallyway` |
+| --- | --- | --- | --- |
+| `decide` | 431 (385 to 471) | 220 (205 to 233) | 263 (247 to 290) |
+| `pay` | 423 (409 to 441) | 218 (199 to 237) | 255 (232 to 287) |
+| `prove` | 473 (443 to 498) | 251 (239 to 283) | 298 (280 to 303) |
+| `status` | 408 (378 to 470) | 276 (249 to 312) | 300 (275 to 350) |
+| `passbook` | 327 (319 to 365) | 192 (186 to 210) | 233 (217 to 249) |
+| `verify` | 432 (398 to 505) | 217 (201 to 229) | 259 (240 to 269) |
+| `statement` | 737 (563 to 775) | 471 (439 to 529) | 497 (456 to 560) |
+
+Ten minutes earlier, without the rule for small files and on a slower host, `decide` took 563 and 324 ms.
+Over HTTPS, midway through this work and at load 29, `decide` went from 515 to 379 ms, `pay` from 483 to 341,
+`prove` from 450 to 331 and `status`, which shakes hands with 19 nodes, from 666 to 573. So the aim is still
+missed there, and for `statement`, which waits up to 250 ms for a new block.
+
+## Installing on other machines
+
+| Tried | Found |
+| --- | --- |
+| The README from a clone, with only JDK 17 and an empty home | The suggested conda-forge JDK has its own list of authorities, so behind a mirror with a private one every download failed. Maven now gets the system's list with that JDK. |
+| `scripts/release` with that JDK | It cannot link a runtime, and said so only after the build. Copying it whole was not tried. The script now says so first. |
+| The archive on a bare Debian 12, in a folder with spaces, with no network card | It worked, but Netty warned in every command that it had no hardware address. It now gets a fixed one. |
+| The unit under systemd 252, in `systemd-nspawn` | The first unit scored 4.5 in `systemd-analyze security`. With a system call filter and more it scores 1.6, and that one was run. |
+
+Under systemd, 19 nodes took 200 payments a second while the leaders of the log, the ledger and the board
+were each stopped (0.6 s each) and a log replica was halted by a file size limit. It came back by itself. All 10,000
+payments were right, and the slowest took 530 ms. All four native libraries loaded from the private `/tmp`.
+The container allowed only 20,000 open files, so `LimitNOFILE` was not seen to take effect.

@@ -57,4 +57,4 @@ over 5%. That fits 300 copies of unoptimised code that each wake to cold caches,
 The race was not run across machines either.
 
 **A statement of 1,001 entries takes 1.1 s cold,** over the goal of 1 s. Entries are found by following a
-chain, one read after another, and the test's entries lie in 954 windows. Fetching their tiles in parallel was not tried.
+chain, one read after another, and the test's entries lie in 954 windows. They are [now read in parallel](other-features.md).

@@ -46,5 +46,5 @@ The link was a proxy on loopback that held each read for 15 ms. On plain loopbac
 - `verify` uses one thread, and a quarter of that goes on writing each item's fields afresh to compare them.
 - `decide --check` takes twice as long on CSV as on JSON lines. It reads the file twice, and reading
   amounts with patterns is over a quarter of its time.
-- `reconcile` of one line takes 0.9 s. It unpacks RocksDB and waits for a block. Its classes would
+- `reconcile` of one line takes 0.8 s. It unpacks RocksDB and has no head start. Its classes would
   lengthen every other client command's start, so it is not in their cache.

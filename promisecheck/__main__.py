@@ -44,7 +44,7 @@ def _parser() -> argparse.ArgumentParser:
     parser = argparse.ArgumentParser(prog="promisecheck/run", description="See docs/promise-check.md.")
     commands = parser.add_subparsers(required=True)
     local = commands.add_parser("local", parents=[load, here, timed], help="the whole check, on this machine")
-    local.add_argument("plans", nargs="*", default=ALL, help=f"short, or any of (all): {' '.join(ALL)}")
+    local.add_argument("plans", nargs="*", default=ALL, help=f"short, soak, or any of (all): {' '.join(ALL)}")
     local.add_argument(
         "--trials", type=int, default=1, help="times over that each plan's faults are done (1)"
     )
@@ -105,6 +105,7 @@ def _drive(args: argparse.Namespace) -> bool:
 
 
 def _collect(args: argparse.Namespace) -> bool:
+    args.record.clear_ending()
     collect_ending(Deployment(args.dir), args.record, args.patience)
     return True
 

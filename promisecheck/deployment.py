@@ -1,9 +1,13 @@
 """What the check knows of a cluster: the files that `up` and `init sandbox` write."""
 
+import base64
 import json
 from dataclasses import dataclass
+from functools import cached_property
 from pathlib import Path
 from urllib.parse import urlsplit
+
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from promisecheck.formats.board import Genesis
 from promisecheck.formats.codec import parse64
@@ -20,13 +24,18 @@ class Node:
     url: str
     peer: str = ""
 
-    @property
+    @cached_property
     def host(self) -> str:
         return urlsplit(self.url).hostname or ""
 
-    @property
+    @cached_property
     def ports(self) -> list[int]:
         return [int(address.rpartition(":")[2]) for address in (self.url, self.peer) if address]
+
+
+def read_key(path: Path) -> bytes:
+    """A key file is a line of four words, of which the third is the secret."""
+    return base64.b64decode(path.read_text().split()[2])
 
 
 class Trust:
@@ -56,9 +65,16 @@ class Deployment(Trust):
         super().__init__(directory)
         self.directory = directory
         self.tokens = {
-            role: (self.party_dir(self.role(role)[0]) / "keys" / f"{name}.token").read_text().split()[0]
+            role: self.token(self.role(role)[0], name)
             for role, name in (("log", "log"), ("gateway", "gateway"), ("bank", "sandbox"))
         }
+
+    def token(self, node: Node, name: str) -> str:
+        return (self.party_dir(node) / "keys" / f"{name}.token").read_text().split()[0]
+
+    def account_key(self, party: str) -> Ed25519PrivateKey:
+        path = self.directory / "parties" / party / "keys" / "account.key"
+        return Ed25519PrivateKey.from_private_bytes(read_key(path))
 
     def party_dir(self, node: Node) -> Path:
         return self.directory / "parties" / node.party

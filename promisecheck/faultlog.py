@@ -9,6 +9,12 @@ from pathlib import Path
 
 from promisecheck.deployment import Node, Trust
 
+# Notes that the judge reads. Each is the whole note of its line.
+ROTATING_KEY = "rotating the key"
+PAUSED = "paused"
+NEWCOMER_NEEDED = "the quorum needs the new member"
+STRANDED = "transfers are stranded"
+
 
 @dataclass(frozen=True)
 class Fault:
@@ -21,6 +27,9 @@ class Fault:
     @property
     def kind(self) -> str:
         return self.label.partition("#")[0]
+
+    def spans(self, start: float, end: float) -> bool:
+        return self.start <= start and end <= self.end
 
     def hits(self, node: Node) -> bool:
         return not {node.name, node.host, "all"}.isdisjoint(self.targets)

@@ -18,6 +18,7 @@ from promisecheck.faults.isolation import Isolation
 from promisecheck.faults.outside import movable_clock
 from promisecheck.faults.plans import ACTIONS, NEED_DISKS, NEED_NETWORK, Plan, action_of
 from promisecheck.faults.processes import twin_of
+from promisecheck.faults.stranding import forbid_fences
 from promisecheck.faults.trial import Trial
 from promisecheck.judge.report import publish
 from promisecheck.judge.verdict import judge
@@ -57,7 +58,7 @@ class LocalRun:
         verdict = judge(record, self.timed)
         publish(verdict, record)
         if verdict.passed:
-            for bulky in (*self.directory.glob("*.gz"), *self.directory.glob("*.bin")):
+            for bulky in (*self.directory.glob("*.[gx]z"), *self.directory.glob("*.bin")):
                 bulky.unlink()
         sys.exit(not verdict.passed)
 
@@ -74,6 +75,8 @@ class LocalRun:
                 )
         if "clock" in actions:
             cluster.environments = {node: movable_clock(deployment, node) for node in deployment.nodes}
+        if "strand" in actions:
+            forbid_fences(deployment)
         twins = [twin_of(node) for node in deployment.role("log") if "twin" in actions]
         try:
             cluster.open()

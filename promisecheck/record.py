@@ -1,13 +1,26 @@
 """The record of a run: a directory of files that the driver writes and the judge reads."""
 
 import gzip
+import io
 import json
+import lzma
+from collections import deque
 from collections.abc import Iterator
+from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
 Json = dict[str, Any]
+CHUNK_BYTES = 1 << 18
+CLAIM_STATES = ("executed", "bank_rejected", "in_doubt")
+_LONG_MEMORY = {"id": lzma.FILTER_LZMA2, "preset": 0, "dict_size": 32 << 20, "nice_len": 273}
+"""A statement repeats nearly all of that account's last one, which is too far back for gzip."""
+_ENCODER = json.JSONEncoder(separators=(",", ":"), check_circular=False)
+
+
+def encode_json(value: object) -> bytes:
+    return _ENCODER.encode(value).encode()
 
 
 @dataclass
@@ -26,28 +39,56 @@ class Exchange:
     error: str = ""
     delivered: bool = True
     """False if no connection was made, so that the request cannot have been acted on."""
+    content: bytes = b""
+    """`got` as it arrived, which goes on the tape in its place and so is not encoded again."""
+
+
+def _open(path: Path, writing: bool) -> gzip.GzipFile | lzma.LZMAFile:
+    if path.suffix == ".gz":
+        return gzip.GzipFile(path, "ab" if writing else "rb", compresslevel=1)
+    return lzma.LZMAFile(path, "ab", filters=[_LONG_MEMORY]) if writing else lzma.LZMAFile(path)
 
 
 class Tape:
-    """Appends exchanges to one file."""
+    """Appends exchanges to one file. Another thread compresses and writes, so the caller never waits."""
 
     def __init__(self, path: Path) -> None:
-        self._file = gzip.GzipFile(path, "wb", compresslevel=1)
+        self._file, self._writer = _open(path, writing=True), ThreadPoolExecutor(1)
+        self._lines = bytearray()
+        self._writes: deque[Future[int]] = deque()
 
     def write(self, exchange: Exchange) -> None:
-        self._file.write(json.dumps(vars(exchange), separators=(",", ":")).encode() + b"\n")
+        fields = dict(vars(exchange))
+        got, content = fields.pop("got"), fields.pop("content")
+        answer = content.replace(b"\n", b" ") or encode_json(got)
+        self._lines += b'%b,"got":%b}\n' % (encode_json(fields)[:-1], answer)
+        if len(self._lines) >= CHUNK_BYTES:
+            self._hand_over()
 
     def close(self) -> None:
+        self._hand_over()
+        for write in self._writes:
+            write.result()
+        self._writer.shutdown()
         self._file.close()
 
+    def _hand_over(self) -> None:
+        self._writes.append(self._writer.submit(self._file.write, self._lines))
+        self._lines = bytearray()
+        while self._writes and self._writes[0].done():
+            self._writes.popleft().result()
 
-def play(path: Path, only: str = "") -> Iterator[Exchange]:
-    """The exchanges in the order that they ended; all of them, or those whose purpose starts with `only`."""
-    prefix = f'{{"purpose":"{only}'.encode()
-    with gzip.open(path) as lines:
+
+def play(path: Path) -> Iterator[Exchange]:
+    """The exchanges in the order that they ended."""
+    with io.BufferedReader(_open(path, writing=False), CHUNK_BYTES) as lines:
         for line in lines:
-            if line.startswith(prefix):
-                yield Exchange(**json.loads(line))
+            yield Exchange(**json.loads(line))
+
+
+def claim_code(bank_number: int, status: str) -> int:
+    """The byte that stands for a claim. 0 is a slot that the ledger lists for no bank."""
+    return 1 + bank_number * len(CLAIM_STATES) + CLAIM_STATES.index(status)
 
 
 @dataclass(frozen=True)
@@ -61,7 +102,7 @@ class Record:
 
     @property
     def observations(self) -> Path:
-        """Reads of the board, the watches and memory, throughout the run."""
+        """Reads of the board, the watches and metrics, throughout the run."""
         return self.directory / "observations.jsonl.gz"
 
     @property
@@ -85,6 +126,33 @@ class Record:
     @property
     def waits(self) -> Path:
         return self.directory / "waits.txt"
+
+    @property
+    def logs(self) -> Path:
+        """What each node printed."""
+        return self.directory / "logs"
+
+    @property
+    def private(self) -> Path:
+        """The beginnings of the secrets, and all else that the judge looks for where it must not be."""
+        return self.directory / "private.json"
+
+    @property
+    def doubts(self) -> Path:
+        """The lists of payments in doubt that a person read, and that person's rulings."""
+        return self.directory / "doubts.jsonl.gz"
+
+    def clear_ending(self) -> None:
+        """Tapes only append, so this goes before the histories are collected again."""
+        for path in (self.ending, *self.directory.glob("transfers-*")):
+            path.unlink(missing_ok=True)
+
+    def statements(self, client: int) -> Path:
+        return self.directory / f"statements-{client}.jsonl.xz"
+
+    def claims(self, lane: int) -> Path:
+        """The ledger's word at the end, as a `claim_code` for each of the lane's leaves."""
+        return self.directory / f"claims-{lane}.bin"
 
     def client(self, number: int) -> Path:
         return self.directory / f"client-{number}.jsonl.gz"
@@ -118,7 +186,7 @@ class Run:
     def load(record: Record) -> "Run":
         return Run(**json.loads(record.run.read_text()))
 
-    def decision_id(self, client: int, serial: int) -> str:
+    def decision_id(self, client: int, serial: int | str) -> str:
         return f"{self.name}-{client}-{serial}"
 
     def client_of(self, decision_id: str) -> int:

@@ -1,33 +1,34 @@
 """One client process: an engine, its payers, and workers who check on both."""
 
 import asyncio
-import base64
 import gc
 import random
 import time
-from collections import deque
+from collections import Counter, deque
 from functools import partial
 from multiprocessing.synchronize import Event
 
 from promisecheck.deployment import Deployment, Node
+from promisecheck.driver.demands import Demands
 from promisecheck.driver.http import Http
+from promisecheck.driver.statements import READ_GAP_S
 from promisecheck.driver.stream import Route, Stream
+from promisecheck.driver.ticker import Ticker
 from promisecheck.formats.codec import from_url64, to_url64
 from promisecheck.formats.merkle import WINDOW_SLOTS
-from promisecheck.formats.receipt import Passbook
+from promisecheck.private import MARKED
 from promisecheck.record import Json, Record, Run, Tape
 
-TICK_S = 0.01
 ACCOUNTS = 20_000
 MOST_BACKLOG_S = 3
 """With this much load unfinished, new decisions are held back. Their wait counts from when they were due."""
 DRAIN_S = 120
 DRAIN_AFTER_FAILURE_S = 10
 LATEST_REPEAT_S = 20
-READ_GAP_S = 0.25
+KEPT_DECISIONS_A_SECOND = 1
 SAMPLED_ACCOUNT_DECISIONS_A_SECOND = 1
-FATES = {"paid": 955, "raced": 30, "cancel_race": 6, "cancelled": 3, "forged": 3, "withheld": 3}
-KINDS = {"pay": 98, "hold": 1, "clawback": 1}
+FATES = [*Counter(paid=955, raced=30, cancel_race=6, cancelled=3, forged=3, withheld=3).elements()]
+KINDS = [*Counter(pay=98, hold=1, clawback=1).elements()]
 
 
 def account_of(run_name: str, client: int, number: int, banks: list[str]) -> Json:
@@ -58,6 +59,10 @@ class Client:
         self._cancel = self._stream(Route("cancel", "/v1/cancellations", "receipts", 2, 0.2), gateways)
         self._prove = self._stream(Route("prove", "/v1/proofs", "slots", 2, 0.5), archives)
         self._demand = self._stream(Route("demand", "/v1/demands", "demands", 5, 0.5), boards)
+        entries = Route("entry_demand", "/v1/demands", "demands", 5, 0.5)
+        self._ask_board = self._stream(entries, boards)
+        self._ask_watch = self._stream(entries, deployment.role("watch"))
+        self._demands, self._ticker = Demands(deployment, self._rng), Ticker()
         self._accuse = self._stream(Route("accuse", "/v1/evidence", "evidence", 5, 0.5), boards)
 
     def _stream(self, route: Route, nodes: list[Node]) -> Stream:
@@ -65,22 +70,26 @@ class Client:
         return self._streams[-1]
 
     async def run(self, stop: Event, failed: Event) -> None:
-        reads = asyncio.create_task(self._keep_reading(stop))
-        began, serial = time.time(), 0
+        reads = asyncio.create_task(self._keep_looking_up(stop))
+        began, serial, kept = time.time(), 0, 0
         while not stop.is_set():
             room = self._rate * MOST_BACKLOG_S - self._decide.unfinished - self._pay.unfinished
             for _ in range(int(min(room, (time.time() - began) * self._rate - serial))):
                 self._new_decision(serial, began + serial / self._rate)
                 serial += 1
+            if kept < serial / self._rate * KEPT_DECISIONS_A_SECOND:
+                self._new_kept_decision(kept)
+                kept += 1
             await self._tick()
         await self._drain(DRAIN_AFTER_FAILURE_S if failed.is_set() else DRAIN_S)
         await reads
+        self._tape.write(self._ticker.lateness())
         self._tape.close()
 
     async def _tick(self) -> None:
         for stream in self._streams:
             stream.flush()
-        await asyncio.sleep(TICK_S)
+        await self._ticker.wait()
 
     async def _drain(self, patience_s: float) -> None:
         deadline = time.monotonic() + patience_s
@@ -92,25 +101,46 @@ class Client:
         for stream in self._streams:
             await stream.abandon()
 
+    def _decision(self, serial: int | str, account: int) -> Json:
+        return {
+            "id": self._run.decision_id(self._number, serial),
+            "worker": f"w-{account}",
+            "kind": self._rng.choice(KINDS),
+            "amount_minor": self._rng.randrange(1, 500_000),
+            "currency": "EUR",
+            "reason": f"trip {serial} à Zürich",
+            **account_of(self._run.name, self._number, account, self._deployment.banks),
+        }
+
     def _new_decision(self, serial: int, due: float) -> None:
         rng = self._rng
         sampled = len(self._run.passbooks[self._number])
         is_sampled = rng.random() * self._rate < SAMPLED_ACCOUNT_DECISIONS_A_SECOND
-        account = rng.randrange(sampled if is_sampled else ACCOUNTS)
-        decision = {
-            "id": self._run.decision_id(self._number, serial),
-            "worker": f"w-{account}",
-            "kind": self._draw(KINDS),
-            "amount_minor": rng.randrange(1, 500_000),
-            "currency": "EUR",
-            "reason": f"trip {serial} à Zürich",
-        } | account_of(self._run.name, self._number, account, self._deployment.banks)
-        self._decide.add({"body": decision, "due": round(due, 3)}, partial(self._on_issued, decision))
+        decision = self._decision(serial, rng.randrange(sampled if is_sampled else ACCOUNTS))
+        sent = {"body": decision, "due": round(due, 3)}
+        self._decide.add(sent, partial(self._on_issued, decision))
         if rng.random() < 0.005:
-            self._repeat.add({"body": decision, "due": round(due, 3)})
+            self._repeat.add(sent)
 
-    def _draw(self, weights: dict[str, int]) -> str:
-        return self._rng.choices(list(weights), list(weights.values()))[0]
+    def _new_kept_decision(self, serial: int) -> None:
+        """One on top of the rate, whose receipt is kept in a drawer before it is used for anything."""
+        decision = self._decision(f"kept{serial}", self._rng.randrange(ACCOUNTS)) | MARKED
+        sent = {"body": decision, "due": round(time.time(), 3), "kept": True}
+        self._repeat.add(sent, partial(self._on_kept, decision))
+
+    def _on_kept(self, decision: Json, issued: Json) -> None:
+        if issued["status"] != "issued":
+            return
+
+        def demand(_proof: Json) -> None:
+            through_watch, body = self._demands.about(issued["receipt"])
+            stream = self._ask_watch if through_watch else self._ask_board
+            stream.add({"id": decision["id"], "body": body})
+
+        place = {"lane": issued["lane"], "slot": issued["slot"]}
+        self._hold.add({"id": decision["id"], "issued": issued["receipt"]}, after_s=self._later())
+        self._repeat.add({"body": decision}, after_s=self._later())
+        self._prove.add({"body": place}, demand, after_s=self._later())
 
     def _later(self) -> float:
         return self._rng.uniform(0, LATEST_REPEAT_S)
@@ -147,9 +177,9 @@ class Client:
         return self._rng.choice(accusations)
 
     def _spend(self, decision: Json, issued: Json) -> None:
-        receipt = {"id": decision["id"], "body": issued["receipt"]}
+        receipt = {"id": decision["id"], "issued": issued["receipt"]}
         payer = self._pay if decision["kind"] == "pay" else self._hold
-        fate = self._draw(FATES)
+        fate = self._rng.choice(FATES)
         if fate in ("paid", "raced", "cancel_race"):
             payer.add(receipt, partial(self._on_paid, receipt, issued))
         if fate == "raced":
@@ -160,7 +190,7 @@ class Client:
         elif fate == "cancelled":
             self._cancel.add(receipt, lambda _: self._hold.add(receipt, after_s=self._later()))
         elif fate == "forged":
-            self._forge.add(receipt | {"body": self._with_a_flipped_bit(issued["receipt"])})
+            self._forge.add({"id": decision["id"], "body": self._with_a_flipped_bit(issued["receipt"])})
 
     def _on_paid(self, receipt: Json, issued: Json, _result: Json) -> None:
         chance = self._rng.random()
@@ -179,21 +209,11 @@ class Client:
         parts[which] = to_url64(bytes(data))
         return ".".join(parts)
 
-    async def _keep_reading(self, stop: Event) -> None:
+    async def _keep_looking_up(self, stop: Event) -> None:
         async with asyncio.TaskGroup() as reads:
             while not stop.is_set():
-                reads.create_task(self._read_statement())
                 reads.create_task(self._look_up_payment())
                 await asyncio.sleep(READ_GAP_S)
-
-    async def _read_statement(self) -> None:
-        passbook = self._rng.choice(self._run.passbooks[self._number])["passbook"]
-        token = base64.b64encode(Passbook(passbook).token).decode()
-        body = {"token": token, "lane": self._rng.randrange(self._deployment.genesis.lanes)}
-        node = self._rng.choice(self._deployment.role("log", "watch"))
-        exchange = await self._http.exchange("statement", node, "/v1/statements", body)
-        exchange.sent = [{"body": body, "passbook": passbook}]
-        self._tape.write(exchange)
 
     async def _look_up_payment(self) -> None:
         if self._recently_paid:
@@ -209,4 +229,5 @@ def run_client(
 ) -> None:
     # A full collection over a backlog takes long enough to be mistaken for a wait of the cluster's.
     gc.set_threshold(50_000, 20, 100)
+    gc.freeze()
     asyncio.run(Client(deployment, record, number, more_logs).run(stop, failed))

@@ -1,20 +1,22 @@
 """Once the load and the faults are over: fetches the board's, the archives' and the banks' histories."""
 
 import asyncio
-import base64
 import hashlib
+import json
 import multiprocessing
 import time
 from concurrent.futures import ProcessPoolExecutor
 from contextlib import ExitStack, suppress
+from itertools import accumulate
 from pathlib import Path
 
 from promisecheck.deployment import Deployment, Node
 from promisecheck.driver.http import RETRY_PAUSE_S, Http, NoAnswerError
-from promisecheck.formats.codec import InvalidError, Reader, parse, require
-from promisecheck.formats.merkle import WindowProof
-from promisecheck.formats.receipt import Body, Leaf, Passbook
-from promisecheck.record import Exchange, Json, Record, Run, Tape
+from promisecheck.formats.codec import InvalidError, Reader, parse, to64
+from promisecheck.formats.merkle import WINDOW_SLOTS
+from promisecheck.formats.receipt import Body, Passbook, read_entries
+from promisecheck.private import private_things
+from promisecheck.record import Exchange, Json, Record, Run, Tape, claim_code
 
 
 class Ending:
@@ -24,8 +26,10 @@ class Ending:
         self._http, self._tape = Http(deployment), Tape(record.ending)
         self._boards = deployment.role("board")
         self._ready: set[Node] = set()
+        self._used: dict[int, list[int]] = {}
 
     async def collect(self) -> None:
+        self._record.private.write_text(json.dumps(private_things(self._deployment, self._run)))
         try:
             await asyncio.gather(*map(self._wait_until_ready, self._deployment.nodes))
             await self._wait_for_seals()
@@ -33,6 +37,9 @@ class Ending:
             if "lanes" in status:
                 await self._collect_board(status)
                 await asyncio.gather(self._collect_archives(status), self._collect_transfers())
+                for lane in range(self._deployment.genesis.lanes):
+                    await self._collect_claims(lane)
+                await asyncio.gather(*map(self._collect_metrics, self._ready))
         finally:
             self._tape.close()
 
@@ -80,6 +87,7 @@ class Ending:
                 for number in range(state["sealed_windows"]):
                     window = (await self._get("window", self._boards, f"/v1/windows/{lane}/{number}")).got
                     windows.append((window["first_slot"], window["used"]))
+                self._used[lane] = [used for _, used in windows]
                 nodes = watches + self._ready_among(self._deployment.group("log", lane))
                 for node in nodes:
                     keep_in = self._record.leaves(lane) if node == nodes[0] else None
@@ -105,10 +113,41 @@ class Ending:
 
     async def _collect_statements(self) -> None:
         for account in (account for accounts in self._run.passbooks for account in accounts):
-            token = base64.b64encode(Passbook(account["passbook"]).token).decode()
+            token = to64(Passbook(account["passbook"]).token)
             for lane in range(self._deployment.genesis.lanes):
                 sent = {"body": {"token": token, "lane": lane}, "passbook": account["passbook"]}
                 await self._get("statement", self._deployment.role("watch"), "/v1/statements", sent)
+
+    async def _collect_metrics(self, node: Node) -> None:
+        with suppress(NoAnswerError):
+            code, text = await self._http.fetch(node, "/metrics")
+            lines = {"lines": text.decode().splitlines()}
+            self._tape.write(Exchange("metrics", node.name, time.time(), time.time(), code=code, got=lines))
+
+    async def _collect_claims(self, lane: int) -> None:
+        """What the ledger remembers of each slot."""
+        used, gateways = self._used[lane], self._deployment.role("gateway")
+        starts, end = list(accumulate(used, initial=0)), len(used) * WINDOW_SLOTS
+        claims = bytearray(starts[-1])
+
+        async def collect(number: int, bank: str) -> None:
+            slot, strays, turn = 0, [], number % len(gateways)
+            while True:
+                path = f"/v1/banks/{bank}/payments?lane={lane}&slot={slot}&end={end}"
+                page = await self._http.insist("claims", gateways[turn:] + gateways, path, self._patience_s)
+                for payment in page.got.get("payments", []):
+                    window, index = divmod(payment["slot"], WINDOW_SLOTS)
+                    if index < used[window] and not claims[starts[window] + index]:
+                        claims[starts[window] + index] = claim_code(number, payment["status"])
+                    else:
+                        strays.append(payment["slot"])
+                if (slot := page.got.get("next", end)) >= end:
+                    break
+            got = {"lane": lane, "bank": bank, "strays": strays}
+            self._tape.write(Exchange("claims", page.node, page.start, page.end, code=page.code, got=got))
+
+        await asyncio.gather(*(collect(*bank) for bank in enumerate(self._deployment.banks)))
+        self._record.claims(lane).write_bytes(claims)
 
     async def _collect_transfers(self) -> None:
         tapes = [Tape(self._record.transfers(client)) for client in range(self._run.clients)]
@@ -175,12 +214,7 @@ async def _fetch_page(http: Http, node: Node, patience_s: float, path: str) -> b
 
 
 def _read_entry_page(reader: Reader) -> list[bytes]:
-    leaves = [leaf for _, leaf in WindowProof.read(reader).leaves]
-    bodies = reader.many(lambda r: r.maybe(Body.read))
-    require(leaves and len(bodies) == len(leaves), "a page lacks leaves or bodies")
-    for leaf, body in zip(leaves, bodies, strict=True):
-        require(body and body.commitment() == Leaf.of(leaf).commitment, "a body is not its leaf's")
-    return leaves
+    return [leaf for _, leaf in read_entries(reader, lambda r: r.maybe(Body.read)).leaves]
 
 
 def collect_ending(deployment: Deployment, record: Record, patience_s: float) -> None:

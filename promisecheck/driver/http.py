@@ -7,7 +7,7 @@ import time
 from collections import defaultdict
 
 from promisecheck.deployment import Deployment, Node
-from promisecheck.record import Exchange
+from promisecheck.record import Exchange, encode_json
 
 TIMEOUT_S = 10.0
 IDLE_LIMIT_S = 30.0
@@ -50,8 +50,8 @@ class Http:
     ) -> Exchange:
         exchange = Exchange(purpose, node.name, time.time())
         try:
-            exchange.code, content = await self.fetch(node, path, body, timeout)
-            exchange.got = json.loads(content)
+            exchange.code, exchange.content = await self.fetch(node, path, body, timeout)
+            exchange.got = json.loads(exchange.content)
         except NoAnswerError as error:
             exchange.error, exchange.delivered = str(error), error.delivered
         exchange.end = time.time()
@@ -79,7 +79,7 @@ class Http:
         return await asyncio.open_connection(node.host, node.ports[0], ssl=tls, limit=1 << 20)
 
     def _request(self, node: Node, path: str, body: object) -> bytes:
-        content = b"" if body is None else json.dumps(body).encode()
+        content = b"" if body is None else encode_json(body)
         lines = [f"{'GET' if body is None else 'POST'} {path} HTTP/1.1", f"Host: {node.host}:{node.ports[0]}"]
         if node.role in self._tokens:
             lines.append(f"Authorization: Bearer {self._tokens[node.role]}")

@@ -15,6 +15,7 @@ from promisecheck.deployment import Deployment, Node
 from promisecheck.driver.client import account_of, run_client
 from promisecheck.driver.http import Http
 from promisecheck.driver.observer import run_observer
+from promisecheck.driver.statements import run_statement_readers
 from promisecheck.record import Json, Record, Run
 
 DECISIONS_A_CLIENT = 1000
@@ -44,6 +45,9 @@ class Load:
             )
             for n in range(run.clients)
         ]
+        clients.append(
+            context.Process(target=run_statement_readers, args=(self.deployment, self.record, stop_clients))
+        )
         for process in (observer, *clients):
             process.start()
         try:

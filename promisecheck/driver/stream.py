@@ -34,6 +34,7 @@ class Route:
 
 @dataclass(slots=True)
 class _Item:
+    body: object
     sent: Json
     then: Callable[[Json], None] | None
     tries: int = 0
@@ -70,8 +71,12 @@ class Stream:
         return not self.unfinished and not self._tasks
 
     def add(self, sent: Json, then: Callable[[Json], None] | None = None, after_s: float = 0.0) -> None:
+        """Sends `body`; or `issued`, an unaltered receipt, which need not go on the tape again."""
         self.unfinished += 1
-        self._queue(_Item(sent, then), after_s)
+        if "issued" in sent:
+            self._queue(_Item(sent["issued"], {"id": sent["id"]}, then), after_s)
+        else:
+            self._queue(_Item(sent["body"], sent, then), after_s)
 
     def hurry(self) -> None:
         """Makes everything that was planned for later due now."""
@@ -115,17 +120,22 @@ class Stream:
             heapq.heappush(self._waiting, (time.monotonic() + after_s, next(self._order), item))
 
     async def _send(self, server: _Server, items: list[_Item]) -> None:
-        body = {self.route.list_name: [item.sent["body"] for item in items]}
-        call = asyncio.create_task(self.http.exchange(self.route.purpose, server.node, self.route.path, body))
-        answered, _ = await asyncio.wait([call], timeout=self.route.hedge_after_s)
-        if not answered:
+        silent = False
+
+        def hedge() -> None:
+            nonlocal silent
+            silent = True
             server.silent_requests += 1
             for item in items:
                 if item.copies < MOST_COPIES:
                     self._queue(item, 0.0)
-        exchange = await call
+
+        body = {self.route.list_name: [item.body for item in items]}
+        timer = asyncio.get_running_loop().call_later(self.route.hedge_after_s, hedge)
+        exchange = await self.http.exchange(self.route.purpose, server.node, self.route.path, body)
+        timer.cancel()
         server.requests -= 1
-        server.silent_requests -= not answered
+        server.silent_requests -= silent
         exchange.sent = [item.sent for item in items]
         self.tape.write(exchange)
         no_results = [{"status": "unknown", "reason": "unavailable"}] * len(items)

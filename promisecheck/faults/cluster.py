@@ -11,6 +11,7 @@ from collections import Counter
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 from functools import partial
+from itertools import cycle
 from pathlib import Path
 
 from promisecheck.deployment import Deployment, Node
@@ -22,6 +23,7 @@ MOST_RESTARTS = 3
 HALT_EXIT_CODE = 70
 FAULTS_PATH = "/v1/faults"
 """Takes the sandbox token, on a bank and on the crooked log alike."""
+RULINGS_PATH = "/v1/doubts/"
 
 
 class StuckError(Exception):
@@ -46,7 +48,8 @@ def wait_until(what: str, holds: Callable[[], object], patience_s: float = RECOV
 
 class Cluster:
     def __init__(self, launcher: Path, directory: Path, port: int, shape: Shape, record: Record) -> None:
-        self._launcher, self._shape, self._record = launcher, shape, record
+        self._launcher, self._shape, self.record = launcher, shape, record
+        self.port = port
         sizes = [f"--{name}={getattr(shape, name)}" for name in ("replicas", "lanes", "shards")]
         init = [str(launcher), "init", "sandbox", "--hosts=127.0.0.1", f"--port={port}", f"--dir={directory}"]
         subprocess.run([*init, *sizes], check=True, stdout=subprocess.DEVNULL)
@@ -57,7 +60,7 @@ class Cluster:
         self._running: dict[Node, subprocess.Popen[bytes]] = {}
         self._restarts: Counter[Node] = Counter()
         self._lock, self._closed = threading.RLock(), threading.Event()
-        (record.directory / "logs").mkdir(parents=True)
+        record.logs.mkdir(parents=True)
 
     def open(self) -> None:
         threading.Thread(target=self._supervise, daemon=True).start()
@@ -66,11 +69,13 @@ class Cluster:
 
     def close(self) -> None:
         self._closed.set()
-        self.stop(self.deployment.nodes, signal.SIGKILL)
+        with self._lock:
+            running = list(self._running)
+        self.stop(running, signal.SIGKILL)
 
     def spawn(self, node: Node, party_dir: Path, log_name: str) -> subprocess.Popen[bytes]:
         verb = "crooked-log" if self._shape.crooked and node.role == "log" else "node"
-        with (self._record.directory / "logs" / f"{log_name}.log").open("ab") as log:
+        with (self.record.logs / f"{log_name}.log").open("ab") as log:
             return subprocess.Popen(
                 [str(self._launcher), verb, node.name, "--dir", str(party_dir)],
                 stdin=subprocess.DEVNULL,
@@ -106,6 +111,8 @@ class Cluster:
         """The node's JSON answer, whatever its status code, or nothing if it gives none."""
         connection = http.client.HTTPConnection(node.host, node.ports[0], timeout=5)
         token = self.deployment.tokens.get("bank" if path == FAULTS_PATH else node.role)
+        if path.startswith(RULINGS_PATH):
+            token = self.deployment.token(node, "admin")
         headers = {"Authorization": f"Bearer {token}"} if token else {}
         try:
             method, content = ("GET", None) if body is None else ("POST", json.dumps(body))
@@ -116,6 +123,25 @@ class Cluster:
         finally:
             connection.close()
         return answer
+
+    def insist(self, nodes: list[Node], path: str, field: str, body: object = None) -> Json:
+        """Asks the nodes in turn, until an answer has this field."""
+        turns, answers = cycle(nodes), list[Json]()
+
+        def ask() -> bool:
+            answers.append(self.ask(next(turns), path, body))
+            return field in answers[-1]
+
+        wait_until(f"{path} was answered", ask)
+        return answers[-1]
+
+    def command(self, directory: Path, *words: str) -> None:
+        """Runs a command of the product's, which must succeed."""
+        with (self.record.logs / "commands.log").open("ab") as log:
+            command = [str(self._launcher), *words, "--dir", str(directory)]
+            code = subprocess.run(command, check=False, stdout=log, stderr=log).returncode
+        if code:
+            raise StuckError(f"`tallyway {' '.join(words)}` exited with code {code}")
 
     def leader(self, group: list[Node]) -> Node:
         found: list[Node] = []
@@ -136,7 +162,7 @@ class Cluster:
         wait_until("the log issued receipts", self._is_issuing)
 
     def note_incident(self, what: str) -> None:
-        with self._record.incidents.open("a") as incidents:
+        with self.record.incidents.open("a") as incidents:
             print(f"{time.time():.3f} {what}", file=incidents)
 
     def _is_ready(self, node: Node) -> bool:

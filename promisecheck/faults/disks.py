@@ -25,7 +25,7 @@ def snapshot(trial: Trial, node: Node, to: Path) -> None:
         shutil.copytree(trial.cluster.deployment.data_dir(node), to)
 
 
-def _replace_disk(trial: Trial, node: Node, old_copy: Path | None) -> None:
+def replace_disk(trial: Trial, node: Node, old_copy: Path | None) -> None:
     directory = trial.cluster.deployment.data_dir(node)
     for path in directory.iterdir():
         shutil.rmtree(path) if path.is_dir() else path.unlink()
@@ -55,7 +55,7 @@ def _lose_disks(trial: Trial, from_old_copy: bool, put_behind: _Absence | None) 
             with trial.stopped(losers, "restored" if from_old_copy else "emptied"):
                 leader_dead.enter_context(trial.stopped(leaders))
                 for node in losers:
-                    _replace_disk(trial, node, copies.get(node))
+                    replace_disk(trial, node, copies.get(node))
         # The survivors get their chance to elect a leader without what the dead one alone holds.
         with suppress(StuckError):
             wait_until(

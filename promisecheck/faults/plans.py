@@ -4,7 +4,7 @@ import random
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
-from promisecheck.faults import disks, outside, partitions, processes
+from promisecheck.faults import disks, outside, partitions, processes, stranding, upkeep
 from promisecheck.faults.cluster import Shape
 from promisecheck.faults.trial import Trial
 
@@ -37,6 +37,12 @@ ACTIONS: dict[str, Callable[[Trial], None]] = {
     "slow": outside.bank_mode("slow"),
     "lose-replies": outside.bank_mode("lose_replies"),
     "double-receipt": outside.double_receipt,
+    "strand": stranding.strand,
+    "rotate-key": upkeep.rotate_key,
+    "rotate-certificates": upkeep.rotate_certificates,
+    "pause-log": upkeep.pause_log,
+    "replace": upkeep.replace_member,
+    "calm": processes.calm,
     **NEED_NETWORK,
     **NEED_DISKS,
 }
@@ -92,7 +98,22 @@ ALONE = [
     Plan("full-disks", each("full", f"{LEADERS} watch") + each("low", "log-leader log-all")),
     Plan("outside", each("clock", f"{LEADERS} all") + BANK_FAULTS + ["lose-replies:bank+kill:gateway"], WIDE),
     Plan("slashes", ["outage:log-all", "double-receipt:log", "kill:board-all"], Shape(crooked=True)),
+    Plan(
+        "rotations",
+        [
+            "rotate-key:log",
+            "kill:log-all",
+            "rotate-key:log+kill:log-leader",
+            "rotate-key:log+kill:board-leader",
+            *each("rotate-certificates", "log ledger board"),
+        ],
+        WIDE,
+    ),
+    Plan("members", [*each("replace", "log log-leader ledger ledger-leader"), "replace:log+replace:ledger"]),
+    Plan("paused-log", ["pause-log:log", "pause-log:log+kill:board-leader"], WIDE),
+    Plan("doubts", [*each("strand", "bank gateway"), "strand:bank+kill:ledger-all"], WIDE),
 ]
+SOAK = Plan("soak", ["calm:all"])
 SHORT = Plan(
     "short", ["kill:log-leader", "kill:ledger-leader+lose-replies:bank", "empty-stale:ledger+pause:gateway"]
 )
@@ -125,7 +146,9 @@ def plan_named(name: str, seed: int, trials: int) -> Plan:
     """A listed plan, or steps written out and joined by commas."""
     if name in MIX_SHAPES:
         return mix(name, seed, MIX_STEPS * trials)
-    plan = next((plan for plan in (*ALONE, SHORT) if plan.name == name), Plan("custom", name.split(",")))
+    plan = next(
+        (plan for plan in (*ALONE, SHORT, SOAK) if plan.name == name), Plan("custom", name.split(","))
+    )
     if not plan.actions <= ACTIONS.keys():
-        raise SystemExit(f"{name} is no plan ({', '.join(ALL)}, short) and no list of ACTION:TARGET.")
+        raise SystemExit(f"{name} is no plan ({', '.join(ALL)}, short, soak) and no list of ACTION:TARGET.")
     return Plan(plan.name, plan.steps * trials, plan.shape)

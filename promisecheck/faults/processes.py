@@ -12,6 +12,12 @@ from promisecheck.faults.trial import Trial
 
 TWIN_HOST = "127.0.0.2"
 LONGEST_PAUSE_S = 40
+SOAK_S = 1800
+
+
+def calm(trial: Trial) -> None:
+    """No fault, for long enough to judge memory."""
+    trial.hold(SOAK_S, SOAK_S)
 
 
 def kill(trial: Trial) -> None:
@@ -36,8 +42,10 @@ def long_pause(trial: Trial) -> None:
 
 
 def restart(trial: Trial) -> None:
-    """A planned restart of each node of the group in turn."""
+    """A planned restart of each node of the group in turn. The bank is no node of the product's."""
     for node in trial.leader_first()[::-1]:
+        if node.role == "bank" and trial.role == "all":
+            continue
         with trial.stopped([node], "asked to stop", signal.SIGTERM):
             pass
         with trial.logged([], "starting"):

@@ -1,6 +1,7 @@
 """The genesis, and what the board certifies under it."""
 
 import base64
+import zlib
 from dataclasses import dataclass
 
 from promisecheck.formats.codec import (
@@ -161,15 +162,19 @@ class Block:
     time_ms: int
     hash: bytes
     size: int
+    packed: bytes
 
     @staticmethod
     def of(raw: bytes) -> "Block":
         def read(r: Reader) -> Block:
-            block = Block(r.num(), r.hash(), r.num(), sha256(domain("block") + raw), len(raw))
-            _utc, _random, _kind, _count, _items = r.num(), r.hash(), r.u8(), r.num(), r.blob()
-            return block
+            height, previous, time_ms = r.num(), r.hash(), r.num()
+            _utc, _random, _kind, _count = r.num(), r.hash(), r.u8(), r.num()
+            return Block(height, previous, time_ms, sha256(domain("block") + raw), len(raw), r.blob())
 
         return parse(raw, read)
+
+    def items(self) -> bytes:
+        return zlib.decompressobj(-zlib.MAX_WBITS).decompress(self.packed)
 
 
 @dataclass(frozen=True)

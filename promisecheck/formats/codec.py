@@ -38,6 +38,10 @@ def encode_num(value: int) -> bytes:
     return bytes(out)
 
 
+def to64(data: bytes) -> str:
+    return base64.b64encode(data).decode()
+
+
 def from_url64(text: str) -> bytes:
     return base64.urlsafe_b64decode(text + "==")
 
@@ -68,11 +72,15 @@ class Reader:
         return self.data[start : self.at]
 
     def u8(self) -> int:
-        return self.take(1)[0]
+        self.at += 1
+        try:
+            return self.data[self.at - 1]
+        except IndexError as error:
+            raise InvalidError("the bytes end early") from error
 
     def num(self) -> int:
         value = shift = 0
-        while (byte := self.take(1)[0]) & 0x80:
+        while (byte := self.u8()) & 0x80:
             value |= (byte & 0x7F) << shift
             shift += 7
         return value | byte << shift

@@ -1,6 +1,7 @@
 """Decisions, their encrypted bodies, leaves and receipts."""
 
 import hmac
+from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Any, NamedTuple
 
@@ -18,7 +19,7 @@ from promisecheck.formats.codec import (
     require,
     sha256,
 )
-from promisecheck.formats.merkle import leaf_hash, root_from_path
+from promisecheck.formats.merkle import WindowProof, leaf_hash, root_from_path
 
 LEAF_BYTES = 81
 KINDS = ("pay", "hold", "clawback")
@@ -67,9 +68,18 @@ class Body(NamedTuple):
             raise InvalidError("the body does not decrypt") from error
 
 
+def read_entries(r: Reader, read_body: Callable[[Reader], Body | None] = Body.read) -> WindowProof:
+    """A window proof and its leaves' bodies. The proof's root is the caller's to check."""
+    proof, bodies = WindowProof.read(r), r.many(read_body)
+    require(proof.leaves and len(bodies) == len(proof.leaves), "leaves or bodies are missing")
+    for (_, leaf), body in zip(proof.leaves, bodies, strict=True):
+        require(body and body.commitment() == Leaf.of(leaf).commitment, "a body is not its leaf's")
+    return proof
+
+
 class Passbook:
     def __init__(self, text: str) -> None:
-        self._secret = from_url64(text.removeprefix("twp1."))[:32]
+        self.secret = from_url64(text.removeprefix("twp1."))[:32]
         self.token = self._derive("token", b"")
         self.tag = sha256(domain("tag") + self.token)
 
@@ -77,7 +87,7 @@ class Passbook:
         return self._derive("key", salt)
 
     def _derive(self, name: str, data: bytes) -> bytes:
-        return hmac.digest(self._secret, domain(name) + data, "sha256")
+        return hmac.digest(self.secret, domain(name) + data, "sha256")
 
 
 class BatchHeader(NamedTuple):

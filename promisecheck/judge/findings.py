@@ -25,7 +25,28 @@ class Promise(Enum):
     BOARD_LIMITS = "board time and the write limit"
     NO_DAMAGE = "every node serves the sealed history"
     PROGRESS = "everything ends, and every node returns"
+    ENTRY_DEMANDS = "entry and range demands are answered"
+    LEDGER = "the ledger remembers what the banks did"
+    PRIVACY = "nothing private in logs, metrics or blocks"
+    KEYS = "a new key is used, and old receipts hold"
+    MEMBERS = "a new member carries the quorum"
+    PAUSE = "a pause seals everything, and issues nothing"
+    DOUBTS = "a lost transfer stays listed for a person"
+    MEMORY = "memory is flat"
+    RESTARTS = "a planned restart refuses nothing"
     WAITS = "waits when one node is lost or restarted"
+
+
+OCCASIONAL = {
+    Promise.KEYS,
+    Promise.MEMBERS,
+    Promise.PAUSE,
+    Promise.DOUBTS,
+    Promise.MEMORY,
+    Promise.RESTARTS,
+    Promise.WAITS,
+}
+"""These are judged only in a run that gives them cause. Every run must put the others to the test."""
 
 
 class Findings:

@@ -51,6 +51,7 @@ class History:
             if exchange.purpose in ("window", "blocks", "convictions"):
                 require(exchange.code == 200, f"the board did not give its {exchange.purpose}")
                 self._add(exchange)
+        self._last_height = max(self.blocks, default=0)
         self._records_roots = [
             prefix_roots([leaf_hash(VERSION + w.fields) for w in lane]) for lane in self.windows
         ]
@@ -85,7 +86,7 @@ class History:
         require(known == certificate.status_bytes, f"two statuses are certified {at}")
         if block := self.blocks.get(certificate.height):
             require(block.hash == certificate.block, f"the block certified {at} was replaced")
-        if certificate.height > max(self.blocks, default=0):
+        if certificate.height > self._last_height:
             return
         for lane, status in enumerate(certificate.lanes):
             sealed = status.records.size

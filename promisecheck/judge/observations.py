@@ -1,7 +1,7 @@
 """Judges the reads of the board and the watches, and learns when each window was not yet confirmed."""
 
 import base64
-from bisect import bisect_right
+from bisect import bisect_left, bisect_right
 from collections import defaultdict
 from dataclasses import dataclass, field
 from functools import partial
@@ -41,7 +41,7 @@ class Timeline:
         self.sealed = [Counted() for _ in range(lanes)]
         self.vouched = [{watch: Counted() for watch in watches} for _ in range(lanes)]
         self.board_times: list[tuple[int, float]] = []
-        """Board time in ms, and when that was first read."""
+        """Board time in ms, rising, and when that was first read."""
 
     def audited_not_before(self, lane: int, window: int) -> float:
         first_vouch = min(watch.not_before(window) for watch in self.vouched[lane].values())
@@ -49,7 +49,8 @@ class Timeline:
 
     def wall_time(self, board_ms: int) -> float:
         """A time by which board time had reached this value."""
-        return next((at for ms, at in self.board_times if ms >= board_ms), float("inf"))
+        index = bisect_left(self.board_times, (board_ms,))
+        return self.board_times[index][1] if index < len(self.board_times) else float("inf")
 
 
 def judge_statuses(reads: list[Exchange], history: History, timeline: Timeline, findings: Findings) -> None:
@@ -83,7 +84,8 @@ def judge_statuses(reads: list[Exchange], history: History, timeline: Timeline, 
         findings.check(
             Promise.BOARD_LIMITS, gained <= UNCERTIFIED_S, read.end, "board time gained %.1f s", gained
         )
-        timeline.board_times.append((certificate.time_ms, read.end))
+        if not timeline.board_times or certificate.time_ms > timeline.board_times[-1][0]:
+            timeline.board_times.append((certificate.time_ms, read.end))
         for lane, status in enumerate(certificate.lanes):
             timeline.sealed[lane].saw(status.records.size, read.start)
             timeline.reserved[lane].saw(status.records.size + len(status.open), read.start)

@@ -37,6 +37,7 @@ class Payments:
             story.never_at = story.never_at or when
         if status == "refused":
             reason = result["reason"]
+            story.rejected |= reason == "bank_rejected"
             if reason == "cancelled":
                 self._cancelled[name] = when
             has_cause = reason == "cancelled" or (reason == "bank_rejected" and story.closed)

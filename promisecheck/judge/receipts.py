@@ -42,10 +42,17 @@ class Receipts:
         if story is None:
             is_pay, closed = decision["kind"] == "pay", decision["account"].startswith("CLOSED")
             story = Story(
-                sent["due"], transfer_digest(decision), sys.intern(decision["bank"]), is_pay, closed
+                sent["due"],
+                transfer_digest(decision),
+                sys.intern(decision["bank"]),
+                is_pay,
+                closed,
+                "kept" in sent,
             )
             self.stories[decision["id"]] = story
-            self.last_sent = max(self.last_sent, exchange.start)
+            if not story.kept:
+                self.last_sent = max(self.last_sent, exchange.start)
+        story.asked_at = min(story.asked_at, exchange.start)
         if result["status"] != "issued":
             delayed = result["status"] in ("retry", "unknown")
             self._findings.check(
@@ -53,6 +60,7 @@ class Receipts:
             )
         elif story.receipt is None:
             story.receipt, story.lane, story.slot = hash(result["receipt"]), result["lane"], result["slot"]
+            story.issued_at = when
             with self._findings.verifying(Promise.SEALED, when, f"the receipt of {decision['id']}"):
                 self._verify(decision, result, when)
         else:

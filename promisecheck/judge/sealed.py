@@ -4,30 +4,45 @@ import hashlib
 import mmap
 from collections import Counter
 from itertools import accumulate
+from pathlib import Path
 
 from promisecheck.formats.codec import require
 from promisecheck.formats.merkle import VOID_LEAF, WINDOW_SLOTS, counts_root, window_root
 from promisecheck.formats.receipt import LEAF_BYTES, Leaf
 from promisecheck.judge.findings import Findings, Promise
 from promisecheck.judge.history import History
+from promisecheck.judge.observations import Timeline
 from promisecheck.record import Exchange, Record
+
+
+def _mapped(path: Path) -> mmap.mmap | bytes:
+    with path.open("rb") as file:
+        return mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ) if path.stat().st_size else b""
 
 
 class SealedLane:
     def __init__(self, record: Record, history: History, lane: int) -> None:
         self.lane, self._history = lane, history
         self._starts = list(accumulate((window.used for window in history.windows[lane]), initial=0))
-        self._data: mmap.mmap | bytes = b""
-        if record.leaves(lane).stat().st_size:
-            with record.leaves(lane).open("rb") as file:
-                self._data = mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ)
+        self._accounts: list[tuple[int, int]] = []
+        self._data, self._claims = _mapped(record.leaves(lane)), _mapped(record.claims(lane))
 
     def leaf(self, slot: int) -> bytes:
+        index = self._index(slot)
+        return VOID_LEAF if index is None else self._data[index * LEAF_BYTES : (index + 1) * LEAF_BYTES]
+
+    def claim(self, slot: int) -> int:
+        """The ledger's word on this slot, as a `claim_code`."""
+        index = self._index(slot) if slot // WINDOW_SLOTS < len(self._starts) - 1 else None
+        return 0 if index is None else self._claims[index]
+
+    def _index(self, slot: int) -> int | None:
         window, index = divmod(slot, WINDOW_SLOTS)
-        if index >= self._history.window_of(self.lane, slot).used:
-            return VOID_LEAF
-        at = (self._starts[window] + index) * LEAF_BYTES
-        return self._data[at : at + LEAF_BYTES]
+        return self._starts[window] + index if index < self._history.window_of(self.lane, slot).used else None
+
+    def accounts_by(self, timeline: Timeline, when: float) -> int:
+        """The number of accounts in the windows sealed by then. It needs the audit."""
+        return max((count for ms, count in self._accounts if timeline.wall_time(ms) <= when), default=0)
 
     def audit(self, findings: Findings, ending: list[Exchange]) -> Counter[bytes]:
         """Does a watch's work over again. Gives the number of leaves of each tag."""
@@ -43,6 +58,7 @@ class SealedLane:
                 for slot, leaf in zip(slots, map(Leaf.of, leaves), strict=True):
                     counts[leaf.tag] += 1
                     require(leaf.slot == slot and leaf.ordinal == counts[leaf.tag], "a leaf is misnumbered")
+            self._accounts.append((window.sealed_at_ms, len(counts)))
         if windows:
             agrees = counts_root(counts) == windows[-1].counts_root
             findings.check(Promise.WHOLE_LIST, agrees, 0, "lane %d's last counts root is wrong", self.lane)

@@ -19,6 +19,11 @@ class Story:
     bank: str
     is_pay: bool
     closed: bool
+    kept: bool = False
+    """Its receipt was kept back on purpose, so its wait means nothing."""
+    asked_at: float = float("inf")
+    """When it first went to the log."""
+    issued_at: float = 0.0
     receipt: int | None = None
     lane: int = -1
     slot: int = -1
@@ -32,4 +37,7 @@ class Story:
     """When a gateway first said that the bank had it."""
     never_at: float | None = None
     """When a gateway first said that it never was and never will be executed."""
+    rejected: bool = False
+    in_flight: bool = False
+    """A gateway was lost with this payment in hand."""
     transfers: int = 0

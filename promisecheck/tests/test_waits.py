@@ -11,4 +11,4 @@ class WaitsTest(unittest.TestCase):
         experience = Experience()
         experience.add_unsent(last_due=100, last_sent=200)
         _calm, trial = trials_of([Fault(150, 151, "kill:log#1", ("log-0-0",))], experience)
-        self.assertAlmostEqual(50.5, trial.worst_wait)
+        self.assertAlmostEqual(50.5, trial.worst.seconds)

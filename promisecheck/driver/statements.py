@@ -1,0 +1,40 @@
+"""Reads statements. They grow to over a megabyte in a long run, so no client waits behind them."""
+
+import asyncio
+import random
+from multiprocessing.synchronize import Event
+
+from promisecheck.deployment import Deployment
+from promisecheck.driver.http import Http
+from promisecheck.formats.codec import to64
+from promisecheck.formats.receipt import Passbook
+from promisecheck.record import Record, Run, Tape
+
+READ_GAP_S = 0.25
+
+
+async def _keep_reading(deployment: Deployment, record: Record, client: int, stop: Event) -> None:
+    run, http, tape = Run.load(record), Http(deployment), Tape(record.statements(client))
+    rng = random.Random(f"{run.seed}/{client}/statements")
+
+    async def read() -> None:
+        passbook = rng.choice(run.passbooks[client])["passbook"]
+        body = {"token": to64(Passbook(passbook).token), "lane": rng.randrange(deployment.genesis.lanes)}
+        node = rng.choice(deployment.role("log", "watch"))
+        exchange = await http.exchange("statement", node, "/v1/statements", body)
+        exchange.sent = [{"body": body, "passbook": passbook}]
+        tape.write(exchange)
+
+    async with asyncio.TaskGroup() as reads:
+        while not stop.is_set():
+            reads.create_task(read())
+            await asyncio.sleep(READ_GAP_S)
+    tape.close()
+
+
+def run_statement_readers(deployment: Deployment, record: Record, stop: Event) -> None:
+    async def for_all_clients() -> None:
+        clients = range(Run.load(record).clients)
+        await asyncio.gather(*(_keep_reading(deployment, record, client, stop) for client in clients))
+
+    asyncio.run(for_all_clients())

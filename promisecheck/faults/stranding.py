@@ -1,0 +1,76 @@
+"""Loses transfers on their way to banks that cannot fence, and then plays the person who settles them."""
+
+import json
+import time
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+
+from promisecheck.deployment import Deployment
+from promisecheck.faultlog import STRANDED
+from promisecheck.faults.cluster import Cluster
+from promisecheck.faults.trial import Trial
+from promisecheck.record import Exchange, Json, Tape
+
+RULING_AGE_S = 10
+"""A ruling does nothing unless the attempt has been held this long."""
+OUTCOMES = {"not_seen": "not_executed", "executed": "executed", "rejected": "rejected"}
+
+
+def forbid_fences(deployment: Deployment) -> None:
+    """Has the gateways take every second bank for one that cannot fence."""
+    for gateway in deployment.role("gateway"):
+        path = deployment.party_dir(gateway) / "nodes" / gateway.name / "node.json"
+        settings = json.loads(path.read_text())
+        for bank in settings["banks"][::2]:
+            bank["adapter"] = "http"
+            bank["options"] |= {"kinds": "pay,hold,clawback", "fences": "false"}
+        path.write_text(json.dumps(settings))
+
+
+def strand(trial: Trial) -> None:
+    """The bank freezes, and dies with transfers unread. With a gateway as the target, one dies with it."""
+    cluster, bank = trial.cluster, trial.cluster.deployment.role("bank")
+    with trial.frozen(bank):
+        trial.hold(1, 1.5)
+        with trial.stopped(list({*bank, *trial.victims()})):
+            pass
+    with trial.logged([], STRANDED):
+        cluster.wait_until_ready(bank + trial.group)
+        trial.hold(4, 5)
+        first = _list_doubts(cluster)
+        trial.hold(RULING_AGE_S, RULING_AGE_S + 1)
+        second = _list_doubts(cluster)
+        with ThreadPoolExecutor(8) as pool:
+            rulings = list(pool.map(partial(_settle, cluster), second.got["doubts"]))
+    tape = Tape(cluster.record.doubts)
+    for exchange in (first, second, *rulings):
+        tape.write(exchange)
+    tape.close()
+
+
+def _list_doubts(cluster: Cluster) -> Exchange:
+    gateways = cluster.deployment.role("gateway")
+    listing = Exchange("doubts", "gateway", time.time(), code=200, got={"doubts": []})
+    lane, slot, more = 0, 0, True
+    while more:
+        page = cluster.insist(gateways, f"/v1/doubts?lane={lane}&slot={slot}", "doubts")
+        listing.got["doubts"] += page["doubts"]
+        if more := page["more"]:
+            lane, slot = page["doubts"][-1]["lane"], page["doubts"][-1]["slot"] + 1
+    listing.end = time.time()
+    return listing
+
+
+def _settle(cluster: Cluster, doubt: Json) -> Exchange:
+    """Asks the bank with no fence, so that only the ruling can free the payment."""
+    enquiry = {"attempts": [{name: doubt[name] for name in ("reference", "attempt")}], "fence": False}
+    path = f"/v1/banks/{doubt['bank']}/enquiries"
+    word = cluster.insist(cluster.deployment.role("bank"), path, "results", enquiry)["results"][0]["status"]
+    ruling = Exchange("ruling", "gateway", time.time(), sent=[doubt | {"word": word}], code=200)
+    if word in OUTCOMES:
+        gateways, path = cluster.deployment.role("gateway"), f"/v1/doubts/{doubt['lane']}/{doubt['slot']}"
+        # A ruling on another attempt must do nothing. If this one did, the bank's record would show it.
+        for attempt, outcome in ((doubt["attempt"][::-1], "executed"), (doubt["attempt"], OUTCOMES[word])):
+            ruling.got = cluster.insist(gateways, path, "reference", {"attempt": attempt, "outcome": outcome})
+    ruling.end = time.time()
+    return ruling

@@ -1,0 +1,177 @@
+"""Holds the record of one client against the promises. Each client owns its ids and accounts."""
+
+import gc
+from collections import Counter
+from collections.abc import Callable
+from dataclasses import dataclass, field
+
+from promisecheck.deployment import Trust
+from promisecheck.faultlog import Fault
+from promisecheck.judge.claims import judge_claims
+from promisecheck.judge.demands import EntryDemands
+from promisecheck.judge.doubts import Doubts
+from promisecheck.judge.findings import Findings
+from promisecheck.judge.history import History
+from promisecheck.judge.inflight import InFlight
+from promisecheck.judge.observations import Timeline
+from promisecheck.judge.payments import Payments
+from promisecheck.judge.proofs import Proofs
+from promisecheck.judge.receipts import Receipts
+from promisecheck.judge.restarts import Restarts
+from promisecheck.judge.sealed import SealedLane
+from promisecheck.judge.story import Story
+from promisecheck.judge.upkeep import Sights, Upkeep
+from promisecheck.judge.waits import Experience, Stalls
+from promisecheck.record import Exchange, Json, Record, Run, play
+
+TURNED_AWAY = (429, 503)
+"""HTTP codes with which a node declines a whole request unread."""
+
+
+@dataclass(frozen=True)
+class Facts:
+    """What the judge of each client is given."""
+
+    record: Record
+    run: Run
+    trust: Trust
+    faults: list[Fault]
+    history: History
+    timeline: Timeline
+    upkeep: Upkeep
+    sealed_counts: list[Counter[bytes]]
+    final_statements: list[Exchange]
+    doubts: list[Exchange]
+    timed: bool
+
+
+@dataclass
+class Tally:
+    findings: Findings = field(default_factory=Findings)
+    experience: Experience = field(default_factory=Experience)
+    totals: Counter[str] = field(default_factory=Counter)
+    sights: Sights = field(default_factory=set)
+
+    def add(self, other: "Tally") -> None:
+        self.findings.add(other.findings)
+        self.experience.add(other.experience)
+        self.totals += other.totals
+        self.sights |= other.sights
+
+
+def results_of(exchange: Exchange) -> list[Json]:
+    """One result for each item, with a failed request spelled as what it means for its items."""
+    if exchange.code == 200:
+        results: list[Json] = exchange.got["results"]
+        return results
+    reason = f"http {exchange.code}" if exchange.code else "no answer"
+    did_nothing = not exchange.delivered or exchange.code in TURNED_AWAY
+    status = "retry" if did_nothing else "refused" if 400 <= exchange.code < 500 else "unknown"
+    return [{"status": status, "reason": reason}] * len(exchange.sent)
+
+
+class _ClientJudge:
+    def __init__(self, facts: Facts, number: int) -> None:
+        self._facts, self._number, self._tally = facts, number, Tally()
+        history, timeline, findings = facts.history, facts.timeline, self._tally.findings
+        self._sealed = [SealedLane(facts.record, history, lane) for lane in range(history.genesis.lanes)]
+        self._receipts = Receipts(history, self._sealed, timeline, facts.run.passbooks[number], findings)
+        self._stories = self._receipts.stories
+        self._payments = Payments(history.genesis, timeline, self._stories, findings)
+        self._proofs = Proofs(history, self._sealed, findings)
+        self._demands = EntryDemands(history.windows, timeline, history.genesis.demand_ms, findings)
+        self._doubts = Doubts(facts.doubts, self._stories, findings)
+        self._in_flight = InFlight(facts.faults, facts.trust.role("gateway"))
+        self._restarts = Restarts(facts.faults if facts.timed else [], facts.trust.nodes, findings)
+        self._stalls = Stalls([])
+
+    def judge(self) -> Tally:
+        record = self._facts.record
+        judges: dict[str, Callable[[Exchange, Json, Json], None]] = {
+            "decide": self._on_decide,
+            "conflict": self._receipts.on_conflict,
+            "pay": self._on_pay,
+            "cancel": self._payments.on_spend,
+            "forge": self._payments.on_forge,
+            "prove": self._on_prove,
+            "demand": self._proofs.on_demand,
+            "entry_demand": self._demands.on_demand,
+            "accuse": self._proofs.on_accuse,
+        }
+        for exchange in play(record.client(self._number)):
+            if on_result := judges.get(exchange.purpose):
+                self._tally.totals["requests"] += 1
+                for sent, result in zip(exchange.sent, results_of(exchange), strict=True):
+                    on_result(exchange, sent, result)
+            elif exchange.purpose == "look_up" and exchange.code == 200:
+                self._payments.on_look_up(exchange)
+            elif exchange.purpose == "lateness":
+                self._stalls = Stalls(exchange.got["stalls"])
+                self._tally.experience.tick_late_ms.update(dict(exchange.got["ticks_by_ms"]))
+        own = {entry["passbook"] for entry in self._facts.run.passbooks[self._number]}
+        for tape in (play(record.statements(self._number)), self._facts.final_statements):
+            for exchange in tape:
+                if exchange.code == 200 and exchange.sent[0]["passbook"] in own:
+                    self._proofs.check_statement(exchange, self._receipts.sampled)
+        self._finish()
+        self._add_up()
+        return self._tally
+
+    def _on_decide(self, exchange: Exchange, sent: Json, result: Json) -> None:
+        self._receipts.on_decide(exchange, sent, result)
+        story = self._stories[sent["body"]["id"]]
+        self._facts.upkeep.on_decide(exchange, story, result, self._tally.findings)
+        self._on_step(exchange, story, result)
+
+    def _on_pay(self, exchange: Exchange, sent: Json, result: Json) -> None:
+        self._payments.on_spend(exchange, sent, result)
+        self._doubts.on_spend(exchange, sent, result)
+        self._in_flight.on_pay(exchange, sent, result)
+        self._on_step(exchange, self._stories[sent["id"]], result)
+
+    def _on_prove(self, exchange: Exchange, sent: Json, result: Json) -> None:
+        self._proofs.on_prove(exchange, sent, result)
+        if result.get("void") is False:
+            self._facts.upkeep.see(
+                exchange, (sent["body"]["lane"], sent["body"]["slot"]), result, self._tally.sights
+            )
+
+    def _on_step(self, exchange: Exchange, story: Story, result: Json) -> None:
+        """An answer on a payment's path, from the log or a gateway."""
+        self._facts.upkeep.see(exchange, (story.lane, story.slot), result, self._tally.sights)
+        self._restarts.on_result(exchange, story.is_pay, result)
+        if result["status"] in ("retry", "unknown", "in_doubt"):
+            what = "in_doubt" if result["status"] == "in_doubt" else result["reason"]
+            if what != "awaiting_audit":
+                self._tally.experience.add_delay(exchange.end, what)
+
+    def _finish(self) -> None:
+        facts, findings = self._facts, self._tally.findings
+        self._receipts.finish(facts.sealed_counts)
+        pages = play(facts.record.transfers(self._number))
+        self._payments.finish(transfer for page in pages for transfer in page.got["transfers"])
+        judge_claims(
+            self._stories, lambda lane, slot: self._sealed[lane].claim(slot), facts.trust.banks, findings
+        )
+        self._proofs.finish()
+        self._demands.finish()
+        self._doubts.finish()
+        facts.upkeep.finish_client(self._stories, self._tally.sights, findings)
+
+    def _add_up(self) -> None:
+        stories, experience, totals = self._stories.values(), self._tally.experience, self._tally.totals
+        self._in_flight.mark(self._stories)
+        experience.add_payments(stories, self._facts.faults, self._stalls)
+        last_due = max((story.due for story in stories if not story.kept), default=0.0)
+        experience.add_unsent(last_due, self._receipts.last_sent)
+        totals["decisions"] = len(stories)
+        totals["executed"] = sum(story.transfers for story in stories)
+        totals["cancelled or rejected"] = sum(story.never_at is not None for story in stories)
+        totals["never presented"] = sum(not story.presented for story in stories)
+        totals["in flight on a lost gateway"] = sum(story.in_flight for story in stories)
+
+
+def judge_client(facts: Facts, number: int) -> Tally:
+    # Millions of stories live to the end and form no cycle, so collections would only walk over them.
+    gc.disable()
+    return _ClientJudge(facts, number).judge()

@@ -1,8 +1,8 @@
 """What must stay out of logs, metrics and the board, in the spellings that the check looks for."""
 
-import base64
+from pathlib import Path
 
-from promisecheck.deployment import Deployment, read_key
+from promisecheck.deployment import read_key
 from promisecheck.formats.codec import encode_num, to64, to_url64
 from promisecheck.formats.receipt import Passbook
 from promisecheck.record import Run
@@ -22,7 +22,7 @@ def _spellings(secret: bytes) -> list[bytes]:
     ]
 
 
-def private_things(deployment: Deployment, run: Run) -> dict[str, list[str]]:
+def private_things(cluster: Path, run: Run) -> dict[str, list[str]]:
     """For the name of each thing, its spellings in base64."""
     amount = (str(MARKED_AMOUNT), f"{MARKED_AMOUNT / 100:.2f}", str(MARKED_AMOUNT / 10**9))
     things = {
@@ -36,8 +36,10 @@ def private_things(deployment: Deployment, run: Run) -> dict[str, list[str]]:
         "a decision's reason": ["Zürich".encode(), rb"Z\u00fcrich"],
         "a TLS key": [b"PRIVATE KEY"],
     }
-    for path in sorted(deployment.directory.glob("parties/*/[kno]*/**/*.*")):
-        name = str(path.relative_to(deployment.directory))
+    for path in sorted(
+        path for folder in ("keys", "nodes", "offline") for path in cluster.glob(f"parties/*/{folder}/**/*")
+    ):
+        name = str(path.relative_to(cluster))
         if path.suffix == ".key":
             things[name] = _spellings(read_key(path))
         elif path.suffix == ".token":
@@ -46,4 +48,4 @@ def private_things(deployment: Deployment, run: Run) -> dict[str, list[str]]:
         passbook = Passbook(account["passbook"])
         things[f"the passbook of {account['account']}"] = _spellings(passbook.secret)
         things[f"the look-up token of {account['account']}"] = _spellings(passbook.token)
-    return {name: [base64.b64encode(form).decode() for form in forms] for name, forms in things.items()}
+    return {name: [to64(form) for form in forms] for name, forms in things.items()}

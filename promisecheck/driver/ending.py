@@ -29,7 +29,7 @@ class Ending:
         self._used: dict[int, list[int]] = {}
 
     async def collect(self) -> None:
-        self._record.private.write_text(json.dumps(private_things(self._deployment, self._run)))
+        self._record.private.write_text(json.dumps(private_things(self._deployment.directory, self._run)))
         try:
             await asyncio.gather(*map(self._wait_until_ready, self._deployment.nodes))
             await self._wait_for_seals()

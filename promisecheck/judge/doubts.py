@@ -1,6 +1,7 @@
 """Judges payments that were lost on their way to a bank that cannot fence."""
 
 from collections.abc import Mapping
+from itertools import pairwise
 
 from promisecheck.judge.findings import Findings, Promise
 from promisecheck.judge.story import Story
@@ -23,19 +24,22 @@ class Doubts:
             self._last_asked[sent["id"]] = max(exchange.start, self._last_asked.get(sent["id"], 0.0))
 
     def finish(self) -> None:
-        for listing in (exchange for exchange in self._persons if exchange.purpose == "doubts"):
-            listed = {_place(doubt) for doubt in listing.got["doubts"]}
-            for name, heard in self._first_heard.items():
-                if heard + LISTED_AFTER_S < listing.start and listing.end < self._last_asked[name]:
-                    place = (self._stories[name].lane, self._stories[name].slot)
-                    self._check(
-                        Promise.DOUBTS, place in listed, listing.end, "%s was in doubt, and unlisted", name
-                    )
+        # Around a single list, a claim can be released and made anew, and is then too young to be listed.
+        for first, second in pairwise(self._persons):
+            if first.purpose == second.purpose == "doubts":
+                self._require_listed(first, second)
         ruled_at = {_place(ruling.sent[0]): ruling.start for ruling in _of_lost_transfers(self._persons)}
         for name, story in self._stories.items() if ruled_at else ():
             if when := ruled_at.get((story.lane, story.slot)):
                 waited = (story.paid_at or story.never_at or when) >= when
                 self._check(Promise.DOUBTS, waited, when, "%s was settled before any person had ruled", name)
+
+    def _require_listed(self, first: Exchange, second: Exchange) -> None:
+        listed = {*map(_place, first.got["doubts"])} & {*map(_place, second.got["doubts"])}
+        for name, heard in self._first_heard.items():
+            if heard + LISTED_AFTER_S < first.start and second.end < self._last_asked[name]:
+                place = (self._stories[name].lane, self._stories[name].slot)
+                self._check(Promise.DOUBTS, place in listed, first.end, "%s was in doubt, and unlisted", name)
 
 
 def _place(doubt: Json) -> tuple[int, int]:

@@ -32,7 +32,8 @@ class DoubtsTest(unittest.TestCase):
         self.assertEqual("", problems([DOUBT], [DOUBT]))
 
     def test_a_doubt_that_is_not_listed_is_caught(self) -> None:
-        self.assertIn("in doubt, and unlisted", problems([OTHER], [OTHER]))
+        for first, second in (([OTHER], [OTHER]), ([DOUBT], [OTHER]), ([OTHER], [DOUBT])):
+            self.assertIn("in doubt, and unlisted", problems(first, second))
 
     def test_a_new_attempt_is_caught(self) -> None:
         self.assertIn("not listed throughout", problems([DOUBT], [DOUBT | {"attempt": "02"}]))

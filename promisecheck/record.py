@@ -1,5 +1,6 @@
 """The record of a run: a directory of files that the driver writes and the judge reads."""
 
+import base64
 import gzip
 import io
 import json
@@ -14,7 +15,7 @@ from typing import Any
 Json = dict[str, Any]
 CHUNK_BYTES = 1 << 18
 CLAIM_STATES = ("executed", "bank_rejected", "in_doubt")
-_LONG_MEMORY = {"id": lzma.FILTER_LZMA2, "preset": 0, "dict_size": 32 << 20, "nice_len": 273}
+_LONG_MEMORY = {"id": lzma.FILTER_LZMA2, "preset": 0, "dict_size": 16 << 20, "nice_len": 273}
 """A statement repeats nearly all of that account's last one, which is too far back for gzip."""
 _ENCODER = json.JSONEncoder(separators=(",", ":"), check_circular=False)
 
@@ -41,6 +42,11 @@ class Exchange:
     """False if no connection was made, so that the request cannot have been acted on."""
     content: bytes = b""
     """`got` as it arrived, which goes on the tape in its place and so is not encoded again."""
+    page: bytes = b""
+    """A statement's bytes, which follow the exchange's line on the tape. Base64 would hide their repeats."""
+
+    def take_page(self) -> None:
+        self.page, self.content = base64.b64decode(self.got.pop("page", "")), b""
 
 
 def _open(path: Path, writing: bool) -> gzip.GzipFile | lzma.LZMAFile:
@@ -58,10 +64,10 @@ class Tape:
         self._writes: deque[Future[int]] = deque()
 
     def write(self, exchange: Exchange) -> None:
-        fields = dict(vars(exchange))
+        fields = vars(exchange) | {"page": len(exchange.page)}
         got, content = fields.pop("got"), fields.pop("content")
         answer = content.replace(b"\n", b" ") or encode_json(got)
-        self._lines += b'%b,"got":%b}\n' % (encode_json(fields)[:-1], answer)
+        self._lines += b'%b,"got":%b}\n%b' % (encode_json(fields)[:-1], answer, exchange.page)
         if len(self._lines) >= CHUNK_BYTES:
             self._hand_over()
 
@@ -83,7 +89,8 @@ def play(path: Path) -> Iterator[Exchange]:
     """The exchanges in the order that they ended."""
     with io.BufferedReader(_open(path, writing=False), CHUNK_BYTES) as lines:
         for line in lines:
-            yield Exchange(**json.loads(line))
+            fields = json.loads(line)
+            yield Exchange(**fields | {"page": lines.read(fields["page"])})
 
 
 def claim_code(bank_number: int, status: str) -> int:
@@ -148,7 +155,7 @@ class Record:
             path.unlink(missing_ok=True)
 
     def statements(self, client: int) -> Path:
-        return self.directory / f"statements-{client}.jsonl.xz"
+        return self.directory / f"statements-{client}.xz"
 
     def claims(self, lane: int) -> Path:
         """The ledger's word at the end, as a `claim_code` for each of the lane's leaves."""

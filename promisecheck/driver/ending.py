@@ -46,6 +46,7 @@ class Ending:
     async def _get(self, purpose: str, nodes: list[Node], path: str, sent: Json | None = None) -> Exchange:
         exchange = await self._http.insist(purpose, nodes, path, self._patience_s, sent and sent["body"])
         exchange.sent = [sent] if sent else []
+        exchange.take_page()
         self._tape.write(exchange)
         return exchange
 

@@ -23,6 +23,7 @@ async def _keep_reading(deployment: Deployment, record: Record, client: int, sto
         node = rng.choice(deployment.role("log", "watch"))
         exchange = await http.exchange("statement", node, "/v1/statements", body)
         exchange.sent = [{"body": body, "passbook": passbook}]
+        exchange.take_page()
         tape.write(exchange)
 
     async with asyncio.TaskGroup() as reads:

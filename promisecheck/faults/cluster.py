@@ -107,6 +107,14 @@ class Cluster:
             for node in self._running.keys() & set(nodes):
                 self._running[node].send_signal(which)
 
+    def collect_garbage(self) -> None:
+        """Has each node in turn make a full collection, with the `jcmd` of the Java that it runs on."""
+        with self._lock:
+            pids = [process.pid for process in self._running.values()]
+        for pid in pids:
+            jcmd = Path(f"/proc/{pid}/exe").resolve().with_name("jcmd")
+            subprocess.run([str(jcmd), str(pid), "GC.run"], check=True, stdout=subprocess.DEVNULL)
+
     def ask(self, node: Node, path: str, body: object = None) -> Json:
         """The node's JSON answer, whatever its status code, or nothing if it gives none."""
         connection = http.client.HTTPConnection(node.host, node.ports[0], timeout=5)

@@ -4,6 +4,7 @@ import dataclasses
 import json
 import shutil
 import signal
+import time
 
 from promisecheck.deployment import Node
 from promisecheck.faults.cluster import wait_until
@@ -13,11 +14,17 @@ from promisecheck.faults.trial import Trial
 TWIN_HOST = "127.0.0.2"
 LONGEST_PAUSE_S = 40
 SOAK_S = 1800
+COLLECTIONS_AT_S = (660, 1680)
 
 
 def calm(trial: Trial) -> None:
-    """No fault, for long enough to judge memory."""
-    trial.hold(SOAK_S, SOAK_S)
+    """No fault, for long enough to judge memory. The heap metric counts garbage, so that is collected."""
+    began = time.monotonic()
+    for moment in COLLECTIONS_AT_S:
+        time.sleep(max(0.0, began + moment - time.monotonic()))
+        with trial.logged([], "full collections"):
+            trial.cluster.collect_garbage()
+    time.sleep(max(0.0, began + SOAK_S - time.monotonic()))
 
 
 def kill(trial: Trial) -> None:

@@ -4,7 +4,7 @@ import base64
 from functools import cache
 
 from promisecheck.formats.board import WindowRecord
-from promisecheck.formats.codec import parse64, require
+from promisecheck.formats.codec import parse, parse64, require
 from promisecheck.formats.merkle import WINDOW_SLOTS, leaf_hash, root_from_path
 from promisecheck.formats.receipt import Decision, Passbook, PublicPart
 from promisecheck.formats.statement import StatementPage
@@ -76,7 +76,7 @@ class Proofs:
         passbook, lane = Passbook(exchange.sent[0]["passbook"]), exchange.sent[0]["body"]["lane"]
         genesis = self._history.genesis
         with self._findings.verifying(Promise.WHOLE_LIST, exchange.end, f"a statement from {exchange.node}"):
-            page = parse64(exchange.got["page"], lambda r: StatementPage.read(r, genesis, passbook))
+            page = parse(exchange.page, lambda r: StatementPage.read(r, genesis, passbook))
             self._history.require_part(page.certificate)
             require(page.lane == lane, "it is of another lane")
             has_seals = page.certificate.lanes[lane].records.size > 0

@@ -123,7 +123,7 @@ def _growth(verdict: Verdict) -> list[str]:
         f"{g.node:<30}" + "".join(f"{v / MIB:>8.1f}" for v in (g.before, g.after, g.allowed))
         for g in verdict.growth
     ]
-    return [f"{'Least heap in MiB':<30}{'middle':>8}{'end':>8}{'may add':>8}", *rows] if rows else []
+    return [f"{'Least heap in MiB':<30}{'early':>8}{'end':>8}{'may add':>8}", *rows] if rows else []
 
 
 def _violations(verdict: Verdict) -> list[str]:

@@ -29,8 +29,8 @@ class MemoryTest(unittest.TestCase):
     def test_a_heap_that_settles_in_ten_minutes_passes(self) -> None:
         self.assertEqual((1, 0), tally("log-0", lambda at: min(at, 600) * MIB))
 
-    def test_five_bytes_a_decision_at_full_rate_are_caught(self) -> None:
-        self.assertEqual((1, 1), tally("ledger-0", lambda at: at * 6000 * 5))
+    def test_four_bytes_a_decision_at_full_rate_are_caught(self) -> None:
+        self.assertEqual((1, 1), tally("ledger-0", lambda at: at * 6000 * 4))
 
     def test_accounts_excuse_55_bytes_each_in_a_log_or_a_watch(self) -> None:
         self.assertEqual((1, 0), tally("log-0", lambda at: at * 6000 * 55, 6000))

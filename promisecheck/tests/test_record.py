@@ -9,7 +9,10 @@ from promisecheck.record import CHUNK_BYTES, Exchange, Tape, play
 
 class TapeTest(unittest.TestCase):
     def test_answers_come_back_whole_and_in_order(self) -> None:
-        exchanges = [Exchange("a", "node", n, got={"text": "é\n" * (CHUNK_BYTES // 20)}) for n in range(9)]
+        exchanges = [
+            Exchange("a", "node", n, got={"text": "é\n"}, page=b"\0\n" * (n * CHUNK_BYTES // 9))
+            for n in range(9)
+        ]
         for name in ("tape.gz", "tape.xz"):
             with tempfile.TemporaryDirectory() as scratch:
                 tape = Tape(Path(scratch, name))

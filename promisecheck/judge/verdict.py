@@ -68,6 +68,7 @@ def judge(record: Record, timed: bool) -> Verdict:
             verdict.add(part)
     upkeep.finish([read for read in reads if read.purpose == "status"], verdict.sights, findings)
     verdict.totals["convictions"] = len(history.convictions) - run.first_conviction
+    verdict.totals["logs searched"] = len([*record.logs.glob("*.log")])
     verdict.trials = trials_of(faults, verdict.experience)
     if timed:
         judge_waits(verdict.trials, findings)

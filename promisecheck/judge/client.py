@@ -1,6 +1,5 @@
 """Holds the record of one client against the promises. Each client owns its ids and accounts."""
 
-import gc
 from collections import Counter
 from collections.abc import Callable
 from dataclasses import dataclass, field
@@ -172,6 +171,4 @@ class _ClientJudge:
 
 
 def judge_client(facts: Facts, number: int) -> Tally:
-    # Millions of stories live to the end and form no cycle, so collections would only walk over them.
-    gc.disable()
     return _ClientJudge(facts, number).judge()

@@ -77,3 +77,58 @@ from these runs.
 The three changes to the check that followed a run were each reviewed apart from their writing. The
 longer lag and the charge for unsent decisions only make it stricter. The shorter drain applies once a run has
 already failed, and the one-second goal was never meant for the loss of every node at once.
+
+## The second listing of promises
+
+The manual's promises were listed afresh, again without the source. Those that a fault could break and the check
+lacked became checks, each with a test on a doctored record. One was not on anybody's list: the ledger's own
+listing at the end. Until then, a forgotten claim showed only if it was among the 3% that are presented again.
+
+| Problem | Chosen | Instead of, and why |
+| --- | --- | --- |
+| Old receipts after a new key, entry demands, and an amount that can be recognised | one extra decision a second from each client | New shares of the load, which would have changed the workload |
+| When a gateway was lost | the start of its longest silence within the fault, plus 100 ms | The fault log's start, which is early by however long the injector took. Trusting `in_doubt` from other gateways, which lets the product excuse itself |
+| A machine that holds a gateway and replicas | 5 s only if the fault's target is `gateway` | Looking at what the machine holds, which would have loosened the goal of `kill:machine` |
+| A transfer that a bank never gets | freezing the bank, then killing it | Killing a gateway, which at a low rate seldom falls between claim and transfer |
+| Whether a new member counts | killing old members until the quorum needs it | Reading the member list, which shows nothing about its state |
+| Flat memory | the least readings after two full collections | The least readings alone. At 300 a second a watch's rose from 62 to 80 MiB in 30 minutes, and a full collection left 64: it was old garbage. That also explains the open finding above |
+
+## The cost of the check
+
+A client at 1,000 a second took 5.1 s of processor time in 30 s on quiet cores, so six take about one core, and the
+other cores of a full run are the cluster's. The profile was flat: compression 17%, encoding JSON 13%, and the
+rest asyncio and the dice. Three alternating runs on busy cores, 30 s each:
+
+| | Before | After |
+| --- | --- | --- |
+| Processor seconds | 7.5, 8.2, 7.9 | 7.1, 6.7, 6.7 |
+| Record, MB | 14.7 to 14.9 | 12.0 |
+| Ticks | a sleep of 10 ms after the work | every 10 ms |
+| Compression and disk writes | between ticks | on another thread |
+
+The larger cost showed only in a long run. A statement grows with its account, so their record grew with the square
+of the time: 2.2 GB of JSON in 30 minutes with four accounts, and twice that for each client at full rate, all
+parsed and compressed between a client's ticks. Statements now have their own process and tape. On the last 600 of
+such a run, 364 MiB as JSON:
+
+| Kept as | MiB | Processor seconds |
+| --- | --- | --- |
+| JSON, gzip | 205 | 8.8 |
+| JSON, xz with a 32 MiB dictionary | 25 | 13.7 |
+| bytes, the same | 1.9 | 7.4 |
+
+A whole run's statements now take 8.6 MB. Turning the judge's collector off was a wrong guess: checking a window
+proof makes a cycle, and a worker took 2.1 GB in place of about 1.1.
+
+## Runs of the extended check
+
+On four cores that other work also used, at 200 to 500 a second. **None ran at 6,000 a second**, and the clients
+themselves were late for most of each long wait, so the waits say nothing about the product.
+
+RUNS_TABLE
+
+The first `doubts` run failed through a fault of the check. It required any payment that read `in_doubt` before and
+after one list to be in it. Six were not: in the one that could be traced, a claim for a bank that can fence had
+been released and made anew, and was rightly too young to be listed. The rule now takes payments that are in doubt
+across both lists, as every lost transfer is, and requires them in each. The kept record then passed, and so did a
+new run with that seed.

@@ -30,7 +30,7 @@ def private_things(cluster: Path, run: Run) -> dict[str, list[str]]:
         "an amount": [
             *(text.encode() for text in amount),
             encode_num(MARKED_AMOUNT),
-            MARKED_AMOUNT.to_bytes(5),
+            MARKED_AMOUNT.to_bytes(8),
         ],
         "a worker's name": [b"Quarrington"],
         "a decision's reason": ["Zürich".encode(), rb"Z\u00fcrich"],

@@ -26,10 +26,12 @@ class EntryDemands:
         )
         self._asked_at: dict[str, float] = {}
         self._answered_at: dict[str, float] = {}
+        self._outdated_at: dict[str, float] = {}
+        """By when a newer seal stood than that of the count. The first request may end after the answer."""
 
     def on_demand(self, exchange: Exchange, sent: Json, result: Json) -> None:
         name, demand = sent["id"], sent["body"]
-        asked_at = self._asked_at[name] = min(exchange.start, self._asked_at.get(name, exchange.start))
+        self._asked_at[name] = min(exchange.start, self._asked_at.get(name, exchange.start))
         if result["status"] in DELAYED:
             return
         self._answered_at.setdefault(name, exchange.end)
@@ -37,9 +39,9 @@ class EntryDemands:
             Promise.ENTRY_DEMANDS, exchange.end, f"{exchange.node}, asked {demand}"
         ):
             require(result["status"] == "answered", f"it was {result['status']}: {result.get('detail')}")
-            parse64(result["answer"], lambda answer: self._require_answers(answer, demand, asked_at))
+            parse64(result["answer"], lambda answer: self._require_answers(answer, name, demand))
 
-    def _require_answers(self, answer: Reader, demand: Json, asked_at: float) -> None:
+    def _require_answers(self, answer: Reader, name: str, demand: Json) -> None:
         choice, lane, number = answer.u8(), answer.num(), answer.num()
         require(lane == demand["lane"], "it is of another lane")
         window = self._windows[lane][number]
@@ -50,9 +52,7 @@ class EntryDemands:
             require(count.count() < demand["ordinal"], "it withholds an entry that it counts")
             require(number + 1 >= demand["sealed_windows"], "its seal is older than the one asked for")
             for newer in self._windows[lane][number + 1 : number + 2]:
-                require(
-                    self._timeline.wall_time(newer.sealed_at_ms) >= asked_at, "its seal was not the newest"
-                )
+                self._outdated_at[name] = self._timeline.wall_time(newer.sealed_at_ms)
             return
         require(choice == ENTRIES_CHOICE, "it has no bodies")
         proof = read_entries(answer)
@@ -70,3 +70,9 @@ class EntryDemands:
             in_time = (self._answered_at.get(name, float("inf")) - asked) * 1000 <= self._demand_ms
             problem = "the demand about %s got no answer in time"
             self._findings.check(Promise.ENTRY_DEMANDS, in_time, asked, problem, name)
+        for name, outdated in self._outdated_at.items():
+            newest, problem = (
+                self._asked_at[name] <= outdated,
+                "the count for %s is not under the newest seal",
+            )
+            self._findings.check(Promise.ENTRY_DEMANDS, newest, outdated, problem, name)

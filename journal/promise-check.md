@@ -123,9 +123,21 @@ proof makes a cycle, and a worker took 2.1 GB in place of about 1.1.
 ## Runs of the extended check
 
 On four cores that other work also used, at 200 to 500 a second. **None ran at 6,000 a second**, and the clients
-themselves were late for most of each long wait, so the waits say nothing about the product.
+themselves were late for most of each long wait, so the goals for waits are neither met nor refuted here.
 
-RUNS_TABLE
+| Seed | Plans | Result |
+| --- | --- | --- |
+| 2002 | `members`, `rotations`, `paused-log` | passed |
+| 2002 | `doubts` | failed, through the check's own fault: see below |
+| 2003 | `soak`, at 500 a second | passed. The most that a heap rose was 3.6 MiB, in a gateway |
+| 2004 | `lost-disks`, `slashes`, `outside` | passed |
+| 2005 | `restarts`, `--timed` | nothing refused in 146,843 answers. **All five waits were over 250 ms**: 0.28 to 2.37 s, with the client late for 0.12 to 1.78 s of them |
+| 2005 | a gateway killed, frozen and cut off, twice over, `--timed` | In flight: 2.7 s at worst. **Others were over 1 s in the first three trials**: 9.9, 1.5 and 1.1 s, with the client late for 8.3, 1.0 and 0.7 s. The first began in a cold cluster's backlog, and the other two payments never went to the lost gateway |
+| 2006 | `mix`, `kills`, `full-disks`, `mix-wide`, `damage`, `cuts` | passed |
+| 2007 | `mix-five`, `one-way` | passed |
+| 2007 | `planted`, at 400 a second | all three caught; two also by the ledger's listing |
+
+`pauses`, `long-pauses` and `lost-disks-behind` were not run again, and nothing ran on separate machines.
 
 The first `doubts` run failed through a fault of the check. It required any payment that read `in_doubt` before and
 after one list to be in it. Six were not: in the one that could be traced, a claim for a bank that can fence had

@@ -27,10 +27,15 @@ public final class Sender {
 
   private static final Duration GREETING_TIMEOUT = Duration.ofSeconds(2);
 
+  /** Only a lane's leader gets requests, and the others must be known to be there when it goes. */
+  private static final long LOG_CHECK_NANOS = Duration.ofSeconds(1).toNanos();
+
   private final Loop loop;
+  private final List<Server> logs;
   private final DecisionsApi decisions;
   private final PaymentsApi payments;
   private final PaymentsApi cancellations;
+  private long logsCheckedAt;
 
   /** Both HTTP clients must be bound to the loop. The second is for health probes. */
   public Sender(
@@ -40,11 +45,9 @@ public final class Sender {
       HttpClient probes,
       RandomGenerator random) {
     this.loop = loop;
-    decisions =
-        new DecisionsApi(
-            servers(endpoints.log(), requests, probes, LOG_PROBE_TIMEOUT),
-            endpoints.log().token(),
-            endpoints.trust());
+    logs = servers(endpoints.log(), requests, probes, LOG_PROBE_TIMEOUT);
+    logsCheckedAt = loop.nanoTime();
+    decisions = new DecisionsApi(logs, endpoints.log().token(), endpoints.trust());
     List<Server> gateways = servers(endpoints.gateways(), requests, probes, GATEWAY_PROBE_TIMEOUT);
     int firstTurn = random.nextInt(Short.MAX_VALUE);
     payments = new PaymentsApi("/v1/payments", gateways, endpoints.gateways().token(), firstTurn);
@@ -93,6 +96,11 @@ public final class Sender {
 
   public void decide(List<Decision> batch, Duration patience, Progress<DecisionResult> progress) {
     new Delivery<>(loop, decisions, patience, progress).start(batch);
+    long now = loop.nanoTime();
+    if (now - logsCheckedAt >= LOG_CHECK_NANOS) {
+      logsCheckedAt = now;
+      logs.forEach(Server::checkIfIdle);
+    }
   }
 
   public void pay(List<String> receipts, Duration patience, Progress<PaymentResult> progress) {

@@ -108,6 +108,27 @@ final class Server {
     watch();
   }
 
+  /** Finds out whether a node that has no requests has gone meanwhile. */
+  void checkIfIdle() {
+    if (!watching) {
+      probes.send(
+          healthRequest(IDLE_PROBE_TIMEOUT),
+          health -> {
+            if (!isReady(health)) {
+              avoid();
+            }
+          });
+    }
+  }
+
+  private Request healthRequest(Duration timeout) {
+    return Request.get(url, "/health", timeout);
+  }
+
+  private static boolean isReady(HttpResult health) {
+    return health instanceof HttpResult.Answered(Response response) && response.status() == 200;
+  }
+
   private void watch() {
     if (!watching && (!up || !flights.isEmpty())) {
       watching = true;
@@ -125,7 +146,7 @@ final class Server {
       Duration timeout = flights.isEmpty() ? IDLE_PROBE_TIMEOUT : probeTimeout;
       long sentAt = loop.nanoTime();
       probes.send(
-          Request.get(url, "/health", timeout),
+          healthRequest(timeout),
           health -> {
             suspicion.cancel();
             boolean prompt = loop.nanoTime() - sentAt < QUIET.toNanos();
@@ -137,8 +158,8 @@ final class Server {
   }
 
   private void probed(HttpResult health) {
-    if (health instanceof HttpResult.Answered answered) {
-      up = answered.response().status() == 200;
+    if (health instanceof HttpResult.Answered) {
+      up = isReady(health);
     } else if (!heard) {
       up = false;
       for (Flight flight : List.copyOf(flights)) {

@@ -18,6 +18,10 @@ import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.tallyway.client.gateway.PaymentJson;
 import org.tallyway.client.gateway.PaymentResult;
+import org.tallyway.client.log.DecisionResult;
+import org.tallyway.client.log.DecisionResultJson;
+import org.tallyway.protocol.decision.Decision;
+import org.tallyway.protocol.decision.Kind;
 import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.http.HttpClient;
 import org.tallyway.runtime.http.HttpResult;
@@ -33,6 +37,7 @@ import org.tallyway.testkit.SimulatedLoop;
 class SenderTest {
   private static final URI A = URI.create("http://127.0.0.1:1");
   private static final URI B = URI.create("http://127.0.0.1:2");
+  private static final URI C = URI.create("http://127.0.0.1:3");
   private static final PaymentResult PAID = new PaymentResult.Executed("R");
   private static final PaymentResult LATER =
       new PaymentResult.Retry(PaymentResult.Delay.BANK_DOWN, "", 100);
@@ -41,10 +46,10 @@ class SenderTest {
 
   private final SimulatedClock clock = new SimulatedClock();
   private final SimulatedLoop loop = clock.newLoop();
-  private final Map<URI, Function<Request, Optional<HttpResult>>> gateways = new HashMap<>();
+  private final Map<URI, Function<Request, Optional<HttpResult>>> nodes = new HashMap<>();
   private final ScriptedHttp http =
       new ScriptedHttp(
-          loop, request -> gateways.getOrDefault(request.server(), _ -> SILENCE).apply(request));
+          loop, request -> nodes.getOrDefault(request.server(), _ -> SILENCE).apply(request));
 
   @Test
   void onlyUnsettledItemsAreSentAgainAndResultsKeepTheirOrder() {
@@ -91,7 +96,7 @@ class SenderTest {
               new Collector<>(1, () -> waits.add(Duration.ofNanos(clock.nanoTime() - sentAt))));
         });
     clock.runFor(Duration.ofMillis(35));
-    gateways.remove(B);
+    nodes.remove(B);
     clock.runFor(Duration.ofSeconds(2));
     assertThat(waits)
         .allMatch(wait -> wait.toMillis() < 750)
@@ -101,7 +106,7 @@ class SenderTest {
 
   @Test
   void retriesDoNotDialANodeThatIsKnownToBeDownAndGoOnOnceItIsBack() {
-    gateways.put(A, _ -> Optional.of(new HttpResult.NotSent("refused")));
+    nodes.put(A, _ -> Optional.of(new HttpResult.NotSent("refused")));
     var collector = new Collector<PaymentResult>(1, () -> {});
     sender(A).pay(List.of("receipt"), Duration.ofMinutes(1), collector);
     clock.runFor(Duration.ofSeconds(1));
@@ -184,6 +189,24 @@ class SenderTest {
   }
 
   @Test
+  void aLogNodeThatStoppedWhileOthersWereUsedIsSentNoDecision() {
+    var decision = new Decision("id", "w", Kind.PAY, 1, "EUR", "bank-0", "A1", null, null, null);
+    var issued = new DecisionResult.Issued("id", 0, 0, 0, "receipt");
+    byte[] body = Json.list("results", List.of(issued), DecisionResultJson::write);
+    nodes.put(A, _ -> Optional.of(new HttpResult.NotSent("refused")));
+    serve(B, () -> answer(Response.json(200, body)));
+    serve(C, () -> answer(Response.json(200, body)));
+    Sender sender = sender(A, B, C);
+
+    for (int i = 0; i < 4; i++) {
+      sender.decide(List.of(decision), Duration.ofSeconds(5), new Collector<>(1, () -> {}));
+      clock.runFor(Duration.ofSeconds(1));
+    }
+
+    assertThat(http.posts()).extracting(Request::server).containsExactly(B, C, B, C);
+  }
+
+  @Test
   void aRetryNeverHidesAnEarlierUnknown() {
     var first = new ArrayDeque<>(List.of(Optional.<HttpResult>of(new HttpResult.Unknown("lost"))));
     serve(A, () -> first.isEmpty() ? results(LATER) : first.remove());
@@ -231,7 +254,7 @@ class SenderTest {
   }
 
   private void serve(URI gateway, Supplier<Optional<HttpResult>> payments) {
-    gateways.put(gateway, request -> request.path().equals("/health") ? HEALTHY : payments.get());
+    nodes.put(gateway, request -> request.path().equals("/health") ? HEALTHY : payments.get());
   }
 
   private Sender sender(URI... urls) {

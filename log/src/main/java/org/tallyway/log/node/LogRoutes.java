@@ -41,15 +41,18 @@ public final class LogRoutes {
 
   private static void decide(Exchange exchange, LogCore core) {
     Replica<?> replica = core.lane().replica();
-    Optional<String> leader = replica.leading() ? Optional.empty() : replica.leader();
     DECISIONS
         .handler((decisions, done) -> core.decisions().decide(decisions, exchange.loop(), done))
-        .accept(leader.map(name -> naming(name, exchange)).orElse(exchange));
+        .accept(exchange.amending(response -> namingLeader(response, replica)));
   }
 
-  /** A follower tells the client who leads its lane, which saves the next request a hop. */
-  private static Exchange naming(String leader, Exchange exchange) {
-    return exchange.amending(response -> response.withHeader(LEADER_HEADER, leader));
+  /**
+   * A follower tells the client who leads its lane, which saves the next request a hop. It looks as
+   * it answers, since the request may have waited through an election.
+   */
+  private static Response namingLeader(Response response, Replica<?> replica) {
+    Optional<String> leader = replica.leading() ? Optional.empty() : replica.leader();
+    return leader.map(name -> response.withHeader(LEADER_HEADER, name)).orElse(response);
   }
 
   /** A rotation waits until every node lists the new key. */

@@ -17,6 +17,7 @@ import org.tallyway.protocol.wire.InvalidException;
 import org.tallyway.replication.StateMachine;
 import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.store.KeyValue;
+import org.tallyway.runtime.store.WriteBehind;
 
 /** One shard's replicated state. An entry holds several commands, and gives a reply to each. */
 final class LedgerMachine implements StateMachine<List<Optional<byte[]>>> {
@@ -32,9 +33,9 @@ final class LedgerMachine implements StateMachine<List<Optional<byte[]>>> {
 
   LedgerMachine(Ledger.Shard shard, KeyValue files, Loop loop, Executor background) {
     this.shard = shard;
-    this.files = files;
+    this.files = new WriteBehind(files, background);
     this.background = background;
-    store = new ClaimStore(files, loop::nanoTime);
+    store = new ClaimStore(this.files, loop::nanoTime);
     spending = new Spending(store, loop::nanoTime);
     checking = new Checking(store);
   }

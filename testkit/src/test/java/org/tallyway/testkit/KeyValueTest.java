@@ -18,6 +18,7 @@ import org.tallyway.runtime.store.Batch;
 import org.tallyway.runtime.store.DamagedException;
 import org.tallyway.runtime.store.KeyValue;
 import org.tallyway.runtime.store.RocksKeyValue;
+import org.tallyway.runtime.store.WriteBehind;
 
 class KeyValueTest {
   private static final byte[] KEY = {1};
@@ -48,6 +49,25 @@ class KeyValueTest {
         assertThat(scans(real, from, to)).isEqualTo(scans(memory, from, to));
       }
     }
+  }
+
+  @Test
+  void aWriteThatIsStillWaitingIsReadAndFlushedAllTheSame() {
+    var behind = new MemoryKeyValue();
+    var writer = new ArrayList<Runnable>();
+    var store = new WriteBehind(behind, writer::add);
+
+    store.write(new Batch().put(KEY, new byte[] {1}));
+    store.write(new Batch().put(KEY, new byte[] {2}));
+    assertThat(behind.get(KEY)).isNull();
+    assertThat(store.get(KEY)).containsExactly(2);
+
+    store.write(new Batch().put(KEY, new byte[] {3}));
+    store.flush();
+    assertThat(behind.get(KEY)).containsExactly(3);
+    store.write(new Batch().delete(KEY));
+    writer.forEach(Runnable::run);
+    assertThat(behind.get(KEY)).isNull();
   }
 
   @Test

@@ -29,9 +29,9 @@ import org.tallyway.runtime.store.KeyValue;
 public final class ClaimStore {
   /**
    * Enough that a page is seldom written before its holds have come and its check has shrunk it.
-   * Pages that are all whole, as at the highest rates, hold the loop up for about 10 ms.
+   * With no watch at work all of them are whole, and encoding them holds the loop up for 40 ms.
    */
-  private static final int CHANGED_PAGES_LIMIT = 256;
+  private static final int CHANGED_PAGES_LIMIT = 1024;
 
   /** Over 3 s of whole claims at 300,000 a second, in about 100 MB. */
   private static final int CACHED_PAGES_LIMIT = 1024;
@@ -135,6 +135,7 @@ public final class ClaimStore {
   /** Marks runs as checked. Each of them that holds claims must be among the changed pages. */
   public void checked(int lane, long endRun) {
     unchecked(lane, endRun).clear();
+    receipts.checked(lane, endRun);
     checkedRuns[lane] = Math.max(checkedRuns[lane], endRun);
   }
 
@@ -168,7 +169,6 @@ public final class ClaimStore {
   /** Ends a command. */
   public void applied(long index) {
     appliedIndex = index;
-    receipts.write();
     if (changed.size() >= CHANGED_PAGES_LIMIT) {
       writeBack();
     }
@@ -176,7 +176,7 @@ public final class ClaimStore {
 
   /** Writes every change to the store, which still has to flush it. Call it between commands. */
   public void writeBack() {
-    var batch = new Batch();
+    Batch batch = receipts.takeUnwritten();
     long now = nanoTime.getAsLong();
     for (Page page : changed.values()) {
       batch.put(Keys.PAGE.of(page.run()), page.toBytes());

@@ -1,9 +1,13 @@
 package org.tallyway.ledger.store;
 
 import java.lang.System.Logger.Level;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.TreeMap;
 import org.tallyway.client.ledger.PackedReceipts;
+import org.tallyway.client.ledger.Run;
 import org.tallyway.client.ledger.SlotId;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.merkle.Merkle;
@@ -15,13 +19,26 @@ import org.tallyway.runtime.store.Batch;
 import org.tallyway.runtime.store.KeyValue;
 
 /**
- * The public parts of claimed receipts, kept as evidence. They are written with each command, ahead
- * of the applied index; that is harmless, because a replay writes the same bytes under the same
- * keys.
+ * The public parts of claimed receipts, kept as evidence. Most are checked within seconds and never
+ * reach the store. Some reach it ahead of the applied index; that is harmless, because a replay
+ * writes the same bytes under the same keys.
  */
 public final class ClaimedReceipts {
+  /** About 3 s of claims at 200,000 a second, or 10 s of single ones at 6,000. */
+  private static final long UNWRITTEN_BYTES_LIMIT = 48 << 20;
+
+  /** What a bundle takes in memory besides its receipts. */
+  private static final int OVERHEAD_BYTES = 80;
+
+  /** One run's bundles. */
+  private static final class Kept {
+    final List<Batch.Put> bundles = new ArrayList<>();
+    long bytes;
+  }
+
   private final KeyValue store;
-  private Batch unwritten = new Batch();
+  private final NavigableMap<Run, Kept> unwritten = new TreeMap<>();
+  private long unwrittenBytes;
 
   /** A voided window's receipts are asked for in order, so most are in the bundle last opened. */
   private List<PublicPart> lastOpened = List.of();
@@ -32,14 +49,35 @@ public final class ClaimedReceipts {
 
   /** Keeps a bundle's receipts until its run is checked. */
   public void keep(SlotId lowestNewClaim, byte[] packed) {
-    unwritten.put(Keys.BUNDLE.of(lowestNewClaim.lane(), lowestNewClaim.slot()), packed);
+    Kept kept = unwritten.computeIfAbsent(lowestNewClaim.run(), _ -> new Kept());
+    kept.bundles.add(
+        new Batch.Put(Keys.BUNDLE.of(lowestNewClaim.lane(), lowestNewClaim.slot()), packed));
+    kept.bytes += packed.length + OVERHEAD_BYTES;
+    unwrittenBytes += packed.length + OVERHEAD_BYTES;
+    if (unwrittenBytes > UNWRITTEN_BYTES_LIMIT) {
+      write();
+    }
   }
 
-  /** Writes the bundles kept so far. A command has one for each of its single payments. */
-  void write() {
-    if (!unwritten.changes().isEmpty()) {
-      store.write(unwritten);
-      unwritten = new Batch();
+  /** Forgets the unwritten bundles of a lane's runs below {@code endRun}, which are checked. */
+  void checked(int lane, long endRun) {
+    var done = unwritten.subMap(new Run(lane, 0), new Run(lane, endRun));
+    done.values().forEach(kept -> unwrittenBytes -= kept.bytes);
+    done.clear();
+  }
+
+  /** Moves the unwritten bundles to a batch. */
+  Batch takeUnwritten() {
+    var batch = new Batch();
+    unwritten.values().forEach(kept -> batch.changes().addAll(kept.bundles));
+    unwritten.clear();
+    unwrittenBytes = 0;
+    return batch;
+  }
+
+  private void write() {
+    if (!unwritten.isEmpty()) {
+      store.write(takeUnwritten());
     }
   }
 

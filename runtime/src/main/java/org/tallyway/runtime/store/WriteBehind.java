@@ -1,0 +1,89 @@
+package org.tallyway.runtime.store;
+
+import java.nio.file.Path;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A store whose writes are made on another thread, for a loop that cannot wait for a large one. Any
+ * other call first finishes the waiting writes, so it behaves just as the store does. A batch must
+ * not be changed once it is handed over.
+ */
+public final class WriteBehind implements KeyValue {
+  /** With more batches waiting, the caller writes them, and so cannot outrun the store. */
+  private static final int MAX_WAITING = 2;
+
+  private final KeyValue store;
+  private final Executor writer;
+  private final Queue<Batch> waiting = new ConcurrentLinkedQueue<>();
+
+  public WriteBehind(KeyValue store, Executor writer) {
+    this.store = store;
+    this.writer = writer;
+  }
+
+  @Override
+  public void write(Batch batch) {
+    waiting.add(batch);
+    if (waiting.size() > MAX_WAITING) {
+      current();
+    } else {
+      writer.execute(this::writeUnlessDamaged);
+    }
+  }
+
+  @Override
+  public byte @Nullable [] get(byte[] key) {
+    return current().get(key);
+  }
+
+  @Override
+  public void scan(byte[] from, byte[] to, Visitor visitor) {
+    current().scan(from, to, visitor);
+  }
+
+  @Override
+  public void scanBackward(byte[] from, byte[] to, Visitor visitor) {
+    current().scanBackward(from, to, visitor);
+  }
+
+  @Override
+  public void flush() {
+    current().flush();
+  }
+
+  @Override
+  public void checkpoint(Path directory) {
+    current().checkpoint(directory);
+  }
+
+  @Override
+  public void verify() {
+    current().verify();
+  }
+
+  @Override
+  public synchronized void close() {
+    writeUnlessDamaged();
+    waiting.clear();
+    store.close();
+  }
+
+  private void writeUnlessDamaged() {
+    try {
+      current();
+    } catch (DamagedException damage) {
+      // The batch stays, so the next read or flush meets the damage too, and can report it.
+    }
+  }
+
+  private synchronized KeyValue current() {
+    for (Batch batch = waiting.peek(); batch != null; batch = waiting.peek()) {
+      store.write(batch);
+      waiting.remove();
+    }
+    return store;
+  }
+}

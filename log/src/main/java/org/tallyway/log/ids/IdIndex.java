@@ -12,7 +12,7 @@ import java.util.List;
  */
 public final class IdIndex {
   /** The ids with slots from {@code firstSlot} up to the next generation's. */
-  private record Generation(long firstSlot, IdSet ids) {}
+  private record Generation(long firstSlot, IdTable ids) {}
 
   private final StoredIds stored;
   private final int generationSize;
@@ -22,7 +22,7 @@ public final class IdIndex {
   public IdIndex(StoredIds stored, int generationSize) {
     this.stored = stored;
     this.generationSize = generationSize;
-    generations.add(new Generation(stored.completeBelow(), new IdSet(generationSize)));
+    generations.add(new Generation(stored.completeBelow(), new IdTable(generationSize)));
   }
 
   /**
@@ -32,7 +32,7 @@ public final class IdIndex {
    */
   public boolean claim(IdKey id, long slot, long absentBelow) {
     for (Generation generation : generations) {
-      if (generation.ids().contains(id)) {
+      if (generation.ids().get(id) != IdTable.ABSENT) {
         return false;
       }
     }
@@ -41,15 +41,15 @@ public final class IdIndex {
       return false;
     }
     if (generations.getLast().ids().full()) {
-      generations.add(new Generation(slot, emptySet()));
+      generations.add(new Generation(slot, emptyTable()));
     }
-    generations.getLast().ids().add(id);
+    generations.getLast().ids().add(id, slot);
     return true;
   }
 
   /** Forgets old generations that are wholly on disk, and reuses the memory of one. */
-  private IdSet emptySet() {
-    IdSet spare = null;
+  private IdTable emptyTable() {
+    IdTable spare = null;
     while (generations.size() > 1) {
       Generation oldest = generations.removeFirst();
       if (generations.getFirst().firstSlot() > stored.completeBelow()) {
@@ -59,7 +59,7 @@ public final class IdIndex {
       spare = oldest.ids();
     }
     if (spare == null) {
-      return new IdSet(generationSize);
+      return new IdTable(generationSize);
     }
     spare.clear();
     return spare;

@@ -21,6 +21,21 @@ public record Placement(long batchStart, int batchSize, int position) implements
     out.number(batchStart).number(batchSize).number(position);
   }
 
+  /** The inverse of {@link #packed}. */
+  static Placement unpack(long packed, long baseSlot) {
+    long batch = packed / BatchHeader.MAX_COUNT;
+    return new Placement(
+        baseSlot + batch / BatchHeader.MAX_COUNT,
+        (int) (batch % BatchHeader.MAX_COUNT) + 1,
+        (int) (packed % BatchHeader.MAX_COUNT));
+  }
+
+  /** As one number, counted from a slot that is not far before it. */
+  long packed(long baseSlot) {
+    long batch = (batchStart - baseSlot) * BatchHeader.MAX_COUNT + batchSize - 1;
+    return batch * BatchHeader.MAX_COUNT + position;
+  }
+
   public long slot() {
     return batchStart + position;
   }

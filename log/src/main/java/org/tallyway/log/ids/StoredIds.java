@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
-import org.jspecify.annotations.Nullable;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.Encoder;
 import org.tallyway.protocol.wire.Wire;
@@ -12,7 +11,8 @@ import org.tallyway.runtime.store.Batch;
 import org.tallyway.runtime.store.KeyValue;
 
 /**
- * Every id's placement, on disk. One thread writes and any may read.
+ * Every id's placement. One thread writes and any may read. New ids gather in memory and go to the
+ * store together and in order, which costs it a fraction of what ids in random order do.
  *
  * <p>After a crash the store may be ahead of the lane, whose commands are then applied again. So a
  * reader names a slot, and placements from that slot on do not exist for it.
@@ -21,25 +21,46 @@ public final class StoredIds {
   private static final int PREFIX = 'i';
   private static final int PLACEMENT_BYTES = 13;
 
+  private static final int LEAST_GATHERED = 1 << 6;
+
+  /** In 24 MB. */
+  private static final int MOST_GATHERED = 1 << 19;
+
+  private static final int IDS_IN_WRITE = 4096;
+
+  /** The ids that the store lacks. None has a slot below {@code baseSlot}. */
+  private record Gathered(long baseSlot, IdTable ids) {}
+
   private final KeyValue store;
+  private volatile Gathered gathered;
   private volatile long completeBelow;
 
   public StoredIds(KeyValue store, long completeBelow) {
     this.store = store;
     this.completeBelow = completeBelow;
+    gathered = new Gathered(completeBelow, new IdTable(LEAST_GATHERED));
   }
 
-  /** Every id with a slot below this one is in the store. */
+  /** Every id with a slot below this one can be found. */
   public long completeBelow() {
     return completeBelow;
   }
 
   /** The placement of each id that has one below the given slot. May read the disk. */
   public List<Optional<Placement>> find(List<IdKey> ids, long below) {
+    // Taken first, since an id leaves it only once the store has it.
+    Gathered newest = gathered;
     List<byte[]> keys = new ArrayList<>(ids.size());
     ids.forEach(id -> keys.add(key(id)));
     List<Optional<Placement>> found = new ArrayList<>(ids.size());
-    store.getAll(keys).forEach(value -> found.add(placement(value, below)));
+    for (byte[] value : store.getAll(keys)) {
+      long packed = newest.ids().get(ids.get(found.size()));
+      Optional<Placement> at =
+          packed == IdTable.ABSENT
+              ? Optional.ofNullable(value).map(bytes -> Decoder.parse(bytes, Placement::decode))
+              : Optional.of(Placement.unpack(packed, newest.baseSlot()));
+      found.add(at.filter(placement -> placement.slot() < below));
+    }
     return found;
   }
 
@@ -57,23 +78,44 @@ public final class StoredIds {
     return empty.get();
   }
 
-  /** Adds the ids of one signed batch to a write. */
-  public static void place(Batch write, long firstSlot, List<IdKey> ids) {
+  /** Adds the ids of one signed batch. */
+  public void add(long firstSlot, List<IdKey> ids) {
     for (int i = 0; i < ids.size(); i++) {
-      var value = new Encoder(PLACEMENT_BYTES).u8(Wire.VERSION);
-      write.put(key(ids.get(i)), value.put(new Placement(firstSlot, ids.size(), i)).toArray());
+      if (gathered.ids().full()) {
+        writeOut();
+      }
+      var placement = new Placement(firstSlot, ids.size(), i);
+      gathered.ids().add(ids.get(i), placement.packed(gathered.baseSlot()));
     }
   }
 
-  /** Says that every id below this slot has been written. */
-  public void completedBelow(long slot) {
-    completeBelow = slot;
+  /** Gives the store every id that was added. It still has to flush them. */
+  public void writeOut() {
+    Gathered full = gathered;
+    var write = new Batch();
+    full.ids()
+        .forEach(
+            (id, packed) -> {
+              put(write, id, Placement.unpack(packed, full.baseSlot()));
+              if (write.changes().size() == IDS_IN_WRITE) {
+                store.write(write);
+                write.changes().clear();
+              }
+            });
+    store.write(write);
+    int room =
+        Math.clamp(4L * Integer.highestOneBit(full.ids().size()), LEAST_GATHERED, MOST_GATHERED);
+    gathered = new Gathered(completeBelow, new IdTable(room));
   }
 
-  private static Optional<Placement> placement(byte @Nullable [] value, long below) {
-    return value == null
-        ? Optional.empty()
-        : Optional.of(Decoder.parse(value, Placement::decode)).filter(at -> at.slot() < below);
+  /** Adds an id, in its stored form, to a write. */
+  public static void put(Batch write, IdKey id, Placement placement) {
+    write.put(key(id), new Encoder(PLACEMENT_BYTES).u8(Wire.VERSION).put(placement).toArray());
+  }
+
+  /** Says that every id below this slot has been added. */
+  public void completedBelow(long slot) {
+    completeBelow = slot;
   }
 
   private static byte[] key(IdKey id) {

@@ -242,15 +242,13 @@ public final class LaneStore {
   }
 
   private void index(List<Run> runs) {
-    var write = new Batch();
     for (Run run : runs) {
       if (run.window().window() != indexedWindow) {
         indexedWindow = run.window().window();
-        write.put(windowKey(indexedWindow), run.window().toBytes());
+        index.write(new Batch().put(windowKey(indexedWindow), run.window().toBytes()));
       }
-      StoredIds.place(write, run.firstSlot(), run.ids());
+      ids.add(run.firstSlot(), run.ids());
     }
-    index.write(write);
   }
 
   private void append(List<Run> runs, int size) {
@@ -271,6 +269,7 @@ public final class LaneStore {
     var mark = new Batch().put(FLUSHED_KEY, new Encoder().i64(nextSlot).toArray());
     pipeline.add(
         () -> {
+          ids.writeOut();
           index.write(mark);
           onIndex.run();
         },

@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.tallyway.runtime.store.Batch;
 import org.tallyway.testkit.MemoryKeyValue;
 
 class IdIndexTest {
@@ -32,12 +34,30 @@ class IdIndexTest {
         bySlot.add(id);
       }
       if (random.nextInt(40) == 0) {
-        var write = new Batch();
         int from = (int) stored.completeBelow();
-        StoredIds.place(write, from, bySlot.subList(from, bySlot.size()));
-        store.write(write);
+        stored.add(from, bySlot.subList(from, bySlot.size()));
         stored.completedBelow(bySlot.size());
       }
     }
+  }
+
+  @Test
+  void aPlacementIsTheSameBeforeAndAfterTheStoreHasIt() {
+    var random = new SplittableRandom(1);
+    var store = new MemoryKeyValue();
+    long first = 1L << 52;
+    var stored = new StoredIds(store, first);
+    List<IdKey> ids =
+        Stream.generate(() -> new IdKey(random.nextLong(), random.nextLong())).limit(257).toList();
+    stored.add(first, ids.subList(0, 256));
+    stored.add(first + (1 << 30), ids.subList(256, 257));
+    var expected = new ArrayList<Optional<Placement>>();
+    IntStream.range(0, 256).forEach(i -> expected.add(Optional.of(new Placement(first, 256, i))));
+    expected.add(Optional.of(new Placement(first + (1 << 30), 1, 0)));
+
+    assertThat(stored.find(ids, Long.MAX_VALUE)).isEqualTo(expected);
+    assertThat(stored.find(ids, first + (1 << 30)).getLast()).isEmpty();
+    stored.writeOut();
+    assertThat(new StoredIds(store, 0).find(ids, Long.MAX_VALUE)).isEqualTo(expected);
   }
 }

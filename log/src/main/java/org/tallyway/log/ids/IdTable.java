@@ -50,9 +50,15 @@ final class IdTable {
     size++;
   }
 
-  /** Visits the ids very nearly in the order of their bytes. */
-  void forEach(ObjLongConsumer<IdKey> visitor) {
-    for (int cell = 0; cell < cells.length; cell += CELL) {
+  /**
+   * Visits one of some equal parts of the table. Part by part, the ids come very nearly in the
+   * order of their bytes.
+   *
+   * @param parts a power of two, no larger than the capacity
+   */
+  void forEachIn(int part, int parts, ObjLongConsumer<IdKey> visitor) {
+    int length = cells.length / parts;
+    for (int cell = part * length; cell < (part + 1) * length; cell += CELL) {
       if (cells[cell + 2] != 0) {
         visitor.accept(new IdKey(cells[cell], cells[cell + 1]), cells[cell + 2] - 1);
       }

@@ -26,7 +26,8 @@ public final class StoredIds {
   /** In 24 MB. */
   private static final int MOST_GATHERED = 1 << 19;
 
-  private static final int IDS_IN_WRITE = 4096;
+  /** They are written in this many batches, which keeps each small. */
+  private static final int PARTS = 64;
 
   /** The ids that the store lacks. None has a slot below {@code baseSlot}. */
   private record Gathered(long baseSlot, IdTable ids) {}
@@ -92,17 +93,17 @@ public final class StoredIds {
   /** Gives the store every id that was added. It still has to flush them. */
   public void writeOut() {
     Gathered full = gathered;
-    var write = new Batch();
-    full.ids()
-        .forEach(
-            (id, packed) -> {
-              put(write, id, Placement.unpack(packed, full.baseSlot()));
-              if (write.changes().size() == IDS_IN_WRITE) {
-                store.write(write);
-                write.changes().clear();
-              }
-            });
-    store.write(write);
+    for (int part = 0; part < PARTS; part++) {
+      var write = new Batch();
+      full.ids()
+          .forEachIn(
+              part,
+              PARTS,
+              (id, packed) -> put(write, id, Placement.unpack(packed, full.baseSlot())));
+      if (!write.changes().isEmpty()) {
+        store.write(write);
+      }
+    }
     int room =
         Math.clamp(4L * Integer.highestOneBit(full.ids().size()), LEAST_GATHERED, MOST_GATHERED);
     gathered = new Gathered(completeBelow, new IdTable(room));

@@ -30,6 +30,7 @@ public final class DiskAppendFile extends RecordFile {
 
   private final Path file;
   private final FileChannel channel;
+  private final EarlySyncs earlySyncs = new EarlySyncs(this::sync);
   private boolean journal;
   private long zeroedUntil;
 
@@ -125,8 +126,11 @@ public final class DiskAppendFile extends RecordFile {
                 + channel.write(ByteBuffer.allocate(JOURNAL_LEAD_BYTES), HEADER_BYTES + position);
       }
       while (bytes.position() < length) {
-        bytes.limit(bytes.position() + Math.min(length - bytes.position(), MAX_TRANSFER_BYTES));
-        channel.write(bytes, HEADER_BYTES + position + bytes.position());
+        bytes.limit(bytes.position() + Math.min(length - bytes.position(), EarlySyncs.PIECE_BYTES));
+        int written = channel.write(bytes, HEADER_BYTES + position + bytes.position());
+        if (!journal) {
+          earlySyncs.wrote(written);
+        }
       }
     } catch (IOException failure) {
       throw Halt.because("cannot write " + file, failure);

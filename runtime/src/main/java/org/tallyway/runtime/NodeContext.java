@@ -20,6 +20,7 @@ import org.tallyway.runtime.config.ConfigException;
 import org.tallyway.runtime.config.Credentials;
 import org.tallyway.runtime.config.Limit;
 import org.tallyway.runtime.config.NodeConfig;
+import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.config.Token;
 import org.tallyway.runtime.config.Tokens;
 import org.tallyway.runtime.config.Trust;
@@ -112,11 +113,13 @@ public final class NodeContext implements AutoCloseable {
 
   /**
    * How many loops should hold a payment API's connections. They are few, since a busy loop stays
-   * awake and answers sooner, but one alone has no room to catch up after a stall.
+   * awake and answers sooner, but one alone has no room to catch up after a stall. A log's leader
+   * gets more, since it takes every request where gateways share them.
    */
   public int frontLoops() {
     int processors = Runtime.getRuntime().availableProcessors();
-    return (int) config.limit(Limit.LOOPS, processors < 4 ? 1 : Math.clamp(processors / 16, 2, 8));
+    int share = processors / (config.role() == Role.LOG ? 8 : 16);
+    return (int) config.limit(Limit.LOOPS, processors < 4 ? 1 : Math.clamp(share, 2, 8));
   }
 
   /** Starts a thread for blocking or slow work, done in order. Its users bound what they queue. */

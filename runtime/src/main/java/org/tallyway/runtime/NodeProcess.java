@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.tallyway.runtime.config.Limit;
 import org.tallyway.runtime.config.NodeConfig;
 import org.tallyway.runtime.config.NodeLock;
 
@@ -32,6 +33,8 @@ public final class NodeProcess {
     Halt.install();
     try (var _ = NodeLock.acquire(config.files(), config.name())) {
       Runtime.getRuntime().addShutdownHook(new Thread(start(config, role), "stop"));
+      ProcessorSplit.start(
+          (int) config.limit(Limit.BACKGROUND_PROCESSORS, ProcessorSplit.USUAL_BACKGROUND));
       note(config.name() + " is serving " + config.self().url());
       twin.ifPresent(other -> runTwin(other, role));
       new CompletableFuture<Void>().join();

@@ -44,6 +44,7 @@ final class Polling {
     if (!begun && limitNanos > 0) {
       begun = true;
       ShortTurns.forThisThread();
+      ProcessorSplit.notePaying();
     }
     long now = System.nanoTime();
     if (worked) {

@@ -12,6 +12,7 @@ public enum Limit {
   PUBLIC_REQUESTS_PER_S(1, 1_000_000_000, Role.values()),
   LOOPS(1, 256, Role.LOG, Role.GATEWAY, Role.BANK),
   POLL_US(0, 100_000, Role.LOG, Role.LEDGER, Role.GATEWAY, Role.BANK),
+  BACKGROUND_PROCESSORS(0, 4096, Role.values()),
   WARM_UP_REQUESTS(0, Integer.MAX_VALUE, Role.LOG, Role.GATEWAY),
   PAYMENTS_IN_HAND(1, Integer.MAX_VALUE, Role.GATEWAY),
   DISK_RESERVE_BYTES(0, Long.MAX_VALUE, Role.LOG),

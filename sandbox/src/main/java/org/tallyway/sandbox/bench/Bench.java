@@ -19,6 +19,7 @@ import org.tallyway.client.engine.ReceiptCheck;
 import org.tallyway.client.engine.Sender;
 import org.tallyway.runtime.EventLoops;
 import org.tallyway.runtime.Loop;
+import org.tallyway.runtime.ProcessorSplit;
 import org.tallyway.runtime.config.Trust;
 import org.tallyway.runtime.http.HttpClient;
 import org.tallyway.runtime.http.Problem;
@@ -70,6 +71,7 @@ public final class Bench {
    */
   public static BenchReport run(Plan plan, Endpoints endpoints, Endpoints.Service banks) {
     try (var loops = new EventLoops(EventLoops.PAYMENT_POLLING)) {
+      ProcessorSplit.start(ProcessorSplit.USUAL_BACKGROUND);
       return new Bench(plan, endpoints, loops).run(banks);
     } catch (CompletionException failed) {
       throw failed.getCause() instanceof Problem problem ? problem : failed;

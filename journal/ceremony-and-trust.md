@@ -28,6 +28,22 @@ fingerprint. Keeping the founders' list in the file would not help, since a forg
 older files do. So each node keeps the fingerprint and the parties that it joined with. For addresses, and
 for clients, a file is as good as the channel that it came over; signed updates would close that.
 
+## Two parties change the trust file
+
+Each party adds nodes to its own copy. The payment side's copy, put on the log nodes, dropped a voter that the
+operator had added, which then could not restart. An old file and a deliberate removal look the same.
+
+| Option | Why not |
+| --- | --- |
+| Refuse a file that drops a node | It refuses every removal, and at a start it keeps a voter down. |
+| A revision for each party, or a list of removed names | Older clients refuse a new key, and an edit by hand would not raise a revision. |
+| Keep every dropped node, for all purposes | Each gateway would dial each removed replica for ever. |
+| A replica keeps its group's addresses, for look-up by name only (kept) | |
+
+The group's members already say whom a replica calls, so a removed node's address is never used. The search for
+a leader, by gateways and by followers that forward, still goes by the file, and an old address still replaces a
+new one. Both cost time only, and `init merge`, which takes just the sender's nodes, avoids both.
+
 ## The operator runs only the log
 
 A watch of the operator's own would be harmless until somebody pinned it. Refusing it in the
@@ -43,6 +59,9 @@ leaves it out. Packing also keeps the authority's key, and other roles' secrets,
 A kept first pack still holds the mark. On one node, or on a majority, it makes only the oldest possible
 disk, which the roll call catches. On every node of a group it is the same as restoring them all, and
 nothing inside the group can tell. A mark that expires would only shorten that time, and strand a slow ceremony.
+Nor can a founding ledger refuse a board with sealed decisions: the log starts first and may issue before the ledger
+forms, and a preloaded cluster always does. Only a record of the founding outside the group, on the board, could tell
+the two apart, and that needs a new kind of board item.
 
 ## Backups need a stopped node
 

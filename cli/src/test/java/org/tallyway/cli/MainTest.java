@@ -12,6 +12,10 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.tallyway.runtime.config.JsonFiles;
+import org.tallyway.runtime.config.Node;
+import org.tallyway.runtime.config.Role;
+import org.tallyway.runtime.config.Trust;
 import picocli.CommandLine;
 
 class MainTest {
@@ -96,6 +100,56 @@ class MainTest {
     Files.writeString(backup.resolve("data/state"), "kept");
     run(0, "restore", "watch-0", "--from=" + backup, dir);
     assertThat(data.resolve("state")).hasContent("kept");
+  }
+
+  @Test
+  void aMergeTakesTheSendersNodesAndNobodyElses(@TempDir Path temporary) throws IOException {
+    run(0, "init", "sandbox", "--hosts", "a.invalid", "--dir=" + temporary);
+    Path ours = temporary.resolve("parties/operator/trust.json");
+    Path theirs = temporary.resolve("parties/payments/trust.json");
+    String dir = "--dir=" + ours.getParent();
+    run(0, "init", "node", "log-0-f=f.invalid:7100", dir);
+    run(0, "init", "node", "gateway-9=g.invalid:7500", "--dir=" + theirs.getParent());
+    Trust sent = Trust.read(theirs);
+    List<Node> fewer =
+        sent.nodes().stream()
+            .filter(node -> !List.of("gateway-0", "log-0-0").contains(node.name()))
+            .toList();
+    Files.writeString(
+        theirs, JsonFiles.text(sent.withNodes(fewer)).replace("a.invalid", "moved.invalid"));
+    Trust before = Trust.read(ours);
+
+    assertThat(run(2, "init", "merge", theirs.toString(), "--from=operator", dir))
+        .contains("other party");
+    run(0, "init", "merge", theirs.toString(), "--from=payments", dir);
+
+    Trust merged = Trust.read(ours);
+    assertThat(merged.nodes(Role.LOG)).isEqualTo(before.nodes(Role.LOG)).hasSize(4);
+    assertThat(merged.nodes(Role.BOARD)).isEqualTo(before.nodes(Role.BOARD));
+    assertThat(merged.nodes(Role.GATEWAY)).isEqualTo(Trust.read(theirs).nodes(Role.GATEWAY));
+
+    Node board = Trust.read(theirs).nodes(Role.BOARD).get(3);
+    run(0, "init", "merge", theirs.toString(), "--from=" + board.party(), dir);
+    assertThat(Trust.read(ours).nodes()).contains(board).hasSameSizeAs(merged.nodes());
+  }
+
+  @Test
+  void aMergeRefusesAnotherDeploymentOrAnotherPartysRole(@TempDir Path temporary)
+      throws IOException {
+    String dir = "--dir=" + temporary.resolve("ours");
+    Path theirs = temporary.resolve("theirs/trust.json");
+    run(0, "init", "sandbox", "--hosts", "a.invalid", dir);
+    run(0, "init", "sandbox", "--hosts", "a.invalid", "--dir=" + theirs.getParent());
+    Trust before = Trust.read(temporary.resolve("ours/trust.json"));
+
+    assertThat(run(2, "init", "merge", theirs.toString(), "--from=payments", dir))
+        .contains("another deployment");
+    Files.writeString(
+        theirs,
+        JsonFiles.text(before).replace("\"party\" : \"operator\"", "\"party\" : \"payments\""));
+    assertThat(run(2, "init", "merge", theirs.toString(), "--from=payments", dir))
+        .contains("a role not its own");
+    assertThat(Trust.read(temporary.resolve("ours/trust.json"))).isEqualTo(before);
   }
 
   private static List<String> names(Path directory) throws IOException {

@@ -18,6 +18,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.runtime.config.ConfigException;
 import org.tallyway.runtime.config.Credentials;
+import org.tallyway.runtime.config.KnownReplicas;
 import org.tallyway.runtime.config.Limit;
 import org.tallyway.runtime.config.NodeConfig;
 import org.tallyway.runtime.config.Role;
@@ -45,6 +46,9 @@ public final class NodeContext implements AutoCloseable {
   private static final Duration DISK_PERIOD = Duration.ofMillis(500);
   private static final Health STOPPING = new Health(false, false, "It is stopping.");
 
+  /** The trust file as it is, and with the replicas of this node's group that it leaves out. */
+  private record Listing(Trust listed, Trust reachable) {}
+
   private final NodeConfig config;
   private final Duration polling;
   private final EventLoops loops;
@@ -53,7 +57,7 @@ public final class NodeContext implements AutoCloseable {
   private final Deque<Runnable> closers = new ConcurrentLinkedDeque<>();
   private final List<Reloaded<?>> files = new CopyOnWriteArrayList<>();
   private final List<Consumer<Routes>> sharedRoutes = new CopyOnWriteArrayList<>();
-  private final Supplier<Trust> trust;
+  private final Supplier<Listing> listing;
   private final FreeDisk freeDisk;
   private @Nullable Reloaded<Credentials> credentials;
   private @Nullable Rpc rpc;
@@ -65,7 +69,14 @@ public final class NodeContext implements AutoCloseable {
     polling = pollingFor(config);
     loops = new EventLoops(polling);
     main = loops.newLoop("main-loop");
-    trust = reloaded(config.files().trust(), this::readTrust);
+    var replicas = new KnownReplicas(config.files(), config.self());
+    listing =
+        reloaded(
+            config.files().trust(),
+            () -> {
+              Trust listed = readTrust();
+              return new Listing(listed, replicas.complete(listed));
+            });
     ProcessMetrics.addTo(metrics);
     freeDisk = new FreeDisk(config.dataDir());
     metrics.gauge("tallyway_disk_free_bytes", "Room left for the data.", freeDisk::bytes);
@@ -90,7 +101,7 @@ public final class NodeContext implements AutoCloseable {
 
   /** The trust file as it is now: nodes may have been added since the start. Never blocks. */
   public Trust trust() {
-    return trust.get();
+    return listing.get().listed();
   }
 
   public FreeDisk freeDisk() {
@@ -152,7 +163,10 @@ public final class NodeContext implements AutoCloseable {
     if (rpc == null) {
       var opened =
           new TlsRpc(
-              main, config.role().replicated() ? config.peerListen() : null, trust, credentials());
+              main,
+              config.role().replicated() ? config.peerListen() : null,
+              () -> listing.get().reachable(),
+              credentials());
       opened.onServe(method -> metrics.endpoint("peer " + method.name()));
       closers.push(opened::close);
       rpc = opened;
@@ -162,7 +176,7 @@ public final class NodeContext implements AutoCloseable {
 
   /** A client for this deployment's nodes, whose I/O and callbacks run on the given loop. */
   public HttpClient httpClient(Loop loop) {
-    return HttpClient.open(loop, HttpClient.Settings.forNodes(trust));
+    return HttpClient.open(loop, HttpClient.Settings.forNodes(this::trust));
   }
 
   /**
@@ -175,7 +189,7 @@ public final class NodeContext implements AutoCloseable {
         config.limit(Limit.WARM_UP_REQUESTS, requests),
         config.self().url(),
         config.self().https() ? config.credentials() : null,
-        HttpClient.Settings.forNodes(trust));
+        HttpClient.Settings.forNodes(this::trust));
   }
 
   /** Adds routes that are not the role's own. Call it before {@link #serveHttp}. */

@@ -44,7 +44,8 @@ public final class InitNodeCommand extends Subcommand {
         Map.of("nodes", seats.stream().map(Seat::name).toList()),
         "Added. Give the new "
             + top.trust()
-            + " to the nodes and clients that should use it, then run `tallyway node NAME`.");
+            + " to your own nodes and clients, and to other parties for `tallyway init merge`."
+            + " Then run `tallyway node NAME`.");
     return Exit.DONE;
   }
 }

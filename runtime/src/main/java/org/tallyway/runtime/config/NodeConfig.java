@@ -26,6 +26,7 @@ public record NodeConfig(Node self, Trust trust, NodeSettings settings, PartyDir
     Node self =
         trust
             .node(name)
+            .or(() -> KnownReplicas.ownEntry(files, name))
             .orElseThrow(
                 () ->
                     new ConfigException(
@@ -44,7 +45,8 @@ public record NodeConfig(Node self, Trust trust, NodeSettings settings, PartyDir
           "Remove the key, or give the node an https url in trust.json.");
     }
     Limit.check(files.settings(name), self.role(), settings.limits());
-    return new NodeConfig(self, trust, settings, files);
+    Trust withSelf = trust.node(name).isPresent() ? trust : trust.withMore(List.of(self));
+    return new NodeConfig(self, withSelf, settings, files);
   }
 
   public String name() {

@@ -88,6 +88,10 @@ public record PartyDirectory(Path root) {
     return node(node).resolve("pin.json");
   }
 
+  public Path knownReplicas(String node) {
+    return node(node).resolve("replicas.json");
+  }
+
   public Path credentials(String node) {
     return node(node).resolve("tls.pem");
   }

@@ -5,6 +5,7 @@ import java.security.GeneralSecurityException;
 import java.security.cert.X509Certificate;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.protocol.board.Certificate;
 import org.tallyway.protocol.board.KeySchedule;
@@ -84,6 +85,11 @@ public record Trust(
   public Trust withNodes(List<Node> others) {
     return new Trust(
         version, fingerprint, genesis, parties, List.copyOf(others), banks, keyCertificate);
+  }
+
+  /** The same deployment with further nodes, listed last. */
+  public Trust withMore(List<Node> more) {
+    return withNodes(Stream.concat(nodes.stream(), more.stream()).toList());
   }
 
   /** The same deployment, knowing the signing keys that a verified certificate lists. */

@@ -103,6 +103,14 @@ groups:
         annotations:
           summary: A node's disk has under 10 GiB free, or will be full within six hours.
           runbook: docs/operating/alerts.md#tallywaydisklow
+      - alert: TallywayHeapNearlyFull
+        # The metric counts garbage, so its least reading stands for what is live.
+        expr: min_over_time(tallyway_heap_used_bytes[15m]) > 0.8 * tallyway_heap_max_bytes
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: A node's heap stays over 80% full, and a lane that runs out of heap forfeits the bond.
+          runbook: docs/operating/alerts.md#tallywayheapnearlyfull
       - alert: TallywayCertificateExpiring
         expr: tallyway_certificate_expiry_time_seconds - time() < 30 * 86400
         labels: {severity: warn}

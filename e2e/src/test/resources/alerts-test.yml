@@ -203,6 +203,23 @@ tests:
             exp_annotations:
               summary: A node's disk has under 10 GiB free, or will be full within six hours.
               runbook: docs/operating/alerts.md#tallywaydisklow
+  - name: TallywayHeapNearlyFull
+    interval: 1m
+    input_series:
+      - {series: 'tallyway_heap_used_bytes{instance="full"}', values: 790x19 810x25}
+      - {series: 'tallyway_heap_max_bytes{instance="full"}', values: 1000x45}
+      # Garbage fills this one again after each collection.
+      - {series: 'tallyway_heap_used_bytes{instance="busy"}', values: 300 950x10 300 950x10 300 950x10 300 950x10}
+      - {series: 'tallyway_heap_max_bytes{instance="busy"}', values: 1000x45}
+    alert_rule_test:
+      - {eval_time: 19m, alertname: TallywayHeapNearlyFull, exp_alerts: []}
+      - eval_time: 45m
+        alertname: TallywayHeapNearlyFull
+        exp_alerts:
+          - exp_labels: {severity: page, instance: full}
+            exp_annotations:
+              summary: A node's heap stays over 80% full, and a lane that runs out of heap forfeits the bond.
+              runbook: docs/operating/alerts.md#tallywayheapnearlyfull
   - name: TallywayCertificateExpiring
     interval: 1m
     input_series:

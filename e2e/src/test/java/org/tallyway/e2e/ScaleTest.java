@@ -58,6 +58,14 @@ class ScaleTest {
   }
 
   @Test
+  void askingForMoreThanWasKeptNamesTheOption() throws Exception {
+    assertThat(trial.shell().run("scale", "proofs").expect(2).err())
+        .contains("--proofs", "10000 or fewer", "--sample");
+    assertThat(trial.shell().run("scale", "flood", "--demands", "10000").expect(2).err())
+        .contains("--demands", "9999 or fewer");
+  }
+
+  @Test
   void aClusterWithAHistoryIsNeverPreloaded() throws Exception {
     Shell.Output refusal = trial.shell().run("scale", "preload", "--leaves", "100000").expect(2);
 

@@ -96,7 +96,21 @@ class SeparatePartiesTest {
             parties.shell().run("key", "rotate", "--timeout", "1", "--dir", "acme").expect(1).err())
         .contains("not yet on");
     parties.trust().nodes(Role.LOG).forEach(parties::pack);
-    parties.shell().run("key", "rotate", "--timeout", "60", "--dir", "acme").expect(0);
+    assertThat(
+            parties
+                .shell()
+                .run("key", "rotate", "--token-file", "payer/keys/gateway.token", "--dir", "acme")
+                .expect(2)
+                .err())
+        .contains("Check the arguments and the token")
+        .doesNotContain("org.tallyway");
+    assertThat(
+            parties
+                .shell()
+                .run("key", "rotate", "--timeout", "60", "--dir", "acme")
+                .expect(0)
+                .out())
+        .containsPattern("from window \\d+ of lane 0\\.");
   }
 
   /** The whole ledger moves, so the gateway and the watches must find replicas new to them. */

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.tallyway.cli.shell.Exit;
 import org.tallyway.cli.shell.Failure;
 import org.tallyway.cli.shell.Group;
@@ -88,9 +89,11 @@ public final class KeyCommand extends Group {
             new Rotated(key.base64(), firstWindows),
             "The signing key is now "
                 + key.base64()
-                + ", from window "
-                + firstWindows
-                + " of each lane.");
+                + ", from "
+                + IntStream.range(0, firstWindows.size())
+                    .mapToObj(lane -> "window " + firstWindows.get(lane) + " of lane " + lane)
+                    .collect(Collectors.joining(", "))
+                + ".");
         return Exit.DONE;
       }
     }
@@ -125,7 +128,7 @@ public final class KeyCommand extends Group {
         return false;
       }
       if (reply.status() != 200) {
-        throw Problem.from(reply);
+        throw Failure.of(Problem.from(reply));
       }
       return Json.parse(reply.body()).list("keys", JsonValue::text).contains(key.base64());
     }

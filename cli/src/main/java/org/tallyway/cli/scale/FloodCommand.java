@@ -72,6 +72,8 @@ final class FloodCommand extends ScenarioCommand {
   @Override
   Findings runOn(Site site) throws IOException, InterruptedException {
     requirePositive("--demands", demands);
+    // A flood uses one receipt besides those that it demands.
+    requireKept("--demands", demands, site.history().sampled() - 1);
     if (rate != 0 || overSeconds != 0) {
       requirePositive("--over", overSeconds);
     }

@@ -25,6 +25,7 @@ final class ProofsCommand extends ScenarioCommand {
   @Override
   Findings runOn(Site site) throws IOException, InterruptedException {
     requirePositive("--proofs", proofs);
+    requireKept("--proofs", proofs, site.history().sampled());
     return new Proofs(site, node).run(proofs);
   }
 }

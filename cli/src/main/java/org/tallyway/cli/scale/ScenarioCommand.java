@@ -32,6 +32,16 @@ abstract class ScenarioCommand extends Subcommand {
     }
   }
 
+  /** Refuses an option that needs more entries than the preload kept. */
+  static void requireKept(String option, long value, long most) {
+    if (value > most) {
+      throw new Failure(
+          Exit.USAGE,
+          option + " needs more entries than the log has kept",
+          "Give " + most + " or fewer, or preload with a larger --sample.");
+    }
+  }
+
   static void requirePositive(String option, long value) {
     if (value < 1) {
       throw new Failure(Exit.USAGE, option + " is out of range", "Give 1 or more.");

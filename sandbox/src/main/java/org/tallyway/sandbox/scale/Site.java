@@ -65,7 +65,7 @@ public final class Site implements AutoCloseable {
     return trust().genesis();
   }
 
-  History history() {
+  public History history() {
     return History.of(directory);
   }
 

@@ -38,9 +38,10 @@ operator had added, which then could not restart. An old file and a deliberate r
 | Refuse a file that drops a node | It refuses every removal, and at a start it keeps a voter down. |
 | A revision for each party, or a list of removed names | Older clients refuse a new key, and an edit by hand would not raise a revision. |
 | Keep every dropped node, for all purposes | Each gateway would dial each removed replica for ever. |
-| A replica keeps its group's addresses, for look-up by name only (kept) | |
+| A replica keeps its group's addresses, and talks to whoever is listed or is a voter in its log (kept) | |
 
-The group's members already say whom a replica calls, so a removed node's address is never used. The search for
+Keeping the addresses alone passed its unit tests, and a real lane still lost the bond: the engine had its own
+check of the list, so the roll call never ended. A removed node is no voter, so its address goes unused. The search for
 a leader, by gateways and by followers that forward, still goes by the file, and an old address still replaces a
 new one. Both cost time only, and `init merge`, which takes just the sender's nodes, avoids both.
 

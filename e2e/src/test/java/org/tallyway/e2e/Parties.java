@@ -91,10 +91,17 @@ final class Parties implements AutoCloseable {
         .number("convictions");
   }
 
-  void restart(Node node) throws IOException, InterruptedException {
-    stop(node);
-    start(node);
-    awaitReady(node);
+  /** Stops all of these nodes, and then starts them. */
+  void restart(Node... nodes) throws IOException, InterruptedException {
+    for (Node node : nodes) {
+      stop(node);
+    }
+    for (Node node : nodes) {
+      start(node);
+    }
+    for (Node node : nodes) {
+      awaitReady(node);
+    }
   }
 
   /** Sets up a new replica, starts it, and makes it a voter. */
@@ -118,7 +125,8 @@ final class Parties implements AutoCloseable {
     shell.close();
   }
 
-  private void spread(List<Node> nodes) {
+  /** Makes these the nodes in every party's and every machine's trust file. */
+  void spread(List<Node> nodes) {
     Stream.concat(
             parties.keySet().stream(), running.keySet().stream().map(name -> "machines/" + name))
         .map(directory -> root.resolve(directory + "/trust.json"))

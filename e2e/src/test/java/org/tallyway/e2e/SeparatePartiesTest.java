@@ -91,6 +91,26 @@ class SeparatePartiesTest {
     }
   }
 
+  @Test
+  void aLedgerRestartsWithAVoterThatAnOlderTrustFileLeavesOut(@TempDir Path temporary)
+      throws Exception {
+    try (var parties = new Parties(temporary)) {
+      parties.startAll();
+      Trust older = parties.trust();
+      parties.add("payer", "ledger-0-new", 350);
+      Trust newer = parties.trust();
+      Shell.Output receipts = parties.payroll().decide(Payroll.ids("once", 20));
+      parties.payroll().pay(receipts);
+
+      parties.spread(older.nodes());
+      parties.restart(newer.nodes(Role.LEDGER).toArray(Node[]::new));
+
+      parties.spread(newer.nodes());
+      assertThat(Payroll.field(parties.payroll().pay(receipts), "status"))
+          .containsOnly("already_spent");
+    }
+  }
+
   private static void rotateKey(Parties parties) throws IOException, InterruptedException {
     assertThat(
             parties.shell().run("key", "rotate", "--timeout", "1", "--dir", "acme").expect(1).err())

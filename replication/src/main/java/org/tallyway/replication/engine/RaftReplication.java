@@ -42,7 +42,8 @@ public final class RaftReplication implements Replication {
     }
     Path marker = GroupMarker.in(seat.dataDir());
     boolean marked = Files.exists(marker);
-    var opened = new RaftReplica<>(seat, world, log, machines, listener);
+    // Only a change of members ends a vote, whatever the trust file leaves out.
+    var opened = new RaftReplica<>(seat.including(log::voters), world, log, machines, listener);
     world
         .loop()
         .execute(

@@ -33,7 +33,7 @@ public final class GroupLog {
   private final Tuning tuning;
   private final Counter damage;
   private final RecentEntries recent = new RecentEntries();
-  private @Nullable Outline outline;
+  private volatile @Nullable Outline outline;
   private long commit;
 
   private GroupLog(WriteAheadLog wal, World world) {
@@ -103,6 +103,12 @@ public final class GroupLog {
   /** The log's shape. The log must not be blank. */
   public Outline outline() {
     return Objects.requireNonNull(outline, "the log is blank");
+  }
+
+  /** The voters in force, or none if the log is blank. Any thread may ask. */
+  public List<String> voters() {
+    Outline now = outline;
+    return now == null ? List.of() : now.members().voters();
   }
 
   public Position last() {

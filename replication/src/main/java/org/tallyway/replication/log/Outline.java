@@ -24,7 +24,7 @@ public final class Outline {
 
   private Anchor base;
   private Position last;
-  private Members members;
+  private volatile Members members;
 
   Outline(Anchor base) {
     this.base = base;

@@ -3,6 +3,7 @@ package org.tallyway.replication.world;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.tallyway.runtime.config.Role;
 
 /**
@@ -13,6 +14,15 @@ import org.tallyway.runtime.config.Role;
  *     listened to.
  */
 public record Seat(String name, Role role, Supplier<List<String>> directory, Path dataDir) {
+  /** This seat, whose directory also holds these nodes as they are at the time. */
+  public Seat including(Supplier<List<String>> more) {
+    return new Seat(
+        name,
+        role,
+        () -> Stream.concat(directory.get().stream(), more.get().stream()).distinct().toList(),
+        dataDir);
+  }
+
   public boolean lists(String node) {
     return directory.get().contains(node);
   }

@@ -3,6 +3,7 @@ package org.tallyway.replication.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -13,6 +14,21 @@ import org.tallyway.replication.rig.Rig;
 import org.tallyway.replication.rig.Worlds;
 
 class FailoverTest {
+  @Test
+  void aVoterThatIsNoLongerListedStillAnswersTheRollCallAndMakesAQuorum() {
+    Rig rig = Rig.running(3, 1);
+    rig.commit(5);
+    List<String> voters = List.copyOf(rig.listed);
+    rig.listed.remove("n2");
+
+    voters.forEach(rig::kill);
+    voters.forEach(rig::start);
+    rig.awaitAllServing();
+    rig.kill("n0");
+
+    rig.assertAllHoldEverything();
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 5, 7})
   void aGroupAppliesTheSameCommandsEverywhereAndSurvivesAPowerCut(int size) {

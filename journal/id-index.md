@@ -31,9 +31,9 @@ replayed command would then take its own decisions for repeats. So every read na
 placements from there on do not exist. The index must never be behind, so each write and each persist
 goes through the index's thread first and the archive's second.
 
-## What is left: the write
+## The write
 
-Writing the index is the lane's narrowest serial stage. CPU time for each decision on the leader, with
+Writing the index was the lane's narrowest serial stage. CPU time for each decision on the leader, with
 100 a request, on a 32-core machine at a load average of 70 from other work:
 
 | Threads | µs |
@@ -59,5 +59,11 @@ cheaper. They were not. With 2.5 million random keys, and the same load on the m
 | 4,096, sorted | 16 MiB | 1.7 | 3.0 |
 
 Sorting gains no more than the noise, and a small memtable loses on look-ups what it gains on writes,
-so nothing changed. By arithmetic one lane tops out at 280,000 to 400,000 a second here. The next step
-would be two stores split by a bit of the id, each with its own writer.
+so nothing changed then.
+
+## Gathering
+
+On a quieter machine the write was still 18% of the log's processor time. The lots above had been too small: 16,384
+sorted keys are still far apart in a memtable of a million. Up to 524,288 new ids now gather in a flat table of 24 MB,
+which readers consult too, and go to the store in key order. A persist writes them out first, so the index is never
+behind. The writer is now 3.5% of a leader's time and 10% of a follower's, and the look-up is the larger cost.

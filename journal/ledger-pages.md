@@ -32,6 +32,13 @@ through Raft (arithmetic). Receipts of one batch share a header and most of thei
 packs them: under 86 bytes each for a whole batch of 100. The ledger stores the pack unread, and opens it
 only for a conflict or a contradiction. That is also why shards take runs of slots and not single ones.
 
+## Receipts wait in memory
+
+A watch checks most claims within two seconds, and their packs are then deleted. RocksDB had been writing, flushing and
+compacting each one for nothing, and its flushes delayed the Raft log's syncs. Packs now wait in memory, up to 48 MB,
+and only what is left at a persist is written, off the loop. The Raft log still holds them until then. With that,
+RocksDB took about 4.5 of the three ledgers' 18 microseconds a listed payment.
+
 ## The check fell behind
 
 `experiments/ledger-store/LedgerLoad.java` drives three real replicas, with syncs and TLS, as hard as

@@ -59,10 +59,51 @@ About 240 syncs in 9 s took over 2.5 ms.
   ledger also checked a whole second's claims in one step on its loop, and now takes a run at a time.
   That step's own gain was not isolated.
 
-## Result
+That left 14.5 to 20.1 ms against PostgreSQL's 4.5 and 5.2, alternately.
 
-14.5 to 20.1 ms against PostgreSQL's 4.5 and 5.2, alternately. On another 32-core machine, two short
-runs gave 7.8 and 8.6. The goal is missed by about seven times.
+## Processors of their own
 
-Next: keep sealing, auditing and compiling on processors of their own; let the third replica sync
-lazily; and move holds off the loops that serve single payments.
+Tracing each slow payment through the nodes, beside the scheduler's own events, showed that most stalls were still
+a payment's thread runnable behind a sealer, compiler or collector, on a machine with idle processors. Linux wakes
+a thread near its waker, and with a 4 ms tick it does not look again soon.
+
+| Tried, on 20 to 24 cores beside other work | p50 | p99 |
+| --- | --- | --- |
+| as it was | 2.1 to 2.2 | 14 to 18 |
+| Shenandoah everywhere and one front loop | 1.7 | 7.1 to 7.7 |
+| and short turns, or a lower priority, for the background threads | no change | no change |
+| and background threads held to 6 of 24 processors, by hand | 1.6 | 5.4 |
+
+So each process now does that itself. A fixed split could starve a seal and cost the bond, so it is lifted whenever
+the background threads want over one processor between them, waiting included.
+
+With the scheduler out of the way, the disk showed: a watch's 2 MB at each seal, and a log's 20 MB at each persist,
+each in front of a payment's sync. Syncing in pieces, the wrong guess above, had been hidden behind the larger cause.
+It is back, limited to a twentieth of the writer's time. Its own share was not isolated.
+
+The first version counted a thread as a payment's only if it had polled lately. A thread that syncs the Raft log is
+hardly ever idle, so that was a poor test. Now a thread counts from its first look for work. Each figure is one
+run of 15 or 20 s, on 26 cores:
+
+| | p99 |
+| --- | --- |
+| placed by recent polling | 5.7, 13.5, 17.9, 5.4, with different collectors and other work on the disk |
+| no split | 5.0, 4.8 |
+| **placed by kind**, default collectors | 2.6, 3.0, 3.2, 2.9, 4.0, with 1 to 4 front loops |
+| the same with Shenandoah | 2.7, 2.8, 2.6, 3.0 |
+| the same with ZGC; with G1 and a 384 MB young generation | 3.1; 3.3 |
+| PostgreSQL, in between | 7.5, 2.9 |
+
+- **The collector no longer matters.** Shenandoah in the ledger, gateways and bank was then run alternately with G1,
+  four times each, on another machine whose host was busy: 19.7, 14.8, 6.7 and 9.5 ms against 8.3, 14.7, 14.0 and 8.1.
+  It took 3.5% more processor time, and some JDKs lack it. Not kept.
+- **Nor does the number of front loops**, so the log has more of them, for its highest rate.
+- Reasoned and not built: a lazy third replica, and direct I/O. A sync takes 150 microseconds alone, 260 among five
+  processes and 300 to 326 among seven, or 275 with direct I/O. So each would save 0.2 ms a payment at most.
+
+## What is left
+
+[performance.md](../docs/performance.md) has the result. The median is three syncs in a row and six trips over
+loopback, and half of PostgreSQL's best p99 is no more than that median. Closing the gap needs a sync less on the
+path: for example, a log that claims for the gateway while it replicates, which would join two parties that the
+design keeps apart.

@@ -1,13 +1,13 @@
 # Throughput: where a payment's CPU goes
 
 On 32 cores, with one lane and one shard, `bench --rate max` gave about 23,000 payments a second
-singly and 90,000 to 115,000 in lists of 100. The aims were 40,000 and 600,000. **Neither was
-reached.** These rounds took about a fifth off the CPU of a listed payment, and showed no gain for a
-single one. Rounds were still gaining over 5% when they stopped.
+singly and 90,000 to 115,000 in lists of 100. The aims were 40,000 and 600,000. The first three rounds took
+about a fifth off the CPU of a listed payment. The fourth reached the aim for single ones. **The aim for lists
+was not reached**, and rounds were still gaining over 5% when they stopped.
 
 ## Method
 
-The 32-core machine was not free, so every figure here is from separate 8-core virtual machines (AMD
+The 32-core machine was not free, so the first three rounds are from separate 8-core virtual machines (AMD
 EPYC), with 3 replicas, syncs, TLS between peers, both watches, and polling off. Unless said otherwise
 all 19 nodes and the generator share one machine and saturate it. The measure is each process's CPU
 time over 13 s, divided by the rate, after 55 s of load. Profiles are from async-profiler.
@@ -114,12 +114,25 @@ lists (p99 290 ms) and 18,650 singly (p99 50 ms), for 20 s each. No run here las
 The cap is kept. Whether it or the machines' noise cost the 19 s was not found out. A payment is
 reported as already spent when its first answer was in doubt.
 
+## Round 4: on the large machine
+
+Runs of 10 to 15 s, on 20 to 26 of its cores. Two things that round 2 had dismissed turned out to matter.
+
+| Found | Change | Result |
+| --- | --- | --- |
+| The generator stalled in system calls while ZGC grew its heap, and held the cluster back | a heap that is touched at the start, with a soft limit | lists from 48,000 to 114,000 a second, on 20 cores |
+| Inserting random ids was 18% of the log | [ids gather in memory](id-index.md#gathering) | the id writer is 3.5% of a leader and 10% of a follower |
+| The ledger wrote, flushed and compacted receipts that were checked a second later | [they wait in memory](ledger-pages.md#receipts-wait-in-memory) | not measured apart |
+| The log's two front loops were the busiest threads for single payments | four on 32 cores | 56,000 to 69,000 a second, on 26 cores, one run each |
+
+With all of these, lists ran at 178,000 and 160,000 a second on 26 cores, for about 125 microseconds a payment: logs 36,
+gateways 32, the generator 19, ledgers 15, watches 13, the bank 6 and the board 3. Shenandoah (149,000) and G1 with a
+large young generation (163,000) changed nothing.
+
 ## What would close the gap (reasoned)
 
-600,000 a second on 32 cores leaves 53 microseconds a payment, and the least seen here was 159. More lanes
-lift the single threads but not that sum. Five nodes each keep the counts map and write every entry,
-and three index every id. The likely gains are an id index that writes sorted runs and has no skip
-list, counts buckets outside the heap, and a binary form of receipts between engine and gateway.
-
-For single payments, the log's front loops cost 50 to 70 microseconds a decision here, and 32 cores
-get two of them, which is close to the 23,000 seen. `limits.loops` raises that, and was not tried.
+600,000 a second on 32 cores leaves 53 microseconds a payment. The profile is flat again: the largest entries are id
+look-ups (11% of the log's leader), writing receipts as JSON (7%), and cache misses in the counts (12% of a follower).
+Five nodes each keep the counts map and write every entry, and three index every id. More lanes lift the single
+threads but not that sum. The likely gains are a binary form of receipts between engine and gateway, counts buckets
+outside the heap, and more machines.

@@ -54,6 +54,7 @@ public final class GatewayNode implements RunningNode {
   /** The optimising compiler wants about 10,000 calls. A small process should not wait for that. */
   private static final int WARM_UP_REQUESTS = 10_000;
 
+  private static final int PROCESSORS_FOR_WHOLE_WARM_UP = 4;
   private static final int WARM_UP_REQUESTS_FOR_PROCESSOR = 400;
 
   /**
@@ -104,7 +105,9 @@ public final class GatewayNode implements RunningNode {
     addGauges(first);
     context.practise(
         GatewayRoutes.practice(new WarmUp(config.trust().genesis())),
-        Math.min(WARM_UP_REQUESTS, WARM_UP_REQUESTS_FOR_PROCESSOR * machine.availableProcessors()));
+        machine.availableProcessors() >= PROCESSORS_FOR_WHOLE_WARM_UP
+            ? WARM_UP_REQUESTS
+            : WARM_UP_REQUESTS_FOR_PROCESSOR * machine.availableProcessors());
     List<Loop> all = List.copyOf(cores.keySet());
     context.serveHttp(
         Token.GATEWAY,

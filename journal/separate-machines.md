@@ -1,8 +1,9 @@
 # On separate machines
 
 Everything before this ran on loopback, without TLS, on a disk that never lost a write. These runs used
-separate virtual machines of 1 to 8 cores. They found four faults that loopback had hidden. Two goals for
-waits are still missed, and the only 30-minute run failed.
+separate virtual machines of 1 to 8 cores. The first found four faults that loopback had hidden, missed two
+goals for waits, and failed the 30-minute run. After [further fixes](catching-up.md), the
+[last runs](#with-cores-to-spare) met both goals, on larger machines.
 
 **Read the times with care.** The machines' traffic went through tunnels that took up to a core on a busy
 node, a round trip was 2 ms at least, and processors differ between machines by up to a factor of two. With
@@ -58,9 +59,9 @@ turn. All 22 nodes were restarted in turn, 13 s apart, at 6,000 a second:
 | before | 129 | 0.8 s | 1.4 s | 0.3 s | 4.9 s |
 | after | 0 | 0.45 s | 1.5 s | 0.2 s | 1.1 s |
 
-**The goal of 250 ms is missed.** The new log leader must take hundreds of handshakes while it compiles its
+**The goal of 250 ms was missed.** The new log leader must take hundreds of handshakes while it compiles its
 HTTP and TLS code, which its warm-up does not reach. That is reasoned from the profile above. Two things
-might close it, and neither was built: merging queued payments into one request until the connections exist,
+might close it, and only the second was [built later](catching-up.md#cold-code): merging queued payments into one request until the connections exist,
 and a warm-up over real sockets.
 
 ### A watch's memory grew to its limit
@@ -77,7 +78,7 @@ and on another because its scratch ports lay in the range for outgoing connectio
 On Parties, at 6,000 a second and before the fixes above, the signing key was rotated, and the leading log
 replica and the leading ledger replica were each replaced by a new machine. Of 900,000 payments none was
 wrong or unfinished, and nobody was slashed. 53 found no node at first, for a reason that was not traced, and
-the log's hand-over cost 2.5 s. This was not repeated after the fixes.
+the log's hand-over cost 2.5 s. It was [repeated later](#keys-and-moves-again).
 
 ## Power loss and partitions
 
@@ -110,7 +111,7 @@ limit on waits. The first also ended with three halted board nodes. No other pro
 
 The cuts' run had 656 payments delayed by `stale_status` or `awaiting_audit`, and none wrong.
 
-**The goal of 1 s is missed.** The election is not the cost: in the first run the successor led after 0.4 s.
+**The goal of 1 s was missed.** The election is not the cost: in the first run the successor led after 0.4 s.
 In both runs the first freeze of a log leader started a backlog, with `overloaded`, that lasted through the
 next 3 and 7 trials. The later freezes cost 0.35 to 0.85 s. The likely cause, not confirmed, is a successor that
 is still compiling on four shared cores, while the check's client sends every late decision a second time.
@@ -198,3 +199,72 @@ each, at 6,000 a second, with nothing refused.
 | in another site | 4 | 165, 171 | 212, 214 |
 
 The medians are about 50 ms over the round trips alone, which was not looked into. Nothing keeps a leader near the engine. Restarting a distant one moves it.
+
+## With cores to spare
+
+These runs came after [catching-up](catching-up.md). Machines with a log replica had 8 cores, as did the client's. Those
+with only a ledger replica, a gateway or the bank had 4. A round trip took 1 to 2 ms, and `bench`'s median wait was 7 to
+8 ms. Each run began on a new cluster, with 20 to 30 s of load before the first fault. The earlier, smaller machines were
+not tried again, so the fixes and the cores share the credit.
+
+A machine's faults came from a timetable on that machine: SIGKILL to its nodes and a start after 2 s, SIGSTOP for 3 s, or
+nftables dropping its nodes' packets for 4 s. They were 8 to 14 s apart.
+
+### One machine lost, again
+
+On Three, with 10 trials for each figure. A trial on the replicas took whichever machine led the log, or in three of ten
+the ledger. The check passed all four of its runs, with `--timed`. `bench` had nothing wrong or refused.
+
+| Median and worst wait, s | The check, 16b9b84 | The check, 2838b1d | `bench`, d2f8e5b |
+| --- | --- | --- | --- |
+| replicas' machine killed | 0.11, 0.57 | 0.11, 0.12 | 0.10, 0.16 |
+| frozen | 0.54, 0.55 | 0.54, 0.55 | 0.44, 0.65 |
+| cut off | 0.54, 0.55 | 0.46, 0.55 | 0.45, 0.50 |
+| gateway's machine killed | 0.06, 0.14 | 0.08, 0.14 | |
+| frozen | 0.29, 0.30 | 0.29, 0.40 | |
+| cut off | 0.30, 0.40 | 0.30, 0.30 | |
+| in flight on it, killed | 0.06, 2.30 | 0.06, 2.31 | |
+| frozen | 0.29, 2.04 | 0.29, 2.08 | |
+| cut off | 0.29, 2.28 | 0.29, 2.05 | |
+
+### Planned restarts
+
+On Three, under the check: every node but the bank in turn, and then 10 more restarts of leaders and gateways. No run
+refused anything. **The second failed**, on one wait.
+
+| Median and worst wait, s | Trials | 16b9b84 | 2838b1d | With a [longer warm-up](catching-up.md#a-gateways-return-again) |
+| --- | --- | --- | --- | --- |
+| log leader | 5 | 0.07, 0.08 | 0.06, 0.08 | 0.06, 0.07 |
+| ledger leader | 4 | 0.06, 0.09 | 0.05, 0.05 | 0.05, 0.07 |
+| gateway | 6 | 0.05, 0.07 | 0.14, **0.28** | 0.07, 0.09 |
+| any other, worst | 13 | 0.06 | 0.08 | 0.08 |
+
+The first run had other machines than the last two.
+
+### Keys and moves, again
+
+On Parties, under `bench`, with 2,202,000 payments a run: a key rotation, then the leading log replica and the leading
+ledger replica each replaced by a new machine, then every node but the bank restarted in turn, and both leaders once more.
+Nodes ran as root, without systemd. In every run nothing was wrong or unfinished, and nobody was slashed. 100 receipts
+that were kept from before the rotation were then paid, proved, and issued again unchanged.
+
+| Build | Refused | Worst wait in ms: rotation | moves | restarts |
+| --- | --- | --- | --- | --- |
+| 16b9b84 | **5** | 29 | 72 | 83 |
+| the same, with a client that logged its routing | **10** | 61 | 90 | 93 |
+| d2f8e5b, with [the fix](catching-up.md#a-hand-over-that-sent-clients-to-a-removed-node) | 0 | 53 | 113 | 140 |
+| 2838b1d | 0 | 55 | 82 | 87 |
+
+### 300 gateways
+
+One race at 16b9b84 met its goals: [sizing.md](../docs/sizing.md#300-gateways) has it. The gateways' machines cut by a
+timetable of the race's seed, in both directions.
+
+### Three sites, again
+
+As [before](#three-sites-30-ms-apart), with 15 s of warm-up and nothing refused. The medians are now 4 to 7 ms over the round trips.
+
+| Leaders | p50, ms | p99 at 16b9b84, ms | p99 at 2838b1d, ms |
+| --- | --- | --- | --- |
+| in the engine's site | 66 to 67 | 82, 78 | 74, 72 |
+| in other sites | 123 to 124 | 145, 146 | 138, 136 |

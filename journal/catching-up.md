@@ -69,7 +69,7 @@ reach the calls to the ledger and the bank.
 
 After a replica's move, a rolling restart had 5 payments of 2.2 million find no node, and 10 in a second run that traced
 the client. A log node named the leader as it knew it when a request came in. So during a hand-over the old leader's
-late answers still named itself, and the client changed its mind a dozen times in 25 ms. Whenever it believed in the node
+late answers still named itself, and the client changed its mind over a dozen times in 25 ms. Whenever it believed in the node
 that was leaving, it tried the others in turn. One had been removed and stopped two minutes before, which the client had
 never had cause to learn.
 

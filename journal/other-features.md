@@ -48,3 +48,10 @@ The link was a proxy on loopback that held each read for 15 ms. On plain loopbac
   amounts with patterns is over a quarter of its time.
 - `reconcile` of one line takes 0.8 s. It unpacks RocksDB and has no head start. Its classes would
   lengthen every other client command's start, so it is not in their cache.
+
+## A race that reading side by side brought
+
+The promise check found one statement page in 3,312 with ordinals 1 to 59, then 65 to 72, under a count of 59. Each
+stretch had a prover of its own, and each prover asked the archive afresh how many windows it had sealed. A watch that
+was catching up sealed one in between. The clients ignore entries from after the count's window, so no verdict was
+wrong, but the page broke its format. The stretches now stop at the request's last window.

@@ -261,7 +261,16 @@ public final class Archive implements AutoCloseable {
             mirror
                 .mark()
                 .certified()
-                .map(certified -> new Prover(lane, certified, mirror, windows, counts, byOrdinal))
+                .map(
+                    certified ->
+                        new Prover(
+                            lane,
+                            certified,
+                            mirror,
+                            windows,
+                            counts,
+                            byOrdinal,
+                            windows.sealedWindows()))
                 .flatMap(request));
   }
 

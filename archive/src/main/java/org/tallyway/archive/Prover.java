@@ -61,7 +61,8 @@ public final class Prover {
       Mirror mirror,
       WindowStore windows,
       CountsMap counts,
-      OrdinalIndex byOrdinal) {
+      OrdinalIndex byOrdinal,
+      long sealedWindows) {
     this.lane = lane;
     this.certified = certified;
     this.mirror = mirror;
@@ -69,7 +70,7 @@ public final class Prover {
     this.counts = counts;
     this.byOrdinal = byOrdinal;
     certifiedWindows = certified.certificate().status().lane(lane).sealedWindows();
-    provableWindows = Math.min(certifiedWindows, windows.sealedWindows());
+    provableWindows = Math.min(certifiedWindows, sealedWindows);
     provenRecords = mirror.records.prover(certifiedWindows);
     roots = mirror.roots.view(certifiedWindows);
   }
@@ -147,13 +148,16 @@ public final class Prover {
     return proven;
   }
 
-  /** The same, with each stretch of the chain read by a prover of its own. */
+  /**
+   * The same, with each stretch of the chain read by a prover of its own. All stop at this one's
+   * last window, though the archive may seal another meanwhile.
+   */
   private List<ProvenEntry> entries(Hash tag, long first, long last, Executor helpers) {
     List<Supplier<List<ProvenEntry>>> parts = new ArrayList<>();
     for (OrdinalIndex.Stretch stretch : byOrdinal.stretches(tag, first, last)) {
       parts.add(
           () ->
-              new Prover(lane, certified, mirror, windows, counts, byOrdinal)
+              new Prover(lane, certified, mirror, windows, counts, byOrdinal, provableWindows)
                   .entries(tag, stretch.first(), stretch.last()));
     }
     return SideBySide.run(parts, helpers).stream().flatMap(List::stream).toList();

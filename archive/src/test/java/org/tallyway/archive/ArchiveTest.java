@@ -121,6 +121,32 @@ class ArchiveTest {
   }
 
   @Test
+  void aPageEndsAtItsCountThoughAWindowIsSealedWhileItIsRead() {
+    var log = new TestLane(TestLane.inMemory(), 1);
+    List<Hash> seventy = Collections.nCopies(70, tag(1));
+    for (int window = 0; window < 2; window++) {
+      log.append(seventy);
+      log.seal();
+    }
+    lane.append(seventy);
+    archive.closeWindow().join();
+    lane.append(seventy);
+    log.board.mirrorTo(archive);
+
+    StatementPage page =
+        archive
+            .prove(
+                prover -> {
+                  archive.closeWindow().join();
+                  return prover.statement(tag(1), 1, 257);
+                })
+            .orElseThrow();
+
+    assertThat(page.count().orElseThrow().proof().count()).isEqualTo(70);
+    assertThat(page.entries()).hasSize(70);
+  }
+
+  @Test
   void statementsAreWholeForBusyQuietAndUnknownAccounts() {
     for (int window = 0; window < 12; window++) {
       lane.fill(90, 30);

@@ -86,7 +86,8 @@ class Proofs:
                 (slot, decision) for slot, decision in known[lane, passbook.tag].items() if slot < end
             )
             require(page.count == len(owed), f"it counts {page.count} of {len(owed)} decisions")
-            listed = [(leaf.slot, decision) for leaf, decision in page.entries if leaf.slot < end]
+            listed = [(leaf.slot, decision) for leaf, decision in page.entries]
+            require(all(slot < end for slot, _ in listed), "it lists an entry that is newer than its count")
             require(
                 listed == (owed[: len(listed)] if "next_ordinal" in exchange.got else owed), "it lists others"
             )

@@ -64,7 +64,7 @@ and the choice. An entry's figures compare options as the code then stood. The p
 | [promise-check](promise-check.md) | A judge that sees only what clients see, and its runs. |
 | [separate-machines](separate-machines.md) | Faults, power loss and scale-out on separate machines: every run, and the goals missed. |
 | [catching-up](catching-up.md) | Copies share a result, followers wait for a busy leader, and nodes warm up over sockets. |
-| [scale](scale.md) | A billion leaves on one disk, what 300 gateways broke, and the goals that were missed. |
+| [scale](scale.md) | A billion leaves on one disk, what 300 gateways broke, and three tries at the whole hour. |
 | [crooked-log](crooked-log.md) | The cheating log wraps the real one, which holds no cheat. |
 | [holding-the-edges](holding-the-edges.md) | Tests of access, parsers and old data that cover new code unasked. |
 | [load-generator](load-generator.md) | Checking every answer without measuring the generator itself. |

@@ -37,7 +37,7 @@ gateways with 12 requests out to each of 14 banks may open 50,400 connections to
 Both bold changes went in together, so which mattered more is not known. The same race then ran to ten
 million presentations, with the bank at under 5,900 descriptors when sampled.
 
-## What was missed
+## What was missed at first
 
 **The headline run.** The first attempt ran for about six minutes, until the shared disk ran low and it was
 stopped with no figures. The second lasted four, with a p99 of 23.5 s against 211 ms for the empty cluster.
@@ -54,7 +54,22 @@ guess was signatures; a profile gave them 4%. It was flat, with three quarters i
 over 5%. That fits 300 copies of unoptimised code that each wake to cold caches, and has no local cure.
 
 **Separate machines.** The virtual machines at hand had 32 GB disks, too small for the hash tiles alone.
-The race was not run across machines either.
+The race was [later run across machines](separate-machines.md).
 
 **A statement of 1,001 entries takes 1.1 s cold,** over the goal of 1 s. Entries are found by following a
 chain, one read after another, and the test's entries lie in 954 windows. They are [now read in parallel](other-features.md).
+
+## The whole hour
+
+The third attempt had the machine nearly to itself, and a generator whose heap no longer grew
+([throughput](throughput.md#round-4-on-the-large-machine)). It kept up, which fits the guess of a starved generator.
+
+- **The disk was the limit again.** 33 GB was free beside the preload, and a decision about one of 9 million accounts took
+  about 430 bytes in each archive, not the 310 that was planned for. The watches' and the id indexes' new files were put
+  in memory from the start. Nine minutes in, the rest was still filling too fast, so a follower was stopped, its new
+  archive files were moved too, and it was started again, all within 8 s. No wait in that hour was over 232 ms.
+- **The first comparison flattered the result.** The empty cluster's p99 was 65 ms against the hour's 31, but it had run
+  for three minutes. The median of each second's worst wait was 48 ms in the hour's first five minutes too, and 25 to 29 in
+  every later five. So the empty cluster was run again after five minutes of warm-up, and gave 29 ms.
+- **48 payments were told `bank_down`,** one to three on each of 39 gateways. The count was read after 28 minutes and never
+  rose again. A new cluster's first seconds have given such answers before, but these were not traced.

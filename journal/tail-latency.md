@@ -98,6 +98,9 @@ run of 15 or 20 s, on 26 cores:
   four times each, on another machine whose host was busy: 19.7, 14.8, 6.7 and 9.5 ms against 8.3, 14.7, 14.0 and 8.1.
   It took 3.5% more processor time, and some JDKs lack it. Not kept.
 - **Nor does the number of front loops**, so the log has more of them, for its highest rate.
+- **Wrong guess: the disk's interrupts.** The comparison on all 32 cores then gave 5.5 to 6.5 ms, and the disk's
+  interrupts go to the last one, which the runs above had left free. Ten minutes later 26, 32 and 31 cores gave 3.6, 3.6
+  and 3.7 ms. So the host's state moves the p99 by half, and only runs that take turns can be compared.
 - Reasoned and not built: a lazy third replica, and direct I/O. A sync takes 150 microseconds alone, 260 among five
   processes and 300 to 326 among seven, or 275 with direct I/O. So each would save 0.2 ms a payment at most.
 

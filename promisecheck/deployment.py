@@ -46,6 +46,8 @@ class Trust:
         self.genesis = parse64(trust["genesis"], Genesis.read)
         self.authorities = "".join(party["authority"] for party in trust["parties"])
         self.banks: list[str] = [bank["name"] for bank in trust["banks"]]
+        self.unfenced_banks = self.banks[::2]
+        """Those that cannot fence, in a plan that strands transfers."""
         self.nodes = [
             Node(n["name"], n["role"], n["group"], n["party"], n["url"], n.get("peer", ""))
             for n in trust["nodes"]

@@ -21,7 +21,7 @@ def forbid_fences(deployment: Deployment) -> None:
     for gateway in deployment.role("gateway"):
         path = deployment.party_dir(gateway) / "nodes" / gateway.name / "node.json"
         settings = json.loads(path.read_text())
-        for bank in settings["banks"][::2]:
+        for bank in (bank for bank in settings["banks"] if bank["name"] in deployment.unfenced_banks):
             bank["adapter"] = "http"
             bank["options"] |= {"kinds": "pay,hold,clawback", "fences": "false"}
         path.write_text(json.dumps(settings))

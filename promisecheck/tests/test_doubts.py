@@ -8,18 +8,25 @@ from promisecheck.judge.findings import Findings
 from promisecheck.record import Exchange, Json
 from promisecheck.tests.samples import STORY
 
-DOUBT: Json = {"lane": 0, "slot": 7, "reference": "TW-0-7", "attempt": "01"}
+DOUBT: Json = {
+    "lane": 0,
+    "slot": 7,
+    "reference": "TW-0-7",
+    "attempt": "01",
+    "bank": "bank-0",
+    "age_ms": 20_000,
+}
 OTHER = DOUBT | {"slot": 8, "reference": "TW-0-8"}
 
 
-def problems(first: list[Json], second: list[Json], paid_at: float = 21) -> str:
+def problems(first: list[Json], second: list[Json], paid_at: float = 21, fences: bool = False) -> str:
     """The client hears `in_doubt` at seconds 2 and 16. A person lists at 5 and 15, and rules at 20."""
     persons = [
         Exchange("doubts", "", at, at, got={"doubts": seen}) for at, seen in ((5, first), (15, second))
     ]
     persons += [Exchange("ruling", "", 20, sent=[doubt | {"word": "not_seen"}]) for doubt in second]
     findings = Findings()
-    doubts = Doubts(persons, {"a": replace(STORY, paid_at=paid_at)}, findings)
+    doubts = Doubts(persons, {"a": replace(STORY, paid_at=paid_at)}, [] if fences else ["bank-0"], findings)
     for at in (2, 16):
         doubts.on_spend(Exchange("pay", "gateway", at, at), {"id": "a"}, {"status": "in_doubt"})
     doubts.finish()
@@ -34,6 +41,12 @@ class DoubtsTest(unittest.TestCase):
     def test_a_doubt_that_is_not_listed_is_caught(self) -> None:
         for first, second in (([OTHER], [OTHER]), ([DOUBT], [OTHER]), ([OTHER], [DOUBT])):
             self.assertIn("in doubt, and unlisted", problems(first, second))
+
+    def test_only_a_bank_that_is_seen_to_be_fencing_excuses_an_unlisted_doubt(self) -> None:
+        young = OTHER | {"age_ms": 3000}
+        self.assertEqual("", problems([OTHER], [young], fences=True))
+        for second, fences in ((young, False), (OTHER, True), (young | {"bank": "bank-1"}, True)):
+            self.assertIn("in doubt, and unlisted", problems([OTHER], [second], fences=fences))
 
     def test_a_new_attempt_is_caught(self) -> None:
         self.assertIn("not listed throughout", problems([DOUBT], [DOUBT | {"attempt": "02"}]))

@@ -144,3 +144,104 @@ after one list to be in it. Six were not: in the one that could be traced, a cla
 been released and made anew, and was rightly too young to be listed. The rule now takes payments that are in doubt
 across both lists, as every lost transfer is, and requires them in each. The kept record then passed, and so did a
 new run with that seed.
+
+## The runs before the release
+
+Everything ran twice with the same seeds, which no earlier run had used: on 1ba4ff8, and on a83a023 after the one
+fix that the first round led to. The machines were virtual, with tunnelled traffic, and their speeds differ by up to
+a factor of two. `--timed` was off: faults overlapped on separate machines, and single machines were saturated.
+
+### On separate machines
+
+All at 6,000 a second. A node that exited would have been started again and reported. None did, and nobody was slashed.
+
+| Run, seed | Commit | Decisions | Faults | p50, p99, longest wait | Result |
+| --- | --- | --- | --- | --- | --- |
+| 30 minutes, 90101 | 1ba4ff8 | 10,810,261 | 206 | 22 ms, 4.3 s, 7.6 s | passed |
+| | a83a023 | 10,810,343 | 205 | 22 ms, 4.5 s, 8.7 s | passed |
+| Power, 3 replicas, 90103 | 1ba4ff8 | 3,543,022 | 13 | 22 ms, 5.2 s, 8.7 s | passed |
+| | a83a023 | 3,542,648 | 13 | 22 ms, 4.9 s, 7.9 s | passed |
+| Power, 5 replicas, 90105 | 1ba4ff8 | 3,542,799 | 17 | 22 ms, 4.8 s, 8.0 s | passed |
+| | a83a023 | 3,542,799 | 17 | 23 ms, 5.1 s, 8.5 s | passed |
+
+The 30 minutes had 2 lanes and 2 shards of 3 replicas, one on each machine, with the board nodes beside the ledger
+replicas and a watch. A timetable drawn from the seed gave 42 kills, 56 pauses, 24 power losses of 3 s, 14 cuts, 35
+one-way cuts, 10 splits across all groups (5 of them one-way), 9 emptied disks, and 8 old disks with the 8 freezes that
+copied them. One pause found no target in the second run. Each lost disk of a replica was followed at once by the loss
+of its leader. Faults in different groups overlapped; a lane or shard otherwise had one at a time. The longest waits
+came from those lost disks, and from the one sandbox bank being down. The scripts are not in the repository, since power
+loss depends on the machines.
+
+One process of each role was never killed, and was frozen where a kill fell on it:
+
+| Least heap in MiB, minutes 10 to 15, then the last 5 | board | gateway | ledger | log | watch |
+| --- | --- | --- | --- | --- | --- |
+| 1ba4ff8 | 19.9, 22.1 | 30.0, 28.5 | 26.2, 28.0 | 106.1, 105.4 | 165.7, 175.9 |
+| a83a023 | 19.8, 21.1 | 28.2, 26.6 | 26.8, 25.4 | 111.8, 103.4 | 176.6, 168.8 |
+
+Resident memory is not judged. From minute 10 to 29 the log's went from 721 to 941 MiB in the first run, and from 856
+to 918 in the second. Its 512 MiB cache outside the heap may explain that, but it was not shown to level off.
+The watch's rose by about 35 MiB, and the others showed no trend.
+
+| Longest wait with the power off for 3 s, on a83a023 | 3 replicas | 5 replicas |
+| --- | --- | --- |
+| each log replica; each ledger replica, in turn, leaders among them | 0.45; 0.35 | 0.46; 0.37 |
+| three board nodes; a gateway with a watch; the bank | 0.04; 2.08; 7.28 | 0.05; 0.29; 5.81 |
+| the whole log; ledger; board | 6.34; 5.49; 0.55 | 8.46; 6.32; 0.10 |
+| everything | 7.88 | 8.48 |
+
+### On one machine
+
+Each had 8 cores. The rate was fixed before any fault: the highest at which, in 60 s from cold, no payment of the last
+30 s waited over 1 s. That was 6,000 with 3 replicas, and 4,000 with 5 (5,000 gave 3.7 s). `soak` was capped at 4,000
+for its disk. With no fault at all, the cold start cost 8 to 15 s, and it is the longest wait of many plans. Plans that
+end soon after a long stop sent fewer decisions than were due: `kills`, `long-pauses`, `slashes` and `paused-log`.
+
+| Plan | Seed | Faults | Thousands of decisions, both rounds | Longest wait, s | Result |
+| --- | --- | --- | --- | --- | --- |
+| `kills` | 90110 | 14 | 923; 1,109 | 21; 44 | passed |
+| `long-pauses` | 90110 | 6 | 819; 807 | 28; 28 | **failed**, then passed |
+| `slashes` | 90110 | 3 | 484; 348 | 47; 54 | passed, with 4 rightful convictions each time |
+| `damage` | 90111 | 8 | 740; 814 | 9; 11 | passed |
+| `restarts` | 90111 | 5 | 627; 721 | 8; 13 | passed |
+| `lost-disks` | 90112 | 10 | 1,172; 1,111 | 13; 12 | passed |
+| `one-way` | 90112 | 12 | 979; 979 | 10; 12 | passed |
+| `full-disks` | 90113 | 6 | 677; 714 | 13; 13 | passed |
+| `members` | 90113 | 6 | 1,097; 1,185 | 8; 16 | passed |
+| `mix` | 90113 | 20 | 827; 855 | 15; 17 | passed |
+| `mix-wide` | 90114 | 21 | 989; 1,057 | 14; 13 | passed |
+| `paused-log` | 90114 | 3 | 202; 177 | 100; 106 | passed |
+| `pauses` | 90114 | 12 | 677; 700 | 21; 13 | passed |
+| `doubts` | 90115 | 4 | 1,044; 1,248 | 92; 113 | passed, then **failed** |
+| `outside` | 90115 | 9 | 653; 659 | 17; 19 | passed |
+| `rotations` | 90115 | 9 | 787; 813 | 21; 27 | passed |
+| `cuts` | 90116 | 10 | 439; 457 | 9; 15 | passed |
+| `lost-disks-behind` | 90116 | 8 | 912; 983 | 18; 33 | passed |
+| `mix-five` | 90116 | 19 | 627; 732 | 18; 25 | passed |
+| `soak` | 90117 | 0 | 7,268; 7,269 | 5; 8 | passed |
+
+In `soak` the most that a heap rose was 10.1 MiB in the first round and 4.4 in the second. In `restarts`, the log's
+restart fell in the cold start's backlog and cost 2.9 and 5.2 s; the other four cost under 0.25 s.
+
+### Two failures
+
+**A statement with a gap, in `long-pauses` on 1ba4ff8.** Two seconds after the board woke from a 40 s freeze, a watch
+served a page with a count of 59, and the entries 1 to 59 and 65 to 72. The last eight were of the window after the
+count's. It was one page of 3,312. Three more had a single such entry, and passed because its ordinal followed on.
+The watch had taken in a window between reading the parts of one page, which ccbe375 fixed. The check now
+refuses any entry that is newer than its count, and the second round ran under that rule.
+
+**Fifteen payments in doubt and unlisted, in `doubts` on a83a023.** All were for banks that can fence, and each was paid
+once, with no ruling. Four were in the second list with a claim 3.5 s old, and one was in the first with 2.8 s. The other
+ten were in neither; that they too were being fenced and claimed anew is inferred, from those five and from their banks'
+lists. The list holds only claims over 2 s old, so the rule asked for more than the manual promises.
+
+| Option | |
+| --- | --- |
+| Judge only banks that cannot fence | Rejected: a list that left out every other bank would pass |
+| Excuse a bank that can fence, only if the second list has a claim of it that is newer than the first list | Chosen. It is narrower than the old rule in that one case. The kept record then passed, and the plan was not run again |
+
+The run also shows a cost in time that remains. On a saturated machine, with 7,500 doubts being asked about, those
+payments went round for 27 s after their bank was back. A claim is fenced after 2 s, however slow the machine is.
+
+`planted` was not run on these commits.

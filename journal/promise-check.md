@@ -244,4 +244,19 @@ lists. The list holds only claims over 2 s old, so the rule asked for more than 
 The run also shows a cost in time that remains. On a saturated machine, with 7,500 doubts being asked about, those
 payments went round for 27 s after their bank was back. A claim is fenced after 2 s, however slow the machine is.
 
-`planted` was not run on these commits.
+Both changes to the check were reviewed apart from their writing, and accepted. The second excuses a whole bank on one
+young claim, so a list that briefly leaves out a claim that needs no person would pass. `doubts` has had no new run under it.
+
+### On 32 cores
+
+The 8-core machines could not carry 5 replicas at the full rate, and are too small to set processors apart. So the same
+product code also ran on 16 or 18 cores of a large machine, at 6,000 a second. Every run passed, and `planted` caught
+all three bugs (seed 344021).
+
+| Plan | Seed | Replicas | Thousands of decisions |
+| --- | --- | --- | --- |
+| `mix` | 91501 | 3 | 759 |
+| `mix-wide` | 91502 | 3 | 993 |
+| `cuts` | 91503 | 5 | 661 |
+| `lost-disks-behind` | 91503 | 5 | 1,184 |
+| `mix-five` | 91503 | 5 | 558 |

@@ -22,6 +22,25 @@ The sweep releases and does not pay, because the ledger holds no account or amou
 takes the admin token: the operator's engine holds the gateway token, and could otherwise release a
 claim that was paid.
 
+## Fencing one payment again backs off
+
+On a saturated machine, payments to a healthy bank were claimed, fenced after 2 s and claimed anew for
+[27 s](promise-check.md). In `FaultsTest`, a transfer that takes 3.2 or 4.5 s while enquiries are quick was not paid in 15 s.
+
+| Option (reasoned) | Why not |
+| --- | --- |
+| A longer grace for all | A lost gateway's payments have 5 s. |
+| The gateway counts, in the attempt's number | The count is lost when a sweep releases the claim and the client goes elsewhere. |
+| A count in the claim | A new stored format, and a released claim in a checked window leaves no trace. |
+| The holder renews its claim | The holder may be the starved process. |
+| A grace beside the age, on the wire | A gateway of the last release could not read the reply. |
+| Leave such claims out of the list of doubts | A person would not see a payment that is in doubt for 16 s. |
+
+**Chosen.** Each replica remembers, in memory, the last 65,536 slots that were released while overdue, and doubles their
+grace up to 16 s. It tells gateways by holding the claim's age at 1,999 ms, which was always a lower bound. A claim
+that its gateway gives back in time, as when the bank is down, earns nothing. After one fence, a lost gateway's payment
+still finishes in just over 4 s. After two it does not finish in 5: a slow holder and a dead one look the same.
+
 ## A fence counts only on the attempt's own rail
 
 A rail that never saw an attempt will gladly fence it. So when a bank moved from files to HTTP, or to

@@ -241,8 +241,8 @@ lists. The list holds only claims over 2 s old, so the rule asked for more than 
 | Judge only banks that cannot fence | Rejected: a list that left out every other bank would pass |
 | Excuse a bank that can fence, only if the second list has a claim of it that is newer than the first list | Chosen. It is narrower than the old rule in that one case. The kept record then passed, and the plan was not run again |
 
-The run also shows a cost in time that remains. On a saturated machine, with 7,500 doubts being asked about, those
-payments went round for 27 s after their bank was back. A claim is fenced after 2 s, however slow the machine is.
+The run also showed a cost in time. On a saturated machine, with 7,500 doubts being asked about, those
+payments went round for 27 s after their bank was back. That led to the [back-off](payments-in-doubt.md#fencing-one-payment-again-backs-off).
 
 Both changes to the check were reviewed apart from their writing, and accepted. The second excuses a whole bank on one
 young claim, so a list that briefly leaves out a claim that needs no person would pass. `doubts` has had no new run under it.

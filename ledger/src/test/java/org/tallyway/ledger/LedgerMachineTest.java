@@ -62,6 +62,36 @@ class LedgerMachineTest {
   }
 
   @Test
+  void eachOverdueReleaseDoublesThatPaymentsGraceUpToALimitAndForAMinute() {
+    check(1);
+    long attempt = 0;
+    for (int seconds : new int[] {2, 4, 8, 16, 16}) {
+      assertThat(secondsUntilOverdue(5, ++attempt)).isEqualTo(seconds);
+      settle(5, attempt, Ending.RELEASED);
+    }
+    assertThat(secondsUntilOverdue(6, 1)).as("its neighbour").isEqualTo(2);
+    clock.runFor(Duration.ofMinutes(1));
+    assertThat(secondsUntilOverdue(5, ++attempt)).isEqualTo(2);
+  }
+
+  @Test
+  void aClaimThatIsGivenBackInTimeEarnsNoLongerGrace() {
+    claim(5, 1, SealCheck.MATCHES);
+    settle(5, 1, Ending.RELEASED);
+    assertThat(secondsUntilOverdue(5, 2)).isEqualTo(2);
+  }
+
+  private int secondsUntilOverdue(long slot, long attempt) {
+    assertThat(claim(slot, attempt, SealCheck.MATCHES)).isEqualTo(GRANTED);
+    int seconds = 0;
+    while (!((SlotState.Held) claim(slot, -1, SealCheck.MATCHES)).doubt().isOverdue()) {
+      clock.runFor(Duration.ofSeconds(1));
+      seconds++;
+    }
+    return seconds;
+  }
+
+  @Test
   void aClaimThatIsHeldThroughItsCheckShrinksWhenItSettles() {
     claim(5, 1, SealCheck.NOT_MADE);
     check(1);

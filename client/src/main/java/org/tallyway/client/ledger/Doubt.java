@@ -9,7 +9,7 @@ import org.tallyway.protocol.wire.Wire;
  * A claim whose outcome the ledger has not been told.
  *
  * @param ageMillis at least how long ago it was granted. It only paces enquiries: no promise rests
- *     on it.
+ *     on it. The ledger understates it to give more time to a payment that was fenced before.
  */
 public record Doubt(SlotId slot, String bank, long attempt, long ageMillis) implements Wire {
   /** A working gateway has reported the outcome long before this, so an older claim is fenced. */

@@ -113,7 +113,7 @@ public final class Sweep {
         .desk()
         .enquire(
             new Attempt(doubt.slot().reference(world.genesis()), doubt.attempt()),
-            true,
+            doubt.isOverdue(),
             answer -> {
               awaited.computeIfPresent(doubt.bank(), (_, count) -> count == 1 ? null : count - 1);
               Settler.endingOf(answer)

@@ -35,6 +35,7 @@ public final class Spending {
 
   private final ClaimStore store;
   private final LongSupplier nanoTime;
+  private final Backoff backoff = new Backoff();
 
   public Spending(ClaimStore store, LongSupplier nanoTime) {
     this.store = store;
@@ -123,6 +124,9 @@ public final class Spending {
       int offset = settlement.slot().offset();
       WholeClaim claim = page.whole(offset);
       if (claim != null && claim.isHeld() && claim.attempt() == settlement.attempt()) {
+        if (settlement.ending() == Settlement.Ending.RELEASED) {
+          backoff.released(settlement.slot(), claim, nanoTime.getAsLong());
+        }
         page.put(offset, claim.ended(phaseAfter(settlement.ending())));
         if (store.isChecked(page.run())) {
           page.shrinkIfDone(offset);
@@ -167,7 +171,7 @@ public final class Spending {
     return new HandOvers(listed, next);
   }
 
-  /** The overdue claims that a query asks for. */
+  /** The claims that a query asks for, of those held for longer than the usual grace. */
   public List<Doubt> doubts(DoubtQuery query) {
     var doubts = new ArrayList<Doubt>();
     long now = nanoTime.getAsLong();
@@ -178,11 +182,11 @@ public final class Spending {
           .page(run)
           .forEachHeld(
               (offset, claim) -> {
-                Doubt doubt = claim.asDoubt(run.slot(offset), now);
-                if (doubt.isOverdue()
-                    && query.wants(doubt.bank())
-                    && doubt.slot().compareTo(query.from()) >= 0) {
-                  doubts.add(doubt);
+                SlotId slot = run.slot(offset);
+                if (claim.asDoubt(slot, now).isOverdue()
+                    && query.wants(claim.bank())
+                    && slot.compareTo(query.from()) >= 0) {
+                  doubts.add(backoff.doubt(slot, claim, now));
                 }
               });
       next = store.nextWithHeld(new Run(run.lane(), run.number() + 1), query::wants);
@@ -190,9 +194,9 @@ public final class Spending {
     return doubts.subList(0, Math.min(doubts.size(), query.limit()));
   }
 
-  private static SlotState stateOf(SlotId slot, WholeClaim claim, long now) {
+  private SlotState stateOf(SlotId slot, WholeClaim claim, long now) {
     if (claim.isHeld()) {
-      return new SlotState.Held(claim.asDoubt(slot, now));
+      return new SlotState.Held(backoff.doubt(slot, claim, now));
     }
     Fate fate = claim.fate();
     return fate == null ? OPEN : new SlotState.Settled(fate);

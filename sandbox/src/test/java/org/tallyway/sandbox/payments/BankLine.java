@@ -28,6 +28,10 @@ final class BankLine {
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
   boolean down;
+
+  /** Takes connections, and answers nothing. */
+  boolean frozen;
+
   boolean fences = true;
   Set<Kind> kinds = EnumSet.allOf(Kind.class);
   double requestLoss;
@@ -35,6 +39,9 @@ final class BankLine {
 
   /** How long each request takes to arrive. It arrives even if its sender has given up or died. */
   Supplier<Duration> delay = () -> Duration.ofMillis(1);
+
+  /** How much longer a transfer takes than an enquiry, which may thus overtake it. */
+  Duration transferDelay = Duration.ZERO;
 
   private final String rail;
   private final Loop wire;
@@ -67,7 +74,11 @@ final class BankLine {
 
       @Override
       public void probe(Consumer<Boolean> up) {
-        loop.execute(() -> up.accept(!down));
+        if (frozen) {
+          loop.schedule(TIMEOUT, () -> up.accept(false));
+        } else {
+          loop.execute(() -> up.accept(!down));
+        }
       }
 
       @Override
@@ -79,6 +90,7 @@ final class BankLine {
           send(
               loop,
               transfers.size(),
+              transferDelay,
               done -> books.handOver(transfers.stream().map(BankLine::handOverOf).toList(), done),
               answers);
         }
@@ -91,6 +103,7 @@ final class BankLine {
         send(
             loop,
             attempts.size(),
+            Duration.ZERO,
             done -> books.enquire(attempts.stream().map(BankLine::idOf).toList(), fence, done),
             answers);
       }
@@ -100,17 +113,18 @@ final class BankLine {
   private void send(
       Loop loop,
       int count,
+      Duration extraDelay,
       Consumer<Consumer<List<Verdict>>> request,
       Consumer<List<BankAnswer>> answers) {
     var reply = new CompletableFuture<List<BankAnswer>>();
     reply.thenAccept(all -> loop.execute(() -> answers.accept(all)));
     wire.schedule(TIMEOUT, () -> reply.complete(Collections.nCopies(count, BankAnswer.UNKNOWN)));
-    if (down || random.nextDouble() < requestLoss) {
+    if (down || frozen || random.nextDouble() < requestLoss) {
       return;
     }
     boolean replyLost = random.nextDouble() < replyLoss;
     wire.schedule(
-        delay.get(),
+        delay.get().plus(extraDelay),
         () ->
             request.accept(
                 verdicts ->

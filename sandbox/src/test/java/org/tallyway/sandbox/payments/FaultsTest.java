@@ -9,6 +9,8 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tallyway.client.gateway.PaymentResult;
 import org.tallyway.client.gateway.PaymentState;
 import org.tallyway.client.gateway.Ruling;
@@ -67,6 +69,31 @@ class FaultsTest {
     side.loopOf(0).resume();
     assertThat(PaymentSide.describe(side.clock.await(first).getFirst())).isEqualTo("already_spent");
     assertThat(side.executed()).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3200, 4500})
+  void aPaymentThatIsFencedForBeingSlowGetsLongerEachTimeAndFinishes(int transferMillis) {
+    bank.transferDelay = Duration.ofMillis(transferMillis);
+    for (int second = 0; second < 15; second++) {
+      side.send(second % PaymentSide.GATEWAYS, List.of(receipt));
+      side.runFor(Duration.ofSeconds(1));
+    }
+    assertThat(side.executed()).hasSize(1);
+  }
+
+  @Test
+  void aPaymentThatWasFencedOnceStillFinishesWithinFiveSecondsOfLosingAGateway() {
+    claimAndDie();
+    side.runFor(Duration.ofSeconds(4));
+    side.startGateway(0);
+    side.runFor(Duration.ofSeconds(1));
+    claimAndDie();
+    side.runFor(Duration.ofSeconds(3));
+    assertThat(side.pay(1, receipt)).isEqualTo("in_doubt");
+    assertThat(side.doubts()).hasSize(1);
+    side.runFor(Duration.ofSeconds(1));
+    assertThat(side.pay(1, receipt)).isEqualTo("executed");
   }
 
   @Test

@@ -72,4 +72,25 @@ The third attempt had the machine nearly to itself, and a generator whose heap n
   for three minutes. The median of each second's worst wait was 48 ms in the hour's first five minutes too, and 25 to 29 in
   every later five. So the empty cluster was run again after five minutes of warm-up, and gave 29 ms.
 - **48 payments were told `bank_down`,** one to three on each of 39 gateways. The count was read after 28 minutes and never
-  rose again. A new cluster's first seconds have given such answers before, but these were not traced.
+  rose again.
+
+## `bank_down` from a healthy bank
+
+The guess was a cold first connection against a short time-out. It was wrong. 100 gateways on 12 shared cores, with
+every cause of that answer logged, gave 3, 0 and 2 such answers in three cold starts. No request failed, and no probe was
+sent. In the first three seconds of load the new bank took up to 2.3 s to answer, and each refusal came from the rule for a
+backed-up bank: four requests out, one of them over 750 ms old. A small gateway's requests hold one transfer each, so the
+fifth payment was turned away from an empty queue.
+
+| Option | |
+| --- | --- |
+| Warm the sandbox bank up | Not built. A real bank stalls for a second too. |
+| More requests in flight | Not built. It moves the threshold, and 300 gateways share the bank's descriptors. |
+| **Backed up means slow, with a whole request of 1,000 queued** | Less than that leaves with the next request. |
+
+That alone would send the queue of a frozen bank after the requests that time out, and put it in doubt. So a time-out now
+marks the bank down until a probe is answered, and the queue is given back unsent. The price is that a payment to a frozen
+bank waits up to 5 s for its `bank_down`.
+
+With 30 gateways at 600 a second, and the bank stopped three times for 1.5 s, 181 of 18,000 payments were told `bank_down`
+before the change, and none after.

@@ -83,9 +83,9 @@ public final class BankDesk {
     return slow ? Condition.SLOW : Condition.UP;
   }
 
-  /** Whether a claim made now would only sit in the queue of a slow bank. */
+  /** Whether the bank is slow, and more is queued for it than its next request can take. */
   public boolean isBackedUp() {
-    return handOvers.isFull() && condition() == Condition.SLOW;
+    return handOvers.queuedWeight() >= BATCH_LIMIT && condition() == Condition.SLOW;
   }
 
   /** A new try at a payment, to be claimed and then handed over here. */
@@ -160,9 +160,11 @@ public final class BankDesk {
       Halt.check(answers.size() == callers.size(), "a bank adapter must answer for each attempt");
       departures.remove(departure);
       lastWasSlow = loop.nanoTime() - departure > SLOW_NANOS;
+      boolean unanswered = answers.contains(BankAnswer.UNKNOWN);
+      // Until the probe says otherwise, or the queue would follow this request into doubt.
+      down |= lastWasSlow && unanswered;
       returned.run();
-      if (!probing
-          && (answers.contains(BankAnswer.UNKNOWN) || answers.contains(BankAnswer.NOT_EXECUTED))) {
+      if (!probing && (unanswered || answers.contains(BankAnswer.NOT_EXECUTED))) {
         probe();
       }
       for (int i = 0; i < answers.size(); i++) {

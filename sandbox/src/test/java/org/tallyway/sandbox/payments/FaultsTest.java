@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Assertions;
@@ -20,6 +21,8 @@ import org.tallyway.client.ledger.Doubt;
 import org.tallyway.client.ledger.Presentation;
 import org.tallyway.client.ledger.Settlement;
 import org.tallyway.client.ledger.SlotId;
+import org.tallyway.gateway.bank.BankDesk;
+import org.tallyway.gateway.bank.Transfer;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.decision.Kind;
 import org.tallyway.protocol.receipt.Receipt;
@@ -164,6 +167,37 @@ class FaultsTest {
   }
 
   @Test
+  void aBankThatStallsForAMomentHasNoPaymentTurnedAway() {
+    bank.delay = () -> Duration.ofMillis(1500);
+    var results = trickle(10);
+    assertThat(results.stream().map(this::awaitOne)).containsOnly("executed");
+    assertThat(side.executed()).hasSize(10).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void aSlowBankWithAWholeRequestQueuedIsBackedUp() {
+    bank.delay = () -> Duration.ofSeconds(3);
+    trickle(5);
+    BankDesk desk = Objects.requireNonNull(side.gateway(0).world().banks().get("bank-0")).desk();
+    var decision = side.stage.decision(Kind.PAY, "bank-0", "ACCOUNT1");
+    for (int queued = 1; queued < 1000; queued++) {
+      assertThat(desk.isBackedUp()).isFalse();
+      var transfer = new Transfer(desk.newAttempt("TW-" + queued, side.random), decision);
+      desk.handOver(transfer, side.clock.nanoTime(), _ -> {});
+    }
+    assertThat(side.pay(0, receipt)).isEqualTo("retry bank_down");
+  }
+
+  @Test
+  void aSilentBankIsSentNothingThatQueuedBehindItsUnansweredRequests() {
+    bank.fences = false;
+    bank.frozen = true;
+    var results = trickle(20);
+    assertThat(results.subList(4, 20).stream().map(this::awaitOne)).containsOnly("retry bank_down");
+    assertThat(side.doubts()).hasSize(4);
+  }
+
+  @Test
   void aLeaderThatFallsSilentCostsOnlyTheElection() {
     side.cutOff.add(PaymentSide.replica(0, 0));
     var result = side.send(0, List.of(receipt));
@@ -202,6 +236,20 @@ class FaultsTest {
     side.runFor(Duration.ofSeconds(2));
     assertThat(answered).hasSize(5).containsOnly(false);
     assertThat(side.pay(0, receipt)).isEqualTo("executed");
+  }
+
+  /** Sends one gateway single payments, five a second. */
+  private List<CompletableFuture<List<PaymentResult>>> trickle(int count) {
+    var results = new ArrayList<CompletableFuture<List<PaymentResult>>>();
+    for (int i = 0; i < count; i++) {
+      results.add(side.send(0, List.of(side.issue(Kind.PAY, "bank-0"))));
+      side.runFor(Duration.ofMillis(200));
+    }
+    return results;
+  }
+
+  private String awaitOne(CompletableFuture<List<PaymentResult>> result) {
+    return PaymentSide.describe(side.clock.await(result).getFirst());
   }
 
   private void claimAndDie() {

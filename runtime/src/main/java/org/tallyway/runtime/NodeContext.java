@@ -288,10 +288,7 @@ public final class NodeContext implements AutoCloseable {
 
   private Trust readTrust() {
     Path file = config.files().trust();
-    Trust read = Trust.read(file);
-    if (!read.genesis().equals(config.trust().genesis())) {
-      throw new ConfigException(file, "it belongs to another deployment", "Put the old one back.");
-    }
+    Trust read = config.trust().readSibling(file, "Put the old one back.");
     if (!read.parties().equals(config.trust().parties())) {
       throw new ConfigException(
           file,

@@ -21,10 +21,7 @@ public final class Merging {
   /** The directory's trust file, with the sender's nodes as {@code file} lists them. */
   public static Trust merge(PartyDirectory files, Path file, String sender) {
     Trust own = Trust.read(files.trust());
-    Trust theirs = Trust.read(file);
-    if (!theirs.genesis().equals(own.genesis())) {
-      throw new ConfigException(file, "it belongs to another deployment", ASK_AGAIN);
-    }
+    Trust theirs = own.readSibling(file, ASK_AGAIN);
     Party party = otherParty(files, own, sender);
     List<Node> offered =
         theirs.nodes().stream().filter(node -> node.party().equals(sender)).toList();

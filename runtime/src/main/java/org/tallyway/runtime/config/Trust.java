@@ -48,6 +48,15 @@ public record Trust(
         "Name the deployment with --dir or --trust, or start a local one with `tallyway up`.");
   }
 
+  /** Reads another trust file of this deployment. {@code fix} is the advice if it is not one. */
+  public Trust readSibling(Path file, String fix) {
+    Trust other = read(file);
+    if (!other.genesis.equals(genesis)) {
+      throw new ConfigException(file, "it belongs to another deployment", fix);
+    }
+    return other;
+  }
+
   public List<Node> nodes(Role role) {
     return nodes.stream().filter(node -> node.role() == role).toList();
   }

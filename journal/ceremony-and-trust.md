@@ -45,6 +45,28 @@ check of the list, so the roll call never ended. A removed node is no voter, so 
 a leader, by gateways and by followers that forward, still goes by the file, and an old address still replaces a
 new one. Both cost time only, and `init merge`, which takes just the sender's nodes, avoids both.
 
+## Settings that differ between nodes
+
+The manual asked for one list of pinned watches, and one value of three Raft limits in a group. Nothing compared them.
+
+| Setting | What a difference did |
+| --- | --- |
+| `election_timeout_ms`, `raft_retained_mib`, `raft_copy_mib_per_s` | Cost time. No read rests on a lease, and no vote on a clock. `ChaosTest` passed 200 seeds in which every start drew new values, with timeouts from 60 ms to 1.9 s. |
+| `pinned_watches`, too few | Cost time. Replicas could not diverge: the leader looks at the list before a command enters the log. |
+| `pinned_watches`, too many | One forgotten node kept a dropped watch trusted. That gateway paid claw-backs on its word, and that replica, when leading, let it shrink claims unchecked. |
+
+| Option (reasoned) | Why not |
+| --- | --- |
+| The list in the genesis or `trust.json` | The first cannot change, and each node has its own copy of the second. |
+| The list in the ledger's state | A new command and stored format, and a tool to change it. |
+| Refuse a node whose list differs | Every rolling change passes through such a state. |
+| Only watches that every replica pins | One replica with a wrong list would stop all payments. |
+| A node's own list, less what the ledger's majority does not pin (kept) | |
+
+Half a shard is enough to confirm, because a removed replica may still be listed. A replica of an older release counts as
+agreeing, or an upgrade that began with the gateways would stop payments. The cost is one more idle connection from
+each gateway to each replica, and that a gateway is not ready until half a shard has answered it once.
+
 ## The operator runs only the log
 
 A watch of the operator's own would be harmless until somebody pinned it. Refusing it in the

@@ -11,9 +11,11 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.tallyway.client.archive.HttpArchive;
 import org.tallyway.client.board.BoardClient;
+import org.tallyway.client.ledger.AgreedPins;
 import org.tallyway.client.ledger.LedgerClient;
 import org.tallyway.client.watch.HttpWatch;
 import org.tallyway.client.watch.VouchFeed;
@@ -69,11 +71,13 @@ public final class GatewayNode implements RunningNode {
   private static final Duration SETTLING_REVIEW = Duration.ofMillis(20);
 
   private final NodeContext context;
+  private final AgreedPins pins;
   private final Map<Loop, Gateway> cores = new LinkedHashMap<>();
   private final List<Lookout> lookouts = new ArrayList<>();
 
   private GatewayNode(NodeContext context) {
     this.context = context;
+    pins = AgreedPins.of(context);
   }
 
   public static RunningNode start(NodeContext context) {
@@ -141,7 +145,10 @@ public final class GatewayNode implements RunningNode {
             watches.stream()
                 .map(
                     watch ->
-                        new VouchFeed.Source(watch.publicKey(), new HttpWatch(inside, watch.url())))
+                        new VouchFeed.Source(
+                            watch.publicKey(),
+                            new HttpWatch(inside, watch.url()),
+                            counts(watch.publicKey())))
                 .toList());
     lookouts.add(lookout);
 
@@ -172,6 +179,10 @@ public final class GatewayNode implements RunningNode {
         banks);
   }
 
+  private BooleanSupplier counts(PublicKey watch) {
+    return () -> pins.counts(watch);
+  }
+
   /** Watches come first, so that serving proofs does not slow the log's receipts. */
   private static List<URI> proofServers(List<Node> watches, int lane, Trust trust) {
     return Stream.concat(watches.stream(), trust.group(Role.LOG, lane).stream())
@@ -187,7 +198,9 @@ public final class GatewayNode implements RunningNode {
     return new Health(
         ready,
         false,
-        ready ? "" : "The audit is over 10 minutes behind, or no pinned watch answers.");
+        ready
+            ? ""
+            : "The audit is over 10 minutes behind, or no watch answers that both this gateway and the ledger pin.");
   }
 
   private void addGauges(Gateway first) {

@@ -41,11 +41,11 @@ public final class LedgerClient implements LedgerApi, AutoCloseable {
 
   /** A client for whichever ledger nodes the trust file lists at the time. */
   public static LedgerClient connect(Rpc rpc, Loop loop, Supplier<Trust> trust) {
-    return new LedgerClient(
-        rpc,
-        loop,
-        trust.get().shards(),
-        shard -> trust.get().group(Role.LEDGER, shard).stream().map(Node::name).toList());
+    return new LedgerClient(rpc, loop, trust.get().shards(), shard -> replicas(trust.get(), shard));
+  }
+
+  static List<String> replicas(Trust trust, int shard) {
+    return trust.group(Role.LEDGER, shard).stream().map(Node::name).toList();
   }
 
   @Override

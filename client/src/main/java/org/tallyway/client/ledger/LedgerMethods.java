@@ -11,6 +11,9 @@ public final class LedgerMethods {
   /** Answered, with nothing, only by the leader. */
   public static final RpcMethod LEADS = RpcMethod.of("ledger.leads", Role.GATEWAY, Role.WATCH);
 
+  /** Answered by every replica, with the keys of the watches that it pins. */
+  public static final RpcMethod PINS = RpcMethod.of("ledger.pins", Role.GATEWAY, Role.LEDGER);
+
   public static final RpcMethod PRESENT = RpcMethod.of("ledger.present", Role.GATEWAY);
   public static final RpcMethod SETTLE = RpcMethod.of("ledger.settle", Role.GATEWAY);
   public static final RpcMethod LOOK = RpcMethod.of("ledger.look", Role.GATEWAY);

@@ -13,6 +13,7 @@ import org.tallyway.client.ledger.SlotState.NeedsProof;
 import org.tallyway.client.ledger.SlotState.Open;
 import org.tallyway.client.ledger.SlotState.Settled;
 import org.tallyway.protocol.crypto.Hash;
+import org.tallyway.protocol.crypto.PublicKey;
 import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.receipt.PublicPart;
 import org.tallyway.protocol.window.Windows;
@@ -65,6 +66,8 @@ public final class LedgerWire {
       new Format<>(HandOvers::encode, HandOvers::decode);
   public static final Format<List<PublicPart>> RECEIPTS =
       new Format<PublicPart>(PublicPart::encode, PublicPart::decode).list();
+  public static final Format<List<PublicKey>> PINS =
+      new Format<PublicKey>(PublicKey::encode, PublicKey::decode).list();
   public static final Format<ClaimPage> CLAIM_PAGE =
       new Format<>(LedgerWire::writePage, LedgerWire::readPage);
 

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.protocol.crypto.PublicKey;
 import org.tallyway.protocol.genesis.Genesis;
@@ -16,8 +17,19 @@ import org.tallyway.runtime.Loop;
 public final class VouchFeed implements AutoCloseable {
   private static final Duration PAUSE_WITHOUT_NEWS = Duration.ofMillis(250);
 
-  /** A watch whose word counts, and the key that it must sign with. */
-  public record Source(PublicKey key, WatchApi api) {}
+  /** Short, since a starting gateway pays nothing until a watch counts. */
+  private static final Duration PAUSE_WHILE_IGNORED = Duration.ofMillis(50);
+
+  /**
+   * A pinned watch, and the key that it must sign with.
+   *
+   * @param counts whether its word counts now. Once it does not, what it has said is forgotten.
+   */
+  public record Source(PublicKey key, WatchApi api, BooleanSupplier counts) {
+    public Source(PublicKey key, WatchApi api) {
+      this(key, api, () -> true);
+    }
+  }
 
   private final Loop loop;
   private final Genesis genesis;
@@ -72,14 +84,21 @@ public final class VouchFeed implements AutoCloseable {
     }
 
     void poll() {
-      if (!closed) {
+      if (closed) {
+        return;
+      }
+      if (source.counts().getAsBoolean()) {
         var _ = source.api().vouches(reportedWindows).whenCompleteAsync(this::take, loop);
+      } else {
+        byLane.clear();
+        reportedWindows = 0;
+        loop.schedule(PAUSE_WHILE_IGNORED, this::poll);
       }
     }
 
     private void take(@Nullable List<Signed<Vouch>> vouches, @Nullable Throwable unreachable) {
       boolean news = false;
-      if (vouches != null && !closed) {
+      if (vouches != null && !closed && source.counts().getAsBoolean()) {
         reportedWindows = WatchApi.windowsIn(vouches);
         for (Signed<Vouch> vouch : vouches) {
           news |= keepIfNewer(vouch);

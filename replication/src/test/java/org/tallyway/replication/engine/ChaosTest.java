@@ -10,12 +10,15 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.tallyway.replication.model.Progress;
 import org.tallyway.replication.rig.Life;
 import org.tallyway.replication.rig.Rig;
+import org.tallyway.replication.rig.Worlds;
+import org.tallyway.replication.world.Tuning;
 import org.tallyway.runtime.Loop;
 
 /**
@@ -41,8 +44,39 @@ class ChaosTest {
   @ParameterizedTest(name = "seed {0}")
   @MethodSource("seeds")
   void nothingConfirmedIsLostOrReadStaleAndTheGroupRecovers(long seed) {
-    int size = SIZES.get((int) (seed % SIZES.size()));
-    Rig rig = Rig.running(size, seed);
+    withstandFaults(Rig.running(sizeFor(seed), seed), seed);
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("seeds")
+  void thatHoldsWhenEveryStartHasOtherLimits(long seed) {
+    var rig = new Rig(sizeFor(seed), seed);
+    rig.tunings = () -> anyLimits(rig.random);
+    rig.listed.forEach(rig::start);
+    rig.awaitAllServing();
+    withstandFaults(rig, seed);
+  }
+
+  /** Timeouts of 60 ms to 1.9 s, so that one node's may be shorter than another's heartbeat. */
+  private static Tuning anyLimits(RandomGenerator random) {
+    Tuning usual = Worlds.SMALL;
+    return new Tuning(
+        Duration.ofMillis(60L << random.nextInt(6)),
+        usual.segmentBytes(),
+        usual.spareSegments(),
+        usual.cachedBytes(),
+        usual.retainedBytes() * random.nextInt(4),
+        usual.persistBytes(),
+        usual.persistInterval(),
+        usual.copyBytesPerSecond() << random.nextInt(8));
+  }
+
+  private static int sizeFor(long seed) {
+    return SIZES.get((int) (seed % SIZES.size()));
+  }
+
+  private void withstandFaults(Rig rig, long seed) {
+    int size = sizeFor(seed);
     if (seed % 2 == 1) {
       rig.listed.add("spare");
       rig.start("spare");

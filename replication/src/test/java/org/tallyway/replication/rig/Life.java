@@ -15,6 +15,7 @@ import org.tallyway.replication.Replica;
 import org.tallyway.replication.engine.RaftReplica;
 import org.tallyway.replication.engine.RaftReplication;
 import org.tallyway.replication.world.Seat;
+import org.tallyway.replication.world.Tuning;
 import org.tallyway.replication.world.World;
 import org.tallyway.runtime.metrics.Metrics;
 import org.tallyway.runtime.rpc.Rpc;
@@ -38,6 +39,7 @@ public final class Life implements Replica.Listener {
       Seat seat,
       SimulatedLoop loop,
       Rpc rpc,
+      Tuning tuning,
       RandomGenerator random,
       BiConsumer<Long, Long> witness) {
     name = seat.name();
@@ -58,7 +60,7 @@ public final class Life implements Replica.Listener {
             new Worlds.NoSync(),
             random,
             metrics,
-            Worlds.SMALL);
+            tuning);
     replica =
         new RaftReplication(seat, world)
             .open(

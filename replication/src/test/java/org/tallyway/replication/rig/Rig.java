@@ -16,12 +16,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.tallyway.replication.GroupMarker;
 import org.tallyway.replication.Outcome;
 import org.tallyway.replication.engine.GroupAdmin;
 import org.tallyway.replication.model.Progress;
 import org.tallyway.replication.world.Seat;
+import org.tallyway.replication.world.Tuning;
 import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.store.FileTrees;
 import org.tallyway.runtime.store.FileWork;
@@ -48,6 +50,9 @@ public final class Rig {
 
   /** Each number that a submitter was told is applied, by its index. */
   public final NavigableMap<Long, Long> confirmed = new TreeMap<>();
+
+  /** Asked for each life that starts. */
+  public Supplier<Tuning> tunings = () -> Worlds.SMALL;
 
   private final Map<Long, Long> applied = new HashMap<>();
   private final Path root = Worlds.memoryDirectory();
@@ -94,7 +99,8 @@ public final class Rig {
   /** Starts a process that takes over a node's address, leaving any other running. */
   public Life startOn(String name, Path directory) {
     var seat = new Seat(name, role, () -> List.copyOf(listed), directory);
-    return new Life(seat, clock.newLoop(), network.attach(name, role), random, this::witness);
+    return new Life(
+        seat, clock.newLoop(), network.attach(name, role), tunings.get(), random, this::witness);
   }
 
   public void kill(String name) {

@@ -51,7 +51,7 @@ final class Caller implements Link.Listener {
     var request = new Request(loop, link, Objects.requireNonNull(identity), frame);
     TlsRpc.Service service = services.get(frame.method());
     if (service == null) {
-      request.decline("the node does not serve this method");
+      request.decline(RpcResult.NotDone.UNKNOWN_METHOD.why());
     } else if (!service.method().callers().contains(request.callerRole())) {
       request.decline(
           "a " + request.callerRole().label() + " node may not call " + service.method().name());

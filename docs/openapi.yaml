@@ -65,6 +65,23 @@ paths:
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Lanes"}}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/shutdown/begin:
+    post:
+      tags: [log]
+      summary: Pause for a shutdown, as `down` does
+      description: Repeat it until `sealed` is true. A pause by the operator, earlier or later, takes its place.
+      security: [log: []]
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Lanes"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/shutdown/end:
+    post:
+      tags: [log]
+      summary: End a shutdown's pause, and no other
+      security: [log: []]
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Lanes"}}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/keys:
     get:
       tags: [log]

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.apache.ratis.protocol.ClientId;
@@ -153,6 +154,11 @@ public final class RatisReplica<R> implements Replica<R> {
   @Override
   public Optional<String> leader() {
     return Optional.ofNullable(division.getInfo().getLeaderId()).map(RaftPeerId::toString);
+  }
+
+  @Override
+  public List<String> voters() {
+    return division.getGroup().getPeers().stream().map(peer -> peer.getId().toString()).toList();
   }
 
   @Override

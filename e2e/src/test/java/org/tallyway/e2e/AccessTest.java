@@ -57,7 +57,8 @@ class AccessTest {
                   RAFT + "board.vote board.offer-operator board.offer-public",
                   Role.LOG,
                   LOG_TO_BOARD),
-          Role.LOG, Map.of(Role.LOG, RAFT + "log.leads log.decide log.order log.report"),
+          Role.LOG,
+              Map.of(Role.LOG, RAFT + "log.leads log.decide log.order log.report log.leaving"),
           Role.LEDGER,
               Map.of(
                   Role.LEDGER,

@@ -2,6 +2,7 @@ package org.tallyway.e2e;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Tag;
@@ -44,6 +45,13 @@ class SeveralMachinesTest {
 
         assertThat(board(dir).number("convictions")).isZero();
         payroll.pay(payroll.decide(List.of("after")));
+
+        shell.run("pause").expect(0);
+        shell.run("down", "--host", LOG).expect(0);
+        assertThat(shell.run("up", "--host", LOG).expect(0).err()).contains("operator has paused");
+        Files.writeString(scratch.resolve("one.jsonl"), Payroll.decision("paused", "pay", "A1"));
+        assertThat(shell.run("decide", "one.jsonl", "--timeout", "2").expect(3).out())
+            .contains("The log is paused");
       } finally {
         for (String host : List.of(LOG, REST)) {
           Shutdown.kill(new LocalCluster(dir, Cluster.LAUNCHER, false, host));

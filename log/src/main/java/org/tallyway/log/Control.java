@@ -32,7 +32,9 @@ public final class Control {
   public enum Order implements Wire {
     LOOK,
     PAUSE,
-    RESUME;
+    RESUME,
+    BEGIN_SHUTDOWN,
+    END_SHUTDOWN;
 
     @Override
     public void encode(Encoder out) {
@@ -87,17 +89,22 @@ public final class Control {
 
   private void obey(Order order, RpcRequest request) {
     CompletableFuture<Boolean> current =
-        order == Order.LOOK
-            ? lane.replica().awaitCurrent()
-            : lane.replica()
-                .submit(new Command.SetPaused(order == Order.PAUSE).toBytes())
-                .thenApply(Outcome.Applied.class::isInstance);
+        switch (order) {
+          case LOOK -> lane.replica().awaitCurrent();
+          case PAUSE, RESUME -> submit(new Command.SetPaused(order == Order.PAUSE));
+          case BEGIN_SHUTDOWN, END_SHUTDOWN ->
+              submit(new Command.SetShutdown(order == Order.BEGIN_SHUTDOWN));
+        };
     current.thenAccept(
         done -> {
           Optional<LaneMachine> machine = lane.machine().filter(_ -> done);
           // An empty reply sends the caller to look for the new leader.
           request.reply(machine.map(ours -> describe(ours.schedule())).orElse(new byte[0]));
         });
+  }
+
+  private CompletableFuture<Boolean> submit(Command command) {
+    return lane.replica().submit(command.toBytes()).thenApply(Outcome.Applied.class::isInstance);
   }
 
   private byte[] describe(Schedule schedule) {

@@ -18,6 +18,7 @@ import org.tallyway.log.issue.Router;
 import org.tallyway.log.state.Lane;
 import org.tallyway.log.state.Operator;
 import org.tallyway.log.store.LaneStore;
+import org.tallyway.log.windows.Departure;
 import org.tallyway.log.windows.WindowKeeper;
 import org.tallyway.replication.Replication;
 import org.tallyway.runtime.Loop;
@@ -69,6 +70,7 @@ public final class LogCore {
   private final Lane lane;
   private final StatusFeed feed;
   private final WindowKeeper keeper;
+  private final Departure departure;
   private final Decisions decisions;
   private final Control control;
 
@@ -85,6 +87,7 @@ public final class LogCore {
             operator,
             new WindowKeeper.Surroundings(
                 loop, world.rpc(), world.board(), feed, () -> peers(world), world.diskLow()));
+    departure = new Departure(world.name(), lane, keeper, loop, world.rpc(), () -> peers(world));
     var leaders =
         new Leaders(
             threads.forwarding(), world.rpc(), lanes, world.nodesOfLane(), lane.replica()::leading);
@@ -111,6 +114,11 @@ public final class LogCore {
     return lane;
   }
 
+  /** See {@link Departure#awaitLeave}. Any thread. */
+  public CompletableFuture<Boolean> awaitLeave() {
+    return CompletableFuture.supplyAsync(departure::awaitLeave, loop).thenCompose(leave -> leave);
+  }
+
   /**
    * Hands over, and goes on forwarding. Clients are then told of the new leader, and move straight
    * to it. Blocks, so not on the loop.
@@ -127,6 +135,7 @@ public final class LogCore {
     lane.replica().close();
     feed.close();
     loop.execute(keeper::close);
+    loop.execute(departure::close);
   }
 
   private static List<String> peers(World world) {

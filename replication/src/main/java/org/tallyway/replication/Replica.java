@@ -1,5 +1,6 @@
 package org.tallyway.replication;
 
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
@@ -34,6 +35,9 @@ public interface Replica<R> extends AutoCloseable {
 
   /** The name of the node believed to lead, which may be this one. Any thread. */
   Optional<String> leader();
+
+  /** The group's voters, by this node's log. None while it has no log. */
+  List<String> voters();
 
   /**
    * Whether the machine may be read: it is open, and has caught up with the group since this node

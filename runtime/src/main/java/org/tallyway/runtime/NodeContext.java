@@ -12,6 +12,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -63,6 +64,7 @@ public final class NodeContext implements AutoCloseable {
   private @Nullable Rpc rpc;
   private @Nullable HttpServer http;
   private volatile boolean stopping;
+  private volatile BooleanSupplier leave = () -> true;
 
   public NodeContext(NodeConfig config) {
     this.config = config;
@@ -252,6 +254,20 @@ public final class NodeContext implements AutoCloseable {
       http.giveNotice();
       http.drain();
     }
+  }
+
+  /**
+   * Makes a planned stop wait until the node's going would break no promise, even if the node has
+   * not finished starting.
+   *
+   * @param leave blocks for a bounded time, and is false if that ran out; it may be called again
+   */
+  public void requireLeave(BooleanSupplier leave) {
+    this.leave = leave;
+  }
+
+  boolean awaitLeave() {
+    return leave.getAsBoolean();
   }
 
   @Override

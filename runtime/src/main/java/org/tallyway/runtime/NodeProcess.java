@@ -15,6 +15,8 @@ import org.tallyway.runtime.config.NodeLock;
 /** Gives this whole process to one node. */
 public final class NodeProcess {
   private static final String LOG_FORMAT = "%1$tFT%1$tT.%1$tL%1$tz %4$s %3$s: %5$s%6$s%n";
+  private static final String NO_LEAVE =
+      "WARNING: Stopping with windows that may be open, and no quorum left to seal them. Start the lane's replicas again before their deadline.";
 
   private NodeProcess() {}
 
@@ -32,7 +34,10 @@ public final class NodeProcess {
     System.getProperties().putIfAbsent("java.util.logging.SimpleFormatter.format", LOG_FORMAT);
     Halt.install();
     try (var _ = NodeLock.acquire(config.files(), config.name())) {
-      Runtime.getRuntime().addShutdownHook(new Thread(start(config, role), "stop"));
+      var context = new NodeContext(config);
+      var node = new CompletableFuture<RunningNode>();
+      Runtime.getRuntime().addShutdownHook(new Thread(() -> stopWithLeave(context, node), "stop"));
+      node.complete(role.apply(context));
       ProcessorSplit.start(
           (int) config.limit(Limit.BACKGROUND_PROCESSORS, ProcessorSplit.USUAL_BACKGROUND));
       note(config.name() + " is serving " + config.self().url());
@@ -50,9 +55,10 @@ public final class NodeProcess {
       NodeConfig twin = config.get();
       try (var _ = NodeLock.acquire(twin.files(), twin.name())) {
         note("A twin runs here to warm the process up, and writes to this log too.");
-        Runnable stop = start(twin, role);
+        var context = new NodeContext(twin);
+        RunningNode node = role.apply(context);
         System.in.transferTo(OutputStream.nullOutputStream());
-        stop.run();
+        stop(context, node, () -> {});
         note("The twin has stopped.");
       }
     } catch (IOException unreadableInput) {
@@ -66,15 +72,28 @@ public final class NodeProcess {
     System.getLogger(NodeProcess.class.getName()).log(Level.INFO, text);
   }
 
-  /** Returns what stops the node in good order. */
-  private static Runnable start(NodeConfig config, Function<NodeContext, RunningNode> role) {
-    var context = new NodeContext(config);
-    RunningNode node = role.apply(context);
-    return () -> {
-      node.stepDown();
-      context.drain();
-      node.close();
-      context.close();
-    };
+  /** Callers' notice takes a while, in which a peer may fail, so leave is sought again after it. */
+  private static void stopWithLeave(NodeContext context, CompletableFuture<RunningNode> node) {
+    Runnable lastCheck =
+        () -> {
+          if (!context.awaitLeave()) {
+            // The logger's own shutdown hook has closed it by now.
+            System.err.println(NO_LEAVE);
+          }
+        };
+    context.awaitLeave();
+    if (node.isDone()) {
+      stop(context, node.join(), lastCheck);
+    } else {
+      lastCheck.run();
+    }
+  }
+
+  private static void stop(NodeContext context, RunningNode node, Runnable beforeClosing) {
+    node.stepDown();
+    context.drain();
+    beforeClosing.run();
+    node.close();
+    context.close();
   }
 }

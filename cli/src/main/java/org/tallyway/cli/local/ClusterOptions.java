@@ -2,7 +2,6 @@ package org.tallyway.cli.local;
 
 import java.io.IOException;
 import java.nio.channels.FileChannel;
-import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.cli.shell.Directory;
@@ -22,11 +21,6 @@ public final class ClusterOptions extends Directory {
 
   public LocalCluster open(boolean crooked) {
     return new LocalCluster(dir(), Installation.launcher(), crooked, host);
-  }
-
-  /** Left by a {@code down} of one machine, so that {@code up} ends that pause and no other. */
-  Path pauseMark() {
-    return dir().resolve("paused-by-down");
   }
 
   /** Waits for any other {@code up} or {@code down} in the directory. Closing lets the next in. */

@@ -1,7 +1,6 @@
 package org.tallyway.cli.local;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import org.tallyway.cli.shell.Exit;
 import org.tallyway.cli.shell.Network;
 import org.tallyway.cli.shell.Subcommand;
@@ -34,9 +33,6 @@ public final class DownCommand extends Subcommand {
       LocalCluster cluster = where.open(LocalCluster.wasCrooked(where.dir()));
       try (var network = new Network(cluster::trust)) {
         boolean pausesOthers = !noSeal && !cluster.whole() && Shutdown.keepsWindows(cluster);
-        if (pausesOthers) {
-          Files.write(where.pauseMark(), new byte[0]);
-        }
         Shutdown.Result result = Shutdown.run(cluster, network.http(), !noSeal);
         report(result, describe(result, cluster.whole(), pausesOthers));
       }

@@ -1,7 +1,6 @@
 package org.tallyway.cli.local;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
@@ -12,6 +11,7 @@ import org.tallyway.cli.shell.Failure;
 import org.tallyway.cli.shell.Installation;
 import org.tallyway.cli.shell.Network;
 import org.tallyway.cli.shell.Subcommand;
+import org.tallyway.client.log.LogState;
 import org.tallyway.protocol.genesis.Timing;
 import org.tallyway.runtime.ceremony.Terms;
 import org.tallyway.runtime.config.Role;
@@ -87,10 +87,8 @@ public final class UpCommand extends Subcommand {
           startup.run();
         }
         suspended = cluster.whole() && startup.suspended();
-        if (Files.deleteIfExists(where.pauseMark()) && !Shutdown.resume(cluster, network.http())) {
-          err()
-              .println(
-                  "The log issues nothing yet. The last of its and the board's machines to come up ends the pause; so does `tallyway resume`.");
+        if (!cluster.whole() && Shutdown.keepsWindows(cluster)) {
+          tellOfPause(Shutdown.undo(cluster, network.http()));
         }
       }
       if (suspended) {
@@ -118,6 +116,16 @@ public final class UpCommand extends Subcommand {
                   where.dir()));
     }
     return Exit.DONE;
+  }
+
+  private void tellOfPause(Optional<LogState> state) {
+    if (state.isEmpty()) {
+      err()
+          .println(
+              "Some log or board nodes are not up yet. If `down` paused the log, the last of their machines to come up ends that pause.");
+    } else if (state.get().lanes().stream().anyMatch(LogState.LaneState::paused)) {
+      err().println("The operator has paused the log. It issues nothing until `tallyway resume`.");
+    }
   }
 
   private void prepare(Path dir) throws IOException {

@@ -40,6 +40,16 @@ public final class LogAdmin {
     return repeat("/v1/resume", LogState::issuing, patience);
   }
 
+  /** As {@link #pause}, but {@link #endShutdown} ends it, unless the operator has paused too. */
+  public Optional<LogState> beginShutdown(Duration patience) throws InterruptedException {
+    return repeat("/v1/shutdown/begin", LogState::sealed, patience);
+  }
+
+  /** Ends a shutdown's pause, and no other. Empty unless every lane has taken the order. */
+  public Optional<LogState> endShutdown(Duration patience) throws InterruptedException {
+    return repeat("/v1/shutdown/end", _ -> true, patience);
+  }
+
   private Optional<LogState> repeat(String path, Predicate<LogState> done, Duration patience)
       throws InterruptedException {
     long deadline = System.nanoTime() + patience.toNanos();

@@ -107,6 +107,7 @@ public final class LogNode {
                     BoardClient.overPeerPort(config.trust(), threads.board(), context.rpc())),
                 () -> context.freeDisk().bytes() < reserveBytes,
                 context.metrics()));
+    context.requireLeave(() -> core.awaitLeave().join());
     // The replica votes and seals meanwhile. Only clients, who have other nodes, are kept waiting.
     warm.join();
     serve(context, core, operator, parts);

@@ -37,6 +37,14 @@ public final class LogRoutes {
     routes.get("/v1/lanes", Access.TOKEN, exchange -> give(Control.Order.LOOK, exchange, core));
     routes.post("/v1/pause", Access.TOKEN, exchange -> give(Control.Order.PAUSE, exchange, core));
     routes.post("/v1/resume", Access.TOKEN, exchange -> give(Control.Order.RESUME, exchange, core));
+    routes.post(
+        "/v1/shutdown/begin",
+        Access.TOKEN,
+        exchange -> give(Control.Order.BEGIN_SHUTDOWN, exchange, core));
+    routes.post(
+        "/v1/shutdown/end",
+        Access.TOKEN,
+        exchange -> give(Control.Order.END_SHUTDOWN, exchange, core));
   }
 
   private static void decide(Exchange exchange, LogCore core) {

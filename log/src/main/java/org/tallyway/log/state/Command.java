@@ -20,6 +20,7 @@ public sealed interface Command extends Wire {
               in.number(),
               Grant.decode(in));
       case SetPaused.KIND -> new SetPaused(in.bool());
+      case SetShutdown.KIND -> new SetShutdown(in.bool());
       default -> throw new InvalidException("a log command's kind is unknown");
     };
   }
@@ -66,6 +67,16 @@ public sealed interface Command extends Wire {
     @Override
     public void encode(Encoder out) {
       out.u8(KIND).bool(paused);
+    }
+  }
+
+  /** Begins or ends a {@link Pause#FOR_SHUTDOWN}. */
+  record SetShutdown(boolean begun) implements Command {
+    private static final int KIND = 3;
+
+    @Override
+    public void encode(Encoder out) {
+      out.u8(KIND).bool(begun);
     }
   }
 }

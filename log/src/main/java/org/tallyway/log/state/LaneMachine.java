@@ -55,7 +55,7 @@ public final class LaneMachine implements StateMachine<List<Fate>> {
 
   /** The marker under which a new group takes over an archive that has these windows sealed. */
   public static byte[] foundingMarker(long sealedWindows) {
-    return new Marker(0, new Schedule(sealedWindows, List.of(), Grant.NONE, false)).toBytes();
+    return new Marker(0, new Schedule(sealedWindows, List.of(), Grant.NONE, Pause.NONE)).toBytes();
   }
 
   /** Read it on the replica's loop. */
@@ -84,7 +84,10 @@ public final class LaneMachine implements StateMachine<List<Fate>> {
         closeBelow(steer.closeBelow());
         schedule = schedule.granting(steer.grant());
       }
-      case Command.SetPaused(boolean paused) -> schedule = schedule.pausing(paused);
+      case Command.SetPaused(boolean paused) ->
+          schedule = schedule.pausing(paused ? Pause.BY_OPERATOR : Pause.NONE);
+      case Command.SetShutdown(boolean begun) ->
+          schedule = schedule.pausing(schedule.pause().withShutdown(begun));
     }
     return List.of();
   }

@@ -15,21 +15,21 @@ import org.tallyway.protocol.wire.Wire;
  * @param closed how many windows are closed, which is also the number of the one being filled
  * @param inHand the confirmed windows that are not closed, oldest first
  */
-public record Schedule(long closed, List<ReservedWindow> inHand, Grant grant, boolean paused)
+public record Schedule(long closed, List<ReservedWindow> inHand, Grant grant, Pause pause)
     implements Wire {
-  static final Schedule NEW = new Schedule(0, List.of(), Grant.NONE, false);
+  static final Schedule NEW = new Schedule(0, List.of(), Grant.NONE, Pause.NONE);
 
   static Schedule decode(Decoder in) {
     return new Schedule(
         in.number(),
         in.list(LaneStatus.MAX_OPEN_WINDOWS, ReservedWindow::decode),
         Grant.decode(in),
-        in.bool());
+        in.choice(Pause.values()));
   }
 
   @Override
   public void encode(Encoder out) {
-    out.number(closed).list(inHand).put(grant).bool(paused);
+    out.number(closed).list(inHand).put(grant).choice(pause);
   }
 
   /** The number of the first window that the group has not taken up. */
@@ -37,28 +37,37 @@ public record Schedule(long closed, List<ReservedWindow> inHand, Grant grant, bo
     return closed + inHand.size();
   }
 
+  public boolean paused() {
+    return pause != Pause.NONE;
+  }
+
   /** Whether the lane is paused with everything sealed, so that it can be stopped for any time. */
   public boolean drained(Status status, int lane) {
-    return paused && status.lane(lane).open().isEmpty() && grant.spent(status, lane);
+    return paused() && allSealed(status, lane);
+  }
+
+  /** Whether no window is open, and none can open without a new grant. */
+  public boolean allSealed(Status status, int lane) {
+    return status.lane(lane).open().isEmpty() && grant.spent(status, lane);
   }
 
   /** This schedule with the window added, if it is the next one. */
   public Schedule taking(ReservedWindow window) {
     return window.window() == known()
         ? new Schedule(
-            closed, Stream.concat(inHand.stream(), Stream.of(window)).toList(), grant, paused)
+            closed, Stream.concat(inHand.stream(), Stream.of(window)).toList(), grant, pause)
         : this;
   }
 
   Schedule closingOne() {
-    return new Schedule(closed + 1, List.copyOf(inHand.subList(1, inHand.size())), grant, paused);
+    return new Schedule(closed + 1, List.copyOf(inHand.subList(1, inHand.size())), grant, pause);
   }
 
   Schedule granting(Grant more) {
-    return paused ? this : new Schedule(closed, inHand, grant.including(more), false);
+    return paused() ? this : new Schedule(closed, inHand, grant.including(more), pause);
   }
 
-  Schedule pausing(boolean pause) {
-    return new Schedule(closed, inHand, grant, pause);
+  Schedule pausing(Pause now) {
+    return new Schedule(closed, inHand, grant, now);
   }
 }

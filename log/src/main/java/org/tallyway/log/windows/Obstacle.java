@@ -6,6 +6,7 @@ import org.tallyway.client.log.DecisionResult.Delay;
 public enum Obstacle {
   NO_WINDOW(Delay.NO_WINDOW, "The board has confirmed no window that can still be used."),
   PAUSED(Delay.NO_WINDOW, "The log is paused. The operator runs `tallyway resume` to go on."),
+  STOPPING(Delay.NO_WINDOW, "A replica that the lane's quorum needs is stopping."),
   NO_KEY(Delay.NO_WINDOW, "This node lacks the signing key that the board names."),
   SUSPENDED(Delay.SUSPENDED, "The operator is suspended until it posts a new bond."),
   DISK_LOW(Delay.DISK_LOW, "The log's disks are nearly full.");

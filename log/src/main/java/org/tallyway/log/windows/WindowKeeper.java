@@ -30,6 +30,9 @@ public final class WindowKeeper implements AutoCloseable {
   private static final long WINDOW_NANOS = Duration.ofSeconds(1).toNanos();
   private static final long CENSUS_NANOS = Duration.ofMillis(400).toNanos();
 
+  /** A leaving replica asks for a wind-down every 25 ms, so this ends soon after it has gone. */
+  private static final long WIND_DOWN_NANOS = Duration.ofSeconds(2).toNanos();
+
   /** A peer computes a seal at about the same moment, so it is worth asking again soon. */
   private static final Duration AGREEMENT_PAUSE = Duration.ofMillis(10);
 
@@ -59,6 +62,7 @@ public final class WindowKeeper implements AutoCloseable {
   private long filling = -1;
   private long fillingSinceNanos;
   private long askedAtNanos;
+  private long windDownEndsAtNanos;
 
   public WindowKeeper(Lane lane, Operator operator, Surroundings around) {
     this.lane = lane;
@@ -69,6 +73,7 @@ public final class WindowKeeper implements AutoCloseable {
     relay =
         new Relay(lane.number(), loop, operator, peers, around.board()::write, lane::reportDamage);
     askedAtNanos = loop.nanoTime();
+    windDownEndsAtNanos = loop.nanoTime();
   }
 
   /** Begins the reviews, and the reports to peers. Any thread. */
@@ -105,6 +110,27 @@ public final class WindowKeeper implements AutoCloseable {
   /** Does whatever is due. */
   public void review() {
     lane.machine().ifPresent(this::review);
+  }
+
+  /** Has this replica, whenever it leads, seal everything and reserve nothing for a short while. */
+  void windDown() {
+    windDownEndsAtNanos = loop.nanoTime() + WIND_DOWN_NANOS;
+  }
+
+  /**
+   * Whether no window is open and none is on its way. A lane that has not seen the board since it
+   * started can go only by the windows in its hand.
+   */
+  boolean allSealed() {
+    return !steering
+        && lane.machine()
+            .map(LaneMachine::schedule)
+            .filter(
+                schedule ->
+                    outlook()
+                        .map(seen -> schedule.allSealed(seen.status(), lane.number()))
+                        .orElse(schedule.inHand().isEmpty()))
+            .isPresent();
   }
 
   @Override
@@ -180,9 +206,17 @@ public final class WindowKeeper implements AutoCloseable {
   }
 
   private Optional<WindowPolicy> policy(Schedule schedule) {
-    boolean diskLow = peers.quorumShortOfDisk(around.diskLow().getAsBoolean());
     return outlook()
-        .map(seen -> new WindowPolicy(lane.number(), operator, schedule, seen, diskLow));
+        .map(seen -> new WindowPolicy(lane.number(), operator, schedule, seen, trouble()));
+  }
+
+  private Optional<Obstacle> trouble() {
+    if (loop.nanoTime() - windDownEndsAtNanos < 0) {
+      return Optional.of(Obstacle.STOPPING);
+    }
+    return peers.quorumShortOfDisk(around.diskLow().getAsBoolean())
+        ? Optional.of(Obstacle.DISK_LOW)
+        : Optional.empty();
   }
 
   private Optional<Outlook> ownOutlook() {

@@ -11,9 +11,13 @@ import org.tallyway.protocol.board.Standing;
 import org.tallyway.protocol.board.Status;
 import org.tallyway.protocol.window.ReservedWindow;
 
-/** The leader's rules for windows, as functions of what it knows at one moment. */
+/**
+ * The leader's rules for windows, as functions of what it knows at one moment.
+ *
+ * @param trouble what among the lane's replicas calls for sealing everything, if anything
+ */
 record WindowPolicy(
-    int lane, Operator operator, Schedule schedule, Outlook outlook, boolean diskLow) {
+    int lane, Operator operator, Schedule schedule, Outlook outlook, Optional<Obstacle> trouble) {
   /** The window being filled, and two ahead. */
   static final int WINDOWS_IN_HAND = 3;
 
@@ -91,7 +95,7 @@ record WindowPolicy(
     if (schedule.paused()) {
       return Optional.of(Obstacle.PAUSED);
     }
-    return diskLow ? Optional.of(Obstacle.DISK_LOW) : Optional.empty();
+    return trouble;
   }
 
   private boolean usable(ReservedWindow window) {

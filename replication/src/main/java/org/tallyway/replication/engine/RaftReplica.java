@@ -1,6 +1,7 @@
 package org.tallyway.replication.engine;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -122,6 +123,11 @@ public final class RaftReplica<R> implements Replica<R> {
   @Override
   public Optional<String> leader() {
     return standing.leader();
+  }
+
+  @Override
+  public List<String> voters() {
+    return log.blank() ? List.of() : log.outline().members().voters();
   }
 
   @Override

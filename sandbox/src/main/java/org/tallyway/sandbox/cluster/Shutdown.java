@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.tallyway.client.log.LogState;
@@ -14,7 +15,10 @@ import org.tallyway.runtime.http.HttpClient;
 /** Seals what is open, and stops a cluster's nodes. Their data stays. */
 public final class Shutdown {
   private static final Duration TO_SEAL = Duration.ofSeconds(20);
-  private static final Duration TO_STOP = Duration.ofSeconds(20);
+
+  /** A log node may take 20 s of this to wait for its lane's seals. */
+  private static final Duration TO_STOP = Duration.ofSeconds(40);
+
   private static final Duration TO_RESUME = Duration.ofSeconds(60);
   private static final Duration POLL = Duration.ofMillis(25);
   private static final Set<Role> WINDOW_ROLES = Set.of(Role.BOARD, Role.LOG);
@@ -28,8 +32,9 @@ public final class Shutdown {
   private Shutdown() {}
 
   /**
-   * Pausing is the whole log's affair, even when this machine has only some of the nodes. It cannot
-   * tell whether the others are being stopped at the same moment.
+   * A log node seals by itself before it takes its lane's quorum away, but only while the board
+   * runs, and the board's machines may be stopped first. So this pauses the whole log, even when
+   * this machine has only some of the nodes.
    *
    * @param seal false to stop without sealing
    */
@@ -38,7 +43,8 @@ public final class Shutdown {
     int running = (int) cluster.nodes().stream().filter(LocalNode::running).count();
     boolean trying = seal && keepsWindows(cluster) && canSeal(cluster, http);
     boolean sealed =
-        trying && cluster.logAdmin(http).pause(TO_SEAL).filter(LogState::sealed).isPresent();
+        trying
+            && cluster.logAdmin(http).beginShutdown(TO_SEAL).filter(LogState::sealed).isPresent();
     if (trying && !sealed && !cluster.whole() && canSeal(cluster, http)) {
       throw new ClusterException(
           "the board has not confirmed the log's last seals, so nothing was stopped",
@@ -63,10 +69,24 @@ public final class Shutdown {
         .anyMatch(local -> WINDOW_ROLES.contains(local.node().role()) && local.running());
   }
 
-  /** Ends the pause if every log and board node is back, and says whether the log issues again. */
-  public static boolean resume(LocalCluster cluster, HttpClient http) throws InterruptedException {
-    return windowNodes(cluster, http).stream().allMatch(Readiness::reachable)
-        && cluster.logAdmin(http).resume(TO_RESUME).filter(LogState::issuing).isPresent();
+  /**
+   * Ends the pause that {@link #run} set, if every log and board node is back, and then says where
+   * the log stands. An operator's pause stays.
+   */
+  public static Optional<LogState> undo(LocalCluster cluster, HttpClient http)
+      throws InterruptedException {
+    if (!windowNodes(cluster, http).stream().allMatch(Readiness::reachable)) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        cluster
+            .logAdmin(http)
+            .endShutdown(TO_RESUME)
+            .orElseThrow(
+                () ->
+                    new ClusterException(
+                        "a lane has no leader, so the log may still be paused",
+                        "The nodes are left running. See `tallyway status`, then run this again.")));
   }
 
   /** Whether the board and every lane have a majority. */

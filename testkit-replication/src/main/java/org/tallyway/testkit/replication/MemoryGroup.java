@@ -3,9 +3,11 @@ package org.tallyway.testkit.replication;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +25,7 @@ public final class MemoryGroup {
   private final Executor loop;
   private final List<byte[]> log = new ArrayList<>();
   private final Map<String, Seat<?>> seats = new LinkedHashMap<>();
+  private final Set<String> voters = new LinkedHashSet<>();
   private volatile @Nullable String leader;
 
   public MemoryGroup(Executor loop) {
@@ -72,6 +75,7 @@ public final class MemoryGroup {
 
     void start() {
       seats.put(name, this);
+      voters.add(name);
       serving = true;
       catchUp();
       listener.servingChanged(true);
@@ -137,6 +141,11 @@ public final class MemoryGroup {
     @Override
     public Optional<String> leader() {
       return Optional.ofNullable(leader);
+    }
+
+    @Override
+    public List<String> voters() {
+      return List.copyOf(voters);
     }
 
     @Override

@@ -82,6 +82,15 @@ paths:
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Lanes"}}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/trust:
+    get:
+      tags: [log]
+      summary: The node's trust file
+      description: For a client on the same machine. Any other needs the file to tell the node from an impostor.
+      security: [log: []]
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {type: object, required: [version, fingerprint, genesis, parties, nodes, banks], properties: {version: {type: integer}, fingerprint: {type: string}, genesis: {type: string}, parties: {type: array}, nodes: {type: array}, banks: {type: array}, key_certificate: {type: string}}}}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/keys:
     get:
       tags: [log]

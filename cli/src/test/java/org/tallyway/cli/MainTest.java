@@ -158,7 +158,7 @@ class MainTest {
     }
   }
 
-  private static String run(int expectedCode, String... arguments) {
+  static String run(int expectedCode, String... arguments) {
     var output = new StringWriter();
     var writer = new PrintWriter(output, true);
     assertThat(Main.run(writer, writer, arguments)).as("%s", output).isEqualTo(expectedCode);

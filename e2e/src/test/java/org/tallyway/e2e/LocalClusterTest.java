@@ -91,7 +91,7 @@ class LocalClusterTest {
   }
 
   @Test
-  void aLineSaysWhetherItsSignatureWasChecked() throws Exception {
+  void aReceiptFromALocalLogIsCheckedEvenWithNoTrustFile() throws Exception {
     Files.writeString(cluster.file("bare.jsonl"), Payroll.decision("bare", "pay", "A1"));
     Files.writeString(cluster.file("token"), cluster.token(Token.LOG));
     String log = cluster.url(Role.LOG).toString();
@@ -100,8 +100,8 @@ class LocalClusterTest {
         cluster.run("decide", "bare.jsonl", "--dir", "none", "--log", log, "--token-file", "token");
 
     assertThat(bare.expect(0).json().text("status")).isEqualTo("issued");
-    assertThat(bare.json().text("signature")).isEqualTo("unchecked");
-    assertThat(cluster.run("decide", "bare.jsonl").json().text("signature")).isEqualTo("checked");
+    assertThat(bare.json().text("signature")).isEqualTo("checked");
+    assertThat(cluster.run("decide", "bare.jsonl").out()).isEqualTo(bare.out());
   }
 
   @Test

@@ -3,7 +3,9 @@ package org.tallyway.cli.pay;
 import java.io.IOException;
 import java.io.InputStream;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.regex.Pattern;
@@ -28,7 +30,7 @@ import picocli.CommandLine.Option;
     name = "decide",
     description = {
       "Turn a file of decisions into verified receipts.",
-      "FILE is a .csv with a header, or JSON lines. Prints one JSON line for each decision, in order. Running a file again is always safe. With no trust file, each line says that its signature is unchecked."
+      "FILE is a .csv with a header, or JSON lines. Prints one JSON line for each decision, in order. Running a file again is always safe. Receipts are checked against the trust file, which only a log on this machine can supply itself."
     },
     footer = {
       "  tallyway decide week1.csv --check",
@@ -69,21 +71,68 @@ public final class DecideCommand extends StreamingCommand {
   private Exit decide(InputStream in, Function<InputStream, Rows<Decision>> format)
       throws InterruptedException {
     var log = new Endpoints.Service(target.urls(Role.LOG), target.token(Token.LOG));
-    var endpoints = new Endpoints(target.trustIfKnown(), log, Endpoints.Service.UNUSED);
-    try (var client = new TallywayClient(endpoints)) {
-      return new Pipeline<>(new Deciding(client, endpoints.trust().isPresent()), patience())
-          .run(in, format, out(), err());
+    try (var job = new Deciding(log, trustSource(log))) {
+      if (target.trustIfKnown().isPresent()) {
+        // The client then reads the board while the first lines are parsed.
+        var _ = job.connect(Duration.ZERO);
+      }
+      return new Pipeline<>(job, patience()).run(in, format, out(), err());
     }
   }
 
-  private record Deciding(TallywayClient client, boolean checksSignatures)
-      implements Pipeline.Job<Decision, DecisionResult> {
+  private Function<Duration, Optional<Trust>> trustSource(Endpoints.Service log) {
+    Optional<Trust> given = target.trustIfKnown();
+    return given.isPresent() ? _ -> given : new LocalTrust(log)::fetch;
+  }
+
+  /** Sends nothing until it has the trust file, so no receipt goes unchecked. */
+  private static final class Deciding
+      implements Pipeline.Job<Decision, DecisionResult>, AutoCloseable {
+    private final Endpoints.Service log;
+    private final Function<Duration, Optional<Trust>> trustSource;
+    private volatile Optional<TallywayClient> client = Optional.empty();
+
+    Deciding(Endpoints.Service log, Function<Duration, Optional<Trust>> trustSource) {
+      this.log = log;
+      this.trustSource = trustSource;
+    }
+
     @Override
     public CompletableFuture<List<Outcome<DecisionResult>>> send(
         List<Decision> decisions, Duration patience, Runnable underWay) {
-      return checksSignatures
-          ? client.decide(decisions, patience, underWay)
-          : client.decideUnchecked(decisions, patience, underWay);
+      if (decisions.isEmpty()) {
+        return CompletableFuture.completedFuture(List.of());
+      }
+      // As a stage, so that a refusal reaches the printing thread.
+      return CompletableFuture.supplyAsync(() -> connect(patience), Runnable::run)
+          .thenCompose(
+              connected ->
+                  connected
+                      .map(ready -> ready.decide(decisions, patience, underWay))
+                      .orElseGet(() -> notSent(decisions.size(), underWay)));
+    }
+
+    private Optional<TallywayClient> connect(Duration patience) {
+      if (client.isEmpty()) {
+        client =
+            trustSource
+                .apply(patience)
+                .map(trust -> new Endpoints(Optional.of(trust), log, Endpoints.Service.UNUSED))
+                .map(TallywayClient::new);
+      }
+      return client;
+    }
+
+    private static CompletableFuture<List<Outcome<DecisionResult>>> notSent(
+        int count, Runnable underWay) {
+      underWay.run();
+      return CompletableFuture.completedFuture(
+          Collections.nCopies(count, new Outcome.NotSent<>("No log node answered.")));
+    }
+
+    @Override
+    public void close() {
+      client.ifPresent(TallywayClient::close);
     }
 
     @Override
@@ -99,7 +148,7 @@ public final class DecideCommand extends StreamingCommand {
     @Override
     public ResultLine line(Row.Send<Decision> row, DecisionResult result) {
       return result instanceof DecisionResult.Issued issued
-          ? ResultLine.issued(row.line(), issued, checksSignatures)
+          ? ResultLine.issued(row.line(), issued)
           : ResultLine.of(row.line(), result);
     }
   }

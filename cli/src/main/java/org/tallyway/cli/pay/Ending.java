@@ -5,7 +5,6 @@ import org.tallyway.cli.shell.Exit;
 /** What became of one line, as the summary and the exit code count it. */
 enum Ending {
   ISSUED("issued", Exit.DONE),
-  ISSUED_UNCHECKED("issued with the signature unchecked (give --trust to check it)", Exit.DONE),
   PAID("executed", Exit.DONE),
   PAID_EARLIER("already spent", Exit.DONE),
   PROVEN("proven", Exit.DONE),

@@ -33,15 +33,15 @@ record ResultLine(String json, Ending ending) {
     return of(line, null, ending, out -> DecisionResultJson.writeFields(out, result));
   }
 
-  /** The line itself says whether its signature was checked, since it outlives any warning. */
-  static ResultLine issued(long line, DecisionResult.Issued issued, boolean checked) {
+  /** Programs may read {@code signature}, though no receipt is printed as issued unchecked. */
+  static ResultLine issued(long line, DecisionResult.Issued issued) {
     return of(
         line,
         null,
-        checked ? Ending.ISSUED : Ending.ISSUED_UNCHECKED,
+        Ending.ISSUED,
         out -> {
           DecisionResultJson.writeFields(out, issued);
-          out.writeStringField("signature", checked ? "checked" : "unchecked");
+          out.writeStringField("signature", "checked");
         });
   }
 

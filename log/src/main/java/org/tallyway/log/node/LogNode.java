@@ -145,6 +145,7 @@ public final class LogNode {
         server -> {
           Routes routes = parts.routes(server, core);
           LogRoutes.addTo(routes, core, operator);
+          LogRoutes.addTrust(routes, context::trust);
           proofs.addTo(routes);
         },
         IntStream.range(0, context.frontLoops())

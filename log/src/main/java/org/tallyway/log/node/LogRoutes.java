@@ -1,7 +1,10 @@
 package org.tallyway.log.node;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.core.JsonGenerator;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.tallyway.client.log.DecisionJson;
 import org.tallyway.client.log.DecisionResult;
 import org.tallyway.client.log.DecisionResultJson;
@@ -10,6 +13,8 @@ import org.tallyway.log.LogCore;
 import org.tallyway.log.state.Operator;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.replication.Replica;
+import org.tallyway.runtime.config.JsonFiles;
+import org.tallyway.runtime.config.Trust;
 import org.tallyway.runtime.http.Exchange;
 import org.tallyway.runtime.http.ListRequest;
 import org.tallyway.runtime.http.Problem;
@@ -45,6 +50,15 @@ public final class LogRoutes {
         "/v1/shutdown/end",
         Access.TOKEN,
         exchange -> give(Control.Order.END_SHUTDOWN, exchange, core));
+  }
+
+  /** Lets a client on the node's own machine check receipts with no file of its own. */
+  static void addTrust(Routes routes, Supplier<Trust> trust) {
+    routes.get(
+        "/v1/trust",
+        Access.TOKEN,
+        exchange ->
+            exchange.respond(Response.json(200, JsonFiles.text(trust.get()).getBytes(UTF_8))));
   }
 
   private static void decide(Exchange exchange, LogCore core) {

@@ -51,25 +51,29 @@ public final class JsonFiles {
 
   /** Reads a file; {@code ifMissing} says how to come by one. */
   public static <T> T read(Path file, Class<T> type, String ifMissing) {
-    byte[] content = PrivateFiles.read(file, ifMissing);
+    return parse(file, PrivateFiles.read(file, ifMissing), type, ifMissing);
+  }
+
+  /** Reads a file's content, which came from {@code source}. */
+  public static <T> T parse(Object source, byte[] content, Class<T> type, String fix) {
     try {
       JsonNode tree = MAPPER.readTree(content);
       if (!tree.isObject()) {
-        throw new ConfigException(file, "it holds no JSON object", ifMissing);
+        throw new ConfigException(source, "it holds no JSON object", fix);
       }
       if (tree.path("version").asInt() > VERSION) {
         throw new ConfigException(
-            file + ": version",
+            source + ": version",
             "it is " + tree.get("version") + ", and this build reads up to " + VERSION,
             "Upgrade Tallyway.");
       }
       dropNulls(tree);
       return MAPPER.treeToValue(tree, type);
     } catch (JsonMappingException e) {
-      throw explain(file, e);
+      throw explain(source, e);
     } catch (JsonProcessingException e) {
       throw new ConfigException(
-          file + ": line " + e.getLocation().getLineNr(),
+          source + ": line " + e.getLocation().getLineNr(),
           "this is not JSON with each key given once",
           "Check the commas, quotes and keys there.");
     } catch (IOException e) {
@@ -99,7 +103,7 @@ public final class JsonFiles {
     tree.forEach(JsonFiles::dropNulls);
   }
 
-  private static ConfigException explain(Path file, JsonMappingException e) {
+  private static ConfigException explain(Object file, JsonMappingException e) {
     String key =
         e.getPath().stream()
             .map(s -> s.getFieldName() == null ? "[" + s.getIndex() + "]" : "." + s.getFieldName())

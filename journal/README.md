@@ -21,6 +21,7 @@ and the choice. An entry's figures compare options as the code then stood. The p
 | [replication-engine](replication-engine.md) | MicroRaft keeps the rules of consensus; feeding, storage and timing are built around it. |
 | [ratis-or-microraft](ratis-or-microraft.md) | That engine, measured against Apache Ratis. |
 | [safe-restart](safe-restart.md) | Every start is suspect, and a copier keeps the log itself. |
+| [five-replicas](five-replicas.md) | A real group has five replicas unless its party asks for fewer. |
 | [write-ahead-log](write-ahead-log.md) | Files are written once and then overwritten, which halves a sync. |
 | [http-and-peer-transport](http-and-peer-transport.md) | One loop from socket to core, and Netty's client measured against Vert.x's. |
 | [reading-the-libraries](reading-the-libraries.md) | Three faults found by holding the product's assumptions against its libraries. |

@@ -12,6 +12,8 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tallyway.runtime.config.JsonFiles;
 import org.tallyway.runtime.config.Node;
 import org.tallyway.runtime.config.Role;
@@ -66,6 +68,25 @@ class MainTest {
     assertThat(run(2, "init", "party", "--name=a", "--node=log=a:1", dir))
         .hasLineCount(1)
         .contains("log-0-a");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"log", "ledger"})
+  void aGroupOfUnderFiveReplicasMustBeAskedFor(String role, @TempDir Path dir) {
+    String party = "init party --name=acme";
+    for (int i = 0; i < 9; i++) {
+      party += " --node=%s-%d-r%d=host%d.invalid:7100".formatted(role, i / 5, i, i);
+    }
+    String four = party + " --dir=" + dir.resolve("four");
+    String five =
+        party + " --dir=" + dir.resolve("five") + " --node=" + role + "-1-e=e.invalid:7100";
+
+    assertThat(run(2, four.split(" ", -1)))
+        .hasLineCount(1)
+        .contains(role + " group 1 has only 4", "--fewer-replicas");
+    assertThat(dir).isEmptyDirectory();
+    run(0, (four + " --fewer-replicas").split(" ", -1));
+    run(0, five.split(" ", -1));
   }
 
   @Test

@@ -161,7 +161,8 @@ final class Parties implements AutoCloseable {
 
     parties.forEach(
         (party, options) ->
-            tallyway(options, "init", "party", "--name", party, "--dir", at(party)));
+            tallyway(
+                options, "init", "party", "--fewer-replicas", "--name", party, "--dir", at(party)));
     for (String party : List.of("acme", "payer")) {
       Files.createDirectories(root.resolve(party + "/keys/banks"));
       Files.copy(

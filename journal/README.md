@@ -33,6 +33,7 @@ and the choice. An entry's figures compare options as the code then stood. The p
 | [board-blocks](board-blocks.md) | One block in flight, votes from all to all, and a write limit held by two clocks. |
 | [board-flood](board-flood.md) | A flood of demands is compressed and rationed to fit 20 writes a second. |
 | [keeping-windows](keeping-windows.md) | Replicas compare the board with a replicated schedule, so no window is left unminded. |
+| [orderly-stop](orderly-stop.md) | A replica says that it is leaving before it asks who stays, and a lane seals before it loses its quorum. |
 | [id-index](id-index.md) | An id is looked up before its command is replicated, and not in the state machine. |
 | [archive-layout](archive-layout.md) | Tiles of 32, a chain in place of an index, and a scrub. |
 

@@ -67,3 +67,18 @@ while both followers had room. A hand-over was considered, but two such replicas
 and forth. The leader now counts as any replica does: the lane stops once those that answer and have room
 are not a quorum. That also closed a hole, since a dead replica used to count as having room. A leader
 that goes on until its disk is full halts, which cost 1.1 s in the same check.
+
+## A lane that is short of heap
+
+Accounts fill every replica's heap alike, so all run out together. The lane now counts accounts against a limit
+and stops as it does for disk. A reading of the live heap was considered, but it depends on the collector and
+on the moment, while the count is exact and can be alerted on. Each run sent only new accounts, as fast as
+`decide` could.
+
+| Limit | Heap | Result |
+| --- | --- | --- |
+| None | 320 MiB | Out of memory at 4.2 million accounts; three convictions |
+| 60% of the heap | 320 MiB | Out of memory at 3.5 million, just under the limit; five convictions. Work in hand is a fixed cost, not a share. |
+| 80 bytes an account, over 256 MiB | 640 MiB | Sealed and refused at 5.05 million; no conviction |
+
+The default heaps of 2 and 3 GiB were not filled. A watch has no such limit, since it holds no bond.

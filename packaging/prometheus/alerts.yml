@@ -105,11 +105,11 @@ groups:
           runbook: docs/operating/alerts.md#tallywaydisklow
       - alert: TallywayHeapNearlyFull
         # The metric counts garbage, so its least reading stands for what is live.
-        expr: min_over_time(tallyway_heap_used_bytes[15m]) > 0.8 * tallyway_heap_max_bytes
+        expr: min_over_time(tallyway_heap_used_bytes[15m]) > 0.8 * tallyway_heap_max_bytes or tallyway_log_accounts > 0.8 * tallyway_log_accounts_limit
         for: 5m
         labels: {severity: page}
         annotations:
-          summary: A node's heap stays over 80% full, and a lane that runs out of heap forfeits the bond.
+          summary: A node's heap stays over 80% full, or a lane has over 80% of the accounts that its heap allows.
           runbook: docs/operating/alerts.md#tallywayheapnearlyfull
       - alert: TallywayCertificateExpiring
         expr: tallyway_certificate_expiry_time_seconds - time() < 30 * 86400

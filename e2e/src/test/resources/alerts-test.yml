@@ -218,7 +218,7 @@ tests:
         exp_alerts:
           - exp_labels: {severity: page, instance: full}
             exp_annotations:
-              summary: A node's heap stays over 80% full, and a lane that runs out of heap forfeits the bond.
+              summary: A node's heap stays over 80% full, or a lane has over 80% of the accounts that its heap allows.
               runbook: docs/operating/alerts.md#tallywayheapnearlyfull
   - name: TallywayCertificateExpiring
     interval: 1m
@@ -298,6 +298,20 @@ tests:
             exp_annotations:
               summary: A node's disk has under 10 GiB free, or will be full within six hours.
               runbook: docs/operating/alerts.md#tallywaydisklow
+  - name: a lane that nears its limit of accounts
+    interval: 1m
+    input_series:
+      - {series: 'tallyway_log_accounts', values: 790x9 810x10}
+      - {series: 'tallyway_log_accounts_limit', values: 1000x20}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: TallywayHeapNearlyFull, exp_alerts: []}
+      - eval_time: 16m
+        alertname: TallywayHeapNearlyFull
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations:
+              summary: A node's heap stays over 80% full, or a lane has over 80% of the accounts that its heap allows.
+              runbook: docs/operating/alerts.md#tallywayheapnearlyfull
   - name: a paused log needs no window
     interval: 1m
     input_series:

@@ -51,6 +51,7 @@ public final class LogCore {
    * @param nodesOfLane the names of a lane's replicas
    * @param stores opens the lane's files in a directory
    * @param recentIds how many of the newest ids to keep in memory; a power of two
+   * @param accountLimit how many accounts this node's heap is sure to hold
    */
   public record World(
       String name,
@@ -64,6 +65,7 @@ public final class LogCore {
       int recentIds,
       BoardApi board,
       BooleanSupplier diskLow,
+      long accountLimit,
       Metrics metrics) {}
 
   private final Loop loop;
@@ -86,13 +88,19 @@ public final class LogCore {
             lane,
             operator,
             new WindowKeeper.Surroundings(
-                loop, world.rpc(), world.board(), feed, () -> peers(world), world.diskLow()));
+                loop,
+                world.rpc(),
+                world.board(),
+                feed,
+                () -> peers(world),
+                world.diskLow(),
+                world.accountLimit()));
     departure = new Departure(world.name(), lane, keeper, loop, world.rpc(), () -> peers(world));
     var leaders =
         new Leaders(
             threads.forwarding(), world.rpc(), lanes, world.nodesOfLane(), lane.replica()::leading);
     var issuer = new Issuer(lane, operator, keeper, loop, threads.readers());
-    var readings = new Readings(world.metrics(), lane, keeper, loop);
+    var readings = new Readings(world.metrics(), lane, keeper, loop, world.accountLimit());
     decisions =
         readings.counting(
             Router.open(operator.genesis(), lane, issuer, leaders, threads.workers()));

@@ -27,7 +27,7 @@ final class Readings {
   private final List<Counter> refused;
   private final List<Counter> delayed;
 
-  Readings(Metrics metrics, Lane lane, WindowKeeper keeper, Loop loop) {
+  Readings(Metrics metrics, Lane lane, WindowKeeper keeper, Loop loop, long accountLimit) {
     this.loop = loop;
     latency = metrics.histogram("tallyway_log_request_seconds", "From decisions to their results.");
     issued = results(metrics, DecisionResultJson.ISSUED);
@@ -42,6 +42,14 @@ final class Readings {
         "tallyway_log_paused",
         "1 while the operator has paused the lane.",
         () -> lane.machine().filter(machine -> machine.schedule().paused()).isPresent() ? 1 : 0);
+    metrics.gauge(
+        "tallyway_log_accounts",
+        "Accounts with a sealed entry in this lane.",
+        () -> (double) lane.accounts());
+    metrics.gauge(
+        "tallyway_log_accounts_limit",
+        "The accounts that this node's heap is sure to hold.",
+        () -> (double) accountLimit);
     metrics.gauge(
         "tallyway_log_seal_deadline_seconds",
         "Board time left to seal the oldest open window, if the board has kept running.",

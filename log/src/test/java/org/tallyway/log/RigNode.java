@@ -24,6 +24,7 @@ final class RigNode {
   final Metrics metrics = new Metrics();
   boolean reachesBoard = true;
   boolean diskLow;
+  long accountLimit = Long.MAX_VALUE;
   Function<Archive, Bookkeeper> bookkeeper = Bookkeeper::of;
   SimulatedLoop loop;
   SimulatedLoop writers;
@@ -93,6 +94,7 @@ final class RigNode {
             RECENT_IDS,
             rig.board.client(name, loop, () -> reachesBoard),
             () -> diskLow,
+            accountLimit,
             metrics));
   }
 }

@@ -170,6 +170,25 @@ class WindowsTest {
   }
 
   @Test
+  void theLogSealsAndStopsWhileAQuorumHasNoHeapForMoreAccounts() {
+    restartWithAccountLimit(1, 2);
+    restartWithAccountLimit(2, 3);
+    for (int account = 1; account <= 3; account++) {
+      assertThat(rig.decide(decision("a" + account, account, 1))).isInstanceOf(Issued.class);
+      rig.run(3);
+    }
+
+    assertThat(((DecisionResult.Retry) rig.decide(decision("b"))).detail()).contains("-Xmx");
+    assertThat(windows.open()).isEmpty();
+    assertThat(rig.node(2).metrics.scrape())
+        .contains("tallyway_log_accounts 3\n", "tallyway_log_accounts_limit 3\n");
+
+    restartWithAccountLimit(2, 100);
+    assertThat(delayOf("b")).isEmpty();
+    rig.assertSealsMatchReceipts();
+  }
+
+  @Test
   void theGaugesShowTheWindowsInHandAndTheTimeLeft() {
     rig.board.running = false;
     rig.run(5);
@@ -177,6 +196,13 @@ class WindowsTest {
     assertThat(rig.node(1).metrics.scrape())
         .contains("tallyway_log_windows_in_hand 1\n")
         .containsPattern("tallyway_log_seal_deadline_seconds 2[2-4]");
+  }
+
+  private void restartWithAccountLimit(int index, long limit) {
+    rig.node(index).crash();
+    rig.node(index).accountLimit = limit;
+    rig.node(index).restart();
+    rig.run(2);
   }
 
   private Optional<Delay> delayOf(String id) {

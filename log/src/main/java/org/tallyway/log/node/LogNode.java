@@ -51,6 +51,15 @@ public final class LogNode {
   /** Ten seconds of the fastest intake, and a compaction of the id index, fit in this. */
   private static final long DISK_RESERVE_BYTES = 2L << 30;
 
+  /** For work in hand, which takes over 125 MB under the heaviest load. */
+  private static final long HEAP_RESERVE_BYTES = 256L << 20;
+
+  /** An account takes 55 bytes, and the collector needs room to move them. */
+  private static final long HEAP_BYTES_PER_ACCOUNT = 80;
+
+  /** Lets a trial run with a heap that is smaller than the reserve. */
+  private static final long MIN_ACCOUNT_LIMIT = 100_000;
+
   /** The parts of a node that a program embedding it may wrap. */
   public interface Parts {
     default BoardApi board(BoardApi client) {
@@ -106,6 +115,7 @@ public final class LogNode {
                 parts.board(
                     BoardClient.overPeerPort(config.trust(), threads.board(), context.rpc())),
                 () -> context.freeDisk().bytes() < reserveBytes,
+                accountLimit(),
                 context.metrics()));
     context.requireLeave(() -> core.awaitLeave().join());
     // The replica votes and seals meanwhile. Only clients, who have other nodes, are kept waiting.
@@ -122,6 +132,11 @@ public final class LogNode {
         core.close();
       }
     };
+  }
+
+  private static long accountLimit() {
+    long spareBytes = Runtime.getRuntime().maxMemory() - HEAP_RESERVE_BYTES;
+    return Math.max(MIN_ACCOUNT_LIMIT, spareBytes / HEAP_BYTES_PER_ACCOUNT);
   }
 
   private static void warmUp(NodeContext context) {

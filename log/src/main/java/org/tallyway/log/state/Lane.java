@@ -56,6 +56,11 @@ public final class Lane {
     return machine().map(machine -> machine.store().archive());
   }
 
+  /** How many accounts have a sealed entry, or 0 while there is no machine. */
+  public long accounts() {
+    return archive().map(Archive::subjects).orElse(0L);
+  }
+
   /** Has this replica's files replaced by a peer's. Any thread. */
   public void reportDamage(String detail) {
     replica.reportDamage(detail);

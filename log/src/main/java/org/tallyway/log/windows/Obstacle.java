@@ -9,7 +9,10 @@ public enum Obstacle {
   STOPPING(Delay.NO_WINDOW, "A replica that the lane's quorum needs is stopping."),
   NO_KEY(Delay.NO_WINDOW, "This node lacks the signing key that the board names."),
   SUSPENDED(Delay.SUSPENDED, "The operator is suspended until it posts a new bond."),
-  DISK_LOW(Delay.DISK_LOW, "The log's disks are nearly full.");
+  DISK_LOW(Delay.DISK_LOW, "The log's disks are nearly full."),
+  HEAP_LOW(
+      Delay.NO_WINDOW,
+      "The log's heap has no room for more accounts. The operator raises -Xmx and restarts each replica.");
 
   private final Delay reason;
   private final String detail;

@@ -41,8 +41,8 @@ final class Peers {
   private final Runnable onReport;
   private final Map<String, Peer> peers = new TreeMap<>();
   private int replicas = 1;
-  private long shortOfDisk;
-  private long withRoom;
+  private Shortage shortage = Shortage.NONE;
+  private int withRoom;
 
   Peers(Loop loop, Rpc rpc, Genesis genesis, Supplier<List<String>> names, Runnable onReport) {
     this.loop = loop;
@@ -74,8 +74,10 @@ final class Peers {
       peer.askedAtNanos = askedAtNanos;
     }
     replicas = names.get().size() + 1;
-    shortOfDisk = reports().stream().filter(Report::diskLow).count();
-    withRoom = reports().size() - shortOfDisk;
+    List<Shortage> shortages =
+        reports().stream().map(Report::shortage).filter(each -> each != Shortage.NONE).toList();
+    shortage = shortages.isEmpty() ? Shortage.NONE : shortages.getFirst();
+    withRoom = reports().size() - shortages.size();
     if (peer.report != null) {
       onReport.run();
     }
@@ -94,9 +96,13 @@ final class Peers {
         .toList();
   }
 
-  /** Whether the lane depends on a replica that is short of disk. A silent one is no help. */
-  boolean quorumShortOfDisk(boolean selfShort) {
-    return (selfShort || shortOfDisk > 0) && withRoom + (selfShort ? 0 : 1) <= replicas / 2;
+  /** The shortage of a replica that the lane depends on. A silent one is no help. */
+  Shortage shortageOfQuorum(Shortage own) {
+    boolean selfShort = own != Shortage.NONE;
+    if (withRoom + (selfShort ? 0 : 1) > replicas / 2) {
+      return Shortage.NONE;
+    }
+    return selfShort ? own : shortage;
   }
 
   /** The peers' views of the board, aged by the time since they were asked for. */

@@ -14,7 +14,7 @@ import org.tallyway.protocol.wire.Wire;
  * @param seals those that it has computed, from the window asked about
  * @param outlook its view of the board, if that was asked for
  */
-record Report(boolean diskLow, List<Seal> seals, Optional<Outlook> outlook) implements Wire {
+record Report(Shortage shortage, List<Seal> seals, Optional<Outlook> outlook) implements Wire {
   /** The question that a report answers. */
   record Ask(long sealsFrom, boolean wantsOutlook) implements Wire {
     static Ask decode(Decoder in) {
@@ -29,13 +29,13 @@ record Report(boolean diskLow, List<Seal> seals, Optional<Outlook> outlook) impl
 
   static Report decode(Decoder in) {
     return new Report(
-        in.bool(),
+        in.choice(Shortage.values()),
         in.list(LaneStatus.MAX_OPEN_WINDOWS, Seal::decode),
         in.optional(Outlook::decode));
   }
 
   @Override
   public void encode(Encoder out) {
-    out.bool(diskLow).list(seals).optional(outlook);
+    out.choice(shortage).list(seals).optional(outlook);
   }
 }

@@ -41,6 +41,7 @@ public final class WindowKeeper implements AutoCloseable {
    *
    * @param peers the names of the lane's other replicas
    * @param diskLow whether this node's disk is nearly full
+   * @param accountLimit how many accounts this node's heap is sure to hold
    */
   public record Surroundings(
       Loop loop,
@@ -48,7 +49,8 @@ public final class WindowKeeper implements AutoCloseable {
       BoardApi board,
       StatusFeed feed,
       Supplier<List<String>> peers,
-      BooleanSupplier diskLow) {}
+      BooleanSupplier diskLow,
+      long accountLimit) {}
 
   private final Lane lane;
   private final Operator operator;
@@ -202,7 +204,7 @@ public final class WindowKeeper implements AutoCloseable {
     List<Seal> seals =
         lane.machine().map(machine -> machine.store().seals(ask.sealsFrom())).orElse(List.of());
     Optional<Outlook> outlook = ask.wantsOutlook() ? ownOutlook() : Optional.empty();
-    request.reply(new Report(around.diskLow().getAsBoolean(), seals, outlook).toBytes());
+    request.reply(new Report(shortage(), seals, outlook).toBytes());
   }
 
   private Optional<WindowPolicy> policy(Schedule schedule) {
@@ -214,9 +216,18 @@ public final class WindowKeeper implements AutoCloseable {
     if (loop.nanoTime() - windDownEndsAtNanos < 0) {
       return Optional.of(Obstacle.STOPPING);
     }
-    return peers.quorumShortOfDisk(around.diskLow().getAsBoolean())
-        ? Optional.of(Obstacle.DISK_LOW)
-        : Optional.empty();
+    return switch (peers.shortageOfQuorum(shortage())) {
+      case NONE -> Optional.empty();
+      case DISK -> Optional.of(Obstacle.DISK_LOW);
+      case HEAP -> Optional.of(Obstacle.HEAP_LOW);
+    };
+  }
+
+  private Shortage shortage() {
+    if (around.diskLow().getAsBoolean()) {
+      return Shortage.DISK;
+    }
+    return lane.accounts() >= around.accountLimit() ? Shortage.HEAP : Shortage.NONE;
   }
 
   private Optional<Outlook> ownOutlook() {

@@ -133,6 +133,7 @@ final class Shells {
                 RECENT_IDS,
                 life.cluster.board(life.host.name(), threads.board(), peerPort),
                 life.host::diskLow,
+                Long.MAX_VALUE,
                 life.metrics));
     Routes routes = life.listen(() -> core.lane().machine().isPresent());
     LogRoutes.addTo(routes, core, operator);

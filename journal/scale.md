@@ -88,9 +88,10 @@ fifth payment was turned away from an empty queue.
 | More requests in flight | Not built. It moves the threshold, and 300 gateways share the bank's descriptors. |
 | **Backed up means slow, with a whole request of 1,000 queued** | Less than that leaves with the next request. |
 
-That alone would send the queue of a frozen bank after the requests that time out, and put it in doubt. So a time-out now
-marks the bank down until a probe is answered, and the queue is given back unsent. The price is that a payment to a frozen
-bank waits up to 5 s for its `bank_down`.
+That alone would send the queue of a frozen bank after the requests that time out, and put it in doubt. So a request that
+times out keeps its place until a probe has ended, and if that fails the queue is given back unsent. Calling the bank down at
+the time-out itself came first, and refused payments to a bank that then answered its probe. The price is that a payment to a
+frozen bank waits up to 8 s for its `bank_down`, where the old rule took 750 ms.
 
 With 30 gateways at 600 a second, and the bank stopped three times for 1.5 s, 181 of 18,000 payments were told `bank_down`
 before the change, and none after.

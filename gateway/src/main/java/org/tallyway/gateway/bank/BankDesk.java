@@ -48,6 +48,9 @@ public final class BankDesk {
   /** When each request in flight left, oldest first. */
   private final ArrayDeque<Long> departures = new ArrayDeque<>();
 
+  /** Requests that timed out keep their places, or the queue would follow them into doubt. */
+  private final List<Runnable> afterProbe = new ArrayList<>();
+
   private boolean lastWasSlow;
   private boolean down;
   private boolean probing;
@@ -161,9 +164,11 @@ public final class BankDesk {
       departures.remove(departure);
       lastWasSlow = loop.nanoTime() - departure > SLOW_NANOS;
       boolean unanswered = answers.contains(BankAnswer.UNKNOWN);
-      // Until the probe says otherwise, or the queue would follow this request into doubt.
-      down |= lastWasSlow && unanswered;
-      returned.run();
+      if (lastWasSlow && unanswered) {
+        afterProbe.add(returned);
+      } else {
+        returned.run();
+      }
       if (!probing && (unanswered || answers.contains(BankAnswer.NOT_EXECUTED))) {
         probe();
       }
@@ -179,6 +184,8 @@ public final class BankDesk {
         up -> {
           down = !up;
           probing = down;
+          afterProbe.forEach(Runnable::run);
+          afterProbe.clear();
           if (down) {
             loop.schedule(PROBE_PERIOD, this::probe);
           }

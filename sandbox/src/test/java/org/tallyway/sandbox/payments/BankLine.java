@@ -43,6 +43,8 @@ final class BankLine {
   /** How much longer a transfer takes than an enquiry, which may thus overtake it. */
   Duration transferDelay = Duration.ZERO;
 
+  Duration probeDelay = Duration.ZERO;
+
   private final String rail;
   private final Loop wire;
   private final Books books;
@@ -76,6 +78,8 @@ final class BankLine {
       public void probe(Consumer<Boolean> up) {
         if (frozen) {
           loop.schedule(TIMEOUT, () -> up.accept(false));
+        } else if (probeDelay.isPositive()) {
+          loop.schedule(probeDelay, () -> up.accept(!down));
         } else {
           loop.execute(() -> up.accept(!down));
         }

@@ -189,6 +189,16 @@ class FaultsTest {
   }
 
   @Test
+  void aBankThatMissesOneRequestAndAnswersItsProbeIsNeverCalledDown() {
+    bank.requestLoss = 1;
+    bank.probeDelay = Duration.ofSeconds(1);
+    trickle(1);
+    bank.requestLoss = 0;
+    side.runFor(Duration.ofSeconds(5));
+    assertThat(side.pay(0, receipt)).isEqualTo("executed");
+  }
+
+  @Test
   void aSilentBankIsSentNothingThatQueuedBehindItsUnansweredRequests() {
     bank.fences = false;
     bank.frozen = true;

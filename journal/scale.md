@@ -94,4 +94,7 @@ the time-out itself came first, and refused payments to a bank that then answere
 frozen bank waits up to 8 s for its `bank_down`, where the old rule took 750 ms.
 
 With 30 gateways at 600 a second, and the bank stopped three times for 1.5 s, 181 of 18,000 payments were told `bank_down`
-before the change, and none after.
+before the change, and none after. `scale flood` with 100 gateways then exited 0 after 160,000 payments, though the old rule
+would not have fired in that run. A run before it, with the bank called down at the time-out and a load average of 180 on 12
+cores, refused 125 as `bank_down` and 280 as `ledger_unreachable`; 875 calls to the bank failed outright. A bank that misses a
+5 s request and then a 3 s probe is still called down.

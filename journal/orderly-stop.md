@@ -30,21 +30,27 @@ still running when its own members have to wait.
 
 ## Results
 
-All nodes on 12 cores, at 2,000 payments a second, with a load average of up to 124 from other work. Times are
-from SIGTERM to exit, over three rounds.
+All nodes on 12 cores, at 2,000 payments a second, with a load average of 35 to 124 from other work. Times are
+from SIGTERM to exit, over two to four rounds.
 
-| Stop | 3 replicas | Windows left open |
-| --- | --- | --- |
-| One at a time, each started again | 0.27 to 0.47 s | does not apply |
-| All together | 1.4 to 3.6 s | none |
-| In turn: the first | 0.43, 0.52 and 1.8 s | does not apply |
-| In turn: the others | 1.5 to 1.9 s | none |
-| The one that the quorum needs, after the rest of a minority was killed | 1.4 to 2.1 s | none |
-| All together, with four board nodes frozen (once) | 20.2 to 20.4 s, with the warning | sealed after the restart |
+| Stop | 3 replicas | 5 replicas | Windows left open |
+| --- | --- | --- | --- |
+| One at a time, each started again | 0.27 to 0.47 s | 0.25 to 0.82 s | does not apply |
+| All together | 1.4 to 3.6 s | 1.4 to 3.2 s | none |
+| In turn: while a quorum stays | 0.43 to 1.8 s | 0.46 to 1.6 s | does not apply |
+| In turn: the rest | 1.5 to 1.9 s | 1.3 to 2.5 s | none |
+| The one that the quorum needs, after a minority was killed | 1.4 to 2.1 s | 1.5 to 2.6 s | none |
+| All together, with four board nodes frozen (once) | 20.4 s | 20.4 s | three, with the warning; the board was thawed after the restart |
 
-The rolling restarts refused nothing, and the slowest receipt took 0.19 s. The 1.8 s stop came while the lane was
-working off the backlog of the stop before; whether it wound down was not recorded. After a whole stop the lane
-issued within 1.1 s of its replicas being ready. Nobody was convicted.
+After a whole stop the lane issued within 1.3 s of its replicas being ready. Nobody was convicted.
+
+No rolling restart refused anything, at that rate or with three replicas at the highest. The slowest receipt took
+0.19 s with three replicas, 0.30 s with five, and 0.34 s at the highest rate. With five, payments took up to 0.27 s
+before the first stop too, and 1.3 s in a cold run beside the unit tests. So this machine cannot show whether the
+goal of 0.25 s is met.
+
+Three stops that left a quorum took over 1 s. Each came while the lane worked off the backlog of a whole stop, and
+whether it wound down was not recorded.
 
 ## The sandbox's machines
 

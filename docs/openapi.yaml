@@ -951,7 +951,7 @@ components:
         time_ms: {$ref: "#/components/schemas/Count"}
         utc_ms: {$ref: "#/components/schemas/Count"}
         items: {$ref: "#/components/schemas/Count"}
-        kind: {enum: [empty, windows, orders, evidence, answers, demands]}
+        kind: {enum: [empty, windows, orders, evidence, answers, demands, foundings]}
         raw: {$ref: "#/components/schemas/Bytes"}
         prev: {$ref: "#/components/schemas/Bytes"}
         hash: {$ref: "#/components/schemas/Bytes"}

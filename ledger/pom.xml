@@ -26,5 +26,10 @@
       <artifactId>tallyway-testkit</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>org.tallyway</groupId>
+      <artifactId>tallyway-testkit-replication</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -17,6 +17,7 @@ import org.tallyway.board.lead.Intake;
 import org.tallyway.board.lead.Proposer;
 import org.tallyway.board.serve.BoardService;
 import org.tallyway.board.serve.Desk;
+import org.tallyway.board.serve.FoundingService;
 import org.tallyway.board.serve.Peers;
 import org.tallyway.board.serve.Relay;
 import org.tallyway.board.serve.Submissions;
@@ -115,6 +116,7 @@ public final class BoardCore implements Replica.Listener {
     Desk desk = new Desk(loop, replica, tips, () -> store, world.workers());
     Relay relay = new Relay(desk, replica, intake, peers, () -> loop.execute(proposer::wake));
     service = new BoardService(desk, new Submissions(world.genesis(), desk, relay), peers);
+    new FoundingService(desk, relay).addTo(peers);
     metrics = new BoardMetrics(world.metrics(), world.genesis(), tips, () -> requireNonNull(store));
     peers.onVote(certifier::receive);
     repeats = loop.every(VOTE_REPEAT, certifier::repeatIfQuiet);

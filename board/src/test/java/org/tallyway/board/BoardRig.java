@@ -21,8 +21,11 @@ import org.tallyway.protocol.genesis.Signed;
 import org.tallyway.protocol.genesis.Timing;
 import org.tallyway.protocol.window.ReservedWindow;
 import org.tallyway.protocol.window.Seal;
+import org.tallyway.protocol.wire.Wire;
 import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.metrics.Metrics;
+import org.tallyway.runtime.rpc.RpcMethod;
+import org.tallyway.runtime.rpc.RpcResult;
 import org.tallyway.runtime.store.KeyValue;
 import org.tallyway.testkit.MemoryKeyValue;
 import org.tallyway.testkit.SimulatedClock;
@@ -65,6 +68,16 @@ public final class BoardRig {
         loop,
         BoardTransport.overPeerPort(NAMES, network.attach("log", Role.LOG), loop),
         () -> 0);
+  }
+
+  /** Calls one node's peer port as a node of that role. */
+  public RpcResult call(Role caller, int node, RpcMethod method, Wire request) {
+    var result = new CompletableFuture<RpcResult>();
+    network
+        .attach("caller", caller)
+        .connect(NAMES.get(node), loop)
+        .call(method, request.toBytes(), Duration.ofSeconds(5), result::complete);
+    return clock.await(result);
   }
 
   /** Restarts a node on what its disk had made durable, and some part of the rest. */

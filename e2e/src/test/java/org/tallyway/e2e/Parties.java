@@ -104,6 +104,34 @@ final class Parties implements AutoCloseable {
     }
   }
 
+  /** Packs these nodes for the first time, and keeps a copy of each pack, against the manual. */
+  void keepFirstPacks(List<Node> nodes) throws IOException, InterruptedException {
+    Files.createDirectory(root.resolve("kept"));
+    for (Node node : nodes) {
+      pack(node);
+      copy("machines/" + node.name(), "kept/" + node.name());
+    }
+  }
+
+  /** Stops these nodes, moves their files to one shelf, and starts them on another shelf's. */
+  void reinstall(List<Node> nodes, String fromShelf, String toShelf)
+      throws IOException, InterruptedException {
+    Files.createDirectory(root.resolve(toShelf));
+    for (Node node : nodes) {
+      stop(node);
+    }
+    for (Node node : nodes) {
+      Files.move(
+          root.resolve("machines/" + node.name()), root.resolve(toShelf + "/" + node.name()));
+      copy(fromShelf + "/" + node.name(), "machines/" + node.name());
+      start(node);
+    }
+  }
+
+  private void copy(String from, String to) throws IOException, InterruptedException {
+    new Shell(Path.of("/bin/cp"), root).run("-a", from, to).expect(0);
+  }
+
   /** Sets up a new replica, starts it, and makes it a voter. */
   void add(String party, String name, int portOffset) throws IOException, InterruptedException {
     tallyway("init", "node", seat(name, firstPort + portOffset, PEER_OFFSET), "--dir", at(party));
@@ -134,7 +162,7 @@ final class Parties implements AutoCloseable {
             file -> PrivateFiles.publish(file, JsonFiles.text(Trust.read(file).withNodes(nodes))));
   }
 
-  private void stop(Node node) throws IOException, InterruptedException {
+  void stop(Node node) throws IOException, InterruptedException {
     Shell.Running old = Objects.requireNonNull(running.remove(node.name()));
     old.process().destroy();
     old.await();

@@ -11,7 +11,9 @@ record Command(Type type, byte[] body) implements Wire {
     PRESENT,
     SETTLE,
     BEGIN_CHECK,
-    FINISH_CHECK
+    FINISH_CHECK,
+    /** The leader's own: the group's origin. */
+    FOUND
   }
 
   static byte[] join(List<Command> commands) {

@@ -9,6 +9,7 @@ import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.client.ledger.Doubt;
 import org.tallyway.client.ledger.LedgerMethods;
@@ -51,6 +52,8 @@ public final class Ledger implements AutoCloseable {
    * @param stores opens the store in a directory, which need not exist
    * @param background runs flushes and exports
    * @param pinnedWatch whether the payment side has pinned the watch with this node name
+   * @param board the names of the board's nodes
+   * @param random must never repeat another start's numbers
    */
   public record World(
       Loop loop,
@@ -59,6 +62,8 @@ public final class Ledger implements AutoCloseable {
       Function<Path, KeyValue> stores,
       Executor background,
       Predicate<String> pinnedWatch,
+      List<String> board,
+      RandomGenerator random,
       Metrics metrics) {}
 
   private record Call(Command command, RpcRequest request, Consumer<byte[]> applied) {}
@@ -66,11 +71,18 @@ public final class Ledger implements AutoCloseable {
   private final World world;
   private final Replica<List<Optional<byte[]>>> replica;
   private final Batcher<Call, List<Optional<byte[]>>> batcher;
+  private final Founder founder;
   private @Nullable LedgerMachine machine;
 
   public Ledger(Shard shard, World world) {
     this.world = world;
-    replica = world.replication().open(directory -> open(shard, directory), Replica.Listener.NONE);
+    replica = world.replication().open(directory -> open(shard, directory), new Leadership());
+    founder =
+        new Founder(
+            shard.number(),
+            world,
+            replica,
+            () -> machine == null ? Optional.empty() : machine.store().origin());
     batcher = new Batcher<>(world.loop(), replica, Batcher.Limits.DEFAULT, new Calls());
 
     serve(LedgerMethods.LEADS, request -> request.reply(NOTHING));
@@ -97,9 +109,11 @@ public final class Ledger implements AutoCloseable {
   }
 
   public Health health() {
-    boolean ready = replica.serving() && replica.leader().isPresent();
-    return new Health(
-        ready, replica.leading(), ready ? "" : "It is catching up, or its shard has no leader.");
+    Optional<String> obstacle =
+        replica.serving() && replica.leader().isPresent()
+            ? founder.obstacle()
+            : Optional.of("It is catching up, or its shard has no leader.");
+    return new Health(obstacle.isEmpty(), replica.leading(), obstacle.orElse(""));
   }
 
   /** Blocks, so not on the loop. */
@@ -131,6 +145,8 @@ public final class Ledger implements AutoCloseable {
       request.decline("the payment side has not pinned this watch");
     } else if (!replica.leading()) {
       request.decline("this replica does not lead");
+    } else if (founder.obstacle().isPresent()) {
+      request.decline(founder.obstacle().orElseThrow());
     } else if (body.length > MAX_REQUEST_BYTES) {
       request.decline("the request is too large");
     } else if (body.length > 0 && body[0] != Wire.VERSION) {
@@ -228,6 +244,13 @@ public final class Ledger implements AutoCloseable {
     world
         .metrics()
         .gauge(name, help, () -> machine == null ? 0 : value.apply(machine.store()).doubleValue());
+  }
+
+  private final class Leadership implements Replica.Listener {
+    @Override
+    public void leadershipGained() {
+      founder.review();
+    }
   }
 
   private static final class Calls implements Batcher.Codec<Call, List<Optional<byte[]>>> {

@@ -13,6 +13,8 @@ import org.tallyway.client.ledger.LedgerWire;
 import org.tallyway.ledger.rules.Checking;
 import org.tallyway.ledger.rules.Spending;
 import org.tallyway.ledger.store.ClaimStore;
+import org.tallyway.ledger.store.Origin;
+import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.InvalidException;
 import org.tallyway.replication.StateMachine;
 import org.tallyway.runtime.Loop;
@@ -77,6 +79,7 @@ final class LedgerMachine implements StateMachine<List<Optional<byte[]>>> {
             case SETTLE -> done(spending::settle, LedgerWire.SETTLEMENTS.decode(body));
             case BEGIN_CHECK -> done(checking::begin, LedgerWire.BEGIN_CHECK.decode(body));
             case FINISH_CHECK -> done(checking::finish, LedgerWire.FINISH_CHECK.decode(body));
+            case FOUND -> done(store::found, Decoder.parse(body, Origin::decode));
           });
     } catch (InvalidException malformed) {
       return Optional.empty();

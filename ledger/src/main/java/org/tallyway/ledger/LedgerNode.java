@@ -1,11 +1,13 @@
 package org.tallyway.ledger;
 
+import java.security.SecureRandom;
 import org.tallyway.client.ledger.AgreedPins;
 import org.tallyway.replication.Replications;
 import org.tallyway.runtime.NodeContext;
 import org.tallyway.runtime.RunningNode;
 import org.tallyway.runtime.config.Node;
 import org.tallyway.runtime.config.NodeConfig;
+import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.config.Token;
 import org.tallyway.runtime.store.RocksKeyValue;
 
@@ -33,6 +35,8 @@ public final class LedgerNode {
                         .map(Node::publicKey)
                         .filter(pins::counts)
                         .isPresent(),
+                config.trust().nodes(Role.BOARD).stream().map(Node::name).toList(),
+                new SecureRandom(),
                 context.metrics()));
     context.serveHttp(Token.ADMIN, ledger::health, _ -> {});
     return ledger::close;

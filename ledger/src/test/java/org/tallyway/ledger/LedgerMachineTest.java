@@ -24,6 +24,8 @@ import org.tallyway.client.ledger.Settlement;
 import org.tallyway.client.ledger.Settlement.Ending;
 import org.tallyway.client.ledger.SlotId;
 import org.tallyway.client.ledger.SlotState;
+import org.tallyway.ledger.store.Origin;
+import org.tallyway.ledger.store.Origin.Rank;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.window.Windows;
 import org.tallyway.runtime.Loop;
@@ -194,6 +196,23 @@ class LedgerMachineTest {
     List<Doubt> doubts = machine.spending().doubts(query);
     assertThat(doubts).isNotEmpty().isEqualTo(reference.spending().doubts(query));
     assertThat(machine.store().heldSince(loop.nanoTime())).isEqualTo(doubts.size());
+  }
+
+  @Test
+  void aGroupsOriginIsStoredAndNoLaterWordChangesIt() {
+    var id = new Hash(1, 2, 3, 4);
+    for (Origin word :
+        List.of(
+            new Origin(id, Rank.UNKNOWN),
+            new Origin(Hash.ZERO, Rank.FIRST),
+            new Origin(id, Rank.SECOND),
+            new Origin(id, Rank.FIRST))) {
+      apply(Command.Type.FOUND, word.toBytes());
+    }
+    machine.persist().join();
+
+    assertThat(open(files, new Ledger.Shard(0, 1)).store().origin())
+        .contains(new Origin(id, Rank.SECOND));
   }
 
   @Test

@@ -50,20 +50,35 @@ final class Rig {
 
   /** Starts the lanes, and waits for their first windows. */
   Rig(long seed, int lanes) {
+    this(seed, lanes, 2);
+  }
+
+  Rig(long seed, int lanes, double runSeconds) {
     random = new SplittableRandom(seed);
     network = new SimulatedNetwork(clock, random);
     signingKeys.add(SigningKey.generate(random));
     bankKey = new BankKey(Hash.random(random));
     banks = Map.of(BANK, bankKey);
     board = new StandInBoard(clock.newLoop(), random, signingKeys.getFirst().publicKey(), lanes);
-    for (int lane = 0; lane < lanes; lane++) {
+    found();
+    run(runSeconds);
+  }
+
+  /** Kills every node, and begins each lane again with empty disks. The board stays. */
+  void reinstall() {
+    nodes.forEach(RigNode::crash);
+    nodes.clear();
+    found();
+  }
+
+  private void found() {
+    for (int lane = 0; lane < board.lanes.size(); lane++) {
       var group = new MemoryGroup(clock.newLoop());
       for (String name : names(lane)) {
         nodes.add(
             new RigNode(this, group, name, lane, new Operator(board.genesis, signingKeys, banks)));
       }
     }
-    run(2);
   }
 
   static List<String> names(int lane) {

@@ -62,6 +62,25 @@ class WindowsTest {
     assertThat(windows.sealed.size()).isGreaterThan(reserved + 30);
   }
 
+  /** Before the first seal, the windows that the board shows look like a new lane's own. */
+  @ParameterizedTest
+  @ValueSource(doubles = {0.8, 5})
+  void aLaneThatIsFoundedAgainSignsNothing(double afterSeconds) {
+    var young = new Rig(1, 1, afterSeconds);
+    assertThat(young.decide(decision("before"))).isInstanceOf(Issued.class);
+    young.reinstall();
+    young.run(0.5);
+    young.board.confirmedWrites.clear();
+    young.run(0.5);
+
+    assertThat(young.decide(decision("after")))
+        .isInstanceOfSatisfying(
+            DecisionResult.Retry.class,
+            retry -> assertThat(retry.detail()).contains("founded a second time"));
+    young.run(10);
+    assertThat(young.board.confirmedWrites).isEmpty();
+  }
+
   @Test
   void aLeaderThatIsCutOffFromTheBoardWorksThroughItsFollowers() {
     rig.node(0).reachesBoard = false;

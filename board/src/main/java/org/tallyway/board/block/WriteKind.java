@@ -11,7 +11,9 @@ public enum WriteKind {
   ORDERS,
   EVIDENCE,
   ANSWERS,
-  DEMANDS;
+  DEMANDS,
+  /** The foundings of ledger shards. */
+  FOUNDINGS;
 
   /** The name used in JSON and metrics. */
   public String code() {

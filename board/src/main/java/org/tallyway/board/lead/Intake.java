@@ -22,6 +22,7 @@ import org.tallyway.runtime.metrics.Metrics;
  */
 public final class Intake {
   private static final long OPERATOR_ROOM_BYTES = 1 << 20;
+  private static final long FOUNDING_ROOM_BYTES = 64 << 10;
   private static final long EVIDENCE_ROOM_BYTES = 16 << 20;
 
   /**
@@ -40,6 +41,7 @@ public final class Intake {
     rooms.put(WriteKind.EVIDENCE, new WaitingRoom(EVIDENCE_ROOM_BYTES));
     rooms.put(WriteKind.ANSWERS, new WaitingRoom(ANSWER_ROOM_BYTES));
     rooms.put(WriteKind.DEMANDS, new WaitingRoom(demandLineBytes));
+    rooms.put(WriteKind.FOUNDINGS, new WaitingRoom(FOUNDING_ROOM_BYTES));
     rooms.forEach(
         (kind, room) ->
             metrics.gauge(

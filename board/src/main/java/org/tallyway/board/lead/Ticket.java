@@ -34,7 +34,8 @@ record Ticket(String line, Hash subject, Hash id, int claimBytes, Bytes item) {
   static Ticket of(WriteKind kind, Bytes item) {
     require(item.length() <= ItemPacker.MAX_ITEM_BYTES, "the item is larger than one write");
     return switch (kind) {
-      case EMPTY, WINDOWS, ORDERS, EVIDENCE -> inOrderOfArrival(Sha256.of(item.array()), item);
+      case EMPTY, WINDOWS, ORDERS, EVIDENCE, FOUNDINGS ->
+          inOrderOfArrival(Sha256.of(item.array()), item);
 
       case ANSWERS ->
           inOrderOfArrival(Decoder.parse(item.array(), DemandAnswer::decode).demandId(), item);

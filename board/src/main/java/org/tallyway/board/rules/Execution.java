@@ -8,6 +8,7 @@ import org.tallyway.board.state.BoardStore;
 import org.tallyway.board.state.Head;
 import org.tallyway.client.board.DemandAnswer;
 import org.tallyway.client.board.Report;
+import org.tallyway.client.board.ShardFounding;
 import org.tallyway.client.board.WindowItem;
 import org.tallyway.protocol.board.AccountOrder;
 import org.tallyway.protocol.crypto.Hash;
@@ -87,6 +88,8 @@ public final class Execution {
       case EVIDENCE -> evidence.check(Decoder.parse(bytes, Report::decode));
       case ANSWERS -> demands.check(Decoder.parse(bytes, DemandAnswer::decode));
       case DEMANDS -> demands.check(Decoder.parse(bytes, Filing::decode));
+      case FOUNDINGS ->
+          new FoundingRules(state, genesis).check(Decoder.parse(bytes, ShardFounding::decode));
     };
   }
 

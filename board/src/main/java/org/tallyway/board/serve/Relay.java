@@ -13,6 +13,7 @@ import org.tallyway.client.board.wire.Codec;
 import org.tallyway.protocol.wire.Bytes;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.Encoder;
+import org.tallyway.protocol.wire.InvalidException;
 import org.tallyway.protocol.wire.Wire;
 import org.tallyway.replication.Replica;
 import org.tallyway.runtime.config.Role;
@@ -34,6 +35,13 @@ public final class Relay {
    * sender's.
    */
   private record Offer(long leastHeight, WriteKind kind, List<Bytes> items) implements Wire {
+    static Offer of(Visit visit, WriteKind kind, List<? extends Wire> items) {
+      return new Offer(
+          visit.status().height(),
+          kind,
+          items.stream().map(item -> Bytes.wrap(item.toBytes())).toList());
+    }
+
     static Offer decode(Decoder in) {
       return new Offer(
           in.number(),
@@ -68,11 +76,7 @@ public final class Relay {
     if (items.isEmpty()) {
       return completedFuture(List.of());
     }
-    Offer offer =
-        new Offer(
-            visit.status().height(),
-            kind,
-            items.stream().map(item -> Bytes.wrap(item.toBytes())).toList());
+    Offer offer = Offer.of(visit, kind, items);
     if (replica.leading()) {
       return completedFuture(admit(visit, offer));
     }
@@ -100,12 +104,21 @@ public final class Relay {
         desk.worker(visit));
   }
 
+  /** For an item that the leader must have from its sender, and not on another node's word. */
+  void offerIfLeading(Visit visit, WriteKind kind, Wire item) {
+    if (replica.leading()) {
+      admit(visit, Offer.of(visit, kind, List.of(item)));
+    }
+  }
+
   private CompletableFuture<byte[]> receive(Priority priority, byte[] body) {
     return desk.take(
         priority,
         body.length,
         () -> {
           Offer offer = Decoder.parse(body, Offer::decode);
+          InvalidException.require(
+              offer.kind() != WriteKind.FOUNDINGS, "only a ledger node may offer a founding");
           return desk.recent(priority, offer.leastHeight())
               .thenApply(
                   visit -> {

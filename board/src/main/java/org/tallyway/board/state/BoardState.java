@@ -115,6 +115,15 @@ public final class BoardState implements BoardFacts {
     return index;
   }
 
+  /** The id of the shard's first founding. It may be later than this state's head. */
+  public Optional<Hash> foundingOf(int shard) {
+    return draft.find(Table.FOUNDINGS.key(shard), Hash::decode);
+  }
+
+  public void keepFounding(int shard, Hash id) {
+    draft.put(Table.FOUNDINGS.key(shard), id.toBytes());
+  }
+
   public void keepBlock(byte[] raw) {
     draft.put(Table.BLOCKS.key(now.height()), raw);
   }

@@ -19,7 +19,9 @@ enum Table {
   /** Demand id to its {@link Docket}. */
   DOCKETS,
   /** The index of a filing notice to its demand, while that is open. */
-  OPEN_DEMANDS;
+  OPEN_DEMANDS,
+  /** A ledger shard to the id of its first founding. */
+  FOUNDINGS;
 
   byte[] key(long number) {
     return start().i64(number).toArray();

@@ -13,6 +13,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.tallyway.client.ledger.Run;
 import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.wire.Decoder;
@@ -53,6 +54,7 @@ public final class ClaimStore {
   private final long[] clearedRuns = new long[Genesis.MAX_LANES];
 
   private long appliedIndex;
+  private @Nullable Origin origin;
 
   public ClaimStore(KeyValue store, LongSupplier nanoTime) {
     this.store = store;
@@ -61,12 +63,23 @@ public final class ClaimStore {
     if (position != null) {
       appliedIndex = Decoder.parse(position, this::readPosition);
     }
+    byte[] founded = store.get(Keys.ORIGIN.first());
+    origin = founded == null ? null : Decoder.parse(founded, Origin::decode);
     receipts = new ClaimedReceipts(store);
     open = new OpenPages(store, nanoTime.getAsLong());
   }
 
   public long appliedIndex() {
     return appliedIndex;
+  }
+
+  /** Empty until the group's first entry. */
+  public Optional<Origin> origin() {
+    return Optional.ofNullable(origin == null && appliedIndex > 0 ? Origin.UNNAMED : origin);
+  }
+
+  public void found(Origin learned) {
+    origin = origin().map(own -> own.after(learned)).orElse(learned);
   }
 
   public ClaimedReceipts receipts() {
@@ -183,6 +196,9 @@ public final class ClaimStore {
       open.note(page, now, batch);
     }
     changed.clear();
+    if (origin != null) {
+      batch.put(Keys.ORIGIN.first(), origin.toBytes());
+    }
     var position = new Encoder().u8(Wire.VERSION).number(appliedIndex);
     for (int lane = 0; lane < Genesis.MAX_LANES; lane++) {
       position.number(begunWindows[lane]).number(checkedRuns[lane]);

@@ -12,6 +12,8 @@ enum Keys {
   BUNDLE('b'),
   /** The receipt of a claim that contradicts the seal, for ever. */
   CONTRADICTED('c'),
+  /** The group's {@link Origin}. */
+  ORIGIN('g'),
   /** A note on a page that is unchecked or has held claims, so that no start reads every page. */
   OPEN('o'),
   PAGE('p');

@@ -8,6 +8,10 @@ public enum Obstacle {
   PAUSED(Delay.NO_WINDOW, "The log is paused. The operator runs `tallyway resume` to go on."),
   STOPPING(Delay.NO_WINDOW, "A replica that the lane's quorum needs is stopping."),
   NO_KEY(Delay.NO_WINDOW, "This node lacks the signing key that the board names."),
+  FOUNDED_AGAIN(
+      Delay.NO_WINDOW,
+      "The lane was founded a second time, as from kept first packs: the board has windows that it"
+          + " never reserved. Stop all of its nodes, and bring back their earlier disks."),
   SUSPENDED(Delay.SUSPENDED, "The operator is suspended until it posts a new bond."),
   DISK_LOW(Delay.DISK_LOW, "The log's disks are nearly full."),
   HEAP_LOW(

@@ -57,6 +57,9 @@ record WindowPolicy(
    * @param ripe whether the window being filled has had its time
    */
   Optional<Command.Steer> steer(boolean ripe) {
+    if (foundedAgain()) {
+      return Optional.empty();
+    }
     // This is how a reservation that an earlier leader made, and never heard back on, gets sealed.
     List<ReservedWindow> confirmed =
         onBoard().open().stream().filter(open -> open.window() >= schedule.known()).toList();
@@ -88,7 +91,17 @@ record WindowPolicy(
     return serves ? old : new Grant(below, nowMs + lifeMs);
   }
 
+  /** No window is reserved without a grant, so those on the board are an earlier group's. */
+  private boolean foundedAgain() {
+    return schedule.known() == 0
+        && schedule.grant().equals(Grant.NONE)
+        && onBoard().reservedWindows() > 0;
+  }
+
   private Optional<Obstacle> reasonToStop() {
+    if (foundedAgain()) {
+      return Optional.of(Obstacle.FOUNDED_AGAIN);
+    }
     if (outlook.status().standing() == Standing.SUSPENDED) {
       return Optional.of(Obstacle.SUSPENDED);
     }

@@ -21,6 +21,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import org.tallyway.client.board.wire.FoundingCall;
 import org.tallyway.client.gateway.PaymentJson;
 import org.tallyway.client.gateway.PaymentResult;
 import org.tallyway.client.gateway.PaymentState;
@@ -38,9 +39,11 @@ import org.tallyway.gateway.pay.ServedBank;
 import org.tallyway.gateway.pay.World;
 import org.tallyway.ledger.Ledger;
 import org.tallyway.protocol.decision.Kind;
+import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.merkle.Merkle;
 import org.tallyway.protocol.receipt.PublicPart;
 import org.tallyway.protocol.receipt.Receipt;
+import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.json.Json;
 import org.tallyway.runtime.json.JsonValue;
@@ -62,6 +65,9 @@ final class PaymentSide {
 
   /** The one bank that takes a payment only once it is sealed. */
   static final String PATIENT_BANK = "bank-2";
+
+  private static final List<String> BOARD =
+      IntStream.range(0, Genesis.PARTIES).mapToObj(number -> "board-" + number).toList();
 
   final SimulatedClock clock = new SimulatedClock();
   final SimulatedLoop outside = clock.newLoop();
@@ -88,6 +94,7 @@ final class PaymentSide {
     for (String bank : List.of("bank-0", "bank-1", PATIENT_BANK)) {
       lines.put(bank, new BankLine("first", outside, books, random));
     }
+    BOARD.forEach(this::confirmEveryFounding);
     IntStream.range(0, SHARDS).forEach(this::startShard);
     IntStream.range(0, GATEWAYS).forEach(this::startGateway);
     audit = new ClaimAudit(outside, ledgerAs("watch", Role.WATCH));
@@ -256,6 +263,18 @@ final class PaymentSide {
         .toList();
   }
 
+  private void confirmEveryFounding(String boardNode) {
+    network
+        .attach(boardNode, Role.BOARD)
+        .serve(
+            FoundingCall.METHOD,
+            outside,
+            request -> {
+              FoundingCall call = Decoder.parse(request.body(), FoundingCall::decode);
+              request.reply(FoundingCall.REPLY.toBytes(Optional.of(call.founding().id())));
+            });
+  }
+
   private void startShard(int shard) {
     SimulatedLoop loop = clock.newLoop();
     var group = new MemoryGroup(loop);
@@ -272,6 +291,8 @@ final class PaymentSide {
                   _ -> new MemoryKeyValue(),
                   loop,
                   "watch"::equals,
+                  BOARD,
+                  random,
                   new Metrics()));
     }
     groups.add(group);

@@ -151,6 +151,8 @@ final class Shells {
                 life.disk::keyValue,
                 life.newWriter(),
                 _ -> true,
+                life.deployment.names(Role.BOARD, 0),
+                life.random,
                 life.metrics));
   }
 

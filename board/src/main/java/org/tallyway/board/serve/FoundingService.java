@@ -1,0 +1,31 @@
+package org.tallyway.board.serve;
+
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.tallyway.board.block.WriteKind;
+import org.tallyway.client.board.wire.FoundingCall;
+import org.tallyway.protocol.crypto.Hash;
+import org.tallyway.protocol.wire.Decoder;
+
+/** Tells a ledger which founding the board holds for its shard, and takes the first. */
+public record FoundingService(Desk desk, Relay relay) {
+  public void addTo(Peers peers) {
+    peers.serve(
+        FoundingCall.METHOD,
+        true,
+        body -> desk.take(Priority.LEDGER, body.length, () -> handle(body)));
+  }
+
+  private CompletableFuture<byte[]> handle(byte[] body) {
+    FoundingCall call = Decoder.parse(body, FoundingCall::decode);
+    return desk.recent(Priority.LEDGER, 0)
+        .thenApply(
+            visit -> {
+              Optional<Hash> held = visit.state().foundingOf(call.founding().shard());
+              if (held.isEmpty() && call.mayRecord()) {
+                relay.offerIfLeading(visit, WriteKind.FOUNDINGS, call.founding());
+              }
+              return FoundingCall.REPLY.toBytes(held);
+            });
+  }
+}

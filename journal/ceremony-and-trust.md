@@ -81,10 +81,33 @@ leaves it out. Packing also keeps the authority's key, and other roles' secrets,
 
 A kept first pack still holds the mark. On one node, or on a majority, it makes only the oldest possible
 disk, which the roll call catches. On every node of a group it is the same as restoring them all, and
-nothing inside the group can tell. A mark that expires would only shorten that time, and strand a slow ceremony.
-Nor can a founding ledger refuse a board with sealed decisions: the log starts first and may issue before the ledger
-forms, and a preloaded cluster always does. Only a record of the founding outside the group, on the board, could tell
-the two apart, and that needs a new kind of board item.
+nothing inside the group can tell. At first only a warning stood against that. `SecondFoundingTest`, on real
+processes, paid 20 receipts of 20 a second time.
+
+| Option | Why not |
+| --- | --- |
+| A mark that expires | It only shortens the time, and strands a slow ceremony. |
+| A founding ledger refuses a board with sealed decisions | The log starts first and may issue before the ledger forms, and a preloaded cluster always does. |
+| Gateways or watches remember the group | Gateways have no disk, and the payment side's watch would be reinstalled along with its ledger. |
+| The board keeps each shard's first founding (kept) | |
+
+The group's first entry is a random id, and it serves once the board holds that id. The details:
+
+- **Four matching answers, and no certificate.** A new field in the status would change every stored certificate and
+  all three verifiers. The ledger asks each board node over mutual TLS instead, and four is what a certificate takes.
+- **No signature.** The genesis has no key of the payment side. The leader takes the item only from a ledger
+  node's own connection, so neither the operator nor a follower can go first. A lying leader could, once, before
+  the real founding; that would stop the shard, and pay nothing twice.
+- **An older state has the id zero.** A random id given at the upgrade would need an entry that replicas not yet
+  upgraded cannot read, and would lock out every backup from before it. Such a state does not wait for the board.
+  It asks to be recorded only after all seven nodes have answered, since an older node would pass over the new kind
+  of block and fall off the chain.
+- **No override.** A flag that lets an empty ledger serve is the same double payment with one more step.
+
+A lane was thought safe, since it takes up windows only in order from the first. That held only after its
+first seal. Before it, a reinstalled lane took the earlier group's open windows for its own, sealed them without
+their receipts, and went on issuing. Every reservation follows a grant in the lane's state, so a lane that has never
+made one now refuses a board that has windows.
 
 ## Backups need a stopped node
 

@@ -1,5 +1,6 @@
 package org.tallyway.e2e;
 
+import static java.util.Map.entry;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
@@ -41,12 +42,13 @@ class SecondFoundingTest {
               .formatted(String.join("\", \"", Payroll.field(paid, "receipt")));
       Node gateway = parties.trust().nodes(Role.GATEWAY).getFirst();
       String token = parties.token("payer", Token.GATEWAY);
-      for (String route : List.of("/v1/payments", "/v1/cancellations")) {
-        Web.Reply reply = Web.post(gateway.url(), route, token, receipts);
+      for (var route :
+          List.of(entry("/v1/payments", "retry"), entry("/v1/cancellations", "in_doubt"))) {
+        Web.Reply reply = Web.post(gateway.url(), route.getKey(), token, receipts);
         assertThat(parties.paidIds()).containsExactlyInAnyOrderElementsOf(ids);
         assertThat(reply.json().list("results", result -> result.text("status")))
             .hasSameSizeAs(ids)
-            .containsOnly("retry");
+            .containsOnly(route.getValue());
       }
       for (Node node : ledger) {
         assertThat(health(node).json().bool("ready")).isFalse();

@@ -64,9 +64,9 @@ class AccessTest {
           Role.LEDGER,
               Map.of(
                   Role.LEDGER,
-                  RAFT,
+                  RAFT + "ledger.pins",
                   Role.GATEWAY,
-                  "ledger.leads ledger.present ledger.settle ledger.look ledger.handOvers ledger.doubts",
+                  "ledger.leads ledger.present ledger.settle ledger.look ledger.handOvers ledger.doubts ledger.pins",
                   Role.WATCH,
                   "ledger.leads ledger.beginCheck ledger.receipts ledger.finishCheck"));
 

@@ -10,6 +10,7 @@ import org.tallyway.log.issue.Leaders;
 import org.tallyway.log.state.Command;
 import org.tallyway.log.state.Lane;
 import org.tallyway.log.state.LaneMachine;
+import org.tallyway.log.state.Pause;
 import org.tallyway.log.state.Schedule;
 import org.tallyway.log.windows.Obstacle;
 import org.tallyway.log.windows.WindowKeeper;
@@ -92,8 +93,8 @@ public final class Control {
         switch (order) {
           case LOOK -> lane.replica().awaitCurrent();
           case PAUSE, RESUME -> submit(new Command.SetPaused(order == Order.PAUSE));
-          case BEGIN_SHUTDOWN, END_SHUTDOWN ->
-              submit(new Command.SetShutdown(order == Order.BEGIN_SHUTDOWN));
+          case BEGIN_SHUTDOWN -> submit(new Command.SetShutdown(true));
+          case END_SHUTDOWN -> lane.replica().awaitCurrent().thenCompose(this::endShutdown);
         };
     current.thenAccept(
         done -> {
@@ -101,6 +102,15 @@ public final class Control {
           // An empty reply sends the caller to look for the new leader.
           request.reply(machine.map(ours -> describe(ours.schedule())).orElse(new byte[0]));
         });
+  }
+
+  /** Every `up --host` orders this, and a replica not yet upgraded would halt on the command. */
+  private CompletableFuture<Boolean> endShutdown(boolean current) {
+    boolean begun =
+        lane.machine().filter(ours -> ours.schedule().pause() == Pause.FOR_SHUTDOWN).isPresent();
+    return current && begun
+        ? submit(new Command.SetShutdown(false))
+        : CompletableFuture.completedFuture(current);
   }
 
   private CompletableFuture<Boolean> submit(Command command) {

@@ -63,6 +63,12 @@ final class RigNode {
     core = boot();
   }
 
+  /** Starts a node that knows of this one's lane, and has not been added to it. */
+  RigNode startOutsider() {
+    group.keepOut("outsider");
+    return new RigNode(rig, group, "outsider", lane, operator);
+  }
+
   void lead() {
     group.elect(name);
   }

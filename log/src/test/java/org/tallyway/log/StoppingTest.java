@@ -12,6 +12,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.tallyway.client.log.DecisionResult;
 import org.tallyway.client.log.DecisionResult.Issued;
 import org.tallyway.log.Control.Order;
+import org.tallyway.log.state.LaneMachine;
 import org.tallyway.log.windows.Obstacle;
 
 /** The stand-in board fails any of these as soon as a window passes its deadline unsealed. */
@@ -27,6 +28,15 @@ class StoppingTest {
 
     rig.run(5);
     assertThat(rig.decide(decision("a"))).isInstanceOf(Issued.class);
+  }
+
+  @Test
+  void aNodeThatIsNotYetAMemberStopsWithoutHoldingTheLaneUp() {
+    CompletableFuture<Boolean> leave = rig.node(0).startOutsider().core.awaitLeave();
+    rig.run(1.5);
+
+    assertThat(rig.decide(decision("a"))).isInstanceOf(Issued.class);
+    assertThat(leave).isCompletedWithValue(true);
   }
 
   @ParameterizedTest
@@ -141,6 +151,16 @@ class StoppingTest {
     }
 
     assertThat(rig.order(rig.node(1), Order.LOOK).issuing()).isEqualTo(issuing);
+  }
+
+  @Test
+  void endingAShutdownThatNeverBeganWritesNothing() {
+    rig.assertSealsMatchReceipts();
+    LaneMachine machine = rig.node(0).core.lane().machine().orElseThrow();
+    long before = machine.appliedIndex();
+
+    rig.order(rig.node(1), Order.END_SHUTDOWN);
+    assertThat(machine.appliedIndex()).isEqualTo(before);
   }
 
   /**

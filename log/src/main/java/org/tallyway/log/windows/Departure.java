@@ -131,7 +131,7 @@ public final class Departure implements AutoCloseable {
 
   /** Rounds go on until the replica closes, since they are what keeps the lane wound down. */
   private void round() {
-    boolean dispensable = quorumStays();
+    boolean dispensable = dispensable();
     if (dispensable) {
       dispensableAtNanos = loop.nanoTime();
     }
@@ -145,13 +145,14 @@ public final class Departure implements AutoCloseable {
     }
   }
 
-  private boolean quorumStays() {
+  /** A replica with no log knows of no voters, and is part of no quorum. */
+  private boolean dispensable() {
     List<String> voters = lane.replica().voters();
     long staying =
         voters.stream()
             .filter(name -> !name.equals(self) && answerOf(name).filter(Answer::stays).isPresent())
             .count();
-    return staying > voters.size() / 2;
+    return voters.isEmpty() || staying > voters.size() / 2;
   }
 
   /**

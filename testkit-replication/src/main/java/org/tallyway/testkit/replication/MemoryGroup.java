@@ -26,6 +26,7 @@ public final class MemoryGroup {
   private final List<byte[]> log = new ArrayList<>();
   private final Map<String, Seat<?>> seats = new LinkedHashMap<>();
   private final Set<String> voters = new LinkedHashSet<>();
+  private final Set<String> outsiders = new LinkedHashSet<>();
   private volatile @Nullable String leader;
 
   public MemoryGroup(Executor loop) {
@@ -38,10 +39,17 @@ public final class MemoryGroup {
       @Override
       public <R> Replica<R> open(StateMachine.Factory<R> machines, Replica.Listener listener) {
         var seat = new Seat<>(name, machines.open(directory), listener);
-        loop.execute(seat::start);
+        if (!outsiders.contains(name)) {
+          loop.execute(seat::start);
+        }
         return seat;
       }
     };
+  }
+
+  /** A seat opened under this name gets no log, like a node that is not yet a member. */
+  public void keepOut(String name) {
+    outsiders.add(name);
   }
 
   /** Moves leadership to an open seat. Commands in flight are applied, but end as unknown. */
@@ -145,7 +153,7 @@ public final class MemoryGroup {
 
     @Override
     public List<String> voters() {
-      return List.copyOf(voters);
+      return outsiders.contains(name) ? List.of() : List.copyOf(voters);
     }
 
     @Override

@@ -69,6 +69,12 @@ groups:
         annotations:
           summary: Payments have been claimed for minutes with no answer from the bank.
           runbook: docs/operating/alerts.md#tallywaypaymentsindoubt
+      - alert: TallywayShardFoundedAgain
+        expr: tallyway_ledger_founded_again == 1
+        labels: {severity: page}
+        annotations:
+          summary: A ledger shard was founded a second time, and grants no payment.
+          runbook: docs/operating/alerts.md#tallywayshardfoundedagain
       - alert: TallywayBankDown
         expr: tallyway_gateway_bank_up == 0
         for: 2m

@@ -137,6 +137,19 @@ tests:
             exp_annotations:
               summary: Payments have been claimed for minutes with no answer from the bank.
               runbook: docs/operating/alerts.md#tallywaypaymentsindoubt
+  - name: TallywayShardFoundedAgain
+    interval: 1m
+    input_series:
+      - {series: 'tallyway_ledger_founded_again', values: 0x9 1x15}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: TallywayShardFoundedAgain, exp_alerts: []}
+      - eval_time: 11m
+        alertname: TallywayShardFoundedAgain
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations:
+              summary: A ledger shard was founded a second time, and grants no payment.
+              runbook: docs/operating/alerts.md#tallywayshardfoundedagain
   - name: TallywayBankDown
     interval: 1m
     input_series:

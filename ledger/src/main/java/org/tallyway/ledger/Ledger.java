@@ -16,6 +16,7 @@ import org.tallyway.client.ledger.LedgerMethods;
 import org.tallyway.client.ledger.LedgerWire;
 import org.tallyway.client.ledger.Run;
 import org.tallyway.ledger.store.ClaimStore;
+import org.tallyway.ledger.store.Origin.Rank;
 import org.tallyway.protocol.wire.InvalidException;
 import org.tallyway.protocol.wire.Wire;
 import org.tallyway.replication.Batcher;
@@ -106,6 +107,10 @@ public final class Ledger implements AutoCloseable {
         "tallyway_ledger_unchecked_runs",
         "Runs of 1,024 slots whose claims no watch has checked.",
         store -> (long) store.uncheckedRuns());
+    gauge(
+        "tallyway_ledger_founded_again",
+        "1 if this group is not the first to have begun its shard.",
+        store -> store.origin().filter(own -> own.rank() == Rank.SECOND).isPresent() ? 1L : 0L);
   }
 
   public Health health() {

@@ -52,6 +52,7 @@ class FounderTest {
   private final Map<String, Ledger> ledgers = new HashMap<>();
   private final LedgerClient gateway =
       new LedgerClient(network.attach("gateway", Role.GATEWAY), loop, List.of(REPLICAS));
+  private final Map<String, Metrics> metrics = new HashMap<>();
   private MemoryGroup group = new MemoryGroup(loop);
   private @Nullable Hash recorded;
 
@@ -81,11 +82,13 @@ class FounderTest {
   void aSecondGroupGrantsNothingThoughThreeBoardNodesLieAndItsLeaderChanges() {
     start();
     assertGrants();
+    assertAllReport("tallyway_ledger_founded_again 0\n");
 
     group = new MemoryGroup(loop);
     confirmingAll.addAll(BOARD.subList(0, 3));
     start();
     assertGrantsNothing("founded a second time");
+    assertAllReport("tallyway_ledger_founded_again 1\n");
     confirmingAll.addAll(BOARD);
     group.elect("ledger-c");
     clock.runFor(Duration.ofSeconds(5));
@@ -154,6 +157,8 @@ class FounderTest {
   private void start() {
     ledgers.values().forEach(Ledger::close);
     for (String name : REPLICAS) {
+      var readings = new Metrics();
+      metrics.put(name, readings);
       ledgers.put(
           name,
           new Ledger(
@@ -167,9 +172,13 @@ class FounderTest {
                   _ -> true,
                   BOARD,
                   random,
-                  new Metrics())));
+                  readings)));
     }
     clock.runFor(Duration.ofSeconds(5));
+  }
+
+  private void assertAllReport(String line) {
+    assertThat(metrics.values()).allSatisfy(each -> assertThat(each.scrape()).contains(line));
   }
 
   private void assertGrants() {

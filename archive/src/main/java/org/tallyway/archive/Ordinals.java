@@ -1,5 +1,6 @@
 package org.tallyway.archive;
 
+import java.util.List;
 import org.tallyway.archive.counts.Tally;
 import org.tallyway.protocol.crypto.Hash;
 
@@ -12,6 +13,11 @@ public final class Ordinals {
 
   Ordinals(Tally tally) {
     this.tally = tally;
+  }
+
+  /** Makes {@link #next} quicker for these tags, if it is called soon. */
+  public void expect(List<Hash> tags) {
+    tally.expect(tags);
   }
 
   /**

@@ -78,10 +78,19 @@ public final class Changes {
     return sorted;
   }
 
-  private int place(Hash tag) {
+  /** Reads the memory that a search for the tag begins with. The result means nothing. */
+  long touch(Hash tag) {
+    return rows[Math.max(0, index[firstPlace(tag)] - Rows.LONGS)];
+  }
+
+  private int firstPlace(Hash tag) {
     long mixed = (((tag.w0() * MIX + tag.w1()) * MIX + tag.w2()) * MIX + tag.w3()) * MIX;
+    return (int) (mixed >>> Long.numberOfLeadingZeros(index.length - 1));
+  }
+
+  private int place(Hash tag) {
     int mask = index.length - 1;
-    int place = (int) (mixed >>> Long.numberOfLeadingZeros(mask));
+    int place = firstPlace(tag);
     while (index[place] != 0 && !Rows.tag(rows, index[place] - Rows.LONGS).equals(tag)) {
       place = (place + 1) & mask;
     }

@@ -127,6 +127,12 @@ public final class CountsMap {
     return Latest.at(rows, Rows.find(rows, tag));
   }
 
+  /** Reads the memory that {@link #unlocked} begins with. The result means nothing. */
+  long touch(Hash tag) {
+    long[] rows = buckets.get(CountsTree.bucketOf(tag));
+    return rows.length == 0 ? 0 : rows[(rows.length - 1) / Rows.LONGS / 2 * Rows.LONGS];
+  }
+
   long sealedWindows() {
     return sealedWindows;
   }

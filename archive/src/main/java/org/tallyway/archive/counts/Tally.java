@@ -2,6 +2,7 @@ package org.tallyway.archive.counts;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.runtime.Halt;
 
@@ -14,6 +15,10 @@ public final class Tally {
   private final Deque<Changes> closedNewestFirst = new ArrayDeque<>();
   private Changes open;
 
+  /** Written only so that the compiler keeps the reads. */
+  @SuppressWarnings("UnusedVariable")
+  private long touched;
+
   /** Starts with the first window that the map has not sealed. */
   public Tally(CountsMap sealed) {
     this.sealed = sealed;
@@ -23,6 +28,26 @@ public final class Tally {
   /** The open window. */
   public long window() {
     return open.window();
+  }
+
+  /**
+   * Brings these tags' rows into the processor's cache. In these short loops it fetches many at
+   * once, where {@link #get} would wait for each in turn.
+   */
+  public void expect(List<Hash> tags) {
+    long sum = 0;
+    for (Hash tag : tags) {
+      sum += open.touch(tag);
+    }
+    for (Changes closed : closedNewestFirst) {
+      for (Hash tag : tags) {
+        sum += closed.touch(tag);
+      }
+    }
+    for (Hash tag : tags) {
+      sum += sealed.touch(tag);
+    }
+    touched = sum;
   }
 
   public Latest get(Hash tag) {

@@ -11,6 +11,7 @@ import org.tallyway.archive.counts.Latest;
 import org.tallyway.archive.counts.Tally;
 import org.tallyway.archive.store.SegmentedFile;
 import org.tallyway.protocol.archive.RawEntry;
+import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.merkle.Merkle;
 import org.tallyway.protocol.receipt.Leaf;
 import org.tallyway.protocol.window.Windows;
@@ -71,9 +72,16 @@ public final class WindowWriter {
     var suspects = new ArrayList<Suspect>();
     long slot = nextSlot();
     long position = store.entries.size();
+    var leaves = new ArrayList<Optional<Leaf>>(entries.size());
+    var tags = new ArrayList<Hash>(entries.size());
+    for (RawEntry entry : entries) {
+      leaves.add(Leaf.wellFormed(entry.leaf(), slot++));
+      leaves.getLast().ifPresent(leaf -> tags.add(leaf.tag()));
+    }
+    tally.expect(tags);
     for (RawEntry entry : entries) {
       long previous = 0;
-      Optional<Leaf> leaf = Leaf.wellFormed(entry.leaf(), slot++);
+      Optional<Leaf> leaf = leaves.get(records.size());
       if (leaf.isPresent()) {
         Latest before = count(leaf.get(), position);
         previous = before.link();

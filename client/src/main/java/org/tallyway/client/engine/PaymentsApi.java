@@ -51,7 +51,7 @@ final class PaymentsApi implements ListApi<String, PaymentResult> {
 
   @Override
   public Request request(URI server, List<String> receipts, Duration timeout) {
-    byte[] body = Json.list("receipts", receipts, (out, receipt) -> out.writeString(receipt));
+    byte[] body = Json.list("receipts", receipts, Json::writeLongText);
     return Request.post(server, path, body, timeout).withToken(token);
   }
 

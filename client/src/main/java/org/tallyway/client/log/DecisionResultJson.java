@@ -11,6 +11,7 @@ import org.tallyway.client.log.DecisionResult.Unknown;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.runtime.http.Results;
 import org.tallyway.runtime.json.Codes;
+import org.tallyway.runtime.json.Json;
 import org.tallyway.runtime.json.JsonException;
 import org.tallyway.runtime.json.JsonValue;
 
@@ -42,7 +43,8 @@ public final class DecisionResultJson {
         out.writeNumberField("lane", issued.lane());
         out.writeNumberField("slot", issued.slot());
         out.writeNumberField("window", issued.window());
-        out.writeStringField("receipt", issued.receipt());
+        out.writeFieldName("receipt");
+        Json.writeLongText(out, issued.receipt());
       }
       case Refused refused -> Results.refused(out, Codes.of(refused.reason()), refused.detail());
       case Retry retry ->

@@ -95,6 +95,7 @@ public final class LaneMachine implements StateMachine<List<Fate>> {
   private List<Fate> issue(Command.Issue command) {
     closeBelow(command.usableFrom());
     List<Draft> drafts = command.drafts();
+    store.expect(drafts.stream().map(Draft::tag).toList());
     List<Fate> fates = new ArrayList<>(drafts.size());
     while (fates.size() < drafts.size() && !schedule.paused() && !schedule.inHand().isEmpty()) {
       fillBatch(command, fates);

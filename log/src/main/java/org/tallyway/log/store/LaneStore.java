@@ -136,6 +136,11 @@ public final class LaneStore {
     return Optional.of(archive.marker()).filter(marker -> marker.length > 0);
   }
 
+  /** Makes {@link #nextOrdinal} quicker for these tags. */
+  public void expect(List<Hash> tags) {
+    archive.ordinals().expect(tags);
+  }
+
   public long nextOrdinal(long window, Hash tag, Hash commitment) {
     return bookkeeper.ordinal(window, tag, commitment);
   }

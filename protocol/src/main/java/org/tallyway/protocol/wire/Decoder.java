@@ -3,11 +3,11 @@ package org.tallyway.protocol.wire;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.tallyway.protocol.wire.InvalidException.require;
 
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -20,14 +20,18 @@ public final class Decoder {
   /** 2^53 - 1, so that a verifier in JavaScript reads every number exactly. */
   public static final long MAX_NUMBER = (1L << 53) - 1;
 
-  private final ByteBuffer buffer;
+  private final byte[] buffer;
+  private final int end;
+  private int position;
 
   public Decoder(byte[] bytes) {
     this(bytes, 0, bytes.length);
   }
 
   public Decoder(byte[] bytes, int offset, int length) {
-    buffer = ByteBuffer.wrap(bytes, offset, length);
+    buffer = bytes;
+    position = Objects.checkFromIndexSize(offset, length, bytes.length);
+    end = offset + length;
   }
 
   /** Reads the whole of {@link Wire#toBytes}: the version, one value and nothing more. */
@@ -44,11 +48,11 @@ public final class Decoder {
   }
 
   public int remaining() {
-    return buffer.remaining();
+    return end - position;
   }
 
   public int u8() {
-    return need(1).get() & 0xff;
+    return buffer[take(1)] & 0xff;
   }
 
   public boolean bool() {
@@ -58,11 +62,11 @@ public final class Decoder {
   }
 
   public int i32() {
-    return need(Integer.BYTES).getInt();
+    return (int) Encoder.INTS.get(buffer, take(Integer.BYTES));
   }
 
   public long i64() {
-    return need(Long.BYTES).getLong();
+    return (long) Encoder.LONGS.get(buffer, take(Long.BYTES));
   }
 
   public long number() {
@@ -87,10 +91,8 @@ public final class Decoder {
   }
 
   public byte[] raw(int length) {
-    need(length);
-    byte[] bytes = new byte[length];
-    buffer.get(bytes);
-    return bytes;
+    int at = take(length);
+    return Arrays.copyOfRange(buffer, at, at + length);
   }
 
   public Bytes bytes(int maxLength) {
@@ -127,8 +129,10 @@ public final class Decoder {
     return Collections.unmodifiableList(items);
   }
 
-  private ByteBuffer need(int bytes) {
-    require(bytes >= 0 && buffer.remaining() >= bytes, "the bytes end too soon");
-    return buffer;
+  /** Passes over the next bytes, and returns where they begin. */
+  private int take(int bytes) {
+    require(bytes >= 0 && remaining() >= bytes, "the bytes end too soon");
+    position += bytes;
+    return position - bytes;
   }
 }

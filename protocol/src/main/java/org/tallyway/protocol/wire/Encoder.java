@@ -1,9 +1,11 @@
 package org.tallyway.protocol.wire;
 
+import static java.nio.ByteOrder.BIG_ENDIAN;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.tallyway.protocol.wire.InvalidException.require;
 
-import java.nio.ByteBuffer;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -12,18 +14,23 @@ import org.jspecify.annotations.Nullable;
 
 /** Builds the byte formats of docs/formats.md. Fixed-width numbers are big-endian. */
 public final class Encoder {
-  private ByteBuffer buffer;
+  static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, BIG_ENDIAN);
+  static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, BIG_ENDIAN);
+
+  private byte[] buffer;
+  private int size;
 
   public Encoder() {
     this(256);
   }
 
   public Encoder(int expectedBytes) {
-    buffer = ByteBuffer.allocate(expectedBytes);
+    buffer = new byte[expectedBytes];
   }
 
   public Encoder u8(int value) {
-    room(1).put((byte) value);
+    int at = take(1);
+    buffer[at] = (byte) value;
     return this;
   }
 
@@ -32,12 +39,14 @@ public final class Encoder {
   }
 
   public Encoder i32(int value) {
-    room(Integer.BYTES).putInt(value);
+    int at = take(Integer.BYTES);
+    INTS.set(buffer, at, value);
     return this;
   }
 
   public Encoder i64(long value) {
-    room(Long.BYTES).putLong(value);
+    int at = take(Long.BYTES);
+    LONGS.set(buffer, at, value);
     return this;
   }
 
@@ -57,7 +66,8 @@ public final class Encoder {
   }
 
   public Encoder raw(byte[] bytes, int offset, int length) {
-    room(length).put(bytes, offset, length);
+    int at = take(length);
+    System.arraycopy(bytes, offset, buffer, at, length);
     return this;
   }
 
@@ -103,19 +113,21 @@ public final class Encoder {
   }
 
   public int size() {
-    return buffer.position();
+    return size;
   }
 
   /** A full buffer is handed over as it is: any later write goes to a larger one. */
   public byte[] toArray() {
-    return !buffer.hasRemaining() ? buffer.array() : Arrays.copyOf(buffer.array(), size());
+    return size == buffer.length ? buffer : Arrays.copyOf(buffer, size);
   }
 
-  private ByteBuffer room(int bytes) {
-    if (buffer.remaining() < bytes) {
-      buffer =
-          ByteBuffer.allocate(Math.max(2 * buffer.capacity(), size() + bytes)).put(buffer.flip());
+  /** Returns where the next bytes go. It may replace the buffer. */
+  private int take(int bytes) {
+    int at = size;
+    size += bytes;
+    if (size > buffer.length) {
+      buffer = Arrays.copyOf(buffer, Math.max(2 * buffer.length, size));
     }
-    return buffer;
+    return at;
   }
 }

@@ -36,7 +36,7 @@ public final class JvmOptions {
               "-Xms48m -Xmx768m -XX:+UseG1GC -XX:MaxNewSize=48m\n-XX:ParallelGCThreads=2 -XX:ConcGCThreads=1\n";
           // The parallel collector lets promoted garbage fill the whole heap before it looks.
           case WATCH ->
-              "-Xms192m -Xmx%dg -Xmn128m -XX:+UseG1GC -XX:ParallelGCThreads=4\n"
+              "-Xms192m -Xmx%dg -Xmn128m -XX:+UseG1GC -XX:ParallelGCThreads=4\n-XX:+UseTransparentHugePages\n"
                   .formatted(1 + lanes);
           case LOG ->
               Runtime.getRuntime().availableProcessors() >= PROCESSORS_FOR_ZGC

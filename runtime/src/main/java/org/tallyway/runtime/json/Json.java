@@ -110,6 +110,12 @@ public final class Json {
     out.writeEndArray();
   }
 
+  /** Writes a string, and is quicker than the generator's own way for one as long as a receipt. */
+  public static void writeLongText(JsonGenerator out, String text) throws IOException {
+    byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
+    out.writeUTF8String(bytes, 0, bytes.length);
+  }
+
   /** Reads a whole document, refusing a repeated field. */
   public static JsonValue parse(byte[] json) {
     return read(json, DOCUMENT, (_, values) -> values.item("the JSON")).sound();
@@ -199,18 +205,12 @@ public final class Json {
 
   /** The parser alone would accept overlong forms, and so two spellings of one id. */
   private static void requireUtf8(byte[] json) {
-    int highBits = 0;
-    for (byte b : json) {
-      highBits |= b;
-    }
-    if (highBits < 0) {
-      var decoder = StandardCharsets.UTF_8.newDecoder();
-      var bytes = ByteBuffer.wrap(json);
-      var unread = CharBuffer.allocate(Math.min(json.length, UTF8_CHECK_CHARS));
-      while (bytes.hasRemaining()) {
-        if (decoder.decode(bytes, unread.clear(), true).isError()) {
-          throw new JsonException("The text is not valid UTF-8.");
-        }
+    var decoder = StandardCharsets.UTF_8.newDecoder();
+    var bytes = ByteBuffer.wrap(json);
+    var unread = CharBuffer.allocate(Math.min(json.length, UTF8_CHECK_CHARS));
+    while (bytes.hasRemaining()) {
+      if (decoder.decode(bytes, unread.clear(), true).isError()) {
+        throw new JsonException("The text is not valid UTF-8.");
       }
     }
   }

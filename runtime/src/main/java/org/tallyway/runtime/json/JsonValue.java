@@ -35,6 +35,11 @@ public final class JsonValue {
     IT
   }
 
+  /** A string that UTF-8 cannot hold, since it has half a surrogate pair. */
+  enum BrokenText {
+    IT
+  }
+
   private final String name;
   private final boolean isField;
   private final @Nullable Object content;
@@ -97,10 +102,7 @@ public final class JsonValue {
   /** This string. One that UTF-8 cannot hold, such as half a surrogate pair, is refused. */
   public String text() {
     if (!(content instanceof String text)) {
-      throw expected("a string");
-    }
-    if (hasLoneSurrogate(text)) {
-      throw expected("valid Unicode");
+      throw expected(content == BrokenText.IT ? "valid Unicode" : "a string");
     }
     return text;
   }
@@ -116,7 +118,7 @@ public final class JsonValue {
 
   /** A field's text if it has any, for naming an item that is being refused. It never throws. */
   public Optional<String> peekText(String field) {
-    return isObject() && get(field).content instanceof String text && !hasLoneSurrogate(text)
+    return isObject() && get(field).content instanceof String text
         ? Optional.of(text)
         : Optional.empty();
   }
@@ -196,15 +198,6 @@ public final class JsonValue {
     }
     return new JsonException(
         quote(name) + (isPresent() ? " must be " + what : " is missing") + ".");
-  }
-
-  private static boolean hasLoneSurrogate(String text) {
-    for (int i = 0; i < text.length(); i++) {
-      if (Character.isSurrogate(text.charAt(i))) {
-        return text.codePoints().anyMatch(c -> Character.getType(c) == Character.SURROGATE);
-      }
-    }
-    return false;
   }
 
   /** A sender's field name, cut short and made printable. */

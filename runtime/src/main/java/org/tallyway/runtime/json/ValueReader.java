@@ -17,6 +17,8 @@ final class ValueReader {
   /** The characters of Long.MIN_VALUE. Anything longer is not worth converting. */
   private static final int MAX_NUMBER_CHARS = 20;
 
+  private static final int QUOTES = 2;
+
   private final JsonParser in;
   private final byte[] json;
   private final Json.Limits limits;
@@ -60,13 +62,21 @@ final class ValueReader {
     };
   }
 
-  private @Nullable String text(String name) throws IOException {
+  private @Nullable Object text(String name) throws IOException {
     if (json.length > limits.tokenBytes()
         && isTooLong((int) in.currentLocation().getByteOffset())) {
       skip(JsonValue.quote(name) + " is far too long.");
       return null;
     }
-    return in.getText();
+    String text = in.getText();
+    return hasLoneSurrogate(text) ? JsonValue.BrokenText.IT : text;
+  }
+
+  /** The input is valid UTF-8, so only an escape can give one, and that shortens the string. */
+  private boolean hasLoneSurrogate(String text) {
+    long written = in.currentLocation().getByteOffset() - in.currentTokenLocation().getByteOffset();
+    return written != text.length() + QUOTES
+        && text.codePoints().anyMatch(c -> Character.getType(c) == Character.SURROGATE);
   }
 
   /** Measures a string in place: the parser can pass over one of any size, but not read it. */

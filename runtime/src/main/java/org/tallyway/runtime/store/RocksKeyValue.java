@@ -48,6 +48,9 @@ public final class RocksKeyValue implements KeyValue {
   /** Ten bits a key let 99% of look-ups for an absent key skip a file. */
   private static final int FILTER_BITS_PER_KEY = 10;
 
+  /** Larger pieces of filter are found sooner in the cache, but cost more when it lacks them. */
+  private static final int PARTITION_BYTES = 16 << 10;
+
   private interface Operation<T extends @Nullable Object> {
     T run() throws RocksDBException;
   }
@@ -102,6 +105,7 @@ public final class RocksKeyValue implements KeyValue {
             // Split up and kept in the cache, so that memory does not grow with the data.
             .setIndexType(IndexType.kTwoLevelIndexSearch)
             .setPartitionFilters(true)
+            .setMetadataBlockSize(PARTITION_BYTES)
             .setCacheIndexAndFilterBlocks(true)
             .setCacheIndexAndFilterBlocksWithHighPriority(true)
             .setPinL0FilterAndIndexBlocksInCache(true);

@@ -28,7 +28,10 @@ import org.tallyway.runtime.Halt;
  * sent it.
  */
 final class Payer {
-  /** Enough to wait out a rival that is about to succeed, or to fence one and claim anew. */
+  /** Enough to wait out a rival that is about to succeed. */
+  private static final int MAX_WAITS = 4;
+
+  /** Once this many attempts have come to nothing, the bank is said not to take the payment. */
   private static final int MAX_ROUNDS = 5;
 
   private static final Duration RIVAL_PAUSE = Duration.ofMillis(10);
@@ -187,10 +190,10 @@ final class Payer {
             answer -> {
               if (answer == BankAnswer.NOT_SEEN
                   && !doubt.isOverdue()
-                  && ++payment.rounds < MAX_ROUNDS) {
+                  && ++payment.waits <= MAX_WAITS) {
                 world
                     .loop()
-                    .schedule(RIVAL_PAUSE.multipliedBy(payment.rounds), () -> advance(payment));
+                    .schedule(RIVAL_PAUSE.multipliedBy(payment.waits), () -> advance(payment));
               } else {
                 conclude(
                     payment,

@@ -46,7 +46,10 @@ final class Payment {
   /** Whether that read, which began after the receipt came, got a newer status. */
   boolean statusRose;
 
-  /** How often it has started over. */
+  /** How often it has paused for a rival's attempt. */
+  int waits;
+
+  /** How many attempts it has seen come to nothing. */
   int rounds;
 
   /** The bank that it was last handed to, or asked about at. */

@@ -8,9 +8,11 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tallyway.client.gateway.PaymentResult;
 import org.tallyway.client.gateway.PaymentState;
@@ -83,6 +85,18 @@ class FaultsTest {
       side.runFor(Duration.ofSeconds(1));
     }
     assertThat(side.executed()).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @MethodSource("momentsAroundTheEndOfTheGrace")
+  void aGatewayThatWaitsForARivalAndThenFencesItDoesNotBlameTheBank(long millis) {
+    claimAndDie();
+    side.runFor(Duration.ofMillis(millis));
+    assertThat(side.pay(1, receipt)).isIn("in_doubt", "executed");
+  }
+
+  static LongStream momentsAroundTheEndOfTheGrace() {
+    return LongStream.rangeClosed(0, 20).map(step -> Doubt.GRACE_MILLIS - 20 * step);
   }
 
   @Test

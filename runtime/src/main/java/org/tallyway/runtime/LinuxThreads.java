@@ -3,7 +3,6 @@ package org.tallyway.runtime;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.io.File;
 import java.io.IOException;
@@ -49,15 +48,6 @@ final class LinuxThreads {
       return Long.parseLong(figures[0]) + Long.parseLong(figures[1]);
     } catch (IOException ended) {
       return 0;
-    }
-  }
-
-  /** The first 15 bytes of a thread's name. It is empty for one that has ended. */
-  static String nameOf(int thread) {
-    try {
-      return Files.readString(Path.of(THREADS, thread + "/comm"), ISO_8859_1).strip();
-    } catch (IOException ended) {
-      return "";
     }
   }
 

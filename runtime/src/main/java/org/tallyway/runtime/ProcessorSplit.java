@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
-import java.util.regex.Pattern;
 
 /**
  * Keeps sealing, auditing, compiling and collecting off the processors that payments run on. Linux
@@ -18,8 +17,7 @@ import java.util.regex.Pattern;
  * <p>The threads that may be {@link Polling} get most of the processors, and all others the first
  * few. Every process splits them alike, so nodes that share a machine keep out of each other's way
  * too. As soon as the others want over one processor between them, all threads may run anywhere. So
- * the split cannot starve a seal, or cap the rate. A collector that stops the process may always
- * run anywhere, since every payment waits for it.
+ * the split cannot starve a seal, or cap the rate.
  */
 public final class ProcessorSplit {
   /** A quarter of the processors, on a machine that has plenty. */
@@ -34,16 +32,13 @@ public final class ProcessorSplit {
 
   private static final Set<Integer> PAYING = ConcurrentHashMap.newKeySet();
 
-  /** The JVM's threads that work while all others are stopped. */
-  private static final Pattern PAUSING = Pattern.compile("VM Thread|GC Thread#\\d+");
-
   private final int starter = LinuxThreads.current();
   private final BitSet all = LinuxThreads.processorsOf(starter);
   private final BitSet background = new BitSet();
   private final BitSet payments = (BitSet) all.clone();
   private Map<Integer, Placed> placed = Map.of();
 
-  private record Placed(long wantedNanos, BitSet processors, boolean free) {}
+  private record Placed(long wantedNanos, BitSet processors) {}
 
   ProcessorSplit(int backgroundProcessors) {
     all.stream().limit(backgroundProcessors).forEach(background::set);
@@ -95,18 +90,14 @@ public final class ProcessorSplit {
     var next = new HashMap<Integer, Placed>();
     wanted.forEach(
         (thread, nanos) -> {
+          BitSet processors =
+              busy || thread == starter ? all : PAYING.contains(thread) ? payments : background;
           Placed before = placed.get(thread);
-          boolean free = before == null ? mayRunAnywhere(thread) : before.free();
-          BitSet processors = busy || free ? all : PAYING.contains(thread) ? payments : background;
           if (before == null || !before.processors().equals(processors)) {
             LinuxThreads.runOn(thread, processors);
           }
-          next.put(thread, new Placed(nanos, processors, free));
+          next.put(thread, new Placed(nanos, processors));
         });
     placed = next;
-  }
-
-  private boolean mayRunAnywhere(int thread) {
-    return thread == starter || PAUSING.matcher(LinuxThreads.nameOf(thread)).matches();
   }
 }

@@ -3,7 +3,6 @@ package org.tallyway.runtime;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -55,17 +54,6 @@ class ProcessorSplitTest {
 
     split.review(paying, sealing);
     assertThat(LinuxThreads.processorsOf(sealing).cardinality()).isEqualTo(1);
-  }
-
-  @Test
-  void theThreadThatStopsTheProcessMayRunAnywhere() {
-    int stopper =
-        Arrays.stream(LinuxThreads.all())
-            .filter(thread -> LinuxThreads.nameOf(thread).equals("VM Thread"))
-            .findAny()
-            .orElseThrow();
-    split.review(paying, sealing, stopper);
-    assertThat(LinuxThreads.processorsOf(stopper)).isEqualTo(all);
   }
 
   @Test

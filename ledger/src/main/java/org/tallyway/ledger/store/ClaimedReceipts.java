@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.stream.LongStream;
 import org.tallyway.client.ledger.PackedReceipts;
 import org.tallyway.client.ledger.Run;
 import org.tallyway.client.ledger.SlotId;
@@ -31,10 +30,9 @@ public final class ClaimedReceipts {
   /** What a bundle takes in memory besides its receipts. */
   private static final int OVERHEAD_BYTES = 80;
 
-  /** One run's bundles, and the slot that each is filed under. */
+  /** One run's bundles. */
   private static final class Kept {
-    final List<byte[]> bundles = new ArrayList<>();
-    final LongStream.Builder slots = LongStream.builder();
+    final List<Batch.Put> bundles = new ArrayList<>();
     long bytes;
   }
 
@@ -52,8 +50,8 @@ public final class ClaimedReceipts {
   /** Keeps a bundle's receipts until its run is checked. */
   public void keep(SlotId lowestNewClaim, byte[] packed) {
     Kept kept = unwritten.computeIfAbsent(lowestNewClaim.run(), _ -> new Kept());
-    kept.bundles.add(packed);
-    kept.slots.add(lowestNewClaim.slot());
+    kept.bundles.add(
+        new Batch.Put(Keys.BUNDLE.of(lowestNewClaim.lane(), lowestNewClaim.slot()), packed));
     kept.bytes += packed.length + OVERHEAD_BYTES;
     unwrittenBytes += packed.length + OVERHEAD_BYTES;
     if (unwrittenBytes > UNWRITTEN_BYTES_LIMIT) {
@@ -71,13 +69,7 @@ public final class ClaimedReceipts {
   /** Moves the unwritten bundles to a batch. */
   Batch takeUnwritten() {
     var batch = new Batch();
-    unwritten.forEach(
-        (run, kept) -> {
-          var bundles = kept.bundles.iterator();
-          kept.slots
-              .build()
-              .forEachOrdered(slot -> batch.put(Keys.BUNDLE.of(run.lane(), slot), bundles.next()));
-        });
+    unwritten.values().forEach(kept -> batch.changes().addAll(kept.bundles));
     unwritten.clear();
     unwrittenBytes = 0;
     return batch;

@@ -29,9 +29,8 @@ public record WholeClaim(
     CANCELLED
   }
 
-  /** Claims share their bank's name, which halves the objects that a collector has to move. */
   public static WholeClaim held(Hash leaf, long attempt, String bank, long grantedAt) {
-    return new WholeClaim(leaf, Phase.HELD, attempt, bank.intern(), grantedAt, false);
+    return new WholeClaim(leaf, Phase.HELD, attempt, bank, grantedAt, false);
   }
 
   public static WholeClaim cancelled(Hash leaf) {

@@ -52,6 +52,6 @@ public final class JvmOptions {
   private static String onPaymentPath(String maxHeap) {
     return "-Xms192m -Xmx"
         + maxHeap
-        + " -Xmn128m -XX:+UseG1GC -XX:ParallelGCThreads=4 -XX:CICompilerCount=4\n-XX:MaxTenuringThreshold=1 -XX:+UseTransparentHugePages -XX:TrimNativeHeapInterval=5000\n";
+        + " -Xmn128m -XX:+UseG1GC -XX:ParallelGCThreads=4 -XX:CICompilerCount=4\n-XX:+UseTransparentHugePages -XX:TrimNativeHeapInterval=5000\n";
   }
 }

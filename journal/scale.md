@@ -98,3 +98,8 @@ before the change, and none after. `scale flood` with 100 gateways then exited 0
 would not have fired in that run. A run before it, with the bank called down at the time-out and a load average of 180 on 12
 cores, refused 125 as `bank_down` and 280 as `ledger_unreachable`; 875 calls to the bank failed outright. A bank that misses a
 5 s request and then a 3 s probe is still called down.
+
+The promise check then found a second cause, once in 484,595 answers. A gateway counted its pauses for a rival's claim and its
+own failed attempts against one limit of five. If the rival became overdue just after the fourth pause, the gateway fenced it,
+had no tries left, and said `bank_down` without having tried the bank. On the simulated clock, 2 of 21 moments around the end of
+the grace showed it. The two now have separate counts.

@@ -104,6 +104,30 @@ run of 15 or 20 s, on 26 cores:
 - Reasoned and not built: a lazy third replica, and direct I/O. A sync takes 150 microseconds alone, 260 among five
   processes and 300 to 326 among seven, or 275 with direct I/O. So each would save 0.2 ms a payment at most.
 
+## Four more rounds
+
+Each slow payment was set beside every node's collector pauses and the disk's slow requests, on a host in its slow state (median
+2.5 to 3.5 ms). Of the slowest 1.5%, 60% overlapped a G1 pause of a gateway, the ledger or the bank, 10% a slow disk request, and 26%
+neither. Those pauses took 4 to 12 ms, every 2 to 4 s in each process. The scheduler's trace did not explain the rest.
+
+| Round | Change | p99 on machine A, 14 s runs | On machine B, 30 s runs |
+| --- | --- | --- | --- |
+| | as it was | 54.3, 7.8, 7.0 | T0 |
+| 1, kept | A pause may use every processor, a survivor is copied once, and fewer objects survive: one for a verified batch in place of nine, and three for a claim in place of seven | 6.1, 8.8, 7.1 | T1 |
+| 2 | Background writes in pieces of 128 KiB: RocksDB's, the archives' and the bank's zeros | 8.3, 7.3, 11.0 | T2 |
+| 3 | [Only a quorum is fed at once](../experiments/lazy-follower), so five processes sync for a payment and not seven | 7.0, 7.0, 171 | T3 |
+| 4 | Shenandoah in the ledger, gateways and bank | | T4 |
+
+The builds took turns. On B, rounds 2 to 4 were each laid over round 1. On A, round 3 was laid over round 2, and other work began during
+the last runs. TSUM
+
+- **Fewer survivors hardly shortened a pause.** A gateway copies 1 MB where it copied 5, and its pauses average 8 ms as before. They are
+  either 3 ms or over 10, which points to the waking of the collector's threads and not to their work.
+- **Wrong guess: a simpler collector.** In one run the serial collector paused a gateway for 10 ms, the parallel one for 8, and G1 on one
+  thread for 20.
+- **Wrong guess: first touches of memory.** Heaps touched at the start gave a p99 of 8.0 ms against 7.5.
+- **Polling still pays on a busy host.** Without it the median was 4.3 ms against 2.7, and the p99 13.9 against 6.8.
+
 ## What is left
 
 [performance.md](../docs/performance.md) has the result. The median is three syncs in a row and six trips over

@@ -3,7 +3,7 @@
 On 32 cores, with one lane and one shard, `bench --rate max` gave about 23,000 payments a second
 singly and 90,000 to 115,000 in lists of 100. The aims were 40,000 and 600,000. The first three rounds took
 about a fifth off the CPU of a listed payment. The fourth reached the aim for single ones. **The aim for lists
-was not reached**, and rounds were still gaining over 5% when they stopped.
+was not reached**: the fifth round gained a tenth, and R8SUM.
 
 ## Method
 
@@ -129,10 +129,39 @@ With all of these, lists ran at 178,000 and 160,000 a second on 26 cores, for ab
 gateways 32, the generator 19, ledgers 15, watches 13, the bank 6 and the board 3. Shenandoah (149,000) and G1 with a
 large young generation (163,000) changed nothing.
 
+## Rounds 5 to 8
+
+Each round was a profile of every node, a fix, and three runs of each build in turn on a 32-core machine that ran nothing
+else: lists of 100 at the highest rate, for 60 s after 40 s of warm-up. No payment was refused or wrong.
+
+| Round | The profile showed | Change | Before, thousands a second | After | Medians |
+| --- | --- | --- | --- | --- | --- |
+| 5 | cache misses in the counts 5%, receipts as JSON text 4%, `Encoder` and `Decoder` 3% | a batch's counts are fetched ahead; receipts are written as bytes; only a string with an escape or a wide character is searched for half a surrogate pair; plain arrays replace `ByteBuffer`; huge pages for a watch | 106, 116, 112 | 120, 125, 123 | **+10%** |
+| 6 | id look-ups 8% after 25 million ids; the generator's collector 3% | filter pieces of 16 KiB, not 4; a 3 GB heap for the generator | 108, 121, 119 | 98, 122, 116 | -2% |
+| 7 | reaching a bucket, and collecting a million of them, about 11% | [512 buckets to an array](../experiments/counts-pages) | 76, 120, 118 | 81, 124, 121 | +2% |
+| 8 | sending small requests to banks 5%; compacting ids up to 5% | one request in flight to each bank, not four; tiered compaction | R8 |
+
+- **Short profiles hid the id index.** A look-up was 3% of all CPU in the first minute and 8% in the fourth, with 5% more for
+  compaction. Round 6's runs end at 12 million ids, before it matters much, so it stays on the strength of this test of the
+  store alone, at 15 to 30 million ids:
+
+  | Filter pieces | A look-up, all filters cached | With under half cached |
+  | --- | --- | --- |
+  | 4 KiB | 5.9 microseconds | 6.9 |
+  | **16 KiB** | 4.1 | 7.3 |
+  | 32 KiB | 3.6 | 9.3 |
+
+  RocksDB's clock cache changed little (3.4 and 9.9 at 32 KiB). A smaller first level gave 2.7 and doubled the compaction.
+- **Round 7 moved the cost.** The counts and their collection went from 11.7% of the profile to 10.5: what the log's collector
+  saved, the watch's spent on the pages that a growing map keeps replacing. Not kept.
+- **Polling is not in the way.** It is 5 to 10% of the samples at the highest rate, but with it off the rate was 115,000 and
+  119,000 against 118,000 and 112,000, on 20 cores.
+- All nodes and the generator allocate about 87 KB for a payment. The largest share, setting up AES, is 6%.
+
 ## What would close the gap (reasoned)
 
-600,000 a second on 32 cores leaves 53 microseconds a payment. The profile is flat again: the largest entries are id
-look-ups (11% of the log's leader), writing receipts as JSON (7%), and cache misses in the counts (12% of a follower).
-Five nodes each keep the counts map and write every entry, and three index every id. More lanes lift the single
-threads but not that sum. The likely gains are a binary form of receipts between engine and gateway, counts buckets
-outside the heap, and more machines.
+Twice PostgreSQL's rate on 32 cores leaves about 80 microseconds a payment, and a payment takes 125 to 170, by the host's state.
+SHA-256 is 9% of that, the id index 7 to 16%, the counts 11%, and nothing else over 5%. Five nodes each keep the counts map and
+write every entry, three index every id, and the generator checks every receipt again. More lanes lift the single threads but
+not that sum. It takes fewer copies of the work on one machine, which is to say more machines, or a binary protocol with one
+proof for a whole list in place of a receipt for each payment.

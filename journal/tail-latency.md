@@ -112,15 +112,18 @@ neither. Those pauses took 4 to 12 ms, every 2 to 4 s in each process. The sched
 
 | Round | Change | p99 on machine A, 14 s runs | On machine B, 30 s runs |
 | --- | --- | --- | --- |
-| | as it was | 54.3, 7.8, 7.0 | T0 |
-| 1, kept | A pause may use every processor, a survivor is copied once, and fewer objects survive: one for a verified batch in place of nine, and three for a claim in place of seven | 6.1, 8.8, 7.1 | T1 |
-| 2 | Background writes in pieces of 128 KiB: RocksDB's, the archives' and the bank's zeros | 8.3, 7.3, 11.0 | T2 |
-| 3 | [Only a quorum is fed at once](../experiments/lazy-follower), so five processes sync for a payment and not seven | 7.0, 7.0, 171 | T3 |
-| 4 | Shenandoah in the ledger, gateways and bank | | T4 |
+| | as it was | 54.3, 7.8, 7.0 | 6.9, 7.2, 7.4 |
+| 1 | A pause may use every processor, a survivor is copied once, and fewer objects survive: one for a verified batch in place of nine, and three for a claim in place of seven | 6.1, 8.8, 7.1 | 7.5, 7.0, 7.6 |
+| 2 | Background writes in pieces of 128 KiB: RocksDB's, the archives' and the bank's zeros | 8.3, 7.3, 11.0 | 12.0, 8.9, 6.6 |
+| 3 | [Only a quorum is fed at once](../experiments/lazy-follower), so five processes sync for a payment and not seven | 7.0, 7.0, 171 | 12.3, 7.9, 9.0 |
+| 4 | Shenandoah in the ledger, gateways and bank | | 14.8, 12.5, 6.0 |
 
 The builds took turns. On B, rounds 2 to 4 were each laid over round 1. On A, round 3 was laid over round 2, and other work began during
-the last runs. TSUM
+the last runs. PostgreSQL, in turn with them on B, gave 4.2, 4.5 and 4.9. **None is kept.**
 
+- **Round 1 was merged on A's figures, and taken out on B's.** There its worst waits were 72, 62 and 56 ms, against 32, 19 and 25. The old
+  build ran first in each turn, which may have favoured it. But a trace had also shown a thread that syncs waiting behind a collector's
+  thread, which the split had prevented. If that is the cause, it weighed on rounds 2 to 4 as well.
 - **Fewer survivors hardly shortened a pause.** A gateway copies 1 MB where it copied 5, and its pauses average 8 ms as before. They are
   either 3 ms or over 10, which points to the waking of the collector's threads and not to their work.
 - **Wrong guess: a simpler collector.** In one run the serial collector paused a gateway for 10 ms, the parallel one for 8, and G1 on one

@@ -3,7 +3,7 @@
 On 32 cores, with one lane and one shard, `bench --rate max` gave about 23,000 payments a second
 singly and 90,000 to 115,000 in lists of 100. The aims were 40,000 and 600,000. The first three rounds took
 about a fifth off the CPU of a listed payment. The fourth reached the aim for single ones. **The aim for lists
-was not reached**: the fifth round gained a tenth, and R8SUM.
+was not reached**: the fifth round gained a tenth, and the three after it gained nothing that stood clear of the noise.
 
 ## Method
 
@@ -139,7 +139,7 @@ else: lists of 100 at the highest rate, for 60 s after 40 s of warm-up. No payme
 | 5 | cache misses in the counts 5%, receipts as JSON text 4%, `Encoder` and `Decoder` 3% | a batch's counts are fetched ahead; receipts are written as bytes; only a string with an escape or a wide character is searched for half a surrogate pair; plain arrays replace `ByteBuffer`; huge pages for a watch | 106, 116, 112 | 120, 125, 123 | **+10%** |
 | 6 | id look-ups 8% after 25 million ids; the generator's collector 3% | filter pieces of 16 KiB, not 4; a 3 GB heap for the generator | 108, 121, 119 | 98, 122, 116 | -2% |
 | 7 | reaching a bucket, and collecting a million of them, about 11% | [512 buckets to an array](../experiments/counts-pages) | 76, 120, 118 | 81, 124, 121 | +2% |
-| 8 | sending small requests to banks 5%; compacting ids up to 5% | one request in flight to each bank, not four; tiered compaction | R8 |
+| 8 | sending small requests to banks 5%; compacting ids up to 5% | one request in flight to each bank, not four; tiered compaction | 114, 127, 99 | 127, 123, 123 | +8% |
 
 - **Short profiles hid the id index.** A look-up was 3% of all CPU in the first minute and 8% in the fourth, with 5% more for
   compaction. Round 6's runs end at 12 million ids, before it matters much, so it stays on the strength of this test of the
@@ -154,6 +154,9 @@ else: lists of 100 at the highest rate, for 60 s after 40 s of warm-up. No payme
   RocksDB's clock cache changed little (3.4 and 9.9 at 32 KiB). A smaller first level gave 2.7 and doubled the compaction.
 - **Round 7 moved the cost.** The counts and their collection went from 11.7% of the profile to 10.5: what the log's collector
   saved, the watch's spent on the pages that a growing map keeps replacing. Not kept.
+- **Round 8 is unproven, and the first thing to try again.** Its runs all lie within the range of the old build's, and its p99 was
+  lower in two of three. It is not kept: one request in flight must apply to lists alone, or a distant bank would slow every single
+  payment, and tiered compaction needs room for a second copy of the index.
 - **Polling is not in the way.** It is 5 to 10% of the samples at the highest rate, but with it off the rate was 115,000 and
   119,000 against 118,000 and 112,000, on 20 cores.
 - All nodes and the generator allocate about 87 KB for a payment. The largest share, setting up AES, is 6%.

@@ -104,6 +104,9 @@ run of 15 or 20 s, on 26 cores:
 - Reasoned and not built: a lazy third replica, and direct I/O. A sync takes 150 microseconds alone, 260 among five
   processes and 300 to 326 among seven, or 275 with direct I/O. So each would save 0.2 ms a payment at most.
 
+In turn with PostgreSQL, that build then gave 5.5, 5.6 and 6.5 ms against 3.8, 4.1 and 4.9 on one machine, and 9.3, 9.3 and 23.6
+against 4.2, 4.3 and 4.7 on another, whose host was busier.
+
 ## Four more rounds
 
 Each slow payment was set beside every node's collector pauses and the disk's slow requests, on a host in its slow state (median

@@ -81,5 +81,18 @@ class Deployment(Trust):
     def party_dir(self, node: Node) -> Path:
         return self.directory / "parties" / node.party
 
+    def settings_dir(self, node: Node) -> Path:
+        return self.party_dir(node) / "nodes" / node.name
+
+    def set_bank_options(self, banks: list[str], **options: str) -> None:
+        """Has every gateway reach these banks through the plain HTTP adapter, from its next start."""
+        for gateway in self.role("gateway"):
+            path = self.settings_dir(gateway) / "node.json"
+            settings = json.loads(path.read_text())
+            for bank in (bank for bank in settings["banks"] if bank["name"] in banks):
+                bank["adapter"] = "http"
+                bank["options"] = {"kinds": "pay,hold,clawback", "fences": "true"} | bank["options"] | options
+            path.write_text(json.dumps(settings))
+
     def data_dir(self, node: Node) -> Path:
         return self.party_dir(node) / "data" / node.name

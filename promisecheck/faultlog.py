@@ -14,6 +14,10 @@ ROTATING_KEY = "rotating the key"
 PAUSED = "paused"
 NEWCOMER_NEEDED = "the quorum needs the new member"
 STRANDED = "transfers are stranded"
+SEALED_UP = "the lane has stopped itself"
+REFOUNDED = "founded a second time"
+STALLED = "stalled briefly"
+LAGGING = "transfers lag behind fences"
 
 
 @dataclass(frozen=True)

@@ -15,9 +15,11 @@ from promisecheck.driver.ending import collect_ending
 from promisecheck.driver.load import Load
 from promisecheck.faults.cluster import Cluster, StuckError
 from promisecheck.faults.isolation import Isolation
+from promisecheck.faults.lagging import BankLine
 from promisecheck.faults.outside import movable_clock
 from promisecheck.faults.plans import ACTIONS, NEED_DISKS, NEED_NETWORK, Plan, action_of
 from promisecheck.faults.processes import twin_of
+from promisecheck.faults.refounding import keep_first_disks
 from promisecheck.faults.stranding import forbid_fences
 from promisecheck.faults.trial import Trial
 from promisecheck.judge.report import publish
@@ -77,11 +79,14 @@ class LocalRun:
             cluster.environments = {node: movable_clock(deployment, node) for node in deployment.nodes}
         if "strand" in actions:
             forbid_fences(deployment)
+        if "refound" in actions:
+            keep_first_disks(deployment)
+        line = BankLine(deployment, self.port) if "lag" in actions else None
         twins = [twin_of(node) for node in deployment.role("log") if "twin" in actions]
         try:
             cluster.open()
             with Load(deployment, self.launcher, record, self.rate, self.seed).running(twins):
-                self._inject(cluster, isolation, record)
+                self._inject(cluster, isolation, line, record)
             collect_ending(
                 deployment,
                 record,
@@ -93,13 +98,15 @@ class LocalRun:
                 isolation.take_disks()
             shutil.rmtree(home)
 
-    def _inject(self, cluster: Cluster, isolation: Isolation | None, record: Record) -> None:
+    def _inject(
+        self, cluster: Cluster, isolation: Isolation | None, line: BankLine | None, record: Record
+    ) -> None:
         numbers = count(1)
 
         def trial_of(fault: str) -> Trial:
             label = f"{fault}#{next(numbers)}"
             rng, scratch = random.Random(f"{self.seed}/{label}"), cluster.deployment.directory / label
-            return Trial(label, cluster, isolation, rng, record.faults, scratch)
+            return Trial(label, cluster, isolation, rng, record.faults, scratch, line)
 
         time.sleep(WARM_UP_S)
         try:

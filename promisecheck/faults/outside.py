@@ -5,11 +5,14 @@ from collections.abc import Callable
 from pathlib import Path
 
 from promisecheck.deployment import Deployment, Node
-from promisecheck.faults.cluster import FAULTS_PATH, wait_until
+from promisecheck.faultlog import LAGGING, STALLED
+from promisecheck.faults.cluster import FAULTS_PATH, StuckError, wait_until
 from promisecheck.faults.trial import Trial
 from promisecheck.record import Json
 
 BOARD_LEAVES_S = 3
+LAG_S = 4.5
+"""Past a payment's first two graces, and within the 5 s that a bank has to answer."""
 
 
 def _clock_file(deployment: Deployment, node: Node) -> Path:
@@ -59,6 +62,24 @@ def bank_mode(mode: str) -> Callable[[Trial], None]:
             set_mode("up")
 
     return fault
+
+
+def stall(trial: Trial) -> None:
+    """Too short for a request to time out, or for a gateway to queue 1,000 transfers for one bank."""
+    with trial.frozen(trial.group, STALLED):
+        trial.hold(0.5, 3)
+
+
+def lag(trial: Trial) -> None:
+    line = trial.bank_line
+    assert line, "a plan with this fault has a line"
+    line.fenced.clear()
+    with trial.logged([line.bank], LAGGING):
+        line.delay_s = LAG_S
+        trial.hold(55, 56)
+        line.delay_s = 0
+    if max([0, *line.fenced.values()]) < 2:
+        raise StuckError("no payment was fenced twice, so the slow line tested nothing")
 
 
 def double_receipt(trial: Trial) -> None:

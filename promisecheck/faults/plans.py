@@ -4,7 +4,7 @@ import random
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
-from promisecheck.faults import disks, outside, partitions, processes, stranding, upkeep
+from promisecheck.faults import disks, outside, partitions, processes, refounding, stopping, stranding, upkeep
 from promisecheck.faults.cluster import Shape
 from promisecheck.faults.trial import Trial
 
@@ -24,7 +24,12 @@ ACTIONS: dict[str, Callable[[Trial], None]] = {
     "outage": processes.outage,
     "pause": processes.pause,
     "long-pause": processes.long_pause,
-    "restart": processes.restart,
+    "restart": Trial.restart_in_turn,
+    "stop": stopping.stop,
+    "stop-in-turn": stopping.stop_in_turn,
+    "stop-last": stopping.stop_last,
+    "small-heap": stopping.small_heap,
+    "refound": refounding.refound,
     "twin": processes.twin,
     "empty": disks.empty,
     "empty-stale": disks.empty_stale,
@@ -36,6 +41,8 @@ ACTIONS: dict[str, Callable[[Trial], None]] = {
     "down": outside.bank_mode("down"),
     "slow": outside.bank_mode("slow"),
     "lose-replies": outside.bank_mode("lose_replies"),
+    "stall": outside.stall,
+    "lag": outside.lag,
     "double-receipt": outside.double_receipt,
     "strand": stranding.strand,
     "rotate-key": upkeep.rotate_key,
@@ -112,6 +119,12 @@ ALONE = [
     Plan("members", [*each("replace", "log log-leader ledger ledger-leader"), "replace:log+replace:ledger"]),
     Plan("paused-log", ["pause-log:log", "pause-log:log+kill:board-leader"], WIDE),
     Plan("doubts", [*each("strand", "bank gateway"), "strand:bank+kill:ledger-all"], WIDE),
+    Plan(
+        "stops", ["stop:log-leader", "stop-in-turn:log-all", "stop-last:log-leader+kill:board-leader"], FIVE
+    ),
+    Plan("small-heaps", ["small-heap:log"]),
+    Plan("foundings", each("refound", "ledger log"), WIDE),
+    Plan("slow-banks", [*["stall:bank"] * 5, "lag:bank"]),
 ]
 SOAK = Plan("soak", ["calm:all"])
 SHORT = Plan(

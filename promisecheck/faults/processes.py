@@ -3,7 +3,6 @@
 import dataclasses
 import json
 import shutil
-import signal
 import time
 
 from promisecheck.deployment import Node
@@ -46,17 +45,6 @@ def pause(trial: Trial) -> None:
 def long_pause(trial: Trial) -> None:
     with trial.frozen(trial.victims()):
         trial.hold(LONGEST_PAUSE_S, LONGEST_PAUSE_S)
-
-
-def restart(trial: Trial) -> None:
-    """A planned restart of each node of the group in turn. The bank is no node of the product's."""
-    for node in trial.leader_first()[::-1]:
-        if node.role == "bank" and trial.role == "all":
-            continue
-        with trial.stopped([node], "asked to stop", signal.SIGTERM):
-            pass
-        with trial.logged([], "starting"):
-            trial.cluster.wait_until_ready([node])
 
 
 def twin_of(node: Node) -> Node:

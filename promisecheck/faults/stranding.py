@@ -1,6 +1,5 @@
 """Loses transfers on their way to banks that cannot fence, and then plays the person who settles them."""
 
-import json
 import time
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
@@ -18,13 +17,7 @@ OUTCOMES = {"not_seen": "not_executed", "executed": "executed", "rejected": "rej
 
 def forbid_fences(deployment: Deployment) -> None:
     """Has the gateways take every second bank for one that cannot fence."""
-    for gateway in deployment.role("gateway"):
-        path = deployment.party_dir(gateway) / "nodes" / gateway.name / "node.json"
-        settings = json.loads(path.read_text())
-        for bank in (bank for bank in settings["banks"] if bank["name"] in deployment.unfenced_banks):
-            bank["adapter"] = "http"
-            bank["options"] |= {"kinds": "pay,hold,clawback", "fences": "false"}
-        path.write_text(json.dumps(settings))
+    deployment.set_bank_options(deployment.unfenced_banks, fences="false")
 
 
 def strand(trial: Trial) -> None:

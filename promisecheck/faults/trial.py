@@ -12,6 +12,7 @@ from promisecheck.deployment import Node
 from promisecheck.faultlog import Fault
 from promisecheck.faults.cluster import Cluster
 from promisecheck.faults.isolation import Isolation
+from promisecheck.faults.lagging import BankLine
 
 REPLICATED = ("board", "log", "ledger")
 
@@ -25,6 +26,7 @@ class Trial:
     rng: random.Random
     fault_log: Path
     scratch: Path
+    bank_line: BankLine | None
 
     def __post_init__(self) -> None:
         self.role, _, self._which = self.label.partition("#")[0].partition(":")[2].partition("-")
@@ -60,6 +62,16 @@ class Trial:
     def hold(self, least_s: float, most_s: float) -> None:
         time.sleep(self.rng.uniform(least_s, most_s))
 
+    def restart_in_turn(self) -> None:
+        """A planned restart of each node of the group in turn. The bank is no node of the product's."""
+        for node in self.leader_first()[::-1]:
+            if node.role == "bank" and self.role == "all":
+                continue
+            with self.stopped([node], "asked to stop", signal.SIGTERM):
+                pass
+            with self.logged([], "starting"):
+                self.cluster.wait_until_ready([node])
+
     @contextmanager
     def logged(self, out_of_service: Iterable[Node | str], note: str = "") -> Iterator[None]:
         targets = tuple(target if isinstance(target, str) else target.name for target in out_of_service)
@@ -81,8 +93,8 @@ class Trial:
                 self.cluster.start(nodes)
 
     @contextmanager
-    def frozen(self, nodes: list[Node]) -> Iterator[None]:
-        with self.logged(nodes, "frozen"):
+    def frozen(self, nodes: list[Node], note: str = "frozen") -> Iterator[None]:
+        with self.logged(nodes, note):
             self.cluster.send(nodes, signal.SIGSTOP)
             try:
                 yield

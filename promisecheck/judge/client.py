@@ -18,6 +18,7 @@ from promisecheck.judge.proofs import Proofs
 from promisecheck.judge.receipts import Receipts
 from promisecheck.judge.restarts import Restarts
 from promisecheck.judge.sealed import SealedLane
+from promisecheck.judge.spans import Spans
 from promisecheck.judge.story import Story
 from promisecheck.judge.upkeep import Sights, Upkeep
 from promisecheck.judge.waits import Experience, Stalls
@@ -38,6 +39,7 @@ class Facts:
     history: History
     timeline: Timeline
     upkeep: Upkeep
+    spans: Spans
     sealed_counts: list[Counter[bytes]]
     final_statements: list[Exchange]
     doubts: list[Exchange]
@@ -138,6 +140,7 @@ class _ClientJudge:
     def _on_step(self, exchange: Exchange, story: Story, result: Json) -> None:
         """An answer on a payment's path, from the log or a gateway."""
         self._facts.upkeep.see(exchange, (story.lane, story.slot), result, self._tally.sights)
+        self._facts.spans.on_step(exchange, story, result, self._tally.sights, self._tally.findings)
         self._restarts.on_result(exchange, story.is_pay, result)
         if result["status"] in ("retry", "unknown", "in_doubt"):
             what = "in_doubt" if result["status"] == "in_doubt" else result["reason"]
@@ -156,6 +159,7 @@ class _ClientJudge:
         self._demands.finish()
         self._doubts.finish()
         facts.upkeep.finish_client(self._stories, self._tally.sights, findings)
+        facts.spans.finish_client(self._stories, findings)
 
     def _add_up(self) -> None:
         stories, experience, totals = self._stories.values(), self._tally.experience, self._tally.totals

@@ -32,6 +32,10 @@ class Promise(Enum):
     MEMBERS = "a new member carries the quorum"
     PAUSE = "a pause seals everything, and issues nothing"
     DOUBTS = "a lost transfer stays listed for a person"
+    STOPS = "a lane that stops seals everything first"
+    FOUNDED_ONCE = "a group founded a second time does nothing"
+    STALLS = "a bank's brief stall gives no bank_down"
+    FENCES = "a payment that keeps being fenced finishes"
     MEMORY = "memory is flat"
     RESTARTS = "a planned restart refuses nothing"
     WAITS = "waits when one node is lost or restarted"
@@ -42,6 +46,10 @@ OCCASIONAL = {
     Promise.MEMBERS,
     Promise.PAUSE,
     Promise.DOUBTS,
+    Promise.STOPS,
+    Promise.FOUNDED_ONCE,
+    Promise.STALLS,
+    Promise.FENCES,
     Promise.MEMORY,
     Promise.RESTARTS,
     Promise.WAITS,

@@ -3,7 +3,7 @@
 from itertools import pairwise
 
 from promisecheck.deployment import Node, Trust
-from promisecheck.faultlog import Fault
+from promisecheck.faultlog import SEALED_UP, Fault
 from promisecheck.formats.board import WindowRecord
 from promisecheck.judge.findings import Findings, Promise
 from promisecheck.judge.history import History
@@ -22,7 +22,9 @@ def long_outages(log: list[Node], board: list[Node], faults: list[Fault]) -> lis
     """The spans in which the lane was without its quorum for over 10 s while the board had its own.
 
     A group that has lost its quorum to restarts needs every node back, so a span ends only then.
+    A lane that has stopped itself has sealed first, so it needs no excuse and gets none.
     """
+    faults = [fault for fault in faults if fault.note != SEALED_UP]
     spans, began, counted = [], None, 0.0
     moments = sorted({moment for fault in faults for moment in (fault.start, fault.end)})
     for start, end in pairwise([*moments, float("inf")]):

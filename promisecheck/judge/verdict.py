@@ -16,6 +16,7 @@ from promisecheck.judge.observations import Timeline, judge_audits, judge_status
 from promisecheck.judge.privacy import judge_privacy
 from promisecheck.judge.sealed import SealedLane
 from promisecheck.judge.slashes import judge_slashes
+from promisecheck.judge.spans import Spans
 from promisecheck.judge.upkeep import Upkeep
 from promisecheck.judge.waits import Trial, judge_waits, trials_of
 from promisecheck.record import Exchange, Record, Run, play
@@ -61,12 +62,16 @@ def judge(record: Record, timed: bool) -> Verdict:
         if fault.note == STRANDED:
             judge_stranding(doubts, fault.start, fault.end, findings)
     statements = [read for read in ending if read.purpose == "statement"]
-    upkeep = Upkeep(faults, history.windows, timeline)
-    facts = Facts(record, run, trust, faults, history, timeline, upkeep, counts, statements, doubts, timed)
+    upkeep, spans = Upkeep(faults, history.windows, timeline), Spans(faults, trust.nodes)
+    facts = Facts(
+        record, run, trust, faults, history, timeline, upkeep, spans, counts, statements, doubts, timed
+    )
     with ProcessPoolExecutor() as pool:
         for part in pool.map(partial(judge_client, facts), range(run.clients)):
             verdict.add(part)
-    upkeep.finish([read for read in reads if read.purpose == "status"], verdict.sights, findings)
+    statuses = [read for read in reads if read.purpose == "status"]
+    upkeep.finish(statuses, verdict.sights, findings)
+    spans.finish(statuses, verdict.sights, findings)
     verdict.totals["convictions"] = len(history.convictions) - run.first_conviction
     verdict.totals["logs searched"] = len([*record.logs.glob("*.log")])
     verdict.trials = trials_of(faults, verdict.experience)

@@ -260,3 +260,76 @@ all three bugs (seed 344021).
 | `cuts` | 91503 | 5 | 661 |
 | `lost-disks-behind` | 91503 | 5 | 1,184 |
 | `mix-five` | 91503 | 5 | 558 |
+
+## Stops, foundings and slow banks
+
+The manual gained promises that the check lacked. Each new rule was first run against b34af40, which predates them,
+to see that it can fail (seed 1, at 1,000 to 2,000 a second). `small-heaps` shares the rule for stops, and had no such run.
+
+| Promise | Chosen | Instead of, and why | On b34af40 |
+| --- | --- | --- | --- |
+| A stop costs no bond | 33 s down, which excuses no slash, and no open window meanwhile | A short stop, which passes with no seal at all | 3 convictions |
+| A second founding | every lane or shard at once, under load with repeats | One shard: a client cannot tell which slots are its | 656 violations of at most once. A lane was not tried |
+| Repeated fences | a relay that delays transfers and not enquiries | The sandbox's `slow`, whose 2 s is within the second grace | 2,112 of 2,113 checks failed |
+| A brief stall | freezing the bank for up to 3 s | Longer freezes, which may rightly give `bank_down` | 12,722 `bank_down` |
+
+All four plans, some with fewer steps, then passed a trial on b6a020a with seed 1.
+
+### The runs
+
+Each cell has thousands of decisions and the longest wait. A run passed unless it says otherwise. The load average was
+30 to 115 on 32 cores, builds and the test suite ran at times, and a cold start often cost about 10 s, so the waits are no
+speed figures. Only `restarts` had `--timed`: its five restarts cost 0.04 to 0.14 s.
+
+| Plan | Seed | Faults | 1a84636 | 521a468 | ac33a61 |
+| --- | --- | --- | --- | --- | --- |
+| `restarts` | 51101 | 5 | 576; 2 s | | |
+| `foundings` | 51102 | 2 | 248; 46 s; 1 convicted | 129; 64 s | 125; 70 s; 3 convicted |
+| `stops` | 51102 | 4 | 659; 98 s | 802; 86 s | 634; 106 s |
+| `slow-banks` | 51102 | 6 | 675; 10 s; **failed** | 677; 9 s | |
+| `doubts` | 51102 | 4 | 1,038; 78 s | 1,023; 81 s | |
+| `mix-wide` | 51103 | 22 | 1,259; 21 s | 1,216; 19 s | 1,386; 23 s |
+| `mix-five` | 51103 | 18 | | 1,032; 16 s | 974; 16 s |
+| `small-heaps` | 51102 | 1 | | 577; 35 s | |
+| `mix` | 51103 | 17 | | 1,236; 16 s | |
+| `lost-disks` | 51104 | 10 | | 1,175; 19 s | 1,182; 16 s |
+| `lost-disks-behind` | 51104 | 8 | | 1,278; 18 s | |
+| `outside` | 51104 | 9 | | 644; 9 s | |
+| `kills` | 51105 | 14 | | 934; 18 s | |
+| `members` | 51105 | 6 | | 1,116; 7 s | |
+| `paused-log` | 51105 | 3 | | 307; 87 s | |
+| `slashes` | 51105 | 3 | | 469; 41 s; 4 convicted | |
+| `rotations` | 51105 | 9 | | 707; 13 s | |
+| `full-disks` | 51105 | 6 | | 722; 11 s | |
+| `damage` | 51105 | 8 | | 1,122; 9 s | |
+| `long-pauses` | 51105 | 6 | | 873; 28 s | |
+| `cuts` | 51105 | 10 | | 706; 11 s | |
+| `pauses` | 51105 | 12 | | 793; 12 s | |
+| `one-way` | 51105 | 12 | | 1,023; 11 s | |
+
+`planted` caught all three bugs on 521a468 (seed 51106). The convictions were rightful: `slashes` provokes them, and a lane
+that runs on its first pack misses its seals if that lasts. `doubts` has now had new runs under its narrowed rule.
+`soak`, timed kills and separate machines were not run.
+
+521a468 is 1a84636 with the fix below. ac33a61 then took back a change to the collector's threads and flags, and to how
+verified batches and claims are held in memory. There was time to repeat only the plans in its column.
+
+### A bank that was blamed wrongly
+
+In `slow-banks` on 1a84636, one answer of 484,595 was `bank_down`, 2.7 s after the bank had woken from a freeze of 2.6 s.
+The payment was executed once, by another gateway. A gateway's pauses for a rival's claim had used up its own tries, so
+after fencing the rival it gave up without trying the bank. 521a468 fixed that, and the plan passed with the same seed and
+rule. A seed does not repeat the timing, so the firmer evidence is the case that the fix added to `FaultsTest`.
+
+### Changes to other fault tests
+
+The changes from b34af40 to ac33a61 were reviewed apart from their writing. No test that existed became less strict.
+
+| Change | Finding |
+| --- | --- |
+| `PaymentSide`'s stand-in board confirms every founding | It only lets the shards start. `FounderTest` and `SecondFoundingTest` cover refusals |
+| The ledger is handed the seeded generator, there and in the simulator | Seeds and limits are the same, but a seed may now give another schedule |
+| `FaultsTest`, `ChaosTest`, `SeveralMachinesTest` | Only additions. The new knobs do nothing by default |
+| `AccessTest` lists three more peer methods | It still requires the exact set for each role, and the operator gains nothing on the ledger |
+| `SecondFoundingTest` expects `in_doubt` of a cancellation, where it first had `retry` | As strict: one exact status, which the manual allows, and the bank's record is checked as before |
+| `LocalClusterTest` expects `checked` with no trust file | Stricter |

@@ -50,8 +50,11 @@ public final class GatewayNode implements RunningNode {
   /** Fewer would serve lists more slowly than the front loops of a smaller machine do. */
   private static final int LEAST_BULK_LOOPS = 4;
 
-  /** A receipt's text, its parsed form and its share of the buffers, with room for garbage. */
-  private static final int HEAP_BYTES_FOR_PAYMENT = 6 << 10;
+  /**
+   * A receipt's text, its parsed form and its share of the buffers take half of this. With more in
+   * hand, the collector spends the processors on copying them, and claims grow old enough to fence.
+   */
+  private static final int HEAP_BYTES_FOR_PAYMENT = 12 << 10;
 
   /** The optimising compiler wants about 10,000 calls. A small process should not wait for that. */
   private static final int WARM_UP_REQUESTS = 10_000;

@@ -35,8 +35,9 @@ final class LinuxThreads {
     }
   }
 
+  /** None while the process has no file descriptor to spare. */
   static int[] all() {
-    return Arrays.stream(Objects.requireNonNull(new File(THREADS).list()))
+    return Arrays.stream(Objects.requireNonNullElse(new File(THREADS).list(), new String[0]))
         .mapToInt(Integer::parseInt)
         .toArray();
   }

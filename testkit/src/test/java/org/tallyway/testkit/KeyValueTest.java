@@ -71,6 +71,36 @@ class KeyValueTest {
   }
 
   @Test
+  void aLookUpSeesTheWaitingWritesInOrderWithoutMakingThem() {
+    var random = new Random(2);
+    var behind = new MemoryKeyValue();
+    var writer = new ArrayList<Runnable>();
+    var store = new WriteBehind(behind, writer::add);
+    var direct = new MemoryKeyValue();
+    for (int step = 0; step < 500; step++) {
+      int first = random.nextInt(250);
+      var batch =
+          new Batch()
+              .put(new byte[] {(byte) (first + random.nextInt(6))}, key(random))
+              .deleteRange(new byte[] {(byte) first}, new byte[] {(byte) (first + 2)})
+              .put(new byte[] {(byte) (first + random.nextInt(6))}, key(random))
+              .delete(new byte[] {(byte) random.nextInt(256)});
+      store.write(batch);
+      direct.write(batch);
+      for (int key = 0; key < 256; key++) {
+        assertThat(store.get(new byte[] {(byte) key}))
+            .isEqualTo(direct.get(new byte[] {(byte) key}));
+      }
+    }
+
+    writer.forEach(Runnable::run);
+    byte[] unused = {1, 2, 3};
+    store.write(new Batch().put(unused, KEY));
+    assertThat(store.get(unused)).isEqualTo(KEY);
+    assertThat(behind.get(unused)).isNull();
+  }
+
+  @Test
   void aCheckpointHoldsWhatWasWrittenBeforeItAndNothingLater(@TempDir Path directory) {
     try (KeyValue store = RocksKeyValue.open(directory.resolve("live"))) {
       store.write(new Batch().put(KEY, new byte[] {1}));

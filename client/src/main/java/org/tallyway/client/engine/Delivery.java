@@ -28,6 +28,7 @@ final class Delivery<T, R> {
   private static final long MAX_BACKOFF_MILLIS = 200;
   private static final long MAX_PAUSE_MILLIS = 2000;
   private static final long BUSY_PAUSE_MILLIS = 50;
+  private static final String OVERLOADED = "overloaded";
 
   private final class Item {
     private final int index;
@@ -91,6 +92,7 @@ final class Delivery<T, R> {
     private final int round;
     private final List<Item> unsettled = new ArrayList<>();
     private long pauseMillis = MAX_PAUSE_MILLIS;
+    private boolean overloaded;
 
     Attempt(Route route, List<Item> items, int round) {
       this.route = route;
@@ -177,6 +179,7 @@ final class Delivery<T, R> {
         item.standing = outcome;
       }
       item.inDoubt |= again.mayHaveHappened();
+      overloaded |= again.reason().equals(OVERLOADED);
       unsettled.add(item);
       pauseMillis = Math.min(pauseMillis, again.afterMillis());
       progress.delayed(item.index, again.reason(), again.mayHaveHappened());
@@ -191,7 +194,12 @@ final class Delivery<T, R> {
         unsettled.forEach(item -> progress.ended(item.index, requireNonNull(item.standing)));
         return;
       }
-      long backoffMillis = Math.min(MAX_BACKOFF_MILLIS, 5L * round * round);
+      // Refusing costs a node too, and a backlog that kept coming back would leave it no time to
+      // work.
+      long backoffMillis =
+          overloaded
+              ? Math.min(MAX_PAUSE_MILLIS, MAX_BACKOFF_MILLIS * round * round)
+              : Math.min(MAX_BACKOFF_MILLIS, 5L * round * round);
       long pauseNanos = Duration.ofMillis(Math.max(pauseMillis, backoffMillis)).toNanos();
       sendAfter(Duration.ofNanos(Math.min(pauseNanos, leftNanos)), unsettled, round + 1);
     }

@@ -67,6 +67,19 @@ class SenderTest {
   }
 
   @Test
+  void anOverloadedNodeIsAskedLessAndLessOftenButAtLeastEveryTwoSeconds() {
+    serve(A, () -> results(new PaymentResult.Retry(PaymentResult.Delay.OVERLOADED, "", 100)));
+    var collector = new Collector<PaymentResult>(1, () -> {});
+    sender(A).pay(List.of("receipt"), Duration.ofMinutes(1), collector);
+    clock.runFor(Duration.ofSeconds(10));
+    assertThat(http.posts()).hasSizeBetween(5, 9);
+
+    serve(A, () -> results(PAID));
+    assertThat(clock.runUntil(collector.all()::isDone, Duration.ofMillis(2100))).isTrue();
+    assertThat(collector.all().join()).containsExactly(new Outcome.Answered<>(PAID));
+  }
+
+  @Test
   void aFrozenNodeCostsUnderASecondAndIsThenAvoided() {
     serve(A, () -> results(PAID));
     Sender sender = sender(A, B);

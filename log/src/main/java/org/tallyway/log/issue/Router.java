@@ -20,6 +20,9 @@ public final class Router {
 
   private static final Duration PAUSE = Duration.ofMillis(5);
 
+  /** A longer list pauses longer, or a full intake's tries would take all of the processors. */
+  private static final int DECISIONS_FOR_PAUSE = 8;
+
   private final Genesis genesis;
   private final Lane own;
   private final Decisions issuer;
@@ -87,7 +90,9 @@ public final class Router {
                         deadline,
                         front,
                         later -> done.accept(merge(results, later)));
-            leaders.loop().schedule(PAUSE, () -> front.execute(again));
+            Duration pause =
+                PAUSE.multipliedBy(Math.ceilDiv(decisions.size(), DECISIONS_FOR_PAUSE));
+            leaders.loop().schedule(pause, () -> front.execute(again));
           }
         });
   }

@@ -25,6 +25,7 @@ final class Voter {
   private final BooleanSupplier fitToLead;
   private final Runnable changed;
   private final Courtesy courtesy;
+  private final Patience patience = new Patience();
   private @Nullable Consensus consensus;
   private Optional<String> hungUp = Optional.empty();
 
@@ -78,8 +79,10 @@ final class Voter {
     if (consensus != null) {
       if (hungUp.isPresent() && hungUp.equals(consensus.leader())) {
         consensus.doubtLeader();
+        consensus.tick();
+      } else if (consensus.leader().isEmpty() || patience.counts(log.ballot().term())) {
+        consensus.tick();
       }
-      consensus.tick();
     }
     hungUp = Optional.empty();
   }

@@ -96,6 +96,40 @@ class FailoverTest {
   }
 
   @Test
+  void leadersThatKeepStallingAreSoonLeftAloneAndTheTimeoutShortensOnceTheyStop() {
+    Rig rig = Rig.running(3, 5);
+    int unseated = 0;
+    for (int stall = 0; stall < 6; stall++) {
+      unseated += unseatedByStall(rig, Duration.ofMillis(900)) ? 1 : 0;
+    }
+    assertThat(unseated).isEqualTo(2);
+
+    rig.clock.runFor(Duration.ofSeconds(10));
+    assertThat(unseatedByStall(rig, Duration.ofMillis(400))).isTrue();
+    rig.assertAllHoldEverything();
+  }
+
+  @Test
+  void aKilledLeaderIsReplacedAtOnceHoweverLongTheTimeoutHasGrown() {
+    Rig rig = Rig.running(3, 5);
+    for (int stall = 0; stall < 3; stall++) {
+      assertThat(unseatedByStall(rig, Duration.ofMillis(1500))).isTrue();
+    }
+    rig.kill(rig.awaitLeader().name);
+    assertThat(rig.clock.runUntil(() -> !rig.leaders().isEmpty(), Duration.ofMillis(100))).isTrue();
+  }
+
+  private static boolean unseatedByStall(Rig rig, Duration stall) {
+    Life leader = rig.awaitLeader();
+    leader.loop.pause();
+    rig.clock.runFor(stall);
+    boolean unseated = rig.leaders().size() == 2;
+    leader.loop.resume();
+    rig.clock.runFor(Duration.ofMillis(200));
+    return unseated;
+  }
+
+  @Test
   void aFrozenLeaderIsReplacedAndConfirmsNothingWhenItWakes() {
     Rig rig = Rig.running(3, 5);
     Life frozen = rig.awaitLeader();

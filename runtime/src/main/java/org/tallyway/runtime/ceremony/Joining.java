@@ -24,9 +24,6 @@ import org.tallyway.runtime.config.Trust;
 
 /** The last step: one party checks the trust file, and sets up its own nodes. */
 public final class Joining {
-  /** Where a host has more gateways than this, each gets a small heap. */
-  private static final int MOST_LARGE_GATEWAYS_ON_A_HOST = 16;
-
   private Joining() {}
 
   /**
@@ -155,14 +152,14 @@ public final class Joining {
 
   private static void install(
       PartyDirectory files, Trust trust, Authority authority, Node node, NodeSettings settings) {
-    long neighbours =
-        trust.nodes(Role.GATEWAY).stream()
+    long onHost =
+        trust.nodes(node.role()).stream()
             .filter(other -> other.httpAddress().host().equals(node.httpAddress().host()))
             .count();
     certify(files, trust, authority, node);
     PrivateFiles.write(
         files.node(node.name()).resolve("jvm.options"),
-        JvmOptions.of(node.role(), trust.lanes(), neighbours > MOST_LARGE_GATEWAYS_ON_A_HOST));
+        JvmOptions.of(node.role(), trust.lanes(), onHost));
     PrivateFiles.write(files.settings(node.name()), JsonFiles.text(settings));
   }
 

@@ -12,23 +12,27 @@ public final class JvmOptions {
 
   /**
    * Under G1 the log's leader stops for over 1% of the time. ZGC needs spare processors, and fills
-   * its whole heap unless it is told to collect every second.
+   * its whole heap unless it is told to collect every second. While it grows its heap, every thread
+   * that allocates waits for one lock, so a replica with a host to itself takes all of it at once.
    */
   private static final String PAUSELESS_LOG =
       """
-      -Xms256m -Xmx3g -XX:+UseZGC -XX:ZCollectionIntervalMinor=1 -XX:ZUncommitDelay=20
+      -Xmx3g -XX:+UseZGC -XX:ZCollectionIntervalMinor=1 -XX:ZUncommitDelay=20
       -XX:TrimNativeHeapInterval=5000
       """;
 
   private static final int PROCESSORS_FOR_ZGC = 16;
 
+  /** Where a host has more gateways than this, each gets a small heap. */
+  private static final int MOST_LARGE_GATEWAYS_ON_A_HOST = 16;
+
   private JvmOptions() {}
 
   /**
    * @param lanes a watch holds a counts map for each, of 0.7 GB at 9 million subjects
-   * @param small for a gateway that shares a machine with hundreds of others
+   * @param onHost how many nodes of this role the host has, this one included
    */
-  public static String of(Role role, int lanes, boolean small) {
+  public static String of(Role role, int lanes, long onHost) {
     String options =
         switch (role) {
           // A serial collection under a flood of demands lasts long enough to cost the leadership.
@@ -40,10 +44,10 @@ public final class JvmOptions {
                   .formatted(1 + lanes);
           case LOG ->
               Runtime.getRuntime().availableProcessors() >= PROCESSORS_FOR_ZGC
-                  ? PAUSELESS_LOG
+                  ? (onHost == 1 ? "-Xms3g " : "-Xms256m ") + PAUSELESS_LOG
                   : onPaymentPath("2g");
           case LEDGER, BANK -> onPaymentPath("1g");
-          case GATEWAY -> small ? SMALL : onPaymentPath("1g");
+          case GATEWAY -> onHost > MOST_LARGE_GATEWAYS_ON_A_HOST ? SMALL : onPaymentPath("1g");
         };
     return "# Java options that `tallyway node` gives this node.\n" + options;
   }

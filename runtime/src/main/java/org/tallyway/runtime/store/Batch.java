@@ -1,12 +1,23 @@
 package org.tallyway.runtime.store;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /** Changes that a {@link KeyValue} applies together, in order. For one thread at a time. */
 public final class Batch {
   /** One change. */
-  public sealed interface Change {}
+  public sealed interface Change {
+    default boolean touches(byte[] wanted) {
+      return switch (this) {
+        case Put put -> Arrays.equals(put.key(), wanted);
+        case Delete delete -> Arrays.equals(delete.key(), wanted);
+        case DeleteRange range ->
+            Arrays.compareUnsigned(range.from(), wanted) <= 0
+                && Arrays.compareUnsigned(wanted, range.to()) < 0;
+      };
+    }
+  }
 
   public record Put(byte[] key, byte[] value) implements Change {}
 

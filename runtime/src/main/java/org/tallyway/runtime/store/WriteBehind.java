@@ -1,15 +1,15 @@
 package org.tallyway.runtime.store;
 
 import java.nio.file.Path;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.Deque;
+import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A store whose writes are made on another thread, for a loop that cannot wait for a large one. Any
- * other call first finishes the waiting writes, so it behaves just as the store does. A batch must
- * not be changed once it is handed over.
+ * A store whose writes are made on another thread, for a loop that cannot wait for a large one. A
+ * look-up reads through the waiting writes, and any other call first finishes them, so it behaves
+ * just as the store does. A batch must not be changed once it is handed over.
  */
 public final class WriteBehind implements KeyValue {
   /** With more batches waiting, the caller writes them, and so cannot outrun the store. */
@@ -17,7 +17,7 @@ public final class WriteBehind implements KeyValue {
 
   private final KeyValue store;
   private final Executor writer;
-  private final Queue<Batch> waiting = new ConcurrentLinkedQueue<>();
+  private final Deque<Batch> waiting = new ConcurrentLinkedDeque<>();
 
   public WriteBehind(KeyValue store, Executor writer) {
     this.store = store;
@@ -36,7 +36,15 @@ public final class WriteBehind implements KeyValue {
 
   @Override
   public byte @Nullable [] get(byte[] key) {
-    return current().get(key);
+    // Newest first. A batch leaves the queue only once the store has it, and all before it.
+    for (Batch batch : waiting.reversed()) {
+      for (Batch.Change change : batch.changes().reversed()) {
+        if (change.touches(key)) {
+          return change instanceof Batch.Put put ? put.value() : null;
+        }
+      }
+    }
+    return store.get(key);
   }
 
   @Override
@@ -75,7 +83,7 @@ public final class WriteBehind implements KeyValue {
     try {
       current();
     } catch (DamagedException damage) {
-      // The batch stays, so the next read or flush meets the damage too, and can report it.
+      // The batch stays, so the next scan or flush meets the damage too, and can report it.
     }
   }
 

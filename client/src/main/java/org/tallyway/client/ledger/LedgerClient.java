@@ -1,5 +1,6 @@
 package org.tallyway.client.ledger;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -18,6 +19,12 @@ import org.tallyway.runtime.rpc.RpcResult;
 
 /** Reaches the ledger's shards over the peer network, following each one's leader. */
 public final class LedgerClient implements LedgerApi, AutoCloseable {
+  /**
+   * A claim that is given up on is still made, and must then be released and made again. A grant that
+   * took much longer than this would be too old to use.
+   */
+  private static final Duration BUSY_LEADER_WAIT = Duration.ofSeconds(3);
+
   private final List<LeaderCalls> shards;
 
   /** A client for replicas that never move, given by name for each shard. */
@@ -35,7 +42,7 @@ public final class LedgerClient implements LedgerApi, AutoCloseable {
                         rpc,
                         () -> replicasOfShard.apply(shard),
                         LedgerMethods.LEADS,
-                        LeaderCalls.PATIENCE))
+                        BUSY_LEADER_WAIT))
             .toList();
   }
 

@@ -16,8 +16,11 @@ import org.tallyway.runtime.flow.Conveyor;
 
 /** Takes payments to their shards of the ledger, in batches. */
 final class Presenter {
-  /** Receipts that share no header take 550 bytes each, so a batch stays near 1 MB. */
-  private static final int BATCH_LIMIT = 2000;
+  /**
+   * So a loop has at most 4,096 claims at a shard. A backlog waits here, where it is not yet timed
+   * and does not hold up the watches' checks.
+   */
+  private static final int BATCH_LIMIT = 128;
 
   private static final int BATCHES_IN_FLIGHT = 8;
   private static final int SPACED_BATCHES_IN_FLIGHT = 32;

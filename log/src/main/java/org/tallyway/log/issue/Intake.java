@@ -12,8 +12,8 @@ import org.tallyway.protocol.decision.Decision;
  * event loop, in pieces that the workers share.
  */
 final class Intake implements Decisions {
-  /** About a fifth of a second at full speed, and 100 MB of heap. */
-  private static final int MAX_IN_HAND = 1 << 16;
+  /** Two of the longest lists. More would outlive collections, and copying them slows the lane. */
+  private static final int MAX_IN_HAND = 20_000;
 
   /** Up to this many cost an event loop little more than handing them over would. */
   private static final int MAX_ON_LOOP = 16;

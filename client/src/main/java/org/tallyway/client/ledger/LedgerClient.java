@@ -20,8 +20,8 @@ import org.tallyway.runtime.rpc.RpcResult;
 /** Reaches the ledger's shards over the peer network, following each one's leader. */
 public final class LedgerClient implements LedgerApi, AutoCloseable {
   /**
-   * A claim that is given up on is still made, and must then be released and made again. A grant that
-   * took much longer than this would be too old to use.
+   * A claim that is given up on is still made, and must then be released and made again. A grant
+   * that took much longer than this would be too old to use.
    */
   private static final Duration BUSY_LEADER_WAIT = Duration.ofSeconds(3);
 

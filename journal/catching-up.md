@@ -26,7 +26,7 @@ the compiler and the board take over half of it, and the backlog holds level ins
 
 Reasoned and not built: remembering recent receipts, which would keep a kilobyte a decision alive through
 collections; and refusing work once the queue is old, which would refuse an engine that sends long lists. The
-ledger's callers keep their 1.5 s, since their batches in flight are bounded.
+ledger's callers kept their 1.5 s, since their batches in flight are bounded. That was [a mistake](overload.md).
 
 The Java client added copies of its own. Requests that waited for a connection to a frozen leader were sent
 elsewhere, and then sent to that leader too when it thawed. They are now withdrawn.

@@ -54,7 +54,7 @@ class SmallHeapTest {
 
   @BeforeAll
   void shrink() throws Exception {
-    restartWith(JvmOptions.of(Role.GATEWAY, 1, 300));
+    restartWith(JvmOptions.of(Role.GATEWAY, 1, Collections.nCopies(300, Role.GATEWAY)));
     assertThat(Web.metric(gateway.node().url(), "tallyway_heap_max_bytes"))
         .isLessThanOrEqualTo(64 << 20);
   }

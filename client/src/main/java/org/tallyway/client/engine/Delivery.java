@@ -34,6 +34,7 @@ final class Delivery<T, R> {
     private final int index;
     private final T value;
     private boolean inDoubt;
+    private int overloadsInARow;
 
     /** What to report if time runs out now. */
     private @Nullable Outcome<R> standing;
@@ -92,7 +93,7 @@ final class Delivery<T, R> {
     private final int round;
     private final List<Item> unsettled = new ArrayList<>();
     private long pauseMillis = MAX_PAUSE_MILLIS;
-    private boolean overloaded;
+    private int earlierOverloads = Integer.MAX_VALUE;
 
     Attempt(Route route, List<Item> items, int round) {
       this.route = route;
@@ -179,7 +180,8 @@ final class Delivery<T, R> {
         item.standing = outcome;
       }
       item.inDoubt |= again.mayHaveHappened();
-      overloaded |= again.reason().equals(OVERLOADED);
+      item.overloadsInARow = again.reason().equals(OVERLOADED) ? item.overloadsInARow + 1 : 0;
+      earlierOverloads = Math.clamp(item.overloadsInARow - 1, 0, earlierOverloads);
       unsettled.add(item);
       pauseMillis = Math.min(pauseMillis, again.afterMillis());
       progress.delayed(item.index, again.reason(), again.mayHaveHappened());
@@ -194,12 +196,12 @@ final class Delivery<T, R> {
         unsettled.forEach(item -> progress.ended(item.index, requireNonNull(item.standing)));
         return;
       }
-      // Refusing costs a node too, and a backlog that kept coming back would leave it no time to
+      // Refusing costs a node too, so a backlog that kept coming back would leave it no time to
       // work.
       long backoffMillis =
-          overloaded
-              ? Math.min(MAX_PAUSE_MILLIS, MAX_BACKOFF_MILLIS * round * round)
-              : Math.min(MAX_BACKOFF_MILLIS, 5L * round * round);
+          Math.max(
+              Math.min(MAX_BACKOFF_MILLIS, 5L * round * round),
+              Math.min(MAX_PAUSE_MILLIS, MAX_BACKOFF_MILLIS * earlierOverloads * earlierOverloads));
       long pauseNanos = Duration.ofMillis(Math.max(pauseMillis, backoffMillis)).toNanos();
       sendAfter(Duration.ofNanos(Math.min(pauseNanos, leftNanos)), unsettled, round + 1);
     }

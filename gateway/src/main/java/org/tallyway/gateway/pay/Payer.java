@@ -87,7 +87,6 @@ final class Payer {
   private void claim(Payment payment) {
     BankDesk bank = Objects.requireNonNull(world.banks().get(payment.decision.bank())).desk();
     Attempt attempt = bank.newAttempt(payment.reference, world.random());
-    long claimedAt = world.loop().nanoTime();
     presenter.present(
         payment,
         new Presentation.Claim(payment.decision.bank(), attempt.number()),
@@ -97,14 +96,14 @@ final class Payer {
             settler.soon(new Settlement(payment.slot, attempt.number(), Ending.RELEASED));
             payment.finish(Answers.LEDGER_UNREACHABLE);
           } else if (reply.get() instanceof SlotState.Granted) {
-            handOver(payment, bank, attempt, claimedAt);
+            handOver(payment, bank, attempt);
           } else {
             notGranted(payment, reply.get());
           }
         });
   }
 
-  private void handOver(Payment payment, BankDesk bank, Attempt attempt, long claimedAt) {
+  private void handOver(Payment payment, BankDesk bank, Attempt attempt) {
     Consumer<BankAnswer> conclude =
         answer ->
             conclude(
@@ -112,7 +111,7 @@ final class Payer {
     payment.awaitedBank = bank;
     bank.handOver(
         new Transfer(attempt, payment.decision),
-        claimedAt,
+        payment.presentedAt,
         answer -> {
           if (answer == BankAnswer.UNKNOWN) {
             bank.enquire(attempt, true, conclude);

@@ -41,6 +41,9 @@ final class Payment {
   /** Set if that comparison failed. */
   @Nullable Evidence contradiction;
 
+  /** The loop's time when it last left for the ledger. */
+  long presentedAt;
+
   boolean statusReadAgain;
 
   /** Whether that read, which began after the receipt came, got a newer status. */

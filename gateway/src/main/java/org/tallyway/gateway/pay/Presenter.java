@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.tallyway.client.ledger.Bundle;
 import org.tallyway.client.ledger.LedgerApi;
 import org.tallyway.client.ledger.PackedReceipts;
@@ -28,10 +29,12 @@ final class Presenter {
   private record Waiting(
       Payment payment, Presentation.Intent intent, Consumer<Optional<SlotState>> done) {}
 
+  private final Loop loop;
   private final LedgerApi ledger;
   private final List<Conveyor<Waiting>> shards;
 
   Presenter(Loop loop, LedgerApi ledger) {
+    this.loop = loop;
     this.ledger = ledger;
     shards =
         IntStream.range(0, ledger.shards())
@@ -52,6 +55,8 @@ final class Presenter {
   }
 
   private void send(int shard, List<Waiting> batch, Runnable returned) {
+    long now = loop.nanoTime();
+    batch.forEach(waiting -> waiting.payment().presentedAt = now);
     var bundles = new ArrayList<Bundle>();
     int start = 0;
     for (int i = 1; i <= batch.size(); i++) {
@@ -66,12 +71,14 @@ final class Presenter {
         bundles,
         reply -> {
           returned.run();
-          List<SlotState> states = reply.orElse(null);
+          if (reply.isEmpty()) {
+            // The queue fails too, or each batch of it would take as long again to learn the same.
+            Stream.concat(batch.stream(), shards.get(shard).takeQueued().stream())
+                .forEach(waiting -> waiting.done().accept(Optional.empty()));
+            return;
+          }
           for (int i = 0; i < batch.size(); i++) {
-            batch
-                .get(i)
-                .done()
-                .accept(states == null ? Optional.empty() : Optional.of(states.get(i)));
+            batch.get(i).done().accept(Optional.of(reply.get().get(i)));
           }
         });
   }

@@ -21,7 +21,7 @@ public final class Router {
   private static final Duration PAUSE = Duration.ofMillis(5);
 
   /** A longer list pauses longer, or a full intake's tries would take all of the processors. */
-  private static final int DECISIONS_FOR_PAUSE = 8;
+  private static final int DECISIONS_FOR_PAUSE = 64;
 
   private final Genesis genesis;
   private final Lane own;

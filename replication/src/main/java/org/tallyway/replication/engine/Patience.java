@@ -1,31 +1,36 @@
 package org.tallyway.replication.engine;
 
+import java.time.Duration;
 import java.util.ArrayDeque;
 import org.tallyway.replication.world.Tuning;
 
 /**
- * Doubles the election timeout for each recent change of leader. Overload makes a leader look lost,
- * and its successor starts with the same load and a backlog, so a fixed timeout would unseat one
- * after another.
+ * Doubles the election timeout each time that it has run out lately. Overload makes a leader look
+ * lost, and its successor starts with the same load and a backlog, so a fixed timeout would unseat
+ * one after another.
  */
 final class Patience {
-  /** About 10 s. */
-  private static final int MEMORY_TICKS = 32 * Tuning.TICKS_PER_TIMEOUT;
+  private static final int MEMORY_TICKS = 16 * Tuning.TICKS_PER_TIMEOUT;
 
-  private static final int MAX_DOUBLINGS = 3;
+  /** Leaves time for an election before callers give up on finding a leader. */
+  private static final Duration LONGEST_TIMEOUT = Duration.ofMillis(1200);
 
-  private final ArrayDeque<Long> changes = new ArrayDeque<>();
+  private final long longestStretch;
+  private final ArrayDeque<Long> timeouts = new ArrayDeque<>();
   private long ticks;
-  private int ledTerm;
 
-  /** Takes a tick at which the term has a leader, and says whether it counts towards a timeout. */
-  boolean counts(int term) {
+  Patience(Duration timeout) {
+    longestStretch = Math.max(1, LONGEST_TIMEOUT.dividedBy(timeout));
+  }
+
+  /** Takes a tick, and says whether it counts towards the timeout. */
+  boolean tickCounts() {
     ticks++;
-    if (term != ledTerm && ledTerm != 0) {
-      changes.add(ticks);
-    }
-    ledTerm = term;
-    changes.removeIf(change -> ticks - change >= MEMORY_TICKS);
-    return ticks % (1 << Math.min(changes.size(), MAX_DOUBLINGS)) == 0;
+    timeouts.removeIf(at -> ticks - at >= MEMORY_TICKS);
+    return ticks % Math.min(1L << timeouts.size(), longestStretch) == 0;
+  }
+
+  void ranOut() {
+    timeouts.add(ticks);
   }
 }

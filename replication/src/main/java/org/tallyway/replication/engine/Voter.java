@@ -25,7 +25,7 @@ final class Voter {
   private final BooleanSupplier fitToLead;
   private final Runnable changed;
   private final Courtesy courtesy;
-  private final Patience patience = new Patience();
+  private final Patience patience;
   private @Nullable Consensus consensus;
   private Optional<String> hungUp = Optional.empty();
 
@@ -45,6 +45,7 @@ final class Voter {
     this.fitToLead = fitToLead;
     this.changed = changed;
     courtesy = new Courtesy(self);
+    patience = new Patience(world.tuning().electionTimeout());
   }
 
   /** The MicroRaft node, unless the log is blank. */
@@ -77,11 +78,17 @@ final class Voter {
   void tick() {
     courtesy.tick(log.ballot().term(), leader().isPresent());
     if (consensus != null) {
-      if (hungUp.isPresent() && hungUp.equals(consensus.leader())) {
+      boolean counts = patience.tickCounts();
+      if (consensus.leader().isEmpty()) {
+        consensus.tick();
+      } else if (hungUp.equals(consensus.leader())) {
         consensus.doubtLeader();
         consensus.tick();
-      } else if (consensus.leader().isEmpty() || patience.counts(log.ballot().term())) {
+      } else if (counts) {
         consensus.tick();
+        if (consensus.leader().isEmpty()) {
+          patience.ranOut();
+        }
       }
     }
     hungUp = Optional.empty();

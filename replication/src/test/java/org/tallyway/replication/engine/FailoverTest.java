@@ -100,11 +100,12 @@ class FailoverTest {
     Rig rig = Rig.running(3, 5);
     int unseated = 0;
     for (int stall = 0; stall < 6; stall++) {
-      unseated += unseatedByStall(rig, Duration.ofMillis(900)) ? 1 : 0;
+      unseated += unseatedByStall(rig, Duration.ofMillis(500)) ? 1 : 0;
     }
-    assertThat(unseated).isEqualTo(2);
+    assertThat(unseated).isEqualTo(1);
 
-    rig.clock.runFor(Duration.ofSeconds(10));
+    // The unseated leader's own timeout ran out when it woke, about 3.5 s ago.
+    rig.clock.runFor(Duration.ofSeconds(2));
     assertThat(unseatedByStall(rig, Duration.ofMillis(400))).isTrue();
     rig.assertAllHoldEverything();
   }
@@ -117,6 +118,17 @@ class FailoverTest {
     }
     rig.kill(rig.awaitLeader().name);
     assertThat(rig.clock.runUntil(() -> !rig.leaders().isEmpty(), Duration.ofMillis(100))).isTrue();
+  }
+
+  @Test
+  void handOversAndKillsDoNotLengthenTheTimeout() {
+    Rig rig = Rig.running(3, 5);
+    rig.clock.await(rig.awaitLeader().replica.handOver());
+    String killed = rig.awaitLeader().name;
+    rig.kill(killed);
+    rig.start(killed);
+    rig.awaitAllServing();
+    assertThat(unseatedByStall(rig, Duration.ofMillis(400))).isTrue();
   }
 
   private static boolean unseatedByStall(Rig rig, Duration stall) {

@@ -152,10 +152,11 @@ public final class Joining {
 
   private static void install(
       PartyDirectory files, Trust trust, Authority authority, Node node, NodeSettings settings) {
-    long onHost =
-        trust.nodes(node.role()).stream()
+    List<Role> onHost =
+        trust.nodes().stream()
             .filter(other -> other.httpAddress().host().equals(node.httpAddress().host()))
-            .count();
+            .map(Node::role)
+            .toList();
     certify(files, trust, authority, node);
     PrivateFiles.write(
         files.node(node.name()).resolve("jvm.options"),

@@ -1,5 +1,7 @@
 package org.tallyway.runtime.ceremony;
 
+import java.util.Collections;
+import java.util.List;
 import org.tallyway.runtime.config.Role;
 
 /** The first content of a node's {@code jvm.options}, which is its party's to edit. */
@@ -30,9 +32,9 @@ public final class JvmOptions {
 
   /**
    * @param lanes a watch holds a counts map for each, of 0.7 GB at 9 million subjects
-   * @param onHost how many nodes of this role the host has, this one included
+   * @param onHost the role of each node on the host, this one included
    */
-  public static String of(Role role, int lanes, long onHost) {
+  public static String of(Role role, int lanes, List<Role> onHost) {
     String options =
         switch (role) {
           // A serial collection under a flood of demands lasts long enough to cost the leadership.
@@ -44,10 +46,13 @@ public final class JvmOptions {
                   .formatted(1 + lanes);
           case LOG ->
               Runtime.getRuntime().availableProcessors() >= PROCESSORS_FOR_ZGC
-                  ? (onHost == 1 ? "-Xms3g " : "-Xms256m ") + PAUSELESS_LOG
+                  ? (onHost.size() == 1 ? "-Xms3g " : "-Xms256m ") + PAUSELESS_LOG
                   : onPaymentPath("2g");
           case LEDGER, BANK -> onPaymentPath("1g");
-          case GATEWAY -> onHost > MOST_LARGE_GATEWAYS_ON_A_HOST ? SMALL : onPaymentPath("1g");
+          case GATEWAY ->
+              Collections.frequency(onHost, role) > MOST_LARGE_GATEWAYS_ON_A_HOST
+                  ? SMALL
+                  : onPaymentPath("1g");
         };
     return "# Java options that `tallyway node` gives this node.\n" + options;
   }

@@ -45,7 +45,8 @@ public final class OutsideWatch {
     Trust own = trust.withNodes(Stream.concat(Stream.of(node), trust.nodes().stream()).toList());
     PrivateFiles.publish(files.trust(), JsonFiles.text(own));
     PrivateFiles.write(
-        files.node(NAME).resolve("jvm.options"), JvmOptions.of(Role.WATCH, trust.lanes(), 1));
+        files.node(NAME).resolve("jvm.options"),
+        JvmOptions.of(Role.WATCH, trust.lanes(), List.of(Role.WATCH)));
     var settings =
         new NodeSettings(JsonFiles.VERSION, "data/" + NAME, null, List.of(), List.of(), Map.of());
     PrivateFiles.write(files.settings(NAME), JsonFiles.text(settings));

@@ -63,6 +63,14 @@ public final class Conveyor<T> {
     scheduleDeparture();
   }
 
+  /** Takes back the items that have not left yet. */
+  public List<T> takeQueued() {
+    List<T> taken = List.copyOf(queue);
+    queue.clear();
+    queuedWeight = 0;
+    return taken;
+  }
+
   /** The weight of the items that have not left yet. */
   public long queuedWeight() {
     return queuedWeight;

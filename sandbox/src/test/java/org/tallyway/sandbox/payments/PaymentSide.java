@@ -85,8 +85,14 @@ final class PaymentSide {
   private final List<List<String>> replicaNames = new ArrayList<>();
   private final Map<Integer, Gateway> gateways = new HashMap<>();
   private final ClaimAudit audit;
+  private final int inHandLimit;
 
   PaymentSide(long seed) {
+    this(seed, IN_HAND_LIMIT);
+  }
+
+  PaymentSide(long seed, int inHandLimit) {
+    this.inHandLimit = inHandLimit;
     random = new SplittableRandom(seed);
     network = new SimulatedNetwork(clock, random);
     network.setReachable((from, to) -> !cutOff.contains(from) && !cutOff.contains(to));
@@ -143,7 +149,7 @@ final class PaymentSide {
                 stage,
                 ledger,
                 banks),
-            IN_HAND_LIMIT);
+            inHandLimit);
     loop.execute(() -> gateway.sweepDoubts(1));
     gateways.put(number, gateway);
   }

@@ -71,6 +71,7 @@ and the choice. An entry's figures compare options as the code then stood. The p
 | [holding-the-edges](holding-the-edges.md) | Tests of access, parsers and old data that cover new code unasked. |
 | [load-generator](load-generator.md) | Checking every answer without measuring the generator itself. |
 | [tail-latency](tail-latency.md) | Warm twins, polling threads and processors of their own, and the guesses that were wrong. |
+| [overload](overload.md) | A backlog waits where it costs least, and does not unseat leaders. |
 | [throughput](throughput.md) | Where a payment's CPU goes, eight rounds of fixes, and what is still missed. |
 | [other-features](other-features.md) | Statements and proofs are fetched side by side, and what else was slow. |
 | [launcher-and-start-up](launcher-and-start-up.md) | A folder for each build, the class cache, and the cost of a start. |

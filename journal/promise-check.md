@@ -333,3 +333,56 @@ The changes from b34af40 to ac33a61 were reviewed apart from their writing. No t
 | `AccessTest` lists three more peer methods | It still requires the exact set for each role, and the operator gains nothing on the ledger |
 | `SecondFoundingTest` expects `in_doubt` of a cancellation, where it first had `retry` | As strict: one exact status, which the manual allows, and the bank's record is checked as before |
 | `LocalClusterTest` expects `checked` with no trust file | Stricter |
+
+## After the changes for overload
+
+Every run is of 7c97adb, on one 32-core machine at 6,000 a second, and each passed at its only attempt. The check was unchanged.
+The timed runs had the machine alone, and the others ran in pairs on 16 cores each.
+
+| Plan | Seed | Thousands of decisions | Faults | Longest wait, s |
+| --- | --- | --- | --- | --- |
+| `kill`, `pause` and `cut` of `log-leader` and `ledger-leader`, each three times running, `--timed` | 62201 | 1,053 | 18 | 0.26, 0.78 and 0.68; 1.8 in the cold start |
+| `restarts`, `--timed` | 62202 | 590 | 5 | 0.17; 2.4 with no fault |
+| `mix-wide` | 62203 | 1,036 | 21 | 22 |
+| `mix-five` | 62203 | 905 | 22 | 15 |
+| `lost-disks` | 62203 | 1,243 | 10 | 15 |
+| `cuts` | 62203 | 682 | 10 | 7 |
+| `pauses` | 62203 | 738 | 12 | 11 |
+| `one-way` | 62203 | 903 | 12 | 8 |
+| `slow-banks` | 62203 | 651 | 6 | 6 |
+| `foundings` | 62203 | 238 | 2 | 43 |
+
+Except in `lost-disks` and `foundings`, the paired runs' longest wait came with no fault in force. In `pauses`, the cold start's backlog
+lasted into the first freeze, where a payment waited 7.5 s. That run was not timed, and its client was late for 3.8 s of that wait.
+
+The other plans, `planted`, `soak` and separate machines were not repeated. Nothing was run on bcfddd0, which changes the
+election timeout and the gateway again.
+
+### Overload
+
+`bench --rate 150000 --batch 100 --seconds 60 --timeout 60` ran against `up`, on all 32 cores. The ledger's leader was killed
+at 15 s and started at 20 s. The log's leader was frozen for 1 s at 35 s.
+
+| Measure | Result |
+| --- | --- |
+| Paid | 107,400 a second. The gateways' counters, read every 1 to 3 s, gave at least 29,000 a second in the 60 s, and 65,000 from the kill on |
+| Wrong answers; convictions | 0; 0 |
+| Changes of leader seen in those readings | one for each fault |
+| Told `overloaded` at least once | 6.7 million of 9 million |
+| Waits | p50 11 s, p99 34 s, longest 63 s |
+| Unfinished | 100, a list's worth, with no receipt after 60 s of retries. So `bench` exited with code 3 |
+
+Overload is not served in order: some payments waited five times the median. The manual promises no order.
+
+### What the check covers of these changes
+
+| Promise | Covered by |
+| --- | --- |
+| A second lost leader costs under 1 s, and a dead one is replaced at once | The timed run, with faults 6 to 12 s apart |
+| The timeout doubles up to a limit, and falls back | Nothing directly. No plan unseats leaders fast enough to reach the limit |
+| A late answer from the ledger, or a read through waiting writes, pays nothing twice | Promise 4, "Gateways tell the truth" and "The ledger remembers"; under a deep backlog, only `bench` |
+| A gateway waits 3 s for a busy leader | Nothing judges that time |
+| `overloaded` did nothing, and the item may be sent again | Promise 4 and "An id has one slot". Clients met it in six plans. The limits' values are not judged |
+| An overloaded cluster keeps paying, and keeps its leaders | The one `bench` run |
+| The Java client waits longer each time, up to 2 s | Nothing: the check has its own client |
+| A log replica takes its whole heap at the start | Nothing |

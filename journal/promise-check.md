@@ -386,3 +386,46 @@ Overload is not served in order: some payments waited five times the median. The
 | An overloaded cluster keeps paying, and keeps its leaders | The one `bench` run |
 | The Java client waits longer each time, up to 2 s | Nothing: the check has its own client |
 | A log replica takes its whole heap at the start | Nothing |
+
+## After the last change for overload
+
+Every run is of bcfddd0's code, on one 32-core machine at 6,000 a second, and each passed at its only attempt, with no conviction.
+The check was unchanged. The timed run had the machine alone, and the others ran in pairs on 16 cores each.
+
+| Plan | Seed | Thousands of decisions | Faults | Longest wait, s |
+| --- | --- | --- | --- | --- |
+| `kill`, `pause` and `cut` of `log-leader` and `ledger-leader`, each three times running, `--timed` | 73301 | 1,054 | 18 | 0.27, 0.54 and 0.55; 2.0 in the cold start |
+| `mix-wide` | 73303 | 1,064 | 21 | 28 |
+| `mix-five` | 73303 | 995 | 21 | 29 |
+| `lost-disks` | 73303 | 1,255 | 10 | 17 |
+| `cuts` | 73303 | 637 | 10 | 10 |
+| `slow-banks` | 73303 | 648 | 6 | 10 |
+| `doubts` | 73303 | 881 | 4 | 75 |
+| `stops` | 73303 | 717 | 4 | 75 |
+| `pauses` | 73303 | 716 | 12 | 10 |
+
+Except in `lost-disks` and `stops`, the paired runs' longest wait came with no fault in force. In `cuts` and `pauses`, the cold start's
+backlog lasted into the first fault, on the log's leader. Payments waited 1.9 and 2.1 s there, over the goal of 1 s. Those runs were not
+timed, and their clients were late for 1.2 and 0.9 s of those waits.
+
+The longest wait with no fault in the two mixes was 28 and 29 s, against 22 and 15 s on 7c97adb. With one run of each, on other seeds,
+that neither shows a slower start nor rules one out.
+
+`restarts`, `one-way` and `foundings` last ran on 7c97adb. `kills`, `long-pauses`, `lost-disks-behind`, `damage`, `full-disks`, `outside`,
+`slashes`, `rotations`, `members`, `paused-log`, `small-heaps`, `mix` and `planted` last ran on 521a468. `soak` and separate machines
+last ran on a83a023. No plan aims at the election timeout's limit of 1.2 s, or judges the Java client's back-off.
+
+### Overload, repeated
+
+The command and the faults were [as before](#overload), on all 32 cores.
+
+| Measure | Result |
+| --- | --- |
+| Paid | 144,000 a second. The gateways' counters, read every 1 to 2 s, gave at least 84,000 a second in the 60 s |
+| Wrong answers; unfinished; convictions | 0; 0; 0 |
+| Changes of leader seen in those readings | one for each fault |
+| Told `overloaded` at least once | 2.7 million of 9 million. So `bench` exited with code 1 |
+| Waits | p50 0.36 s, p99 7.7 s, longest 26 s, or 27 s for a hold or claw-back |
+
+The cluster nearly kept up, so this run had a much shallower backlog than the one on 7c97adb. One run of each does not show that
+the change caused the difference.

@@ -47,6 +47,17 @@ Three runs of each in turn, on another machine that ran nothing else: 150,000 a 
 
 The host grew quieter from run to run, which is most of the spread in each row. The p99 at an ordinary rate did not change beyond that.
 
+Five-minute runs, each on a new cluster:
+
+| Offered a second | Code | Result |
+| --- | --- | --- |
+| 57,900, 83,700, 88,200 | before b34af40 | p99 of 67 ms, 93 ms and 1.1 s |
+| 110,000 | just before 7c97adb | all paid, with a p99 of 690 ms: the start's backlog outlasted the 40 s of warm-up, and the ledger held one election |
+| 100,000 | bcfddd0 | no wait over 190 ms for 230 s. Other files then filled the disk, and the log said `disk_low`. Nothing was wrong. |
+| 100,000 | bcfddd0, with room on the disk | **held**: p50 6.8 ms, p99 43 ms, worst 220 ms, and no refusal or election |
+
+Nine million workers through `decide` and `pay` took 86 s just before 7c97adb, and 91 s on 3b553f1.
+
 ## What a review found in the first version
 
 - **It counted every change of leader, and stretched the timeout to 2.4 s.** A freeze just after a rolling restart would then have

@@ -17,6 +17,7 @@
     <module>csv</module>
     <module>reconcile</module>
     <module>client</module>
+    <module>spend</module>
     <module>ledger-api</module>
     <module>replication</module>
     <module>testkit-replication</module>
@@ -26,6 +27,7 @@
     <module>ledger</module>
     <module>gateway</module>
     <module>watch</module>
+    <module>migrate</module>
     <module>sandbox-bank</module>
     <module>sandbox</module>
     <module>simulator</module>
@@ -129,6 +131,11 @@
         <version>33.2.0</version>
       </dependency>
       <dependency>
+        <groupId>com.ibm.icu</groupId>
+        <artifactId>icu4j</artifactId>
+        <version>76.1</version>
+      </dependency>
+      <dependency>
         <groupId>com.anyascii</groupId>
         <artifactId>anyascii</artifactId>
         <version>0.3.3</version>
@@ -182,6 +189,11 @@
       </dependency>
       <dependency>
         <groupId>org.tallyway</groupId>
+        <artifactId>tallyway-spend</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.tallyway</groupId>
         <artifactId>tallyway-ledger-api</artifactId>
         <version>${project.version}</version>
       </dependency>
@@ -203,6 +215,11 @@
       <dependency>
         <groupId>org.tallyway</groupId>
         <artifactId>tallyway-board</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.tallyway</groupId>
+        <artifactId>tallyway-migrate</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
@@ -308,21 +325,72 @@
   </build>
 
   <profiles>
+    <!-- One of many test runs that share the classes, so it writes only to a folder of its own. -->
+    <profile>
+      <id>ci-job</id>
+      <activation>
+        <property>
+          <name>tallyway.job</name>
+        </property>
+      </activation>
+      <properties>
+        <tallyway.reports>${maven.multiModuleProjectDirectory}/.build/ci/${tallyway.job}</tallyway.reports>
+      </properties>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-resources-plugin</artifactId>
+            <executions>
+              <execution>
+                <id>default-resources</id>
+                <phase>none</phase>
+              </execution>
+              <execution>
+                <id>default-testResources</id>
+                <phase>none</phase>
+              </execution>
+            </executions>
+          </plugin>
+          <plugin>
+            <artifactId>maven-compiler-plugin</artifactId>
+            <configuration>
+              <skipMain>true</skipMain>
+              <skip>true</skip>
+            </configuration>
+          </plugin>
+          <plugin>
+            <artifactId>maven-surefire-plugin</artifactId>
+            <configuration>
+              <reportsDirectory>${tallyway.reports}</reportsDirectory>
+              <tempDir>surefire-${tallyway.job}</tempDir>
+              <systemPropertyVariables>
+                <tallyway.reports>${tallyway.reports}</tallyway.reports>
+                <jqwik.database>${tallyway.reports}/jqwik-database</jqwik.database>
+              </systemPropertyVariables>
+            </configuration>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
     <!-- Error Prone and NullAway on all code. Any warning fails the build. -->
     <profile>
       <id>lint</id>
+      <properties>
+        <lint.directory>lint</lint.directory>
+        <lint.stops>true</lint.stops>
+      </properties>
       <build>
-        <directory>${project.basedir}/target/lint</directory>
+        <directory>${project.basedir}/target/${lint.directory}</directory>
         <plugins>
           <plugin>
             <artifactId>maven-compiler-plugin</artifactId>
             <configuration>
-              <failOnWarning>true</failOnWarning>
+              <failOnWarning>${lint.stops}</failOnWarning>
               <compilerArgs>
                 <arg>-XDcompilePolicy=simple</arg>
                 <arg>--should-stop=ifError=FLOW</arg>
                 <!-- Records carry wire messages as arrays, and callbacks end chains of futures. -->
-                <arg>-Xplugin:ErrorProne -XepOpt:NullAway:AnnotatedPackages=org.tallyway -Xep:NullAway:ERROR -XepExcludedPaths:.*/generated-sources/.* -Xep:ArrayRecordComponent:OFF -Xep:FutureReturnValueIgnored:OFF -Xep:MissingSummary:OFF -Xep:EnumOrdinal:OFF</arg>
+                <arg>-Xplugin:ErrorProne -XepAllErrorsAsWarnings -XepOpt:NullAway:AnnotatedPackages=org.tallyway -Xep:NullAway:WARN -XepExcludedPaths:.*/generated-sources/.* -Xep:ArrayRecordComponent:OFF -Xep:FutureReturnValueIgnored:OFF -Xep:MissingSummary:OFF -Xep:EnumOrdinal:OFF</arg>
               </compilerArgs>
               <annotationProcessorPaths>
                 <path>

@@ -19,6 +19,10 @@
     </dependency>
     <dependency>
       <groupId>org.tallyway</groupId>
+      <artifactId>tallyway-migrate</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.tallyway</groupId>
       <artifactId>tallyway-reconcile</artifactId>
     </dependency>
     <dependency>
@@ -29,7 +33,8 @@
   </dependencies>
 
   <profiles>
-    <!-- The product as tallyway.jar, and what cheats or makes load as sandbox.jar. -->
+    <!-- The product as tallyway.jar, what cheats or makes load as sandbox.jar, and the
+         developers' `scale` command as scale.jar. -->
     <profile>
       <id>dist</id>
       <build>
@@ -98,6 +103,7 @@
                         <exclude>META-INF/*.DSA</exclude>
                         <exclude>META-INF/*.RSA</exclude>
                         <exclude>**/module-info.class</exclude>
+                        <exclude>org/tallyway/cli/scale/**</exclude>
                         <exclude>librocksdbjni-*-musl.so</exclude>
                         <exclude>librocksdbjni-linux32*</exclude>
                         <exclude>librocksdbjni-linux-ppc*</exclude>
@@ -139,7 +145,31 @@
                       <artifact>*:*</artifact>
                       <excludes>
                         <exclude>org/tallyway/sandbox/cluster/**</exclude>
+                        <exclude>org/tallyway/sandbox/scale/**</exclude>
                       </excludes>
+                    </filter>
+                  </filters>
+                </configuration>
+              </execution>
+              <execution>
+                <id>scale</id>
+                <goals>
+                  <goal>shade</goal>
+                </goals>
+                <configuration>
+                  <outputFile>${project.build.directory}/scale.jar</outputFile>
+                  <artifactSet>
+                    <includes>
+                      <include>org.tallyway:tallyway-cli</include>
+                      <include>org.tallyway:tallyway-sandbox</include>
+                    </includes>
+                  </artifactSet>
+                  <filters>
+                    <filter>
+                      <artifact>*:*</artifact>
+                      <includes>
+                        <include>org/tallyway/*/scale/**</include>
+                      </includes>
                     </filter>
                   </filters>
                 </configuration>

@@ -42,6 +42,7 @@ paths:
                 decisions: {type: array, maxItems: 10000, items: {$ref: "#/components/schemas/Decision"}}
                 wait_ms: {type: integer, minimum: 0, maximum: 60000, default: 10000, description: How long to wait for final outcomes.}
                 priority: {enum: [instant, bulk], description: "By default, a list of over 100 is bulk."}
+                receipts: {type: boolean, default: true, description: "False leaves the receipts out of the answer. A look-up still gives each."}
             example:
               decisions:
                 - {id: wk01-000016, worker: w-48211, kind: pay, amount_minor: 12550, currency: EUR, bank: bank-3, account: DE89370400440532013000}
@@ -51,21 +52,42 @@ paths:
     get:
       tags: [log]
       summary: One decision by its id, or a list of those that are not finished
-      description: With `id`, the answer is that decision, or 404 if it has no slot. Otherwise give `outcome` or `needs_person`.
+      description: With `id`, the answer is that decision, or 404 if it has no slot. Otherwise give `outcome` or `needs_person`. A parameter that does not apply is a 400.
       security: [log: []]
       parameters:
         - $ref: "#/components/parameters/PayoutId"
         - $ref: "#/components/parameters/PayoutOutcome"
         - $ref: "#/components/parameters/OlderThan"
         - $ref: "#/components/parameters/NeedsPerson"
+        - $ref: "#/components/parameters/PayoutBank"
         - $ref: "#/components/parameters/Cursor"
       responses:
         "200": {description: OK, content: {application/json: {schema: {anyOf: [{$ref: "#/components/schemas/Payout"}, {type: object, required: [payouts, next], properties: {payouts: {type: array, items: {$ref: "#/components/schemas/Payout"}}, next: {type: [string, "null"]}}}]}}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/payouts/resume:
+    post:
+      tags: [log]
+      summary: Pay what waits for a person and was never sent
+      description: Give either `ids` or `bank`. It is safe to repeat.
+      security: [log: []]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                ids: {type: array, maxItems: 10000, items: {type: string}}
+                bank: {type: string}
+            example: {ids: [wk01-000016]}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {type: object, required: [resumed, results], properties: {resumed: {$ref: "#/components/schemas/Count"}, results: {type: array, description: One for each id., items: {type: object, required: [id, status], properties: {id: {type: string}, status: {enum: [resumed, unchanged, no_such_id]}}}}}}}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/events:
     get:
       tags: [log]
-      summary: Each change of a decision's outcome, at least once
+      summary: Each change to how a decision stands, at least once
+      description: An unknown parameter, or a cursor beyond the feed's end, is a 400.
       security: [log: []]
       parameters:
         - $ref: "#/components/parameters/Cursor"
@@ -153,6 +175,18 @@ paths:
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Keys"}}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/locked-keys:
+    get:
+      tags: [log]
+      summary: The keys to up to 1,024 decisions from a slot on, each locked with its bank's key
+      description: For `reconcile`. Ask a node of that lane, with the gateways' token. The list ends before the first slot that has no key.
+      security: [gateway: []]
+      parameters:
+        - {name: lane, in: query, required: true, example: 0, schema: {$ref: "#/components/schemas/Count"}}
+        - {name: slot, in: query, required: true, example: 0, schema: {$ref: "#/components/schemas/Count"}}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Keys"}}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/payments:
     post:
       tags: [gateway]
@@ -183,7 +217,7 @@ paths:
     post:
       tags: [gateway, log]
       summary: Spend receipts without paying them
-      description: A gateway takes `receipts`, and a log takes `ids`. Each takes its own token.
+      description: A gateway takes `receipts`, and a log takes `ids`, and bars for good any that no decision has. Each takes its own token.
       security: [gateway: [], log: []]
       requestBody:
         required: true
@@ -210,7 +244,7 @@ paths:
             schema: {type: object, required: [slots], properties: {slots: {type: array, maxItems: 10000, items: {type: object, required: [lane, slot], properties: {lane: {$ref: "#/components/schemas/Count"}, slot: {$ref: "#/components/schemas/Count"}}}}}}
             example: {slots: [{lane: 0, slot: 5}]}
       responses:
-        "200": {description: OK, content: {application/json: {schema: {type: object, required: [results], properties: {results: {type: array, items: {type: object, required: [outcome], properties: {outcome: {$ref: "#/components/schemas/Outcome"}}}}}}}}}
+        "200": {description: OK, content: {application/json: {schema: {type: object, required: [results], properties: {results: {type: array, items: {$ref: "#/components/schemas/PaymentReport"}}}}}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/guesses:
     post:
@@ -279,7 +313,8 @@ paths:
       description: >-
         A false `not_executed` or `rejected` can lead to a second payment. A gateway that does not serve
         the bank answers them 503, and one on another rail than the attempt's answers `not_executed` so.
-        `not_executed` leaves the payment in doubt unless the bank answers that it has not seen the attempt.
+        At a bank with keys both get 503 until no copy of the transfer can still arrive.
+        Both leave the payment in doubt while the bank is silent or has the transfer pending.
       security: [admin: []]
       parameters:
         - $ref: "#/components/parameters/Lane"
@@ -296,7 +331,7 @@ paths:
   /v1/returns:
     get:
       tags: [gateway]
-      summary: The slots of up to 256 payments in one lane that came back, from a slot on
+      summary: The slots of up to 256 payments in one lane that came back whole, from a slot on
       security: [gateway: []]
       parameters:
         - $ref: "#/components/parameters/FromLane"
@@ -304,13 +339,27 @@ paths:
       responses:
         "200": {description: OK, content: {application/json: {schema: {type: object, required: [slots], properties: {slots: {type: array, items: {$ref: "#/components/schemas/Count"}}}}}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/returns/changes:
+    get:
+      tags: [gateway]
+      summary: Every change to what came back of one lane's payments, from a cursor on
+      description: >-
+        A return, a further part and an undo are each a change. Those of one payment come in order, with rising numbers.
+        A ledger shard that is out of reach keeps its place in the cursor, and the answer is 503 only if all are.
+      security: [gateway: []]
+      parameters:
+        - $ref: "#/components/parameters/FromLane"
+        - $ref: "#/components/parameters/AfterChange"
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/ReturnChanges"}}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/returns/{lane}/{slot}:
     post:
       tags: [gateway]
-      summary: Record that an executed payment came back, or take that back
+      summary: Record that some or all of an executed payment came back, or take that back
       description: >-
         It changes only what statements say, and only of an executed payment. The receipt stays spent.
-        503 until every replica of the ledger shard is upgraded.
+        The outcome stays `paid` until all of the money is back. Sending the same again changes nothing.
       security: [admin: []]
       parameters:
         - $ref: "#/components/parameters/Lane"
@@ -319,7 +368,7 @@ paths:
         required: true
         content:
           application/json:
-            schema: {type: object, additionalProperties: false, required: [returned], properties: {returned: {type: boolean}}}
+            schema: {$ref: "#/components/schemas/Return"}
             example: {returned: false}
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/ReturnState"}}}}
@@ -542,7 +591,7 @@ paths:
   /{link}:
     get:
       tags: [watch]
-      summary: The worker's page, for a link whose hash sign was escaped on its way. Any other path is 404
+      summary: The worker's page, for a link whose hash sign was escaped or lost on its way. Any other path is 404
       parameters:
         - $ref: "#/components/parameters/EscapedLink"
       responses:
@@ -559,6 +608,13 @@ paths:
     get:
       tags: [watch]
       summary: The public dashboard
+      responses:
+        "200": {description: OK, content: {text/html: {}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /dashboard/:
+    get:
+      tags: [watch]
+      summary: The public dashboard, at its address with a closing slash
       responses:
         "200": {description: OK, content: {text/html: {}}}
         default: {$ref: "#/components/responses/Problem"}
@@ -926,6 +982,7 @@ components:
       description: The whole request is refused, and did nothing. api.md lists the codes.
       content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
   parameters:
+    AfterChange: {name: after, in: query, description: "The last answer's `next`. Leave it out to start at the beginning.", schema: {type: string}}
     Priority: {name: Tallyway-Priority, in: header, schema: {enum: [instant, bulk]}, description: "By default, a list of over 100 is bulk."}
     RoundTrips: {name: Tallyway-Round-Trips, in: header, schema: {type: string}, description: "The caller's round trip to each log node in milliseconds, as log-0-a=0,log-0-b=30. It helps a lane to choose its leader."}
     Processes: {name: processes, in: query, schema: {type: integer, default: 1}, description: "How many of this watch's processes the caller follows. If that is all of them, each gives only the lanes that it holds."}
@@ -935,6 +992,7 @@ components:
     BankAttempt: {name: attempt, in: query, required: true, schema: {type: string}, example: 9f2c01d47be35a68}
     PayoutId: {name: id, in: query, schema: {type: string}}
     PayoutOutcome: {name: outcome, in: query, schema: {enum: [not_sent, at_bank, in_doubt]}}
+    PayoutBank: {name: bank, in: query, schema: {type: string}}
     OlderThan: {name: older_than_s, in: query, schema: {type: integer, minimum: 0}}
     NeedsPerson: {name: needs_person, in: query, schema: {enum: [0, 1]}, example: 1}
     Cursor: {name: after, in: query, description: The `next` of an earlier answer., schema: {type: string}}
@@ -1004,24 +1062,32 @@ components:
         account: {type: string, description: "1 to 34 ASCII letters and digits. Spaces and letter case are ignored, unless the bank has given its own form, which may also have _. An IBAN must be valid."}
         reason: {type: [string, "null"], maxLength: 512, description: "Up to 512 bytes."}
         payee_name: {type: [string, "null"], maxLength: 140, description: "Up to 140 bytes."}
-        ref: {type: [string, "null"], maxLength: 128, description: "The id of the decision that this one follows."}
+        ref: {type: [string, "null"], maxLength: 128, description: "The id of the decision that this one follows. A hold or claw-back waits until that is executed, and so does a payment that names a hold. See payouts.md."}
     Outcome: {enum: [paid, at_bank, not_sent, in_doubt, cancelled, rejected, returned, unknown]}
+    WaitReason:
+      description: Why a payout needs a person.
+      enum: [too_old, awaiting_ref, refused, invalid_receipt, outside_window, not_in_log, slot_conflict, wrong_bank, in_doubt, long_at_bank, unknown]
+    PayoutBankCode: {type: string, description: "The bank's own code for a rejection or a return."}
+    PayoutReturnedMinor: {type: integer, minimum: 1, description: "The part that came back, while the outcome stays `paid`."}
     PayoutResult:
-      description: payouts.md explains each status. One with a receipt is logged.
+      description: payouts.md explains each status. One with a slot is logged.
       type: object
       required: [status]
       properties:
-        status: {enum: [executed, pending, refused, retry, unknown]}
+        status: {enum: [executed, returned, pending, refused, retry, unknown]}
         lane: {$ref: "#/components/schemas/Count"}
         slot: {$ref: "#/components/schemas/Count"}
         id: {type: string}
         reference: {type: string}
         outcome: {$ref: "#/components/schemas/Outcome"}
         window: {$ref: "#/components/schemas/Count"}
-        receipt: {$ref: "#/components/schemas/Receipt"}
+        receipt: {anyOf: [{$ref: "#/components/schemas/Receipt"}, {$ref: "#/components/schemas/PublicPart"}], description: "Only the public part while a payout with a `ref` is not sent."}
+        second_receipt: {$ref: "#/components/schemas/Receipt", description: "From the crooked log only."}
         needs_person: {type: boolean}
         spendable: {type: boolean, description: "Issue a payment anew only when this is false."}
-        reason: {type: string, description: "One of a decision's reasons, or of a gateway's refusals."}
+        reason: {type: string, description: "One of a decision's reasons, or of a gateway's refusals, or why it needs a person."}
+        bank_code: {$ref: "#/components/schemas/PayoutBankCode"}
+        returned_minor: {$ref: "#/components/schemas/PayoutReturnedMinor"}
         detail: {type: string}
         retry_after_ms: {$ref: "#/components/schemas/Count"}
     Payout:
@@ -1036,10 +1102,17 @@ components:
         receipt: {type: string}
         asked: {type: boolean, description: Whether the log was asked to pay it.}
         needs_person: {type: boolean}
+        reason: {$ref: "#/components/schemas/WaitReason"}
+        bank_code: {$ref: "#/components/schemas/PayoutBankCode"}
+        returned_minor: {$ref: "#/components/schemas/PayoutReturnedMinor"}
     PayoutEvent:
       type: object
-      required: [id, lane, slot, reference, outcome]
+      required: [id, lane, slot, reference, outcome, needs_person]
       properties:
+        needs_person: {type: boolean}
+        reason: {$ref: "#/components/schemas/WaitReason"}
+        bank_code: {$ref: "#/components/schemas/PayoutBankCode"}
+        returned_minor: {$ref: "#/components/schemas/PayoutReturnedMinor"}
         lane: {$ref: "#/components/schemas/Count"}
         slot: {$ref: "#/components/schemas/Count"}
         id: {type: string}
@@ -1061,7 +1134,7 @@ components:
         slot: {$ref: "#/components/schemas/Count"}
         window: {$ref: "#/components/schemas/Count"}
         receipt: {$ref: "#/components/schemas/Receipt"}
-        reason: {enum: [invalid, id_conflict, no_window, suspended, overloaded, no_leader, disk_low, leader_changed, key_missing]}
+        reason: {enum: [invalid, id_conflict, no_window, suspended, overloaded, no_leader, disk_low, awaiting_ref, leader_changed, key_missing]}
         detail: {type: string}
         retry_after_ms: {$ref: "#/components/schemas/Count"}
         second_receipt: {$ref: "#/components/schemas/Receipt", description: "From the crooked log only."}
@@ -1127,11 +1200,12 @@ components:
       type: object
       required: [status]
       properties:
-        status: {enum: [executed, already_spent, in_doubt, cancelled, refused, retry]}
+        status: {enum: [executed, already_spent, in_doubt, cancelled, barred, refused, retry], description: "Only a log answers barred: no decision had the id, and now none can."}
         outcome: {enum: [at_bank], description: "With in_doubt: the bank has accepted it and not settled it."}
         attempt: {type: string, description: "With in_doubt: the attempt that was made for this caller."}
         reference: {type: string, description: "As on the bank statement."}
         spendable: {type: boolean, description: "Issue a payment anew only when this is false."}
+        bank_code: {type: string, description: "With bank_rejected: the bank's own code, if it gave one."}
         reason: {enum: [invalid_receipt, outside_window, not_in_log, slot_conflict, wrong_bank, bank_rejected, cancelled, awaiting_audit, stale_status, suspended, ledger_unreachable, bank_down, overloaded]}
         detail: {type: string}
         retry_after_ms: {$ref: "#/components/schemas/Count"}
@@ -1171,6 +1245,8 @@ components:
       properties:
         slot: {$ref: "#/components/schemas/Count"}
         status: {enum: [executed, bank_rejected, in_doubt]}
+        returned: {type: boolean, description: "All of it came back."}
+        returned_minor: {$ref: "#/components/schemas/Count"}
     Doubts:
       type: object
       required: [doubts, more]
@@ -1194,12 +1270,58 @@ components:
       properties:
         attempt: {$ref: "#/components/schemas/Attempt"}
         outcome: {enum: [executed, rejected, not_executed]}
+        overrule_bank: {type: boolean, description: "With rejected: record it though the bank is silent or has the transfer pending."}
+    PaymentReport:
+      type: object
+      required: [outcome]
+      properties:
+        outcome: {$ref: "#/components/schemas/Outcome"}
+        returned_minor: {type: integer, minimum: 1, description: "With paid: the part that came back."}
+        bank_code: {type: string, description: "The bank's own code for a rejection or a return."}
+    Return:
+      type: object
+      additionalProperties: false
+      required: [returned]
+      properties:
+        returned: {type: boolean, description: "False takes back all that was recorded."}
+        bank_code: {type: string}
+        part:
+          description: >-
+            Leave it out if all of the money came back. Parts from one source add up, and the largest source's sum counts.
+            If a source gives an id again, the larger amount stands.
+          type: object
+          additionalProperties: false
+          required: [source, id, amount_minor, paid_minor]
+          properties:
+            source: {enum: [bank, statement, person]}
+            id: {type: string, description: "At most 256 bytes."}
+            amount_minor: {type: integer, minimum: 1}
+            paid_minor: {type: integer, minimum: 1, description: "The payment's own amount."}
     ReturnState:
       type: object
       required: [reference, outcome]
       properties:
         reference: {type: string}
-        outcome: {enum: [paid, at_bank, not_sent, in_doubt, cancelled, rejected, returned, unknown]}
+        outcome: {$ref: "#/components/schemas/Outcome"}
+        returned_minor: {$ref: "#/components/schemas/Count"}
+        bank_code: {type: string}
+    ReturnChanges:
+      type: object
+      required: [changes, next, more]
+      properties:
+        changes:
+          type: array
+          items:
+            type: object
+            required: [number, slot, outcome]
+            properties:
+              number: {$ref: "#/components/schemas/Count"}
+              slot: {$ref: "#/components/schemas/Count"}
+              outcome: {enum: [paid, returned]}
+              returned_minor: {$ref: "#/components/schemas/Count"}
+              bank_code: {type: string}
+        next: {type: string}
+        more: {type: boolean, description: "Whether others are already waiting."}
     SlotAddress:
       type: object
       additionalProperties: false

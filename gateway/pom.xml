@@ -22,6 +22,10 @@
       <artifactId>anyascii</artifactId>
     </dependency>
     <dependency>
+      <groupId>com.ibm.icu</groupId>
+      <artifactId>icu4j</artifactId>
+    </dependency>
+    <dependency>
       <groupId>org.tallyway</groupId>
       <artifactId>tallyway-testkit</artifactId>
       <scope>test</scope>

@@ -12,6 +12,7 @@ and the choice. An entry's figures compare options as the code then stood. The p
 | [attacks-on-the-rules](attacks-on-the-rules.md) | Each way to win that was tried as the operator or a crowd, and what stops it. |
 | [decoy-evidence](decoy-evidence.md) | A repeated offence is free only if it charges the same window, and a withdrawal outlasts a crowd. |
 | [slips-and-account-forms](slips-and-account-forms.md) | New checks bar new receipts and leave the format alone. |
+| [refusals](refusals.md) | A refusal with no receipt rests on the lane's log, which holds barred ids and the banks' terms. |
 | [levels](levels.md) | A group uses new commands and rules only once every member knows them. |
 | [amendments](amendments.md) | A status repeats the few changes that a verifier needs, and board nodes endorse what no rule can check. |
 | [signatures](signatures.md) | One signature for each batch, measured against one for each receipt. |
@@ -46,10 +47,13 @@ and the choice. An entry's figures compare options as the code then stood. The p
 | [board-flood](board-flood.md) | A flood of demands is compressed and rationed to fit 20 writes a second. |
 | [keeping-windows](keeping-windows.md) | Replicas compare the board with a replicated schedule, so no window is left unminded. |
 | [orderly-stop](orderly-stop.md) | A replica says that it is leaving before it asks who stays, and a lane seals before it loses its quorum. |
+| [dates-and-foundings](dates-and-foundings.md) | Each party checks a block's date and foundings against what it has heard itself. |
+| [upgrading-together](upgrading-together.md) | The log, the ledger and the gateways refuse older peers, and upgrade in one short pause. |
 | [cloned-lane](cloned-lane.md) | The board decides which of two copies of a lane may work. |
 | [id-index](id-index.md) | An id is looked up before its command is replicated, and not in the state machine. |
 | [adding-lanes](adding-lanes.md) | An old lane cedes ids first and is copied afterwards, measured against moving partitions and against a filter. |
 | [archive-layout](archive-layout.md) | Tiles of 32, a chain in place of an index, and a scrub. |
+| [admission](admission.md) | Every route has bounded admission, and sealing shares nothing with callers' work. |
 
 ## Paying
 
@@ -57,19 +61,27 @@ and the choice. An entry's figures compare options as the code then stood. The p
 | --- | --- |
 | [one-call](one-call.md) | The node that takes a payout carries it to a gateway, and the leader finishes what is left. |
 | [one-round](one-round.md) | The shard's leader grants a guessed slot after one local sync; measured against holding a range ahead. |
+| [one-round-with-keys](one-round-with-keys.md) | Early grants can be safe without fences; what a wrong guess then costs, and what to build. |
 | [payments-in-doubt](payments-in-doubt.md) | A doubt is settled by fencing at the bank, never by a timeout. |
 | [waiting-without-connections](waiting-without-connections.md) | HTTP/2 and a line for each result let a request wait cheaply, and bulk work waits at the door. |
 | [whose-payment](whose-payment.md) | A run names its own attempt, and the bank says whether that one was executed. |
 | [slow-banks](slow-banks.md) | A gateway tells the ledger which claims it still waits on, so a slow bank is not taken for a lost gateway. |
+| [at-most-once](at-most-once.md) | The rules for paying once are one small module, which the models drive; and when a person may end a doubt. |
+| [returns-and-codes](returns-and-codes.md) | Parts of a return add up within one source only, and each shard numbers its changes. |
 | [idempotency-keys](idempotency-keys.md) | Paying once without fences, rate limits, and pacing enquiries. |
+| [needing-a-person](needing-a-person.md) | The need for a person is a replicated fact, set once no try can remain, by one reconciler and a median of clocks. |
+| [whose-fault](whose-fault.md) | One table of codes says whether a refusal rejects a payment, makes it wait or pauses its bank. |
+| [paying-anew](paying-anew.md) | The checks count payments by wage, with an engine that acts on every word that invites a new id. |
 | [ledger-pages](ledger-pages.md) | Claims are kept in pages, measured against a key for each. |
 | [witnessing-the-ledger](witnessing-the-ledger.md) | The pinned watches remember the ledger's progress, so that an old copy pays nothing. |
 | [adding-shards](adding-shards.md) | No claim moves: new shards get runs only of windows that were not yet reserved. |
 | [leaderless-ledger](leaderless-ledger.md) | A Raft leader, measured against claims on a majority. |
 | [gateway-cores](gateway-cores.md) | Each of a gateway's loops is an independent gateway. |
 | [file-rail](file-rail.md) | Hard links in a shared directory let a payment file leave at most once. |
-| [reconciling](reconciling.md) | The ledger remembers each payment's bank, so that a missing one can be named. |
+| [reconciling](reconciling.md) | The ledger remembers each payment's bank, and only an amount that came in is recorded as a return. |
+| [following-a-ref](following-a-ref.md) | A hold or claw-back is judged by the decision that it names before every trip, and no verdict is stored. |
 | [amounts-in-spreadsheets](amounts-in-spreadsheets.md) | An amount that can be read two ways is refused. |
+| [payment-path](payment-path.md) | Where a payment's time went, and how its path was rebuilt. |
 
 ## Auditing
 
@@ -81,6 +93,7 @@ and the choice. An entry's figures compare options as the code then stood. The p
 | [watch-processes](watch-processes.md) | A watch's processes share one key, deal the lanes out in turn, and answer for each other. |
 | [statement-census](statement-census.md) | A watch counts an account's sealed leaves, so that a reused ordinal hides none. |
 | [statement-outcomes](statement-outcomes.md) | A watch signs what the ledger says became of each entry. |
+| [one-certified-moment](one-certified-moment.md) | "Complete" claims only what one certificate shows, and keys that have left prove nothing. |
 | [worker-page](worker-page.md) | The page is one file, the same on every watch. |
 | [what-the-page-may-claim](what-the-page-may-claim.md) | The page gives one verdict, from all that it knows. |
 
@@ -92,6 +105,7 @@ and the choice. An entry's figures compare options as the code then stood. The p
 | [a-first-reading](a-first-reading.md) | Where a reader who had never seen the project went wrong, and what was mended. |
 | [simulator](simulator.md) | The real cores under seeded faults: the bugs found, and the planted ones caught. |
 | [promise-check](promise-check.md) | A judge that sees only what clients see, and its runs. |
+| [quick-ci](quick-ci.md) | One build, and jobs side by side on cores and ports of their own. |
 | [separate-machines](separate-machines.md) | Faults, power loss and scale-out on separate machines: every run, and the goals missed. |
 | [catching-up](catching-up.md) | Copies share a result, followers wait for a busy leader, and nodes warm up over sockets. |
 | [scale](scale.md) | A billion leaves on one disk, what 300 gateways broke, and three tries at the whole hour. |
@@ -109,5 +123,6 @@ and the choice. An entry's figures compare options as the code then stood. The p
 | [cores-in-use](cores-in-use.md) | Why polling went, and where the processor time goes now. |
 | [rounds](rounds.md) | The log runs one round at a time, which saves a quarter of the cores. |
 | [payday](payday.md) | What still made cash-outs wait for a file, stage by stage. |
+| [sharing-a-bank](sharing-a-bank.md) | Who gets a bank's next turn under its rate limit, and where a backed-up bank's payouts wait. |
 | [recovering-with-slow-banks](recovering-with-slow-banks.md) | What each fault costs once thousands of payments are at the banks. |
 | [collector-and-real-banks](collector-and-real-banks.md) | Slow banks made the collector the tail. The first runs with them, and what they missed. |

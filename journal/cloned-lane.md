@@ -34,10 +34,30 @@ The board's answer has no certificate. Asking for four equal answers would stop 
 which could seal before. So the lane asks all seven and takes the commonest answer. A lie does harm only if a copy is running and
 the liar is all that it hears. A leader that is cut off from the board bids through a follower, as it reads the status.
 
+## A snapshot of a lane that keeps running
+
+The tenure did not stop this at first. The copy took the next number, and the running lane, which never asks again, went on
+filling the same windows. Slots were signed twice in 3 of 6 seeds. Over the tests that now cover it, 11 of 24 seeds went wrong.
+
+| Option | Why not |
+| --- | --- |
+| Go by the age of the newest reservation on the board | It costs an ordinary restart nothing. But a lane that has just restarted fills old windows for a second, and one that has just resumed has none. |
+| Never fill inherited windows | No slot is signed twice, but the copy's seal still voids the running lane's receipts. |
+| Wait until the margin, when a cut-off lane must have stopped | It costs every crash 12 s, and the voided receipts are the same. |
+| **Watch the lane stand still for 3 s of board time** | Chosen. |
+
+Waiting at every start failed tests of orderly stops and of one restarted leader, rightly. Three facts spare those the wait:
+
+- A peer has seen the group at work since it started.
+- The lane is paused, or has closed a window since its last tenure and holds none. Then every copy needs the next number, and the
+  race is fair. The tenure's id carries the count of closed windows in its first word, which needed no new format on the board.
+- A window has reached its margin. No running lane allows that, and the seal cannot wait.
+
+What is left is the crash of all replicas with windows open. Two tests expected receipts within 3 s of that, and now allow the wait first.
+
 ## What remains
 
-A snapshot of a lane that keeps running, started before that lane seals or reserves another window, is not stopped. That needs a
-stalled board, or a start within a second. The copy cannot tell this from a restart after a power cut, when it must seal.
+A running lane that is cut off from a working board for 3 s looks crashed, so its snapshot takes over. No rule can tell the two apart.
 Nor is a copy of the processes' memory stopped.
 
 A lane that is forced back onto a replica that missed its last change of windows now stops for good. Before, it went on if

@@ -43,7 +43,7 @@ can have five holders, so either may be chosen. This costs one more hop and one 
 **The holders wait, and not the signer.** A signer that waited on its own could be cut off just after hearing four holds, and sign while
 its fellow holders heard the dissent. That is a split of one and five. When each holder waits, any one quick link across the two sides is enough.
 
-`experiments/board-defences/forks.py` searches every way in which six honest parties can vote on one height in two terms:
+`board/model/forks.py` searches every way in which six honest parties can vote on one height in two terms:
 
 | Rule | Combinations that fork | Of those, with no split of three and three |
 | --- | --- | --- |

@@ -25,7 +25,7 @@ attempt that its successor is about to fence.
 Claiming in parallel was expected to suit every bank. It cannot. Lose a whole site just after an earmark is synced, and the
 others see a guess and no receipt. Either the guess was wrong, or the operator signed it and it was paid. The true receipt of that slot
 must then wait for a person, which makes a wrong guess a doubt, or be paid, which may pay one reference twice. Only the bank can tell
-the cases apart.
+the cases apart. [A later model](one-round-with-keys.md) shows what a bank with keys allows, and at what price.
 
 ## The rule
 

@@ -644,10 +644,30 @@ are low, and waits were judged only where it says so. The rate is the one reache
 | `payday` | 9149 | c7fb549 | 300 offered | **failed** in the same way |
 | `payday` | 9149 | b96c10a | 300 offered | passed, which clears nothing |
 
-### Open: a cash-out can wait behind a file at a bank's rate limit
+### A cash-out could wait behind a file at a bank's rate limit
 
 In the two failed runs, 18 and 17 of about 240 checks found a cash-out that had waited for much of the file, up to 1,878 of its 5,875 payments among those listed. Everything else held in the first run. The second and third
 were made only to learn whether the last change to the log had caused it. It had not, and the failure comes and goes.
 
-The cause is reasoned and not confirmed. A gateway puts cash-outs first on each loop, but a file has loops of its own, and all loops share one `RequestPacer`, which knows no priority. So the file's loops can take
-each turn as it comes free. The pacer should keep turns for cash-outs, and a share for the file. **This is not fixed.**
+All of a gateway's loops shared one `RequestPacer`, which knew no priority, so a file's loops took each turn as it came free.
+A test in simulated time confirmed that. [sharing-a-bank.md](sharing-a-bank.md) has the fix and the runs since.
+
+## After the payment path was rebuilt
+
+Each run had an 8-core machine to itself, at 2,000 a second unless it says otherwise. That overloads the plans with two lanes or five replicas, whose median waits were 3 to 48 s. It is also why they found so much.
+
+| Commit | Passed | Failed |
+| --- | --- | --- |
+| fead7672 | 32 plans, with seeds 7021 to 7032. Among them were `upgrade` from 0.2.0, `payday` at 1,000, and `pay-anew` at 200 with seed 1. | `overdue` (7026), `pay-anew` at 1,000 (7021), `doubts` (7025), `old-ledgers` (7026) |
+| 32a5711d | the first two of those failures, with the same seeds; `mix-five` and `mix-wide` at 1,000; `mix` and `real-banks` at 6,000, sharing 32 cores | `lost-disks-behind` (7023), `growth` at 1,000 (7131), and `pay-anew-short` in CI |
+| e5d47b43 | `doubts`, `lost-disks-behind`, `overdue` and `pay-anew-short`, with the same seeds; `mix`, `kills` and `keyed-banks` | **`old-ledgers` (7026)** |
+
+`small-heaps`, `soak` and the planted bugs were not run.
+
+| Failure | Cause | State |
+| --- | --- | --- |
+| `old-ledgers`, the second time: 248 receipts were paid twice | [A shard granted unwitnessed](witnessing-the-ledger.md#a-window-of-seconds), and was then put back on a copy. | **Open** |
+| `overdue`, `pay-anew`: payouts at healthy banks were left to a person | [The leader took them up after their age limit.](paying-anew.md#runs-and-wrong-turns) | Fixed |
+| `doubts`, `old-ledgers`, `lost-disks-behind`, `pay-anew-short`: a cancelled payout read `in_doubt` | A new ledger leader does not know what the watches have seen, and called every unpaid end a doubt until they called. | Look-ups now say `unknown`. A gateway that waits over 1.3 s for a witness still says `in_doubt`, so this can recur. Replicating the witnessed index would end it. |
+| `doubts`: one lost transfer was not in the first of two listings | It was claimed 0.6 s before that listing, long after the fault, and so was too young to list. | The check assumes a cluster that keeps up. It is unchanged. |
+| `growth`: no receipts for 120 s after every node was killed | The log answered `disk_low`, on a disk of 8 GB. The plan ended before its last steps, and its other violations were not traced. | It needs a run with more disk. |

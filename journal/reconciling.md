@@ -49,3 +49,38 @@ no list has, still matches.
 
 A bare ISO code, as in `AC04 account closed`, still matched, and is now `unreadable`. Two letters and two digits also open a Belgian
 IBAN and fill a group of a UUID, and `ERIN` and `TECH` are names, so those are left out: a finding on every row would hide the true ones.
+
+## Only an amount that came in changes the ledger
+
+**Problem.** Once `reconcile` recorded returns, the words that "only ever make findings" could change the ledger. A line with no account
+cannot be opened, so a word for a return was taken on trust. A payee called Stornaiuolo made a paid payout `returned`, and so did 5.00 back of
+125.50, and a fee. An engine pays anew on that word.
+
+**Chosen.** One class, `MoneyBack`, weighs all the lines of one reference. It sees amounts and the form of the booking, and words can only
+stop it. Writing it showed three more ways to a false return, which it now refuses:
+
+- An export that writes payments without a minus and refunds with one made every payment a credit. A sign alone now needs the payment's own debit, or the bank's word beside it.
+- A bank that debits twice and recalls one leaves a credit of the whole amount. Repeats are taken off first.
+- So does one that debits a wrong amount or currency and puts it right. A credit that such debits could explain records nothing.
+- A fee that is refunded bears the payment's reference.
+
+The ledger adds up parts that have different ids. A statement has no id that is the same in its camt.054, its camt.053 and its CSV, so
+adding could count one credit three times and end in `returned`. Each statement gives one total, and the largest stands. That can be too little, and never too much.
+
+**Not solved.** `reconcile` remembers no statement. A repeat on Tuesday that is recalled on Wednesday is, on Wednesday's statement alone, a return, unless the bank's code or words call it a duplicate or a recall. The advice for `repeated` says so.
+For the same reason a debit from another period is only undecided: it is late if it was `missing` before, and a repeat if not. Counting debits in the ledger would
+settle both, at the price of a write for every payment on every statement, and of knowing when two files show the same entry.
+
+## The log's locked keys open what has no account
+
+A hold is on no statement, and so was always `missing`: nothing but its account could show that it was a hold.
+
+| Option (reasoned) | Why not |
+| --- | --- |
+| Try the accounts that are on the statement | A worker whose pay is held is often not on it. |
+| A bit for the kind in the ledger | It changes the page format, helps only new claims, and does nothing for an export with no accounts. |
+| Ask the log what kind it is | The operator could call any missing payment a hold. |
+
+Since 0.2.0 the log keeps each body's key, locked with the bank's key, to pay by itself. It now gives those to whoever has the gateways' token.
+A body commits to its key, so a wrong one opens nothing, and silence costs only the old findings. The route is not public, because a leaked bank key
+would then open every account at that bank, and not only those that the thief can name.

@@ -35,7 +35,7 @@ Each of these was found by going through the protocol before it ran.
 ## Old trust files
 
 Every status repeats each change with its five signatures, about 500 bytes, so a certificate can be checked from the genesis alone and offline. The alternative was to have each verifier fetch and keep the
-amendments, which a saved proof cannot do. The price is that a founding trust file believes any four founding keys for ever, and the manual says so.
+amendments, which a saved proof cannot do. The price is that a founding trust file believes any four founding keys for ever. [The commands now ask around first](one-certified-moment.md#keys-that-have-left).
 
 ## What was seen
 

@@ -21,7 +21,7 @@ makes it false, and no page can know of that one. The page claims only what was 
 
 The page reads every conviction to decide this. A watch could filter them, but then it could also drop
 one, while the board's list is numbered and certified. The cost grows with the convictions, not the log.
-A saved statement keeps only those that name the tag, as `tallyway verify` does.
+A saved statement at first kept only those that name the tag, [which was a mistake](one-certified-moment.md#convictions).
 
 ## Why withheld data offered no demand
 

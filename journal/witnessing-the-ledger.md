@@ -101,3 +101,21 @@ to a node restarted 17 ms later, which no real connection can do. The fault now 
 The planted defect that rolled the ledger back no longer paid twice. It now rolls the watches back too, which is the window that the manual states.
 
 Rollbacks are not combined with forged receipts. Of two receipts for a forgotten slot no record says which was paid, and the unsealed one stays in doubt.
+
+## A window of seconds
+
+**This is open.** The promise check's `old-ledgers` plan (seed 7026, e5d47b43, 2,000 a second on an overloaded 8-core machine) had banks execute 248 receipts twice.
+
+1. Every ledger replica was frozen for 5 s while its disk was copied. Both watches found shard 1's leader silent, and dropped their connections.
+2. The shard ran on for 5.7 s. The watches' logs show no connection to its leader in that time: it never answered their greeting. Why not was not traced. It must have gone on granting, since no grant waits for a witness.
+3. All of its replicas were put back on the copies. No watch held a later mark, so it opened, and granted the same slots again. Shard 0 was caught, as it should be.
+
+The guard's rule is the same as in 0.2.0. The guess that the window is about 0.1 s while a watch runs was wrong: the freeze that makes a snapshot is just what cuts the watches off.
+
+| Option | Cost |
+| --- | --- |
+| Grant nothing once no witness has called for, say, 0.5 s | It bounds the window, and does not close it. Payments would stop whenever all pinned watches are down, which they now survive. |
+| Have a cold shard also hear the gateways, which remember the newest entry that granted them anything | Whoever got a grant knows of it, so only a rollback that also restarts those gateways stays hidden. No grant waits. It needs the mark in each reply to a claim. |
+| Take a witness's word on the replicas' loop before claims, and keep its connection through a silence | It shortens this case only. |
+
+None is built. The second looks best.

@@ -109,7 +109,9 @@ class LocalRun:
         twins = [twin_of(node) for node in deployment.role("log") if "twin" in actions]
         try:
             cluster.open()
-            with Load(deployment, first_launcher, record, self.rate, self.seed).running(twins):
+            hastily = "pay-anew-hastily" in actions
+            anew = hastily or "pay-anew" in actions
+            with Load(deployment, first_launcher, record, self.rate, self.seed, anew, hastily).running(twins):
                 self._inject(cluster, isolation, line, record)
             collect_ending(
                 deployment,

@@ -37,6 +37,7 @@ CONTROLS = [
     Bug(Plan("cash-outs-sent-as-bulk", ["bulk-payday:bank"]), (Promise.PRIORITY,)),
     Bug(Plan("limit-not-told", ["unlimited-payday:bank"]), (Promise.RATE_LIMIT,)),
     Bug(Plan("age-limit-not-set", ["overdue-unlimited:bank"]), (Promise.AGE_LIMIT,)),
+    Bug(Plan("hasty-engine", ["pay-anew-hastily:log+down:bank"]), (Promise.PAID_ANEW,)),
 ]
 """These need no patch: each takes away something that its promise assumes."""
 BUGS = [

@@ -170,6 +170,11 @@ class Record:
         return self.directory / "notes.jsonl.gz"
 
     @property
+    def wages(self) -> Path:
+        """What the engine that pays anew sent, heard and did, in a plan that has it."""
+        return self.directory / "wages.jsonl.gz"
+
+    @property
     def old_release(self) -> Path:
         """Exists while some node may still run an older release. It tells the clients so."""
         return self.directory / "old-release"
@@ -226,6 +231,11 @@ class Run:
     @staticmethod
     def load(record: Record) -> "Run":
         return Run(**json.loads(record.run.read_text()))
+
+    @property
+    def employer(self) -> int:
+        """The number in the ids of the engine that pays anew. Its tapes come after the clients'."""
+        return self.clients
 
     def decision_id(self, client: int, serial: int | str) -> str:
         return f"{self.name}-{client}-{serial}"

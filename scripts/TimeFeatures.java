@@ -121,7 +121,7 @@ final class TimeFeatures {
     var sources =
         new StatementFetcher.Sources(
             List.of(HistorySource.of(archive, passbook, 0)), List.of(), Optional.empty());
-    return new StatementFetcher(trust.genesis(), passbook, List.of(sources), PATIENCE)
+    return new StatementFetcher(trust.charter(), passbook, List.of(sources), PATIENCE)
         .fetch(board.status(0, false).join().certificate(), _ -> {})
         .entries();
   }

@@ -1,6 +1,8 @@
 # shellcheck shell=bash disable=SC2154
 # Shared by the scripts that build Tallyway. Expects $root to be the checkout.
 
+QUICK_MAVEN='-XX:TieredStopAtLevel=1 -XX:+UseSerialGC'
+
 fail() {
   echo "tallyway: $1" >&2
   exit 2
@@ -48,7 +50,7 @@ build_copy() {
 }
 
 run_maven() {
-  local options=${MAVEN_OPTS--XX:TieredStopAtLevel=1 -XX:+UseSerialGC} authorities=/etc/ssl/certs/java/cacerts
+  local options=${MAVEN_OPTS-$QUICK_MAVEN} authorities=/etc/ssl/certs/java/cacerts
   # The JDK that find_jdk suggests brings its own authorities, without those of a company's mirror.
   if [[ ${JAVA_HOME-} == */.tallyway-jdk/* && -r $authorities ]]; then
     options="-Djavax.net.ssl.trustStore=$authorities $options"

@@ -3,8 +3,8 @@ import { createHash } from "node:crypto";
 import { mkdirSync, readFileSync, writeFileSync } from "node:fs";
 import { buildSync } from "esbuild";
 
-/** Committed, so that building and running Tallyway needs no Node.js. */
-const SERVED = "../watch/src/main/resources/org/tallyway/watch/web";
+/** Committed, so that building and running Tallyway needs no Node.js. CI names another folder. */
+const SERVED = process.argv[2] ?? "../watch/src/main/resources/org/tallyway/watch/web";
 const PAGES = [
   { name: "worker", title: "Your statement", connect: "https: http:" },
   { name: "dashboard", title: "Tallyway dashboard", connect: "'self'" },

@@ -26,7 +26,7 @@ public final class Engine {
           throw new IllegalStateException(payout.id() + " is refused or unanswered: " + answer);
         }
         // A pending payout needs no further call: the log finishes it.
-        String status = logged.isExecuted() ? "executed" : "pending";
+        String status = logged.isExecuted() ? "executed" : logged.isReturned() ? "returned" : "pending";
         System.out.println(payout.id() + " slot " + logged.issued().slot() + " " + status);
       }
     }

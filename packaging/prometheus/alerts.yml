@@ -75,6 +75,13 @@ groups:
         annotations:
           summary: Payments have been claimed for minutes with no answer from the bank.
           runbook: docs/operating/alerts.md#tallywaypaymentsindoubt
+      - alert: TallywayPayoutsNeedAPerson
+        expr: sum by (reason) (max_over_time(tallyway_log_payouts_needing_person[1m])) > 0
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: The log has left payouts to a person, and does not finish them by itself.
+          runbook: docs/operating/alerts.md#tallywaypayoutsneedaperson
       - alert: TallywayShardFoundedAgain
         expr: tallyway_ledger_founded_again == 1
         labels: {severity: page}
@@ -100,6 +107,19 @@ groups:
         annotations:
           summary: A gateway cannot hand payments to a bank.
           runbook: docs/operating/alerts.md#tallywaybankdown
+      - alert: TallywayPayerFault
+        expr: max by (bank) (max_over_time(tallyway_gateway_bank_payer_faults[1m])) > 0
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: Payments wait at a bank until the payer mends its key, account or funds.
+          runbook: docs/operating/alerts.md#tallywaypayerfault
+      - alert: TallywayBankContradictsItself
+        expr: max by (bank) (tallyway_gateway_bank_disputes) > 0
+        labels: {severity: warn}
+        annotations:
+          summary: A bank has reported a transfer both as settled and as rejected.
+          runbook: docs/operating/alerts.md#tallywaybankcontradictsitself
       - alert: TallywayGatewayStatusStale
         expr: tallyway_gateway_status_age_seconds > 10
         for: 15s

@@ -160,7 +160,7 @@ class Ending:
         self._record.claims(lane).write_bytes(claims)
 
     async def _collect_transfers(self) -> None:
-        tapes = [Tape(self._record.transfers(client)) for client in range(self._run.clients)]
+        tapes = [Tape(self._record.transfers(client)) for client in range(self._run.employer + 1)]
         start, banks = self._run.first_transfer, self._deployment.role("bank")
         while True:
             page = await self._http.insist(

@@ -13,6 +13,7 @@ from pathlib import Path
 
 from promisecheck.deployment import Deployment, Node
 from promisecheck.driver.client import account_of, run_client
+from promisecheck.driver.employer import run_employer
 from promisecheck.driver.http import Http
 from promisecheck.driver.observer import TRANSFER_COUNT, run_observer
 from promisecheck.driver.payouts import run_feed
@@ -31,6 +32,9 @@ class Load:
     record: Record
     rate: int
     seed: int
+    pays_anew: bool = False
+    hastily: bool = False
+    """Whether an engine that pays anew runs beside the clients, and whether it goes against the manual."""
 
     @contextmanager
     def running(self, more_logs: list[Node]) -> Iterator[None]:
@@ -49,6 +53,9 @@ class Load:
             context.Process(target=reader, args=(self.deployment, self.record, stop_clients))
             for reader in (run_statement_readers, run_feed)
         ]
+        if self.pays_anew:
+            employer = (self.deployment, self.record, self.hastily, stop_clients)
+            clients.append(context.Process(target=run_employer, args=employer))
         for process in (observer, *clients):
             process.start()
         try:

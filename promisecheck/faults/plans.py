@@ -25,6 +25,11 @@ from promisecheck.faults import (
 from promisecheck.faults.cluster import Shape
 from promisecheck.faults.trial import Trial
 
+
+def _only_shapes_the_run(_: Trial) -> None:
+    """For an action that works from the start of any plan that has it."""
+
+
 NEED_NETWORK: dict[str, Callable[[Trial], None]] = {
     "cut": partitions.cut,
     "split": partitions.split,
@@ -96,10 +101,12 @@ ACTIONS: dict[str, Callable[[Trial], None]] = {
     "unfunded": terms.unfunded,
     "overdue": outside.overdue,
     "throttle": outside.throttle,
+    "pay-anew": _only_shapes_the_run,
     **{f"party-{verb}": lying.as_leader(lies) for verb, lies in lying.LIES.items()},
     "party-rewrites": lying.false_history,
     # These break what the product may assume, to show that the check then fails.
     "overdue-unlimited": outside.overdue,
+    "pay-anew-hastily": _only_shapes_the_run,
     "all-censor": lying.all_censor,
     "forget-keys": keyed.forget_keys,
     "bulk-payday": terms.payday("bulk"),
@@ -239,6 +246,18 @@ ALONE = [
     ),
     Plan("payday", ["payday:bank"]),
     Plan("overdue", ["overdue:bank", "overdue:bank+kill:log-leader"]),
+    Plan(
+        "pay-anew",
+        [
+            "pay-anew:log+overdue:bank+kill:log-leader+pause:gateway",
+            "pause:log+kill:gateway",
+            "lose-replies:bank+pause:log-leader+kill:ledger-leader",
+        ],
+    ),
+    Plan(
+        "pay-anew-short",
+        ["pay-anew:log+kill:log-leader+pause:gateway", "lose-replies:bank+pause:log+kill:ledger-leader"],
+    ),
     Plan("throttled", ["throttle:bank", "throttle:bank+kill:ledger-leader+kill:log-leader"]),
     Plan(
         "no-funds",

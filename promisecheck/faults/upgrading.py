@@ -9,10 +9,11 @@ from itertools import product
 from pathlib import Path
 
 from promisecheck.deployment import Node
-from promisecheck.faultlog import UPGRADED, UPGRADING, Fault
+from promisecheck.faultlog import SWITCHING, UPGRADED, UPGRADING, Fault
 from promisecheck.faults.cluster import Cluster
 from promisecheck.faults.stranding import banks_word, list_doubts, lose_transfers
 from promisecheck.faults.trial import Trial
+from promisecheck.faults.upkeep import TIMEOUT
 from promisecheck.record import Exchange, Json, Run, Tape
 
 LEVELS_RISE_S = 10
@@ -75,31 +76,49 @@ def _is_lost(cluster: Cluster, doubt: Json) -> bool:
     return doubt["bank"] in cluster.deployment.unfenced_banks and banks_word(cluster, doubt) == "not_seen"
 
 
-def _upgrade(trial: Trial, nodes: list[Node]) -> None:
-    """In any order, but for the manual's one rule: the watches go before the ledger."""
-    cluster, deployment = trial.cluster, trial.cluster.deployment
-    [gateway, *_], [log, *_] = deployment.role("gateway"), deployment.role("log")
-    shutil.copy(deployment.party_dir(gateway) / "keys" / "gateway.token", deployment.party_dir(log) / "keys")
-    order = trial.rng.sample(nodes, len(nodes))
-    for node in sorted(order, key=lambda node: node.role != "watch"):
+def _one_at_a_time(trial: Trial, nodes: list[Node]) -> None:
+    """Upgrades those of the nodes that are still old, in an order drawn from the seed."""
+    cluster = trial.cluster
+    old = [node for node in nodes if node not in cluster.upgraded]
+    for node in trial.rng.sample(old, len(old)):
         with trial.stopped([node], UPGRADING, signal.SIGTERM):
             cluster.upgraded.add(node)
         with trial.logged([], "starting"):
             cluster.wait_until_ready([node])
 
 
+def _switch(trial: Trial) -> None:
+    """Pauses the log, and moves it, the ledger and the gateways to this release together."""
+    cluster, deployment = trial.cluster, trial.cluster.deployment
+    logs, payers = deployment.role("log"), deployment.role("gateway", "ledger")
+    operator = deployment.party_dir(logs[0])
+    payments = deployment.party_dir(deployment.role("gateway")[0])
+    shutil.copy(payments / "keys" / "gateway.token", operator / "keys")
+    # No log node is logged as out of service, so that this excuses no slash.
+    with trial.logged([], SWITCHING):
+        cluster.command(operator, "pause", TIMEOUT)
+        with trial.logged(payers, "asked to stop"):
+            cluster.stop(logs + deployment.role("gateway"), signal.SIGTERM)
+            cluster.stop(deployment.role("ledger"), signal.SIGTERM)
+            cluster.upgraded.update(logs + payers)
+            cluster.start(logs + payers)
+            cluster.wait_until_ready(logs + payers)
+        cluster.command(operator, "resume", TIMEOUT)
+
+
 def upgrade_half(trial: Trial) -> None:
-    """Every watch, and of each other group a bare majority or one fewer."""
-    nodes = trial.cluster.deployment.role("watch")
-    for role, number in sorted({(node.role, node.group) for node in trial.others(nodes)}):
-        group = trial.cluster.deployment.group(role, number)
-        nodes += trial.rng.sample(group, len(group) // 2 + trial.rng.randrange(2))
-    _upgrade(trial, nodes)
+    """A bare majority of the board's nodes, or one fewer."""
+    board = trial.cluster.deployment.role("board")
+    _one_at_a_time(trial, trial.rng.sample(board, len(board) // 2 + trial.rng.randrange(2)))
 
 
 def upgrade(trial: Trial) -> None:
-    cluster = trial.cluster
-    _upgrade(trial, trial.others(list(cluster.upgraded)))
+    """Board nodes and watches of 0.1.0 go first. Later ones go last, as other parties' may."""
+    cluster, deployment = trial.cluster, trial.cluster.deployment
+    if max(cluster.metric(node, "tallyway_board_level") for node in deployment.role("board")) < 2:
+        _one_at_a_time(trial, deployment.role("board", "watch"))
+    _switch(trial)
+    _one_at_a_time(trial, deployment.nodes)
     with trial.logged([], "raising levels"):
         trial.hold(LEVELS_RISE_S, LEVELS_RISE_S)
     Fault(time.time(), time.time(), trial.label, (), UPGRADED).append_to(trial.fault_log)

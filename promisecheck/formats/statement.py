@@ -51,6 +51,15 @@ def _check_word(r: Reader, start: int, name: str, log_id: bytes, key: bytes) -> 
     check_signature(key, r.signature(), message, f"a watch's {name}")
 
 
+def _read_outcome(r: Reader) -> str:
+    """One past the last outcome means that a part came back, and the amount follows."""
+    kind = r.u8()
+    if kind < len(OUTCOMES):
+        return OUTCOMES[kind]
+    require(kind == len(OUTCOMES) and r.num() > 0, "an outcome is malformed")
+    return "partly returned"
+
+
 def _read_pinning(r: Reader, genesis: Genesis, watch_key: bytes) -> None:
     signer, start = r.hash(), r.at
     require(r.hash() == watch_key, "another watch is pinned")
@@ -85,7 +94,7 @@ class Outcomes:
     def read_signed(r: Reader, genesis: Genesis) -> "Outcomes":
         key, start = r.hash(), r.at
         lane, _height, _time_ms = r.num(), r.num(), r.num()
-        outcomes = Outcomes(key, lane, dict(r.many(lambda _: (r.hash(), OUTCOMES[r.u8()]))))
+        outcomes = Outcomes(key, lane, dict(r.many(lambda _: (r.hash(), _read_outcome(r)))))
         r.maybe(lambda _: _read_pinning(r, genesis, key))
         _check_word(r, start, "outcomes", genesis.log_id(lane), key)
         return outcomes

@@ -50,6 +50,7 @@ class Promise(Enum):
     RATE_LIMIT = "gateways keep to a bank's rate limit"
     FUNDS = "an empty funding account only delays"
     AGE_LIMIT = "a payout past its age waits for a person"
+    PAID_ANEW = "paying anew when invited pays no worker twice"
     MEMORY = "memory is flat"
     RESTARTS = "a planned restart or growth refuses nothing"
     WAITS = "waits when one node is lost or restarted"
@@ -61,6 +62,7 @@ OCCASIONAL = {
     Promise.RATE_LIMIT,
     Promise.FUNDS,
     Promise.AGE_LIMIT,
+    Promise.PAID_ANEW,
     Promise.KEYS,
     Promise.MEMBERS,
     Promise.PAUSE,

@@ -9,7 +9,7 @@ from promisecheck.judge.outcomes import FINAL, OutcomeWords, final_outcomes
 from promisecheck.judge.story import Story
 from promisecheck.record import Exchange, Json
 
-STATED = {"executed": "paid", "cancelled": "cancelled", "bank_rejected": "rejected"}
+STATED = {"executed": "paid", "returned": "returned", "cancelled": "cancelled", "bank_rejected": "rejected"}
 """The outcome that goes with each final status or reason."""
 EXECUTED = ("paid", "returned")
 
@@ -40,9 +40,9 @@ class Payouts:
             self._words.hear(Promise.LOOK_UPS, name, result["outcome"], exchange)
             return
         outcome = STATED.get(result.get("reason") or status)
-        if outcome == "paid" and result["outcome"] == "returned":
-            self._words.hear(Promise.RETURNS, name, outcome := "returned", exchange)
-        right = outcome == result["outcome"] and (outcome in EXECUTED or result.get("spendable") is False)
+        if outcome == "returned":
+            self._words.hear(Promise.RETURNS, name, outcome, exchange)
+        right = outcome == result["outcome"] and (outcome == "paid" or result.get("spendable") is False)
         shown = {field: value for field, value in result.items() if field != "receipt"}
         if self._check(Promise.TRUE_ANSWERS, right, exchange.end, "a payout was answered %s", shown):
             self._settle(exchange, name, result["outcome"])

@@ -1,6 +1,6 @@
 """Judges what only an upgrade from an older release puts to the test."""
 
-from promisecheck.faultlog import UPGRADED, UPGRADING, Fault
+from promisecheck.faultlog import SWITCHING, UPGRADED, UPGRADING, Fault
 from promisecheck.judge.findings import Findings, Promise
 from promisecheck.judge.story import Story
 from promisecheck.judge.upkeep import Sights
@@ -14,6 +14,7 @@ OLD_RECEIPT_USES = {
     ("cancel", "cancelled"): "an old receipt was cancelled",
 }
 NEARBY_S = 1.0
+LONGEST_SWITCH_S = 30
 LEVEL_METRIC = "tallyway_board_level"
 
 
@@ -22,7 +23,7 @@ class Upgrade:
 
     def __init__(self, faults: list[Fault]) -> None:
         self._end = next((fault for fault in faults if fault.note == UPGRADED), None)
-        self._restarts = [fault for fault in faults if fault.note == UPGRADING]
+        self._restarts = [fault for fault in faults if fault.note in (UPGRADING, SWITCHING)]
         self.ended_at = self._end.end if self._end else float("inf") if self._restarts else 0.0
 
     def on_step(self, exchange: Exchange, story: Story, result: Json, sights: Sights) -> None:
@@ -49,10 +50,17 @@ class Upgrade:
         for use in OLD_RECEIPT_USES.values():
             seen = (self._end, use) in sights
             findings.check(Promise.UPGRADE, seen, self.ended_at, "afterwards, it never happened that %s", use)
-        for role in ("board", "log", "watch"):
+        for role in ("board", "watch"):
             seen = any((r, OPEN_DEMAND) in sights for r in self._restarts if r.targets[0].startswith(role))
             findings.check(Promise.UPGRADE, seen, 0, "no demand was open while a %s node was upgraded", role)
+        seen = any((r, OPEN_DEMAND) in sights for r in self._restarts if r.note == SWITCHING)
+        findings.check(Promise.UPGRADE, seen, 0, "no demand was open while the log was upgraded")
         self._require_doubts_kept(persons, findings)
+
+    def require_short_switch(self, findings: Findings) -> None:
+        for switch in (restart for restart in self._restarts if restart.note == SWITCHING):
+            took, problem = switch.end - switch.start, "the upgrade stopped payments for %.1f s"
+            findings.check(Promise.UPGRADE, took < LONGEST_SWITCH_S, switch.end, problem, took)
 
     def require_level_raised(self, ending: list[Exchange], findings: Findings) -> None:
         for read in ending if self._end else ():

@@ -23,6 +23,7 @@ from promisecheck.judge.spans import Spans
 from promisecheck.judge.terms import judge_funding, judge_rates, judge_retry_after
 from promisecheck.judge.upgrade import Upgrade
 from promisecheck.judge.upkeep import Upkeep
+from promisecheck.judge.wages import judge_wages
 from promisecheck.judge.waits import Trial, judge_waits, trials_of
 from promisecheck.record import Exchange, Record, Run, play
 
@@ -101,6 +102,11 @@ def judge(record: Record, timed: bool) -> Verdict:
     judge_rates(notes, findings)
     judge_retry_after(notes, findings)
     judge_funding(faults, notes, verdict.sights, findings)
+    if record.wages.exists():
+        pages = play(record.transfers(run.employer))
+        transfers = (transfer for page in pages for transfer in page.got["transfers"])
+        for word, wages in judge_wages(play(record.wages), transfers, faults, findings).items():
+            verdict.totals[f"paid anew on {word}"] = wages
     growth.finish(reads, verdict.seen_of_growth, findings)
     upgrade.finish(commands, doubts, verdict.sights, findings)
     upgrade.require_level_raised(ending, findings)
@@ -109,6 +115,7 @@ def judge(record: Record, timed: bool) -> Verdict:
     verdict.trials = trials_of(faults, verdict.experience)
     if timed:
         judge_waits(verdict.trials, findings)
+        upgrade.require_short_switch(findings)
     for promise in set(Promise) - OCCASIONAL - set(findings.checks):
         findings.check(promise, False, 0, "the run never put this promise to the test")
     return verdict

@@ -2,14 +2,15 @@
 
 import unittest
 
-from promisecheck.faultlog import UPGRADED, UPGRADING, Fault
+from promisecheck.faultlog import SWITCHING, UPGRADED, UPGRADING, Fault
 from promisecheck.judge.findings import Findings
 from promisecheck.judge.upgrade import OLD_RECEIPT_USES, Upgrade
 from promisecheck.judge.upkeep import Sights
 from promisecheck.record import Exchange
 from promisecheck.tests.samples import STORY
 
-FAULTS = [Fault(10, 11, "upgrade#1", (name,), UPGRADING) for name in ("board-0", "log-0-0", "watch-0")]
+FAULTS = [Fault(10, 11, "upgrade#1", (name,), UPGRADING) for name in ("board-0", "watch-0")]
+FAULTS.append(Fault(10, 11, "upgrade#1", ("-",), SWITCHING))
 FAULTS.append(Fault(20, 20, "upgrade#1", ("-",), UPGRADED))
 
 
@@ -35,6 +36,11 @@ class UpgradeTest(unittest.TestCase):
 
     def test_a_doubt_that_changed_is_caught(self) -> None:
         self.assertEqual(1, violations(attempt="2"))
+
+    def test_a_long_stop_is_caught(self) -> None:
+        findings = Findings()
+        Upgrade([Fault(10, 40, "upgrade#1", ("-",), SWITCHING)]).require_short_switch(findings)
+        self.assertEqual(1, findings.violations.total())
 
     def test_an_upgrade_that_tested_nothing_fails(self) -> None:
         self.assertEqual(len(OLD_RECEIPT_USES), violations(used_at=19))

@@ -37,7 +37,7 @@ export class Cluster {
   private decided = 0;
 
   async up(...options: string[]): Promise<void> {
-    await this.run("up", "--port", PORT, "--cold", "--gateways", "1", ...options);
+    await this.run("up", "--port", PORT, "--gateways", "1", ...options);
   }
 
   async run(...args: string[]): Promise<string> {

@@ -74,6 +74,9 @@ test("a voided receipt changes the verdict, and ends in a conviction that verify
   await shows(page, "#verdict", COMPLETE);
   assert.deepEqual(await check(page, receipt), ["bad: This receipt is not in your statement"]);
   await shows(page, "#verdict", "It signed a receipt, and did not seal it");
+  const withReceipt = cluster.write("with-receipt.json", await save(page, "Save as evidence"));
+  assert.match(await cluster.run("verify", withReceipt), /CHEATED.*did not seal it/s);
+  await shows(await openOffline(withReceipt, cluster.trustFile), "#verdict", "did not seal it");
   await page.getByRole("button", { name: "Demand proof" }).click();
   await shows(page, "#checked", "The operator was convicted");
   await assertCheated(page);
@@ -84,6 +87,10 @@ test("a voided receipt changes the verdict, and ends in a conviction that verify
   await shows(dashboard, "#convictions", "receipt_contradicts_seal");
   const conviction = cluster.write("conviction.json", await save(dashboard, "Save the conviction"));
   assert.match(await cluster.run("verify", conviction), /receipt_contradicts_seal/);
+  const reopened = await openOffline(conviction, cluster.trustFile);
+  await shows(reopened, "#verdict .good", "This conviction is verified");
+  await shows(reopened, "#offences", "receipt_contradicts_seal");
+  await picture(reopened, "conviction");
   await picture(dashboard, "dashboard");
 
   await cluster.postBond();
@@ -136,6 +143,18 @@ test("withheld data can be demanded, and the verdict tells how that ended", asyn
       : /number 3 is missing/,
   );
   await picture(page, "withheld-after", true);
+  const saved = cluster.write("withheld.json", await save(page, "Save as evidence"));
+  await assertCheated(await openOffline(saved, cluster.trustFile));
+  for (const command of [
+    ["verify", saved],
+    ["statement", "--passbook", link],
+  ]) {
+    const said = await cluster
+      .run(...command)
+      .catch((refused: { stdout: string }) => refused.stdout);
+    assert.match(said, /This concerns you: the operator was convicted of missed_demand/);
+    assert.doesNotMatch(said, /Complete and verified/);
+  }
   await cluster.postBond();
 });
 

@@ -2,8 +2,9 @@
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { after, before, test } from "node:test";
+import type { Page } from "playwright-core";
 import { Cluster, until } from "./cluster.ts";
-import { COMPLETE, check, open, openOffline, save, shows, texts } from "./phone.ts";
+import { COMPLETE, check, open, openOffline, picture, save, shows, texts } from "./phone.ts";
 
 const ACCOUNT = "GROWN";
 const BATCH = Array.from({ length: 20 }, () => ({}));
@@ -12,6 +13,7 @@ const cluster = new Cluster();
 let foundingTrust: string;
 let link: string;
 let decided = 0;
+let openedBefore: Page;
 
 async function payBatch(): Promise<void> {
   await cluster.present("pay", await cluster.decide(ACCOUNT, BATCH));
@@ -23,6 +25,8 @@ before(async () => {
   foundingTrust = cluster.write("founding.json", readFileSync(cluster.trustFile, "utf8"));
   link = await cluster.link(ACCOUNT);
   await payBatch();
+  openedBefore = await open(link);
+  await shows(openedBefore, "#verdict", COMPLETE);
   await cluster.up("--lanes", "2", "--replace", "board-0");
   await until("the new lane holds a decision", async () => {
     await payBatch();
@@ -40,6 +44,12 @@ test("an old link shows both lanes, and the founding trust file checks it offlin
     String(await check(page, `${inNewLane} 1.00`)),
     /^good: This line is in your statement/,
   );
+
+  await check(openedBefore, `${inNewLane} 1.00`);
+  await shows(openedBefore, "#checked .good", "This line is in your statement");
+  await openedBefore.getByRole("button", { name: "Show it in the list" }).click();
+  assert.deepEqual(await texts(openedBefore, "#entries .reference"), [inNewLane]);
+  await picture(openedBefore, "new-lane", true);
 
   const text = await save(page, "Save as evidence");
   assert.equal(JSON.parse(text).entries.length, decided);

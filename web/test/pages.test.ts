@@ -11,6 +11,7 @@ import { parsePage } from "../src/verify/history.ts";
 import { readTrust } from "../src/verify/trust.ts";
 import { type Bytes, encodeNumber, fromBase64, Reader } from "../src/verify/wire.ts";
 import { Cluster, until } from "./cluster.ts";
+import * as mixes from "./mixes.ts";
 import {
   COMPLETE,
   check,
@@ -45,9 +46,13 @@ before(async () => {
   receipts = await cluster.decide(ACCOUNT, [
     { id: "week-1", amount_minor: 12550, reason: "Week 1 trips" },
     { id: "week-2", amount_minor: 41800, reason: "Week 2 trips and tips" },
+  ]);
+  await cluster.present("pay", receipts);
+  const following = await cluster.decide(ACCOUNT, [
     { kind: "hold", amount_minor: 3000, reason: "Trip 8841 under review", ref: "week-2" },
     { kind: "clawback", amount_minor: 1875, reason: "Rider refund, trip 8102", ref: "week-1" },
   ]);
+  receipts.push(...following);
   shortReceipts = await cluster.decide(
     "SHORT",
     [10000, 20000, 30000, 30000].map((amount_minor) => ({ amount_minor })),
@@ -301,6 +306,8 @@ test("a link opens with %23, a full stop or a bracket, in the address bar or pas
   const escaped = await openComplete(link.replace("#", "%23"));
   assert.equal(escaped.url(), link);
   await shows(escaped, "footer", "showed its secret part to this watch");
+  assert.equal((await openComplete(link.replace("#", ""))).url(), link);
+  await shows(await open(new URL("/dashboard/", link).href), "#standing", "bond stands");
   assert.equal((await fetch(new URL("/favicon.ico", link))).status, 404);
 });
 
@@ -502,8 +509,125 @@ test("5,000 entries can be searched, cut to dates with their totals, and exporte
     assert.deepEqual(await texts(page, "#totals dd"), paid);
   }
   await page.getByRole("button", { name: "Show all" }).click();
+  assert.ok(first?.includes(`,"${dayOf(first, 0)}",`));
+  for (const [typed, listed] of [
+    ["7.20", "1 of"],
+    ["€12,50", "1 of"],
+    ["¥12.50", "0 of"],
+    [`${dayOf(first, 0)} 1.00`, "1 of"],
+    [dayOf(first, -1), "0 of"],
+  ] as const) {
+    await page.fill("#search", typed);
+    await shows(page, "#selection", new RegExp(`^${listed}.*${typed}`));
+  }
+  await page.getByRole("button", { name: "Show all" }).click();
   await page.evaluate("dispatchEvent(new Event('beforeprint'))");
   assert.equal(await page.locator("#entries li").count(), 5000);
+});
+
+test("a connection that is lost while decisions load is not a gap, and offers no demand", async () => {
+  await cluster.decide(
+    "CUTOFF",
+    Array.from({ length: 1200 }, () => ({})),
+  );
+  const page = await newPage();
+  let lost = false;
+  await page.route("**/v1/**", (route) => {
+    lost ||=
+      route.request().url().includes("/v1/statements") &&
+      route.request().postDataJSON().from_ordinal > 1;
+    return lost ? route.abort() : route.continue();
+  });
+  await page.goto(await cluster.link("CUTOFF"));
+  await shows(page, "#verdict .warn", "could not be loaded in full");
+  assert.deepEqual(await texts(page, "#verdict button"), ["Check again"]);
+  await picture(page, "cut-off");
+  const saved = cluster.write("cut-off.json", await save(page, "Save as evidence"));
+  assert.deepEqual(JSON.parse(readFileSync(saved, "utf8")).missing, []);
+  await assert.rejects(cluster.run("verify", saved), {
+    code: 1,
+    stdout: /could not be fetched from entry 501/,
+  });
+
+  await page.getByRole("button", { name: "Check again" }).click();
+  await shows(page, "#verdict", "No watch can be reached");
+  assert.equal(await page.locator("#verdict a").count(), cluster.nodes("watch").length);
+  await picture(page, "unreachable");
+  await page.unroute("**/v1/**");
+  await page.getByRole("button", { name: "Try again" }).click();
+  await shows(page, "#verdict", COMPLETE);
+});
+
+test("an account with no decisions says that nothing is recorded, and what to do", async () => {
+  const page = await openComplete(await cluster.link("NOBODY"));
+  await shows(page, "#verdict", "No decision was sealed about this one account, at this one bank");
+  await shows(page, "#selection", /Nothing is recorded.*If you expected pay/);
+  await picture(page, "empty");
+});
+
+test("the columns of an export add up to the totals on the screen", async () => {
+  const page = await openComplete();
+  const rows = (await save(page, "Save as CSV")).trim().split("\r\n");
+  const sumOf = (fromEnd: number) =>
+    rows.slice(1).reduce((sum, row) => sum + (Number(row.split(",").at(fromEnd)) || 0), 0);
+  assert.match(rows[0] ?? "", /"paid","held","taken_back"$/);
+  assert.deepEqual(
+    await texts(page, "#totals dd"),
+    [-3, -2, -1].map((column) => `${sumOf(column).toFixed(2)} EUR`),
+  );
+});
+
+test("a demand that is still open is followed again after a reload", async () => {
+  const page = await openTampered(withoutClawBack);
+  await page.route("**/v1/demands", (route) =>
+    route.fulfill({
+      headers: { "access-control-allow-origin": "*" },
+      json: { results: [{ status: "queued" }] },
+    }),
+  );
+  await page.getByRole("button", { name: "Demand what is missing" }).click();
+  await shows(page, "#demand", "Sending your demand");
+  await page.reload();
+  await shows(page, "#demand", "Sending your demand");
+  await page.unroute("**/v1/demands");
+  await shows(page, "#demand", "Your earlier demand has an answer");
+  await page.locator("#verdict button:enabled").waitFor();
+  assert.equal(await page.evaluate("localStorage.length"), 0);
+});
+
+test("a part that came back is on its row, and is not counted as paid", async () => {
+  const { file } = mixes.cases.find(
+    (each: { verdict?: { complete: boolean }; file: { totals: { outcome: string }[] } }) =>
+      each.verdict?.complete &&
+      each.file.totals[0]?.outcome === "paid" &&
+      each.file.totals.length === 1,
+  );
+  const [{ amount_minor, returned_minor }] = file.totals;
+  const page = await openOffline(
+    cluster.write("part-back.json", JSON.stringify(file)),
+    cluster.write("part-back-trust.json", JSON.stringify(mixes.trust)),
+  );
+  await shows(page, "#entries", "0.25 EUR of it went back");
+  assert.deepEqual(await texts(page, "#totals dd"), [
+    `${((amount_minor - returned_minor) / 100).toFixed(2)} EUR`,
+  ]);
+  await shows(page, "#totals tr", "Pay, parts that came back");
+  await picture(page, "part-back", true);
+});
+
+test("the dashboard names a stopped audit, and its own watch's silence", async () => {
+  const page = await newPage();
+  await page.route("**/v1/audit", async (route) => {
+    const json = await (await route.fetch()).json();
+    json.lanes[0].stopped_at_window = 12;
+    await route.fulfill({ json });
+  });
+  await page.goto(new URL("/dashboard", link).href);
+  await shows(page, "#audit .bad", /lane 0, window 12, are wrong/);
+  await picture(page, "stopped");
+  await page.unrouteAll({ behavior: "wait" });
+  await page.route("**/*", (route) => route.abort());
+  await shows(page, "#standing", "This watch is not answering");
 });
 
 test("while the ledger is silent, the list is whole and no total is claimed", () =>
@@ -511,6 +635,14 @@ test("while the ledger is silent, the list is whole and no total is claimed", ()
     const page = await openComplete(shortLink);
     await shows(page, "#verdict", "did not say what became of 4 decisions");
     assert.deepEqual(await texts(page, "#totals dd"), ["Not known"]);
+    const line = `${(await texts(page, "#entries .reference"))[1]} 300.00`;
+    assert.deepEqual(await check(page, line), [
+      "warn: The amount is the one decided, but the outcome is not known",
+    ]);
+    await assert.rejects(cluster.run("statement", "--passbook", shortLink, "--reference", line), {
+      code: 1,
+      stdout: /CHECK AGAIN LATER/,
+    });
   }));
 
 // This one ends a watch, so it comes last.
@@ -539,5 +671,17 @@ test("any watch serves a link whose own watch hangs or is down", async () => {
   };
   await cluster.whileFrozen([own], throughTheOther);
   await cluster.kill([own]);
+  await pasteLink(listing, link);
+  assert.match(await verdictOf(listing), new RegExp(COMPLETE));
+  const printed = await cluster.run(
+    "passbook",
+    "--bank",
+    "bank-3",
+    "--account",
+    ACCOUNT,
+    "--link",
+    "--json",
+  );
+  assert.deepEqual(JSON.parse(printed).links, [link, link.replace(own.url, other.url)]);
   await throughTheOther();
 });

@@ -157,13 +157,16 @@ test("a watch's census and outcomes are read, and count only under an independen
   };
   for (const vector of outcomes) {
     const bytes = fromBase64(vector.word);
-    assert.throws(() => parseOutcomes(bytes, trustWith("union"), status), /not pinned/);
+    assert.throws(() => parseOutcomes(bytes, trustWith("union"), status, 0), /not pinned/);
     assert.throws(
-      () => parseOutcomes(bytes, pinning, { ...status, utcMs: status.utcMs + 1 }),
+      () => parseOutcomes(bytes, pinning, { ...status, utcMs: status.utcMs + 1 }, 0),
       /not pinned/,
     );
-    const said = parseOutcomes(bytes, pinning, status);
-    assert.deepEqual([...said.byLeafHash.values()], [vector.outcome]);
+    const said = parseOutcomes(bytes, pinning, status, 0);
+    assert.deepEqual(
+      [...said.byLeafHash.values()],
+      [{ outcome: vector.outcome, returnedMinor: 0 }],
+    );
   }
   for (const trust of [trustWith("operator"), trustWith("union", vectors.fingerprint)])
     assert.throws(() => parseCensus(word, trust), Invalid);

@@ -2,12 +2,12 @@
 import { bytesToHex } from "@noble/hashes/utils.js";
 import type { LaneStatus, Status } from "../verify/board.ts";
 import type { CertifiedConviction } from "../verify/conviction.ts";
-import { listOf } from "../verify/fields.ts";
+import { type Fields, listOf } from "../verify/fields.ts";
 import { convictionCard } from "../view/conviction.ts";
-import { byId, card, element, fill } from "../view/dom.ts";
+import { byId, type Child, card, element, fill } from "../view/dom.ts";
 import { isStale, standingOf } from "../view/standing.ts";
 import { count, when } from "../view/words.ts";
-import { fetchTrust, noAnswer, pause, Watch } from "../watch/watch.ts";
+import { fetchTrust, noAnswer, pause, Unreachable, Watch } from "../watch/watch.ts";
 
 const REFRESH_MS = 1000;
 const RATE_SAMPLES = 10;
@@ -20,6 +20,7 @@ const convictions: CertifiedConviction[] = [];
 let convictionsWanted = CONVICTIONS_A_PAGE;
 let lastRiseMs = performance.now();
 let boardAnswers = true;
+let watchAnswers = true;
 let audited: number[] = [];
 
 function decisions(status: Status): number {
@@ -34,6 +35,32 @@ function isCurrent(status: Status): boolean {
   return boardAnswers && performance.now() - lastRiseMs <= STALLED_AFTER_MS && !isStale(status);
 }
 
+/** The page hears the board only through its watch. */
+function silenceTitle(): string {
+  return watchAnswers ? "No fresh status from the board" : "This watch is not answering";
+}
+
+/** Why the watch has stopped vouching, if it has. */
+function auditCard(audit: Fields | undefined): Child {
+  const stopped = listOf(audit?.lanes ?? []).filter((lane) => lane.stopped_at_window !== undefined);
+  const causes = [
+    ...(audit?.fork ? ["The board signed two different certificates at one height."] : []),
+    ...stopped.map(
+      (lane) =>
+        `The counts that the operator sealed in lane ${lane.lane}, window ${lane.stopped_at_window}, are wrong.`,
+    ),
+  ];
+  return (
+    causes.length > 0 &&
+    card(
+      "bad",
+      "This watch has stopped vouching",
+      ...causes,
+      "Holds and claw-backs that need its word wait until its party has looked into this and run “tallyway watch clear”.",
+    )
+  );
+}
+
 function standingCard(status: Status): HTMLElement {
   const checked = `Certified by the board at block ${status.height.toLocaleString()}, ${when(status.utcMs)}.`;
   const { tone, title, meaning } = standingOf(
@@ -43,8 +70,10 @@ function standingCard(status: Status): HTMLElement {
   if (isCurrent(status)) return card(tone, title, meaning, checked);
   return card(
     tone === "bad" ? "bad" : "warn",
-    "No fresh status from the board",
-    "Everything below is as it last stood. If the board has stopped, its clock has too, and no deadline is running.",
+    silenceTitle(),
+    watchAnswers
+      ? "Everything below is as it last stood. If the board has stopped, its clock has too, and no deadline is running."
+      : "Everything below is as it last stood. The board may be running, so try another watch's dashboard.",
     `Last known: ${title.toLowerCase()}.`,
     checked,
   );
@@ -137,6 +166,8 @@ async function refreshWatch(watch: Watch): Promise<void> {
   const [audit, health] = await Promise.all(
     ["/v1/audit", "/v1/parties"].map((path) => watch.json(path).catch(noAnswer)),
   );
+  watchAnswers = !!(audit ?? health);
+  if (audit) fill(byId("audit"), auditCard(audit));
   audited = listOf(audit?.lanes ?? []).map((lane) => Number(lane.audited_windows));
   fill(
     byId("parties"),
@@ -157,11 +188,14 @@ async function run(): Promise<void> {
     try {
       watch ??= new Watch(location.origin, (await fetchTrust(location.origin)).genesis);
       fill(byId("fingerprint"), `Board fingerprint ${bytesToHex(watch.genesis.fingerprint)}`);
-      await Promise.all([refreshWatch(watch), refreshBoard(watch)]);
+      const asked = [refreshWatch(watch), refreshBoard(watch)];
+      await Promise.allSettled(asked);
+      await Promise.all(asked);
     } catch (error) {
       boardAnswers = false;
+      if (!watch && error instanceof Unreachable) watchAnswers = false;
       const why = `Nothing is known of the operator: ${(error as Error).message}.`;
-      fill(byId("standing"), card("warn", "No fresh status from the board", why));
+      fill(byId("standing"), card("warn", silenceTitle(), why));
     }
     draw();
   }

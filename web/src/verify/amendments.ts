@@ -5,9 +5,15 @@ import { type Bytes, ensure, Invalid, type Reader, same, withRaw } from "./wire.
 
 const TO_REPLACE = 5;
 
+/** The board tolerates one liar, so one of two signers who still sit is honest. */
+const SITTING_SIGNERS = 2;
+
+const ADD_BANK = 0;
+const RETIRE_BANK = 1;
 const ADD_LANES = 2;
 const ADD_SHARDS = 3;
 const REPLACE_PARTY = 4;
+const LIST_NODES = 5;
 const USE_SHARDS = 6;
 
 export interface Party {
@@ -25,16 +31,30 @@ export function readSignatures(reader: Reader) {
 
 export type Signatures = ReturnType<typeof readSignatures>;
 
-/** A status lists its lanes itself, so only a change of seats matters here. */
-function readSeatChange(reader: Reader): { seat: number; party: Party } | undefined {
+interface Change {
+  /** Whether every status repeats it. */
+  isMilestone: boolean;
+  /** A status lists its lanes itself, so nothing else of a change matters here. */
+  seatChange?: { seat: number; party: Party };
+}
+
+function readChange(reader: Reader): Change {
   switch (reader.u8()) {
     case REPLACE_PARTY:
-      return { seat: reader.number(), party: readParty(reader) };
+      return { isMilestone: true, seatChange: { seat: reader.number(), party: readParty(reader) } };
     case ADD_LANES:
     case ADD_SHARDS:
     case USE_SHARDS:
       reader.number();
-      return undefined;
+      return { isMilestone: true };
+    case ADD_BANK:
+      reader.text();
+      reader.text();
+      return { isMilestone: false };
+    case RETIRE_BANK:
+    case LIST_NODES:
+      reader.text();
+      return { isMilestone: false };
     default:
       throw new Invalid("an amendment is of an unknown kind");
   }
@@ -43,20 +63,81 @@ function readSeatChange(reader: Reader): { seat: number; party: Party } | undefi
 const readAmendment = withRaw((reader) => ({
   number: reader.number(),
   notBeforeHeight: reader.number(),
-  seatChange: readSeatChange(reader),
+  ...readChange(reader),
   listingHash: reader.hash(),
 }));
+
+function readEnactment(reader: Reader) {
+  return {
+    signatures: readSignatures(reader),
+    height: reader.number(),
+    firstWindows: reader.list(() => reader.number()),
+  };
+}
+
+function readMilestone(reader: Reader) {
+  return { amendment: readAmendment(reader), ...readEnactment(reader) };
+}
+
+export type Milestone = ReturnType<typeof readMilestone>;
+
+/** Reads an amendment as `trust.json` holds it, and gives its milestone if it has one. */
+export function readEnacted(reader: Reader): Milestone[] {
+  const amendment = readAmendment(reader);
+  // The nodes that it lists, and the accounts' approvals.
+  reader.sized();
+  reader.list(() => [reader.text(), reader.signature()]);
+  const milestone = { amendment, ...readEnactment(reader) };
+  return amendment.isMilestone ? [milestone] : [];
+}
 
 export function readAmendments(reader: Reader) {
   const list = readHead(reader);
   ensure(list.size > 0, "an amended status lists no amendment");
-  const milestones = reader.list(() => ({
-    amendment: readAmendment(reader),
-    signatures: readSignatures(reader),
-    height: reader.number(),
-    firstWindows: reader.list(() => reader.number()),
-  }));
-  return { list, milestones };
+  return { list, milestones: reader.list(readMilestone) };
+}
+
+interface Amended {
+  height: number;
+  amendments: { milestones: Milestone[] } | undefined;
+}
+
+export function milestonesOf(status: Amended): Milestone[] {
+  return status.amendments?.milestones ?? [];
+}
+
+export function seatChangesIn(status: Amended): number {
+  return milestonesOf(status).filter(
+    ({ amendment, height }) => amendment.seatChange && height < status.height,
+  ).length;
+}
+
+/** Refuses a status that leaves out one of these milestones, as keys that have left would. */
+export function checkShownBy(known: Milestone[], status: Amended): void {
+  const shown = milestonesOf(status);
+  ensure(
+    known
+      .filter(({ height }) => height <= status.height)
+      .every((due, at) => {
+        const its = shown[at];
+        return its?.height === due.height && same(its.amendment.raw, due.amendment.raw);
+      }),
+    "the certificate leaves out an amendment that the board has enacted",
+  );
+}
+
+/**
+ * Whether so many of a certificate's signers have left since that it proves nothing. They could
+ * sign anything today, and date it before they left.
+ */
+export function outdates(
+  known: Milestone[],
+  { status, signatures }: { status: Amended; signatures: Signatures },
+): boolean {
+  const left = known
+    .filter(({ height }) => height >= status.height)
+    .map(({ amendment }) => amendment.seatChange?.seat);
+  return signatures.filter(({ party }) => !left.includes(party)).length < SITTING_SIGNERS;
 }
 
 export type Amendments = ReturnType<typeof readAmendments>;

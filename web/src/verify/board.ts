@@ -1,7 +1,9 @@
 // The genesis, and the status that four of its seven parties sign.
 import { bytesToHex } from "@noble/hashes/utils.js";
 import {
+  checkShownBy,
   checkSigned,
+  type Milestone,
   type Party,
   readAmendments,
   readParty,
@@ -14,7 +16,7 @@ import { type Head, type Proven, readHead, readProven, under } from "./merkle.ts
 import { type Bytes, encodeNumber, ensure, parse, type Raw, type Reader, withRaw } from "./wire.ts";
 
 const QUORUM = 4;
-const MAX_LANES = 32;
+export const MAX_LANES = 32;
 
 /** Added to the standing's byte when amendments follow the other fields of a status. */
 const AMENDED = 0x80;
@@ -27,6 +29,8 @@ export interface Genesis {
   firstSigningKey: Bytes;
   /** At the founding. A status says how many there are now. */
   lanes: number;
+  /** The changes of seats, lanes and shards since the founding, as far as they are known. */
+  milestones: Milestone[];
 }
 
 export function parseGenesis(bytes: Bytes): Genesis {
@@ -47,6 +51,7 @@ export function parseGenesis(bytes: Bytes): Genesis {
       accounts,
       firstSigningKey: operator.key,
       lanes,
+      milestones: [],
     };
   });
 }
@@ -153,6 +158,7 @@ export function readCertificate(reader: Reader, genesis: Genesis): Certificate {
   const { status, signatures } = certificate;
   const signed = tagged("status", genesis.fingerprint, status.raw);
   checkSigned(seatsAt(status.height, status.amendments, genesis), signatures, QUORUM, signed);
+  checkShownBy(genesis.milestones, status);
   return certificate;
 }
 

@@ -12,9 +12,13 @@ export function fieldsOf(value: unknown): Fields {
   return value;
 }
 
-export function listOf(value: unknown): Fields[] {
+export function itemsOf(value: unknown): unknown[] {
   ensure(Array.isArray(value), "the data is not in the expected form");
-  return value.map(fieldsOf);
+  return value;
+}
+
+export function listOf(value: unknown): Fields[] {
+  return itemsOf(value).map(fieldsOf);
 }
 
 export function bytesOf(value: unknown): Bytes {

@@ -88,7 +88,12 @@ export interface Entry {
 }
 
 export function outcomeOf(entry: Entry): Outcome {
-  return entry.word?.byLeafHash.get(entry.leafHash) ?? "unknown";
+  return entry.word?.byLeafHash.get(entry.leafHash)?.outcome ?? "unknown";
+}
+
+/** The part of a paid entry's money that came back, or zero. */
+export function returnedOf(entry: Entry): number {
+  return entry.word?.byLeafHash.get(entry.leafHash)?.returnedMinor ?? 0;
 }
 
 export interface Gap {

@@ -77,6 +77,7 @@ export function privatePartLength(text: string): number {
 }
 
 export interface Receipt {
+  text: string;
   part: PublicPart;
   leaf: Leaf;
   decision: Decision;
@@ -97,5 +98,5 @@ export function checkReceipt(text: string, genesis: Genesis, status?: Status): R
   const body = { ...secret, keyHash: sha256(secret.key) };
   const leaf = leafAt(part.leaf, part.slot);
   checkBody(body, leaf.commitment);
-  return { part, leaf, decision: openBody(body, secret.key) };
+  return { text, part, leaf, decision: openBody(body, secret.key) };
 }

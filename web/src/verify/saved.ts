@@ -1,21 +1,38 @@
 // The statement file that `tallyway statement --out` writes and `tallyway verify` reads.
 import { bytesToHex } from "@noble/hashes/utils.js";
 import { base64 } from "@scure/base";
-import { type Certificate, parseCertificate, readCertificate, referenceOf } from "./board.ts";
-import { namesTag, readCertifiedConviction } from "./conviction.ts";
-import { bytesOf, type Fields, fieldsOf, isFields, listOf } from "./fields.ts";
-import { type Entry, LaneHistory, outcomeOf, readProvenCount, readProvenEntry } from "./history.ts";
+import {
+  type Certificate,
+  type Genesis,
+  parseCertificate,
+  readCertificate,
+  referenceOf,
+} from "./board.ts";
+import { type CertifiedConviction, readCertifiedConviction } from "./conviction.ts";
+import { bytesOf, type Fields, fieldsOf, isFields, itemsOf, listOf } from "./fields.ts";
+import {
+  type Entry,
+  LaneHistory,
+  outcomeOf,
+  readProvenCount,
+  readProvenEntry,
+  returnedOf,
+} from "./history.ts";
+import { ensureCurrent, ensureOneBoard, latestStatus } from "./moment.ts";
+import { checkReceipt } from "./receipt.ts";
 import {
   entriesOf,
   historyOf,
+  lanesToCount,
+  noteConvictions,
   type Statement,
   totalsOf,
   type Verdict,
   verdictOn,
 } from "./statement.ts";
-import type { Trust } from "./trust.ts";
+import type { ListedWatch, Trust } from "./trust.ts";
 import { type Bytes, ensure, parse, same, versioned } from "./wire.ts";
-import { type Outcomes, parseCensus, parseOutcomes } from "./word.ts";
+import { type Outcomes, parseCensus, parseOutcomes, trustOfUnlisted } from "./word.ts";
 
 const FORMAT = "tallyway-statement";
 
@@ -49,6 +66,7 @@ export function saveStatement(statement: Statement): Fields {
       ...(statement.version > 1 && {
         misnumbered: verdict.misnumbered.has(entry) || undefined,
         outcome: outcomeOf(entry),
+        returned_minor: returnedOf(entry) || undefined,
         outcome_proof: entry.word && newWord(lane, entry.word),
       }),
     };
@@ -66,17 +84,54 @@ export function saveStatement(statement: Statement): Fields {
       proof: encoded(certificate, proven),
     })),
     entries: entriesOf(statement).map(saveEntry),
-    complete: verdict.complete,
-    as_of: instant(verdict.asOfMs),
     missing: verdict.missing.map((gap) => ({
       lane: gap.lane,
       first_ordinal: gap.first,
       last_ordinal: gap.last,
     })),
-    stale_lanes: verdict.staleLanes,
-    standing: statement.board.status.standing,
-    convictions: statement.board.status.convictions.size,
     ...(statement.version > 1 && watchesFields(statement, verdict)),
+    ...(statement.version > 2 ? claims(statement, verdict) : olderClaims(statement, verdict)),
+  };
+}
+
+function claims(statement: Statement, verdict: Verdict): Fields {
+  const offences = new Set(verdict.offences);
+  return {
+    complete: verdict.completeWhenSaved,
+    as_of: instant(verdict.asOfMs),
+    stale_lanes: verdict.staleLanes,
+    standing: verdict.latest.standing,
+    convictions: verdict.latest.convictions.size,
+    broken_receipts: verdict.brokenReceipts.map((receipt) => receipt.text),
+    unfetched: verdict.unfetched.map(({ lane, first }) => ({ lane, first_ordinal: first })),
+    other_convictions: statement.convictions
+      .filter((each) => !offences.has(each))
+      .map(saveConviction),
+  };
+}
+
+/**
+ * Those fields as versions 1 and 2 have them. They claimed more than they showed, so they are only
+ * compared, and the verdict on such a file is today's.
+ */
+function olderClaims({ board, lanes }: Statement, verdict: Verdict): Fields {
+  const sealedAt = lanes.map((history) => history.window.sealedUtcMs);
+  const stale = verdict.staleLanes.filter((lane) => lanesToCount(board, []).includes(lane));
+  return {
+    complete: stale.length === 0 && verdict.countedLanesWhole,
+    as_of: instant(sealedAt.length > 0 ? Math.min(...sealedAt) : board.status.utcMs),
+    stale_lanes: stale,
+    standing: board.status.standing,
+    convictions: board.status.convictions.size,
+  };
+}
+
+function saveConviction({ certificate, proven }: CertifiedConviction): Fields {
+  return {
+    offence: proven.item.evidence.offence,
+    lane: proven.item.lane,
+    window: proven.item.window,
+    proof: encoded(certificate, proven),
   };
 }
 
@@ -102,17 +157,11 @@ function watchesFields(statement: Statement, verdict: Verdict): Fields {
       })),
     unconfirmed_lanes: verdict.unconfirmedLanes,
     unwatched_lanes: verdict.unwatchedLanes,
-    offences: statement.offences
-      .filter(({ proven }) => namesTag(proven.item, statement.tag))
-      .map(({ certificate, proven }) => ({
-        offence: proven.item.evidence.offence,
-        lane: proven.item.lane,
-        window: proven.item.window,
-        proof: encoded(certificate, proven),
-      })),
-    totals: totalsOf(entriesOf(statement)).map(({ amountMinor, ...total }) => ({
+    offences: verdict.offences.map(saveConviction),
+    totals: totalsOf(entriesOf(statement)).map(({ amountMinor, returnedMinor, ...total }) => ({
       ...total,
       amount_minor: Number(amountMinor),
+      returned_minor: Number(returnedMinor) || undefined,
     })),
   };
 }
@@ -122,7 +171,10 @@ export function openStatement(file: unknown, trust: Trust): Statement {
   const { genesis } = trust;
   const saved = fieldsOf(file);
   ensure(saved.format === FORMAT, "this file is not a saved statement");
-  ensure(saved.version === 1 || saved.version === 2, "this statement was saved by a newer version");
+  ensure(
+    saved.version === 1 || saved.version === 2 || saved.version === 3,
+    "this statement was saved by a newer version",
+  );
   ensure(
     saved.deployment === bytesToHex(genesis.fingerprint),
     "this statement belongs to another Tallyway",
@@ -133,13 +185,19 @@ export function openStatement(file: unknown, trust: Trust): Statement {
     tag: bytesOf(saved.tag),
     board: parseCertificate(bytesOf(saved.certificate), genesis),
     lanes: [],
-    offences: listOf(saved.offences ?? []).map(({ proof }) =>
-      parse(bytesOf(proof), (reader) => {
-        const certificate = readCertificate(reader, genesis);
-        return { certificate, proven: readCertifiedConviction(reader, certificate.status) };
-      }),
+    convictions: [],
+    // Nothing proves a failed fetch. It only renames a fault, and never removes one.
+    unfetchedFrom: new Map(
+      listOf(saved.unfetched ?? []).map((rest) => [Number(rest.lane), Number(rest.first_ordinal)]),
     ),
+    receipts: [],
   };
+  noteConvictions(
+    statement,
+    [saved.offences, saved.other_convictions]
+      .flatMap((list) => listOf(list ?? []))
+      .map(({ proof }) => parseConviction(bytesOf(proof), genesis)),
+  );
   for (const lane of listOf(saved.lanes)) {
     const history = parse(
       bytesOf(lane.proof),
@@ -149,8 +207,9 @@ export function openStatement(file: unknown, trust: Trust): Statement {
     ensure(!historyOf(statement, history.window.lane), "a lane is counted twice");
     statement.lanes.push(history);
   }
+  const trustFor = (word: unknown) => trustOfUnlisted(bytesOf(word), trust) ?? trust;
   for (const { proof } of listOf(saved.censuses ?? [])) {
-    const census = parseCensus(bytesOf(proof), trust);
+    const census = parseCensus(bytesOf(proof), trustFor(proof));
     const history = historyOf(statement, census.lane);
     ensure(history && same(census.tag, statement.tag), "a watch's count is for another account");
     history.census = census;
@@ -160,18 +219,28 @@ export function openStatement(file: unknown, trust: Trust): Statement {
   for (const entry of listOf(saved.entries)) {
     if (entry.certificate)
       certificates.set(entry.lane, parseCertificate(bytesOf(entry.certificate), genesis));
-    if (entry.outcome_proof) {
-      const word = parseOutcomes(bytesOf(entry.outcome_proof), trust, statement.board.status);
-      ensure(word.lane === entry.lane, "the word on a payment is for another lane");
-      words.set(entry.lane, word);
-    }
     const proven = parse(bytesOf(entry.proof), readProvenEntry);
     const history = historyOf(statement, proven.window.item.lane);
     const certificate = certificates.get(entry.lane);
     ensure(history && certificate, "a decision has no certificate");
+    if (entry.outcome_proof) {
+      const { status } = statement.board;
+      const word = parseOutcomes(
+        bytesOf(entry.outcome_proof),
+        trustFor(entry.outcome_proof),
+        status,
+        history.window.sealedUtcMs,
+      );
+      ensure(word.lane === entry.lane, "the word on a payment is for another lane");
+      words.set(entry.lane, word);
+    }
     const key = entry.key ? bytesOf(entry.key) : undefined;
     history.accept(certificate, proven, key).word = words.get(entry.lane);
   }
+  ensureOneBoard(statement);
+  statement.receipts = itemsOf(saved.broken_receipts ?? []).map((text) =>
+    checkReceipt(String(text), genesis, latestStatus(statement)),
+  );
   ensure(
     statement.version > 1 || statement.lanes.every((history) => history.misnumbered().length === 0),
     "a decision is repeated or out of order",
@@ -180,7 +249,44 @@ export function openStatement(file: unknown, trust: Trust): Statement {
     canonical(saveStatement(statement)) === canonical(saved),
     "the file has been changed since it was saved",
   );
+  dropUnlistedWords(statement, trust);
   return statement;
+}
+
+/**
+ * The entries and convictions rest on the board alone, so a file outlives the keys of its watches.
+ * But a key that is no longer listed cannot be told from one that never was.
+ */
+function dropUnlistedWords(statement: Statement, trust: Trust): void {
+  const believed = <T extends { signer: ListedWatch }>(word: T | undefined) => {
+    if (!word || trust.watches.includes(word.signer)) return word;
+    statement.unlistedSigner = true;
+    return undefined;
+  };
+  for (const history of statement.lanes) {
+    history.census = believed(history.census);
+    for (const entry of history.entries) entry.word = believed(entry.word);
+  }
+}
+
+function parseConviction(bytes: Bytes, genesis: Genesis): CertifiedConviction {
+  return parse(bytes, (reader) => {
+    const certificate = readCertificate(reader, genesis);
+    return { certificate, proven: readCertifiedConviction(reader, certificate.status) };
+  });
+}
+
+/** A conviction as the pages, `demand` and `slash` save one. What is shown of it is read from its proof. */
+export function openConviction(saved: Fields, { genesis }: Trust): CertifiedConviction {
+  const certificate = ensureCurrent(parseCertificate(bytesOf(saved.certificate), genesis), genesis);
+  const proven = parse(bytesOf(saved.proof), (reader) =>
+    readCertifiedConviction(reader, certificate.status),
+  );
+  ensure(
+    saved.offence === proven.item.evidence.offence,
+    "the file has been changed since it was saved",
+  );
+  return { certificate, proven };
 }
 
 function canonical(value: unknown): string {

@@ -1,29 +1,55 @@
 // An account's history over all lanes, and the one verdict on it.
-import type { Certificate, Genesis } from "./board.ts";
+import type { Certificate, Genesis, Status } from "./board.ts";
 import { type CertifiedConviction, heldUpSlot, namesTag } from "./conviction.ts";
 import { type Decision, KIND_CODES } from "./decision.ts";
-import { type Entry, type Gap, type LaneHistory, outcomeOf } from "./history.ts";
-import type { Bytes } from "./wire.ts";
+import { type Entry, type Gap, type LaneHistory, outcomeOf, returnedOf } from "./history.ts";
+import { WINDOW_SIZE } from "./merkle.ts";
+import { isSignedByLeavers, latestStatus } from "./moment.ts";
+import type { Receipt } from "./receipt.ts";
+import { type Bytes, same } from "./wire.ts";
 import { OUTCOMES, type Outcome } from "./word.ts";
 
 export interface Statement {
   /** A statement of version 1 has no census, outcome or offence. */
-  version: 1 | 2;
+  version: 1 | 2 | 3;
   genesis: Genesis;
   tag: Bytes;
-  /** The statement is whole only if every count is as new as this. */
+  /** The moment that the statement speaks of. It is whole only if every count is as new as this. */
   board: Certificate;
   /** One for each lane that has a count, by rising lane. */
   lanes: LaneHistory[];
-  /** The convictions that concern this account, oldest first. */
-  offences: CertifiedConviction[];
+  /** The operator's convictions, whomever they concern, oldest first. */
+  convictions: CertifiedConviction[];
+  /** By lane, the ordinal from which no watch answered. That says nothing against the operator. */
+  unfetchedFrom: Map<number, number>;
+  /** Receipts that were checked against it. */
+  receipts: Receipt[];
+  /** It was saved with the word of a watch that the trust file does not list, which is left out. */
+  unlistedSigner?: boolean;
 }
 
 export interface Verdict {
   complete: boolean;
+  /** The same, but for `signedByLeavers` and `unlistedSigner`, which can come about later. */
+  completeWhenSaved: boolean;
+  /** Whether the list of entries is whole, whatever is known of the convictions. */
+  whole: boolean;
+  /** Whether it is all that its counts promise, however old they are. */
+  countedLanesWhole: boolean;
   asOfMs: number;
+  /** How many entries were sealed after the statement's certificate, and came with a newer count. */
+  later: number;
   missing: Gap[];
+  unfetched: { lane: number; first: number }[];
   staleLanes: number[];
+  /** The newest status among those of the statement, its counts and its convictions. */
+  latest: Status;
+  /** The convictions that concern this account. */
+  offences: CertifiedConviction[];
+  unreadConvictions: number;
+  /** Those of the statement's receipts that the sealed log contradicts. */
+  brokenReceipts: Receipt[];
+  signedByLeavers: boolean;
   /** Lanes whose census is of fewer windows, or of other entries, than the statement. */
   unconfirmedLanes: number[];
   /** Lanes with no census, which rest on the operator's own count. */
@@ -39,6 +65,8 @@ export interface Total {
   outcome: Outcome;
   entries: number;
   amountMinor: bigint;
+  /** The part of that which came back while it stayed paid. */
+  returnedMinor: bigint;
 }
 
 export function historyOf(statement: Statement, lane: number): LaneHistory | undefined {
@@ -57,32 +85,90 @@ export function entriesOf(statement: Statement): Entry[] {
     );
 }
 
-/** Adds those of the convictions that concern the account, and are not listed yet. */
-export function noteOffences(statement: Statement, convictions: CertifiedConviction[]): void {
-  const entries = entriesOf(statement);
-  const concerning = convictions.filter(
-    ({ proven }) =>
-      namesTag(proven.item, statement.tag) ||
-      entries.some(({ window, leaf }) => heldUpSlot(proven.item, window.lane, leaf.slot)),
-  );
+/** Adds those of the convictions that are not listed yet. */
+export function noteConvictions(statement: Statement, convictions: CertifiedConviction[]): void {
   const byIndex = new Map(
-    [...concerning, ...statement.offences].map((each) => [each.proven.index, each]),
+    [...convictions, ...statement.convictions].map((each) => [each.proven.index, each]),
   );
-  statement.offences = [...byIndex.values()].sort((a, b) => a.proven.index - b.proven.index);
+  statement.convictions = [...byIndex.values()].sort((a, b) => a.proven.index - b.proven.index);
+}
+
+function concerns({ proven }: CertifiedConviction, statement: Statement): boolean {
+  return (
+    namesTag(proven.item, statement.tag) ||
+    statement.lanes.some(({ window, entries }) =>
+      entries.some(({ leaf }) => heldUpSlot(proven.item, window.lane, leaf.slot)),
+    )
+  );
+}
+
+/** The entry in a receipt's slot, and whether it is the receipt's own. */
+export function findReceipt(statement: Statement, { part, leaf }: Receipt) {
+  const history = same(statement.tag, leaf.tag) ? historyOf(statement, part.lane) : undefined;
+  const inSlot = history?.entries.find((entry) => entry.leaf.slot === part.slot);
+  const isOwn =
+    inSlot?.leaf.ordinal === leaf.ordinal && same(inSlot.leaf.commitment, leaf.commitment);
+  const expected = !!history && Math.floor(part.slot / WINDOW_SIZE) < history.windows;
+  return {
+    sealed: isOwn ? inSlot : undefined,
+    /** The statement is new enough to list it. */
+    expected,
+    broken: !isOwn && (!!inSlot || (expected && history.gaps().length === 0)),
+  };
+}
+
+/** The lanes that must be counted: every one in which `board`, or any count's certificate, shows a seal. */
+export function lanesToCount(board: Certificate, counts: LaneHistory[]): number[] {
+  const sealed = [board, ...counts.map((history) => history.certificate)].flatMap(({ status }) =>
+    status.lanes.flatMap(({ records }, lane) => (records.size > 0 ? [lane] : [])),
+  );
+  return [...new Set(sealed)].sort((a, b) => a - b);
+}
+
+export function sealedWindows({ status }: Certificate, lane: number): number {
+  return status.lanes[lane]?.records.size ?? 0;
+}
+
+/** How many windows the count of one of those lanes must cover. */
+export function windowsToCount(board: Certificate, lane: number): number {
+  return Math.max(1, sealedWindows(board, lane));
 }
 
 export function verdictOn(statement: Statement): Verdict {
-  const { status } = statement.board;
-  const { lanes } = statement;
+  const { board, lanes, unfetchedFrom } = statement;
   const lanesWhere = (holds: (history: LaneHistory) => unknown) =>
     lanes.filter(holds).map((history) => history.window.lane);
-  const sealedAt = lanes.map((history) => history.window.sealedUtcMs);
+  const gaps = lanes.flatMap((history) => history.gaps());
+  const staleLanes = lanesToCount(board, lanes).filter(
+    (lane) => (historyOf(statement, lane)?.windows ?? 0) < windowsToCount(board, lane),
+  );
+  const latest = latestStatus(statement);
   const found = {
-    asOfMs: sealedAt.length > 0 ? Math.min(...sealedAt) : status.utcMs,
-    missing: lanes.flatMap((history) => history.gaps()),
-    staleLanes: status.lanes.flatMap(({ records }, lane) =>
-      (historyOf(statement, lane)?.windows ?? 0) < records.size ? [lane] : [],
-    ),
+    // A count may be newer than the certificate, which alone says what lanes there were.
+    asOfMs: Math.min(board.status.utcMs, ...lanes.map((history) => history.window.sealedUtcMs)),
+    later: lanes
+      .flatMap((history) => history.entries)
+      .filter(({ window }) => window.window >= sealedWindows(board, window.lane)).length,
+    missing: gaps
+      .map((gap) => ({
+        ...gap,
+        last: Math.min(gap.last, (unfetchedFrom.get(gap.lane) ?? Infinity) - 1),
+      }))
+      .filter((gap) => gap.first <= gap.last),
+    unfetched: [...unfetchedFrom]
+      .map(([lane, first]) => ({ lane, first }))
+      .filter(({ lane, first }) =>
+        historyOf(statement, lane)
+          ? gaps.some((gap) => gap.lane === lane && gap.last >= first)
+          : staleLanes.includes(lane),
+      )
+      .sort((a, b) => a.lane - b.lane),
+    staleLanes,
+    latest,
+    offences: statement.convictions.filter((each) => concerns(each, statement)),
+    unreadConvictions: Math.max(0, latest.convictions.size - statement.convictions.length),
+    brokenReceipts: statement.receipts.filter((each) => findReceipt(statement, each).broken),
+    signedByLeavers: isSignedByLeavers(statement),
     unconfirmedLanes: lanesWhere(
       (history) => history.census && !history.agreesWith(history.census),
     ),
@@ -94,15 +180,23 @@ export function verdictOn(statement: Statement): Verdict {
     misnumbered: new Set(lanes.flatMap((history) => history.misnumbered())),
   };
   const faults = [
-    found.missing.length,
-    found.staleLanes.length,
+    gaps.length,
     found.unconfirmedLanes.length,
     found.unwatchedLanes.length,
     found.unreadable,
     found.uncounted.size,
     found.misnumbered.size,
   ];
-  return { ...found, complete: faults.every((fault) => fault === 0) };
+  const countedLanesWhole = faults.every((fault) => fault === 0);
+  const whole = countedLanesWhole && staleLanes.length === 0;
+  const completeWhenSaved = whole && found.unreadConvictions === 0;
+  return {
+    ...found,
+    countedLanesWhole,
+    whole,
+    completeWhenSaved,
+    complete: completeWhenSaved && !found.signedByLeavers && !statement.unlistedSigner,
+  };
 }
 
 /** One for each currency, kind and outcome that occurs among the readable entries, in that order. */
@@ -113,9 +207,17 @@ export function totalsOf(entries: Entry[]): Total[] {
     const { currency, kind, amount_minor } = entry.opened.decision;
     const outcome = outcomeOf(entry);
     const place = `${currency}${KIND_CODES.indexOf(kind)}${OUTCOMES.indexOf(outcome)}`;
-    const total = totals.get(place) ?? { currency, kind, outcome, entries: 0, amountMinor: 0n };
+    const total = totals.get(place) ?? {
+      currency,
+      kind,
+      outcome,
+      entries: 0,
+      amountMinor: 0n,
+      returnedMinor: 0n,
+    };
     total.entries++;
     total.amountMinor += BigInt(amount_minor);
+    total.returnedMinor += BigInt(returnedOf(entry));
     totals.set(place, total);
   }
   return [...totals].sort(([a], [b]) => (a < b ? -1 : 1)).map(([, total]) => total);

@@ -1,7 +1,8 @@
-// What the page uses of `trust.json`: the genesis, and the watches.
+// What the page uses of `trust.json`: the genesis, its amendments and the watches.
+import { readEnacted } from "./amendments.ts";
 import { type Genesis, parseGenesis } from "./board.ts";
-import { bytesOf, type Fields, listOf } from "./fields.ts";
-import { type Bytes, ensure, orInvalid } from "./wire.ts";
+import { bytesOf, type Fields, itemsOf, listOf } from "./fields.ts";
+import { type Bytes, ensure, orInvalid, parse } from "./wire.ts";
 
 export interface ListedWatch {
   name: string;
@@ -26,6 +27,9 @@ export function readTrust(file: Fields): Trust {
   const operators = nodes.filter((node) => node.role === "log").map((node) => node.party);
   const payers = nodes.filter((node) => node.role === "ledger").map((node) => node.party);
   const genesis = parseGenesis(bytesOf(file.genesis));
+  genesis.milestones = itemsOf(file.amendments ?? []).flatMap((each) =>
+    parse(bytesOf(each), readEnacted),
+  );
   return {
     genesis,
     paymentSide: [

@@ -21,6 +21,10 @@ export type Outcome = (typeof OUTCOMES)[number];
 export const OUTCOMES_A_WORD = 256;
 const MAX_OUTCOME_AGE_MS = 5000;
 
+function listedWatch(trust: Trust, key: Bytes) {
+  return trust.watches.find((watch) => watch.independent && same(watch.key, key));
+}
+
 function parseWord<T extends { lane: number }>(
   bytes: Bytes,
   trust: Trust,
@@ -32,13 +36,25 @@ function parseWord<T extends { lane: number }>(
     withRaw((reader) => {
       const key = reader.hash();
       const said = withRaw(read)(reader);
-      const signer = trust.watches.find((watch) => watch.independent && same(watch.key, key));
+      const signer = listedWatch(trust, key);
       ensure(signer, "it is signed by no independent watch that trust.json lists");
       const signed = tagged(domain, logId(trust.genesis, said.lane), said.raw);
       ensure(verifies(key, signed, reader.signature()), "a watch's signature is not genuine");
       return { ...said, signer };
     }),
   );
+}
+
+/** For a word of a watch that `trust` does not list, a trust that takes that one key at its word. */
+export function trustOfUnlisted(word: Bytes, trust: Trust): Trust | undefined {
+  const key = parse(word, (reader) => {
+    const signer = reader.hash();
+    reader.take(reader.remaining);
+    return signer;
+  });
+  if (listedWatch(trust, key)) return undefined;
+  const watch = { name: "", party: "", origin: "", key, independent: true };
+  return { ...trust, watches: [watch], paymentSide: [key] };
 }
 
 export function parseCensus(bytes: Bytes, trust: Trust) {
@@ -65,7 +81,7 @@ function isPinned(
   watch: Bytes,
   pinning: ReturnType<typeof readPinning> | undefined,
   { paymentSide, genesis }: Trust,
-  board: Status,
+  atUtcMs: number,
 ): boolean {
   const isPaymentSides = (key: Bytes) => paymentSide.some((own) => same(own, key));
   if (isPaymentSides(watch)) return true;
@@ -74,24 +90,43 @@ function isPinned(
   return (
     isPaymentSides(signer) &&
     same(said.watch, watch) &&
-    said.untilUtcMs >= board.utcMs &&
+    said.untilUtcMs >= atUtcMs &&
     verifies(signer, tagged("pinning", genesis.fingerprint, said.raw), signature)
   );
 }
 
-/** Refuses a word that is older than `board` allows, since a payment may have been made since. */
-export function parseOutcomes(bytes: Bytes, trust: Trust, board: Status) {
+/** What became of one decision. */
+export interface Report {
+  outcome: Outcome;
+  /** The part of a paid one's money that came back, or zero. */
+  returnedMinor: number;
+}
+
+function readReport(reader: Reader): Report {
+  const outcome = reader.choice([...OUTCOMES, "part_back"] as const);
+  if (outcome !== "part_back") return { outcome, returnedMinor: 0 };
+  const returnedMinor = reader.number();
+  ensure(returnedMinor > 0, "the part that came back is zero");
+  return { outcome: "paid", returnedMinor };
+}
+
+/**
+ * Refuses a word that is older than `board` allows, since a payment may have been made since.
+ *
+ * @param sealedUtcMs when the lane's count was sealed, which may be after `board`
+ */
+export function parseOutcomes(bytes: Bytes, trust: Trust, board: Status, sealedUtcMs: number) {
   const word = parseWord(bytes, trust, "outcomes", (reader) => ({
     lane: reader.number(),
     height: reader.number(),
     timeMs: reader.number(),
-    byLeafHash: new Map<string, Outcome>(
-      reader.list(() => [bytesToHex(reader.hash()), reader.choice(OUTCOMES)]),
+    byLeafHash: new Map<string, Report>(
+      reader.list(() => [bytesToHex(reader.hash()), readReport(reader)]),
     ),
     pinning: reader.optional(readPinning),
   }));
   ensure(
-    isPinned(word.signer.key, word.pinning, trust, board),
+    isPinned(word.signer.key, word.pinning, trust, Math.max(board.utcMs, sealedUtcMs)),
     "the word on the payments is from a watch that the payment side has not pinned",
   );
   ensure(

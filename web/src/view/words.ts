@@ -1,6 +1,7 @@
 // Amounts, dates and offences as people read them.
 import type { Offence } from "../verify/conviction.ts";
 import type { Decision } from "../verify/decision.ts";
+import { type Entry, outcomeOf, returnedOf } from "../verify/history.ts";
 import type { Outcome } from "../verify/word.ts";
 import type { Tone } from "./dom.ts";
 
@@ -47,6 +48,11 @@ export function when(ms: number): string {
   return MOMENT.format(ms);
 }
 
+/** The day on the device's calendar, as a date field holds it. */
+export function localDate(ms: number): string {
+  return new Date(ms - new Date(ms).getTimezoneOffset() * 60_000).toISOString().slice(0, 10);
+}
+
 /** From the value of a date field. */
 export function day(value: string): string {
   return new Date(`${value}T00:00:00`).toLocaleDateString(undefined, DAY);
@@ -82,12 +88,27 @@ const OUTCOME_WORDS: Record<Exclude<Outcome, "paid">, [Tone, string, string]> = 
   unknown: ["wait", "Outcome not known", "The payment side did not say what became of it."],
 };
 
-export function outcomeWords(outcome: Outcome, kind: Decision["kind"]) {
+export function outcomeWords(
+  outcome: Outcome,
+  kind: Decision["kind"],
+): { tone: Tone; label: string; meaning: string } {
   const [tone, label, meaning] =
     outcome === "paid"
       ? (["good", CARRIED_OUT[kind], "The bank carried it out."] as const)
       : OUTCOME_WORDS[outcome];
   return { tone, label, meaning };
+}
+
+/** The words for an entry's outcome, with any part that came back. */
+export function entryWords(entry: Entry): ReturnType<typeof outcomeWords> {
+  const decision = entry.opened?.decision;
+  const words = outcomeWords(outcomeOf(entry), decision?.kind ?? "pay");
+  if (!decision || returnedOf(entry) === 0) return words;
+  return {
+    tone: "warn",
+    label: `${words.label}, and part came back`,
+    meaning: `${money(returnedOf(entry), decision.currency)} of it went back.`,
+  };
 }
 
 export const OFFENCES: Record<Offence, string> = {

@@ -4,6 +4,8 @@ import type { Status } from "../verify/board.ts";
 import type { Passbook } from "../verify/decision.ts";
 import { bytesOf, type Fields } from "../verify/fields.ts";
 import { type Entry, LaneHistory, parsePage } from "../verify/history.ts";
+import { ensureCurrent } from "../verify/moment.ts";
+import { sealedWindows } from "../verify/statement.ts";
 import { ensure, same } from "../verify/wire.ts";
 import { type Census, OUTCOMES_A_WORD, parseCensus, parseOutcomes } from "../verify/word.ts";
 import { noAnswer, pause, Unreachable, type Watch } from "./watch.ts";
@@ -31,6 +33,12 @@ async function onceCaughtUp<T>(
   }
 }
 
+function pageIn(reply: Fields, { genesis }: Watch) {
+  const page = parsePage(bytesOf(reply.page), genesis);
+  ensureCurrent(page.certificate, genesis);
+  return page;
+}
+
 export class LaneFetch {
   constructor(
     private readonly watches: Watches,
@@ -38,36 +46,62 @@ export class LaneFetch {
     private readonly lane: number,
   ) {}
 
-  /** A history with no entries yet, from a count as new as `sealedWindows` or else the newest to be had. */
-  async count(sealedWindows: number): Promise<LaneHistory | undefined> {
+  /**
+   * A history with no entries yet, from a count as new as `sealedWindows` or else the newest to be
+   * had. `answered` is whether any watch gave one, or said that it is behind.
+   */
+  async count(sealedWindows: number) {
     let newest: LaneHistory | undefined;
+    let answered = false;
     const deadline = performance.now() + CATCH_UP_MS;
     const ask = async (watch: Watch) => {
-      const { certificate, count } = await this.page(watch, 1, 0);
+      const { certificate, count } = await this.page(watch, 1, 0).catch((error: unknown) => {
+        answered ||= error instanceof Unreachable && error.status === BEHIND;
+        throw error;
+      });
+      answered = true;
       const history = count && new LaneHistory(this.passbook.tag, certificate, count);
       ensure(!history || history.window.lane === this.lane, "the count is for another lane");
       if (history && history.windows > (newest?.windows ?? 0)) newest = history;
       if ((newest?.windows ?? 0) < sealedWindows) throw new Unreachable(BEHIND);
     };
     await this.watches.first((watch) => onceCaughtUp(() => ask(watch), deadline)).catch(noAnswer);
-    return newest;
+    return { history: newest, answered };
   }
 
-  /** Takes the counted entries from one watch, and what that one leaves out from the next. */
-  async entries(history: LaneHistory, onPage: () => void): Promise<void> {
+  /**
+   * Takes the counted entries from one watch, and what that one leaves out from the next. Gives
+   * the ordinal from which no watch answered, since only what a watch leaves out is a gap.
+   */
+  async entries(history: LaneHistory, onPage: () => void): Promise<number> {
+    let unanswered = 1;
     const firstMissing = (from: number) => {
       const gap = history.gaps().find(({ last }) => last >= from);
       return gap && Math.max(gap.first, from);
     };
     const readFrom = async (watch: Watch) => {
       for (let from = firstMissing(1); from; from = firstMissing(from + PAGE_ENTRIES)) {
+        const page = await this.page(watch, from, PAGE_ENTRIES);
+        const ordinals = this.take(history, page).map(({ leaf }) => leaf.ordinal);
+        // A watch that disputes the sealed count gives none, though it holds every window.
+        const held = page.count
+          ? page.count.window.item.window + 1
+          : sealedWindows(page.certificate, this.lane);
+        if (held < history.windows && !ordinals.includes(from + PAGE_ENTRIES - 1)) {
+          // One that is behind has not answered for anything after its last entry.
+          unanswered = Math.max(unanswered, ...ordinals.map((ordinal) => ordinal + 1));
+          return;
+        }
         // An empty page ends the search too, or a count that is far too high would keep it going.
-        if (this.take(history, await this.page(watch, from, PAGE_ENTRIES)).length === 0) return;
+        if (ordinals.length === 0) break;
+        unanswered = Math.max(unanswered, from + PAGE_ENTRIES);
         onPage();
       }
+      unanswered = Infinity;
     };
     for (const watch of this.watches.inOrder)
       await this.watches.one(watch, readFrom).catch(noAnswer);
+    return unanswered;
   }
 
   /**
@@ -117,7 +151,12 @@ export class LaneFetch {
       const ask = async (watch: Watch) => {
         const slots = entries.map((entry) => entry.leaf.slot);
         const reply = await this.ask(watch, "/v1/outcomes", { slots });
-        const word = parseOutcomes(bytesOf(reply.proof), this.watches.trust, board);
+        const word = parseOutcomes(
+          bytesOf(reply.proof),
+          this.watches.trust,
+          board,
+          history.window.sealedUtcMs,
+        );
         ensure(
           word.lane === this.lane &&
             word.byLeafHash.size === entries.length &&
@@ -139,7 +178,7 @@ export class LaneFetch {
     const place = { from_slot: 0, from_ordinal: 1, limit: PAGE_ENTRIES };
     for (let read = 0; read < census.leaves; ) {
       const reply = await this.askCensus(watch, history, place);
-      const taken = this.take(history, parsePage(bytesOf(reply.page), watch.genesis));
+      const taken = this.take(history, pageIn(reply, watch));
       if (taken.length === 0) return;
       for (const { leaf } of taken) {
         ensure(leaf.slot >= place.from_slot, "a decision is repeated or out of order");
@@ -164,7 +203,7 @@ export class LaneFetch {
       from_ordinal: fromOrdinal,
       limit,
     });
-    return parsePage(bytesOf(reply.page), watch.genesis);
+    return pageIn(reply, watch);
   }
 
   private askCensus(watch: Watch, history: LaneHistory, place: Fields): Promise<Fields> {

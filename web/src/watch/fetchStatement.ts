@@ -1,7 +1,15 @@
+import { milestonesOf, seatChangesIn } from "../verify/amendments.ts";
 import type { Certificate } from "../verify/board.ts";
 import type { CertifiedConviction } from "../verify/conviction.ts";
 import type { Passbook } from "../verify/decision.ts";
-import { noteOffences, type Statement, verdictOn } from "../verify/statement.ts";
+import { ensureOneBoard, latestStatus } from "../verify/moment.ts";
+import {
+  lanesToCount,
+  noteConvictions,
+  type Statement,
+  verdictOn,
+  windowsToCount,
+} from "../verify/statement.ts";
 import { LaneFetch } from "./fetchLane.ts";
 import { noAnswer, type Watch } from "./watch.ts";
 import type { Watches } from "./watches.ts";
@@ -18,9 +26,20 @@ export interface OperatorRecord {
   convictions: CertifiedConviction[] | undefined;
 }
 
+/**
+ * Keys that have left the board can sign any height, but cannot undo a change of seats. What the
+ * newest certificate shows is then required of every other, however old the trust file is.
+ */
 async function newest(watches: Watches, ask: (watch: Watch) => Promise<Certificate>) {
-  const certificates = await watches.every(ask);
-  return certificates.reduce((a, b) => (b.status.height > a.status.height ? b : a));
+  const best = (await watches.every(ask)).reduce((a, b) =>
+    (seatChangesIn(b.status) - seatChangesIn(a.status) || b.status.height - a.status.height) > 0
+      ? b
+      : a,
+  );
+  const { genesis } = watches.trust;
+  if (milestonesOf(best.status).length > genesis.milestones.length)
+    genesis.milestones = milestonesOf(best.status);
+  return best;
 }
 
 export async function fetchRecord(watches: Watches): Promise<OperatorRecord> {
@@ -47,37 +66,66 @@ export async function fetchStatement(
   record: OperatorRecord,
   report: (checked: number, counted: number) => void,
 ): Promise<Statement> {
-  const board = record.certificate;
-  const counts = await Promise.all(
-    board.status.lanes.map(({ records }, lane) =>
-      records.size > 0 ? new LaneFetch(watches, passbook, lane).count(records.size) : undefined,
-    ),
-  );
-  const lanes = counts.filter((history) => history !== undefined);
+  const statement: Statement = {
+    version: 3,
+    genesis: watches.trust.genesis,
+    tag: passbook.tag,
+    board: record.certificate,
+    lanes: [],
+    convictions: [],
+    unfetchedFrom: new Map(),
+    receipts: [],
+  };
+  await fetchCounts(watches, passbook, statement);
+  const { lanes } = statement;
   const onPage = () =>
     report(
       lanes.reduce((sum, history) => sum + history.entries.length, 0),
       lanes.reduce((sum, history) => sum + history.count, 0),
     );
   await Promise.all(
-    lanes.map((history) =>
-      new LaneFetch(watches, passbook, history.window.lane).entries(history, onPage),
-    ),
+    lanes.map(async (history) => {
+      const { lane } = history.window;
+      const unanswered = await new LaneFetch(watches, passbook, lane).entries(history, onPage);
+      statement.unfetchedFrom.set(lane, unanswered);
+    }),
   );
-  const { genesis } = watches.trust;
-  const statement: Statement = {
-    version: 2,
-    genesis,
-    tag: passbook.tag,
-    board,
-    lanes,
-    offences: [],
-  };
   await confirm(watches, passbook, record, statement);
   const [falsehood] = watches.falsehoods.values();
-  if (watches.falsehoods.size === watches.inOrder.length && !verdictOn(statement).complete)
+  if (watches.falsehoods.size === watches.inOrder.length && !verdictOn(statement).whole)
     throw falsehood;
   return statement;
+}
+
+/** A count for each lane, and then for each further lane that those counts show. */
+async function fetchCounts(watches: Watches, passbook: Passbook, statement: Statement) {
+  const asked = new Set<number>();
+  const unasked = () =>
+    lanesToCount(statement.board, statement.lanes).filter((lane) => !asked.has(lane));
+  const count = async (lane: number) => {
+    asked.add(lane);
+    const wanted = windowsToCount(statement.board, lane);
+    const { history, answered } = await new LaneFetch(watches, passbook, lane).count(wanted);
+    if (history) statement.lanes.push(history);
+    if (!answered) statement.unfetchedFrom.set(lane, 1);
+  };
+  while (unasked().length > 0) await Promise.all(unasked().map(count));
+  statement.lanes.sort((a, b) => a.window.lane - b.window.lane);
+}
+
+/** Reads on until the statement has every conviction that any of its certificates shows. */
+async function fetchNewerConvictions(watches: Watches, statement: Statement): Promise<void> {
+  const deadline = performance.now() + CONVICTIONS_PATIENCE_MS;
+  for (;;) {
+    const held = statement.convictions.filter(({ proven }, at) => proven.index === at).length;
+    const { size } = latestStatus(statement).convictions;
+    if (held >= size) return;
+    const more = await watches
+      .first((watch) => watch.convictions(held, size, deadline))
+      .catch(noAnswer);
+    if (!more) return;
+    noteConvictions(statement, more);
+  }
 }
 
 /** Adds what others than the operator say of the entries: the watches, the ledger and the board. */
@@ -94,5 +142,7 @@ export async function confirm(
       await lane.outcomes(history, statement.board.status);
     }),
   );
-  noteOffences(statement, record.convictions ?? []);
+  noteConvictions(statement, record.convictions ?? []);
+  if (record.convictions && !record.boardSilent) await fetchNewerConvictions(watches, statement);
+  ensureOneBoard(statement);
 }

@@ -7,6 +7,7 @@ import {
 } from "../verify/board.ts";
 import { type CertifiedConviction, readCertifiedConviction } from "../verify/conviction.ts";
 import { bytesOf, type Fields, fieldsOf } from "../verify/fields.ts";
+import { ensureCurrent } from "../verify/moment.ts";
 import { readTrust, type Trust } from "../verify/trust.ts";
 import {
   type Bytes,
@@ -108,7 +109,7 @@ export class Watch {
   async lastCertificate(): Promise<Certificate> {
     const { last_certificate } = await this.json("/v1/parties");
     if (!last_certificate) throw new Unreachable();
-    return parseCertificate(bytesOf(last_certificate), this.genesis);
+    return ensureCurrent(parseCertificate(bytesOf(last_certificate), this.genesis), this.genesis);
   }
 
   /** The convictions numbered from `from` up to `to`, with none left out. */
@@ -144,7 +145,9 @@ export class Watch {
       this.urlOf(`/board/v1/calls/${call}`),
       new Uint8Array(versioned(anyHeight, ...request)),
     );
-    return parse(reply, (reader) => read(reader, readCertificate(reader, this.genesis)));
+    return parse(reply, (reader) =>
+      read(reader, ensureCurrent(readCertificate(reader, this.genesis), this.genesis)),
+    );
   }
 
   private urlOf(path: string): URL {

@@ -2,13 +2,12 @@
 import { findReceipts } from "../paste/receipts.ts";
 import { findReferences } from "../paste/references.ts";
 import { type Genesis, referenceOf } from "../verify/board.ts";
-import { outcomeOf } from "../verify/history.ts";
-import { WINDOW_SIZE } from "../verify/merkle.ts";
+import type { Entry } from "../verify/history.ts";
+import { latestStatus } from "../verify/moment.ts";
 import { checkReceipt, type Receipt } from "../verify/receipt.ts";
-import { historyOf, type Statement } from "../verify/statement.ts";
-import { same } from "../verify/wire.ts";
-import { type Child, card, element } from "../view/dom.ts";
-import { count, describe, outcomeWords, when } from "../view/words.ts";
+import { findReceipt, type Statement } from "../verify/statement.ts";
+import { button, type Child, card, element } from "../view/dom.ts";
+import { count, describe, entryWords, when } from "../view/words.ts";
 import { checkBankLines } from "./checkBankLines.ts";
 import { failureCard } from "./verdict.ts";
 
@@ -22,6 +21,9 @@ export interface Checking {
   offerDemand(receipt: Receipt, place: HTMLElement): Child;
   /** Is told of a receipt that the sealed log contradicts. */
   onBroken(receipt: Receipt): void;
+  /** Is told that a reference may be newer than the statement. */
+  onNewer(): void;
+  showRow(entry: Entry): void;
 }
 
 export function checkCards(text: string, checking: Checking): HTMLElement[] {
@@ -38,7 +40,9 @@ export function checkCards(text: string, checking: Checking): HTMLElement[] {
   const cards = receipts.map((receipt) => receiptPlace(receipt, checking));
   if (statement) {
     const findings = checkBankLines(rest, statement);
-    cards.push(...findings.map(({ tone, title, sentences }) => card(tone, title, ...sentences)));
+    if (findings.some((finding) => finding.mayBeNewer)) checking.onNewer();
+    for (const { tone, title, sentences, entry } of findings)
+      cards.push(card(tone, title, ...sentences, entry && rowLink(entry, checking)));
   } else if (findReferences(rest.toUpperCase(), genesis).length > 0) {
     cards.push(
       card("warn", "Open your statement first", "A bank line is checked against your statement."),
@@ -55,6 +59,12 @@ export function checkCards(text: string, checking: Checking): HTMLElement[] {
   return cards.length > 1 ? [summary(cards), ...cards] : cards;
 }
 
+function rowLink(entry: Entry, checking: Checking): HTMLElement {
+  const link = button("Show it in the list", () => checking.showRow(entry));
+  link.className = "related";
+  return link;
+}
+
 function summary(cards: HTMLElement[]): HTMLElement {
   const open = cards.filter((each) => !each.matches(".good, :has(> .good)")).length;
   return element(
@@ -69,7 +79,11 @@ function summary(cards: HTMLElement[]): HTMLElement {
 function receiptPlace(text: string, checking: Checking): HTMLElement {
   const place = element("div", "");
   try {
-    const receipt = checkReceipt(text, checking.genesis, checking.statement?.board.status);
+    const receipt = checkReceipt(
+      text,
+      checking.genesis,
+      checking.statement && latestStatus(checking.statement),
+    );
     place.append(receiptCard(receipt, checking, checking.offerDemand(receipt, place)));
   } catch (error) {
     place.append(failureCard(error));
@@ -78,18 +92,12 @@ function receiptPlace(text: string, checking: Checking): HTMLElement {
 }
 
 function receiptCard(receipt: Receipt, checking: Checking, demand: Child): HTMLElement {
-  const { part, leaf, decision } = receipt;
+  const { part, decision } = receipt;
   const { statement } = checking;
   const reference = referenceOf(checking.genesis, part.lane, part.slot);
-  const history =
-    statement && same(statement.tag, leaf.tag) ? historyOf(statement, part.lane) : undefined;
-  const inSlot = history?.entries.find((entry) => entry.leaf.slot === part.slot);
-  if (
-    inSlot &&
-    same(inSlot.leaf.commitment, leaf.commitment) &&
-    inSlot.leaf.ordinal === leaf.ordinal
-  ) {
-    const { tone, meaning } = outcomeWords(outcomeOf(inSlot), decision.kind);
+  const { sealed: inSlot, expected, broken } = statement ? findReceipt(statement, receipt) : {};
+  if (inSlot) {
+    const { tone, meaning } = entryWords(inSlot);
     return card(
       tone === "good" ? "good" : "warn",
       "This receipt is in your statement",
@@ -98,8 +106,7 @@ function receiptCard(receipt: Receipt, checking: Checking, demand: Child): HTMLE
       demand,
     );
   }
-  const expected = history && Math.floor(part.slot / WINDOW_SIZE) < history.windows;
-  if (inSlot || (expected && history.gaps().length === 0)) checking.onBroken(receipt);
+  if (broken) checking.onBroken(receipt);
   return card(
     expected ? "bad" : "warn",
     expected ? "This receipt is not in your statement" : "Signed, but not yet proven",

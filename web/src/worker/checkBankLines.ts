@@ -2,14 +2,14 @@
 import { type Amount, equals } from "../paste/amounts.ts";
 import { type BankLine, readBankLines } from "../paste/bankLines.ts";
 import { wordAgainst } from "../paste/marks.ts";
-import type { Reading } from "../paste/references.ts";
-import { referenceOf } from "../verify/board.ts";
+import { findReferences, type Reading } from "../paste/references.ts";
+import { MAX_LANES, referenceOf } from "../verify/board.ts";
 import type { Decision } from "../verify/decision.ts";
-import { type Entry, outcomeOf } from "../verify/history.ts";
+import { type Entry, outcomeOf, returnedOf } from "../verify/history.ts";
 import { WINDOW_SIZE } from "../verify/merkle.ts";
 import { entriesOf, historyOf, type Statement, verdictOn } from "../verify/statement.ts";
 import type { Tone } from "../view/dom.ts";
-import { count, describe, money, outcomeWords } from "../view/words.ts";
+import { count, describe, entryWords, money, outcomeWords } from "../view/words.ts";
 
 /** No lane seals windows faster than the board makes blocks. */
 const MOST_WINDOWS_A_SECOND = 20;
@@ -18,6 +18,9 @@ export interface Finding {
   tone: Tone;
   title: string;
   sentences: string[];
+  entry?: Entry;
+  /** Whether a newer statement may list it. */
+  mayBeNewer?: boolean;
 }
 
 function finding(tone: Tone, title: string, ...sentences: string[]): Finding {
@@ -49,7 +52,7 @@ export function checkBankLines(text: string, statement: Statement): Finding[] {
       );
     const found = compare(line, entry, booked.has(entry));
     booked.add(entry);
-    return { ...found, sentences: [...found.sentences, reference] };
+    return { ...found, sentences: [...found.sentences, reference], entry };
   });
   if (unreferenced.length > 0 && lines.length > 0)
     findings.push(
@@ -66,11 +69,17 @@ export function checkBankLines(text: string, statement: Statement): Finding[] {
 function notListed({ readings, unknown }: BankLine, statement: Statement): Finding {
   const [shortest] = readings;
   if (!shortest)
-    return finding(
-      "warn",
-      "This reference is from somewhere else",
-      `${unknown} was mistyped or cut short, or it comes from another platform's log.`,
-    );
+    return {
+      ...finding(
+        "warn",
+        "This reference is from somewhere else",
+        `${unknown} was mistyped or cut short, or it comes from another platform's log.`,
+      ),
+      // Its lane may have been added since.
+      mayBeNewer: findReferences(unknown ?? "", statement.genesis, MAX_LANES).some(
+        (mention) => mention.readings.length > 0,
+      ),
+    };
   const reference = referenceOf(statement.genesis, shortest.lane, shortest.slot);
   const windowsAhead = ({ lane, slot }: Reading) =>
     Math.floor(slot / WINDOW_SIZE) + 1 - (historyOf(statement, lane)?.windows ?? 0);
@@ -78,13 +87,16 @@ function notListed({ readings, unknown }: BankLine, statement: Statement): Findi
   const mayBeNewer = (reading: Reading) =>
     windowsAhead(reading) > 0 &&
     (reading === shortest || windowsAhead(reading) <= secondsOld * MOST_WINDOWS_A_SECOND);
-  if (readings.some(mayBeNewer) || !verdictOn(statement).complete)
-    return finding(
-      "warn",
-      "This line is not shown yet",
-      "It is newer than this statement, among what is missing, or mistyped. Reload the page and check again.",
-      reference,
-    );
+  if (readings.some(mayBeNewer) || !verdictOn(statement).whole)
+    return {
+      ...finding(
+        "warn",
+        "This line is not shown yet",
+        "It is newer than this statement, among what is missing, or mistyped. Check again in a minute.",
+        reference,
+      ),
+      mayBeNewer: readings.some(mayBeNewer),
+    };
   return finding(
     "bad",
     "This line is not in your statement",
@@ -108,7 +120,11 @@ function compare({ amounts, words, unsure }: BankLine, entry: Entry, again: bool
     .map(({ number, currency }) => `${number} ${currency ?? ""}`.trim())
     .join(" and ");
   const matching = amounts[fits.indexOf("yes")];
-  if (amounts.length > 0 && fits.every((fit) => fit === "no"))
+  const showsPartBack = amounts.some(
+    (amount) =>
+      returnedOf(entry) > 0 && equals(amount, returnedOf(entry), decision.currency) !== "no",
+  );
+  if (amounts.length > 0 && fits.every((fit) => fit === "no") && !showsPartBack)
     return finding(
       "bad",
       "The amount is not the one decided",
@@ -127,6 +143,12 @@ function compare({ amounts, words, unsure }: BankLine, entry: Entry, again: bool
       "warn",
       "This money came back",
       `${decided} ${outcomeWords(outcome, decision.kind).meaning}`,
+    );
+  if (showsPartBack)
+    return finding(
+      "warn",
+      "Part of this money came back",
+      `${decided} ${entryWords(entry).meaning}`,
     );
   if (matching && goesTheWrongWay(matching, decision))
     return finding(
@@ -161,10 +183,17 @@ function compare({ amounts, words, unsure }: BankLine, entry: Entry, again: bool
       `The line shows ${shown}. Check that ${money(decision.amount_minor, decision.currency)} is what was booked, and not a balance or part of the text.`,
       decided,
     );
+  if (outcome === "unknown")
+    return finding(
+      "warn",
+      "The amount is the one decided, but the outcome is not known",
+      `${decided} The payment side did not say what became of it, so it may have been cancelled. Reload the page later, and check again.`,
+    );
   return finding(
     "good",
     "This line is in your statement",
     `${describe(decision)}. The amount is the same.`,
+    ...(returnedOf(entry) > 0 ? [entryWords(entry).meaning] : []),
   );
 }
 

@@ -1,7 +1,8 @@
 // Entries for a spreadsheet, where text must stay text and amounts be numbers.
-import { type Entry, outcomeOf } from "../verify/history.ts";
+import type { Decision } from "../verify/decision.ts";
+import { type Entry, outcomeOf, returnedOf } from "../verify/history.ts";
 import { instant } from "../verify/saved.ts";
-import { majorUnits } from "../view/words.ts";
+import { localDate, majorUnits } from "../view/words.ts";
 import type { Catalogue } from "./selection.ts";
 
 /** Tells a spreadsheet that the file is UTF-8. */
@@ -41,7 +42,20 @@ function cellsOf(catalogue: Catalogue, entry: Entry): Record<string, string | nu
     slot: entry.leaf.slot,
     ordinal: entry.leaf.ordinal,
     outcome: quoted(outcomeOf(entry)),
+    returned_minor: returnedOf(entry) || '""',
+    local_date: quoted(localDate(entry.window.sealedUtcMs)),
+    paid: carriedOut(entry, "pay"),
+    held: carriedOut(entry, "hold"),
+    taken_back: carriedOut(entry, "clawback"),
   };
+}
+
+/** What the bank carried out of that kind, less any part that came back, so a column adds up. */
+function carriedOut(entry: Entry, kind: Decision["kind"]): string {
+  const decision = entry.opened?.decision;
+  return decision?.kind === kind && outcomeOf(entry) === "paid"
+    ? majorUnits(Math.max(0, decision.amount_minor - returnedOf(entry)), decision.currency)
+    : '""';
 }
 
 /** Oldest first. There must be at least one entry. */

@@ -1,5 +1,4 @@
 // Filing demands from the page, and showing how they go.
-import { laneOf } from "../verify/board.ts";
 import type { CertifiedConviction } from "../verify/conviction.ts";
 import type { Passbook } from "../verify/decision.ts";
 import { type Demand, entryDemand, inclusionDemand, readEntryAnswer } from "../verify/demand.ts";
@@ -7,13 +6,21 @@ import { bytesOf } from "../verify/fields.ts";
 import { LaneHistory, readProvenCount, readProvenEntry } from "../verify/history.ts";
 import { leafHash, rootFromPath, WINDOW_SIZE } from "../verify/merkle.ts";
 import type { Receipt } from "../verify/receipt.ts";
-import { historyOf, noteOffences, type Statement, verdictOn } from "../verify/statement.ts";
-import { ensure, parse, same, versioned } from "../verify/wire.ts";
+import {
+  historyOf,
+  noteConvictions,
+  type Statement,
+  verdictOn,
+  windowsToCount,
+} from "../verify/statement.ts";
+import { type Bytes, ensure, parse, same, versioned } from "../verify/wire.ts";
 import { convictionCard } from "../view/conviction.ts";
 import { card, fill } from "../view/dom.ts";
 import { followDemand, type Settled } from "../watch/followDemand.ts";
 import type { Watches } from "../watch/watches.ts";
 import type { Opened } from "./open.ts";
+import { forgetDemand, rememberDemand } from "./openDemands.ts";
+import { staleAndAnswered } from "./verdict.ts";
 
 type Answered = Extract<Settled, { state: "answered" }>;
 
@@ -24,10 +31,16 @@ const DEMANDS_AT_ONCE = 8;
 const BEYOND_ANY_COUNT = Number.MAX_SAFE_INTEGER;
 
 /** Shows the demand's progress in `out`, and a refusal if it ends in one. */
-async function follow(watches: Watches, asked: Demand, out: HTMLElement): Promise<Settled> {
+async function follow(
+  watches: Watches,
+  tag: Bytes,
+  asked: Demand,
+  out: HTMLElement,
+): Promise<Settled> {
   const sending = () =>
     card("wait", "Sending your demand to the board", "It is not filed yet. Keep this page open.");
   fill(out, sending());
+  rememberDemand(tag, asked);
   const settled = await followDemand(watches, asked, (pending) =>
     fill(
       out,
@@ -35,11 +48,12 @@ async function follow(watches: Watches, asked: Demand, out: HTMLElement): Promis
         ? card(
             "wait",
             "Your demand is filed",
-            `The operator has about ${Math.max(1, Math.ceil(pending.msLeft / 60_000))} min left to answer, or it loses its bond. You can close this page and ask again later.`,
+            `The operator has about ${Math.max(1, Math.ceil(pending.msLeft / 60_000))} min left to answer, or it loses its bond. You can close this page, and open it again later to see how that went.`,
           )
         : sending(),
     ),
   );
+  forgetDemand(tag, asked);
   if (settled.state === "refused") fill(out, refusalCard(settled.detail));
   return settled;
 }
@@ -51,10 +65,10 @@ function refusalCard(detail: string): HTMLElement {
 /** Gives the conviction, if the demand ends in one. */
 export async function demandInclusion(
   watches: Watches,
-  { part }: Receipt,
+  { part, leaf }: Receipt,
   out: HTMLElement,
 ): Promise<CertifiedConviction | undefined> {
-  const answered = await follow(watches, inclusionDemand(part), out);
+  const answered = await follow(watches, leaf.tag, inclusionDemand(part), out);
   if (answered.state === "refused") return undefined;
   if (answered.state === "convicted") {
     fill(out, convictionCard(answered.conviction));
@@ -85,6 +99,38 @@ export async function demandInclusion(
   return undefined;
 }
 
+/** Follows the demands that were still open when the page was last closed. */
+export async function resumeDemands(
+  watches: Watches,
+  statement: Statement,
+  demands: Demand[],
+  out: HTMLElement,
+): Promise<void> {
+  const ends = await Promise.all(
+    demands.map((asked) => follow(watches, statement.tag, asked, out)),
+  );
+  const convictions = ends.flatMap((end) => (end.state === "convicted" ? end.conviction : []));
+  noteConvictions(statement, convictions);
+  if (convictions.length > 0) fill(out, convictedCard());
+  else if (ends.every((end) => end.state === "answered"))
+    fill(
+      out,
+      card(
+        "warn",
+        "Your earlier demand has an answer",
+        "The verdict above says whether anything is still missing. To check the answer about a receipt, paste it again.",
+      ),
+    );
+}
+
+function convictedCard(): HTMLElement {
+  return card(
+    "bad",
+    "Your demand ended in a conviction",
+    "The operator did not show in time what you asked for.",
+  );
+}
+
 /** Demands the newest count of each lane that lacks one, then each missing decision. The answers go into the statement. */
 export async function demandMissing(
   opened: Opened,
@@ -96,23 +142,15 @@ export async function demandMissing(
     const ends = await Promise.all(
       wanted.map(async (asked) => {
         const demand = entryDemand(asked.lane, passbook.tag, asked.ordinal, asked.windows);
-        const settled = await follow(opened.watches, demand, out);
-        if (settled.state === "convicted") noteOffences(statement, [settled.conviction]);
+        const settled = await follow(opened.watches, passbook.tag, demand, out);
+        if (settled.state === "convicted") noteConvictions(statement, [settled.conviction]);
         if (settled.state === "answered" && !addAnswer(statement, asked, settled, passbook))
           opened.countFell = true;
         return settled;
       }),
     );
     const refused = ends.find((end) => end.state === "refused");
-    if (ends.some((end) => end.state === "convicted"))
-      return fill(
-        out,
-        card(
-          "bad",
-          "Your demand ended in a conviction",
-          "The operator did not show what is missing in time.",
-        ),
-      );
+    if (ends.some((end) => end.state === "convicted")) return fill(out, convictedCard());
     if (opened.countFell)
       return fill(
         out,
@@ -142,11 +180,12 @@ interface Wanted {
 }
 
 function nextWanted(statement: Statement): Wanted[] {
-  const { staleLanes, missing } = verdictOn(statement);
-  const counts = staleLanes.map((lane) => ({
+  const verdict = verdictOn(statement);
+  const { missing } = verdict;
+  const counts = staleAndAnswered(verdict).map((lane) => ({
     lane,
     ordinal: BEYOND_ANY_COUNT,
-    windows: laneOf(statement.board.status, lane).records.size,
+    windows: windowsToCount(statement.board, lane),
   }));
   const entries = missing.flatMap(({ lane, first, last }) =>
     Array.from({ length: Math.min(last - first + 1, DEMANDS_AT_ONCE) }, (_, at) => ({
@@ -185,7 +224,8 @@ function addAnswer(
     rule,
   );
   if (newer.count < (history?.count ?? 0)) return false;
-  for (const entry of history?.entries ?? []) newer.entries.push(entry);
+  // The outcomes are asked for again, since a watch may no longer be pinned by the newer count's time.
+  for (const entry of history?.entries ?? []) newer.entries.push({ ...entry, word: undefined });
   statement.lanes = [...statement.lanes.filter((each) => each !== history), newer].sort(
     (a, b) => a.window.lane - b.window.lane,
   );

@@ -1,8 +1,8 @@
 // The list of decisions, with its search, dates, totals and export.
-import { type Entry, outcomeOf } from "../verify/history.ts";
+import { type Entry, outcomeOf, returnedOf } from "../verify/history.ts";
 import { type Statement, type Verdict, verdictOn } from "../verify/statement.ts";
 import { button, byId, type Child, download, element, fill } from "../view/dom.ts";
-import { count, day, KINDS, money, outcomeWords, when } from "../view/words.ts";
+import { count, day, entryWords, KINDS, money, when } from "../view/words.ts";
 import { csvOf } from "./csv.ts";
 import { Catalogue, type Filter } from "./selection.ts";
 import { totalsView } from "./totals.ts";
@@ -60,6 +60,12 @@ export class EntryList {
     fill(byId("more"), `Show more (${(this.selected.length - this.drawn).toLocaleString()} left)`);
   }
 
+  /** Shows one entry, with those that belong with it. */
+  showRow(entry: Entry): void {
+    this.select(this.catalogue.thread(entry), `for ${this.catalogue.referenceOf(entry)}`);
+    byId("selection").focus();
+  }
+
   saveCsv(): void {
     download("statement.csv", "text/csv", csvOf(this.catalogue, this.selected));
   }
@@ -83,13 +89,7 @@ export class EntryList {
         ),
         showAll,
       );
-    else
-      fill(
-        byId("selection"),
-        entries.length > 0
-          ? `${all}, newest first`
-          : "No decision about this account can be shown.",
-      );
+    else fill(byId("selection"), entries.length > 0 ? `${all}, newest first` : this.whyEmpty());
     fill(byId("totals"), ...totalsView(entries));
     fill(byId("csv"), terms ? "Save these as CSV" : "Save as CSV");
     byId("csv").hidden = entries.length === 0;
@@ -97,10 +97,16 @@ export class EntryList {
     this.drawMore();
   }
 
+  private whyEmpty(): string {
+    return this.verdict.whole
+      ? "Nothing is recorded for this account. If you expected pay, ask the platform which bank and account it pays you at, and ask your bank whether this link is for that account."
+      : "No decision about this account could be shown.";
+  }
+
   private row(entry: Entry): HTMLElement {
     const decision = entry.opened?.decision;
     const outcome = outcomeOf(entry);
-    const words = outcomeWords(outcome, decision?.kind ?? "pay");
+    const words = entryWords(entry);
     return element(
       "li",
       `${decision?.kind ?? "unreadable"} ${outcome}`,
@@ -112,7 +118,7 @@ export class EntryList {
         "span",
         "fate",
         element("strong", `outcome ${words.tone}`, words.label),
-        !PLAIN_OUTCOMES.includes(outcome) && ` ${words.meaning}`,
+        (!PLAIN_OUTCOMES.includes(outcome) || returnedOf(entry) > 0) && ` ${words.meaning}`,
       ),
       this.verdict.uncounted.has(entry) &&
         element("strong", "fault", "The operator left this out of your count."),

@@ -2,19 +2,20 @@
 import { bytesToHex } from "@noble/hashes/utils.js";
 import type { Receipt } from "../verify/receipt.ts";
 import { saveStatement } from "../verify/saved.ts";
-import { noteOffences, verdictOn } from "../verify/statement.ts";
+import { noteConvictions, verdictOn } from "../verify/statement.ts";
 import { ensure } from "../verify/wire.ts";
 import { convictionCard } from "../view/conviction.ts";
 import { button, byId, type Child, card, download, element, fill } from "../view/dom.ts";
 import { confirm, fetchRecord } from "../watch/fetchStatement.ts";
-import { noAnswer } from "../watch/watch.ts";
+import { noAnswer, Unreachable } from "../watch/watch.ts";
 import { checkCards } from "./check.ts";
-import { demandInclusion, demandMissing } from "./demands.ts";
+import { demandInclusion, demandMissing, resumeDemands } from "./demands.ts";
 import { EntryList } from "./entries.ts";
 import { readLink } from "./link.ts";
-import { type Opened, type Opening, openFiles, openLink, ownOrigin } from "./open.ts";
-import { sourcesView } from "./sources.ts";
-import { failureCard, verdictCard } from "./verdict.ts";
+import { knownOrigins, type Opened, type Opening, openFiles, openLink, ownOrigin } from "./open.ts";
+import { openDemands } from "./openDemands.ts";
+import { otherAddresses, sourcesView } from "./sources.ts";
+import { failureCard, staleAndAnswered, verdictCard } from "./verdict.ts";
 
 /** The newest ones. The verdict counts them all, and the dashboard lists them. */
 const OFFENCES_SHOWN = 3;
@@ -36,11 +37,14 @@ function show(): void {
     opened && `Board fingerprint ${bytesToHex(opened.trust.genesis.fingerprint)}`,
   );
   fill(byId("sources"), ...(opened ? sourcesView(opened, fragment) : []));
-  fill(byId("verdict"), opened && statement && verdictCard(statement, opened, nextStep(opened)));
   fill(
-    byId("offences"),
-    ...(statement?.offences.slice(-OFFENCES_SHOWN).reverse().map(convictionCard) ?? []),
+    byId("verdict"),
+    opened && statement && verdictCard(statement, opened, nextStep(opened)),
+    opened?.conviction &&
+      card("good", "This conviction is verified", "At least 4 of the board's 7 parties signed it."),
   );
+  const offences = statement ? verdictOn(statement).offences : [opened?.conviction ?? []].flat();
+  fill(byId("offences"), ...offences.slice(-OFFENCES_SHOWN).reverse().map(convictionCard));
   for (const part of ["entries", "totals"]) fill(byId(part));
   list = statement && new EntryList(statement);
 }
@@ -67,9 +71,17 @@ async function load(open: (opening: Opening) => Promise<Opened>): Promise<void> 
     const loaded = await open({ wanted, report });
     if (wanted.aborted) return;
     opened = loaded;
+    resume(loaded);
     show();
   } catch (error) {
-    say(failureCard(error));
+    const failure = failureCard(error);
+    const { passbook } = readLink(linkText);
+    if (error instanceof Unreachable && passbook)
+      failure.append(
+        ...otherAddresses(knownOrigins(readLink(linkText)), `#${passbook}`),
+        button("Try again", () => loadLink(linkText)),
+      );
+    say(failure);
   }
   if (!wanted.aborted) byId<HTMLDetailsElement>("open").open = !opened?.statement;
 }
@@ -95,13 +107,15 @@ function setAddress(passbook: string | undefined, how: "pushState" | "replaceSta
 function nextStep(current: Opened): Child {
   const { passbook, statement, record } = current;
   if (!passbook || !statement) return undefined;
-  const { missing, staleLanes, unconfirmedLanes, unwatchedLanes } = verdictOn(statement);
-  if (missing.length + staleLanes.length === 0 || current.countFell) {
+  const verdict = verdictOn(statement);
+  const demandable = verdict.missing.length + staleAndAnswered(verdict).length > 0;
+  if (!demandable || current.countFell) {
     const unsure =
-      unconfirmedLanes.length + unwatchedLanes.length > 0 ||
-      !record?.convictions ||
-      record.boardSilent;
-    return unsure && button("Check again", () => loadLink(linkText));
+      verdict.unconfirmedLanes.length + verdict.unwatchedLanes.length + verdict.unfetched.length >
+        0 ||
+      verdict.unreadConvictions > 0 ||
+      record?.boardSilent;
+    return !!unsure && button("Check again", () => loadLink(linkText));
   }
   const demand = button("Demand what is missing", async () => {
     const place = element("div", "");
@@ -112,6 +126,17 @@ function nextStep(current: Opened): Child {
   });
   demand.disabled = demanding === current;
   return demand;
+}
+
+/** Takes up the demands that this device filed earlier, and did not see to their end. */
+function resume(current: Opened): void {
+  const { passbook, statement, watches } = current;
+  const demands = passbook ? openDemands(passbook.tag) : [];
+  if (!statement || demands.length === 0) return;
+  const place = element("div", "");
+  fill(byId("demand"), place);
+  demanding = current;
+  pursue(current, place, () => resumeDemands(watches, statement, demands, place));
 }
 
 /** Sees a demand through, and then brings the verdict up to date with whatever came of it. */
@@ -135,7 +160,7 @@ async function pursue(current: Opened, place: HTMLElement, demand: () => Promise
 function receiptButton(current: Opened, receipt: Receipt, place: HTMLElement): Child {
   const demand = async () => {
     const conviction = await demandInclusion(current.watches, receipt, place);
-    if (conviction && current.statement) noteOffences(current.statement, [conviction]);
+    if (conviction && current.statement) noteConvictions(current.statement, [conviction]);
   };
   return (
     current.watches.inOrder.length > 0 &&
@@ -143,17 +168,44 @@ function receiptButton(current: Opened, receipt: Receipt, place: HTMLElement): C
   );
 }
 
-function checkPasted(current: Opened): void {
-  const known = current.brokenReceipts.size;
+/** @param mayRefresh whether to fetch the statement again for a reference that may be newer */
+function checkPasted(current: Opened, mayRefresh = true): void {
+  const { statement } = current;
+  const known = statement?.receipts.length ?? 0;
+  let newer = false;
   const cards = checkCards(byId<HTMLTextAreaElement>("pasted").value, {
     genesis: current.trust.genesis,
-    statement: current.statement,
+    statement,
     offerDemand: (receipt, place) => receiptButton(current, receipt, place),
-    onBroken: (receipt) =>
-      current.brokenReceipts.set(`${receipt.part.lane}-${receipt.part.slot}`, receipt),
+    onBroken: (receipt) => {
+      if (!statement?.receipts.some(({ text }) => text === receipt.text))
+        statement?.receipts.push(receipt);
+    },
+    onNewer: () => {
+      newer = true;
+    },
+    showRow: (entry) => list?.showRow(entry),
   });
   fill(byId("checked"), ...cards);
-  if (current.brokenReceipts.size > known) show();
+  if ((statement?.receipts.length ?? 0) > known) show();
+  if (newer && mayRefresh && current.passbook && demanding !== current) refresh(current);
+}
+
+/** Fetches the statement again behind the one that is shown, and checks what was pasted once more. */
+async function refresh(current: Opened): Promise<void> {
+  const wanted = latest.signal;
+  const waiting = element("p", "summary", "Looking for newer decisions…");
+  byId("checked").prepend(waiting);
+  const fresh = await openLink(readLink(linkText), { wanted, report: () => {} }).catch(
+    (error: unknown) => (wanted.aborted ? undefined : noAnswer(error)),
+  );
+  const unchanged = waiting.isConnected && opened === current && demanding !== current;
+  waiting.remove();
+  if (!unchanged || !fresh?.statement || !verdictOn(fresh.statement).whole) return;
+  fresh.statement.receipts = current.statement?.receipts ?? [];
+  opened = fresh;
+  show();
+  checkPasted(fresh, false);
 }
 
 function on(id: string, type: string, handle: () => unknown): void {
@@ -191,7 +243,7 @@ byId("served").hidden = !ownOrigin;
 if (ownOrigin) {
   const openOwnLink = () => {
     const { href, hash, pathname } = location;
-    // With its # escaped, the browser has already sent the passbook to this watch.
+    // With its # escaped or lost, the browser has already sent the passbook to this watch.
     byId("exposed").hidden = pathname === "/";
     if (pathname !== "/") setAddress(readLink(href).passbook, "replaceState");
     byId<HTMLFormElement>("link-form").reset();

@@ -1,14 +1,14 @@
 // Opening a link or a saved statement.
+import type { CertifiedConviction } from "../verify/conviction.ts";
 import { type Passbook, parsePassbook } from "../verify/decision.ts";
 import { fieldsOf } from "../verify/fields.ts";
-import type { Receipt } from "../verify/receipt.ts";
-import { openStatement } from "../verify/saved.ts";
+import { openConviction, openStatement } from "../verify/saved.ts";
 import type { Statement } from "../verify/statement.ts";
 import { readTrust, type Trust } from "../verify/trust.ts";
 import { ensure } from "../verify/wire.ts";
 import { firstAnswer } from "../watch/asking.ts";
 import { fetchRecord, fetchStatement, type OperatorRecord } from "../watch/fetchStatement.ts";
-import { fetchTrust } from "../watch/watch.ts";
+import { fetchTrust, noAnswer } from "../watch/watch.ts";
 import { Watches } from "../watch/watches.ts";
 import type { Link } from "./link.ts";
 
@@ -22,8 +22,8 @@ export interface Opened {
   /** Only a statement that was just fetched has one. */
   record?: OperatorRecord;
   statement?: Statement;
-  /** Pasted receipts that the sealed log contradicts, by lane and slot. */
-  brokenReceipts: Map<string, Receipt>;
+  /** From a file that holds one and no statement. */
+  conviction?: CertifiedConviction;
   /** A demand was answered with a count below the statement's. */
   countFell?: boolean;
 }
@@ -39,22 +39,42 @@ export const ownOrigin = location.protocol === "file:" ? undefined : location.or
 /** The trust.json that the worker chose, which outranks any watch's. */
 let chosenTrust: Trust | undefined;
 
+/** The last that a watch gave, for when the watch that served this page has gone down since. */
+let lastGiven: { trust: Trust; from: string } | undefined;
+
+/** The watches that this page knows to be of the link's own deployment. */
+export function knownOrigins({ passbook = "" }: Link): string[] {
+  const trust = chosenTrust ?? lastGiven?.trust;
+  try {
+    return trust && parsePassbook(passbook, trust.genesis)
+      ? trust.watches.map((watch) => watch.origin)
+      : [];
+  } catch (error) {
+    return noAnswer(error) ?? [];
+  }
+}
+
 function withTrust(trust: Trust, trustFrom: string | undefined, { wanted }: Opening): Opened {
   const watches = new Watches(trust, trustFrom, wanted);
-  return { trust, trustFrom, watches, brokenReceipts: new Map() };
+  return { trust, trustFrom, watches };
 }
 
 /** Any watch of the deployment will do. The passbook's check bytes tell which deployment that is. */
 export async function openLink(link: Link, opening: Opening): Promise<Opened> {
   const fromWatch = [...new Set([ownOrigin, link.origin])].flatMap((origin) => origin ?? []);
-  const sources = chosenTrust ? [undefined, ...fromWatch] : fromWatch;
+  const sources: (() => Promise<{ trust: Trust; from?: string }>)[] = [
+    ...[chosenTrust ?? []].flat().map((trust) => async () => ({ trust })),
+    ...fromWatch.map((from) => async () => ({ trust: await fetchTrust(from), from })),
+    ...[lastGiven ?? []].flat().map((given) => async () => given),
+  ];
   ensure(sources.length > 0, "paste the whole link, or choose trust.json first");
-  const opened = await firstAnswer(sources, async (origin) => {
-    const trust = origin === undefined ? (chosenTrust as Trust) : await fetchTrust(origin);
-    const found = withTrust(trust, origin, opening);
+  const opened = await firstAnswer(sources, async (source) => {
+    const { trust, from } = await source();
+    const found = withTrust(trust, from, opening);
     if (link.passbook) found.passbook = parsePassbook(link.passbook, trust.genesis);
     return found;
   });
+  if (opened.trustFrom) lastGiven = { trust: opened.trust, from: opened.trustFrom };
   if (!opened.passbook) return opened;
   opened.record = await fetchRecord(opened.watches);
   opened.statement = await fetchStatement(
@@ -77,6 +97,7 @@ export async function openFiles(files: File[], opening: Opening): Promise<Opened
   const trust = chosenTrust ?? (ownOrigin && (await fetchTrust(ownOrigin)));
   ensure(trust, "choose trust.json together with the statement");
   const opened = withTrust(trust, chosenTrust ? undefined : ownOrigin, opening);
-  if (saved) opened.statement = openStatement(saved, trust);
+  if (saved?.offence) opened.conviction = openConviction(saved, trust);
+  else if (saved) opened.statement = openStatement(saved, trust);
   return opened;
 }

@@ -1,22 +1,15 @@
 // Which entries the list shows: by words, by dates, or as one payment with what follows it.
 import { referenceOf } from "../verify/board.ts";
-import { type Entry, outcomeOf } from "../verify/history.ts";
+import type { Entry } from "../verify/history.ts";
 import { entriesOf, type Statement } from "../verify/statement.ts";
-import { KINDS, majorUnits, money, outcomeWords } from "../view/words.ts";
+import { entryWords, KINDS, localDate } from "../view/words.ts";
+import { folded, readSearch } from "./search.ts";
 
 export interface Filter {
   words: string;
   /** Days on the device's calendar, as `2027-01-31`. Both are included, and either may be empty. */
   from: string;
   to: string;
-}
-
-/** Without case, accents or the hyphen of "claw-back". */
-function folded(text: string): string {
-  return text
-    .normalize("NFKD")
-    .replace(/[\p{M}\p{Cf}-]/gu, "")
-    .toLowerCase();
 }
 
 export class Catalogue {
@@ -60,13 +53,19 @@ export class Catalogue {
   }
 
   matching({ words, from, to }: Filter): Entry[] {
-    const wanted = folded(words).split(/\s+/).filter(Boolean);
+    const wanted = readSearch(words);
     const first = from ? new Date(`${from}T00:00:00`).getTime() : -Infinity;
     const last = to ? new Date(`${to}T23:59:59.999`).getTime() : Infinity;
     return this.entries.filter(
       (entry) =>
         !(entry.window.sealedUtcMs < first || entry.window.sealedUtcMs > last) &&
-        wanted.every((word) => this.textOf(entry).includes(word)),
+        wanted.every((fits) =>
+          fits({
+            text: this.textOf(entry),
+            day: localDate(entry.window.sealedUtcMs),
+            decision: entry.opened?.decision,
+          }),
+        ),
     );
   }
 
@@ -79,13 +78,10 @@ export class Catalogue {
   private searchable(entry: Entry): (string | undefined)[] {
     const decision = entry.opened?.decision;
     if (!decision) return ["unreadable", this.referenceOf(entry)];
-    const plain = majorUnits(decision.amount_minor, decision.currency);
     return [
       KINDS[decision.kind],
-      outcomeWords(outcomeOf(entry), decision.kind).label,
-      money(decision.amount_minor, decision.currency),
-      plain,
-      plain.replace(".", ","),
+      entryWords(entry).label,
+      decision.currency,
       decision.reason,
       decision.id,
       decision.ref,

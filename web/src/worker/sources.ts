@@ -3,6 +3,20 @@ import { entriesOf } from "../verify/statement.ts";
 import { button, type Child, download, element } from "../view/dom.ts";
 import type { Opened } from "./open.ts";
 
+function linkTo(origin: string, fragment: string): HTMLElement {
+  const link = element("a", "", new URL(origin).host);
+  link.href = `${origin}/${fragment}`;
+  return link;
+}
+
+/** For when no watch answers: where the same statement can be had later. */
+export function otherAddresses(origins: string[], fragment: string): HTMLElement[] {
+  const items = origins.map((origin) => element("li", "", linkTo(origin, fragment)));
+  return items.length > 0
+    ? [element("p", "", "Each of these serves your statement:"), element("ul", "", ...items)]
+    : [];
+}
+
 /** @param fragment the worker's passbook, so that each address opens their statement */
 export function sourcesView(opened: Opened, fragment: string): Child[] {
   const { trust, trustFrom, watches, statement } = opened;
@@ -14,10 +28,8 @@ export function sourcesView(opened: Opened, fragment: string): Child[] {
     : [];
   const signers = new Set(words.map((word) => word?.signer));
   const items = trust.watches.map((watch) => {
-    const link = element("a", "", new URL(watch.origin).host);
-    link.href = `${watch.origin}/${fragment}`;
     const signed = signers.has(watch) && ". It signed for this statement";
-    return element("li", "", link, `, run by ${watch.party}`, signed);
+    return element("li", "", linkTo(watch.origin, fragment), `, run by ${watch.party}`, signed);
   });
   const saveTrust = () =>
     download("trust.json", "application/json", JSON.stringify(trust.file, null, 2));

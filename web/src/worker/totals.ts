@@ -17,13 +17,15 @@ export function totalsView(entries: Entry[]): Child[] {
     return sums.length > 0 ? element("div", "", element("dt", "", HEADINGS[kind]), ...sums) : [];
   });
   const rest = totals.filter((total) => total.outcome !== "paid");
+  const partsBack = totals.filter((total) => total.returnedMinor > 0);
   return [
     element("dl", "figures", ...figures),
-    rest.length > 0 &&
+    rest.length + partsBack.length > 0 &&
       element(
         "table",
         "rest",
         element("caption", "", "Decided, but not counted above"),
+        ...partsBack.map(partBackRow),
         ...rest.map(restRow),
       ),
   ];
@@ -35,7 +37,18 @@ function paidIn(currency: string, totals: Total[]): string {
     totals.find((total) => total.currency === currency && total.outcome === outcome),
   );
   if (unknown && !paid) return "Not known";
-  return `${unknown ? "At least " : ""}${money(paid?.amountMinor ?? 0, currency)}`;
+  const kept =
+    paid && paid.amountMinor > paid.returnedMinor ? paid.amountMinor - paid.returnedMinor : 0;
+  return `${unknown ? "At least " : ""}${money(kept, currency)}`;
+}
+
+function partBackRow({ kind, returnedMinor, currency }: Total): HTMLElement {
+  return element(
+    "tr",
+    "",
+    element("td", "", `${KINDS[kind]}, parts that came back`),
+    element("td", "", money(returnedMinor, currency)),
+  );
 }
 
 function restRow({ kind, outcome, entries, amountMinor, currency }: Total): HTMLElement {

@@ -15,13 +15,21 @@ export function verdictCard(statement: Statement, opened: Opened, action: Child)
   const { status } = statement.board;
   const { record } = opened;
   const asOf = when(verdict.asOfMs);
-  const wrongs = wrongsIn(statement, verdict, opened);
+  const wrongs = wrongsIn(verdict, opened);
   const holes = holesIn(statement, verdict);
   const rest = [
+    verdict.later > 0 &&
+      `${count(verdict.later, "decision")} from after that time ${verdict.later === 1 ? "is" : "are"} listed too, and others may be absent.`,
     ...unpaidIn(entriesOf(statement), statement),
-    recordText(statement, opened, holes.length === 0),
+    recordText(verdict, opened),
     action,
   ];
+  if (verdict.signedByLeavers)
+    return card(
+      "warn",
+      "This statement is too old to check",
+      "Nearly all of the keys that signed it have since left the board, so it cannot be told from a forgery. Open your link to get a new one.",
+    );
   const old = record && (record.boardSilent || isStale(status));
   const oldText = record?.boardSilent
     ? "The board is not answering, so later decisions would not show."
@@ -41,7 +49,15 @@ export function verdictCard(statement: Statement, opened: Opened, action: Child)
       ...rest,
     );
   }
-  if (!verdict.complete) return card("bad", NOT_COMPLETE, ...holes, old && oldText, ...rest);
+  if (verdict.unfetched.length > 0 && verdict.missing.length === 0)
+    return card(
+      "warn",
+      "This statement could not be loaded in full",
+      "No watch answered for part of it, so the list and its totals are partial. That says nothing against the operator. Check your connection.",
+      action,
+    );
+  if (!verdict.whole || statement.unlistedSigner)
+    return card("bad", NOT_COMPLETE, ...holes, old && oldText, ...rest);
   if (old)
     return card(
       "warn",
@@ -57,16 +73,24 @@ export function verdictCard(statement: Statement, opened: Opened, action: Child)
       `It matches the operator's own count of your decisions as of ${asOf}. Only a watch can show that none was hidden from that count.`,
       ...rest,
     );
-  const listed = `This is every decision sealed about your account as of ${asOf}.`;
-  if (status.convictions.size > 0 && record && !record.convictions)
-    return card("warn", "Verified, but the convictions could not be read", listed, ...rest);
+  const listed =
+    entriesOf(statement).length > 0
+      ? `This is every decision sealed about this one account, at this one bank, as of ${asOf}.`
+      : `No decision was sealed about this one account, at this one bank, as of ${asOf}.`;
+  if (!verdict.complete)
+    return card(
+      "warn",
+      "The list is whole, but the convictions could not be read",
+      listed,
+      ...rest,
+    );
   return card("good", "Complete and verified", listed, ...rest);
 }
 
 /** What the operator provably did to this account. */
-function wrongsIn(statement: Statement, verdict: Verdict, opened: Opened): string[] {
+function wrongsIn(verdict: Verdict, opened: Opened): string[] {
   const { uncounted, misnumbered, unreadable } = verdict;
-  const { length: convictions } = statement.offences;
+  const { length: convictions } = verdict.offences;
   return [
     convictions > 0 &&
       `The board convicted it of ${count(convictions, "offence")} that concerned you.`,
@@ -77,7 +101,7 @@ function wrongsIn(statement: Statement, verdict: Verdict, opened: Opened): strin
       `It sealed ${count(unreadable, "decision")} that you cannot read. No bank may act on such a decision.`,
     opened.countFell &&
       "It now counts fewer decisions about you than it sealed before. Save the evidence.",
-    ...[...opened.brokenReceipts.values()].map(
+    ...verdict.brokenReceipts.map(
       ({ decision }) => `It signed a receipt, and did not seal it: ${describe(decision)}.`,
     ),
   ].filter((sentence) => typeof sentence === "string");
@@ -93,13 +117,21 @@ function holesIn(statement: Statement, verdict: Verdict): string[] {
       .map((gap) => missingText(gap, statement.board.status.lanes.length)),
     missing.length > shownGaps &&
       `So are others, in ${count(missing.length - shownGaps, "more place")}.`,
-    verdict.staleLanes.length > 0 &&
+    verdict.unfetched.length > 0 && "Part of it could not be loaded, because no watch answered.",
+    staleAndAnswered(verdict).length > 0 &&
       "No watch has shown the operator's newest records, so later decisions may be missing.",
     verdict.unconfirmedLanes.length > 0 &&
       "The watches have not confirmed this list: they are behind, or count otherwise.",
     verdict.unwatchedLanes.length > 0 &&
       "No watch confirmed this list, so it rests on the operator's own count.",
+    statement.unlistedSigner &&
+      "A watch that signed for it is not listed today, so its word is left out. Open your link to get a new statement.",
   ].filter((sentence) => typeof sentence === "string");
+}
+
+/** The lanes whose newest count the watches lack, as against those that they were not reached for. */
+export function staleAndAnswered({ staleLanes, unfetched }: Verdict): number[] {
+  return staleLanes.filter((stale) => !unfetched.some(({ lane }) => lane === stale));
 }
 
 function missingText({ lane, first, last }: Gap, lanes: number): string {
@@ -124,16 +156,18 @@ function unpaidIn(entries: Entry[], statement: Statement): Child[] {
   ];
 }
 
-/** @param whole without every entry, a conviction for withholding one cannot be told from another */
-function recordText(statement: Statement, { record }: Opened, whole: boolean): Child {
-  const { status } = record?.certificate ?? statement.board;
-  const { tone, title } = standingOf(status, record?.convictions);
+/** Without every entry, a conviction for withholding one cannot be told from another. */
+function recordText(verdict: Verdict, { record, statement }: Opened): Child {
+  const { latest, offences, unreadConvictions, whole } = verdict;
+  const fetched = record?.certificate.status;
+  const status = fetched && fetched.height > latest.height ? fetched : latest;
+  const allRead = unreadConvictions === 0 && status.convictions.size === latest.convictions.size;
+  const { tone, title } = standingOf(status, allRead ? statement?.convictions : undefined);
   if (tone === "good") return undefined;
-  if (status.convictions.size === 0 || statement.offences.length > 0) return `${title}.`;
-  if (record?.convictions && whole) return `${title}. No conviction names your account.`;
-  return record
-    ? `${title}. Whether a conviction concerns you could not be checked.`
-    : `${title}. This file holds no conviction that names your account.`;
+  if (status.convictions.size === 0 || offences.length > 0) return `${title}.`;
+  return allRead && whole
+    ? `${title}. No conviction names your account.`
+    : `${title}. Whether a conviction concerns you could not be checked.`;
 }
 
 export function failureCard(error: unknown): HTMLElement {

@@ -150,6 +150,20 @@ tests:
             exp_annotations:
               summary: Payments have been claimed for minutes with no answer from the bank.
               runbook: docs/operating/alerts.md#tallywaypaymentsindoubt
+  - name: TallywayPayoutsNeedAPerson
+    interval: 1m
+    input_series:
+      - {series: 'tallyway_log_payouts_needing_person{instance="a", reason="too_old"}', values: 0x9 20 20 0x13}
+      - {series: 'tallyway_log_payouts_needing_person{instance="b", reason="too_old"}', values: 0x11 20x12}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: TallywayPayoutsNeedAPerson, exp_alerts: []}
+      - eval_time: 13m
+        alertname: TallywayPayoutsNeedAPerson
+        exp_alerts:
+          - exp_labels: {severity: page, reason: too_old}
+            exp_annotations:
+              summary: The log has left payouts to a person, and does not finish them by itself.
+              runbook: docs/operating/alerts.md#tallywaypayoutsneedaperson
   - name: TallywayShardFoundedAgain
     interval: 1m
     input_series:
@@ -202,6 +216,32 @@ tests:
             exp_annotations:
               summary: A gateway cannot hand payments to a bank.
               runbook: docs/operating/alerts.md#tallywaybankdown
+  - name: TallywayPayerFault
+    interval: 1m
+    input_series:
+      - {series: 'tallyway_gateway_bank_payer_faults{bank="bank-3"}', values: 0x9 1x15}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: TallywayPayerFault, exp_alerts: []}
+      - eval_time: 15m
+        alertname: TallywayPayerFault
+        exp_alerts:
+          - exp_labels: {severity: page, bank: bank-3}
+            exp_annotations:
+              summary: Payments wait at a bank until the payer mends its key, account or funds.
+              runbook: docs/operating/alerts.md#tallywaypayerfault
+  - name: TallywayBankContradictsItself
+    interval: 1m
+    input_series:
+      - {series: 'tallyway_gateway_bank_disputes{bank="bank-3"}', values: 0x9 1x15}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: TallywayBankContradictsItself, exp_alerts: []}
+      - eval_time: 15m
+        alertname: TallywayBankContradictsItself
+        exp_alerts:
+          - exp_labels: {severity: warn, bank: bank-3}
+            exp_annotations:
+              summary: A bank has reported a transfer both as settled and as rejected.
+              runbook: docs/operating/alerts.md#tallywaybankcontradictsitself
   - name: TallywayGatewayStatusStale
     interval: 1m
     input_series:

@@ -3,6 +3,10 @@ package org.tallyway.archive;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.tallyway.protocol.amendment.Change;
+import org.tallyway.protocol.amendment.Charter;
+import org.tallyway.protocol.amendment.Enacted;
+import org.tallyway.protocol.amendment.SignedAmendment;
 import org.tallyway.protocol.board.Certificate;
 import org.tallyway.protocol.board.Checkpoint;
 import org.tallyway.protocol.board.KeySchedule;
@@ -27,6 +31,7 @@ import org.tallyway.protocol.window.ReservedWindow;
 import org.tallyway.protocol.window.Seal;
 import org.tallyway.protocol.window.WindowRecord;
 import org.tallyway.protocol.window.Windows;
+import org.tallyway.runtime.config.Listing;
 
 /** The board's side of one lane, kept in memory: it records seals and certifies them. */
 public final class TestBoard {
@@ -108,6 +113,17 @@ public final class TestBoard {
     var header =
         new BatchHeader(0, Windows.windowOf(leaf.slot()), Hash.ZERO, leaf.slot(), 1, leaf.hash());
     return PublicPart.of(Signed.sign(header, GENESIS, OPERATOR), 0, leaf.bytes(), List.<Hash>of());
+  }
+
+  /** Knows of an amendment that none of this board's certificates shows. */
+  public static Charter amended() {
+    SignedAmendment signed =
+        SignedAmendment.propose(0, 0, new Change.AddLanes(LANES + 1), Listing.EMPTY.toBytes())
+            .approvedBy("operator", OPERATOR, GENESIS);
+    for (int seat = 0; seat < Genesis.QUORUM; seat++) {
+      signed = signed.signedBySeat(seat, KEYS.get(seat), GENESIS);
+    }
+    return Charter.of(GENESIS).with(new Enacted(signed, 1, List.of(0L, 0L, 0L)));
   }
 
   private static List<PartySignature> sign(Signable message) {

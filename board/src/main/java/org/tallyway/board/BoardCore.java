@@ -11,7 +11,7 @@ import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.board.assembly.Member;
-import org.tallyway.board.assembly.OrderingSwitch;
+import org.tallyway.board.assembly.Ordering;
 import org.tallyway.board.assembly.chain.AssemblyWorld;
 import org.tallyway.board.assembly.chain.Storage;
 import org.tallyway.board.block.Block;
@@ -19,8 +19,10 @@ import org.tallyway.board.certify.Certifier;
 import org.tallyway.board.certify.Tip;
 import org.tallyway.board.certify.Tips;
 import org.tallyway.board.lead.CensorshipGuard;
+import org.tallyway.board.lead.FoundingRequests;
 import org.tallyway.board.lead.Intake;
 import org.tallyway.board.lead.Proposer;
+import org.tallyway.board.lead.SharedCalendar;
 import org.tallyway.board.seat.Roster;
 import org.tallyway.board.serve.BoardService;
 import org.tallyway.board.serve.Desk;
@@ -32,12 +34,8 @@ import org.tallyway.board.state.BoardStore;
 import org.tallyway.board.state.Head;
 import org.tallyway.protocol.crypto.SigningKey;
 import org.tallyway.protocol.genesis.Genesis;
-import org.tallyway.replication.Replica;
-import org.tallyway.replication.Replication;
-import org.tallyway.replication.Upgrade;
 import org.tallyway.runtime.Health;
 import org.tallyway.runtime.Loop;
-import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.config.Trust;
 import org.tallyway.runtime.metrics.Metrics;
 import org.tallyway.runtime.rpc.Rpc;
@@ -56,7 +54,6 @@ public final class BoardCore implements Member {
    * @param key this node's own, which says which of them it is
    * @param publicLoop carries the public's items between nodes; it may be the same loop
    * @param random must be unguessable outside tests
-   * @param replication used only while the board is at the first level
    * @param workers makes a named executor for work that must stay off the loop
    * @param demandLineBytes the heap for demands that wait on the leader, for each kind of receipt
    */
@@ -66,7 +63,7 @@ public final class BoardCore implements Member {
       Loop loop,
       Loop publicLoop,
       RandomGenerator random,
-      Replication replication,
+      Ordering.Factory ordering,
       Rpc rpc,
       Path dataDir,
       Storage storage,
@@ -84,8 +81,10 @@ public final class BoardCore implements Member {
   private final Tips tips;
   private final Certifier certifier;
   private final BoardMetrics metrics;
-  private final OrderingSwitch replica;
+  private final Ordering replica;
   private final CensorshipGuard censorshipGuard;
+  private final SharedCalendar calendar;
+  private final FoundingRequests foundings;
   private final Proposer proposer;
   private final BoardService service;
   private final Loop.Timer repeats;
@@ -109,7 +108,7 @@ public final class BoardCore implements Member {
             world.workers(),
             world.metrics(),
             world.electionTimeout());
-    replica = new OrderingSwitch(assemblyWorld, this, this::openRaft, () -> store);
+    replica = world.ordering().open(assemblyWorld, this);
     Peers peers = new Peers(roster, world.rpc(), loop, world.publicLoop());
     Intake intake = new Intake(world.genesis(), world.demandLineBytes(), world.metrics());
     tips = new Tips(loop);
@@ -122,9 +121,9 @@ public final class BoardCore implements Member {
             world.metrics(),
             peers::broadcast,
             this::certified);
-    var upgrade =
-        new Upgrade(roster.names().get(roster.self()), Role.BOARD, replica, world.rpc(), loop);
-    proposer = new Proposer(world.genesis(), loop, world.random(), replica, tips, intake, upgrade);
+    calendar = new SharedCalendar(assemblyWorld, peers.urgent());
+    foundings = new FoundingRequests(loop);
+    proposer = new Proposer(world.genesis(), loop, world.random(), replica, tips, intake, calendar);
     Runnable onAdmitted = () -> loop.execute(proposer::wake);
     censorshipGuard =
         new CensorshipGuard(
@@ -136,14 +135,15 @@ public final class BoardCore implements Member {
     Desk desk = new Desk(loop, replica, tips, () -> store, world.workers());
     Relay relay = new Relay(desk, replica, intake, censorshipGuard, peers, onAdmitted);
     service = new BoardService(desk, new Submissions(world.genesis(), desk, relay), peers);
-    new FoundingService(desk, relay).addTo(peers);
+    new FoundingService(
+            world.genesis(), desk, relay, founding -> loop.execute(() -> foundings.heard(founding)))
+        .addTo(peers);
     metrics = new BoardMetrics(world.metrics(), world.genesis(), tips, () -> requireNonNull(store));
     peers.onVote(certifier::receive);
     repeats = loop.every(VOTE_REPEAT, certifier::repeatIfQuiet);
-    replica.start();
   }
 
-  public OrderingSwitch replica() {
+  public Ordering replica() {
     return replica;
   }
 
@@ -173,6 +173,7 @@ public final class BoardCore implements Member {
   public void close() {
     world.loop().execute(repeats::cancel);
     world.loop().execute(censorshipGuard::stop);
+    world.loop().execute(calendar::stop);
     replica.close();
   }
 
@@ -205,6 +206,13 @@ public final class BoardCore implements Member {
   @Override
   public void termBegan() {
     censorshipGuard.termBegan();
+    calendar.termBegan();
+    foundings.termBegan();
+  }
+
+  @Override
+  public boolean confirms(Block block) {
+    return calendar.admits(block.utcMs()) && foundings.cover(block);
   }
 
   @Override
@@ -214,33 +222,19 @@ public final class BoardCore implements Member {
 
   @Override
   public Optional<String> grievance() {
-    return censorshipGuard.grievance();
+    return censorshipGuard.grievance().or(foundings::grievance);
   }
 
   @Override
   public void applied(Head head, byte[] raw) {
     Block block = Block.parse(raw);
     proposer.committed();
+    calendar.applied();
     censorshipGuard.applied(block);
     metrics.count(block);
     if (replica.serving()) {
       certifier.sign(head);
     }
-  }
-
-  private Replica<Boolean> openRaft() {
-    Executor disk = world.workers().apply("disk");
-    return world
-        .replication()
-        .open(
-            directory -> {
-              var machine =
-                  new BoardMachine(
-                      world.genesis(), world.storage(), directory, disk, this::applied);
-              opened(machine.store());
-              return machine;
-            },
-            this);
   }
 
   /** Later, so that no waiter and no proposal runs inside the replica's call to the machine. */

@@ -5,10 +5,12 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.tallyway.board.assembly.Assembly;
+import org.tallyway.board.assembly.Ordering;
 import org.tallyway.board.assembly.chain.Storage;
 import org.tallyway.board.http.BoardRoutes;
 import org.tallyway.board.http.EndorsementRoute;
-import org.tallyway.replication.Replications;
+import org.tallyway.replication.AdminRoutes;
 import org.tallyway.replication.world.Disk;
 import org.tallyway.replication.world.Tuning;
 import org.tallyway.runtime.Loop;
@@ -57,11 +59,15 @@ public final class BoardNode {
 
   /** With a peer transport of the caller's own. */
   public static RunningNode start(NodeContext context, Rpc rpc) {
+    return start(context, rpc, Assembly::open);
+  }
+
+  /** With an ordering of the caller's own, too. */
+  public static RunningNode start(NodeContext context, Rpc rpc, Ordering.Factory ordering) {
     NodeConfig config = context.config();
     Loop loop = context.loop();
     // Public connections get a loop of their own, so that a flood cannot delay a block.
     Loop publicLoop = context.newLoop("public");
-    var started = new CompletableFuture<BoardCore>();
     var world =
         new BoardCore.World(
             context::trust,
@@ -69,7 +75,7 @@ public final class BoardNode {
             loop,
             publicLoop,
             new SecureRandom(),
-            Replications.forNode(context, loop, () -> started.join().replica().administration()),
+            ordering,
             rpc,
             config.dataDir(),
             ON_DISK,
@@ -79,7 +85,9 @@ public final class BoardNode {
             Duration.ofMillis(
                 config.limit(
                     Limit.ELECTION_TIMEOUT_MS, Tuning.DEFAULT.electionTimeout().toMillis())));
-    BoardCore core = started.completeAsync(() -> new BoardCore(world), loop).join();
+    BoardCore core = CompletableFuture.supplyAsync(() -> new BoardCore(world), loop).join();
+    context.addRoutes(
+        routes -> new AdminRoutes(core.replica()::administration).addTo(routes.on(loop)));
     context.addRoutes(
         new EndorsementRoute(core.service().desk(), context::trust, world.key())::addTo);
     context.serveHttp(

@@ -2,29 +2,28 @@ package org.tallyway.board;
 
 import static java.util.Objects.requireNonNull;
 
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
+import org.tallyway.board.assembly.Assembly;
+import org.tallyway.board.assembly.Ordering;
 import org.tallyway.board.assembly.chain.Storage;
 import org.tallyway.board.state.BoardStore;
 import org.tallyway.replication.GroupMarker;
-import org.tallyway.replication.Replica;
-import org.tallyway.replication.Replication;
-import org.tallyway.replication.StateMachine;
-import org.tallyway.replication.engine.RaftReplication;
 import org.tallyway.replication.machine.StateDirectories;
 import org.tallyway.replication.world.Disk;
-import org.tallyway.replication.world.Seat;
 import org.tallyway.replication.world.Tuning;
-import org.tallyway.replication.world.World;
 import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.metrics.Metrics;
@@ -41,21 +40,14 @@ import org.tallyway.testkit.SimulatedLoop;
 
 /** One machine of a {@link BoardRig}, whose disk outlives its processes. */
 public final class RigNode implements Storage, Disk {
-  private static final Tuning RAFT_TUNING =
-      new Tuning(
-          Tuning.DEFAULT.electionTimeout(),
-          16 << 10,
-          2,
-          8 << 10,
-          32 << 10,
-          16 << 10,
-          Duration.ofSeconds(3),
-          8 << 20);
 
   public final int party;
 
   /** Stands between the next process and the network. */
   public UnaryOperator<Rpc> transport = UnaryOperator.identity();
+
+  /** How the next process orders blocks. */
+  public Ordering.Factory ordering = Assembly::open;
 
   private final BoardRig rig;
   private final String name;
@@ -65,7 +57,6 @@ public final class RigNode implements Storage, Disk {
   private SimulatedLoop loop;
   private @Nullable BoardCore core;
   private @Nullable KeyValue state;
-  private boolean hasRunRaft;
 
   RigNode(BoardRig rig, int party, Path root, MemoryDisk.Contents contents) {
     this.rig = rig;
@@ -105,6 +96,35 @@ public final class RigNode implements Storage, Disk {
                 }));
   }
 
+  /** A transport on which a message of this method may be followed, 10 ms later, by another. */
+  public static Rpc addingTo(Rpc rpc, RpcMethod method, Function<byte[], Optional<byte[]>> extra) {
+    return new Rpc() {
+      @Override
+      public void serve(RpcMethod served, Loop loop, Consumer<RpcRequest> handler) {
+        rpc.serve(served, loop, handler);
+      }
+
+      @Override
+      public RpcPeer connect(String node, Loop loop) {
+        RpcPeer peer = rpc.connect(node, loop);
+        InvocationHandler adding =
+            (_, called, arguments) -> {
+              if (called.getName().equals("send") && arguments[0].equals(method)) {
+                extra
+                    .apply((byte[]) arguments[1])
+                    .ifPresent(
+                        body ->
+                            loop.schedule(Duration.ofMillis(10), () -> peer.send(method, body)));
+              }
+              return called.invoke(peer, arguments);
+            };
+        return (RpcPeer)
+            Proxy.newProxyInstance(
+                RpcPeer.class.getClassLoader(), new Class<?>[] {RpcPeer.class}, adding);
+      }
+    };
+  }
+
   private interface Serving {
     void serve(RpcMethod method, Loop loop, Consumer<RpcRequest> handler);
   }
@@ -127,20 +147,6 @@ public final class RigNode implements Storage, Disk {
     loop = rig.clock.newLoop();
     metrics = new Metrics();
     Rpc rpc = transport.apply(rig.network.attach(name, Role.BOARD));
-    var raft =
-        new RaftReplication(
-            new Seat(name, Role.BOARD, () -> BoardRig.NAMES, dataDir),
-            new World(
-                loop, loop, loop, loop, loop, rpc, disk(), rig.cast.random, metrics, RAFT_TUNING),
-            _ -> {});
-    Replication noted =
-        new Replication() {
-          @Override
-          public <R> Replica<R> open(StateMachine.Factory<R> machines, Replica.Listener listener) {
-            hasRunRaft = true;
-            return raft.open(machines, listener);
-          }
-        };
     core =
         new BoardCore(
             new BoardCore.World(
@@ -149,14 +155,14 @@ public final class RigNode implements Storage, Disk {
                 loop,
                 loop,
                 rig.cast.random,
-                noted,
+                ordering,
                 rpc,
                 dataDir,
                 this,
                 _ -> loop,
                 metrics,
                 1 << 20,
-                RAFT_TUNING.electionTimeout()));
+                Tuning.DEFAULT.electionTimeout()));
   }
 
   /** Ends the process, and loses some of what it had not synced. */
@@ -171,14 +177,8 @@ public final class RigNode implements Storage, Disk {
     FileWork.orHalt("empty a disk", () -> FileTrees.delete(dataDir));
   }
 
-  /**
-   * Gives a founder the state, and the directory for a log, that the first release would have left.
-   */
-  public void foundUnderRaft(Consumer<BoardStore> history) {
-    KeyValue files = open(new StateDirectories(dataDir).live());
-    history.accept(new BoardStore(files, rig.cast.genesis));
-    files.close();
-    FileWork.orHalt("make a log", () -> Files.createDirectories(dataDir.resolve("raft")));
+  public Path dataDir() {
+    return dataDir;
   }
 
   public CompletableFuture<Void> handOver() {
@@ -192,14 +192,6 @@ public final class RigNode implements Storage, Disk {
 
   public boolean leads() {
     return core != null && core.replica().leading();
-  }
-
-  public boolean keepsRaftLog() {
-    return Files.exists(dataDir.resolve("raft"));
-  }
-
-  public boolean hasRunRaft() {
-    return hasRunRaft;
   }
 
   public BoardCore core() {
@@ -260,5 +252,10 @@ public final class RigNode implements Storage, Disk {
   @Override
   public Runnable lock(Path directory) {
     return () -> {};
+  }
+
+  @Override
+  public boolean syncsQuickly() {
+    return false;
   }
 }

@@ -38,7 +38,17 @@ public final class JvmOptions {
   /** Unless told otherwise, Java allows itself one part in this many of the machine's memory. */
   private static final int MEMORY_SHARES = 4;
 
+  /**
+   * With this much, a log on a host of its own takes a larger heap. In 3 GB, collecting 20,000
+   * waiting requests takes over a core. See journal/payment-path.md.
+   */
+  private static final long AMPLE_BYTES_FOR_LOG = 24L << 30;
+
   private JvmOptions() {}
+
+  private static long memory() {
+    return Runtime.getRuntime().maxMemory() * MEMORY_SHARES;
+  }
 
   /**
    * @param lanes a watch holds a counts map for each, of 0.7 GB at 9 million subjects
@@ -50,8 +60,7 @@ public final class JvmOptions {
             && Runtime.getRuntime().availableProcessors() >= PROCESSORS_FOR_ZGC_ALONE;
     boolean roomy =
         Runtime.getRuntime().availableProcessors() >= PROCESSORS_FOR_ZGC
-            && Runtime.getRuntime().maxMemory() / ROOMY_BYTES_FOR_NODE * MEMORY_SHARES
-                >= onHost.size();
+            && memory() / ROOMY_BYTES_FOR_NODE >= onHost.size();
     String options =
         switch (role) {
           // A serial collection under a flood of demands lasts long enough to cost the leadership.
@@ -61,7 +70,8 @@ public final class JvmOptions {
           case WATCH ->
               "-Xms192m -Xmx%dg -Xmn128m -XX:+UseG1GC -XX:ParallelGCThreads=4\n-XX:+UseTransparentHugePages\n"
                   .formatted(1 + lanes);
-          case LOG -> alone ? pauseless("3g") : sharingLog(roomy);
+          case LOG ->
+              alone ? pauseless(memory() >= AMPLE_BYTES_FOR_LOG ? "6g" : "3g") : sharingLog(roomy);
           case LEDGER -> alone ? pauseless("1500m") : onPaymentPath(roomy ? "1500m" : "1g", roomy);
           case BANK -> alone ? pauseless("2g") : onPaymentPath(roomy ? "1500m" : "1g", roomy);
           case GATEWAY ->

@@ -241,6 +241,15 @@ class CeremonyTest {
     assertRefused(() -> setLimit("public_requests_per_s", 0), "must be from 1");
   }
 
+  @Test
+  void aLimitOfTheFirstReleaseStillOpensAndIsNotOffered() throws Throwable {
+    setLimit("poll_us", 50);
+    setLimit("background_processors", 2);
+    assertThatThrownBy(() -> setLimit("loop", 5))
+        .hasMessageContaining("Use one of")
+        .hasMessageNotContainingAny("poll_us", "background_processors");
+  }
+
   private void setLimit(String key, long value) throws Throwable {
     editSettings("gateway-0", text -> text.replace("{ }", "{\"" + key + "\": " + value + "}"));
   }

@@ -29,7 +29,6 @@ import org.tallyway.cli.pay.PayoutCommand;
 import org.tallyway.cli.pay.ProveCommand;
 import org.tallyway.cli.reconcile.ReconcileCommand;
 import org.tallyway.cli.reconcile.ReturnedCommand;
-import org.tallyway.cli.scale.ScaleCommand;
 import org.tallyway.cli.status.StatusCommand;
 import org.tallyway.cli.watch.WatchCommand;
 import org.tallyway.cli.worker.DemandCommand;
@@ -64,7 +63,7 @@ final class Commands {
     add(Section.TRY, "up", UpCommand.class);
     add(Section.TRY, "down", DownCommand.class);
     add(Section.TRY, "bench", BenchCommand.class);
-    add(Section.TRY, "scale", ScaleCommand.class);
+    addIfPresent(Section.TRY, "scale", "org.tallyway.cli.scale.ScaleCommand");
     add(Section.TRY, "drill", DrillCommand.class);
     add(Section.TRY, "status", StatusCommand.class);
     // Decide and pay
@@ -107,6 +106,12 @@ final class Commands {
 
   static Optional<Entry> named(String name) {
     return ALL.stream().filter(entry -> entry.name().equals(name)).findFirst();
+  }
+
+  /** For a developers' tool, which a checkout has and the release archive does not. */
+  private static void addIfPresent(Section section, String name, String type) {
+    Optional.ofNullable(Class.forName(Commands.class.getModule(), type))
+        .ifPresent(present -> add(section, name, present));
   }
 
   static void add(Section section, String name, Class<?> type) {

@@ -1,8 +1,11 @@
 package org.tallyway.csv;
 
+import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /** The columns that a kind of table may have. */
 public interface Columns {
@@ -21,6 +24,20 @@ public interface Columns {
 
   /** A header, for messages. */
   String example();
+
+  /** The columns that a line's cells name. */
+  default Set<String> known(List<String> cells) {
+    return cells.stream().map(this::named).flatMap(Optional::stream).collect(Collectors.toSet());
+  }
+
+  default boolean isHeader(List<String> cells) {
+    return known(cells).size() >= FEWEST;
+  }
+
+  /** Whether a line may belong to a table about something else, which stands above this one. */
+  default boolean mayBeInOtherTable(String line) {
+    return false;
+  }
 
   default boolean mayRepeat(String column) {
     return false;

@@ -136,9 +136,19 @@ public final class CsvTable implements AutoCloseable {
     return place < cells.size() ? cells.get(place) : "";
   }
 
+  public boolean isAligned() {
+    return cells.size() == headings.size();
+  }
+
+  /** Whether the row or the header ends with a separator that the other lacks. */
+  public boolean differsByLastSeparator() {
+    List<String> longer = cells.size() > headings.size() ? cells : headings;
+    return Math.abs(cells.size() - headings.size()) == 1 && longer.getLast().isBlank();
+  }
+
   /** Refuses a row whose cells may have slipped, as a bare 12,50 between commas makes them. */
   public void requireAligned() {
-    if (cells.size() != headings.size()) {
+    if (!isAligned()) {
       throw new InvalidException(
           "the row has %s cells and the header %s; give it one for each column, and put quotation marks around any that holds the separator"
               .formatted(cells.size(), headings.size()));

@@ -2,10 +2,9 @@ package org.tallyway.csv;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.regex.Matcher;
+import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.apache.commons.csv.CSVFormat;
@@ -15,7 +14,8 @@ import org.tallyway.runtime.text.Terminal;
 
 /**
  * Where a CSV file's table starts, and what separates its cells. Both follow from the header: the
- * first line that, split at one of the usual separators, names enough known columns.
+ * first line that, split at one of the usual separators, names enough known columns. A table about
+ * something else may stand above it, if its kind of file allows one.
  *
  * @param offset characters before the header
  * @param line the header's, from 1
@@ -28,41 +28,80 @@ record Layout(CSVFormat format, int offset, long line) {
   private static final Pattern LINE = Pattern.compile("[^\\r\\n]*+(\\r\\n|\\r|\\n|$)");
   private static final Pattern VALUE = Pattern.compile("[0-9]{4}|[0-9][.,][0-9]");
 
+  private static final String ZIP = "PK\3\4";
+
   static Layout find(String head, Columns columns) {
-    var above = new ArrayList<String>();
-    String problem = "the file has no header";
-    long mostKnown = 0;
-    for (Matcher line = LINE.matcher(head).region(head.startsWith("\uFEFF") ? 1 : 0, head.length());
-        line.find(); ) {
-      for (char separator : SEPARATORS) {
-        CSVFormat format = format(separator, line.group());
-        List<String> cells = cells(line.group(), format);
-        long known = known(cells, columns);
-        if (known >= Columns.FEWEST && !line.group().contains("\0")) {
-          refuseData(above, format, filled(cells), columns);
-          return new Layout(format, line.start(), above.size() + 1L);
-        }
-        if (known > mostKnown && cells.size() > 1 && !VALUE.matcher(line.group()).find()) {
-          mostKnown = known;
-          problem = tooFewKnown(above.size() + 1, cells, columns);
-        }
+    if (head.startsWith(ZIP)) {
+      throw new UnusableFileException(
+          "the file is a ZIP archive or a workbook",
+          "Unpack an archive, and give each file in it. Save a workbook as \"CSV UTF-8\".");
+    }
+    List<MatchResult> found =
+        LINE.matcher(head)
+            .region(head.startsWith("\uFEFF") ? 1 : 0, head.length())
+            .results()
+            .toList();
+    List<String> lines = found.stream().map(MatchResult::group).toList();
+    for (int at = 0; at < lines.size(); at++) {
+      Optional<CSVFormat> format = headerFormat(lines.get(at), columns);
+      if (format.isPresent() && !headsSummary(lines, at, format.get(), columns)) {
+        long named = filled(cells(lines.get(at), format.get()));
+        refuseData(lines.subList(0, at), format.get(), named, columns);
+        return new Layout(format.get(), found.get(at).start(), at + 1L);
       }
-      above.add(line.group());
     }
     throw head.contains("\0")
         ? new UnusableFileException("the file is not UTF-8 text", CsvTable.SAVE_AS_UTF_8)
         : new UnusableFileException(
-            problem,
+            whyNoHeader(lines, columns),
             "Start it with a line that names the columns, such as " + columns.example() + ".");
+  }
+
+  private static Optional<CSVFormat> headerFormat(String line, Columns columns) {
+    return SEPARATORS.stream()
+        .map(separator -> format(separator, line))
+        .filter(format -> !line.contains("\0") && isHeader(cells(line, format), columns))
+        .findFirst();
   }
 
   /**
    * A line such as "Account;123456;Currency;EUR;Date;2027-01-04" holds values, and is no header.
    */
-  private static long known(List<String> cells, Columns columns) {
-    return cells.stream().filter(cell -> VALUE.matcher(cell).find()).count() > 1
-        ? 0
-        : cells.stream().map(columns::named).flatMap(Optional::stream).distinct().count();
+  private static boolean isHeader(List<String> cells, Columns columns) {
+    return cells.stream().filter(cell -> VALUE.matcher(cell).find()).count() <= 1
+        && columns.isHeader(cells);
+  }
+
+  /** Whether a header has one row, such as the day's totals, and then a different header. */
+  private static boolean headsSummary(
+      List<String> lines, int at, CSVFormat format, Columns columns) {
+    List<String> next =
+        lines.stream()
+            .skip(at + 1L)
+            .filter(line -> filled(cells(line, format)) > 1)
+            .limit(2)
+            .toList();
+    return next.size() == 2
+        && columns.mayBeInOtherTable(next.getFirst())
+        && !next.getLast().strip().equals(lines.get(at).strip())
+        && headerFormat(next.getLast(), columns).isPresent();
+  }
+
+  private static String whyNoHeader(List<String> lines, Columns columns) {
+    String problem = "the file has no header";
+    int mostKnown = 0;
+    for (int at = 0; at < lines.size(); at++) {
+      String line = lines.get(at);
+      for (char separator : SEPARATORS) {
+        List<String> cells = cells(line, format(separator, line));
+        int known = columns.known(cells).size();
+        if (known > mostKnown && cells.size() > 1 && !VALUE.matcher(line).find()) {
+          mostKnown = known;
+          problem = tooFewKnown(at + 1, cells, columns);
+        }
+      }
+    }
+    return problem;
   }
 
   private static String tooFewKnown(int line, List<String> cells, Columns columns) {
@@ -91,9 +130,15 @@ record Layout(CSVFormat format, int offset, long line) {
   /** Sorting a sheet with its header moves rows above it. They must not pass for a title. */
   private static void refuseData(
       List<String> above, CSVFormat format, long named, Columns columns) {
+    boolean underHeadings = false;
     for (int i = 0; i < above.size(); i++) {
       String line = above.get(i);
-      if (columns.isData(line, filled(cells(line, format)), named)) {
+      List<String> cells = cells(line, format);
+      boolean otherRow = underHeadings && columns.mayBeInOtherTable(line);
+      underHeadings =
+          filled(cells) > 1
+              && (VALUE.matcher(line).find() ? underHeadings : !columns.known(cells).isEmpty());
+      if (!otherRow && columns.isData(line, filled(cells), named)) {
         throw new UnusableFileException(
             "line " + (i + 1) + " looks like data, and stands above the header",
             "Move it below the header, or delete it.");

@@ -54,7 +54,7 @@ class AccessTest {
           Role.BOARD,
               Map.of(
                   Role.BOARD,
-                  "group.level board.era board.stance board.table board.blocks board.height board.insist board.copy.offer board.copy.read board.vote board.offer-operator board.offer-public",
+                  "board.clock board.era board.stance board.table board.blocks board.height board.insist board.copy.offer board.copy.read board.vote board.offer-operator board.offer-public",
                   Role.LOG,
                   LOG_TO_BOARD,
                   Role.LEDGER,
@@ -63,15 +63,15 @@ class AccessTest {
               Map.of(
                   Role.LOG,
                   RAFT
-                      + "group.level group.caller log.leads log.decide log.payout log.notes log.payouts.find log.payouts.list log.payouts.events log.order log.report log.leaving log.bid log.ids.held log.ids.page"),
+                      + "group.caller log.leads log.decide log.payout log.decide.bulk log.payout.bulk log.notes log.payouts.find log.payouts.list log.payouts.events log.order log.report log.leaving log.bid log.calendar log.payouts.resume log.payouts.resume_bank log.payouts.bar log.terms.offer log.ids.held log.ids.page"),
           Role.LEDGER,
               Map.of(
                   Role.LEDGER,
-                  RAFT + "group.level ledger.pins ledger.warmth",
+                  RAFT + "ledger.pins ledger.warmth",
                   Role.GATEWAY,
-                  "group.caller ledger.leads ledger.present ledger.takesEarmarks ledger.earmark ledger.claimEarly ledger.settle ledger.look ledger.handOvers ledger.doubts ledger.pending ledger.notPending ledger.atBank ledger.share ledger.explain ledger.grounds ledger.attend ledger.return ledger.returns ledger.pins ledger.outcomes",
+                  "group.caller ledger.leads ledger.present ledger.earmark ledger.claimEarly ledger.settle ledger.look ledger.handOvers ledger.doubts ledger.pending ledger.notPending ledger.atBank ledger.share ledger.grounds ledger.attend ledger.return ledger.returns ledger.returnChanges ledger.pins ledger.reports",
                   Role.WATCH,
-                  "ledger.leads ledger.beginCheck ledger.receipts ledger.finishCheck ledger.strays ledger.straysChecked ledger.outcomes ledger.witness ledger.pinning"));
+                  "ledger.leads ledger.beginCheck ledger.receipts ledger.finishCheck ledger.strays ledger.straysChecked ledger.outcomes ledger.reports ledger.witness ledger.pinning"));
 
   private final Cluster cluster;
 
@@ -108,6 +108,22 @@ class AccessTest {
             .as("%s on the %s, with its own token: %s", operation, role, token.equals(own))
             .isEqualTo(own.isEmpty() || token.equals(own));
       }
+    }
+  }
+
+  /**
+   * A handler that checked a token by itself would have no door. Only public routes serve pages.
+   */
+  @ParameterizedTest
+  @EnumSource
+  void theServerItselfGuardsEveryRouteThatNeedsAToken(Role role) {
+    LocalNode node = cluster.nodes(role).getFirst();
+    for (OpenApi.Operation operation : OpenApi.operations(role)) {
+      String path = cluster.examplePath(operation);
+      assertThat(
+              Web.call(node.node().url(), operation.method(), path, "", new byte[0]).forAnyOrigin())
+          .as("%s on the %s is served as the public's", operation, role)
+          .isEqualTo(operation.tokenOn(node).isEmpty());
     }
   }
 
@@ -183,7 +199,8 @@ class AccessTest {
     try (var loops = new EventLoops()) {
       Loop loop = loops.newLoop("caller");
       RpcPeer peer =
-          new TlsRpc(loop, null, () -> trust, () -> credentials).connect(server.name(), loop);
+          new TlsRpc(Role.GATEWAY, loop, null, () -> trust, () -> credentials)
+              .connect(server.name(), loop);
       Map<String, CompletableFuture<RpcResult>> calls = new TreeMap<>();
       methods.forEach(name -> calls.put(name, call(peer, RpcMethod.of(name))));
       // Refusals come in order, so all are in once this one is. A permitted call may get no reply.

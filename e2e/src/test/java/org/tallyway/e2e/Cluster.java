@@ -3,13 +3,16 @@ package org.tallyway.e2e;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.tallyway.e2e.formats.Frozen;
 import org.tallyway.runtime.config.BankSettings;
 import org.tallyway.runtime.config.JsonFiles;
@@ -44,14 +47,14 @@ final class Cluster implements AutoCloseable {
   }
 
   static Cluster up(String... options) throws IOException, InterruptedException {
-    var trial = new Throwaway(LAUNCHER);
+    var cluster = empty();
     try {
-      trial.up(options);
+      cluster.trial.up(options);
     } catch (RuntimeException e) {
-      trial.close();
+      cluster.close();
       throw e;
     }
-    return new Cluster(trial);
+    return cluster;
   }
 
   /** Moves the pack to free ports, and renews its certificates, which expire. */
@@ -152,6 +155,24 @@ final class Cluster implements AutoCloseable {
                 settings.limits())));
   }
 
+  /** Sets one of a node's limits, from its next start. */
+  void setLimit(LocalNode node, String key, long value) throws IOException {
+    Path file = node.files().settings(node.node().name());
+    NodeSettings old = JsonFiles.read(file, NodeSettings.class, "");
+    var limits = new HashMap<>(old.limits());
+    limits.put(key, value);
+    PrivateFiles.write(
+        file,
+        JsonFiles.text(
+            new NodeSettings(
+                old.version(),
+                old.dataDir(),
+                old.listen(),
+                old.pinnedWatches(),
+                old.banks(),
+                limits)));
+  }
+
   /** Ends a node with SIGTERM. */
   void stop(LocalNode node) throws InterruptedException {
     node.process().orElseThrow().destroy();
@@ -202,6 +223,23 @@ final class Cluster implements AutoCloseable {
 
   @Override
   public void close() {
-    trial.close();
+    try (trial) {
+      keepLogs();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Puts the nodes' logs beside a CI job's own, since they often explain a failure. */
+  private void keepLogs() throws IOException {
+    String reports = System.getProperty("tallyway.reports");
+    if (reports != null && Files.exists(dir().resolve("logs"))) {
+      Path kept = Files.createDirectories(Path.of(reports).resolve(trial.scratch().getFileName()));
+      try (Stream<Path> files = Files.list(dir().resolve("logs"))) {
+        for (Path file : files.toList()) {
+          Files.copy(file, kept.resolve(file.getFileName()));
+        }
+      }
+    }
   }
 }

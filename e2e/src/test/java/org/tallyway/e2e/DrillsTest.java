@@ -15,6 +15,7 @@ import org.tallyway.sandbox.crooked.Cheat;
 import org.tallyway.sandbox.drill.PartyScript;
 
 /** Each drill needs a cluster of its own, so all but one run only with {@code -Pall}. */
+@InParts(8)
 class DrillsTest {
   @Test
   void hidingAnEntryCostsTheBond(@TempDir Path directory) throws Exception {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Tag;
@@ -15,6 +16,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.tallyway.e2e.formats.Frozen;
 import org.tallyway.protocol.wire.Wire;
+import org.tallyway.runtime.config.Role;
+import org.tallyway.runtime.config.Token;
 import org.tallyway.runtime.json.Json;
 import org.tallyway.runtime.json.JsonValue;
 import org.tallyway.runtime.store.Batch;
@@ -45,7 +48,7 @@ class FrozenDataTest {
               "statement.json")) {
         cluster.run("verify", saved).expect(0);
       }
-      cluster.run("up", "--cold").expect(0);
+      cluster.run("up").expect(0);
 
       for (LocalNode node : cluster.nodes()) {
         Web.metrics(node.node().url())
@@ -65,7 +68,12 @@ class FrozenDataTest {
           .containsOnly("already_spent");
       assertThat(Payroll.field(cluster.run("pay", "cancelled.receipts").expect(1), "reason"))
           .containsOnly("cancelled");
-      assertThat(cluster.paidIds()).hasSize(FROZEN_PAYMENTS);
+      assertThat(cluster.paidIds())
+          .filteredOn(id -> !id.startsWith("out-"))
+          .hasSize(FROZEN_PAYMENTS);
+      if (Files.exists(cluster.file("payouts.results"))) {
+        assertPayoutsCarryOn(cluster);
+      }
       assertThat(Payroll.field(cluster.run("pay", "unpaid.receipts").expect(0), "status"))
           .containsOnly("executed");
 
@@ -89,6 +97,49 @@ class FrozenDataTest {
                   + 1);
       cluster.run("board", "audit", "--node", "board-3", "--state", "audit").expect(0);
     }
+  }
+
+  /**
+   * The banks are up again, so what waited or was in doubt ends as paid, and nothing else moves.
+   */
+  private static void assertPayoutsCarryOn(Cluster cluster) throws Exception {
+    JsonValue feed = Json.parse(Files.readAllBytes(cluster.file("events.json")));
+    List<String> owed = new ArrayList<>();
+    for (String line : Files.readAllLines(cluster.file("payouts.results"))) {
+      JsonValue frozen = Json.parse(line.getBytes(UTF_8));
+      String id = frozen.text("id");
+      String was = frozen.text("outcome");
+      boolean unfinished = List.of("not_sent", "in_doubt").contains(was);
+      if (unfinished) {
+        Web.until(
+            id + " is paid unasked, and the old cursor leads to its event",
+            () -> events(cluster, "&after=" + feed.text("next")).contains(id + " paid"));
+      }
+      JsonValue now = fromLog(cluster, "/v1/payouts?id=" + id).json();
+      assertThat(now.text("outcome")).as(id).isEqualTo(unfinished ? "paid" : was);
+      assertThat(now.text("receipt")).as(id).isEqualTo(frozen.text("receipt"));
+      if (!List.of("cancelled", "rejected").contains(was)) {
+        owed.add(id);
+      }
+    }
+    assertThat(events(cluster, "")).startsWith(eventsIn(feed).toArray(String[]::new));
+    cluster.run("payout", "payouts.jsonl").expect(1);
+    assertThat(cluster.paidIds())
+        .filteredOn(id -> id.startsWith("out-"))
+        .containsExactlyInAnyOrderElementsOf(owed);
+  }
+
+  private static List<String> events(Cluster cluster, String options) {
+    Web.Reply page = fromLog(cluster, "/v1/events?wait_ms=0" + options);
+    return page.status() == 200 ? eventsIn(page.json()) : List.of();
+  }
+
+  private static List<String> eventsIn(JsonValue page) {
+    return page.list("events", event -> event.text("id") + " " + event.text("outcome"));
+  }
+
+  private static Web.Reply fromLog(Cluster cluster, String path) {
+    return Web.get(cluster.url(Role.LOG), path, cluster.token(Token.LOG));
   }
 
   /** Taking newer data for damage would throw it away. */

@@ -3,6 +3,7 @@ package org.tallyway.e2e;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.TimeUnit;
@@ -78,8 +79,8 @@ class GrowingApartTest {
       on(FIRST, "amend propose list-nodes payments").expect(0);
       on(FIRST, "amend sign amendment.json").expect(0);
       on(FIRST, "amend submit amendment.json").expect(0);
-      // The engine asks the board twice a second, and its calls under way end where they began.
-      Thread.sleep(2000);
+      URI newGateway = URI.create("http://%s:%d".formatted(FIRST, shape.port() + 501));
+      Web.until("the engine pays through the new gateway", () -> hasPaid(newGateway));
       load.awaitProgress();
       LocalNode oldGateway = machine(FIRST).nodes(Role.GATEWAY).getFirst();
       oldGateway.process().orElseThrow().destroy();
@@ -96,6 +97,12 @@ class GrowingApartTest {
                 founded.trust().nodes(Role.BANK).getFirst().url(), founded.token(Token.SANDBOX)))
         .containsExactlyInAnyOrderElementsOf(
             Stream.concat(load.paidIds().stream(), Stream.of("new-bank")).toList());
+  }
+
+  private static boolean hasPaid(URI gateway) {
+    return Web.metrics(gateway).entrySet().stream()
+        .filter(series -> series.getKey().startsWith("tallyway_gateway_payments_total"))
+        .anyMatch(series -> series.getValue() > 0);
   }
 
   private Shell.Output on(String host, String command) throws IOException, InterruptedException {

@@ -45,7 +45,7 @@ class GrowthTest {
   @BeforeEach
   void makeRoom() throws Exception {
     cluster = Cluster.empty();
-    firstRelease = new Shell(FirstRelease.launcher(), cluster.file(""));
+    firstRelease = new Shell(OldRelease.V0_1_0.launcher(), cluster.file(""));
   }
 
   @AfterEach

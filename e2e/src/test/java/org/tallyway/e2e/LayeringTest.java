@@ -1,6 +1,7 @@
 package org.tallyway.e2e;
 
 import static com.tngtech.archunit.base.DescribedPredicate.not;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.belongToAnyOf;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.equivalentTo;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
+import org.tallyway.runtime.Halt;
 import org.tallyway.sandbox.crooked.Cheat;
 
 class LayeringTest {
@@ -22,10 +24,10 @@ class LayeringTest {
       List.of(
           List.of("protocol"),
           List.of("runtime"),
-          List.of("client", "replication", "ceremony", "csv"),
+          List.of("client", "replication", "ceremony", "csv", "spend"),
           List.of("archive", "ledgerapi"),
           List.of("board", "log", "ledger", "gateway", "watch", "reconcile"),
-          List.of("sandbox"),
+          List.of("sandbox", "migrate"),
           List.of("cli"));
 
   private static final JavaClasses PRODUCT =
@@ -66,10 +68,10 @@ class LayeringTest {
   }
 
   @Test
-  void theProtocolHasNoFileSocketOrClock() {
+  void theProtocolAndTheRulesForSpendingHaveNoFileSocketOrClock() {
     noClasses()
         .that()
-        .resideInAPackage(packages("protocol"))
+        .resideInAnyPackage(packages("protocol"), packages("spend"))
         .should()
         .dependOnClassesThat()
         .resideInAnyPackage("java.net..", "java.nio.file..", "java.nio.channels..")
@@ -79,6 +81,17 @@ class LayeringTest {
         .callMethod(System.class, "currentTimeMillis")
         .orShould()
         .callMethod(Instant.class, "now")
+        .check(PRODUCT);
+  }
+
+  @Test
+  void theRulesForSpendingTakeNothingFromTheRuntimeButItsHalt() {
+    noClasses()
+        .that()
+        .resideInAPackage(packages("spend"))
+        .should()
+        .dependOnClassesThat(
+            resideInAPackage(packages("runtime")).and(not(belongToAnyOf(Halt.class))))
         .check(PRODUCT);
   }
 

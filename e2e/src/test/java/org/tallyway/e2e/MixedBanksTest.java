@@ -2,6 +2,7 @@ package org.tallyway.e2e;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -27,6 +28,7 @@ import org.tallyway.sandbox.cluster.LocalNode;
  */
 @SuppressWarnings("NullAway.Init")
 @Tag("long")
+@Tag("timed")
 class MixedBanksTest {
   private static final int BANKS = 14;
   private static final int EACH = 900;
@@ -150,16 +152,25 @@ class MixedBanksTest {
     JsonValue result = payOut(List.of(decision("later", SETTLES_LATER)), 60_000).getFirst();
     assertThat(List.of(result.text("status"), result.text("outcome")))
         .containsExactly("pending", "at_bank");
-    Thread.sleep(Duration.ofSeconds(3));
     String reference = result.text("reference");
-    assertThat(cluster.run("doubts").out()).doesNotContain(reference);
-    assertThat(cluster.run("doubts", "--at-bank").expect(0).out()).contains(reference);
+    Web.until("it is listed as at its bank", () -> isListedAtItsBank(reference));
+    Web.until("it leaves that list", () -> !isListedAtItsBank(reference));
 
     Web.until("it is paid", () -> fed("paid").contains("later"));
     order("/v1/faults/returns", SETTLES_LATER, "'reference': '" + reference + "'");
     Web.until("the feed has its return", () -> fed("returned").contains("later"));
     payOut(List.of(decision("later", SETTLES_LATER)), 5000);
     assertThat(cluster.paidIds()).containsOnlyOnce("later");
+  }
+
+  /** However long the bank takes, the payment must never be called a doubt. */
+  private static boolean isListedAtItsBank(String reference) {
+    try {
+      assertThat(cluster.run("doubts").out()).doesNotContain(reference);
+      return cluster.run("doubts", "--at-bank").expect(0).out().contains(reference);
+    } catch (IOException | InterruptedException e) {
+      throw new AssertionError(e);
+    }
   }
 
   /** The log does not share the work out evenly. */

@@ -42,7 +42,9 @@ final class OpenApi {
     }
 
     private Stream<JsonNode> parameters() {
-      return at("parameters").valueStream().map(each -> SPEC.at(target(each)));
+      return at("parameters")
+          .valueStream()
+          .map(each -> each.has("$ref") ? SPEC.at(target(each)) : each);
     }
 
     boolean servedBy(Role role) {

@@ -22,8 +22,10 @@ final class Pages {
     List<Path> pages =
         new ArrayList<>(List.of(home.resolve("README.md"), home.resolve("CHANGELOG.md")));
     for (String folder : List.of("docs", "examples", "experiments", "journal")) {
-      try (Stream<Path> files = Files.walk(home.resolve(folder))) {
-        files.filter(file -> file.toString().endsWith(".md")).forEach(pages::add);
+      if (Files.exists(home.resolve(folder))) {
+        try (Stream<Path> files = Files.walk(home.resolve(folder))) {
+          files.filter(file -> file.toString().endsWith(".md")).forEach(pages::add);
+        }
       }
     }
     return pages;

@@ -1,20 +1,36 @@
 package org.tallyway.e2e;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tallyway.client.payout.PayoutEvent;
+import org.tallyway.protocol.decision.Decision;
+import org.tallyway.protocol.receipt.Receipt;
+import org.tallyway.runtime.EventLoops;
+import org.tallyway.runtime.config.NodeConfig;
 import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.config.Token;
+import org.tallyway.runtime.http.HttpClient;
+import org.tallyway.runtime.http.HttpResult;
+import org.tallyway.runtime.http.Request;
+import org.tallyway.runtime.json.Json;
 import org.tallyway.runtime.json.JsonValue;
+import org.tallyway.runtime.store.FileTrees;
 import org.tallyway.sandbox.cluster.LocalNode;
+import org.tallyway.sandbox.cluster.Shell;
 
 /** The one-call API, as an engine and an operator use it. */
 @SuppressWarnings("NullAway.Init")
@@ -53,6 +69,47 @@ class PayoutsTest {
   }
 
   @Test
+  void anEngineMayDeclineItsReceiptsAndLookThemUpLater() {
+    JsonValue result = payOut("declined", "DECLINED1", ", \"receipts\": false").getFirst();
+
+    assertThat(result.text("status")).isEqualTo("executed");
+    assertThat(result.has("receipt")).isFalse();
+    JsonValue found = get("/v1/payouts?id=declined").json();
+    assertThat(found.number("slot")).isEqualTo(result.number("slot"));
+    assertThat(Receipt.parse(found.text("receipt")).open().id()).isEqualTo("declined");
+  }
+
+  @Test
+  void singleRequestsThatComeTogetherEachGetTheirOwnAnswer() throws InterruptedException {
+    List<String> ids = Payroll.ids("together", 100);
+    try (var loops = EventLoops.upTo(1);
+        var http =
+            HttpClient.open(loops.newLoop("engine"), HttpClient.Settings.DEFAULT.multiplexed())) {
+      List<CompletableFuture<HttpResult>> answers =
+          ids.stream()
+              .map(id -> "{\"decisions\": [" + Payroll.decision(id, "pay", "A1") + "]}")
+              .map(
+                  body ->
+                      Request.post(
+                          cluster.url(Role.LOG),
+                          "/v1/payouts",
+                          body.getBytes(UTF_8),
+                          Duration.ofSeconds(30)))
+              .map(request -> http.send(request.withToken(cluster.token(Token.LOG))))
+              .toList();
+
+      assertThat(
+              answers.stream()
+                  .map(answer -> ((HttpResult.Answered) answer.join()).response().body())
+                  .map(body -> Json.parse(body).get("results").list().getFirst())
+                  .map(result -> Receipt.parse(result.text("receipt")).open().id()))
+          .containsExactlyElementsOf(ids);
+    }
+    Web.until("all are paid", () -> cluster.paidIds().containsAll(ids));
+    assertThat(cluster.paidIds()).containsOnlyOnceElementsOf(ids);
+  }
+
+  @Test
   void aPaymentThatComesBackIsInTheFeedAndInTheAnswerToARepeat() throws Exception {
     String reference = payOut("back", "BACK1", "").getFirst().text("reference");
     Web.until("the feed has it as paid", () -> fed("paid").contains("back"));
@@ -60,7 +117,102 @@ class PayoutsTest {
     cluster.run("returned", reference).expect(0);
 
     Web.until("the feed has it as returned", () -> fed("returned").contains("back"));
-    assertThat(payOut("back", "BACK1", "").getFirst().text("outcome")).isEqualTo("returned");
+    JsonValue again = payOut("back", "BACK1", "").getFirst();
+    assertThat(again.text("outcome")).isEqualTo("returned");
+    assertThat(again.text("status")).isEqualTo("returned");
+    assertThat(again.bool("spendable")).isFalse();
+    Path file =
+        Files.writeString(cluster.file("back.jsonl"), Payroll.decision("back", "pay", "BACK1"));
+    assertThat(cluster.run("payout", file.toString()).expect(1).err()).contains("1 returned");
+
+    cluster.run("returned", reference, "--undo").expect(0);
+    cluster.run("returned", reference).expect(0);
+    Web.until("the feed has both", () -> Collections.frequency(fed("returned"), "back") == 2);
+    assertThat(Collections.frequency(fed("paid"), "back")).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "/v1/payouts?outcome=not_sent&worker=anna",
+        "/v1/payouts?outcome=not_sent&outcome=in_doubt",
+        "/v1/payouts?outcome=not_sent&bank=mistyped",
+        "/v1/payouts?id=file-7&outcome=not_sent",
+        "/v1/events?wait_ms=0&bank=bank-3",
+        "/v1/events?wait_ms=0&after=99999999.99999999"
+      })
+  void aFilterOrCursorThatWouldBeIgnoredIsRefused(String path) throws Exception {
+    Web.until("it is answered", () -> get(path).status() != 503);
+    assertThat(get(path).status()).isEqualTo(400);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{}",
+        "{\"ids\": [1]}",
+        "{\"bank\": \"mistyped\"}",
+        "{\"ids\": [], \"bank\": \"bank-3\"}",
+        "{\"bank\": \"bank-3\", \"worker\": \"anna\"}"
+      })
+  void anUnclearRequestToResumeIsRefused(String body) {
+    assertThat(
+            Web.post(cluster.url(Role.LOG), "/v1/payouts/resume", cluster.token(Token.LOG), body)
+                .status())
+        .isEqualTo(400);
+  }
+
+  @Test
+  void aClawBackFollowsItsPaymentThroughEitherPairOfCommands() throws Exception {
+    String table =
+        """
+        id,worker,kind,amount,currency,bank,account,ref
+        #-claw,w-1,clawback,2,EUR,bank-11,REF1,#-pay
+        #-pay,w-1,pay,5,EUR,bank-11,REF1,
+        """;
+    String two = Files.writeString(cluster.file("two.csv"), table.replace("#", "two")).toString();
+    Shell.Output first = cluster.run("decide", two).expect(3);
+    assertThat(Payroll.field(first, "status")).containsExactly("retry", "issued");
+    cluster.run("pay", Files.writeString(cluster.file("two.jsonl"), first.out()).toString());
+    cluster.payroll().pay(cluster.run("decide", two).expect(0));
+
+    List<String> lines = table.replace("#", "one").lines().toList();
+    Path claw = Files.write(cluster.file("claw.csv"), lines.subList(0, 2));
+    Shell.Output pending = cluster.run("payout", claw.toString()).expect(3);
+    assertThat(Payroll.field(pending, "status")).containsExactly("pending");
+    cluster
+        .run("pay", Files.writeString(cluster.file("early.jsonl"), pending.out()).toString())
+        .expect(1);
+    cluster.run("payout", Files.write(cluster.file("one.csv"), lines).toString());
+    Web.until("the log has sent it", () -> fed("paid").contains("one-claw"));
+    assertThat(cluster.paidIds()).containsSubsequence("two-pay", "two-claw", "one-pay", "one-claw");
+  }
+
+  @Test
+  void aStatementWithNoAccountsShowsAPartThatCameBackAndMissesNoHold() throws Exception {
+    Path file =
+        Files.writeString(
+            cluster.file("part.csv"),
+            """
+            id,worker,kind,amount,currency,bank,account
+            part,w-1,pay,125.50,EUR,bank-12,PART1
+            part-hold,w-2,hold,5,EUR,bank-12,PART2
+            """);
+    String reference =
+        Payroll.field(cluster.run("payout", file.toString()).expect(0), "reference").getFirst();
+    Path statement =
+        Files.writeString(
+            cluster.file("statement.csv"),
+            "Type,Amount (EUR),Group\ntransfer,-125.50,#\ntransfer_refund,5.00,#\n"
+                .replace("#", reference));
+
+    String findings =
+        cluster.run("reconcile", "--bank", "bank-12", statement.toString()).expect(3).out();
+
+    assertThat(findings).contains("5.00 EUR of 125.50 EUR came back").doesNotContain("missing");
+    JsonValue payout = cluster.run("payout", "--id", "part").expect(0).json();
+    assertThat(payout.text("outcome")).isEqualTo("paid");
+    assertThat(payout.number("returned_minor")).isEqualTo(500);
   }
 
   @Test
@@ -68,6 +220,8 @@ class PayoutsTest {
     JsonValue result = payOut("closed", "CLOSED1", "").getFirst();
     assertThat(result.text("reason")).isEqualTo("bank_rejected");
     assertThat(result.bool("spendable")).isFalse();
+    assertThat(result.text("bank_code")).isEqualTo("AC04");
+    assertThat(get("/v1/payouts?id=closed").json().text("bank_code")).isEqualTo("AC04");
   }
 
   @Test
@@ -119,6 +273,40 @@ class PayoutsTest {
         "all are paid",
         () -> fed("paid").containsAll(owed) && fed("cancelled").contains("outage-0"));
     assertThat(cluster.paidIds()).containsOnlyOnceElementsOf(owed).doesNotContain("outage-0");
+  }
+
+  @Test
+  void anIdThatWasCancelledWhileAbsentStaysBarredWhenEachReplicaLosesItsDiskInTurn()
+      throws Exception {
+    List<JsonValue> results =
+        Web.post(
+                cluster.url(Role.LOG),
+                "/v1/cancellations",
+                cluster.token(Token.LOG),
+                "{\"ids\": [\"absent\", \"\"]}")
+            .json()
+            .get("results")
+            .list();
+    assertThat(results)
+        .extracting(each -> each.text("status"))
+        .containsExactly("barred", "refused");
+    assertThat(results.getFirst().has("spendable")).isFalse();
+    assertThat(cluster.run("payout", "--id", "absent", "--cancel").expect(1).json().text("status"))
+        .isEqualTo("barred");
+    int lane = cluster.trust().genesis().laneOf(Decision.hashOfId("absent"));
+    for (LocalNode log : cluster.nodes(Role.LOG)) {
+      if (log.node().name().startsWith("log-" + lane)) {
+        cluster.stop(log);
+        FileTrees.delete(NodeConfig.load(log.files(), log.node().name()).dataDir());
+        cluster.start(log);
+      }
+    }
+
+    Path late = cluster.file("late.jsonl");
+    Files.writeString(late, Payroll.decision("absent", "pay", "A4"));
+    assertThat(cluster.run("payout", late.toString()).expect(1).json().text("detail"))
+        .contains("barred");
+    assertThat(cluster.paidIds()).doesNotContain("absent");
   }
 
   private static List<JsonValue> payOut(String id, String account, String options) {

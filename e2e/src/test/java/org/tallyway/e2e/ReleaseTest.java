@@ -36,6 +36,19 @@ class ReleaseTest {
   }
 
   @Test
+  void itLeavesOutWhatOnlyDevelopersNeed() throws Exception {
+    assertThat(home().resolve("docs/guide.md")).exists();
+    assertThat(home().resolve("journal")).doesNotExist();
+    assertThat(home().resolve("experiments")).doesNotExist();
+    assertThat(tallyway("--help")).contains(" drill ").doesNotContain(" scale ");
+    try (Stream<Path> files = Files.list(home().resolve("lib"))) {
+      for (Path jar : files.filter(file -> file.toString().endsWith(".jar")).toList()) {
+        assertThat(entriesOf(jar)).noneMatch(name -> name.matches("org/tallyway/.*/scale/.*"));
+      }
+    }
+  }
+
+  @Test
   void theCommandIsWhereTheReadmeSays() throws Exception {
     try (var shell = new Shell(home().resolve("tallyway"), temporary)) {
       assertThat(shell.run("--version").expect(0).out()).isEqualTo(tallyway("--version"));

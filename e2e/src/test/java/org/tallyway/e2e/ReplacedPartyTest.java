@@ -4,12 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.tallyway.client.engine.Endpoints;
 import org.tallyway.e2e.formats.Frozen;
 import org.tallyway.runtime.config.PartyDirectory;
+import org.tallyway.runtime.config.PrivateFiles;
 import org.tallyway.runtime.config.Token;
 import org.tallyway.sandbox.cluster.LocalNode;
 import org.tallyway.sandbox.cluster.Shape;
@@ -48,6 +52,30 @@ class ReplacedPartyTest {
       assertThat(Payroll.field(cluster.run("pay", "paid.receipts").expect(0), "status"))
           .containsOnly("already_spent");
       cluster.run("board", "audit", "--node", "board-7", "--state", "audit").expect(0);
+    }
+  }
+
+  @Test
+  void aReplacementThatWasInterruptedIsFinishedByTheSameCommand() throws Exception {
+    try (var cluster = Cluster.up("--gateways", "1", "--replicas", "1")) {
+      Path saved = cluster.node("board-0").files().amendments("board-0");
+      Map<Path, String> before = new HashMap<>();
+      for (Path file : Frozen.find(cluster.dir(), "trust\\.json")) {
+        before.put(file, Files.readString(file));
+      }
+      Process first = cluster.begin("up", "--replace", "board-3").process();
+      Web.until("the board has the amendment", () -> Files.exists(saved));
+      first.destroyForcibly().waitFor();
+      // However far it got, it now has saved nothing.
+      for (var file : before.entrySet()) {
+        PrivateFiles.publish(file.getKey(), file.getValue());
+      }
+
+      cluster.run("up", "--replace", "board-3").expect(0);
+
+      assertThat(cluster.trust().charter().amendments()).hasSize(1);
+      assertThat(Web.get(cluster.node("board-7").node().url(), "/health", "").status())
+          .isEqualTo(200);
     }
   }
 

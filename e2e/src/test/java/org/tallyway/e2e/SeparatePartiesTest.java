@@ -21,6 +21,7 @@ import org.tallyway.sandbox.cluster.Shell;
 
 /** Parties who share no key run a deployment, as the operator's manual says. */
 @Tag("long")
+@InParts(3)
 class SeparatePartiesTest {
   @Test
   void theyFoundADeploymentAndPayThroughACertificateRotationAndARestart(@TempDir Path temporary)
@@ -166,9 +167,10 @@ class SeparatePartiesTest {
     shell.run("verify", "proofs.jsonl", "--dir", "union").expect(0);
 
     shell.run("verify", "both.jsonl", "--dir", "acme").expect(0);
-    assertThat(shell.run("verify", "both.jsonl", "--dir", "union").expect(1).out())
+    shell.run("verify", "both.jsonl", "--dir", "union").expect(0);
+    assertThat(shell.run("verify", "both.jsonl", "--dir", "union", "--offline").expect(1).out())
         .contains("tallyway key fetch");
     shell.run("key", "fetch", "--trust", "union/trust.json").expect(0);
-    shell.run("verify", "both.jsonl", "--dir", "union").expect(0);
+    shell.run("verify", "both.jsonl", "--dir", "union", "--offline").expect(0);
   }
 }

@@ -33,6 +33,7 @@ import org.tallyway.sandbox.cluster.LocalNode;
  * addresses. Only Linux answers at every loopback address.
  */
 @Tag("long")
+@Tag("timed")
 @EnabledOnOs(OS.LINUX)
 @Timeout(value = 10, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class SlowCallersTest {

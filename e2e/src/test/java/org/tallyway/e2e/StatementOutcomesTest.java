@@ -29,6 +29,16 @@ class StatementOutcomesTest {
   }
 
   @Test
+  void anAccountThatTheLogRefusesGetsNoPassbook() throws Exception {
+    String mistyped = "NL91ABNA0417164301";
+
+    assertThat(cluster.run("passbook", "--bank", "bank-3", "--account", mistyped).expect(2).err())
+        .contains("IBAN");
+    cluster.run("passbook", "--bank", "bank-3", "--account", "nl91 abna 0417 1643 00").expect(0);
+    cluster.run("passbook", "--bank", "bank-3", "--account", mistyped, "--unchecked").expect(0);
+  }
+
+  @Test
   void onlyWhatTheBankPaidAndKeptIsTotalledAsPaid() throws Exception {
     String paid = pay("outcome-paid");
     String returned = pay("outcome-returned");
@@ -51,7 +61,10 @@ class StatementOutcomesTest {
     assertThat(statement.list("entries", entry -> entry.text("outcome")))
         .containsExactly("paid", "returned", "not_sent", "cancelled");
     assertThat(cluster.run("verify", "outcomes.json").expect(0).out())
-        .contains("Complete and verified", "Total executed by the bank: pay 12.50 EUR.");
+        .contains(
+            "Complete and verified",
+            "one account at one bank",
+            "Total executed by the bank: pay 12.50 EUR.");
     String wrapped = paid.substring(0, 9) + "\n" + paid.substring(9) + " 12,50 EUR";
     Map<String, String> refused =
         Map.of(

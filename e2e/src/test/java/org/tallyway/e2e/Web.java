@@ -34,7 +34,7 @@ final class Web {
   /**
    * @param status 0 if no answer came
    */
-  record Reply(int status, String type, String body) {
+  record Reply(int status, String type, String body, boolean forAnyOrigin) {
     JsonValue json() {
       return Json.parse(body.getBytes(UTF_8));
     }
@@ -129,8 +129,9 @@ final class Web {
                 new Reply(
                     response.statusCode(),
                     response.headers().firstValue("content-type").orElse(""),
-                    response.body()))
-        .exceptionally(failure -> new Reply(0, "", failure.toString()))
+                    response.body(),
+                    response.headers().firstValue("access-control-allow-origin").isPresent()))
+        .exceptionally(failure -> new Reply(0, "", failure.toString(), false))
         .join();
   }
 }

@@ -4,8 +4,9 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.time.DateTimeException;
 import java.time.Duration;
-import java.util.ArrayList;
+import java.time.ZoneId;
 import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.HashMap;
@@ -16,6 +17,7 @@ import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.DoubleSupplier;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -26,6 +28,8 @@ import org.tallyway.gateway.bank.BankNews;
 import org.tallyway.gateway.bank.Capacity;
 import org.tallyway.gateway.bank.HttpBank;
 import org.tallyway.gateway.bank.NewsToLedger;
+import org.tallyway.gateway.bank.RecentRejections;
+import org.tallyway.gateway.bank.Refusals;
 import org.tallyway.gateway.bank.RequestPacer;
 import org.tallyway.gateway.bank.iso.Debtor;
 import org.tallyway.gateway.bank.iso.FileBank;
@@ -86,26 +90,54 @@ final class BankAdapters {
   private static final String HTTP2 = "http2";
 
   private static final int LONGEST_KEEP_OPEN_SECONDS = 3600;
+
+  /**
+   * Lets transfers in Stripe's test mode count as paid. It is off because they move no money. Set
+   * it to try a deployment out (journal/whose-fault.md).
+   */
+  private static final String TEST_MODE = "test_mode";
+
+  private static final String TIME_ZONE = "time_zone";
   private static final String RATE = "requests_per_second";
   private static final int LONGEST_KEY_LIFE_SECONDS = 365 * 24 * 3600;
 
   private final int loops;
   private final BankNews news;
+  private final Map<String, IntSupplier> disputes = new HashMap<>();
   private final NodeContext context;
   private final Map<Path, Supplier<Tokens>> tokenFiles = new HashMap<>();
 
-  BankAdapters(NodeContext context, int loops, Supplier<Optional<Status>> board) {
+  BankAdapters(
+      NodeContext context,
+      int loops,
+      Supplier<Optional<Status>> board,
+      RecentRejections rejections) {
     this.loops = loops;
     this.context = context;
     news =
         new NewsToLedger(
             context.loop(),
             LedgerClient.connect(context.rpc(), context.loop(), context::trust, board),
-            context.trust().genesis());
+            context.trust().genesis(),
+            rejections);
   }
 
   /** Reads a bank's settings, or throws the {@link ConfigException} that says what is wrong. */
   Factory of(BankSettings bank) {
+    Factory factory = factoryOf(bank);
+    IntSupplier open = disputes.getOrDefault(bank.name(), () -> 0);
+    context
+        .metrics()
+        .gauge(
+            "tallyway_gateway_bank_disputes",
+            "Files with a transfer that the bank has called both settled and rejected.",
+            open::getAsInt,
+            "bank",
+            bank.name());
+    return factory;
+  }
+
+  private Factory factoryOf(BankSettings bank) {
     return switch (bank.adapter()) {
       case "sandbox_keys" ->
           overHttp(
@@ -122,14 +154,18 @@ final class BankAdapters {
         String rail = "stripe " + rail(bank);
         Supplier<String> secret = token(bank);
         var keyed = new Keyed(bank);
-        yield loop -> keyed.bank(loop, new StripeProvider(outside(bank, loop), url, rail, secret));
+        boolean test = bank.options().containsKey(TEST_MODE) && flag(bank, TEST_MODE);
+        yield loop ->
+            keyed.bank(loop, new StripeProvider(outside(bank, loop), url, rail, secret, test));
       }
       case "sandbox" -> {
         HttpBank.Terms terms = httpTerms(bank, "sandbox", EnumSet.allOf(Kind.class), true);
         Capacity capacity = capacity(bank, SANDBOX_REQUESTS_ON_LOOP * loops);
         var requestPacer = new RequestPacer(rateShare(bank), context.loop().nanoTime());
+        var refusals = new Refusals(bank.name());
         yield loop ->
-            new HttpBank(sandboxClient(loop, terms.url()), terms, capacity, requestPacer, news);
+            new HttpBank(
+                sandboxClient(loop, terms.url()), terms, capacity, requestPacer, news, refusals);
       }
       case "http" -> {
         HttpBank.Terms terms = httpTerms(bank, rail(bank), kinds(bank), flag(bank, "fences"));
@@ -144,9 +180,11 @@ final class BankAdapters {
                 ? serial.multiplexed()
                 : serial;
         var requestPacer = new RequestPacer(rateShare(bank), context.loop().nanoTime());
+        var refusals = new Refusals(bank.name());
         yield loop -> {
           var opened =
-              new HttpBank(HttpClient.open(loop, settings), terms, capacity, requestPacer, news);
+              new HttpBank(
+                  HttpClient.open(loop, settings), terms, capacity, requestPacer, news, refusals);
           idle.map(life -> life.dividedBy(2))
               .ifPresent(
                   period -> new Greeter(period, period).start(loop, () -> true, opened::probe));
@@ -156,20 +194,13 @@ final class BankAdapters {
       case "iso20022" -> {
         FileExchange exchange = exchange(bank);
         Executor worker = context.newWorker("files-" + bank.name());
-        var keeper = new FileBank(context.loop(), worker, exchange);
+        var keeper = new FileBank(bank.name(), context.loop(), worker, exchange);
         context.loop().execute(keeper::startRounds);
         exchange.tellRejectionsTo(news);
-        context.loop().execute(() -> keeper.startTellingOfReturns(news::returned));
-        context
-            .metrics()
-            .gauge(
-                "tallyway_gateway_bank_disputes",
-                "Files with a transfer that the bank has called both settled and rejected.",
-                exchange::openDisputes,
-                "bank",
-                bank.name());
+        context.loop().execute(() -> keeper.startTellingOfReturns(news));
+        disputes.put(bank.name(), exchange::openDisputes);
         context.reportConcerns(() -> concerns(bank, exchange));
-        yield loop -> new FileBank(loop, worker, exchange);
+        yield loop -> new FileBank(bank.name(), loop, worker, exchange);
       }
       default -> {
         BankAdapter adapter = fromJar(bank);
@@ -224,19 +255,13 @@ final class BankAdapters {
     Keyed(BankSettings bank) {
       standing = new Standing(bank.name(), news, rateShare(bank), context.loop().nanoTime());
       requests = capacity(bank, DEFAULT_REQUESTS).requests();
-      context.reportConcerns(
-          () ->
-              standing.wasLatelyUnfunded(context.loop().nanoTime())
-                  ? List.of(
-                      bank.name()
-                          + "'s funding account is short, so its payments wait. Put money in.")
-                  : List.of());
     }
 
     Bank bank(Loop loop, Provider provider) {
       var bank = new KeyedBank(loop, provider, standing, requests);
       if (loop.equals(context.loop())) {
         loop.execute(bank::followReturns);
+        loop.execute(bank::checkRights);
       }
       return bank;
     }
@@ -373,6 +398,7 @@ final class BankAdapters {
               debtorsAddress(bank),
               bank.option("debtor_account"),
               bank.option("debtor_bic"),
+              zone(bank),
               flag(bank, "sepa_characters"),
               flag(bank, bank.options().containsKey("sepa") ? "sepa" : "sepa_characters"));
     } catch (InvalidException invalid) {
@@ -401,18 +427,25 @@ final class BankAdapters {
   }
 
   private static List<String> concerns(BankSettings bank, FileExchange exchange) {
-    var concerns = new ArrayList<String>();
-    if (exchange.openDisputes() > 0) {
-      concerns.add(
-          bank.name()
-              + " has reported transfers both as settled and as rejected. Read the notes in its attention folder.");
+    return exchange.openDisputes() == 0
+        ? List.of()
+        : List.of(
+            bank.name()
+                + " has reported transfers both as settled and as rejected. Read the notes in its attention folder.");
+  }
+
+  private static ZoneId zone(BankSettings bank) {
+    try {
+      return bank.options().containsKey(TIME_ZONE)
+          ? ZoneId.of(bank.option(TIME_ZONE))
+          : Debtor.likelyZone(bank.option("debtor_bic"), ZoneId.systemDefault());
+    } catch (DateTimeException unknown) {
+      throw wrong(
+          bank,
+          "options." + TIME_ZONE,
+          "there is no such time zone",
+          "Give the bank's, such as Europe/Berlin.");
     }
-    if (exchange.awaitsFunds()) {
-      concerns.add(
-          bank.name()
-              + "'s funding account is short, so its payments wait. Put money in. Once the bank confirms that it will execute none of the rows in its unfunded folder, give them to `tallyway doubts settle --list FILE --outcome not_executed`. Then delete those notes.");
-    }
-    return concerns;
   }
 
   private static Duration gatherPeriod(BankSettings bank) {

@@ -1,6 +1,7 @@
 package org.tallyway.gateway;
 
 import java.util.Map;
+import org.tallyway.gateway.bank.RecentRejections;
 import org.tallyway.gateway.doubt.Inquiries;
 import org.tallyway.gateway.doubt.Sweep;
 import org.tallyway.gateway.pay.Guesses;
@@ -18,13 +19,15 @@ public record Gateway(
     World world, Payments payments, Inquiries inquiries, Settler settler, Guesses guesses) {
   /**
    * @param paymentsUnderWay shared by the cores of one process
+   * @param rejections shared by those and its banks' adapters
    */
-  public static Gateway of(World world, PaymentsUnderWay paymentsUnderWay) {
-    var settler = new Settler(world.loop(), world.ledger());
+  public static Gateway of(
+      World world, PaymentsUnderWay paymentsUnderWay, RecentRejections rejections) {
+    var settler = new Settler(world.loop(), world.ledger(), rejections);
     var guesses = new Guesses(world);
     return new Gateway(
         world,
-        new Payments(world, settler, guesses, paymentsUnderWay),
+        new Payments(world, settler, paymentsUnderWay),
         new Inquiries(world, settler),
         settler,
         guesses);

@@ -16,6 +16,7 @@ import org.tallyway.client.archive.HttpArchive;
 import org.tallyway.client.board.BoardClient;
 import org.tallyway.client.watch.HttpWatch;
 import org.tallyway.client.watch.WatchApi;
+import org.tallyway.gateway.bank.RecentRejections;
 import org.tallyway.gateway.board.BoardFollower;
 import org.tallyway.gateway.board.VouchFeed;
 import org.tallyway.gateway.pay.PaymentsUnderWay;
@@ -38,6 +39,7 @@ import org.tallyway.runtime.config.WatchTeam;
 import org.tallyway.runtime.http.HttpClient;
 import org.tallyway.runtime.http.ListRequest;
 import org.tallyway.runtime.metrics.Metrics;
+import org.tallyway.spend.Deadlines;
 
 /** Runs a gateway as a process: a core on each of a few loops, behind one HTTP port. */
 public final class GatewayNode implements RunningNode {
@@ -78,6 +80,8 @@ public final class GatewayNode implements RunningNode {
   }
 
   public static RunningNode start(NodeContext context) {
+    // Making them checks their sums, which must not wait for the first payment.
+    var _ = Deadlines.STANDARD;
     var node = new GatewayNode(context);
     node.open();
     return node;
@@ -95,13 +99,17 @@ public final class GatewayNode implements RunningNode {
     context
         .metrics()
         .gauge("tallyway_gateway_payments_in_hand", "Payments under way.", paymentsUnderWay::size);
+    var rejections = new RecentRejections();
     var adapters =
         new BankAdapters(
-            context, loops, () -> lookouts.stream().findFirst().flatMap(BoardFollower::status));
+            context,
+            loops,
+            () -> lookouts.stream().findFirst().flatMap(BoardFollower::status),
+            rejections);
     var banks = new ServedBanks(context, adapters);
     for (int i = 0; i < loops; i++) {
       Loop loop = i == 0 ? context.loop() : context.newLoop("gateway-" + i);
-      cores.put(loop, Gateway.of(world(loop, banks), paymentsUnderWay));
+      cores.put(loop, Gateway.of(world(loop, banks), paymentsUnderWay, rejections));
     }
     Gateway first = cores.values().iterator().next();
     context.loop().execute(() -> first.sweepDoubts(config.trust().nodes(Role.GATEWAY).size()));
@@ -162,7 +170,9 @@ public final class GatewayNode implements RunningNode {
     var random = new SplittableRandom(new SecureRandom().nextLong());
     var archive =
         new HttpArchive(
-            inside, trust.genesis(), lane -> proofServers(watches, lane, context.trust()));
+            inside,
+            () -> context.trust().charter(),
+            lane -> proofServers(watches, lane, context.trust()));
     return new World(
         trust.genesis(),
         loop,

@@ -19,6 +19,8 @@ import org.tallyway.client.gateway.PaymentReply;
 import org.tallyway.client.gateway.PaymentResult;
 import org.tallyway.client.gateway.PaymentState;
 import org.tallyway.client.gateway.Presented;
+import org.tallyway.client.gateway.ReportJson;
+import org.tallyway.client.gateway.ReturnChanges;
 import org.tallyway.client.gateway.ReturnState;
 import org.tallyway.client.payout.Priority;
 import org.tallyway.gateway.board.BoardView;
@@ -26,23 +28,23 @@ import org.tallyway.gateway.doubt.DoubtPage;
 import org.tallyway.gateway.doubt.Inquiries;
 import org.tallyway.gateway.doubt.Issuance;
 import org.tallyway.gateway.doubt.LedgerOutcomes;
+import org.tallyway.gateway.doubt.ReturnFeed;
 import org.tallyway.gateway.doubt.Ruling;
 import org.tallyway.gateway.pay.Payments;
 import org.tallyway.gateway.pay.ServedBank;
 import org.tallyway.gateway.pay.WarmUp;
-import org.tallyway.ledgerapi.Doubt;
 import org.tallyway.ledgerapi.DoubtQuery;
 import org.tallyway.ledgerapi.HandOvers;
 import org.tallyway.ledgerapi.LedgerApi;
 import org.tallyway.ledgerapi.Return;
-import org.tallyway.ledgerapi.Settlement;
 import org.tallyway.protocol.decision.Kind;
-import org.tallyway.protocol.decision.PaymentOutcome;
+import org.tallyway.protocol.decision.PaymentReport;
 import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.payment.SlotId;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.InvalidException;
 import org.tallyway.runtime.Loop;
+import org.tallyway.runtime.flow.Urgency;
 import org.tallyway.runtime.http.Exchange;
 import org.tallyway.runtime.http.ListRequest;
 import org.tallyway.runtime.http.Practice;
@@ -55,6 +57,8 @@ import org.tallyway.runtime.json.Codes;
 import org.tallyway.runtime.json.Json;
 import org.tallyway.runtime.json.JsonValue;
 import org.tallyway.runtime.metrics.Metrics;
+import org.tallyway.spend.OpenClaim;
+import org.tallyway.spend.Settlement;
 
 /**
  * The gateway's HTTP API. A request is served by the core on its connection's loop, unless it is a
@@ -64,22 +68,22 @@ public final class GatewayRoutes {
   private static final String PAYMENTS_PATH = "/v1/payments";
   private static final int DOUBTS_IN_PAGE = 1000;
 
-  /** About 16 receipts. Checking more would hold up the single payments on the same loop. */
-  private static final int LONG_LIST_BYTES = 12 << 10;
+  /** A frame of 100 receipts. Checking more would hold up the single payments on the same loop. */
+  private static final int LONG_LIST_BYTES = 40 << 10;
 
-  private static final ListRequest.Form<SlotId, PaymentOutcome> OUTCOMES =
+  private static final ListRequest.Form<SlotId, PaymentReport> OUTCOMES =
       new ListRequest.Form<>(
           "slots",
           item -> new SlotId(item.count("lane"), item.number("slot")),
-          (_, _) -> PaymentOutcome.UNKNOWN,
-          (out, outcome) -> {
+          (_, _) -> PaymentReport.UNKNOWN,
+          (out, report) -> {
             out.writeStartObject();
-            out.writeStringField("outcome", outcome.code());
+            ReportJson.writeFields(out, report);
             out.writeEndObject();
           });
 
   private interface Service {
-    void serve(List<Presented> receipts, Priority priority, ResultSink<PaymentReply> results);
+    void serve(List<Presented> receipts, Urgency urgency, ResultSink<PaymentReply> results);
   }
 
   private static final ListRequest.Form<Guess, Boolean> GUESSES =
@@ -127,7 +131,11 @@ public final class GatewayRoutes {
     routes.post(
         PAYMENTS_PATH,
         Access.TOKEN,
-        call -> serveList(call, paymentForm, payments -> payments::pay));
+        call ->
+            serveList(
+                call,
+                paymentForm,
+                payments -> isFromLog(call) ? payments::payForLog : payments::pay));
     routes.post(
         "/v1/cancellations",
         Access.TOKEN,
@@ -138,6 +146,7 @@ public final class GatewayRoutes {
     routes.get("/v1/banks", Access.TOKEN, this::banks);
     routes.get("/v1/banks/{bank}/payments", Access.TOKEN, this::handOvers);
     routes.get(ReturnState.PATH, Access.TOKEN, this::returns);
+    routes.get(ReturnChanges.PATH, Access.TOKEN, this::returnChanges);
     routes.get("/v1/doubts", Access.TOKEN, this::doubts);
     // The operator's engine holds the gateway token, and a false ruling is a second payment.
     routes.post("/v1/doubts/{lane}/{slot}", Access.ADMIN, this::rule);
@@ -148,6 +157,7 @@ public final class GatewayRoutes {
       Exchange call,
       ListRequest.Form<Presented, PaymentReply> form,
       Function<Payments, Service> service) {
+    call.leaveDoor();
     boolean light =
         call.body().length < LONG_LIST_BYTES && Priority.read(call, 1) == Priority.INSTANT;
     Loop loop =
@@ -156,13 +166,24 @@ public final class GatewayRoutes {
             : bulkLoops.get(Math.floorMod(longLists.getAndIncrement(), bulkLoops.size()));
     Payments payments = Objects.requireNonNull(cores.get(loop)).payments();
     loop.dispatch(
-        () -> call.guard(() -> serveOn(loop, call, form.read(call), service.apply(payments))));
+        () -> call.guard(() -> serveOn(loop, call, read(call, form), service.apply(payments))));
+  }
+
+  /** Only the log sends its receipts as a frame. */
+  private static boolean isFromLog(Exchange call) {
+    return Presented.FRAME_TYPE.equals(call.header("content-type"));
+  }
+
+  private static ListRequest<Presented, PaymentReply> read(
+      Exchange call, ListRequest.Form<Presented, PaymentReply> form) {
+    return isFromLog(call) ? form.of(call, Presented.readFrame(call.body())) : form.read(call);
   }
 
   private static void serveOn(
       Loop loop, Exchange call, ListRequest<Presented, PaymentReply> request, Service service) {
     List<Presented> receipts = request.items();
-    service.serve(receipts, Priority.read(call, receipts.size()), request.sink(loop));
+    service.serve(
+        receipts, Priority.read(call, receipts.size()).urgencyOf(call), request.sink(loop));
   }
 
   private static ListRequest.Form<Presented, PaymentReply> form(ResultCounts counts) {
@@ -266,7 +287,7 @@ public final class GatewayRoutes {
     Genesis genesis = core(call).world().genesis();
     var from = new SlotId(lane(call, call.number("lane", 0)), call.number("slot", 0));
     Inquiries inquiries = core(call).inquiries();
-    BiConsumer<DoubtQuery, Consumer<Optional<List<Doubt>>>> listing =
+    BiConsumer<DoubtQuery, Consumer<Optional<List<OpenClaim>>>> listing =
         call.number("at_bank", 0) == 0 ? inquiries::list : inquiries::listAtBank;
     listing.accept(
         new DoubtQuery(List.of(), from, DOUBTS_IN_PAGE),
@@ -281,8 +302,22 @@ public final class GatewayRoutes {
     core(call).inquiries().returns(from, page -> answer(call, page.map(its -> its::writeFields)));
   }
 
+  private void returnChanges(Exchange call) {
+    int lane = lane(call, call.number("lane", 0));
+    String after = Objects.requireNonNullElse(call.parameter("after"), ReturnChanges.START);
+    try {
+      ReturnFeed.read(
+          core(call).world().ledger(),
+          lane,
+          after,
+          page -> answer(call, page.map(its -> its::writeFields)));
+    } catch (InvalidException invented) {
+      throw Problem.badRequest("'after' is not valid: " + invented.getMessage() + ".");
+    }
+  }
+
   private void rule(Exchange call) {
-    JsonValue body = call.json().only(Set.of("attempt", "outcome"));
+    JsonValue body = call.json().only(Set.of("attempt", "outcome", Ruling.OVERRULE_BANK));
 
     var ruling =
         new Settlement(
@@ -293,13 +328,13 @@ public final class GatewayRoutes {
         .inquiries()
         .rule(
             ruling,
+            body.has(Ruling.OVERRULE_BANK) && body.bool(Ruling.OVERRULE_BANK),
             state -> answer(call, state.map(known -> known::writeFields)),
             why -> call.respond(Problem.unavailable(why).response()));
   }
 
   private void returned(Exchange call) {
-    boolean stands = call.json().only(Set.of(ReturnState.RETURNED)).bool(ReturnState.RETURNED);
-    var word = new Return(slot(call), stands);
+    Return word = Return.read(slot(call), call.json());
     String reference = word.slot().reference(core(call).world().genesis());
     core(call)
         .world()

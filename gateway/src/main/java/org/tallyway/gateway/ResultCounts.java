@@ -44,7 +44,7 @@ final class ResultCounts {
           case PaymentResult.Executed _ -> executed;
           case PaymentResult.AlreadySpent _ -> alreadySpent;
           case PaymentResult.InDoubt _ -> inDoubt;
-          case PaymentResult.Cancelled _ -> cancelled;
+          case PaymentResult.Cancelled _, PaymentResult.Barred _ -> cancelled;
           case PaymentResult.Refused refusal -> refused.get(refusal.reason().ordinal());
           case PaymentResult.Retry delay -> delayed.get(delay.reason().ordinal());
         };

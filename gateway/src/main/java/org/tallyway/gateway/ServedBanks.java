@@ -137,6 +137,14 @@ final class ServedBanks {
             () -> bank.desk().condition() == BankDesk.Condition.DOWN ? 0 : 1,
             "bank",
             bank.name());
+    context
+        .metrics()
+        .gauge(
+            "tallyway_gateway_bank_payer_faults",
+            "Faults that the payer must mend at the bank, such as a wrong key or an empty account.",
+            () -> bank.desk().payerFaults().size(),
+            "bank",
+            bank.name());
   }
 
   private List<String> concerns() {
@@ -148,6 +156,8 @@ final class ServedBanks {
                     bank.name()
                         + " is not taking transfers, so its payments wait. Read the gateways' logs, and call the bank.")
             .distinct();
-    return Stream.concat(down, complaints.stream()).toList();
+    Stream<String> faults =
+        onAllLoops.stream().flatMap(bank -> bank.desk().payerFaults().stream()).distinct();
+    return Stream.of(down, faults, complaints.stream()).flatMap(each -> each).toList();
   }
 }

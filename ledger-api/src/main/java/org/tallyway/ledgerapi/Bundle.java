@@ -7,6 +7,7 @@ import org.tallyway.protocol.wire.Encoder;
 import org.tallyway.protocol.wire.InvalidException;
 import org.tallyway.protocol.wire.Wire;
 import org.tallyway.runtime.rpc.Rpc;
+import org.tallyway.spend.Presentation;
 
 /**
  * Receipts from one signed batch and one {@link Run}, presented together.

@@ -3,12 +3,11 @@ package org.tallyway.ledgerapi;
 import java.util.List;
 import java.util.function.Consumer;
 import org.tallyway.protocol.receipt.PublicPart;
+import org.tallyway.spend.Earmark;
+import org.tallyway.spend.SlotState;
 
 /** The calls by which a guessed payment is granted early. The terms are {@link LedgerApi}'s. */
 public interface EarlyApi {
-  /** Runs {@code yes} once for each replica that says that the shard takes the next two calls. */
-  void askIfReady(int shard, Runnable yes);
-
   /** Has a quorum sync these earmarks. Nothing rests on whether it did. */
   void earmark(int shard, List<Earmark> earmarks, Runnable ended);
 

@@ -8,12 +8,12 @@ import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.rpc.LeaderCalls;
 import org.tallyway.runtime.rpc.RpcMethod;
 import org.tallyway.runtime.rpc.RpcResult;
+import org.tallyway.spend.Earmark;
+import org.tallyway.spend.OpenClaim;
+import org.tallyway.spend.SlotState;
 
 /** Makes the calls of {@link EarlyApi} over the peer network. */
 public final class EarlyClient implements EarlyApi {
-  /** Answered by every replica, once the shard has the second level. */
-  public static final RpcMethod READY = RpcMethod.of("ledger.takesEarmarks", Role.GATEWAY);
-
   public static final RpcMethod EARMARK = RpcMethod.of("ledger.earmark", Role.GATEWAY);
   public static final RpcMethod CLAIM = RpcMethod.of("ledger.claimEarly", Role.GATEWAY);
 
@@ -29,11 +29,6 @@ public final class EarlyClient implements EarlyApi {
 
   EarlyClient(PerShard<LeaderCalls> shards) {
     this.shards = shards;
-  }
-
-  @Override
-  public void askIfReady(int shard, Runnable yes) {
-    shards.get(shard).askEach(READY, LedgerWire.DONE.encode(true), _ -> yes.run());
   }
 
   @Override
@@ -63,7 +58,7 @@ public final class EarlyClient implements EarlyApi {
 
   /** The holder may be a copy of this very call, whose early grant was lost on its way here. */
   private static SlotState overdue(SlotState state) {
-    return state instanceof SlotState.Held(Doubt doubt)
+    return state instanceof SlotState.Held(OpenClaim doubt)
         ? new SlotState.Held(doubt.overdue())
         : state;
   }

@@ -10,6 +10,9 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import org.tallyway.client.gateway.PaymentState.Status;
+import org.tallyway.client.gateway.ReportJson;
+import org.tallyway.protocol.decision.PaymentOutcome;
+import org.tallyway.protocol.decision.PaymentReport;
 import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.payment.Fate;
 import org.tallyway.protocol.payment.SlotId;
@@ -45,23 +48,50 @@ public record HandOvers(List<Item> items, long next) implements Wire {
 
   /**
    * @param fate executed or rejected, or empty while the payment is in doubt
+   * @param returned whether all of an executed payment came back
+   * @param returnedMinor otherwise, the part that did
    */
-  public record Item(long slot, Optional<Fate> fate) implements Wire {
+  public record Item(long slot, Optional<Fate> fate, boolean returned, long returnedMinor)
+      implements Wire {
+    private static final String RETURNED = "returned";
+
+    public Item(long slot, Optional<Fate> fate) {
+      this(slot, fate, false, 0);
+    }
+
+    public static Item executed(long slot, PaymentReport report) {
+      return new Item(
+          slot,
+          Optional.of(Fate.EXECUTED),
+          report.outcome() == PaymentOutcome.RETURNED,
+          report.returnedMinor());
+    }
+
     @Override
     public void encode(Encoder out) {
       out.number(slot).bool(fate.isPresent());
       fate.ifPresent(out::choice);
+      out.bool(returned).number(returnedMinor);
     }
 
     private static Item decode(Decoder in) {
       return new Item(
-          in.number(), in.bool() ? Optional.of(in.choice(Fate.values())) : Optional.empty());
+          in.number(),
+          in.bool() ? Optional.of(in.choice(Fate.values())) : Optional.empty(),
+          in.bool(),
+          in.number());
     }
 
     private static void write(JsonGenerator out, Item item) throws IOException {
       out.writeStartObject();
       out.writeNumberField("slot", item.slot);
       out.writeStringField("status", Codes.of(item.fate.map(Status::of).orElse(Status.IN_DOUBT)));
+      if (item.returned) {
+        out.writeBooleanField(RETURNED, true);
+      }
+      if (item.returnedMinor > 0) {
+        out.writeNumberField(ReportJson.RETURNED_MINOR, item.returnedMinor);
+      }
       out.writeEndObject();
     }
 
@@ -69,7 +99,9 @@ public record HandOvers(List<Item> items, long next) implements Wire {
       Status status = Codes.read(json, "status", Status.values());
       return new Item(
           json.number("slot"),
-          Arrays.stream(Fate.values()).filter(fate -> Status.of(fate) == status).findFirst());
+          Arrays.stream(Fate.values()).filter(fate -> Status.of(fate) == status).findFirst(),
+          json.has(RETURNED) && json.bool(RETURNED),
+          json.has(ReportJson.RETURNED_MINOR) ? json.number(ReportJson.RETURNED_MINOR) : 0);
     }
   }
 

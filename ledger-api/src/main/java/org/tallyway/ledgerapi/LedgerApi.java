@@ -3,9 +3,12 @@ package org.tallyway.ledgerapi;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
-import org.tallyway.protocol.decision.PaymentOutcome;
+import org.tallyway.client.gateway.ReturnChanges;
+import org.tallyway.protocol.decision.PaymentReport;
 import org.tallyway.protocol.payment.SlotId;
 import org.tallyway.protocol.receipt.PublicPart;
+import org.tallyway.spend.OpenClaim;
+import org.tallyway.spend.SlotState;
 
 /**
  * The spend ledger, as gateways and watches use it. Call it on one loop. Each callback runs once,
@@ -41,9 +44,12 @@ public interface LedgerApi extends OutcomeReader {
   EarlyApi early();
 
   /** Records how attempts ended, and says whether that is now durable. */
-  void settle(int shard, List<Settlement> settlements, Consumer<Boolean> done);
+  void settle(int shard, Settlements settlements, Consumer<Boolean> done);
 
-  /** A slot's current state, whichever receipt it belongs to: open, held or settled. */
+  /**
+   * A slot's current state, whichever receipt it belongs to: it is never a grant, or about a
+   * receipt.
+   */
   void look(SlotId slot, Consumer<Optional<SlotState>> done);
 
   /** The shard's claims for one bank that are held, executed or rejected. */
@@ -53,35 +59,38 @@ public interface LedgerApi extends OutcomeReader {
    * Overdue claims. One that its bank is known to have is listed only to a caller that names the
    * bank, and only when it is time to ask again.
    */
-  void doubts(int shard, DoubtQuery query, Consumer<Optional<List<Doubt>>> done);
+  void doubts(int shard, DoubtQuery query, Consumer<Optional<List<OpenClaim>>> done);
 
   /** Tells the leader that the banks have these attempts, and have not settled them. */
-  void pending(int shard, List<Doubt> attempts, Consumer<Boolean> done);
+  void pending(int shard, List<HeldAttempt> attempts, Consumer<Boolean> done);
 
   /** Tells every replica that this gateway is waiting for these slots' banks. It may be lost. */
   void attend(int shard, List<SlotId> slots);
 
-  /** Records a return, if the payment was executed, and gives its outcome afterwards. */
-  void returned(Return word, Consumer<Optional<PaymentOutcome>> done);
+  /** Records a return, if the payment was executed, and says how it stands afterwards. */
+  void returned(Return word, Consumer<Optional<PaymentReport>> done);
 
   /**
    * Up to {@link #RETURNS_IN_PAGE} of a lane's payments that came back, in order, from a slot on.
    */
   void returns(int shard, SlotId from, Consumer<Optional<List<SlotId>>> done);
 
+  /** Up to {@link #RETURNS_IN_PAGE} changes to the shard's returns, oldest first. */
+  void returnChanges(
+      int shard, ChangeQuery query, Consumer<Optional<List<ReturnChanges.Change>>> done);
+
   /** Takes back what {@link #pending} said. */
-  void notPending(int shard, List<Doubt> attempts, Consumer<Boolean> done);
+  void notPending(int shard, List<HeldAttempt> attempts, Consumer<Boolean> done);
 
   /** The claims that banks have and have not settled. */
-  void atBank(int shard, DoubtQuery query, Consumer<Optional<List<Doubt>>> done);
+  void atBank(int shard, DoubtQuery query, Consumer<Optional<List<OpenClaim>>> done);
 
-  /** Renumbers a held attempt as {@link Doubt#shared}, and says whether it is now held so. */
-  void share(Doubt held, Consumer<Boolean> done);
+  /**
+   * Renumbers a held attempt as {@link AttemptNumber#shared}, and says whether it is now held so.
+   */
+  void share(HeldAttempt held, Consumer<Boolean> done);
 
-  /** Keeps why a bank rejected a payment. */
-  void explain(Grounds grounds, Consumer<Boolean> done);
-
-  /** What {@link #explain} kept. The text is empty if it kept nothing. */
+  /** Why a bank rejected a payment. The text is empty if it gave no reason. */
   void grounds(SlotId slot, Consumer<Optional<Grounds>> done);
 
   /** For pinned watches, like the next two. {@link ClaimAudit} drives all three. */

@@ -9,9 +9,11 @@ import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.tallyway.client.gateway.ReturnChanges;
 import org.tallyway.protocol.amendment.ShardMap;
 import org.tallyway.protocol.board.Status;
 import org.tallyway.protocol.decision.PaymentOutcome;
+import org.tallyway.protocol.decision.PaymentReport;
 import org.tallyway.protocol.payment.SlotId;
 import org.tallyway.protocol.receipt.PublicPart;
 import org.tallyway.runtime.Loop;
@@ -22,6 +24,8 @@ import org.tallyway.runtime.rpc.LeaderCalls;
 import org.tallyway.runtime.rpc.Rpc;
 import org.tallyway.runtime.rpc.RpcMethod;
 import org.tallyway.runtime.rpc.RpcResult;
+import org.tallyway.spend.OpenClaim;
+import org.tallyway.spend.SlotState;
 
 /** Reaches the ledger's shards over the peer network, following each one's leader. */
 public final class LedgerClient implements LedgerApi, AutoCloseable {
@@ -105,7 +109,7 @@ public final class LedgerClient implements LedgerApi, AutoCloseable {
   }
 
   @Override
-  public void settle(int shard, List<Settlement> settlements, Consumer<Boolean> done) {
+  public void settle(int shard, Settlements settlements, Consumer<Boolean> done) {
     command(shard, LedgerMethods.SETTLE, LedgerWire.SETTLEMENTS.encode(settlements), done);
   }
 
@@ -122,7 +126,7 @@ public final class LedgerClient implements LedgerApi, AutoCloseable {
 
   @Override
   public void outcomes(
-      int shard, List<OutcomeQuery> queries, Consumer<Optional<List<PaymentOutcome>>> done) {
+      int shard, List<OutcomeQuery> queries, Consumer<Optional<List<PaymentReport>>> done) {
     var isSure = new BitSet();
     for (int i = 0; i < queries.size(); i++) {
       SlotId slot = queries.get(i).slot();
@@ -130,9 +134,9 @@ public final class LedgerClient implements LedgerApi, AutoCloseable {
     }
     call(
         shard,
-        LedgerMethods.OUTCOMES,
+        LedgerMethods.REPORTS,
         LedgerWire.OUTCOME_QUERIES.encode(queries),
-        LedgerWire.OUTCOMES,
+        LedgerWire.REPORTS,
         reply ->
             done.accept(
                 reply.map(
@@ -153,7 +157,7 @@ public final class LedgerClient implements LedgerApi, AutoCloseable {
   }
 
   @Override
-  public void doubts(int shard, DoubtQuery query, Consumer<Optional<List<Doubt>>> done) {
+  public void doubts(int shard, DoubtQuery query, Consumer<Optional<List<OpenClaim>>> done) {
     call(
         shard, LedgerMethods.DOUBTS, LedgerWire.DOUBT_QUERY.encode(query), LedgerWire.DOUBTS, done);
   }
@@ -164,8 +168,19 @@ public final class LedgerClient implements LedgerApi, AutoCloseable {
   }
 
   @Override
-  public void pending(int shard, List<Doubt> attempts, Consumer<Boolean> done) {
-    command(shard, LedgerMethods.PENDING, LedgerWire.DOUBTS.encode(attempts), done);
+  public void returnChanges(
+      int shard, ChangeQuery query, Consumer<Optional<List<ReturnChanges.Change>>> done) {
+    call(
+        shard,
+        LedgerMethods.RETURN_CHANGES,
+        LedgerWire.CHANGE_QUERY.encode(query),
+        LedgerWire.CHANGES,
+        done);
+  }
+
+  @Override
+  public void pending(int shard, List<HeldAttempt> attempts, Consumer<Boolean> done) {
+    command(shard, LedgerMethods.PENDING, LedgerWire.ATTEMPTS.encode(attempts), done);
   }
 
   @Override
@@ -177,23 +192,23 @@ public final class LedgerClient implements LedgerApi, AutoCloseable {
   }
 
   @Override
-  public void returned(Return word, Consumer<Optional<PaymentOutcome>> done) {
+  public void returned(Return word, Consumer<Optional<PaymentReport>> done) {
     boolean isSure = isSureOf(word.slot());
     call(
         shardOf(word.slot()),
         LedgerMethods.RETURN,
         LedgerWire.RETURN.encode(word),
-        LedgerWire.OUTCOME,
+        LedgerWire.REPORT,
         reply -> done.accept(reply.map(said -> believed(said, isSure))));
   }
 
   @Override
-  public void notPending(int shard, List<Doubt> attempts, Consumer<Boolean> done) {
-    command(shard, LedgerMethods.NOT_PENDING, LedgerWire.DOUBTS.encode(attempts), done);
+  public void notPending(int shard, List<HeldAttempt> attempts, Consumer<Boolean> done) {
+    command(shard, LedgerMethods.NOT_PENDING, LedgerWire.ATTEMPTS.encode(attempts), done);
   }
 
   @Override
-  public void atBank(int shard, DoubtQuery query, Consumer<Optional<List<Doubt>>> done) {
+  public void atBank(int shard, DoubtQuery query, Consumer<Optional<List<OpenClaim>>> done) {
     call(
         shard,
         LedgerMethods.AT_BANK,
@@ -203,19 +218,13 @@ public final class LedgerClient implements LedgerApi, AutoCloseable {
   }
 
   @Override
-  public void share(Doubt held, Consumer<Boolean> done) {
+  public void share(HeldAttempt held, Consumer<Boolean> done) {
     call(
         shardOf(held.slot()),
         LedgerMethods.SHARE,
-        LedgerWire.DOUBT.encode(held),
+        LedgerWire.ATTEMPT.encode(held),
         LedgerWire.YES_OR_NO,
         reply -> done.accept(reply.orElse(false)));
-  }
-
-  @Override
-  public void explain(Grounds grounds, Consumer<Boolean> done) {
-    command(
-        shardOf(grounds.slot()), LedgerMethods.EXPLAIN, LedgerWire.GROUNDS.encode(grounds), done);
   }
 
   @Override
@@ -253,8 +262,10 @@ public final class LedgerClient implements LedgerApi, AutoCloseable {
     shards.made().forEach(LeaderCalls::close);
   }
 
-  private static PaymentOutcome believed(PaymentOutcome said, boolean isSureOfShard) {
-    return isSureOfShard || said != PaymentOutcome.NOT_SENT ? said : PaymentOutcome.UNKNOWN;
+  private static PaymentReport believed(PaymentReport said, boolean isSureOfShard) {
+    return isSureOfShard || said.outcome() != PaymentOutcome.NOT_SENT
+        ? said
+        : PaymentReport.UNKNOWN;
   }
 
   private void command(int shard, RpcMethod method, byte[] body, Consumer<Boolean> done) {

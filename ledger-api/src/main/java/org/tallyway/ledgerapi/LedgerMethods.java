@@ -24,18 +24,22 @@ public final class LedgerMethods {
   public static final RpcMethod PENDING = RpcMethod.of("ledger.pending", Role.GATEWAY);
   public static final RpcMethod RETURN = RpcMethod.of("ledger.return", Role.GATEWAY);
   public static final RpcMethod RETURNS = RpcMethod.of("ledger.returns", Role.GATEWAY);
+  public static final RpcMethod RETURN_CHANGES = RpcMethod.of("ledger.returnChanges", Role.GATEWAY);
   public static final RpcMethod NOT_PENDING = RpcMethod.of("ledger.notPending", Role.GATEWAY);
   public static final RpcMethod AT_BANK = RpcMethod.of("ledger.atBank", Role.GATEWAY);
   public static final RpcMethod SHARE = RpcMethod.of("ledger.share", Role.GATEWAY);
-  public static final RpcMethod EXPLAIN = RpcMethod.of("ledger.explain", Role.GATEWAY);
   public static final RpcMethod GROUNDS = RpcMethod.of("ledger.grounds", Role.GATEWAY);
   public static final RpcMethod DOUBTS = RpcMethod.of("ledger.doubts", Role.GATEWAY);
 
   /** Sent to every replica, and not answered. */
   public static final RpcMethod ATTEND = RpcMethod.of("ledger.attend", Role.GATEWAY);
 
-  public static final RpcMethod OUTCOMES =
-      RpcMethod.of("ledger.outcomes", Role.GATEWAY, Role.WATCH);
+  public static final RpcMethod REPORTS = RpcMethod.of("ledger.reports", Role.GATEWAY, Role.WATCH);
+
+  /**
+   * The outcomes alone, which a pinned watch of release 0.2.0 asks for. It may be another party's.
+   */
+  public static final RpcMethod OUTCOMES = RpcMethod.of("ledger.outcomes", Role.WATCH);
 
   public static final RpcMethod BEGIN_CHECK = RpcMethod.of("ledger.beginCheck", Role.WATCH);
   public static final RpcMethod RECEIPTS = RpcMethod.of("ledger.receipts", Role.WATCH);

@@ -5,17 +5,11 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
-import org.tallyway.ledgerapi.SlotState.Barred;
-import org.tallyway.ledgerapi.SlotState.Conflict;
-import org.tallyway.ledgerapi.SlotState.Granted;
-import org.tallyway.ledgerapi.SlotState.GrantedEarly;
-import org.tallyway.ledgerapi.SlotState.Held;
-import org.tallyway.ledgerapi.SlotState.NeedsProof;
-import org.tallyway.ledgerapi.SlotState.Open;
-import org.tallyway.ledgerapi.SlotState.Settled;
+import org.tallyway.client.gateway.ReturnChanges;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.crypto.PublicKey;
 import org.tallyway.protocol.decision.PaymentOutcome;
+import org.tallyway.protocol.decision.PaymentReport;
 import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.payment.Fate;
 import org.tallyway.protocol.payment.SlotId;
@@ -25,6 +19,16 @@ import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.Encoder;
 import org.tallyway.protocol.wire.InvalidException;
 import org.tallyway.protocol.wire.Wire;
+import org.tallyway.spend.OpenClaim;
+import org.tallyway.spend.SlotState;
+import org.tallyway.spend.SlotState.Barred;
+import org.tallyway.spend.SlotState.Conflict;
+import org.tallyway.spend.SlotState.Granted;
+import org.tallyway.spend.SlotState.GrantedEarly;
+import org.tallyway.spend.SlotState.Held;
+import org.tallyway.spend.SlotState.NeedsProof;
+import org.tallyway.spend.SlotState.Open;
+import org.tallyway.spend.SlotState.Settled;
 
 /** The bytes of every ledger request and reply. Each starts with the format's version. */
 public final class LedgerWire {
@@ -58,12 +62,12 @@ public final class LedgerWire {
   public static final Format<List<SlotState>> STATES = STATE.list();
   public static final Format<List<Bundle>> BUNDLES =
       new Format<Bundle>(Bundle::encode, Bundle::decode).list();
-  public static final Format<List<Settlement>> SETTLEMENTS =
-      new Format<Settlement>(Settlement::encode, Settlement::decode).list();
+  public static final Format<Settlements> SETTLEMENTS =
+      new Format<>(Settlements::encode, Settlements::decode);
   public static final Format<DoubtQuery> DOUBT_QUERY =
       new Format<>(DoubtQuery::encode, DoubtQuery::decode);
-  public static final Format<List<Doubt>> DOUBTS =
-      new Format<Doubt>(Doubt::encode, Doubt::decode).list();
+  public static final Format<List<OpenClaim>> DOUBTS =
+      new Format<OpenClaim>(OpenClaim::encode, OpenClaim::decode).list();
   public static final Format<HandOvers.Query> HAND_OVER_QUERY =
       new Format<>(HandOvers.Query::encode, HandOvers.Query::decode);
   public static final Format<HandOvers> HAND_OVERS =
@@ -72,10 +76,22 @@ public final class LedgerWire {
       new Format<>(
           (queries, out) -> out.list(queries),
           in -> in.list(OutcomeQuery.MAX_IN_CALL, OutcomeQuery::decode));
-  public static final Format<PaymentOutcome> OUTCOME =
-      new Format<>((outcome, out) -> out.choice(outcome), in -> in.choice(PaymentOutcome.values()));
-  public static final Format<List<PaymentOutcome>> OUTCOMES = OUTCOME.list();
-  public static final Format<Doubt> DOUBT = new Format<>(Doubt::encode, Doubt::decode);
+  public static final Format<PaymentReport> REPORT =
+      new Format<>(PaymentReport::encode, PaymentReport::decode);
+  public static final Format<List<PaymentReport>> REPORTS = REPORT.list();
+  public static final Format<List<PaymentReport>> OUTCOMES =
+      new Format<PaymentReport>(
+              (report, out) -> out.choice(report.outcome()),
+              in -> PaymentReport.of(in.choice(PaymentOutcome.values())))
+          .list();
+  public static final Format<ChangeQuery> CHANGE_QUERY =
+      new Format<>(ChangeQuery::encode, ChangeQuery::decode);
+  public static final Format<ReturnChanges.Change> CHANGE =
+      new Format<>(ReturnChanges.Change::encode, ReturnChanges.Change::decode);
+  public static final Format<List<ReturnChanges.Change>> CHANGES = CHANGE.list();
+  public static final Format<HeldAttempt> ATTEMPT =
+      new Format<>(HeldAttempt::encode, HeldAttempt::decode);
+  public static final Format<List<HeldAttempt>> ATTEMPTS = ATTEMPT.list();
   public static final Format<Boolean> YES_OR_NO =
       new Format<>((yes, out) -> out.bool(yes), Decoder::bool);
   public static final Format<Grounds> GROUNDS = new Format<>(Grounds::encode, Grounds::decode);
@@ -113,7 +129,11 @@ public final class LedgerWire {
     NEEDS_PROOF,
     BARRED,
     CONFLICT,
-    GRANTED_EARLY
+    GRANTED_EARLY,
+    AT_BANK,
+    FORGOTTEN,
+    UNWITNESSED,
+    BEHIND_ORPHAN
   }
 
   private LedgerWire() {}
@@ -123,7 +143,11 @@ public final class LedgerWire {
       case Granted _ -> out.choice(StateTag.GRANTED);
       case GrantedEarly(long attempt) -> out.choice(StateTag.GRANTED_EARLY).i64(attempt);
       case Open _ -> out.choice(StateTag.OPEN);
-      case Held(Doubt doubt) -> doubt.encode(out.choice(StateTag.HELD));
+      case Held(OpenClaim claim) -> out.choice(StateTag.HELD).put(claim);
+      case SlotState.AtBank(OpenClaim claim) -> out.choice(StateTag.AT_BANK).put(claim);
+      case SlotState.Forgotten _ -> out.choice(StateTag.FORGOTTEN);
+      case SlotState.Unwitnessed _ -> out.choice(StateTag.UNWITNESSED);
+      case SlotState.BehindOrphan _ -> out.choice(StateTag.BEHIND_ORPHAN);
       case Settled(Fate fate) -> out.choice(StateTag.SETTLED).choice(fate);
       case NeedsProof _ -> out.choice(StateTag.NEEDS_PROOF);
       case Barred _ -> out.choice(StateTag.BARRED);
@@ -136,7 +160,11 @@ public final class LedgerWire {
       case GRANTED -> new Granted();
       case GRANTED_EARLY -> new GrantedEarly(in.i64());
       case OPEN -> new Open();
-      case HELD -> new Held(Doubt.decode(in));
+      case HELD -> new Held(OpenClaim.decode(in));
+      case AT_BANK -> new SlotState.AtBank(OpenClaim.decode(in));
+      case FORGOTTEN -> new SlotState.Forgotten();
+      case UNWITNESSED -> new SlotState.Unwitnessed();
+      case BEHIND_ORPHAN -> new SlotState.BehindOrphan();
       case SETTLED -> new Settled(in.choice(Fate.values()));
       case NEEDS_PROOF -> new NeedsProof();
       case BARRED -> new Barred();

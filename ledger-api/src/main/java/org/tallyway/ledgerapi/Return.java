@@ -1,22 +1,158 @@
 package org.tallyway.ledgerapi;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.tallyway.protocol.wire.InvalidException.require;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import java.io.IOException;
+import java.util.Set;
+import org.tallyway.client.gateway.ReportJson;
+import org.tallyway.protocol.decision.PaymentReport;
 import org.tallyway.protocol.payment.SlotId;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.Encoder;
+import org.tallyway.protocol.wire.InvalidException;
 import org.tallyway.protocol.wire.Wire;
+import org.tallyway.runtime.json.Codes;
+import org.tallyway.runtime.json.JsonException;
+import org.tallyway.runtime.json.JsonValue;
 
 /**
- * The bank's word that an executed payment came back. It frees no receipt.
+ * A word that some or all of an executed payment came back, or that none did after all. It frees no
+ * receipt, and saying the same again changes nothing.
  *
- * @param stands false to take back a word that was given by mistake
+ * @param bankCode the bank's own code for the return, or empty
  */
-public record Return(SlotId slot, boolean stands) implements Wire {
+public record Return(SlotId slot, Extent extent, String bankCode) implements Wire {
+  public static final Extent WHOLE = new Whole();
+  public static final Extent UNDO = new Undo();
+
+  /** How much came back. */
+  public sealed interface Extent {}
+
+  /** All of it. */
+  public record Whole() implements Extent {}
+
+  /** Nothing: whatever was recorded was a mistake. */
+  public record Undo() implements Extent {}
+
+  /**
+   * Some of it. The parts from one source add up. Two sources may have seen the same money under
+   * different names, so the ledger takes the largest of their sums, and never adds them.
+   *
+   * @param id tells this part from the others of its source. If it comes again, the larger amount
+   *     stands, so a source that knows only a running total gives each under one id.
+   * @param paidMinor the payment's own amount, which the ledger does not know
+   */
+  public record Part(Source source, String id, long minor, long paidMinor) implements Extent, Wire {
+    public static final int MAX_ID_BYTES = 256;
+
+    public Part {
+      require(
+          id.getBytes(UTF_8).length <= MAX_ID_BYTES,
+          "a part's id is over " + MAX_ID_BYTES + " bytes");
+      require(
+          minor > 0 && minor <= paidMinor && paidMinor <= Decoder.MAX_NUMBER,
+          "a part must be above zero, and no more than the payment");
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      out.choice(source).text(id).number(minor).number(paidMinor);
+    }
+
+    public static Part decode(Decoder in) {
+      return new Part(in.choice(Source.values()), in.text(MAX_ID_BYTES), in.number(), in.number());
+    }
+  }
+
+  /** Who saw a part come back. The order is part of the stored format. */
+  public enum Source {
+    /** The bank told a gateway. */
+    BANK,
+    /** It is on a bank's statement. */
+    STATEMENT,
+    PERSON
+  }
+
+  private enum Tag {
+    UNDO,
+    WHOLE,
+    PART
+  }
+
+  private static final String RETURNED = "returned";
+  private static final String PART = "part";
+
+  public Return {
+    bankCode = Grounds.codeOf(bankCode);
+  }
+
+  /** A whole return with no code, or an undo. */
+  public Return(SlotId slot, boolean stands) {
+    this(slot, stands ? WHOLE : UNDO, "");
+  }
+
   @Override
   public void encode(Encoder out) {
-    out.put(slot).bool(stands);
+    out.put(slot);
+    switch (extent) {
+      case Undo _ -> out.choice(Tag.UNDO);
+      case Whole _ -> out.choice(Tag.WHOLE);
+      case Part part -> out.choice(Tag.PART).put(part);
+    }
+    out.text(bankCode);
   }
 
   static Return decode(Decoder in) {
-    return new Return(SlotId.decode(in), in.bool());
+    return new Return(
+        SlotId.decode(in),
+        switch (in.choice(Tag.values())) {
+          case UNDO -> UNDO;
+          case WHOLE -> WHOLE;
+          case PART -> Part.decode(in);
+        },
+        in.text(PaymentReport.MAX_CODE_BYTES));
+  }
+
+  /** The body of {@code POST /v1/returns/LANE/SLOT}. */
+  public void writeFields(JsonGenerator out) throws IOException {
+    out.writeBooleanField(RETURNED, !(extent instanceof Undo));
+    ReportJson.writeCode(out, bankCode);
+    if (extent instanceof Part part) {
+      out.writeObjectFieldStart(PART);
+      out.writeStringField("source", Codes.of(part.source()));
+      out.writeStringField("id", part.id());
+      out.writeNumberField("amount_minor", part.minor());
+      out.writeNumberField("paid_minor", part.paidMinor());
+      out.writeEndObject();
+    }
+  }
+
+  /** Refuses what makes no sense with a {@link JsonException}. */
+  public static Return read(SlotId slot, JsonValue json) {
+    JsonValue body = json.only(Set.of(RETURNED, PART, ReportJson.BANK_CODE));
+    if (body.bool(RETURNED)) {
+      return new Return(
+          slot, body.has(PART) ? readPart(body.get(PART)) : WHOLE, ReportJson.codeIn(body));
+    }
+    if (body.has(PART) || body.has(ReportJson.BANK_CODE)) {
+      throw new JsonException(
+          "An undo takes back all that was recorded, so it has no 'part' or 'bank_code'.");
+    }
+    return new Return(slot, UNDO, "");
+  }
+
+  private static Part readPart(JsonValue json) {
+    JsonValue part = json.only(Set.of("source", "id", "amount_minor", "paid_minor"));
+    try {
+      return new Part(
+          Codes.read(part, "source", Source.values()),
+          part.text("id"),
+          part.number("amount_minor"),
+          part.number("paid_minor"));
+    } catch (InvalidException senseless) {
+      throw new JsonException("'part' is not valid: " + senseless.getMessage() + ".");
+    }
   }
 }

@@ -15,19 +15,24 @@ record Command(Type type, byte[] body) implements Wire {
     FINISH_CHECK,
     /** The leader's own: the group's origin. */
     FOUND,
-    // From the second level on, to which the first of these raises a shard.
+
     BEGIN_ERA,
     NOTE_WITNESSED,
     JUDGE_MARK,
     RESUME,
-    RETURN,
+    /** Written by release 0.2.0 only. */
+    UNNUMBERED_RETURN,
     LINK,
     EARMARK,
     WITHDRAW,
     SHARE,
+    /** Written by release 0.2.0 only. Grounds now come with their settlement. */
     EXPLAIN,
     /** The leader's own: the map after an amendment. */
-    FOLLOW_MAP
+    FOLLOW_MAP,
+    RETURN,
+    /** The leader's own, once, on a shard that release 0.2.0 recorded returns in. */
+    NUMBER_RETURNS
   }
 
   static Command beginEra(RandomGenerator random) {

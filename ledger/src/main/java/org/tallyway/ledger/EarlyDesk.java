@@ -10,15 +10,14 @@ import org.tallyway.ledger.store.ClaimStore;
 import org.tallyway.ledger.store.Earmarks;
 import org.tallyway.ledgerapi.Bundle;
 import org.tallyway.ledgerapi.EarlyClient;
-import org.tallyway.ledgerapi.Earmark;
 import org.tallyway.ledgerapi.LedgerWire;
-import org.tallyway.ledgerapi.SlotState;
 import org.tallyway.protocol.payment.SlotId;
 import org.tallyway.protocol.wire.InvalidException;
-import org.tallyway.protocol.wire.Level;
 import org.tallyway.runtime.metrics.Counter;
 import org.tallyway.runtime.rpc.RpcMethod;
 import org.tallyway.runtime.rpc.RpcRequest;
+import org.tallyway.spend.Earmark;
+import org.tallyway.spend.SlotState;
 
 /** Joins {@link EarlyGrants} to a replica's calls and to its queue of commands. */
 final class EarlyDesk implements EarlyGrants.Shard {
@@ -54,7 +53,7 @@ final class EarlyDesk implements EarlyGrants.Shard {
                 "tallyway_ledger_early_grants_total",
                 "Claims granted without a second wait for a quorum.");
     grants = new EarlyGrants(world.loop(), this, receipts, world.random(), granted::increment);
-    world.rpc().serve(EarlyClient.READY, world.loop(), this::ready);
+
     serveWatches(
         EarlyClient.STRAYS,
         request ->
@@ -107,11 +106,7 @@ final class EarlyDesk implements EarlyGrants.Shard {
   }
 
   void earmark(RpcRequest request) {
-    if (hasLevel()) {
-      grants.earmark(EarlyClient.EARMARKS.decode(request.body()), () -> request.reply(DONE));
-    } else {
-      request.reply(DONE);
-    }
+    grants.earmark(EarlyClient.EARMARKS.decode(request.body()), () -> request.reply(DONE));
   }
 
   void claim(RpcRequest request, Runnable ordinary) {
@@ -151,18 +146,6 @@ final class EarlyDesk implements EarlyGrants.Shard {
     if (!queue.offer(command, _ -> ended.run())) {
       ended.run();
     }
-  }
-
-  private void ready(RpcRequest request) {
-    if (hasLevel()) {
-      request.reply(DONE);
-    } else {
-      request.decline("a replica of this shard is not upgraded yet");
-    }
-  }
-
-  private boolean hasLevel() {
-    return store.get().filter(claims -> claims.history().level() >= Level.SECOND).isPresent();
   }
 
   private void serveWatches(RpcMethod method, Consumer<RpcRequest> handler) {

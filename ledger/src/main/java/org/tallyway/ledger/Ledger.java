@@ -24,8 +24,8 @@ import org.tallyway.ledgerapi.LedgerWire;
 import org.tallyway.ledgerapi.ShardState;
 import org.tallyway.ledgerapi.Witness;
 import org.tallyway.protocol.amendment.ShardMap;
+import org.tallyway.protocol.decision.PaymentReport;
 import org.tallyway.protocol.wire.InvalidException;
-import org.tallyway.protocol.wire.Level;
 import org.tallyway.protocol.wire.Wire;
 import org.tallyway.replication.Batcher;
 import org.tallyway.replication.Outcome;
@@ -111,6 +111,7 @@ public final class Ledger implements AutoCloseable {
   private @Nullable LedgerMachine machine;
   private boolean toldOfLead;
   private boolean recordingMap;
+  private boolean numberingReturns;
 
   public Ledger(Shard shard, World world) {
     this.shard = shard;
@@ -146,14 +147,16 @@ public final class Ledger implements AutoCloseable {
             early.claim(request, () -> submit(Command.Type.PRESENT, request, request::reply)));
     serve(LedgerMethods.SETTLE, request -> submit(Command.Type.SETTLE, request, request::reply));
     serve(LedgerMethods.LOOK, this::look);
-    serve(LedgerMethods.OUTCOMES, this::outcomes);
+    serve(LedgerMethods.REPORTS, request -> outcomes(request, LedgerWire.REPORTS));
+    serve(LedgerMethods.OUTCOMES, request -> outcomes(request, LedgerWire.OUTCOMES));
     serve(LedgerMethods.PENDING, this::pending);
     serve(LedgerMethods.RETURNS, this::returns);
+    serve(LedgerMethods.RETURN_CHANGES, this::returnChanges);
     serve(LedgerMethods.NOT_PENDING, this::notPending);
     serve(LedgerMethods.AT_BANK, this::atBank);
-    serve(LedgerMethods.RETURN, request -> submitIfUpgraded(Command.Type.RETURN, request));
-    serve(LedgerMethods.SHARE, request -> submitIfUpgraded(Command.Type.SHARE, request));
-    serve(LedgerMethods.EXPLAIN, request -> submitIfUpgraded(Command.Type.EXPLAIN, request));
+    serve(LedgerMethods.RETURN, request -> submit(Command.Type.RETURN, request, request::reply));
+    serve(LedgerMethods.SHARE, request -> submit(Command.Type.SHARE, request, request::reply));
+
     serve(LedgerMethods.GROUNDS, this::grounds);
     serve(LedgerMethods.HAND_OVERS, this::handOvers);
     serve(LedgerMethods.DOUBTS, this::doubts);
@@ -231,7 +234,7 @@ public final class Ledger implements AutoCloseable {
   }
 
   private long inDoubt() {
-    return machine == null ? 0 : machine.spending().countOverdue();
+    return machine == null ? 0 : machine.openClaims().countOverdue();
   }
 
   private void tick() {
@@ -241,17 +244,25 @@ public final class Ledger implements AutoCloseable {
     if (leadsFoundedShard()) {
       guard.review();
       recordMap(requireNonNull(machine));
+      numberReturns(requireNonNull(machine));
     }
     early.review();
   }
 
   private void recordMap(LedgerMachine state) {
     ShardMap heard = shard.heard().get();
-    if (!recordingMap
-        && heard.count() > state.shardMap().count()
-        && state.store().history().level() >= Level.SECOND) {
+    if (!recordingMap && heard.count() > state.shardMap().count()) {
       recordingMap =
           offer(new Command(Command.Type.FOLLOW_MAP, heard.toBytes()), _ -> recordingMap = false);
+    }
+  }
+
+  private void numberReturns(LedgerMachine state) {
+    if (!numberingReturns && !state.store().returns().unnumbered().isEmpty()) {
+      numberingReturns =
+          offer(
+              new Command(Command.Type.NUMBER_RETURNS, LedgerWire.DONE.encode(true)),
+              _ -> numberingReturns = false);
     }
   }
 
@@ -342,24 +353,24 @@ public final class Ledger implements AutoCloseable {
                 (state, slot) -> state.spending().look(slot)));
   }
 
-  private void outcomes(RpcRequest request) {
+  private void outcomes(RpcRequest request, LedgerWire.Format<List<PaymentReport>> answer) {
     whenCurrent(
         request,
         () ->
             read(
                 request,
                 LedgerWire.OUTCOME_QUERIES,
-                LedgerWire.OUTCOMES,
+                answer,
                 (state, queries) -> state.reporting().outcomes(queries)));
   }
 
   private void pending(RpcRequest request) {
     read(
         request,
-        LedgerWire.DOUBTS,
+        LedgerWire.ATTEMPTS,
         LedgerWire.DONE,
         (state, attempts) -> {
-          state.spending().notePending(attempts);
+          state.openClaims().notePending(attempts);
           return true;
         });
   }
@@ -370,7 +381,7 @@ public final class Ledger implements AutoCloseable {
         LedgerWire.SLOTS,
         LedgerWire.DONE,
         (state, slots) -> {
-          state.spending().noteAttended(slots);
+          state.openClaims().noteAttended(slots);
           return true;
         });
   }
@@ -378,10 +389,10 @@ public final class Ledger implements AutoCloseable {
   private void notPending(RpcRequest request) {
     read(
         request,
-        LedgerWire.DOUBTS,
+        LedgerWire.ATTEMPTS,
         LedgerWire.DONE,
         (state, attempts) -> {
-          state.spending().noteNotPending(attempts);
+          state.openClaims().noteNotPending(attempts);
           return true;
         });
   }
@@ -391,7 +402,7 @@ public final class Ledger implements AutoCloseable {
         request,
         LedgerWire.DOUBT_QUERY,
         LedgerWire.DOUBTS,
-        (state, query) -> state.spending().atBank(query));
+        (state, query) -> state.openClaims().atBank(query));
   }
 
   private void grounds(RpcRequest request) {
@@ -402,20 +413,20 @@ public final class Ledger implements AutoCloseable {
         (state, slot) -> state.store().rejections().of(slot));
   }
 
-  private void submitIfUpgraded(Command.Type type, RpcRequest request) {
-    if (machine != null && machine.store().history().level() >= Level.SECOND) {
-      submit(type, request, request::reply);
-    } else {
-      request.decline("a replica of this shard is not upgraded yet");
-    }
-  }
-
   private void returns(RpcRequest request) {
     read(
         request,
         LedgerWire.SLOT,
         LedgerWire.SLOTS,
         (state, from) -> state.store().returns().from(from, LedgerApi.RETURNS_IN_PAGE));
+  }
+
+  private void returnChanges(RpcRequest request) {
+    read(
+        request,
+        LedgerWire.CHANGE_QUERY,
+        LedgerWire.CHANGES,
+        (state, query) -> state.store().returns().changes(query, LedgerApi.RETURNS_IN_PAGE));
   }
 
   private void handOvers(RpcRequest request) {
@@ -426,7 +437,7 @@ public final class Ledger implements AutoCloseable {
                 request,
                 LedgerWire.HAND_OVER_QUERY,
                 LedgerWire.HAND_OVERS,
-                (state, query) -> state.spending().handOvers(query)));
+                (state, query) -> state.reporting().handOvers(query)));
   }
 
   private void doubts(RpcRequest request) {
@@ -434,7 +445,7 @@ public final class Ledger implements AutoCloseable {
         request,
         LedgerWire.DOUBT_QUERY,
         LedgerWire.DOUBTS,
-        (state, query) -> state.spending().doubts(query));
+        (state, query) -> state.openClaims().doubts(query));
   }
 
   private void beginCheck(RpcRequest request) {
@@ -536,13 +547,6 @@ public final class Ledger implements AutoCloseable {
     @Override
     public boolean isGranting() {
       return leadsFoundedShard() && guard.state() == ShardState.SERVING;
-    }
-
-    @Override
-    public boolean mayHaveOlderPeers() {
-      return machine != null
-          && replica.serving()
-          && machine.store().history().level() == Level.FIRST;
     }
   }
 

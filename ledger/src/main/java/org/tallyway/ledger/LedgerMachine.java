@@ -11,26 +11,29 @@ import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import org.tallyway.ledger.rules.Checking;
 import org.tallyway.ledger.rules.Earmarking;
+import org.tallyway.ledger.rules.OpenClaims;
 import org.tallyway.ledger.rules.Reporting;
 import org.tallyway.ledger.rules.Spending;
 import org.tallyway.ledger.store.ClaimStore;
 import org.tallyway.ledger.store.Origin;
 import org.tallyway.ledger.store.Resumption;
 import org.tallyway.ledgerapi.Bundle;
-import org.tallyway.ledgerapi.Doubt;
 import org.tallyway.ledgerapi.EarlyClient;
-import org.tallyway.ledgerapi.Earmark;
+import org.tallyway.ledgerapi.Grounds;
+import org.tallyway.ledgerapi.HeldAttempt;
 import org.tallyway.ledgerapi.LedgerWire;
 import org.tallyway.ledgerapi.Mark;
 import org.tallyway.ledgerapi.Return;
 import org.tallyway.protocol.amendment.ShardMap;
 import org.tallyway.protocol.payment.Run;
+import org.tallyway.protocol.payment.SlotId;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.InvalidException;
 import org.tallyway.replication.StateMachine;
 import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.store.KeyValue;
 import org.tallyway.runtime.store.WriteBehind;
+import org.tallyway.spend.Earmark;
 
 /** One shard's replicated state. An entry holds several commands, and gives a reply to each. */
 final class LedgerMachine implements StateMachine<List<Optional<byte[]>>> {
@@ -43,6 +46,7 @@ final class LedgerMachine implements StateMachine<List<Optional<byte[]>>> {
   private final Executor background;
   private final ClaimStore store;
   private final Spending spending;
+  private final OpenClaims openClaims;
   private final Checking checking;
   private final Reporting reporting;
   private final Earmarking earmarking;
@@ -57,10 +61,11 @@ final class LedgerMachine implements StateMachine<List<Optional<byte[]>>> {
     this.files = new WriteBehind(files, background);
     this.background = background;
     store = new ClaimStore(this.files, loop::nanoTime);
-    spending = new Spending(store, loop::nanoTime, witnessed);
+    openClaims = new OpenClaims(store, loop::nanoTime);
+    spending = new Spending(store, loop::nanoTime, openClaims, witnessed);
     checking = new Checking(store);
     earmarking = new Earmarking(store, loop::nanoTime);
-    reporting = new Reporting(store, spending);
+    reporting = new Reporting(store, spending, openClaims);
   }
 
   ClaimStore store() {
@@ -74,6 +79,10 @@ final class LedgerMachine implements StateMachine<List<Optional<byte[]>>> {
 
   Spending spending() {
     return spending;
+  }
+
+  OpenClaims openClaims() {
+    return openClaims;
   }
 
   Reporting reporting() {
@@ -114,14 +123,21 @@ final class LedgerMachine implements StateMachine<List<Optional<byte[]>>> {
             case NOTE_WITNESSED ->
                 done(_ -> store.history().noteWitnessed(), LedgerWire.DONE.decode(body));
             case JUDGE_MARK -> done(store.history()::judge, Decoder.parse(body, Mark::decode));
-            case RETURN -> returned(LedgerWire.RETURN.decode(body));
+            case RETURN -> returned(own(LedgerWire.RETURN.decode(body)));
+            case UNNUMBERED_RETURN ->
+                done(
+                    reporting::recordUnnumbered,
+                    Decoder.parse(body, in -> own(new Return(SlotId.decode(in), in.bool()))));
+            case NUMBER_RETURNS ->
+                done(_ -> store.returns().numberAll(), LedgerWire.DONE.decode(body));
             case RESUME -> done(this::resume, Decoder.parse(body, Resumption::decode));
             case LINK -> done(earmarking::follow, Decoder.parse(body, Earmarking.Link::decode));
             case EARMARK -> earmark(EarlyClient.EARMARKS.decode(body));
             case WITHDRAW -> done(earmarking::withdraw, LedgerWire.SLOTS.decode(body));
-            case SHARE -> share(LedgerWire.DOUBT.decode(body));
+            case SHARE -> share(LedgerWire.ATTEMPT.decode(body));
             case FOLLOW_MAP -> done(store::follow, Decoder.parse(body, ShardMap::decode));
-            case EXPLAIN -> done(store.rejections()::keep, LedgerWire.GROUNDS.decode(body));
+            case EXPLAIN ->
+                done(store.rejections()::keep, Decoder.parse(body, Grounds::decodeStored));
           });
     } catch (InvalidException malformed) {
       return Optional.empty();
@@ -150,14 +166,18 @@ final class LedgerMachine implements StateMachine<List<Optional<byte[]>>> {
     store.resume(order);
   }
 
-  private Supplier<byte[]> share(Doubt held) {
+  private Supplier<byte[]> share(HeldAttempt held) {
     InvalidException.require(!store.history().isRolledBack(), "the shard was rolled back");
     return () -> LedgerWire.YES_OR_NO.encode(spending.share(held));
   }
 
-  private Supplier<byte[]> returned(Return word) {
+  private Return own(Return word) {
     InvalidException.require(holds(word.slot().run()), "wrong shard");
-    return () -> LedgerWire.OUTCOME.encode(reporting.record(word));
+    return word;
+  }
+
+  private Supplier<byte[]> returned(Return word) {
+    return () -> LedgerWire.REPORT.encode(reporting.record(word));
   }
 
   private static <T> Supplier<byte[]> done(Consumer<T> rule, T request) {

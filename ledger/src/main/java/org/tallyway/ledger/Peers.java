@@ -48,9 +48,6 @@ final class Peers {
     boolean isCaughtUp();
 
     boolean isGranting();
-
-    /** Whether a member may still run a release that knows of no witnesses. */
-    boolean mayHaveOlderPeers();
   }
 
   private final String self;
@@ -63,7 +60,6 @@ final class Peers {
   private boolean warm;
   private long askedAt;
 
-  /** Make it before the node serves anything else, or the node could pass for an older release. */
   Peers(String self, Loop loop, Rpc rpc, Own own) {
     this.self = self;
     this.loop = loop;
@@ -130,9 +126,6 @@ final class Peers {
     beingAsked.remove(name);
     if (result instanceof RpcResult.Reply(byte[] body)) {
       note(name, sentAt, Decoder.parse(body, in -> in.choice(Warmth.values())));
-    } else if (result.equals(RpcResult.NotDone.UNKNOWN_METHOD) && own.mayHaveOlderPeers()) {
-      // Such a peer grants whenever it leads, so waiting here would protect nothing.
-      note(name, sentAt, Warmth.GRANTING);
     }
   }
 

@@ -12,12 +12,9 @@ import org.tallyway.ledger.store.History;
 import org.tallyway.ledger.store.Resumption;
 import org.tallyway.ledgerapi.Mark;
 import org.tallyway.ledgerapi.ShardState;
-import org.tallyway.protocol.wire.Level;
 import org.tallyway.protocol.wire.Wire;
 import org.tallyway.replication.Outcome;
 import org.tallyway.replication.Replica;
-import org.tallyway.replication.Upgrade;
-import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.rpc.RpcRequest;
 
 /**
@@ -55,7 +52,7 @@ final class RollbackGuard {
   private final Ledger.World world;
   private final Replica<?> replica;
   private final Peers peers;
-  private final Upgrade upgrade;
+
   private final Supplier<History> history;
   private Spell spell = new Spell();
   private long witnessHeardAt;
@@ -70,7 +67,6 @@ final class RollbackGuard {
     this.replica = replica;
     this.peers = peers;
     this.history = history;
-    upgrade = new Upgrade(world.name(), Role.LEDGER, replica, world.rpc(), world.loop());
   }
 
   /** Call when this replica gains or loses the lead. */
@@ -132,15 +128,13 @@ final class RollbackGuard {
         spell.open
             || peers.mostAreWarm()
             || spell.testimony.clears(own, world.pinnedWatches().get());
-    // Settled first, since a leader with no room turns the proposal away at once.
-    boolean needsEra = spell.eraProposed || (cleared && mayUseNewCommands());
-    if (needsEra && !spell.eraProposed) {
+    if (cleared && !spell.eraProposed) {
       Spell current = spell;
       current.eraProposed = true;
       commit(Command.beginEra(world.random()), begun -> eraBegun(current, begun));
     }
     // A copy of a stopped shard's disks lacks the new era, so no grant can go unnoticed.
-    if (cleared && !spell.open && (!needsEra || peers.mostAreWarm() || allHaveSeenTheEra())) {
+    if (cleared && !spell.open && (peers.mostAreWarm() || allHaveSeenTheEra())) {
       open();
     }
   }
@@ -152,7 +146,7 @@ final class RollbackGuard {
     Spell current = spell;
     witnessHeardAt = world.loop().nanoTime();
     current.testimony.heard(request.caller(), call.held(), own, witnessHeardAt);
-    if (call.held().filter(own::isNews).isPresent() && mayUseNewCommands()) {
+    if (call.held().filter(own::isNews).isPresent()) {
       // The log decides, since this replica may just have lost the lead to one that went on.
       commit(new Command(Command.Type.JUDGE_MARK, call.held().get().toBytes()), _ -> warn());
     } else if (call.held().isPresent() && givesMarks()) {
@@ -178,10 +172,6 @@ final class RollbackGuard {
 
   /** Goes on from the present state, and bars these windows. Says whether that is now durable. */
   void resume(List<Long> reservedWindows, Consumer<Boolean> done) {
-    if (!history.get().isRolledBack() && !mayUseNewCommands()) {
-      done.accept(false);
-      return;
-    }
     Spell former = spell;
     var order = new Resumption(world.random().nextLong(), reservedWindows);
     commit(
@@ -209,11 +199,11 @@ final class RollbackGuard {
     String force = " run `tallyway doubts resume " + shard + " --force`.";
     if (!absent.isEmpty()) {
       return String.join(" and ", absent)
-          + " can tell it how far it had got. Start that watch, with this release. If it is gone for good,"
+          + " can tell it how far it had got. Start that watch. If it is gone for good,"
           + force;
     }
     return spell.testimony.isEmpty()
-        ? "a pinned watch of this release has reached its peer port."
+        ? "a pinned watch has reached its peer port."
         : "a watch remembers how far it had got. If they have all lost their disks," + force;
   }
 
@@ -274,11 +264,6 @@ final class RollbackGuard {
 
   private long witnessedIndex() {
     return spell.testimony.witnessedIndex(world.loop().nanoTime());
-  }
-
-  private boolean mayUseNewCommands() {
-    int level = history.get().level();
-    return level >= Level.SECOND || upgrade.isDue(level, false);
   }
 
   private void warn() {

@@ -8,8 +8,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.locks.LockSupport;
 import org.tallyway.ledgerapi.Bundle;
 import org.tallyway.ledgerapi.LedgerWire;
-import org.tallyway.ledgerapi.Presentation;
-import org.tallyway.ledgerapi.Settlement;
+import org.tallyway.ledgerapi.Settlements;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.payment.SlotId;
 import org.tallyway.replication.practice.PracticeGroup;
@@ -17,6 +16,8 @@ import org.tallyway.runtime.NodeContext;
 import org.tallyway.runtime.config.Limit;
 import org.tallyway.runtime.http.Practice;
 import org.tallyway.runtime.store.RocksKeyValue;
+import org.tallyway.spend.Presentation;
+import org.tallyway.spend.Settlement;
 
 /** Claims and settles made-up slots in a throwaway shard, so that the code is compiled in time. */
 final class WarmUp {
@@ -71,7 +72,7 @@ final class WarmUp {
     if (number > 0) {
       var earlier = new Settlement(new SlotId(0, number - 1), 1, Settlement.Ending.EXECUTED);
       commands.add(
-          new Command(Command.Type.SETTLE, LedgerWire.SETTLEMENTS.encode(List.of(earlier))));
+          new Command(Command.Type.SETTLE, LedgerWire.SETTLEMENTS.encode(Settlements.of(earlier))));
     }
     return Command.join(commands);
   }

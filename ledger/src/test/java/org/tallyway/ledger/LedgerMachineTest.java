@@ -16,27 +16,29 @@ import org.tallyway.ledger.store.Resumption;
 import org.tallyway.ledger.store.Returns;
 import org.tallyway.ledgerapi.Bundle;
 import org.tallyway.ledgerapi.Check;
-import org.tallyway.ledgerapi.Doubt;
 import org.tallyway.ledgerapi.DoubtQuery;
 import org.tallyway.ledgerapi.HandOvers;
 import org.tallyway.ledgerapi.LedgerWire;
 import org.tallyway.ledgerapi.Mark;
 import org.tallyway.ledgerapi.OutcomeQuery;
-import org.tallyway.ledgerapi.Presentation;
-import org.tallyway.ledgerapi.Presentation.SealCheck;
 import org.tallyway.ledgerapi.Return;
-import org.tallyway.ledgerapi.Settlement;
-import org.tallyway.ledgerapi.Settlement.Ending;
-import org.tallyway.ledgerapi.SlotState;
+import org.tallyway.ledgerapi.Settlements;
 import org.tallyway.protocol.amendment.ShardMap;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.decision.PaymentOutcome;
+import org.tallyway.protocol.decision.PaymentReport;
 import org.tallyway.protocol.payment.Fate;
 import org.tallyway.protocol.payment.Run;
 import org.tallyway.protocol.payment.SlotId;
 import org.tallyway.protocol.window.Windows;
 import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.store.KeyValue;
+import org.tallyway.spend.OpenClaim;
+import org.tallyway.spend.Presentation;
+import org.tallyway.spend.Presentation.SealCheck;
+import org.tallyway.spend.Settlement;
+import org.tallyway.spend.Settlement.Ending;
+import org.tallyway.spend.SlotState;
 import org.tallyway.testkit.MemoryKeyValue;
 import org.tallyway.testkit.SimulatedClock;
 
@@ -55,7 +57,9 @@ class LedgerMachineTest {
     assertThat(claim(5, 1, SealCheck.NOT_MADE)).isEqualTo(GRANTED);
     assertThat(claim(5, 1, SealCheck.NOT_MADE)).isEqualTo(GRANTED);
     assertThat(claim(5, 2, SealCheck.NOT_MADE))
-        .isEqualTo(new SlotState.Held(new Doubt(new SlotId(0, 5), "bank-0", 1, 0)));
+        .isEqualTo(
+            new SlotState.Held(
+                new OpenClaim(new SlotId(0, 5), "bank-0", 1, 0, OpenClaim.Attention.ATTENDED)));
   }
 
   @Test
@@ -95,21 +99,21 @@ class LedgerMachineTest {
     claim(5, 1, SealCheck.MATCHES);
     claim(6, 1, SealCheck.MATCHES);
     for (int second = 1; second <= 20; second++) {
-      machine.spending().noteAttended(List.of(new SlotId(0, 5)));
+      machine.openClaims().noteAttended(List.of(new SlotId(0, 5)));
       clock.runFor(Duration.ofSeconds(1));
-      assertThat(machine.spending().countOverdue()).isEqualTo(second < 2 ? 0 : 1);
+      assertThat(machine.openClaims().countOverdue()).isEqualTo(second < 2 ? 0 : 1);
       if (second == 10) {
         machine.persist().join();
       }
     }
     clock.runFor(Duration.ofSeconds(1));
-    assertThat(machine.spending().countOverdue()).isEqualTo(2);
+    assertThat(machine.openClaims().countOverdue()).isEqualTo(2);
   }
 
   private int secondsUntilOverdue(long slot, long attempt) {
     assertThat(claim(slot, attempt, SealCheck.MATCHES)).isEqualTo(GRANTED);
     int seconds = 0;
-    while (!((SlotState.Held) claim(slot, -1, SealCheck.MATCHES)).doubt().isOverdue()) {
+    while (!((SlotState.Held) claim(slot, -1, SealCheck.MATCHES)).claim().isOverdue()) {
       clock.runFor(Duration.ofSeconds(1));
       seconds++;
     }
@@ -171,7 +175,7 @@ class LedgerMachineTest {
     var listed = new ArrayList<HandOvers.Item>();
     for (long from = 10; from < 39_000; ) {
       HandOvers page =
-          machine.spending().handOvers(new HandOvers.Query("bank-9", new SlotId(0, from), 39_000));
+          machine.reporting().handOvers(new HandOvers.Query("bank-9", new SlotId(0, from), 39_000));
       listed.addAll(page.items());
       from = page.next();
     }
@@ -216,9 +220,9 @@ class LedgerMachineTest {
 
     clock.runFor(Duration.ofSeconds(3));
     var query = new DoubtQuery(List.of(), SlotId.FIRST, DoubtQuery.MAX_LIMIT);
-    List<Doubt> doubts = machine.spending().doubts(query);
-    assertThat(doubts).isNotEmpty().isEqualTo(reference.spending().doubts(query));
-    assertThat(machine.spending().countOverdue()).isEqualTo(doubts.size());
+    List<OpenClaim> doubts = machine.openClaims().doubts(query);
+    assertThat(doubts).isNotEmpty().isEqualTo(reference.openClaims().doubts(query));
+    assertThat(machine.openClaims().countOverdue()).isEqualTo(doubts.size());
   }
 
   @Test
@@ -250,17 +254,18 @@ class LedgerMachineTest {
             open(files, new Ledger.Shard(0, 1))
                 .reporting()
                 .outcomes(List.of(new OutcomeQuery(slot, Optional.empty()))))
-        .containsExactly(PaymentOutcome.RETURNED);
+        .containsExactly(PaymentReport.of(PaymentOutcome.RETURNED));
   }
 
   @Test
   void returnsAreListedInOrderWhetherOrNotTheyAreWrittenYet() {
     Returns returns = machine.store().returns();
-    List.of(5L, 7L, 2000L, 9000L).forEach(slot -> returns.set(new SlotId(0, slot), true));
-    returns.set(new SlotId(1, 6), true);
+    List.of(5L, 7L, 2000L, 9000L)
+        .forEach(slot -> returns.record(new Return(new SlotId(0, slot), true)));
+    returns.record(new Return(new SlotId(1, 6), true));
     machine.persist().join();
-    returns.set(new SlotId(0, 2000), false);
-    returns.set(new SlotId(0, 4000), true);
+    returns.record(new Return(new SlotId(0, 2000), false));
+    returns.record(new Return(new SlotId(0, 4000), true));
 
     assertThat(returns.from(new SlotId(0, 6), 2))
         .extracting(SlotId::slot)
@@ -276,19 +281,19 @@ class LedgerMachineTest {
     apply(Command.Type.RESUME, resume);
     apply(
         Command.Type.SETTLE,
-        LedgerWire.SETTLEMENTS.encode(List.of(Settlement.ofForgotten(freed, Ending.RELEASED))));
+        LedgerWire.SETTLEMENTS.encode(
+            Settlements.of(Settlement.ofForgotten(freed, Ending.RELEASED))));
     Mark mark = machine.store().history().mark();
     persistAndReopen();
     assertThat(machine.store().history().mark()).isEqualTo(mark);
     assertThat(machine.spending().look(freed)).isEqualTo(new SlotState.Open());
-    assertThat(machine.spending().look(barred))
-        .isEqualTo(new SlotState.Held(Doubt.forgotten(barred)));
+    assertThat(machine.spending().look(barred)).isEqualTo(new SlotState.Forgotten());
 
     apply(Command.Type.JUDGE_MARK, new Mark(mark.generation(), 8, 1).toBytes());
     persistAndReopen();
     assertThat(machine.store().history().isRolledBack()).isTrue();
     apply(Command.Type.RESUME, resume);
-    var barredAgain = new SlotState.Held(Doubt.forgotten(freed));
+    var barredAgain = new SlotState.Forgotten();
     assertThat(machine.spending().look(freed)).isEqualTo(barredAgain);
     persistAndReopen();
     assertThat(machine.spending().look(freed)).isEqualTo(barredAgain);
@@ -365,7 +370,7 @@ class LedgerMachineTest {
     apply(
         Command.Type.SETTLE,
         LedgerWire.SETTLEMENTS.encode(
-            List.of(new Settlement(new SlotId(0, slot), attempt, ending))));
+            Settlements.of(new Settlement(new SlotId(0, slot), attempt, ending))));
   }
 
   private void check(long windows) {

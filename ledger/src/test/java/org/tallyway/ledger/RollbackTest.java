@@ -15,15 +15,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.tallyway.ledgerapi.Bundle;
-import org.tallyway.ledgerapi.Doubt;
 import org.tallyway.ledgerapi.FoundingCall;
 import org.tallyway.ledgerapi.LedgerClient;
-import org.tallyway.ledgerapi.Presentation;
-import org.tallyway.ledgerapi.Presentation.SealCheck;
-import org.tallyway.ledgerapi.Settlement;
-import org.tallyway.ledgerapi.Settlement.Ending;
+import org.tallyway.ledgerapi.Settlements;
 import org.tallyway.ledgerapi.ShardState;
-import org.tallyway.ledgerapi.SlotState;
 import org.tallyway.ledgerapi.Witness;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.genesis.Genesis;
@@ -33,6 +28,12 @@ import org.tallyway.protocol.window.Windows;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.metrics.Metrics;
+import org.tallyway.spend.AttemptNumber;
+import org.tallyway.spend.Presentation;
+import org.tallyway.spend.Presentation.SealCheck;
+import org.tallyway.spend.Settlement;
+import org.tallyway.spend.Settlement.Ending;
+import org.tallyway.spend.SlotState;
 import org.tallyway.testkit.MemoryDirectory;
 import org.tallyway.testkit.SimulatedClock;
 import org.tallyway.testkit.SimulatedLoop;
@@ -44,6 +45,7 @@ class RollbackTest {
   private static final List<String> REPLICAS = List.of("ledger-a", "ledger-b", "ledger-c");
   private static final List<String> BOARD =
       IntStream.range(0, Genesis.PARTIES).mapToObj(number -> "board-" + number).toList();
+  private static final Optional<SlotState> UNWITNESSED = Optional.of(new SlotState.Unwitnessed());
   private static final Optional<SlotState> GRANTED = Optional.of(new SlotState.Granted());
   private static final Optional<SlotState> CANCELLED =
       Optional.of(new SlotState.Settled(Fate.CANCELLED));
@@ -248,12 +250,12 @@ class RollbackTest {
     assertThat(claim(3)).isEqualTo(GRANTED);
     settle(new Settlement(slot(2), heldAttempt(2), Ending.REJECTED));
     var rival = new Presentation(slot(3), Hash.ZERO, SealCheck.NOT_MADE, new Presentation.Ask());
-    assertThat(present(1, new Presentation.Cancel())).isEqualTo(unwitnessed(1));
+    assertThat(present(1, new Presentation.Cancel())).isEqualTo(UNWITNESSED);
     pause();
-    assertThat(claim(1)).isEqualTo(unwitnessed(1));
-    assertThat(look(1)).isEqualTo(unwitnessed(1));
-    assertThat(claim(2)).isEqualTo(unwitnessed(2));
-    assertThat(present(rival)).isEqualTo(unwitnessed(3));
+    assertThat(claim(1)).isEqualTo(UNWITNESSED);
+    assertThat(look(1)).isEqualTo(UNWITNESSED);
+    assertThat(claim(2)).isEqualTo(UNWITNESSED);
+    assertThat(present(rival)).isEqualTo(UNWITNESSED);
     assertThat(claim(4)).isEqualTo(GRANTED);
 
     down.remove("west");
@@ -281,14 +283,14 @@ class RollbackTest {
 
     assertThat(claim(LATER_SLOT)).isEqualTo(GRANTED);
     assertThat(claim(0)).isEqualTo(CANCELLED);
-    assertThat(look(5)).contains(new SlotState.Held(Doubt.forgotten(slot(5))));
+    assertThat(look(5)).contains(new SlotState.Forgotten());
     settle(new Settlement(slot(4), heldBefore, Ending.RELEASED));
     List.of(1, 2, 3, 4).forEach(this::assertForgotten);
-    settle(new Settlement(slot(1), Doubt.FORGOTTEN_ATTEMPT, Ending.RELEASED));
+    settle(new Settlement(slot(1), AttemptNumber.FORGOTTEN.bits(), Ending.RELEASED));
     assertForgotten(1);
     var stranger =
         new Presentation(slot(6), Hash.ZERO, SealCheck.CONTRADICTS, new Presentation.Ask());
-    assertThat(present(stranger)).contains(new SlotState.Held(Doubt.forgotten(slot(6))));
+    assertThat(present(stranger)).contains(new SlotState.Forgotten());
 
     settle(Settlement.ofForgotten(slot(1), Ending.EXECUTED));
     settle(Settlement.ofForgotten(slot(5), Ending.EXECUTED));
@@ -302,7 +304,7 @@ class RollbackTest {
     MemoryGroup freed = group.copy(outside);
     assertThat(claim(3)).isEqualTo(GRANTED);
     settle(Settlement.ofForgotten(slot(3), Ending.RELEASED));
-    assertThat(heldAttempt(3)).isNotEqualTo(Doubt.FORGOTTEN_ATTEMPT);
+    assertThat(heldAttempt(3)).isNotEqualTo(AttemptNumber.FORGOTTEN.bits());
     pause();
 
     for (MemoryGroup again : List.of(freed, old)) {
@@ -337,7 +339,7 @@ class RollbackTest {
   private void assertForgotten(int slot) {
     for (Optional<SlotState> state :
         List.of(claim(slot), present(slot, new Presentation.Cancel()))) {
-      assertThat(((SlotState.Held) state.orElseThrow()).doubt().isForgotten()).isTrue();
+      assertThat(state).contains(new SlotState.Forgotten());
     }
   }
 
@@ -391,7 +393,7 @@ class RollbackTest {
   }
 
   private long heldAttempt(long slot) {
-    return ((SlotState.Held) look(slot).orElseThrow()).doubt().attempt();
+    return ((SlotState.Held) look(slot).orElseThrow()).claim().attempt();
   }
 
   private Optional<SlotState> claim(long slot) {
@@ -418,12 +420,8 @@ class RollbackTest {
 
   private void settle(Settlement settlement) {
     var done = new CompletableFuture<Boolean>();
-    gateway.settle(0, List.of(settlement), done::complete);
+    gateway.settle(0, Settlements.of(settlement), done::complete);
     assertThat(clock.await(done)).isTrue();
-  }
-
-  private static Optional<SlotState> unwitnessed(long slot) {
-    return Optional.of(new SlotState.Held(Doubt.unwitnessed(slot(slot))));
   }
 
   private static SlotId slot(long number) {

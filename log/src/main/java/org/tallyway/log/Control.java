@@ -112,7 +112,7 @@ public final class Control {
         });
   }
 
-  /** Every `up --host` orders this, and a replica not yet upgraded would halt on the command. */
+  /** Every `up --host` orders this, so it writes nothing unless a shutdown has begun. */
   private CompletableFuture<Boolean> endShutdown(boolean current) {
     boolean begun =
         lane.machine().filter(ours -> ours.schedule().pause() == Pause.FOR_SHUTDOWN).isPresent();

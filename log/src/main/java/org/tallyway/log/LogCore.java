@@ -2,14 +2,19 @@ package org.tallyway.log;
 
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import org.tallyway.client.board.BoardApi;
 import org.tallyway.client.board.StatusFeed;
@@ -20,12 +25,15 @@ import org.tallyway.log.issue.Intake;
 import org.tallyway.log.issue.Issuer;
 import org.tallyway.log.issue.Purpose;
 import org.tallyway.log.issue.Router;
+import org.tallyway.log.issue.Screening;
 import org.tallyway.log.lanes.Copier;
 import org.tallyway.log.lanes.Donor;
 import org.tallyway.log.lanes.EarlierLanes;
 import org.tallyway.log.lanes.Leaders;
+import org.tallyway.log.lanes.TermsExchange;
 import org.tallyway.log.lanes.WorkingLanes;
 import org.tallyway.log.payout.GuessPost;
+import org.tallyway.log.payout.LaneCalendar;
 import org.tallyway.log.payout.PayoutWorld;
 import org.tallyway.log.payout.Payouts;
 import org.tallyway.log.state.Lane;
@@ -36,9 +44,8 @@ import org.tallyway.log.windows.SafeStop;
 import org.tallyway.log.windows.WindowKeeper;
 import org.tallyway.protocol.board.Status;
 import org.tallyway.replication.Replication;
-import org.tallyway.replication.Upgrade;
 import org.tallyway.runtime.Loop;
-import org.tallyway.runtime.config.Role;
+import org.tallyway.runtime.flow.Urgency;
 import org.tallyway.runtime.metrics.Metrics;
 import org.tallyway.runtime.rpc.Rpc;
 
@@ -96,12 +103,19 @@ public final class LogCore {
   private final StatusFeed feed;
   private final WindowKeeper keeper;
   private final SafeStop safeStop;
-  private final Function<Priority, Decisions> decisions;
+  private final Function<Urgency, Decisions> decisions;
   private final Payouts payouts;
   private final Control control;
   private final LogMetrics logMetrics;
 
   public LogCore(World world) {
+    this(world, UnaryOperator.identity());
+  }
+
+  /**
+   * @param wrapper stands between every route and the logging of its decisions
+   */
+  public LogCore(World world, UnaryOperator<Decisions> wrapper) {
     Threads threads = world.threads();
     Operator operator = world.operator();
 
@@ -120,8 +134,7 @@ public final class LogCore {
                 () -> peers(world),
                 world.diskLow(),
                 world.accountLimit(),
-                world.random(),
-                new Upgrade(world.name(), Role.LOG, lane.replica(), world.rpc(), loop)));
+                world.random()));
     safeStop = new SafeStop(world.name(), lane, keeper, loop, world.rpc(), () -> peers(world));
     var leaders =
         new Leaders(
@@ -145,23 +158,44 @@ public final class LogCore {
     if (earlier.exist()) {
       new Copier(lane, working, leaders, threads.readers()).start(world.metrics());
     }
+    PayoutWorld paying =
+        world
+            .payouts()
+            .datedBy(
+                new LaneCalendar(
+                    world.payouts().rules().clock(),
+                    threads.forwarding(),
+                    world.rpc(),
+                    () -> peers(world)));
     var guesser = new Guesser(lane, world.payouts().guessAbove(), new GuessPost(world.payouts()));
     var issuer =
-        new Issuer(
-            lane, operator, keeper, world.payouts().rules(), guesser, loop, threads.readers());
+        new Issuer(lane, operator, keeper, paying.rules(), guesser, loop, threads.readers());
+    var screening = new Screening(lane, operator, issuer, this::loggedAmong);
+    new TermsExchange(lane, operator, leaders, loop).start();
     logMetrics = new LogMetrics(world.metrics(), lane, keeper, loop, world.accountLimit());
     var intake = new Intake(threads.workers(), loop::nanoTime, lane.replica()::quorumDistance);
     var forwarded = new Intake(threads.workers(), loop::nanoTime, lane.replica()::quorumDistance);
-    Function<Purpose, Function<Priority, Decisions>> doors =
+    Function<Purpose, Function<Urgency, Decisions>> doors =
         purpose -> {
-          Decisions lanesLeaders =
-              Router.open(working, lane, earlier, issuer, purpose, leaders, forwarded);
-          return priority -> logMetrics.counting(intake.before(lanesLeaders, priority));
+          Map<Priority, Decisions> routers = new EnumMap<>(Priority.class);
+          for (Priority priority : Priority.values()) {
+            routers.put(
+                priority,
+                Router.open(
+                    working, lane, earlier, screening, purpose, priority, leaders, forwarded));
+          }
+          return urgency ->
+              wrapper.apply(
+                  logMetrics.counting(
+                      intake.before(
+                          behindRefs(
+                              Objects.requireNonNull(routers.get(Priority.of(urgency))), purpose),
+                          urgency)));
         };
     decisions = doors.apply(Purpose.RECEIPT);
     payouts =
         new Payouts(
-            world.payouts(),
+            paying,
             lane,
             loop,
             leaders,
@@ -178,11 +212,12 @@ public final class LogCore {
 
   /** Takes decisions for any lane. */
   public Decisions decisions() {
-    return (list, front, done) -> decisions(Priority.ofList(list.size())).decide(list, front, done);
+    return (list, front, done) ->
+        decisions(Priority.ofList(list.size()).urgency()).decide(list, front, done);
   }
 
-  public Decisions decisions(Priority priority) {
-    return decisions.apply(priority);
+  public Decisions decisions(Urgency urgency) {
+    return decisions.apply(urgency);
   }
 
   /** The board's status, unless this node has not heard it lately. Any thread may ask. */
@@ -234,6 +269,14 @@ public final class LogCore {
     feed.close();
     loop.execute(keeper::close);
     loop.execute(safeStop::close);
+  }
+
+  private Decisions behindRefs(Decisions lanes, Purpose purpose) {
+    return payouts.behindRefs(lanes, purpose);
+  }
+
+  private CompletableFuture<Set<String>> loggedAmong(List<String> ids) {
+    return payouts.loggedAmong(ids);
   }
 
   private static List<String> peers(World world) {

@@ -152,7 +152,7 @@ class AddedLanesTest {
         .pay(
             node.loop,
             decisions,
-            Priority.INSTANT,
+            Priority.INSTANT.urgency(),
             Duration.ofSeconds(1),
             (_, result) -> results.add(result));
     rig.run(1.5);

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.tallyway.client.gateway.PaymentResult;
@@ -43,9 +44,43 @@ class BacklogTest {
     rig.run((double) RigNode.MAX_PAYOUT_AGE.toSeconds() + 1);
     rig.gateway.bankDown = false;
 
+    assertThat(payOut(one)).singleElement().matches(PayoutResult.Logged::isPending);
+    // It is listed once every earlier try has died down.
+    rig.run(80);
     assertThat(payOut(one)).singleElement().matches(PayoutResult.Logged::needsPerson);
     rig.run(5);
     assertThat(rig.gateway.paidSlots).isEmpty();
+  }
+
+  @Test
+  void aLostNodesPayoutIsTakenUpBeforeEvenAShortAgeLimit() {
+    for (RigNode node : rig.nodes) {
+      node.maxPayoutAge = Duration.ofSeconds(15);
+      node.crash();
+      node.restart();
+    }
+    rig.node(0).lead();
+    rig.run(5);
+    RigNode taker = rig.node(2);
+    rig.gateway.bankDown = true;
+    rig.gateway.script =
+        _ -> {
+          if (rig.gateway.bankDown) {
+            taker.crash();
+          }
+          return Optional.empty();
+        };
+    List<Decision> one = List.of(Rig.decision("orphan"));
+    taker
+        .core
+        .payouts()
+        .pay(taker.loop, one, Priority.INSTANT.urgency(), Duration.ZERO, (_, _) -> {});
+    rig.run(1);
+    assertThat(rig.gateway.presented).isOne();
+
+    rig.gateway.bankDown = false;
+    rig.run(13);
+    assertThat(rig.gateway.paidSlots).hasSize(1);
   }
 
   @Test
@@ -103,7 +138,7 @@ class BacklogTest {
         .pay(
             node.loop,
             decisions,
-            Priority.INSTANT,
+            Priority.INSTANT.urgency(),
             wait,
             (_, result) -> results.add((PayoutResult.Logged) result));
     rig.run(1.5);

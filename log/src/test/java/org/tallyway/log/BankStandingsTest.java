@@ -17,17 +17,19 @@ class BankStandingsTest {
   private final Rig rig = new Rig(1, 1);
 
   @Test
-  void aRetiredBankRepeatsOldReceiptsAndRefusesNewIdsOnlyOnceItHasClosed() {
+  void aRetiredBankRepeatsOldReceiptsAndRefusesNewIdsUntilItIsAddedAgain() {
     DecisionResult before = rig.decide(decision("before"));
     assertThat(before).isInstanceOf(Issued.class);
-
-    stand(BankStanding.CLOSING);
-    assertThat(ask("before")).isEqualTo(before);
-    assertThat(ask("after")).isInstanceOf(Retry.class);
 
     stand(BankStanding.RETIRED);
     assertThat(ask("before")).isEqualTo(before);
     assertThat(((Refused) ask("after")).detail()).contains("retired");
+
+    rig.node(2)
+        .operator
+        .updateBanks(new Banks(Map.of(Rig.BANK, rig.bankKey), Map.of(), Map.of(Rig.BANK, 1)));
+    rig.run(1);
+    assertThat(rig.decide(decision("reopened"))).isInstanceOf(Issued.class);
     rig.assertSealsMatchReceipts();
   }
 

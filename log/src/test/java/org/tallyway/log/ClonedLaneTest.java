@@ -14,6 +14,9 @@ import org.tallyway.client.log.DecisionResult;
  * The rig fails a test if two receipts share a slot, or a seal lacks a receipt, changes or is late.
  */
 class ClonedLaneTest {
+  /** A lane whose replicas all crashed cannot tell itself from a copy of a running lane sooner. */
+  private static final int WAIT_AFTER_A_CRASH_S = 3;
+
   static LongStream seeds() {
     return LongStream.range(0, 8);
   }
@@ -55,7 +58,57 @@ class ClonedLaneTest {
       copy = rig.node(0).startCopyOfLane();
     }
 
-    assertOnlyOneIssues(rig, copy);
+    assertOnlyOneIssues(rig, copy, WAIT_AFTER_A_CRASH_S);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void aCopyOfARunningLaneNeverIssues(long seed) {
+    var rig = new Rig(seed, 1, 2 + seed / 7.0);
+
+    assertThat(assertOnlyOneIssues(rig, rig.node(0).startCopyOfLane())).isSameAs(rig.node(0));
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void norDoesOneThatWasStartedWhileTheBoardWasDown(long seed) {
+    var rig = new Rig(seed, 1, 2 + seed / 7.0);
+    RigNode running = rig.node(0);
+    rig.board.running = false;
+    List<RigNode> copy = running.startCopyOfLane();
+    rig.decide(Rig.decision("after the copy"));
+    rig.run(1 + 3.0 * seed);
+    rig.board.running = true;
+
+    assertThat(assertOnlyOneIssues(rig, copy)).isSameAs(running);
+  }
+
+  /** The lane has drawn its tenure, or won it, and has no window yet. */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void norDoesOneThatWasMadeAsTheLaneResumed(long seed) {
+    var rig = new Rig(seed, 1);
+    RigNode running = rig.node(0);
+    rig.decide(Rig.decision("before"));
+    rig.assertSealsMatchReceipts();
+    rig.order(running, Control.Order.RESUME);
+    rig.run(0.05 + seed * 0.1);
+
+    assertThat(assertOnlyOneIssues(rig, running.startCopyOfLane())).isSameAs(running);
+  }
+
+  @Test
+  void aLaneThatRestartsJustBeforeItsDeadlineDoesNotWaitToSeal() {
+    var rig = new Rig(1, 1);
+    rig.decide(Rig.decision("before"));
+    rig.nodes.forEach(RigNode::crash);
+    long deadlineMs = rig.board.lanes.getFirst().open().getFirst().deadlineMs();
+    rig.run((deadlineMs - rig.board.timeMs()) / 1000.0 - 2.5);
+    rig.nodes.forEach(RigNode::restart);
+    rig.node(0).lead();
+
+    rig.run(5);
+    rig.assertSealsMatchReceipts();
   }
 
   /** The copy must not take the tenure either, which the lane needs again after its pause. */
@@ -81,7 +134,7 @@ class ClonedLaneTest {
     rig.node(0).reachesBoard = false;
     restartAll(rig);
 
-    rig.run(3);
+    rig.run(WAIT_AFTER_A_CRASH_S + 3);
 
     assertThat(rig.decide(Rig.decision("after"))).isInstanceOf(DecisionResult.Issued.class);
     rig.assertSealsMatchReceipts();
@@ -107,11 +160,18 @@ class ClonedLaneTest {
     rig.node(0).lead();
   }
 
-  /** Sends both copies decisions for longer than a seal deadline, and gives the one that issued. */
   private static RigNode assertOnlyOneIssues(Rig rig, List<RigNode> copy) {
+    return assertOnlyOneIssues(rig, copy, 0);
+  }
+
+  /**
+   * Sends both copies decisions while they wait for a tenure and then for longer than a seal
+   * deadline, and gives the one that issued.
+   */
+  private static RigNode assertOnlyOneIssues(Rig rig, List<RigNode> copy, int waitSeconds) {
     List<RigNode> both = List.of(rig.node(0), copy.getFirst());
     List<RigNode> issuers = new ArrayList<>();
-    for (int i = 0; i < 60; i++) {
+    for (int i = -20 * waitSeconds; i < 60; i++) {
       for (RigNode node : both) {
         var decision = Rig.decision(i + " to " + both.indexOf(node));
         if (rig.decide(node, decision) instanceof DecisionResult.Issued) {

@@ -7,6 +7,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.tallyway.client.gateway.Guess;
 import org.tallyway.client.payout.PayoutResult;
 import org.tallyway.client.payout.Priority;
@@ -59,6 +61,37 @@ class GuessingTest {
     assertThat(rig.gateway.guesses).isEmpty();
   }
 
+  @ParameterizedTest
+  @CsvSource({"1, 50", "1, 1100", "3, 2048", "4, 2048"})
+  void aFileStaysBulkHoweverItIsCutUp(int lanes, int length) {
+    assertThat(guessesFor(lanes, length, Priority.BULK)).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 200", "3, 600"})
+  void aLongListStaysInstantIfItsSenderSaysSo(int lanes, int length) {
+    assertThat(guessesFor(lanes, length, Priority.INSTANT)).isEqualTo(length);
+  }
+
+  /** Only instant payouts are guessed, so this shows the priority that reached the leaders. */
+  private static int guessesFor(int lanes, int length, Priority priority) {
+    var rig = new Rig(1, lanes);
+    rig.nodes.forEach(node -> node.group.setDistance(FAR));
+    List<PayoutResult> results = new ArrayList<>();
+    RigNode door = rig.node(0);
+    door.core
+        .payouts()
+        .pay(
+            door.loop,
+            IntStream.range(0, length).mapToObj(i -> Rig.decision("b" + i, i, 5)).toList(),
+            priority.urgency(),
+            Duration.ofSeconds(1),
+            (_, result) -> results.add(result));
+    rig.run(3);
+    assertThat(results).hasSize(length).hasOnlyElementsOfType(PayoutResult.Logged.class);
+    return rig.gateway.guesses.size();
+  }
+
   private void payOut(List<Decision> decisions, Priority priority) {
     leader
         .core
@@ -66,7 +99,7 @@ class GuessingTest {
         .pay(
             leader.loop,
             decisions,
-            priority,
+            priority.urgency(),
             Duration.ofSeconds(1),
             (_, result) -> {
               PublicPart part =

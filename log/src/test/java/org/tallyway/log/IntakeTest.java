@@ -87,7 +87,7 @@ class IntakeTest {
                     new Piece(
                         piece.size(),
                         () -> done.accept(Collections.nCopies(piece.size(), ISSUED)))),
-            priority)
+            priority.urgency())
         .decide(Collections.nCopies(count, DECISION), Runnable::run, results::addAll);
   }
 

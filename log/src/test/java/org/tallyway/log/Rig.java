@@ -49,7 +49,7 @@ final class Rig {
   final List<RigNode> nodes = new ArrayList<>();
   UnaryOperator<byte[]> commands = UnaryOperator.identity();
   UnaryOperator<Batch> indexWrites = UnaryOperator.identity();
-  private final List<SigningKey> signingKeys = new ArrayList<>();
+  final List<SigningKey> signingKeys = new ArrayList<>();
   final BankKey bankKey;
   private final Map<String, BankKey> banks;
   private final Map<String, Issued> receipts = new HashMap<>();

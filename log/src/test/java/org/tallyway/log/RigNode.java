@@ -28,6 +28,8 @@ import org.tallyway.testkit.replication.MemoryGroup;
 final class RigNode {
   static final Duration MAX_PAYOUT_AGE = Duration.ofSeconds(60);
 
+  private static final Instant FOUNDED = Instant.parse("2027-01-01T00:00:00Z");
+
   /** So few that look-ups often have to go back to the stored index. */
   private static final int RECENT_IDS = 4;
 
@@ -37,6 +39,8 @@ final class RigNode {
   final Metrics metrics = new Metrics();
   boolean reachesBoard = true;
   boolean diskLow;
+  Duration maxPayoutAge = MAX_PAYOUT_AGE;
+  Duration wallClockError = Duration.ZERO;
   long accountLimit = Long.MAX_VALUE;
   Function<Archive, Bookkeeper> bookkeeper = Bookkeeper::of;
   SimulatedLoop loop;
@@ -153,9 +157,9 @@ final class RigNode {
             new PayoutWorld(
                 operator,
                 new PayoutRules(
-                    () -> Instant.EPOCH.plusNanos(rig.clock.nanoTime()),
+                    () -> FOUNDED.plus(wallClockError).plusNanos(rig.clock.nanoTime()),
                     PayoutRules.USUAL_FIRST_TRY,
-                    MAX_PAYOUT_AGE),
+                    maxPayoutAge),
                 rig.gateway.forNode(),
                 loop,
                 loop,

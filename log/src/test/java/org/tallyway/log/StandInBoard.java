@@ -278,7 +278,7 @@ final class StandInBoard {
             .toList());
   }
 
-  private long timeMs() {
+  long timeMs() {
     return height * BLOCK.toMillis();
   }
 }

@@ -3,19 +3,27 @@ package org.tallyway.log;
 import java.net.URI;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.Function;
 import org.tallyway.client.engine.Endpoints;
 import org.tallyway.client.engine.Sender;
 import org.tallyway.client.gateway.Guess;
 import org.tallyway.client.gateway.GuessJson;
-import org.tallyway.client.gateway.PaymentJson;
+import org.tallyway.client.gateway.PaymentReply;
 import org.tallyway.client.gateway.PaymentResult;
+import org.tallyway.client.gateway.Presented;
+import org.tallyway.client.gateway.ReportJson;
+import org.tallyway.client.gateway.ReturnChanges;
 import org.tallyway.log.payout.Gateways;
+import org.tallyway.protocol.decision.PaymentOutcome;
+import org.tallyway.protocol.decision.PaymentReport;
 import org.tallyway.protocol.receipt.Receipt;
 import org.tallyway.runtime.http.HttpResult;
 import org.tallyway.runtime.http.Request;
@@ -24,15 +32,31 @@ import org.tallyway.runtime.json.Json;
 import org.tallyway.runtime.json.JsonValue;
 import org.tallyway.testkit.ScriptedHttp;
 
-/** One gateway with one bank, which a test can take down. */
+/** One gateway and its ledger, whose banks a test can take down. */
 final class StandInGateway {
   private static final URI ADDRESS = URI.create("http://gateway");
 
   final Set<Long> paidSlots = new HashSet<>();
   final Queue<PaymentResult> firstAnswers = new ArrayDeque<>();
   final List<Guess> guesses = new ArrayList<>();
+
+  /** What the ledger says of a slot, in place of paid or not sent. */
+  final Map<Long, PaymentReport> reports = new HashMap<>();
+
+  /** Answers in place of the bank, where it gives anything. */
+  Function<Receipt, Optional<PaymentReply>> script = _ -> Optional.empty();
+
   boolean bankDown;
+  boolean ledgerDown;
   int presented;
+  int askedAbout;
+  private final List<ReturnChanges.Change> returns = new ArrayList<>();
+
+  /** Changes what came back of a payment in the first lane. */
+  void recordReturn(long slot, PaymentReport after) {
+    reports.put(slot, after);
+    returns.add(new ReturnChanges.Change(returns.size() + 1, slot, after));
+  }
 
   Gateways forNode() {
     var service = new Endpoints.Service(List.of(ADDRESS), "");
@@ -54,12 +78,24 @@ final class StandInGateway {
   }
 
   private byte[] answer(Request request) {
+    if (request.path().startsWith(ReturnChanges.PATH + "?lane=0&")) {
+      String after = request.path().substring(request.path().lastIndexOf('=') + 1);
+      int seen = after.isEmpty() ? 0 : Integer.parseInt(after);
+      return Json.object(
+          new ReturnChanges(returns.subList(seen, returns.size()), "" + returns.size(), false)
+              ::writeFields);
+    }
     return switch (request.path()) {
       case "/v1/payments" ->
           Json.list(
               "results",
-              Json.parse(request.body()).list("receipts", this::pay),
-              PaymentJson::write);
+              presentedIn(request).stream().map(this::present).toList(),
+              PaymentReply::write);
+      case "/v1/cancellations" ->
+          Json.list(
+              "results",
+              Json.parse(request.body()).list("receipts", this::cancel),
+              PaymentReply::write);
       case "/v1/payments/outcomes" ->
           Json.list(
               "results",
@@ -67,7 +103,7 @@ final class StandInGateway {
                   .list("slots", slot -> key(slot.count("lane"), slot.number("slot"))),
               (out, slot) -> {
                 out.writeStartObject();
-                out.writeStringField("outcome", paidSlots.contains(slot) ? "paid" : "not_sent");
+                ReportJson.writeFields(out, report(slot));
                 out.writeEndObject();
               });
       case GuessJson.PATH -> {
@@ -83,10 +119,36 @@ final class StandInGateway {
     return (long) lane << 53 | slot;
   }
 
-  private PaymentResult pay(JsonValue text) {
+  private PaymentReport report(long slot) {
+    askedAbout++;
+    PaymentOutcome usual = paidSlots.contains(slot) ? PaymentOutcome.PAID : PaymentOutcome.NOT_SENT;
+    return ledgerDown ? PaymentReport.UNKNOWN : reports.getOrDefault(slot, PaymentReport.of(usual));
+  }
+
+  private static List<Presented> presentedIn(Request request) {
+    return Presented.FRAME_TYPE.equals(request.headers().get("content-type"))
+        ? Presented.readFrame(request.body())
+        : Json.parse(request.body()).list("receipts", Presented::read);
+  }
+
+  private PaymentReply present(Presented item) {
     presented++;
-    Receipt receipt = Receipt.parse(text.text());
+    Receipt receipt = item.parse();
     var _ = receipt.open();
+    return script.apply(receipt).orElseGet(() -> new PaymentReply(pay(receipt)));
+  }
+
+  private PaymentReply cancel(JsonValue text) {
+    var part = Receipt.publicPartOf(text.text());
+    long slot = key(part.lane(), part.slot());
+    if (paidSlots.contains(slot)) {
+      return new PaymentReply(new PaymentResult.AlreadySpent("r"));
+    }
+    reports.put(slot, PaymentReport.of(PaymentOutcome.CANCELLED));
+    return new PaymentReply(new PaymentResult.Cancelled("r"));
+  }
+
+  private PaymentResult pay(Receipt receipt) {
     if (!firstAnswers.isEmpty()) {
       return firstAnswers.remove();
     }

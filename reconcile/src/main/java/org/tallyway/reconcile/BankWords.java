@@ -28,7 +28,7 @@ public final class BankWords {
    * pasted line is doubted for these and for looser ones.
    */
   public static final String RETURNED =
-      "return(s|ed)? rtn refund(s|ed)? revers(al|ed) reverted recall(ed)? bounced charge\\s?back reject(ed|ion)? fail(ed|ure) unpaid r(ü|ue)ck(überweisung|ueberweisung|gabe|buchung|lastschrift) retour\\p{L}* storn\\p{L}+ terugboeking rejet remboursement devoluci[oó]n devuelt[oa] teruggestort sent\\sback zwrot";
+      "return(s|ed)? rtn refund(s|ed)? revers(al|ed) reverted recall(ed)? bounced charge\\s?back reject(ed|ion)? fail(ed|ure) unpaid r(ü|ue)ck(überweisung|ueberweisung|gabe|buchung|lastschrift) retour(e|en|n[ée]e?|betaling|boeking|overboeking)? storn(o|os|i|ato|ata|iert|ierung|obuchung|ering|eerd) terugboeking rejet remboursement devoluci[oó]n devuelt[oa] teruggestort sent\\sback zwrot";
 
   private static final Pattern RETURN =
       Pattern.compile("(?iU)\\b(" + RETURNED.replace(' ', '|') + ")(?!\\p{L})");
@@ -40,6 +40,15 @@ public final class BankWords {
   private static final Pattern STOPPED =
       Pattern.compile(
           "(?iU)\\b(cancell?(ed|ation)|void(ed)?|declined|blocked|pending|on hold|error|vorgemerkt|abgelehnt|fehlgeschlagen|fehler|geweigerd|geannuleerd|refusé|annulé|erreur|rechazad[oa]|anulad[oa]|respinto|annullato)\\b");
+
+  private static final Pattern FEE =
+      Pattern.compile(
+          "(?iU)\\b(fees?|charges?(?!\\s?back)|commissions?|\\w*geb(ü|ue)hr(en)?\\w*|\\w*entgelte?|\\w*kosten|frais|comisi[oó]n|commissione)\\b");
+
+  /** With ISO 20022's codes for a duplicate, and for money that its payer recalled. */
+  private static final Pattern REPEAT =
+      Pattern.compile(
+          "(?iU)\\b(duplicat(ed?|ion|[oa])|duplicad[oa]|doublon|doppel(t\\w*|\\w*ung)|dubbele?|twice|AM05|DUPL|FOCR)\\b");
 
   private static final Pattern BALANCE =
       Pattern.compile("(?iU)\\b(balance|\\w*saldo|solde|kontostand|totals?)\\b");
@@ -74,6 +83,15 @@ public final class BankWords {
 
   static boolean tellOfReturn(CharSequence text) {
     return RETURN.matcher(text.toString().replace('_', ' ')).find();
+  }
+
+  static boolean tellOfFee(CharSequence text) {
+    return FEE.matcher(text.toString().replace('_', ' ')).find();
+  }
+
+  /** Whether a credit may be undoing a repeat, which leaves the payment itself with its payee. */
+  static boolean tellOfRepeat(CharSequence text) {
+    return REPEAT.matcher(text.toString().replace('_', ' ')).find();
   }
 
   static boolean tellOfCredit(String cell) {

@@ -11,6 +11,7 @@ import org.tallyway.runtime.text.Money;
  * One transfer on a bank's statement.
  *
  * @param text the reference, or whatever else the statement says of it
+ * @param feeMinor a charge that is stated beside the amount, and may be part of it
  * @param account the other party's, in canonical form; empty if the statement does not say
  * @param fault why its amount or account could not be read; empty if they could
  */
@@ -18,7 +19,9 @@ public record Booking(
     long line,
     String text,
     Movement movement,
+    Flow flow,
     long amountMinor,
+    long feeMinor,
     String currency,
     String account,
     String fault)
@@ -53,9 +56,35 @@ public record Booking(
     }
   }
 
+  /** Which way the money went, by the statement's form and not by its words. */
+  enum Flow {
+    OUT,
+    IN,
+    /** The amount has no minus, in a file where some have. */
+    NO_MINUS,
+    UNSURE
+  }
+
+  /** Whether it moves this amount, with or without its fee. */
+  boolean isFor(long decidedMinor) {
+    return amountMinor == decidedMinor || amountMinor - feeMinor == decidedMinor;
+  }
+
+  boolean cameBack() {
+    return movement == Movement.CREDIT || movement == Movement.RETURN;
+  }
+
   static Booking unreadable(long line, String text, InvalidException fault) {
     return new Booking(
-        line, text, Movement.UNSTATED, 0, "", "", String.valueOf(fault.getMessage()));
+        line,
+        text,
+        Movement.UNSTATED,
+        Flow.UNSURE,
+        0,
+        0,
+        "",
+        "",
+        String.valueOf(fault.getMessage()));
   }
 
   /** The transfer in a few words. */
@@ -73,7 +102,9 @@ public record Booking(
   public void encode(Encoder out) {
     out.number(line)
         .choice(movement)
+        .choice(flow)
         .number(amountMinor)
+        .number(feeMinor)
         .text(currency)
         .text(account)
         .text(shortened(fault));
@@ -84,6 +115,8 @@ public record Booking(
         in.number(),
         "",
         in.choice(Movement.values()),
+        in.choice(Flow.values()),
+        in.number(),
         in.number(),
         in.text(MAX_TEXT_BYTES),
         in.text(MAX_TEXT_BYTES),

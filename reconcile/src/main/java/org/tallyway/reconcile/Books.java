@@ -4,6 +4,7 @@ import java.time.Instant;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.tallyway.ledgerapi.HandOvers;
+import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.payment.SlotId;
 import org.tallyway.protocol.receipt.Entry;
 
@@ -24,6 +25,9 @@ public interface Books {
 
   /** The ledger's record of the slot, if its receipt went to this bank. */
   Optional<HandOvers.Item> handOver(SlotId slot);
+
+  /** The key to a slot's decision, locked with its bank's key, if the log gives one. */
+  Optional<Hash> lockedKey(SlotId slot);
 
   /** Visits all that went to this bank from the lane's windows that were sealed in a period. */
   void forEachHandOver(int lane, Period period, Consumer<HandOvers.Item> visitor);

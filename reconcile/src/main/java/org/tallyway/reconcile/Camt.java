@@ -188,12 +188,24 @@ final class Camt {
               facts.line,
               text,
               movement,
+              facts.flow(),
               Math.abs(amount.minor()) - fee,
+              0,
               amount.currency(),
               account.isEmpty() ? "" : Decision.canonicalAccount(account),
               ""));
       if (fee > 0) {
-        accept(new Booking(facts.line, text, Movement.FEE, fee, amount.currency(), "", ""));
+        accept(
+            new Booking(
+                facts.line,
+                text,
+                Movement.FEE,
+                Booking.Flow.OUT,
+                fee,
+                0,
+                amount.currency(),
+                "",
+                ""));
       }
     } catch (InvalidException fault) {
       accept(Booking.unreadable(facts.line, text, fault));

@@ -40,7 +40,7 @@ final class CamtDates {
       case "/Bal/Tp/CdOrPrtry/Cd" -> balanceType = text;
       case "/Bal/Dt/Dt", "/Bal/Dt/DtTm" -> balance(text);
       case "/Bal" -> balanceType = "";
-      case "/Ntry/BookgDt/Dt", "/Ntry/BookgDt/DtTm" -> cover(Period.moment(text).toLocalDate());
+      case "/Ntry/BookgDt/Dt", "/Ntry/BookgDt/DtTm" -> cover(Period.date(text));
       case "" -> endStatement();
       default -> {}
     }
@@ -56,7 +56,7 @@ final class CamtDates {
     Instant from = Period.start(start);
     zone = to.getOffset();
     if (from.equals(to.toInstant())) {
-      named = day(to.toLocalDate());
+      named = day(Period.date(end));
     } else {
       named = new Period(from, Period.end(end).plusSeconds(isMidnight(to) ? 0 : 1));
     }
@@ -64,7 +64,7 @@ final class CamtDates {
 
   private void balance(String text) {
     OffsetDateTime moment = Period.moment(text);
-    LocalDate date = moment.toLocalDate();
+    LocalDate date = Period.date(text);
     if (OPENING.contains(balanceType)) {
       opened = balanceType.equals("PRCD") ? date.plusDays(1) : date;
     } else if (CLOSING.contains(balanceType)) {
@@ -107,6 +107,6 @@ final class CamtDates {
   }
 
   private static Optional<Period> with(Optional<Period> known, Period more) {
-    return Optional.of(known.map(more::spanning).orElse(more));
+    return Period.spanning(known, Optional.of(more));
   }
 }

@@ -65,6 +65,7 @@ final class CamtFacts {
   private @Nullable Amount allCharges;
   private boolean chargesAreIncluded;
   private boolean codedAsReturn;
+  private boolean undoesRepeat;
   private String creditor = "";
   private String debtor = "";
   private String lastWordsPath = "";
@@ -88,6 +89,8 @@ final class CamtFacts {
       case "Chrgs/Rcrd/ChrgInclInd" -> chargesAreIncluded |= TRUE.contains(text);
       case "CdtDbtInd" -> direction = text;
       case "RtrInf" -> codedAsReturn = true;
+      case "RtrInf/Rsn/Cd", "RtrInf/Rsn/Prtry", "RtrInf/AddtlInf" ->
+          undoesRepeat |= BankWords.tellOfRepeat(text);
       case "RvslInd" -> codedAsReturn |= TRUE.contains(text);
       case "BkTxCd/Domn/Fmly/SubFmlyCd" -> {
         codedAsReturn |= RETURN_CODES.contains(text);
@@ -146,6 +149,19 @@ final class CamtFacts {
       return Movement.FEE;
     }
     return codedAsReturn ? Movement.RETURN : Movement.PAY;
+  }
+
+  /** A fee or a repeat that is given back is no part of the payment. */
+  Booking.Flow flow() {
+    if (direction.equals(DEBIT)) {
+      return Booking.Flow.OUT;
+    }
+    return codedAsFee
+            || undoesRepeat
+            || BankWords.tellOfRepeat(words)
+            || (!codedAsReturn && BankWords.tellOfFee(words))
+        ? Booking.Flow.UNSURE
+        : Booking.Flow.IN;
   }
 
   /** After an exchange, only the instructed amount can be compared with a decision. */

@@ -1,7 +1,6 @@
 package org.tallyway.reconcile;
 
 import java.util.Optional;
-import java.util.stream.Stream;
 
 /**
  * What a statement shows of the time that it covers.
@@ -16,8 +15,6 @@ public record Coverage(Optional<Period> stated, Optional<Period> dated, Optional
 
   /** The time whose payments it should hold, given the days on which its own were sealed. */
   public Optional<Period> expected(Optional<Period> sealed) {
-    return stated
-        .or(() -> Stream.concat(dated.stream(), sealed.stream()).reduce(Period::spanning))
-        .or(() -> made);
+    return stated.or(() -> Period.spanning(dated, sealed)).or(() -> made);
   }
 }

@@ -29,10 +29,12 @@ public record Finding(
   public enum Type {
     MISSING(
         Severity.MISMATCH, "Ask the bank. If it was booked on another day, set --from and --to."),
-    REPEATED(Severity.MISMATCH, "Ask the bank to recall each repeat."),
+    REPEATED(
+        Severity.MISMATCH,
+        "Ask the bank to recall each repeat. Reconcile the statement that has the recall with --check, or it passes for a return."),
     ALTERED(
         Severity.MISMATCH,
-        "Take it up with the bank. `tallyway prove --reveal` shows what was decided."),
+        "Unless it is money that came back, take it up with the bank. `tallyway prove --reveal` shows what was decided."),
     UNBACKED(Severity.MISMATCH, "Find out who ordered it. No gateway did."),
     RETURNED(
         Severity.MISMATCH,
@@ -40,9 +42,18 @@ public record Finding(
     IN_DOUBT(Severity.UNDECIDED, "Do not issue it anew. See `tallyway doubts`."),
     UNCHECKED(
         Severity.UNDECIDED, "Get a statement with each payee's account, or run this again later."),
+    OTHER_PERIOD(
+        Severity.UNDECIDED,
+        "Unless it was missing from its own period's statement, the bank has booked it twice."),
+    UNCONFIRMED_RETURN(
+        Severity.UNDECIDED,
+        "Do not pay it anew until a statement shows the money. If none does, run `tallyway returned --undo`."),
     UNREADABLE(
         Severity.BAD_INPUT,
         "Find out from the bank what the line means, mend it, and run this again."),
+    PART_RETURNED(
+        Severity.NOTE,
+        "If the ledger's total lacks one of them, give the total to `tallyway returned --part`."),
     CREDIT(Severity.NOTE, "Check that it is funding, not money taken from a worker."),
     FEE(Severity.NOTE, "Check them against the bank's prices.");
 

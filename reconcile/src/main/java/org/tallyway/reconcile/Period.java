@@ -12,12 +12,19 @@ import java.time.temporal.ChronoUnit;
 import java.time.temporal.TemporalAccessor;
 import java.time.temporal.TemporalQueries;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.tallyway.protocol.wire.InvalidException;
 
 /** The time from {@code from} up to but not {@code to}. */
 public record Period(Instant from, Instant to) {
   public static final Period ALWAYS =
       new Period(Instant.EPOCH, Instant.parse("9999-01-01T00:00:00Z"));
+
+  /** ISO 8601's other name for the next midnight. */
+  private static final Pattern END_OF_DAY = Pattern.compile("T24:00(:00(\\.0+)?)?(?![0-9:.])");
 
   /** The UTC day of a moment. */
   static Period dayOf(Instant moment) {
@@ -32,6 +39,16 @@ public record Period(Instant from, Instant to) {
 
   /** As {@link #start}, in the zone that the text gives. */
   static OffsetDateTime moment(String text) {
+    Matcher endOfDay = END_OF_DAY.matcher(text);
+    return endOfDay.find() ? parse(endOfDay.replaceFirst("T00:00")).plusDays(1) : parse(text);
+  }
+
+  /** The day that a date or time is written under. */
+  static LocalDate date(String text) {
+    return parse(END_OF_DAY.matcher(text).replaceFirst("T00:00")).toLocalDate();
+  }
+
+  private static OffsetDateTime parse(String text) {
     try {
       TemporalAccessor parsed =
           (isDate(text) ? DateTimeFormatter.ISO_DATE : DateTimeFormatter.ISO_DATE_TIME).parse(text);
@@ -47,6 +64,14 @@ public record Period(Instant from, Instant to) {
   /** As {@link #start}, but a date counts whole. */
   public static Instant end(String text) {
     return isDate(text) ? start(text).plus(Duration.ofDays(1)) : start(text);
+  }
+
+  boolean contains(Instant moment) {
+    return !moment.isBefore(from) && moment.isBefore(to);
+  }
+
+  static Optional<Period> spanning(Optional<Period> one, Optional<Period> other) {
+    return Stream.concat(one.stream(), other.stream()).reduce((a, b) -> a.spanning(b));
   }
 
   boolean overlaps(Period other) {

@@ -17,6 +17,12 @@ import org.tallyway.csv.Columns;
 final class StatementColumns implements Columns {
   static final String AMOUNT = "amount";
   static final String AMOUNT_MINOR = "amount_minor";
+  static final String GROSS = "gross";
+  static final String NET = "net";
+
+  /** A charge, which the amount may include. */
+  static final String FEE = "fee";
+
   static final String DEBIT = "debit";
   static final String CREDIT = "credit";
   static final String CURRENCY = "currency";
@@ -43,12 +49,13 @@ final class StatementColumns implements Columns {
   /** The platform's words in a file that has a {@link #KIND}, and otherwise the bank's. */
   static final String REASON = "reason";
 
-  static final List<String> AMOUNTS = List.of(AMOUNT, AMOUNT_MINOR, DEBIT, CREDIT);
+  /** The columns that may hold the amount. The first that a table has wins. */
+  static final List<String> AMOUNTS = List.of(AMOUNT, AMOUNT_MINOR, DEBIT, CREDIT, GROSS, NET);
 
   private static final String TEXT = "text";
   private static final String DATE = "date";
   private static final Set<String> REPEATABLE =
-      Set.of(STATUS, PARTY, ACCOUNT, RETURN, NAME, REASON, TEXT, DATE);
+      Set.of(FEE, STATUS, PARTY, ACCOUNT, RETURN, NAME, REASON, TEXT, DATE);
   private static final Map<String, String> BY_KEY = headings();
   private static final Pattern OF_STATUS =
       Pattern.compile(
@@ -76,7 +83,7 @@ final class StatementColumns implements Columns {
                     .map(
                         unit ->
                             BY_KEY.get(Columns.key(Cells.word(heading).replace(unit.group(), ""))))
-                    .filter(AMOUNTS::contains))
+                    .filter(column -> AMOUNTS.contains(column) || column.equals(FEE)))
         .or(() -> Optional.of(STATUS).filter(_ -> OF_STATUS.matcher(key).matches()))
         .or(() -> Optional.of(RETURN).filter(_ -> BankWords.tellOfReturn(heading)))
         .or(() -> Optional.of(NAME).filter(_ -> key.endsWith(NAME)))
@@ -86,6 +93,27 @@ final class StatementColumns implements Columns {
   @Override
   public boolean mayRepeat(String column) {
     return REPEATABLE.contains(column);
+  }
+
+  /** It needs an amount, and one more known thing, which may be the amount's currency. */
+  @Override
+  public boolean isHeader(List<String> cells) {
+    Set<String> known = known(cells);
+    boolean hasUnit =
+        cells.stream()
+            .anyMatch(
+                cell ->
+                    named(cell).filter(AMOUNTS::contains).isPresent() && unitIn(cell).isPresent());
+    return AMOUNTS.stream().anyMatch(known::contains)
+        && (known.size() >= FEWEST
+            || (cells.size() >= FEWEST
+                && (known.size() > 1 || hasUnit)
+                && cells.stream().flatMapToInt(String::chars).noneMatch(Character::isDigit)));
+  }
+
+  @Override
+  public boolean mayBeInOtherTable(String line) {
+    return !holdsReference(line);
   }
 
   /** Banks put the account, the period and balances above the header. */
@@ -132,6 +160,11 @@ final class StatementColumns implements Columns {
     Map.ofEntries(
             Map.entry(AMOUNT, "amount,betrag,montant,bedrag,importe,importo,kwota"),
             Map.entry(AMOUNT_MINOR, AMOUNT_MINOR),
+            Map.entry(GROSS, "gross,gross amount,brutto,brut,bruto"),
+            Map.entry(NET, "net,net amount,netto"),
+            Map.entry(
+                FEE,
+                "fee,fees,fee amount,total fee,total fees,charge,charges,commission,gebühr,gebühren,entgelt,frais,kosten"),
             Map.entry(DEBIT, "debit,débit,debit amount,paid out,money out,withdrawals,soll"),
             Map.entry(CREDIT, "credit,crédit,credit amount,paid in,money in,deposits,haben"),
             Map.entry(CURRENCY, "currency,ccy,currency code,währung,waehrung,devise,munt,moneda"),

@@ -9,8 +9,11 @@ import static org.tallyway.reconcile.StatementColumns.CREDIT;
 import static org.tallyway.reconcile.StatementColumns.CURRENCY;
 import static org.tallyway.reconcile.StatementColumns.DEBIT;
 import static org.tallyway.reconcile.StatementColumns.DIRECTION;
+import static org.tallyway.reconcile.StatementColumns.FEE;
+import static org.tallyway.reconcile.StatementColumns.GROSS;
 import static org.tallyway.reconcile.StatementColumns.KIND;
 import static org.tallyway.reconcile.StatementColumns.NAME;
+import static org.tallyway.reconcile.StatementColumns.NET;
 import static org.tallyway.reconcile.StatementColumns.PARTY;
 import static org.tallyway.reconcile.StatementColumns.REASON;
 import static org.tallyway.reconcile.StatementColumns.RETURN;
@@ -37,6 +40,7 @@ import org.tallyway.csv.DecimalMark;
 import org.tallyway.csv.UnusableFileException;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.decision.Kind;
+import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.InvalidException;
 
 /** A bank's statement as CSV. Banks name their columns as they please, and others are ignored. */
@@ -55,6 +59,11 @@ public final class StatementTable {
   private final Amounts amounts;
   private final AccountColumn accounts;
 
+  private final String amountColumn;
+
+  /** Whether some payment's row has just the header's cells. If none has, a separator ends each. */
+  private boolean someRowIsAligned;
+
   /** The currency that the amount's heading names. */
   private final Optional<String> headed;
 
@@ -69,15 +78,8 @@ public final class StatementTable {
 
   private StatementTable(CsvTable whole, Terms terms) {
     this.terms = terms;
-    if (AMOUNTS.stream().noneMatch(whole::has)) {
-      throw new UnusableFileException(
-          "no column of the header is known to hold the amount", "Name that column amount.");
-    }
-    headed =
-        AMOUNTS.stream()
-            .flatMap(column -> whole.placesOf(column).stream())
-            .findFirst()
-            .flatMap(place -> StatementColumns.currencyIn(whole.headingAt(place)));
+    amountColumn = AMOUNTS.stream().filter(whole::has).findFirst().orElseThrow();
+    headed = StatementColumns.currencyIn(whole.headingAt(whole.placesOf(amountColumn).getFirst()));
     if (!whole.has(CURRENCY) && headed.isEmpty() && terms.currency().isEmpty()) {
       throw new UnusableFileException("the header has no currency", "Give --currency.");
     }
@@ -92,9 +94,10 @@ public final class StatementTable {
           .filter(place -> BankWords.meanPaid(whole.cellAt(place)))
           .filter(place -> COLUMNS.named(whole.headingAt(place)).isEmpty())
           .forEach(statuses::add);
-      Stream.of(AMOUNT, DEBIT, CREDIT).map(whole::cell).forEach(amounts::observe);
-      signed |=
-          Amounts.isNegative(whole.cell(AMOUNT)) || Amounts.isNegative(whole.cell(AMOUNT_MINOR));
+      Stream.of(AMOUNT, DEBIT, CREDIT, GROSS, NET).map(whole::cell).forEach(amounts::observe);
+      signed |= !isTwoSided() && Amounts.isNegative(whole.cell(amountColumn));
+      someRowIsAligned |=
+          whole.isAligned() && whole.cells().stream().anyMatch(StatementColumns::holdsReference);
       directed(whole)
           .forEach(
               (direction, cell) -> {
@@ -130,12 +133,16 @@ public final class StatementTable {
   private Booking booking(CsvTable row) {
     String text = Cells.word(String.join(Booking.NEXT_FIELD, row.cells()));
     try {
-      row.requireAligned();
+      if (someRowIsAligned || !row.differsByLastSeparator()) {
+        row.requireAligned();
+      }
       String stated = headed.orElseGet(() -> Cells.word(row.cell(CURRENCY)));
       String currency = (stated.isEmpty() ? terms.currency() : stated).toUpperCase(Locale.ROOT);
       long amount = amount(row, currency);
       statuses.stream().map(row::cellAt).forEach(StatementTable::requirePaid);
-      banksOwnPlaces(row).forEach(place -> requireNoStop(row.headingAt(place), row.cellAt(place)));
+      banksOwnPlaces(row)
+          .forEach(
+              place -> requireNoStop(row.headingAt(place), withoutNames(row, row.cellAt(place))));
       List<String> named =
           banksOwnWords(row).filter(StatementColumns::isCurrency).map(Cells::word).toList();
       require(
@@ -161,7 +168,9 @@ public final class StatementTable {
           row.line(),
           text,
           movement,
+          flow(row, amount),
           Math.abs(amount),
+          fee(row, currency),
           currency,
           account.isBlank() ? "" : Decision.canonicalAccount(Cells.account(account)),
           "");
@@ -210,11 +219,11 @@ public final class StatementTable {
   /** Negative for a debit, where the statement shows that. */
   private long amount(CsvTable row, String currency) {
     Decision.decimalsOf(currency);
-    if (row.has(AMOUNT)) {
-      return amounts.major(row.cell(AMOUNT), currency);
-    }
-    if (row.has(AMOUNT_MINOR)) {
+    if (amountColumn.equals(AMOUNT_MINOR)) {
       return amounts.minor(row.cell(AMOUNT_MINOR));
+    }
+    if (!isTwoSided()) {
+      return amounts.major(row.cell(amountColumn), currency);
     }
     long debit = side(row.cell(DEBIT), currency);
     long credit = side(row.cell(CREDIT), currency);
@@ -224,6 +233,32 @@ public final class StatementTable {
 
   private long side(String cell, String currency) {
     return cell.isBlank() ? 0 : Math.abs(amounts.major(cell, currency));
+  }
+
+  /** A fee only ever explains a difference, so one that cannot be read explains none. */
+  private long fee(CsvTable row, String currency) {
+    try {
+      return Math.min(
+          cells(row, FEE).mapToLong(cell -> side(cell, currency)).sum(), Decoder.MAX_NUMBER);
+    } catch (InvalidException unreadable) {
+      return 0;
+    }
+  }
+
+  /** A fee or a repeat that is given back is no part of the payment. */
+  private Booking.Flow flow(CsvTable row, long amount) {
+    Booking.Movement stated = direction(row);
+    if (stated == Booking.Movement.PAY || (stated == Booking.Movement.UNSTATED && amount < 0)) {
+      return Booking.Flow.OUT;
+    }
+    if (banksOwnWords(row)
+        .anyMatch(words -> BankWords.tellOfFee(words) || BankWords.tellOfRepeat(words))) {
+      return Booking.Flow.UNSURE;
+    }
+    if (stated == Booking.Movement.CREDIT || isTwoSided()) {
+      return Booking.Flow.IN;
+    }
+    return signed ? Booking.Flow.NO_MINUS : Booking.Flow.UNSURE;
   }
 
   /** A row's kind never hides that its money went the other way, as a returned payment's does. */
@@ -236,7 +271,7 @@ public final class StatementTable {
         || banksOwnWords(row).anyMatch(BankWords::tellOfReturn)) {
       return Booking.Movement.RETURN;
     }
-    if (flow == Booking.Movement.UNSTATED && (signed || isTwoSided(row) || hintsAtCredit(row))) {
+    if (flow == Booking.Movement.UNSTATED && (signed || isTwoSided() || hintsAtCredit(row))) {
       flow = amount < 0 ? Booking.Movement.PAY : Booking.Movement.CREDIT;
     }
     if (row.cell(KIND).isBlank()) {
@@ -247,14 +282,22 @@ public final class StatementTable {
   }
 
   /** With no minus in a file, its rows are payments unless they show otherwise. */
-  private static boolean hintsAtCredit(CsvTable row) {
-    return Amounts.hasPlus(row.cell(AMOUNT) + row.cell(AMOUNT_MINOR))
-        || (!isTwoSided(row) && !BankWords.meanNothing(row.cell(CREDIT)))
+  private boolean hintsAtCredit(CsvTable row) {
+    return Amounts.hasPlus(row.cell(amountColumn))
+        || (!isTwoSided() && !BankWords.meanNothing(row.cell(CREDIT)))
         || banksOwnWords(row).anyMatch(BankWords::tellOfCredit);
   }
 
   private static Stream<String> banksOwnWords(CsvTable row) {
-    return banksOwnPlaces(row).mapToObj(row::cellAt);
+    return banksOwnPlaces(row).mapToObj(place -> withoutNames(row, row.cellAt(place)));
+  }
+
+  /** A bank's sentence may repeat the payee's name, which may be any word. */
+  private static String withoutNames(CsvTable row, String sentence) {
+    return Stream.concat(cells(row, NAME), cells(row, PARTY))
+        .map(String::strip)
+        .filter(name -> name.contains(" ") && name.length() < sentence.strip().length())
+        .reduce(sentence, (text, name) -> text.replace(name, "#"));
   }
 
   private static IntStream banksOwnPlaces(CsvTable row) {
@@ -268,20 +311,20 @@ public final class StatementTable {
   }
 
   /** The row's amounts, other than zero, whose direction a column or a word states. */
-  private static Map<Booking.Movement, String> directed(CsvTable row) {
+  private Map<Booking.Movement, String> directed(CsvTable row) {
     var cells = new EnumMap<Booking.Movement, String>(Booking.Movement.class);
-    if (isTwoSided(row)) {
+    if (isTwoSided()) {
       cells.put(Booking.Movement.PAY, row.cell(DEBIT));
       cells.put(Booking.Movement.CREDIT, row.cell(CREDIT));
     } else if (direction(row) != Booking.Movement.UNSTATED) {
-      cells.put(direction(row), row.cell(row.has(AMOUNT) ? AMOUNT : AMOUNT_MINOR));
+      cells.put(direction(row), row.cell(amountColumn));
     }
     cells.values().removeIf(cell -> cell.chars().noneMatch(c -> c >= '1' && c <= '9'));
     return cells;
   }
 
-  private static boolean isTwoSided(CsvTable row) {
-    return !row.has(AMOUNT) && !row.has(AMOUNT_MINOR);
+  private boolean isTwoSided() {
+    return amountColumn.equals(DEBIT) || amountColumn.equals(CREDIT);
   }
 
   private static Booking.Movement direction(CsvTable row) {

@@ -6,15 +6,20 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -23,11 +28,13 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tallyway.csv.UnusableFileException;
 import org.tallyway.ledgerapi.HandOvers;
+import org.tallyway.ledgerapi.Return;
+import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.decision.BankKey;
 import org.tallyway.protocol.decision.Body;
 import org.tallyway.protocol.decision.Decision;
+import org.tallyway.protocol.decision.KeyedBody;
 import org.tallyway.protocol.decision.Kind;
-import org.tallyway.protocol.decision.Passbook;
 import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.payment.Fate;
 import org.tallyway.protocol.payment.SlotId;
@@ -42,7 +49,14 @@ class ReconciliationTest {
   private static final BankKey KEY = new BankKey(GENESIS.fingerprint());
   private static final String PREFIX = new SlotId(0, 0).reference(GENESIS).replaceFirst("0$", "");
 
+  private static final Instant TUESDAY = Instant.EPOCH.plus(Duration.ofDays(1));
+
   private List<String> returns = List.of();
+  private final Map<Long, Long> cameBack = new TreeMap<>();
+  private final Set<Long> holds = new HashSet<>();
+  private final Set<Long> sealedOnTuesday = new HashSet<>();
+  private Period period = Period.ALWAYS;
+  private boolean logLies;
 
   @TempDir Path directory;
 
@@ -219,16 +233,160 @@ class ReconciliationTest {
     execute(1, 2);
     assertThat(csv("Reference,Amount,Currency,IBAN\n@1,+1.00,EUR,001\nReturn @2,2.00,EUR,002"))
         .containsExactly("altered 2 @1", "altered 3 @2");
-    assertThat(returns).containsExactly(PREFIX + 1, PREFIX + 2);
-    csv("Reference,Amount,Currency,IBAN\n@1,+0.50,EUR,001\n@2,+2.00,EUR,001");
-    assertThat(returns).as("part of the amount, and another account").isEmpty();
+    assertThat(returns).as("a plus or a word alone").isEmpty();
     assertThat(csv("Text,Amount,Ccy,IBAN\n@1,-1,EUR,001\n@2,-2,EUR,002\nReturned,2,EUR,002"))
         .containsExactly("returned 4 null");
   }
 
   @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          @2,-2,002 / @2,2,002                    | 2 whole
+          @2,2,002 / @2,-2,002                    | 2 whole
+          @2,-2, / @2,2,                          | 2 whole
+          @1,-1,001 / Return @2,2,002             | 2 whole
+          @2,-2,002 / Refund @2,0.05,             | 2 part 5
+          @2,-2,002 / @2,0.05,002 / @2,0.10,002   | 2 part 15
+          @2,-2,002 / @2,0.50,002 / @2,1.50,002   | 2 whole
+          @2,-2,002 / Return fee @2,-0.30,        |
+          @2,-2,002 / Fee refund @2,0.30,         |
+          @2,-2,002 / Return @2,2,009             |
+          @2,-2,002 / Return @2,20,002            |
+          @2,-2,002 / @2,-2,002 / Recall @2,2,002 |
+          @1,1,001 / @2,-0.50,002 / @2,2,002      |
+          @2,-2,002 / @2,2,002 / @2,2.0.0,002     |
+          @2,-4,002 / @2,2,002                    |
+          @2,-2,002 / @2,-20,002 / @2,2,002       |
+          @2,-2,002 / @2,-0.30,002 / @2,0.30,002  |
+          @2,-2,002 / @2,-0.30,002 / @2,2,002     | 2 whole
+          @1,-1,001 / Return duplicate @2,2,002   |
+          @1,-1,001 / Return AM05 @2,2,002        |
+          @1,-1,001 / Return Duplessis @2,2,002   | 2 whole
+          """)
+  void onlyAnAmountThatCameInIsRecorded(String rows, @Nullable String recorded) throws IOException {
+    execute(1, 2);
+    assertThat(csv("Text,Amount (EUR),IBAN\n" + rows.replace(" / ", "\n"))).isNotEmpty();
+    assertThat(returns).isEqualTo(recorded == null ? List.of() : List.of(recorded));
+  }
+
+  /** The repeat was on an earlier statement, and the worker still has the payment. */
+  @ParameterizedTest
+  @CsvSource({"AM05,", "DUPL,", "FOCR,", "AC04, 2 whole"})
+  void aCreditThatRecallsARepeatIsNoReturn(String code, @Nullable String recorded)
+      throws IOException {
+    execute(2);
+    String why = "<RtrInf><Rsn><Cd>" + code + "</Cd></Rsn></RtrInf></TxDtls>";
+    String credit = entry("2", "BOOK", detail(2, "").replace("</TxDtls>", why));
+    assertThat(camt(credit.replace("DBIT", "CRDT"))).containsExactly("altered 2 @2");
+    assertThat(returns).isEqualTo(recorded == null ? List.of() : List.of(recorded));
+  }
+
+  @Test
+  void aCreditMayUndoADebitInAnotherCurrency() throws IOException {
+    execute(2);
+    csv("Text,Amount,Ccy,IBAN\n@2,-2,EUR,002\n@2,-2.20,USD,002\n@2,2,EUR,002");
+    assertThat(returns).isEmpty();
+  }
+
+  /** Whatever words a later list of them may hold. */
+  @ParameterizedTest
+  @ValueSource(strings = {"-2,002", "-2,", "2,002", "2,"})
+  void noWordsRecordAReturn(String amountAndAccount) throws IOException {
+    execute(2);
+    Stream<String> listed =
+        Pattern.compile("\\p{L}{3,}").matcher(BankWords.RETURNED).results().map(MatchResult::group);
+    for (String word : Stream.concat(listed, Stream.of("Storno", "Received", "Credit")).toList()) {
+      csv("Type,Text,Amount (EUR),IBAN\n%1$s,%1$s @2,%2$s".formatted(word, amountAndAccount));
+      assertThat(returns).as(word).isEmpty();
+      camt(
+          entry("2", "BOOK", lines(2, "@2", word).replace("</TxDtls>", "<RtrInf/></TxDtls>"))
+              .replaceAll("<RltdPties>.*</RltdPties>", ""));
+      assertThat(returns).as(word).isEmpty();
+    }
+  }
+
+  @Test
+  void aPayeesNameIsNoWordOfTheBanks() throws IOException {
+    execute(1, 2);
+    assertThat(
+            csv(
+                """
+                Amount,Currency,Description,Payment Reference,Payee Name,Payee Account Number
+                -1,EUR,Sent money to Luca Stornaiuolo,@1,,001
+                -2,EUR,Sent money to Ann Retour,@2,Ann Retour,002
+                """))
+        .isEmpty();
+  }
+
+  @Test
+  void aRecordedReturnMustBeOnTheStatement() throws IOException {
+    execute(2);
+    cameBack.put(2L, 200L);
+    String paid = "Text,Amount (EUR),IBAN\n@2,-2,002\n";
+    assertThat(csv(paid + "@2 RETURN AC04,2,002")).isEmpty();
+    assertThat(returns).isEmpty();
+    assertThat(csv(paid)).containsExactly("unconfirmed_return 2 @2");
+    assertThat(csv(paid + "@2,0.05,002")).containsExactly("unconfirmed_return 3 @2");
+    cameBack.put(2L, 5L);
+    assertThat(csv(paid + "@2,0.05,002")).containsExactly("part_returned 3 @2");
+    assertThat(returns).isEmpty();
+  }
+
+  @Test
+  void aDebitBelongsToOnePeriodAndItsReturnToAny() throws IOException {
+    execute(1, 2);
+    sealedOnTuesday.add(2L);
+    String tuesday = "Text,Amount (EUR),IBAN\n@2,-2,002\n";
+    cameBack.put(1L, 100L);
+    assertThat(csv(tuesday + "Return @1,1,001")).as("its own days").isEmpty();
+    cameBack.clear();
+    period = Period.dayOf(TUESDAY);
+    assertThat(csv(tuesday)).isEmpty();
+    assertThat(csv(tuesday + "@1,-1,001")).containsExactly("other_period 3 @1");
+    csv(tuesday + "@1,-1,001\nReversal @1,1,001");
+    assertThat(returns).as("a repeat that was undone").isEmpty();
+  }
+
+  @Test
+  void aHoldNeedNotBeListedUnlessTheLogsKeyDoesNotShowThatItIsOne() throws IOException {
+    execute(1, 2, 3);
+    holds.add(2L);
+    String statement = "Text,Amount (EUR),IBAN\n@1,-1,001";
+    assertThat(csv(statement)).containsExactly("missing null @3");
+    logLies = true;
+    assertThat(csv(statement)).containsExactly("missing null @2", "missing null @3");
+    csv("Text,Amount (EUR),IBAN\n@1,-1,\nReturn @1,1,");
+    assertThat(returns).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          Amount,Total fees | -1.61,0.61     | fee 2 @1
+          Amount,Total fees | -1.00,0.61     |
+          Amount,Total fees | -1.62,0.61     | altered 2 @1
+          gross,fee,net     | -1,0.25,-1.25  |
+          Net,Fee           | -1.25,-0.25    | fee 2 @1
+          """)
+  void aFeeMayBeInsideTheAmountOrBesideIt(String columns, String cells, @Nullable String finding)
+      throws IOException {
+    execute(1);
+    assertThat(csv("Text,Ccy,IBAN,%s\n@1,EUR,001,%s".formatted(columns, cells)))
+        .isEqualTo(finding == null ? List.of() : List.of(finding));
+  }
+
+  @ParameterizedTest
   @ValueSource(
       strings = {
+        "Booked on,Wording,Amount (€),IBAN\n5 Jan,@1,-1,001\n5 Jan,@2,-2,002",
+        "Text;IBAN;Amount EUR\n@1;001;-1;\n@2;002;-2;",
+        "Text;IBAN;Amount EUR;\n@1;001;-1\n@2;002;-2",
+        "Account,Currency,Date\n99999,EUR,2027-01-05\n\nText,IBAN,Amount EUR\n@1,001,-1\n@2,002,-2",
+        "Account,Ccy,Paid in,Paid out\n99999,EUR,0.00,3.00\nText,IBAN,Amount EUR\n@1,001,-1\n@2,002,-2",
         "Date;Text;IBAN;Amount (EUR)\n5 Jan;@1;001;-1,00\n5 Jan;@2;002;-2,00",
         "Datum;Verwendungszweck;IBAN;Betrag in €\n5.1.;@1;001;-1,00\n5.1.;@2;002;-2,00",
         "Memo,IBAN,Money out [eur],Money in [eur]\n@1,001,1,\n@2,002,2,",
@@ -254,11 +412,25 @@ class ReconciliationTest {
   }
 
   @Test
+  void aSignInTheAmountsHeadingMakesAHeaderAmongUnknownOnes() throws IOException {
+    execute(1);
+    assertThat(csv("Booked on,Wording,Amount (€)\n5 Jan,@1,-1")).containsExactly("unchecked 2 @1");
+  }
+
+  @Test
+  void oneRowWithACellTooManyIsNotRead() throws IOException {
+    execute(1, 2);
+    assertThat(csv("Text,IBAN,Amount EUR,Memo\n@1,001,-1,\n@2,002,-2,50,"))
+        .containsExactly("unreadable 3 @2");
+  }
+
+  @Test
   void aTableThatCannotBeReadIsRefusedWithItsCause() {
     assertThatThrownBy(() -> csv("Date;Wording;Sum\n5 Jan;@1;-1"))
         .hasMessageContaining("not known: Wording, Sum");
     assertThatThrownBy(() -> csv("@1;;-1\nText;IBAN;Amount EUR\n@2;002;-2"))
         .hasMessageContaining("line 1 looks like data");
+    assertThatThrownBy(() -> csv("PK\3\4\0\0statement.xml")).hasMessageContaining("ZIP");
   }
 
   @ParameterizedTest
@@ -349,6 +521,7 @@ class ReconciliationTest {
     "04T00:00:00, 04T00:00:00, , , 04T00:00, 05T00:00",
     "04T00:00:00+01:00, 04T00:00:00+01:00, 04, 04, 03T23:00, 04T23:00",
     "04T00:00:00, 05T00:00:00, 04, 04, 04T00:00, 05T00:00",
+    "04T00:00:00+01:00, 04T24:00:00+01:00, 04, 04, 03T23:00, 04T23:00",
     "04T00:00:00, 06T00:00:00, 06, 04, 04T00:00, 07T00:00",
     "04T00:00:00, 06T00:00:00, , 06, 04T00:00, 07T00:00",
     "04T00:00:00+01:00, 04T23:59:59+01:00, 04, 04, 03T23:00, 04T23:00",
@@ -436,8 +609,17 @@ class ReconciliationTest {
     var reconciliation =
         new Reconciliation(GENESIS, KEY, new PaperBooks(), new MemoryKeyValue(), findings::add);
     bookings.forEach(reconciliation::add);
-    reconciliation.checkLedger(reconciliation.checkBookings().orElseThrow());
-    returns = reconciliation.returns();
+    Period days = reconciliation.checkBookings(period).orElseThrow();
+    reconciliation.checkLedger(period.equals(Period.ALWAYS) ? days : period);
+    returns =
+        reconciliation.returns().stream()
+            .map(
+                back ->
+                    back.slot().slot()
+                        + (back.extent() instanceof Return.Part part
+                            ? " part " + part.minor()
+                            : " whole"))
+            .toList();
     return findings.stream()
         .map(
             it ->
@@ -454,25 +636,43 @@ class ReconciliationTest {
     @Override
     public Logged logged(SlotId slot) {
       long n = slot.slot();
-      var decision =
-          Decision.of(
-              "id-" + n, "w", Kind.PAY, 100 * n, "EUR", "bank-0", "00" + n, null, null, null);
-      Passbook passbook = KEY.passbook(decision.account());
-      Body body = passbook.encrypt(decision).published();
-      return new Logged.Sealed(
-          Optional.of(new Entry(new Leaf(n, passbook.tag(), 1, body.commitment()), body)),
-          Instant.EPOCH);
+      Body body = body(n).published();
+      var leaf = new Leaf(n, KEY.passbook("00" + n).tag(), 1, body.commitment());
+      return new Logged.Sealed(Optional.of(new Entry(leaf, body)), sealedAt(n));
+    }
+
+    @Override
+    public Optional<Hash> lockedKey(SlotId slot) {
+      KeyedBody body = body(logLies ? slot.slot() + 1 : slot.slot());
+      return Optional.of(KEY.lock(body.key(), body.published().commitment()));
     }
 
     @Override
     public Optional<HandOvers.Item> handOver(SlotId slot) {
-      return Optional.ofNullable(ledger.get(slot.slot()))
-          .map(fate -> new HandOvers.Item(slot.slot(), fate));
+      long n = slot.slot();
+      long back = cameBack.getOrDefault(n, 0L);
+      boolean whole = back == 100 * n;
+      return Optional.ofNullable(ledger.get(n))
+          .map(fate -> new HandOvers.Item(n, fate, whole, whole ? 0 : back));
     }
 
     @Override
     public void forEachHandOver(int lane, Period period, Consumer<HandOvers.Item> visitor) {
-      ledger.forEach((slot, fate) -> visitor.accept(new HandOvers.Item(slot, fate)));
+      ledger.keySet().stream()
+          .filter(slot -> period.contains(sealedAt(slot)))
+          .forEach(slot -> visitor.accept(handOver(new SlotId(lane, slot)).orElseThrow()));
+    }
+
+    private Instant sealedAt(long slot) {
+      return sealedOnTuesday.contains(slot) ? TUESDAY : Instant.EPOCH;
+    }
+
+    private KeyedBody body(long n) {
+      Kind kind = holds.contains(n) ? Kind.HOLD : Kind.PAY;
+      return KEY.passbook("00" + n)
+          .encrypt(
+              Decision.of(
+                  "id-" + n, "w", kind, 100 * n, "EUR", "bank-0", "00" + n, null, null, null));
     }
   }
 }

@@ -23,7 +23,7 @@ public final class AdminRoutes {
 
   private final Supplier<Optional<Administration>> admin;
 
-  AdminRoutes(Supplier<Optional<Administration>> admin) {
+  public AdminRoutes(Supplier<Optional<Administration>> admin) {
     this.admin = admin;
   }
 
@@ -40,7 +40,7 @@ public final class AdminRoutes {
         json.list("voters", JsonValue::text), json.list("learners", JsonValue::text));
   }
 
-  void addTo(Routes routes) {
+  public void addTo(Routes routes) {
     routes.get(MEMBERS, Routes.Access.ADMIN, this::members);
     routes.post(
         ADD,

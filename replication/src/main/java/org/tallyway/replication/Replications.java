@@ -2,8 +2,6 @@ package org.tallyway.replication;
 
 import java.security.SecureRandom;
 import java.time.Duration;
-import java.util.Optional;
-import java.util.function.Supplier;
 import org.tallyway.replication.engine.RaftReplication;
 import org.tallyway.replication.world.Disk;
 import org.tallyway.replication.world.Seat;
@@ -23,29 +21,29 @@ public final class Replications {
   private Replications() {}
 
   /**
-   * The seat of a board, log or ledger node, whose replica will run on {@code loop}. Call it before
-   * the node opens its HTTP port, since it adds the operator's routes.
+   * The seat of a log or ledger node, whose replica will run on {@code loop}. Call it before the
+   * node opens its HTTP port, since it adds the operator's routes.
    */
   public static Replication forNode(NodeContext context, Loop loop) {
-    return forNode(context, loop, Optional::empty);
+    return checkingCopies(context, loop, CopyCheck.STORES);
   }
 
   /** For a machine that has other files than RocksDB's. */
   public static Replication checkingCopies(NodeContext context, Loop loop, CopyCheck check) {
-    return forNode(context, loop, Optional::empty, check);
+    RaftReplication replication = seat(context, loop, check);
+    context.addRoutes(
+        routes ->
+            new AdminRoutes(() -> replication.admin().map(Administration.class::cast))
+                .addTo(routes.on(loop)));
+    return replication;
   }
 
-  /** For a group that may leave Raft: once there is a successor, the operator's routes reach it. */
-  public static Replication forNode(
-      NodeContext context, Loop loop, Supplier<Optional<Administration>> successor) {
-    return forNode(context, loop, successor, CopyCheck.STORES);
+  /** For a group that will leave Raft, and so serves the operator's routes itself. */
+  public static RaftReplication withoutRoutes(NodeContext context, Loop loop) {
+    return seat(context, loop, CopyCheck.STORES);
   }
 
-  private static Replication forNode(
-      NodeContext context,
-      Loop loop,
-      Supplier<Optional<Administration>> successor,
-      CopyCheck check) {
+  private static RaftReplication seat(NodeContext context, Loop loop, CopyCheck check) {
     NodeConfig config = context.config();
     var seat =
         new Seat(
@@ -70,9 +68,6 @@ public final class Replications {
             tuning(config));
     var replication = new RaftReplication(seat, world, check);
     context.reportConcerns(replication::concerns);
-    context.addRoutes(
-        routes ->
-            new AdminRoutes(() -> successor.get().or(replication::admin)).addTo(routes.on(loop)));
     return replication;
   }
 

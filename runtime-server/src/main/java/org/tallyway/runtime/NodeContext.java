@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
@@ -158,13 +159,12 @@ public final class NodeContext implements AutoCloseable {
   }
 
   /**
-   * How many loops should hold a payment API's connections. They are few, since a busy loop stays
-   * awake and answers sooner, but one alone has no room to catch up after a stall. A log's leader
-   * gets more, since it takes every request where gateways share them.
+   * How many loops should hold a payment API's connections. A client uses one connection until it
+   * is busy, so spare loops sleep. Gateways need fewer, since they share the work.
    */
   public int frontLoops() {
     int processors = Runtime.getRuntime().availableProcessors();
-    int share = processors / (config.role() == Role.LOG ? 8 : 16);
+    int share = processors / (config.role() == Role.GATEWAY ? 16 : 2);
     return (int) config.limit(Limit.LOOPS, processors < 4 ? 1 : Math.clamp(share, 2, 8));
   }
 
@@ -193,11 +193,13 @@ public final class NodeContext implements AutoCloseable {
     if (rpc == null) {
       var opened =
           new TlsRpc(
+              config.role(),
               main,
               config.role().replicated() ? config.peerListen() : null,
               () -> listing.get().reachable(),
               credentials());
       opened.onServe(method -> metrics.endpoint("peer " + method.name()));
+      reportConcerns(opened::concerns);
       closers.push(opened::close);
       rpc = opened;
     }
@@ -249,7 +251,7 @@ public final class NodeContext implements AutoCloseable {
 
   /** For a warm-up: calls that reach only this node, and end with the loop. Call it on no loop. */
   public synchronized Rpc rpcToItself(Loop loop) {
-    return TlsRpc.toItself(loop, this::trust, credentials());
+    return TlsRpc.toItself(config.role(), loop, this::trust, credentials());
   }
 
   /** Adds routes that are not the role's own. Call it before {@link #serveHttp}. */
@@ -278,6 +280,7 @@ public final class NodeContext implements AutoCloseable {
                 switch (access) {
                   case PUBLIC, PROBE -> _ -> true;
                   case TOKEN -> accepting(token);
+                  case GATEWAY -> acceptingOnceKnown(Token.GATEWAY);
                   case ADMIN -> accepting(Token.ADMIN);
                   case SANDBOX -> accepting(Token.SANDBOX);
                 },
@@ -345,6 +348,13 @@ public final class NodeContext implements AutoCloseable {
   private Predicate<String> accepting(Token token) {
     Supplier<Tokens> tokens = follow(config.files().token(token), () -> config.tokens(token));
     return presented -> tokens.get().accepts(presented);
+  }
+
+  private Predicate<String> acceptingOnceKnown(Token token) {
+    Path file = config.files().token(token);
+    Supplier<Optional<Tokens>> tokens =
+        follow(file, () -> Optional.of(file).filter(Files::exists).map(Tokens::read));
+    return presented -> tokens.get().filter(known -> known.accepts(presented)).isPresent();
   }
 
   private Reloaded<Credentials> credentials() {

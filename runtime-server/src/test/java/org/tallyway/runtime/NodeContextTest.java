@@ -2,6 +2,7 @@ package org.tallyway.runtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -25,6 +26,32 @@ import org.tallyway.runtime.http.Routes;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class NodeContextTest {
+  @Test
+  void aNodeThatLacksTheGatewaysTokenStartsAndTakesItOnceItIsCopied(@TempDir Path directory)
+      throws Exception {
+    try (var deployment = new TestDeployment(directory)) {
+      NodeContext node = deployment.start("log-0-a");
+      Path file = node.config().files().token(Token.GATEWAY);
+      Files.deleteIfExists(file);
+      node.serveHttp(
+          Token.LOG,
+          () -> new Health(true, true),
+          routes ->
+              routes.get(
+                  "/secret", Routes.Access.GATEWAY, call -> call.respond(Response.json(_ -> {}))));
+      HttpClient client = node.httpClient(node.loop());
+      String token = Tokens.generate();
+      assertThat(get(client, node, "/secret", token).status()).isEqualTo(401);
+
+      PrivateFiles.write(file, token);
+      while (get(client, node, "/secret", token).status() != 200) {
+        Thread.sleep(20);
+      }
+      String own = node.config().tokens(Token.LOG).newest();
+      assertThat(get(client, node, "/secret", own).status()).isEqualTo(401);
+    }
+  }
+
   @Test
   void aNodeReportsOnItselfAndFollowsARotatedToken(@TempDir Path directory)
       throws InterruptedException {

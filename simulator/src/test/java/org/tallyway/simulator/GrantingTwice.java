@@ -6,10 +6,10 @@ import java.util.List;
 import java.util.Map;
 import org.tallyway.ledgerapi.EarlyClient;
 import org.tallyway.ledgerapi.LedgerWire;
-import org.tallyway.ledgerapi.SlotState;
 import org.tallyway.protocol.payment.SlotId;
 import org.tallyway.runtime.http.HttpClient;
 import org.tallyway.runtime.rpc.Rpc;
+import org.tallyway.spend.SlotState;
 
 /**
  * A ledger that grants an earmark to everyone who shows its receipt. The log presents each receipt

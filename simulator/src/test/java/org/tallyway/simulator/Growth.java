@@ -13,8 +13,6 @@ import org.tallyway.ledgerapi.Bundle;
 import org.tallyway.ledgerapi.EarlyClient;
 import org.tallyway.ledgerapi.LedgerMethods;
 import org.tallyway.ledgerapi.LedgerWire;
-import org.tallyway.ledgerapi.Presentation;
-import org.tallyway.ledgerapi.SlotState;
 import org.tallyway.protocol.amendment.Change;
 import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.payment.SlotId;
@@ -24,6 +22,8 @@ import org.tallyway.runtime.rpc.Rpc;
 import org.tallyway.simulator.clients.Amender;
 import org.tallyway.simulator.cluster.Cluster;
 import org.tallyway.simulator.cluster.Host;
+import org.tallyway.spend.Presentation;
+import org.tallyway.spend.SlotState;
 
 /**
  * Adds shards and replaces a board party while a run's work and faults go on. The first shards

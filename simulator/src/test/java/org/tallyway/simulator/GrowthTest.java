@@ -13,8 +13,10 @@ import org.tallyway.gateway.board.BoardView;
 import org.tallyway.protocol.amendment.Amendments;
 import org.tallyway.protocol.amendment.Change;
 import org.tallyway.protocol.board.Status;
+import org.tallyway.runtime.config.Node;
 import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.http.HttpClient;
+import org.tallyway.runtime.http.Request;
 import org.tallyway.simulator.clients.Amender;
 import org.tallyway.simulator.cluster.Cluster;
 import org.tallyway.simulator.cluster.Host;
@@ -67,6 +69,15 @@ class GrowthTest {
             breach ->
                 breach.promise() == Promise.PAID_ONCE
                     && breach.detail().contains("two shards granted"));
+  }
+
+  @Test
+  void soundGatewaysAnswerTheSameRepeatsHarmlessly() {
+    Simulation.Result result =
+        Simulation.runPlanted(1, new Repeating(), Duration.ofSeconds(18), _ -> {});
+
+    assertThat(result.breaches()).isEmpty();
+    assertThat(result.counts()).containsKey("granted by an added shard");
   }
 
   @Test
@@ -127,9 +138,46 @@ class GrowthTest {
   }
 
   /**
+   * Two shards grant a slot only if its receipt meets both a misled gateway and a sound one, so
+   * each request for payment is later repeated at every gateway.
+   */
+  private static class Repeating extends Growth {
+    private static final Duration LATER = Duration.ofMillis(200);
+
+    private List<Node> gateways = List.of();
+
+    @Override
+    public void plant(Cluster cluster) {
+      gateways = cluster.deployment().trust().nodes(Role.GATEWAY);
+    }
+
+    @Override
+    public HttpClient http(String host, HttpClient client) {
+      return DefectsTest.around(
+          client,
+          (request, done) -> {
+            client.send(request, done);
+            if (request.path().equals("/v1/payments")) {
+              for (Node gateway : gateways) {
+                var copy =
+                    new Request(
+                        request.method(),
+                        gateway.url(),
+                        request.path(),
+                        request.headers(),
+                        request.body(),
+                        request.timeout());
+                client.loop().schedule(LATER, () -> client.send(copy, _ -> {}));
+              }
+            }
+          });
+    }
+  }
+
+  /**
    * Neither the first shards nor the first gateway hear of the new map, and its status hides it.
    */
-  private static final class OldMap extends Growth {
+  private static final class OldMap extends Repeating {
     private boolean planted;
 
     @Override

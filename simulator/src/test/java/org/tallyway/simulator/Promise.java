@@ -12,6 +12,8 @@ public enum Promise {
   NO_HONEST_SLASH,
   /** The log finishes each payout that it acknowledged, or lists it, and pays nothing unasked. */
   PAYOUTS_FINISH,
+  /** An engine that pays anew only when the manual invites it pays no worker twice. */
+  WAGE_PAID_ONCE,
   /** Despite a liar, honest board nodes sign one history, and never go back in it. */
   ONE_HISTORY,
   /** Despite a liar, signed board time never gains more than 2 s on real time. */

@@ -44,6 +44,11 @@ public final class Simulate implements Callable<Integer> {
       description = "Add shards and replace board parties. With --liar, replace one.")
   boolean grow;
 
+  @Option(
+      names = "--anew",
+      description = "Make the payouts with an engine that pays anew whenever it is invited to.")
+  boolean anew;
+
   @Option(names = "--lanes", description = "Add lanes.")
   boolean lanes;
 
@@ -78,6 +83,9 @@ public final class Simulate implements Callable<Integer> {
   private Simulation.Result run(long seed, Consumer<String> lines) {
     if (liar) {
       return grow ? LiarRun.runReplacing(seed, false, lines) : LiarRun.run(seed, lines);
+    }
+    if (anew) {
+      return Simulation.runPayingAnew(seed, keys, lines);
     }
     if (lanes) {
       return Simulation.runAddingLanes(seed, lines);

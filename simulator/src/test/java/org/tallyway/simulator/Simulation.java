@@ -1,6 +1,7 @@
 package org.tallyway.simulator;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -11,7 +12,6 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.tallyway.client.board.BoardApi;
 import org.tallyway.client.board.Certified;
 import org.tallyway.protocol.board.Status;
@@ -27,6 +27,7 @@ import org.tallyway.runtime.Loop;
 import org.tallyway.simulator.checks.BoardRecords;
 import org.tallyway.simulator.checks.Referee;
 import org.tallyway.simulator.clients.Crowd;
+import org.tallyway.simulator.clients.Employer;
 import org.tallyway.simulator.clients.Engine;
 import org.tallyway.simulator.clients.FalseGuesser;
 import org.tallyway.simulator.clients.Forger;
@@ -49,6 +50,7 @@ public final class Simulation {
   /** Long enough for the amendments, and for some windows after them. */
   private static final Duration GROWING_RUN = Duration.ofSeconds(18);
 
+  private static final Duration SHORT_MAX_AGE = Duration.ofSeconds(4);
   private static final Duration PLANTED_RUN = Duration.ofSeconds(6);
 
   /** The longest pauses between requests. A long run has as many as a usual one. */
@@ -79,18 +81,35 @@ public final class Simulation {
   /** A run in which the usual bank has idempotency keys in place of fences. */
   interface WithKeys extends Defect {}
 
+  /** A run in which an {@link Employer} makes the payouts, and they soon reach their age limit. */
+  interface PayingAnew extends Defect {
+    @Override
+    default Duration payoutMaxAge() {
+      return SHORT_MAX_AGE;
+    }
+  }
+
+  private record PayingAnewWithKeys() implements PayingAnew, WithKeys {}
+
   private final SimulatedClock clock;
   private final Journal journal;
   private final Dice dice;
   private final Cluster cluster;
   private final Referee referee;
   private final Engine engine;
-  private final PayoutEngine payouts;
+  private final boolean payingAnew;
+  private final Runnable sendPayouts;
+  private final List<String> clientHosts;
   private final Crowd crowd;
   private final Treasurer treasurer;
 
   private Simulation(
-      SimulatedClock clock, Journal journal, Dice dice, Cluster cluster, Referee referee) {
+      SimulatedClock clock,
+      Journal journal,
+      Dice dice,
+      Cluster cluster,
+      Referee referee,
+      boolean payingAnew) {
     this.clock = clock;
     this.journal = journal;
     this.dice = dice;
@@ -99,7 +118,26 @@ public final class Simulation {
     engine = new Engine(cluster, dice.split(), journal, referee);
     crowd = new Crowd(cluster, dice.split(), journal, referee);
     treasurer = new Treasurer(cluster, journal);
-    payouts = new PayoutEngine(cluster, dice.split(), journal, referee);
+    this.payingAnew = payingAnew;
+    var hosts = new ArrayList<>(Engine.HOSTS);
+    hosts.add(Crowd.HOST);
+    clientHosts = hosts;
+    if (payingAnew) {
+      hosts.add(Employer.HOST);
+      var employer = new Employer(cluster, dice.split(), journal, referee);
+      sendPayouts =
+          () -> {
+            employer.oweWage();
+            employer.oweWage();
+          };
+    } else {
+      var payouts = new PayoutEngine(cluster, dice.split(), journal, referee);
+      sendPayouts =
+          () -> {
+            payouts.payOne();
+            payouts.cashOut();
+          };
+    }
   }
 
   public static Result run(long seed) {
@@ -113,6 +151,11 @@ public final class Simulation {
 
   public static Result runWithKeys(long seed, Consumer<String> trace) {
     return run(seed, new WithKeys() {}, trace, Simulation::workUnderFaults);
+  }
+
+  public static Result runPayingAnew(long seed, boolean withKeys, Consumer<String> trace) {
+    Defect variant = withKeys ? new PayingAnewWithKeys() : new PayingAnew() {};
+    return run(seed, variant, trace, Simulation::workUnderFaults);
   }
 
   public static Result runGrowing(long seed, Consumer<String> trace) {
@@ -143,7 +186,7 @@ public final class Simulation {
           var referee = new Referee(deployment, journal);
           try (var cluster = new Cluster(clock, deployment, dice.split(), defect, referee)) {
             defect.plant(cluster);
-            new Simulation(clock, journal, dice, cluster, referee)
+            new Simulation(clock, journal, dice, cluster, referee, defect instanceof PayingAnew)
                 .play(
                     run -> {
                       defect.begin(cluster, new Dice(new SplittableRandom(~seed)), journal);
@@ -210,13 +253,7 @@ public final class Simulation {
   }
 
   private void workUnderFaults(boolean longRun, Supplier<Duration> time) {
-    var nemesis =
-        new Nemesis(
-            cluster,
-            Stream.concat(Engine.HOSTS.stream(), Stream.of(Crowd.HOST)).toList(),
-            longRun,
-            dice.split(),
-            journal);
+    var nemesis = new Nemesis(cluster, clientHosts, longRun, dice.split(), journal);
     if (dice.oneIn(8)) {
       var forger = new Forger(cluster.deployment(), dice.split(), referee, engine, crowd);
       int victim = dice.between(1, 20);
@@ -231,6 +268,10 @@ public final class Simulation {
       nemesis.planRollback();
     }
     nemesis.start();
+    if (payingAnew) {
+      // It comes back as payouts on both sides of their age limit wait for it.
+      nemesis.stopBankFor(SHORT_MAX_AGE.plus(dice.millis(1000, 3000)));
+    }
     var ownDice = new Dice(new SplittableRandom(cluster.deployment().genesis().fingerprint().w0()));
     Optional<LostEarlyGrants> lostGrants =
         Optional.of(new LostEarlyGrants(cluster, ownDice, journal)).filter(_ -> ownDice.oneIn(3));
@@ -253,8 +294,7 @@ public final class Simulation {
     long end = clock.nanoTime() + time.toNanos();
     while (clock.nanoTime() < end) {
       engine.decideSome();
-      payouts.payOne();
-      payouts.cashOut();
+      sendPayouts.run();
       afterSending.run();
       if (dice.oneIn(2)) {
         crowd.act();

@@ -67,6 +67,7 @@ final class PaperBoard implements BoardApi, BoardFacts {
   final SigningKey operatorKey;
   final BoardAccount union;
   final Genesis genesis;
+  final List<SigningKey> parties;
   final List<Conviction> convictions = new ArrayList<>();
 
   /** Every demand that was ever opened, in order. */
@@ -75,7 +76,6 @@ final class PaperBoard implements BoardApi, BoardFacts {
   final List<Evidence> groundless = new ArrayList<>();
 
   private final SimulatedLoop loop;
-  private final List<SigningKey> parties;
   private final List<Lane> lanes;
   private final MemoryTree convictionTree = new MemoryTree();
   private final Map<Hash, OpenDemand> open = new LinkedHashMap<>();
@@ -92,6 +92,11 @@ final class PaperBoard implements BoardApi, BoardFacts {
   }
 
   PaperBoard(SimulatedLoop loop, int laneCount, RandomGenerator random) {
+    this(loop, laneCount, laneCount, random);
+  }
+
+  /** With more lanes than its genesis has, for a test that plays their addition. */
+  PaperBoard(SimulatedLoop loop, int foundingLanes, int laneCount, RandomGenerator random) {
     this.loop = loop;
     parties = Stream.generate(() -> SigningKey.generate(random)).limit(Genesis.PARTIES).toList();
     operatorKey = SigningKey.generate(random);
@@ -105,7 +110,7 @@ final class PaperBoard implements BoardApi, BoardFacts {
                 new Genesis.Account("operator", operatorKey.publicKey(), 100),
                 new Genesis.Account("union", union.key().publicKey(), 0)),
             new Genesis.Operator("operator", operatorKey.publicKey(), 100),
-            laneCount,
+            foundingLanes,
             1,
             Timing.scaled(10_000, 20_000),
             Hash.random(random));

@@ -7,24 +7,27 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.tallyway.client.gateway.ReturnChanges;
 import org.tallyway.ledgerapi.Bundle;
+import org.tallyway.ledgerapi.ChangeQuery;
 import org.tallyway.ledgerapi.Check;
 import org.tallyway.ledgerapi.ClaimPage;
-import org.tallyway.ledgerapi.Doubt;
 import org.tallyway.ledgerapi.DoubtQuery;
 import org.tallyway.ledgerapi.EarlyApi;
-import org.tallyway.ledgerapi.Earmark;
 import org.tallyway.ledgerapi.Grounds;
 import org.tallyway.ledgerapi.HandOvers;
+import org.tallyway.ledgerapi.HeldAttempt;
 import org.tallyway.ledgerapi.LedgerApi;
 import org.tallyway.ledgerapi.OutcomeQuery;
 import org.tallyway.ledgerapi.Return;
-import org.tallyway.ledgerapi.Settlement;
-import org.tallyway.ledgerapi.SlotState;
-import org.tallyway.protocol.decision.PaymentOutcome;
+import org.tallyway.ledgerapi.Settlements;
+import org.tallyway.protocol.decision.PaymentReport;
 import org.tallyway.protocol.payment.Run;
 import org.tallyway.protocol.payment.SlotId;
 import org.tallyway.protocol.receipt.PublicPart;
+import org.tallyway.spend.Earmark;
+import org.tallyway.spend.OpenClaim;
+import org.tallyway.spend.SlotState;
 
 /** A ledger of one shard that only remembers which receipts were claimed. */
 final class PaperLedger implements LedgerApi {
@@ -102,11 +105,6 @@ final class PaperLedger implements LedgerApi {
       }
 
       @Override
-      public void askIfReady(int shard, Runnable yes) {
-        throw new UnsupportedOperationException("only gateways ask");
-      }
-
-      @Override
       public void earmark(int shard, List<Earmark> earmarks, Runnable ended) {
         throw new UnsupportedOperationException("only gateways earmark");
       }
@@ -119,7 +117,7 @@ final class PaperLedger implements LedgerApi {
   }
 
   @Override
-  public void settle(int shard, List<Settlement> settlements, Consumer<Boolean> done) {
+  public void settle(int shard, Settlements settlements, Consumer<Boolean> done) {
     throw new UnsupportedOperationException("only gateways settle");
   }
 
@@ -130,12 +128,12 @@ final class PaperLedger implements LedgerApi {
 
   @Override
   public void outcomes(
-      int shard, List<OutcomeQuery> queries, Consumer<Optional<List<PaymentOutcome>>> done) {
+      int shard, List<OutcomeQuery> queries, Consumer<Optional<List<PaymentReport>>> done) {
     throw new UnsupportedOperationException("it keeps no outcomes");
   }
 
   @Override
-  public void pending(int shard, List<Doubt> attempts, Consumer<Boolean> done) {
+  public void pending(int shard, List<HeldAttempt> attempts, Consumer<Boolean> done) {
     throw new UnsupportedOperationException("only gateways hear from banks");
   }
 
@@ -150,7 +148,13 @@ final class PaperLedger implements LedgerApi {
   }
 
   @Override
-  public void returned(Return word, Consumer<Optional<PaymentOutcome>> done) {
+  public void returnChanges(
+      int shard, ChangeQuery query, Consumer<Optional<List<ReturnChanges.Change>>> done) {
+    throw new UnsupportedOperationException("only gateways list returns");
+  }
+
+  @Override
+  public void returned(Return word, Consumer<Optional<PaymentReport>> done) {
     throw new UnsupportedOperationException("only gateways record returns");
   }
 
@@ -160,27 +164,22 @@ final class PaperLedger implements LedgerApi {
   }
 
   @Override
-  public void doubts(int shard, DoubtQuery query, Consumer<Optional<List<Doubt>>> done) {
+  public void doubts(int shard, DoubtQuery query, Consumer<Optional<List<OpenClaim>>> done) {
     throw new UnsupportedOperationException("only gateways list doubts");
   }
 
   @Override
-  public void notPending(int shard, List<Doubt> attempts, Consumer<Boolean> done) {
+  public void notPending(int shard, List<HeldAttempt> attempts, Consumer<Boolean> done) {
     throw new UnsupportedOperationException();
   }
 
   @Override
-  public void atBank(int shard, DoubtQuery query, Consumer<Optional<List<Doubt>>> done) {
+  public void atBank(int shard, DoubtQuery query, Consumer<Optional<List<OpenClaim>>> done) {
     throw new UnsupportedOperationException();
   }
 
   @Override
-  public void share(Doubt held, Consumer<Boolean> done) {
-    throw new UnsupportedOperationException();
-  }
-
-  @Override
-  public void explain(Grounds grounds, Consumer<Boolean> done) {
+  public void share(HeldAttempt held, Consumer<Boolean> done) {
     throw new UnsupportedOperationException();
   }
 

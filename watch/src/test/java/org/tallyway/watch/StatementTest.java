@@ -45,6 +45,7 @@ import org.tallyway.client.statement.StatementFile;
 import org.tallyway.client.statement.StatementSink;
 import org.tallyway.client.statement.StatementWriter;
 import org.tallyway.client.statement.Verdict;
+import org.tallyway.protocol.amendment.Charter;
 import org.tallyway.protocol.archive.RawEntry;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.decision.Passbook;
@@ -123,7 +124,10 @@ class StatementTest {
 
   private Verdict fetch(StatementFetcher.Sources laneZero) throws IOException {
     return new StatementFetcher(
-            board.genesis, PASSBOOK, List.of(laneZero, logsOnly(honest(1))), Duration.ZERO)
+            Charter.of(board.genesis),
+            PASSBOOK,
+            List.of(laneZero, logsOnly(honest(1))),
+            Duration.ZERO)
         .fetch(
             board.certificate(),
             StatementSink.all(List.of(entries::add, new StatementWriter(saved, board.genesis))));
@@ -132,7 +136,7 @@ class StatementTest {
   private Verdict verify(String json, StatementSink sink) throws IOException {
     return StatementFile.verify(
         Files.writeString(directory.resolve("statement.json"), json),
-        board.genesis,
+        Charter.of(board.genesis),
         Signers.NONE,
         sink);
   }
@@ -198,6 +202,76 @@ class StatementTest {
         List.of(new Verdict.Missing(0, 2, 3), new Verdict.Missing(0, 6, 6)), verdict.missing());
     assertEquals(verdict, verify(saved.toString(), _ -> {}));
     assertRejected(statement -> statement.put("complete", true).putArray("missing"));
+  }
+
+  @Test
+  void aFailedFetchIsNotAGap() throws IOException {
+    seal(2, 600);
+    var cutOff =
+        new Server(() -> logs.getFirst().archive) {
+          @Override
+          public CompletableFuture<Optional<StatementPage>> statement(
+              Hash token, int lane, long first, int limit) {
+            return first > 300
+                ? completedFuture(Optional.empty())
+                : super.statement(token, lane, first, limit);
+          }
+        };
+    Verdict verdict = fetch(logsOnly(HistorySource.of(cutOff, PASSBOOK, 0)));
+
+    assertFalse(verdict.matchesCount());
+    assertEquals(List.of(), verdict.missing());
+    assertEquals(List.of(new Verdict.Unfetched(0, 513)), verdict.unfetched());
+    assertEquals(verdict, verify(saved.toString(), _ -> {}));
+  }
+
+  @Test
+  void whatOnlyAServerThatIsBehindAnswersForIsNotAGap() throws IOException {
+    seal(1, 2);
+    StatementPage old =
+        logs.getFirst()
+            .archive
+            .prove(prover -> prover.statement(PASSBOOK.tag(), 1, 9))
+            .orElseThrow();
+    seal(1, 2);
+    var lostAfterItsCount =
+        new Server(() -> logs.getFirst().archive) {
+          @Override
+          public CompletableFuture<Optional<StatementPage>> statement(
+              Hash token, int lane, long first, int limit) {
+            return limit > 1
+                ? completedFuture(Optional.empty())
+                : super.statement(token, lane, first, limit);
+          }
+        };
+    HistorySource behind = doctored(0, _ -> old);
+    Verdict verdict = fetch(logsOnly(behind, HistorySource.of(lostAfterItsCount, PASSBOOK, 0)));
+
+    assertEquals(List.of(), verdict.missing());
+    assertEquals(List.of(new Verdict.Unfetched(0, 3)), verdict.unfetched());
+    assertEquals(2 + 4, verdict.entries());
+    assertEquals(verdict, verify(saved.toString(), _ -> {}));
+    assertEquals(
+        List.of(new Verdict.Missing(0, 4, 4)),
+        fetch(logsOnly(behind, hiding(0, Set.of(1L, 4L)))).missing());
+  }
+
+  @Test
+  void aLaneForWhichNoServerAnswersIsAFailedFetch() throws IOException {
+    seal(1, 2);
+    var silent =
+        new Server(() -> logs.getFirst().archive) {
+          @Override
+          public CompletableFuture<Optional<StatementPage>> statement(
+              Hash token, int lane, long first, int limit) {
+            return completedFuture(Optional.empty());
+          }
+        };
+    Verdict verdict = fetch(logsOnly(HistorySource.of(silent, PASSBOOK, 0)));
+
+    assertEquals(List.of(new Verdict.Unfetched(0, 1)), verdict.unfetched());
+    assertFalse(verdict.matchesCount());
+    assertEquals(verdict, verify(saved.toString(), _ -> {}));
   }
 
   @Test

@@ -30,6 +30,7 @@ import org.tallyway.client.archive.ArchiveApi;
 import org.tallyway.client.board.BoardApi;
 import org.tallyway.client.statement.AccountWitness;
 import org.tallyway.client.statement.CertifiedConviction;
+import org.tallyway.client.statement.ConvictionSource;
 import org.tallyway.client.statement.HistorySource;
 import org.tallyway.client.statement.StatementEntry;
 import org.tallyway.client.statement.StatementFetcher;
@@ -40,11 +41,13 @@ import org.tallyway.client.statement.Verdict;
 import org.tallyway.client.statement.Witnesses;
 import org.tallyway.ledgerapi.OutcomeQuery;
 import org.tallyway.ledgerapi.OutcomeReader;
+import org.tallyway.protocol.amendment.Charter;
 import org.tallyway.protocol.archive.RawEntry;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.crypto.SigningKey;
 import org.tallyway.protocol.decision.Passbook;
 import org.tallyway.protocol.decision.PaymentOutcome;
+import org.tallyway.protocol.decision.PaymentReport;
 import org.tallyway.protocol.payment.SlotId;
 import org.tallyway.protocol.receipt.Entry;
 import org.tallyway.protocol.receipt.Leaf;
@@ -104,9 +107,10 @@ class WitnessedStatementTest {
             public void outcomes(
                 int shard,
                 List<OutcomeQuery> queries,
-                Consumer<Optional<List<PaymentOutcome>>> done) {
+                Consumer<Optional<List<PaymentReport>>> done) {
               done.accept(
-                  Optional.of(queries.stream().map(Honest.this::look).toList())
+                  Optional.of(
+                          queries.stream().map(Honest.this::look).map(PaymentReport::of).toList())
                       .filter(_ -> ledgerUp));
             }
           };
@@ -161,14 +165,14 @@ class WitnessedStatementTest {
             List.of(), List.of(HistorySource.of(log, PASSBOOK, 0)), Optional.empty());
     Verdict verdict =
         new StatementFetcher(
-                rig.board.genesis,
+                Charter.of(rig.board.genesis),
                 PASSBOOK,
                 List.of(sources),
                 new Witnesses(KEYS, List.of(watches)),
                 Duration.ZERO)
             .fetch(
                 rig.board.certificate(),
-                convictionsAbout(PASSBOOK.tag()),
+                ConvictionSource.of(rig.board),
                 StatementSink.all(
                     List.of(listed::add, new StatementWriter(file, rig.board.genesis))));
     saved = file.toString();
@@ -180,13 +184,13 @@ class WitnessedStatementTest {
     var page = rig.board.convictions(0, BoardApi.MAX_ITEMS).join();
     return page.value().stream()
         .map(proven -> new CertifiedConviction(page.certificate(), proven))
-        .filter(conviction -> conviction.concerns(tag))
+        .filter(conviction -> conviction.names(tag))
         .toList();
   }
 
   private Verdict verify(String json, Signers keys) throws IOException {
     Path file = Files.writeString(directory.resolve("statement.json"), json);
-    return StatementFile.verify(file, rig.board.genesis, keys, _ -> {});
+    return StatementFile.verify(file, Charter.of(rig.board.genesis), keys, _ -> {});
   }
 
   private void assertRejected(Consumer<ObjectNode> change) throws IOException {
@@ -432,9 +436,12 @@ class WitnessedStatementTest {
     assertRejected(statement -> statement.withObject("/totals/0").put("outcome", "paid"));
     assertRejected(statement -> statement.withObject("/entries/0").remove("outcome_proof"));
     assertRejected(statement -> statement.putArray("censuses"));
-    assertThrows(
-        InvalidException.class,
-        () -> verify(saved, new Signers(Set.of(OTHER_KEY.publicKey()), KEYS.paymentSide())));
+    Verdict unlisted =
+        verify(saved, new Signers(Set.of(OTHER_KEY.publicKey()), KEYS.paymentSide()));
+    assertFalse(unlisted.complete());
+    assertTrue(
+        unlisted.totals().stream()
+            .allMatch(row -> row.group().outcome() == PaymentOutcome.UNKNOWN));
     fetch(saying(signedByTheOperator));
     assertEquals(List.of(PaymentOutcome.UNKNOWN, PaymentOutcome.UNKNOWN), outcomes());
     fetch(saying(new WatchWord<>(KEY.publicKey(), signedByTheOperator.signed())));

@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -24,6 +25,7 @@ import org.tallyway.client.archive.ReceiptProof;
 import org.tallyway.client.archive.ReceiptProver;
 import org.tallyway.client.saved.ItemVerifier;
 import org.tallyway.client.saved.Verified;
+import org.tallyway.protocol.amendment.Charter;
 import org.tallyway.protocol.archive.ArchivePaths;
 import org.tallyway.protocol.archive.CertifiedLeaves;
 import org.tallyway.protocol.archive.EntryPage;
@@ -90,6 +92,16 @@ class ArchiveClientTest {
                   .map(CertifiedLeaves::leaves))
           .contains(slotFour);
     }
+  }
+
+  @Test
+  void aProofIsHeldToTheAmendmentsThatAreKnownWhenItComes() {
+    var charter = new AtomicReference<>(Charter.of(TestBoard.GENESIS));
+    var client = new HttpArchive(servers.http, charter::get, _ -> List.of(honest));
+    assertThat(client.leaves(LeavesRequest.of(0, 4)).join()).isPresent();
+
+    charter.set(TestBoard.amended());
+    assertThat(client.leaves(LeavesRequest.of(0, 4)).join()).isEmpty();
   }
 
   @Test

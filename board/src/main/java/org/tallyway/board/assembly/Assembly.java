@@ -2,12 +2,15 @@ package org.tallyway.board.assembly;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.board.assembly.chain.AssemblyWorld;
@@ -31,18 +34,22 @@ import org.tallyway.board.state.MissingRecordException;
 import org.tallyway.protocol.board.Status;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.InvalidException;
+import org.tallyway.protocol.wire.Level;
+import org.tallyway.replication.Administration;
+import org.tallyway.replication.GroupMarker;
 import org.tallyway.replication.Outcome;
-import org.tallyway.replication.Replica;
 import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.rpc.RpcPeer;
 import org.tallyway.runtime.store.DamagedException;
+import org.tallyway.runtime.store.FileTrees;
+import org.tallyway.runtime.store.FileWork;
 
 /**
  * One party's seat at the board. Every input (a message, a sync, a tick) changes one of its parts,
  * and is followed by {@link #settle}, which draws the consequences for all the others in a fixed
  * order.
  */
-final class Assembly implements Replica<Boolean> {
+public final class Assembly implements Ordering {
   private static final System.Logger LOG = System.getLogger(Assembly.class.getName());
   private static final Duration HAND_OVER_LIMIT = Duration.ofMillis(600);
   private static final Duration CLOSE_LIMIT = Duration.ofSeconds(30);
@@ -52,6 +59,7 @@ final class Assembly implements Replica<Boolean> {
   private final Roster roster;
   private final Member member;
   private final Map<Integer, RpcPeer> peers;
+  private final Executor cleaner;
   private final Roll roll = new Roll();
   private final Keeper keeper;
   private final Voting voting;
@@ -75,6 +83,7 @@ final class Assembly implements Replica<Boolean> {
   private boolean stopping;
   private boolean stopped;
   private volatile Optional<String> leader = Optional.empty();
+  private volatile Optional<String> unheardLeader = Optional.empty();
   private volatile boolean inTouch;
   private volatile boolean leading;
   private volatile boolean serving;
@@ -86,15 +95,22 @@ final class Assembly implements Replica<Boolean> {
    * @param ranRaft whether this process has run Raft on the same files
    * @param continuing whether it was admitted under Raft, and has applied Raft's last block
    */
-  record Past(boolean rooted, boolean ranRaft, boolean continuing) {}
+  public record Past(boolean rooted, boolean ranRaft, boolean continuing) {}
+
+  /** The seat of a node that has no Raft log. */
+  public static Assembly open(AssemblyWorld world, Member member) {
+    return new Assembly(
+        world, member, new Past(Files.exists(GroupMarker.in(world.dataDir())), false, false));
+  }
 
   /** Call it on the loop. */
-  Assembly(AssemblyWorld assemblyWorld, Member member, Past past) {
+  public Assembly(AssemblyWorld assemblyWorld, Member member, Past past) {
     this.assemblyWorld = assemblyWorld;
     this.member = member;
     loop = assemblyWorld.loop();
     roster = assemblyWorld.roster();
     peers = assemblyWorld.connect();
+    cleaner = assemblyWorld.workers().apply("cleaner");
     keeper = new Keeper(assemblyWorld, !past.ranRaft(), member::opened, this::changed);
     Journal.Pledge pledge =
         keeper
@@ -123,7 +139,7 @@ final class Assembly implements Replica<Boolean> {
             pledge.rooted(),
             past.continuing());
     messageChecker = new MessageChecker(assemblyWorld.genesis(), roster, voting, roll, this::enter);
-    examiner = new Examiner(assemblyWorld, voting, keeper, member::objectsTo, this::changed);
+    examiner = new Examiner(assemblyWorld, voting, keeper, member, this::changed);
     termEndVote = new TermEndVote(assemblyWorld, voting, roll);
     catchUp = new CatchUp(assemblyWorld, keeper, roll, this::changed);
     stanceSender = new StanceSender(keeper.journal(), peers.values(), this::sent, this::changed);
@@ -139,6 +155,11 @@ final class Assembly implements Replica<Boolean> {
     assemblyWorld.serve(
         Tabling.METHOD,
         (party, request) -> hear(party, Decoder.parse(request.body(), Tabling::decode)));
+    assemblyWorld.serve(
+        Era.METHOD,
+        (_, request) -> request.reply((decided.height() > 0 ? Era.ASSEMBLY : Era.NONE).toBytes()));
+    new AssemblyGauges(assemblyWorld.metrics()).follow(this);
+    deleteWhenPledged(GroupMarker.in(assemblyWorld.dataDir()));
     reviewSeats();
     ticks = loop.every(Watchdog.TICK, this::tick);
     changed();
@@ -156,13 +177,14 @@ final class Assembly implements Replica<Boolean> {
     return decided;
   }
 
-  /** Runs a task on the loop once this node's first pledge is durable. */
-  void whenPledged(Runnable task) {
-    loop.execute(() -> keeper.journal().sync(task));
+  /** Deletes something that told this node of its past, once its first pledge is durable. */
+  public void deleteWhenPledged(Path path) {
+    Runnable delete = () -> FileWork.orHalt("delete " + path, () -> FileTrees.delete(path));
+    loop.execute(() -> keeper.journal().sync(() -> cleaner.execute(delete)));
   }
 
-  /** The state that this node's next block must build on, if it may propose one now. */
-  Optional<BoardStore> tip() {
+  @Override
+  public Optional<BoardStore> tip() {
     return keeper
         .branches()
         .flatMap(
@@ -173,9 +195,25 @@ final class Assembly implements Replica<Boolean> {
                     .map(branches::after));
   }
 
-  void certified(long timeMs) {
-    examiner.certified(timeMs);
+  @Override
+  public void certified(Head head) {
+    examiner.certified(head.status().timeMs());
     changed();
+  }
+
+  @Override
+  public boolean raiseIsDue(Head head) {
+    return head.level() < Level.NEWEST;
+  }
+
+  @Override
+  public boolean isAssembled() {
+    return true;
+  }
+
+  @Override
+  public Optional<Administration> administration() {
+    return Optional.of(new Recovery(assemblyWorld, this));
   }
 
   @Override
@@ -203,6 +241,17 @@ final class Assembly implements Replica<Boolean> {
   @Override
   public boolean inTouch() {
     return inTouch;
+  }
+
+  @Override
+  public String outOfTouch() {
+    return unheardLeader
+        .map(
+            name ->
+                ("its leader, %1$s, takes its calls but never calls it: check the peer address of"
+                        + " %2$s in the trust file of %1$s")
+                    .formatted(name, assemblyWorld.names().get(assemblyWorld.party())))
+        .orElseGet(Ordering.super::outOfTouch);
   }
 
   @Override
@@ -405,6 +454,10 @@ final class Assembly implements Replica<Boolean> {
             .carried()
             .filter(_ -> termEndVote.hearsLeader())
             .map(_ -> assemblyWorld.names().get(voting.leader()));
+    unheardLeader =
+        Optional.ofNullable(peers.get(voting.leader()))
+            .filter(peer -> peer.connected() && !termEndVote.inTouch().contains(voting.leader()))
+            .map(RpcPeer::node);
     inTouch =
         leader.isPresent()
             && roll.of(voting.leader())

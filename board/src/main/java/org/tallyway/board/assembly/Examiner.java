@@ -4,7 +4,6 @@ import static org.tallyway.protocol.wire.InvalidException.require;
 
 import java.time.Duration;
 import java.util.Optional;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.board.assembly.chain.AssemblyWorld;
 import org.tallyway.board.assembly.chain.Branches;
@@ -27,7 +26,7 @@ final class Examiner {
   private final AssemblyWorld assemblyWorld;
   private final Voting voting;
   private final Keeper keeper;
-  private final Predicate<BoardStore> objects;
+  private final Member member;
   private final Runnable changed;
   private final BoardTimeLimit boardTimeLimit;
   private @Nullable Tabling pending;
@@ -36,19 +35,12 @@ final class Examiner {
   private boolean objecting;
   private boolean waking;
 
-  /**
-   * {@code objects} says whether the state after a block would wrong somebody whose item is here.
-   */
   Examiner(
-      AssemblyWorld assemblyWorld,
-      Voting voting,
-      Keeper keeper,
-      Predicate<BoardStore> objects,
-      Runnable changed) {
+      AssemblyWorld assemblyWorld, Voting voting, Keeper keeper, Member member, Runnable changed) {
     this.assemblyWorld = assemblyWorld;
     this.voting = voting;
     this.keeper = keeper;
-    this.objects = objects;
+    this.member = member;
     this.changed = changed;
     boardTimeLimit = new BoardTimeLimit(assemblyWorld.loop().nanoTime());
   }
@@ -137,7 +129,7 @@ final class Examiner {
     require(
         after.head().status().utcMs() <= Block.MAX_UTC_MS, "the block's calendar time is no date");
     boolean wasCarried = voting.best().map(Quorum::mark).equals(Optional.of(mark));
-    objecting = !wasCarried && objects.test(after);
+    objecting = !wasCarried && member.objectsTo(after);
     Duration wait = boardTimeLimit.until(branches.timeMs(mark), nowNanos);
     if (wait.isPositive() && !waking && wait.compareTo(Watchdog.TICK) < 0) {
       waking = true;
@@ -150,6 +142,17 @@ final class Examiner {
                 changed.run();
               });
     }
-    return !objecting && !wait.isPositive();
+    return !objecting && !wait.isPositive() && isConfirmed(mark, branches);
+  }
+
+  /**
+   * Backing a block backs those beneath it, so each is checked unless four parties have. A node
+   * that cannot confirm one accuses nobody: it may hear in a moment, or else the leader times out.
+   */
+  private boolean isConfirmed(Mark mark, Branches branches) {
+    Optional<Mark> carried = voting.best().map(Quorum::mark);
+    return branches.marksUpTo(mark).stream()
+        .filter(each -> carried.filter(best -> branches.leadsTo(each, best)).isEmpty())
+        .allMatch(each -> member.confirms(branches.block(each)));
   }
 }

@@ -1,6 +1,7 @@
 package org.tallyway.board.assembly;
 
 import java.util.Optional;
+import org.tallyway.board.block.Block;
 import org.tallyway.board.state.BoardStore;
 import org.tallyway.board.state.Head;
 import org.tallyway.replication.Replica;
@@ -17,6 +18,9 @@ public interface Member extends Replica.Listener {
 
   /** Whether this state would pass a deadline whose seal or answer this node has handed on. */
   boolean objectsTo(BoardStore proposed);
+
+  /** Whether what the block says of the world outside, which no rule can check, looks true here. */
+  boolean confirms(Block block);
 
   /** Why this node holds the leader to be censoring, if it does. */
   Optional<String> grievance();

@@ -2,9 +2,7 @@ package org.tallyway.board.assembly;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.tallyway.board.assembly.chain.AssemblyWorld;
 import org.tallyway.board.assembly.vote.Rejoining;
 import org.tallyway.protocol.genesis.Genesis;
@@ -12,11 +10,8 @@ import org.tallyway.replication.Administration;
 import org.tallyway.replication.model.Members;
 import org.tallyway.replication.model.Progress;
 
-/**
- * What a party may ask of its node once the board has left Raft, or before it knows whether it has.
- */
-record Recovery(AssemblyWorld premises, Supplier<Optional<Assembly>> assembly)
-    implements Administration {
+/** What a party may ask of its node. */
+record Recovery(AssemblyWorld premises, Assembly assembly) implements Administration {
   @Override
   public Members members() {
     return Members.voting(premises.names());
@@ -35,21 +30,15 @@ record Recovery(AssemblyWorld premises, Supplier<Optional<Assembly>> assembly)
   @Override
   public Progress recover(boolean force) {
     String self = premises.names().get(premises.party());
-    Optional<Assembly> seat = assembly.get();
-    if (seat.isEmpty()) {
-      return Progress.refused(
-          self
-              + " must hear from three other board nodes, of which one has data. Start empty nodes under the lost names, and restore a backup if no data is left.");
-    }
-    Rejoining rejoining = seat.get().rejoining();
+    Rejoining rejoining = assembly.rejoining();
     List<Integer> absent = rejoining.absent();
-    if (rejoining.admitted() || seat.get().leader().isPresent()) {
+    if (rejoining.admitted() || assembly.leader().isPresent()) {
       return Progress.done(self + " waits for no absent node, so there is nothing to force.");
     }
     if (absent.isEmpty() && rejoining.rooted()) {
       return Progress.done("Every voter answers, so there is nothing to force.");
     }
-    String risk = risk(self, absent, seat.get());
+    String risk = risk(self, absent, assembly);
     if (!force) {
       return Progress.refused(risk);
     }

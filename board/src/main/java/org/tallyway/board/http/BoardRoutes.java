@@ -75,7 +75,7 @@ public final class BoardRoutes {
                               service.handle(
                                   endpoint,
                                   priority.apply(exchange.body().length),
-                                  Optional.of(exchange.requester()),
+                                  Optional.of(exchange),
                                   exchange.body()),
                               "application/octet-stream")));
     }
@@ -135,7 +135,7 @@ public final class BoardRoutes {
       Exchange exchange, Priority priority, Function<Desk.Turn, CompletableFuture<byte[]>> work) {
     respond(
         exchange,
-        desk.take(priority, Optional.of(exchange.requester()), exchange.body().length, work),
+        desk.take(priority, Optional.of(exchange), exchange.body().length, work),
         "application/json");
   }
 

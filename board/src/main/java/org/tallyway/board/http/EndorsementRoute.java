@@ -31,7 +31,7 @@ public record EndorsementRoute(Desk desk, Supplier<Trust> trust, SigningKey key)
   private void handle(Exchange exchange) {
     desk.take(
             Priority.bySize(exchange.body().length),
-            Optional.of(exchange.requester()),
+            Optional.of(exchange),
             exchange.body().length,
             _ -> CompletableFuture.completedFuture(endorse(Endorsement.askedFor(exchange.body()))))
         .whenComplete(

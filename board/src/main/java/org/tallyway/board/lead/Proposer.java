@@ -4,7 +4,7 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
-import org.tallyway.board.assembly.OrderingSwitch;
+import org.tallyway.board.assembly.Ordering;
 import org.tallyway.board.assembly.vote.BoardTimeLimit;
 import org.tallyway.board.block.Block;
 import org.tallyway.board.certify.Tips;
@@ -14,7 +14,6 @@ import org.tallyway.protocol.board.Status;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.wire.Level;
-import org.tallyway.replication.Upgrade;
 import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.store.DamagedException;
 
@@ -24,10 +23,10 @@ public final class Proposer {
 
   private final Loop loop;
   private final RandomGenerator random;
-  private final OrderingSwitch replica;
+  private final Ordering replica;
   private final Tips tips;
   private final Intake intake;
-  private final Upgrade upgrade;
+  private final SharedCalendar calendar;
   private final Bundler bundler;
   private final Pacer pacer = new Pacer();
   private boolean leading;
@@ -43,16 +42,16 @@ public final class Proposer {
       Genesis genesis,
       Loop loop,
       RandomGenerator random,
-      OrderingSwitch replica,
+      Ordering replica,
       Tips tips,
       Intake intake,
-      Upgrade upgrade) {
+      SharedCalendar calendar) {
     this.loop = loop;
     this.random = random;
     this.replica = replica;
     this.tips = tips;
     this.intake = intake;
-    this.upgrade = upgrade;
+    this.calendar = calendar;
     this.bundler = new Bundler(genesis, intake);
   }
 
@@ -113,8 +112,7 @@ public final class Proposer {
       return;
     }
     // The block that raises the level is empty, since a trial of items would use the old rules.
-    boolean raises =
-        upgrade.isDue(current.head().level(), last.height() == 0 || replica.isAssembled());
+    boolean raises = replica.raiseIsDue(current.head());
     Optional<Bundler.Bundle> work =
         raises ? Optional.of(Bundler.Bundle.EMPTY) : bundler.next(current, gapMs);
     if (work.isPresent() || owesFirstBlock || hasPassed(IDLE_GAP_MS, now)) {
@@ -126,7 +124,7 @@ public final class Proposer {
               last.height() + 1,
               last.blockHash(),
               last.timeMs() + gapMs,
-              Math.clamp(loop.utcMillis(), 0, Block.MAX_UTC_MS),
+              calendar.nowMs(),
               Hash.random(random),
               bundle.kind(),
               bundle.count(),

@@ -8,7 +8,10 @@ import org.tallyway.ledgerapi.ShardFounding;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.genesis.Genesis;
 
-/** Each ledger shard is founded once. The item has no signature: the leader knows its sender. */
+/**
+ * Each ledger shard is founded once. The item has no signature: a party backs its block only if a
+ * ledger has asked that party too.
+ */
 record FoundingRules(BoardState state, Genesis genesis) {
   Ruling check(ShardFounding founding) {
     require(founding.shard() < state.amendments().shards(genesis), "there is no such shard");

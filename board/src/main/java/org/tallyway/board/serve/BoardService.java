@@ -10,7 +10,7 @@ import java.util.function.IntFunction;
 import org.tallyway.client.board.Certified;
 import org.tallyway.client.board.wire.BoardCall;
 import org.tallyway.client.board.wire.BoardCalls;
-import org.tallyway.runtime.http.Requester;
+import org.tallyway.runtime.http.Exchange;
 
 /** The binary calls, as the peer port and the public port both serve them. Any thread may call. */
 public final class BoardService {
@@ -89,10 +89,10 @@ public final class BoardService {
 
   /** The encoded reply. The future fails only with a {@link Problem}. */
   public <Q, R> CompletableFuture<byte[]> handle(
-      Endpoint<Q, R> endpoint, Priority priority, Optional<Requester> requester, byte[] body) {
+      Endpoint<Q, R> endpoint, Priority priority, Optional<Exchange> caller, byte[] body) {
     return desk.take(
         priority,
-        requester,
+        caller,
         body.length,
         turn -> {
           BoardCall.Asked<Q> asked = endpoint.call().asked().parse(body);

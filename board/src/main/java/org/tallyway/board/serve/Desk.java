@@ -22,6 +22,7 @@ import org.tallyway.protocol.wire.InvalidException;
 import org.tallyway.replication.Replica;
 import org.tallyway.runtime.Halt;
 import org.tallyway.runtime.Loop;
+import org.tallyway.runtime.http.Exchange;
 import org.tallyway.runtime.http.ListRequest;
 import org.tallyway.runtime.http.Problem;
 import org.tallyway.runtime.http.RequestQueue;
@@ -80,15 +81,17 @@ public final class Desk {
   /**
    * Runs a request's work in its requester's turns. The future fails only with a {@link Problem}.
    * When the queue is full, a heavy requester's work is broken off at whatever step it has reached,
-   * which is safe because every request to the board may be repeated.
+   * as is that of one who has gone, which is safe because every request to the board may be
+   * repeated.
    *
-   * @param requester empty for a call on the peer port, which is never broken off
+   * @param caller empty for a call on the peer port, which is never broken off
    */
   public <T> CompletableFuture<T> take(
       Priority priority,
-      Optional<Requester> requester,
+      Optional<Exchange> caller,
       int requestBytes,
       Function<Turn, CompletableFuture<T>> work) {
+    Optional<Requester> requester = caller.map(Exchange::requester);
     Queues its = queues(priority);
     RequestQueue queue =
         requester.map(who -> who.known() ? its.nodes() : its.anyone()).orElse(its.peers());
@@ -100,6 +103,7 @@ public final class Desk {
               requester.map(Requester::name).orElse(PEERS),
               heapOf(requestBytes),
               loop,
+              () -> caller.filter(Exchange::isAbandoned).isPresent(),
               () -> result.completeExceptionally(Problem.overloaded()));
     } catch (Problem full) {
       return CompletableFuture.failedFuture(full);

@@ -1,5 +1,6 @@
 package org.tallyway.board.serve;
 
+import java.util.Collection;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -38,6 +39,11 @@ public final class Peers {
     this.publicLoop = publicLoop;
     urgent = roster.connect(rpc, loop);
     bulk = roster.connect(rpc, publicLoop);
+  }
+
+  /** The connections for small messages that must not wait. */
+  public Collection<RpcPeer> urgent() {
+    return urgent.values();
   }
 
   public void broadcast(Vote vote) {

@@ -6,6 +6,7 @@ import org.tallyway.board.follow.AmendmentFollower;
 import org.tallyway.gateway.GatewayNode;
 import org.tallyway.ledger.LedgerNode;
 import org.tallyway.log.node.LogNode;
+import org.tallyway.migrate.RaftBoard;
 import org.tallyway.runtime.NodeContext;
 import org.tallyway.runtime.RunningNode;
 import org.tallyway.runtime.config.Role;
@@ -23,7 +24,10 @@ public final class Roles {
     }
     AmendmentFollower.keepInformed(context);
     return switch (context.config().role()) {
-      case BOARD -> BoardNode.start(context);
+      case BOARD ->
+          RaftBoard.isIn(context.config().dataDir())
+              ? RaftBoard.start(context)
+              : BoardNode.start(context);
 
       case LOG -> LogNode.start(context);
 

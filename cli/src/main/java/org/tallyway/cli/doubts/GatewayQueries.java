@@ -60,12 +60,15 @@ public record GatewayQueries(HttpClient http, List<URI> gateways, String token) 
    * Records a person's finding about one attempt, and gives the state afterwards. Needs the admin
    * token.
    */
-  public PaymentState rule(SlotId slot, String attempt, Ruling ruling) {
+  public PaymentState rule(SlotId slot, String attempt, Ruling ruling, boolean overruleBank) {
     byte[] body =
         Json.object(
             out -> {
               out.writeStringField("attempt", attempt);
               out.writeStringField("outcome", Codes.of(ruling));
+              if (overruleBank) {
+                out.writeBooleanField(Ruling.OVERRULE_BANK, true);
+              }
             });
     return PaymentState.read(
         ask(gateway -> Request.post(gateway, "/v1/doubts" + path(slot), body, TIMEOUT)));
@@ -76,7 +79,7 @@ public record GatewayQueries(HttpClient http, List<URI> gateways, String token) 
    * token.
    */
   public ReturnState returned(Return word) {
-    byte[] body = Json.object(out -> out.writeBooleanField(ReturnState.RETURNED, word.stands()));
+    byte[] body = Json.object(word::writeFields);
     return ReturnState.read(
         ask(gateway -> Request.post(gateway, ReturnState.PATH + path(word.slot()), body, TIMEOUT)));
   }

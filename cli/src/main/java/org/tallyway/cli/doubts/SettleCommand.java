@@ -26,7 +26,6 @@ import org.tallyway.cli.shell.Subcommand;
 import org.tallyway.cli.shell.Target;
 import org.tallyway.client.gateway.PaymentState;
 import org.tallyway.gateway.doubt.Ruling;
-import org.tallyway.ledgerapi.Doubt;
 import org.tallyway.protocol.payment.SlotId;
 import org.tallyway.protocol.receipt.Reference;
 import org.tallyway.reconcile.BankStatement;
@@ -34,6 +33,7 @@ import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.http.Problem;
 import org.tallyway.runtime.json.Codes;
 import org.tallyway.runtime.json.Json;
+import org.tallyway.spend.AttemptNumber;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -88,6 +88,17 @@ public final class SettleCommand extends Subcommand {
       description = "executed, rejected or not_executed.")
   @Nullable String outcome;
 
+  // Off by default, since a bank that is silent or has the transfer may still pay it. It ends a
+  // doubt
+  // that nothing else can: a file that the bank confirms it has lost, or a rail that is gone. See
+  // journal/at-most-once.md.
+  @Option(
+      names = "--overrule-bank",
+      order = 2,
+      description =
+          "With rejected: record it even though the bank does not answer the gateway, or shows the transfer as pending. Only if the bank has confirmed that the transfer is lost for good.")
+  boolean overruleBank;
+
   @Mixin Target target;
 
   private record Held(SlotId slot, String attempt) {}
@@ -115,7 +126,7 @@ public final class SettleCommand extends Subcommand {
       var gateways = new GatewayQueries(network.http(), target.urls(Role.GATEWAY), token);
       Gatherer<Held, ?, PaymentState> rulings =
           Gatherers.mapConcurrent(
-              AT_ONCE, held -> gateways.rule(held.slot(), held.attempt(), ruling));
+              AT_ONCE, held -> gateways.rule(held.slot(), held.attempt(), ruling, overruleBank));
       for (var states = asked.stream().gather(rulings).iterator(); states.hasNext(); ) {
         PaymentState state = states.next();
         out()
@@ -156,7 +167,7 @@ public final class SettleCommand extends Subcommand {
   }
 
   private List<Held> booked(String file) throws IOException {
-    String forgotten = HexFormat.of().toHexDigits(Doubt.FORGOTTEN_ATTEMPT);
+    String forgotten = HexFormat.of().toHexDigits(AttemptNumber.FORGOTTEN.bits());
     try (var input = new InputFile(file)) {
       Set<SlotId> slots = BankStatement.bookedSlots(input.path(), target.trust().genesis());
       if (slots.isEmpty()) {
@@ -196,7 +207,7 @@ public final class SettleCommand extends Subcommand {
       case CANCELLED -> "cancelled. The payment may be issued anew.";
       case UNCLAIMED -> "not executed. Pay the same receipt again, or cancel it.";
       case IN_DOUBT ->
-          "still in doubt: another attempt holds it, this one is under 10 s old, or the bank has it or does not answer. Run `tallyway doubts` again.";
+          "still in doubt: another attempt holds it, this one is under 10 s old, or the bank has it or does not answer (see --overrule-bank). Run `tallyway doubts` again.";
     };
   }
 }

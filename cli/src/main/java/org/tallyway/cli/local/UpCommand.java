@@ -64,11 +64,6 @@ public final class UpCommand extends Subcommand {
       description = "Give this board node's seat to a new party, while the cluster pays.")
   private @Nullable String leaver;
 
-  /** Release 0.1.0 documents it. */
-  @Option(names = "--cold", hidden = true)
-  @SuppressWarnings("UnusedVariable")
-  private boolean cold;
-
   private record Report(
       String fingerprint, int nodes, int started, boolean suspended, String dir) {}
 

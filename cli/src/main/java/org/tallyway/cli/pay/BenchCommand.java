@@ -95,6 +95,12 @@ public final class BenchCommand extends Subcommand {
       description = "Get each receipt and present it to a gateway, rather than send payouts.")
   boolean twoCalls;
 
+  @Option(
+      names = "--no-receipts",
+      order = 10,
+      description = "Decline the receipts of payouts, as an engine may.")
+  boolean noReceipts;
+
   @Mixin Target target;
 
   @Override
@@ -142,6 +148,7 @@ public final class BenchCommand extends Subcommand {
         concurrency > 0 ? concurrency : Plan.concurrencyFor(batch),
         seed,
         twoCalls,
+        twoCalls || !noReceipts,
         Duration.ofSeconds(timeoutSeconds));
   }
 

@@ -16,6 +16,7 @@ import org.tallyway.cli.shell.InputFile;
 import org.tallyway.client.engine.Endpoints;
 import org.tallyway.client.engine.Outcome;
 import org.tallyway.client.engine.TallywayClient;
+import org.tallyway.protocol.decision.AccountForm;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.config.Token;
@@ -59,8 +60,7 @@ abstract class DecisionsCommand<R> extends StreamingCommand {
   private Exit checkOrSend(InputStream in, Function<InputStream, Rows<Decision>> format)
       throws IOException, InterruptedException {
     if (check) {
-      return new DryRun(
-              target.trustIfKnown().map(Trust::bankNames), target::accountForm, json, out())
+      return new DryRun(target.trustIfKnown().map(Trust::bankNames), this::accountForm, json, out())
           .run(format.apply(in));
     }
     var log = new Endpoints.Service(target.urls(Role.LOG), target.token(Token.LOG));
@@ -71,6 +71,11 @@ abstract class DecisionsCommand<R> extends StreamingCommand {
       }
       return new Pipeline<>(job, patience()).run(in, format, out(), err());
     }
+  }
+
+  /** Without the bank's file, only the log knows whether the usual form holds. */
+  private Optional<AccountForm> accountForm(String bank) {
+    return Optional.of(target.accountForm(bank)).filter(form -> !form.equals(AccountForm.USUAL));
   }
 
   private Function<Duration, Optional<Trust>> trustSource(Endpoints.Service log) {

@@ -15,6 +15,7 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.tallyway.cli.shell.Exit;
+import org.tallyway.cli.shell.Failure;
 import org.tallyway.client.log.DecisionResult;
 import org.tallyway.client.log.DecisionResult.Refusal;
 import org.tallyway.protocol.decision.AccountForm;
@@ -36,8 +37,11 @@ final class DryRun {
     }
   }
 
+  /** Stands in for a form that is not known, where the account cannot be of the usual one. */
+  private static final AccountForm ANY_FORM = AccountForm.matching(".+");
+
   private final Optional<List<String>> banks;
-  private final Map<String, AccountForm> forms;
+  private final Map<String, Optional<AccountForm>> forms;
   private final boolean json;
   private final PrintWriter out;
   private final SeenIds seen = new SeenIds();
@@ -47,9 +51,10 @@ final class DryRun {
   private long repeats;
   private long errors;
 
+  /** {@code forms} is empty for a bank whose form of accounts is not known here. */
   DryRun(
       Optional<List<String>> banks,
-      Function<String, AccountForm> forms,
+      Function<String, Optional<AccountForm>> forms,
       boolean json,
       PrintWriter out) {
     this.forms = banks.orElse(List.of()).stream().collect(Collectors.toMap(bank -> bank, forms));
@@ -65,6 +70,10 @@ final class DryRun {
         case Row.Send<Decision> send -> check(send.line(), send.item());
       }
     }
+    if (valid + errors == 0) {
+      throw new Failure(
+          Exit.USAGE, "the file holds no decisions", "Check the export that wrote it.");
+    }
     if (json) {
       out.println(new String(Json.object(this::writeSummary), UTF_8));
     } else {
@@ -74,7 +83,11 @@ final class DryRun {
   }
 
   private void check(long line, Decision typed) {
-    AccountForm form = forms.getOrDefault(typed.bank(), AccountForm.USUAL);
+    AccountForm form =
+        forms
+            .getOrDefault(typed.bank(), Optional.empty())
+            .orElse(
+                AccountForm.USUAL.isConceivable(typed.account()) ? AccountForm.USUAL : ANY_FORM);
     Decision decision = form.spell(typed);
     if (banks.isPresent() && !banks.get().contains(decision.bank())) {
       refuse(

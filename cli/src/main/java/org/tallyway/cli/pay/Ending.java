@@ -10,7 +10,12 @@ enum Ending {
   PAID_NOW_OR_EARLIER("paid by this run or an earlier one", Exit.DONE),
   PROVEN("proven", Exit.DONE),
   CANCELLED("cancelled", Exit.DONE),
+  /** Not {@link Exit#DONE}, so that no script pays anew after cancelling a mistyped id. */
+  BARRED("barred", Exit.REFUSED),
   TOO_LATE("already spent, so not cancelled", Exit.REFUSED),
+  RETURNED("returned", Exit.REFUSED),
+  PARTLY_RETURNED("executed and partly returned", Exit.REFUSED),
+  NEEDS_PERSON("waiting for a person", Exit.REFUSED),
   REFUSED("refused", Exit.REFUSED),
   UNVERIFIED("not verified", Exit.REFUSED),
   PENDING("logged and pending", Exit.UNKNOWN),

@@ -1,11 +1,13 @@
 package org.tallyway.cli.pay;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.cli.shell.Exit;
@@ -21,6 +23,7 @@ import org.tallyway.client.payout.PayoutPage;
 import org.tallyway.client.payout.PayoutQueries;
 import org.tallyway.client.payout.PayoutResult;
 import org.tallyway.client.payout.Priority;
+import org.tallyway.client.payout.Resumed;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.decision.PaymentOutcome;
 import org.tallyway.runtime.config.Role;
@@ -41,9 +44,12 @@ import picocli.CommandLine.Parameters;
     footer = {
       "  tallyway payout week1.csv > paid.jsonl",
       "  tallyway payout --id wk01-17",
-      "  tallyway payout --needs-person"
+      "  tallyway payout --needs-person",
+      "  tallyway payout --resume --bank bank-3"
     })
 public final class PayoutCommand extends DecisionsCommand<PayoutResult> {
+  private static final int RESUMED_AT_ONCE = 1000;
+
   @Parameters(paramLabel = "FILE", arity = "0..1", description = FILE_HELP)
   void setFile(String name) {
     file = name;
@@ -59,13 +65,15 @@ public final class PayoutCommand extends DecisionsCommand<PayoutResult> {
   @Option(
       names = "--cancel",
       order = 3,
-      description = "With --id: spend its receipt without paying it.")
+      description =
+          "With --id: spend its receipt without paying it, or bar the id if no decision has it.")
   boolean cancel;
 
   @Option(
       names = "--needs-person",
       order = 4,
-      description = "List the payouts that wait for a person. pay and cancel read these lines.")
+      description =
+          "List the payouts that wait for a person. --resume and cancel read these lines.")
   boolean needsPerson;
 
   @Option(
@@ -75,37 +83,61 @@ public final class PayoutCommand extends DecisionsCommand<PayoutResult> {
       description = "List the decisions that are this old and have not been sent to a bank.")
   @Nullable Integer unpaidForSeconds;
 
+  @Option(
+      names = "--resume",
+      order = 6,
+      description =
+          "Pay what waits for a person and was never sent: one --id, all of a --bank, or the lines of --needs-person in FILE.")
+  boolean resume;
+
+  @Option(
+      names = "--bank",
+      order = 7,
+      paramLabel = "BANK",
+      description = "With --resume, --needs-person or --unpaid: only this bank's.")
+  @Nullable String bank;
+
   @Override
   protected Exit run() throws IOException, InterruptedException {
+    boolean lists = needsPerson || unpaidForSeconds != null;
     long given =
-        Stream.of(file != null, id != null, needsPerson, unpaidForSeconds != null)
+        Stream.of(
+                file != null,
+                id != null,
+                needsPerson,
+                unpaidForSeconds != null,
+                resume && bank != null)
             .filter(Boolean::booleanValue)
             .count();
     if (given != 1
-        || (cancel && id == null)
-        || (check && file == null)
+        || (cancel && (id == null || resume))
+        || (check && (file == null || resume))
+        || (resume && lists)
+        || (bank != null && !resume && !lists)
         || (unpaidForSeconds != null && unpaidForSeconds < 0)) {
       throw new Failure(
           Exit.USAGE,
           "these options do not go together",
-          "Give one of FILE, --id ID, --needs-person and --unpaid SECONDS.");
+          "Give one of FILE, --id ID, --needs-person and --unpaid SECONDS; or --resume with FILE, --id ID or --bank BANK.");
     }
-    if (file != null) {
+    if (file != null && !resume) {
       return sendFile();
     }
     try (var network = new Network(target::trust)) {
       var log = new PayoutQueries(network.http(), target.urls(Role.LOG), target.token(Token.LOG));
+      if (resume) {
+        return bank == null ? resumeIds(log) : resumeBank(log, bank);
+      }
       if (id != null) {
         return cancel ? cancel(log, id) : show(log, id);
       }
       return list(
           log,
-          unpaidForSeconds == null
-              ? PayoutFilter.NEEDING_PERSON
-              : new PayoutFilter(
-                  Optional.of(PaymentOutcome.NOT_SENT),
-                  false,
-                  Duration.ofSeconds(unpaidForSeconds)));
+          new PayoutFilter(
+              needsPerson ? Optional.empty() : Optional.of(PaymentOutcome.NOT_SENT),
+              needsPerson,
+              Duration.ofSeconds(unpaidForSeconds == null ? 0 : unpaidForSeconds),
+              Optional.ofNullable(bank)));
     } catch (Problem problem) {
       throw new Failure(
           problem.status() >= 500 ? Exit.UNKNOWN : Exit.USAGE,
@@ -122,7 +154,7 @@ public final class PayoutCommand extends DecisionsCommand<PayoutResult> {
                     new Failure(
                         Exit.REFUSED,
                         "no decision has that id",
-                        "Ids are compared byte for byte."));
+                        "It may still be on its way. Add --cancel to bar the id before you pay another way."));
     print(payout::writeFields);
     return payout.outcome() == PaymentOutcome.UNKNOWN ? Exit.UNKNOWN : Exit.DONE;
   }
@@ -131,6 +163,31 @@ public final class PayoutCommand extends DecisionsCommand<PayoutResult> {
     ResultLine line = CancelCommand.line(1, wanted, log.cancel(List.of(wanted)).getFirst());
     out().println(line.json());
     return line.ending().exit;
+  }
+
+  private Exit resumeBank(PayoutQueries log, String name) {
+    long count = log.resumeBank(name).count();
+    print(out -> out.writeNumberField("resumed", count));
+    return Exit.DONE;
+  }
+
+  private Exit resumeIds(PayoutQueries log) throws IOException {
+    List<String> ids;
+    if (id == null) {
+      try (InputStream in = open()) {
+        ids = ResumeFile.ids(in);
+      }
+    } else {
+      ids = List.of(id);
+    }
+    boolean all = true;
+    for (List<String> some : ids.stream().gather(Gatherers.windowFixed(RESUMED_AT_ONCE)).toList()) {
+      for (Resumed.Result result : log.resume(some).results()) {
+        print(result::writeFields);
+        all &= result.status() == Resumed.Status.RESUMED;
+      }
+    }
+    return all ? Exit.DONE : Exit.REFUSED;
   }
 
   private Exit list(PayoutQueries log, PayoutFilter filter) {
@@ -158,14 +215,17 @@ public final class PayoutCommand extends DecisionsCommand<PayoutResult> {
     return switch (result) {
       case PayoutResult.NotLogged(DecisionResult why) -> ResultLine.of(number, why);
       case PayoutResult.Logged logged ->
-          ResultLine.of(
-              number,
-              null,
-              logged.isExecuted()
-                  ? Ending.PAID
-                  : logged.isPending() ? Ending.PENDING : Ending.REFUSED,
-              out -> PayoutJson.writeFields(out, logged));
+          ResultLine.of(number, null, endingOf(logged), out -> PayoutJson.writeFields(out, logged));
     };
+  }
+
+  static Ending endingOf(PayoutResult.Logged logged) {
+    if (logged.isExecuted()) {
+      return logged.remarks().returnedMinor() > 0 ? Ending.PARTLY_RETURNED : Ending.PAID;
+    } else if (logged.isPending()) {
+      return logged.needsPerson() ? Ending.NEEDS_PERSON : Ending.PENDING;
+    }
+    return logged.isReturned() ? Ending.RETURNED : Ending.REFUSED;
   }
 
   @Override

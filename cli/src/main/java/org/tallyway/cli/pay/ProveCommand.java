@@ -50,12 +50,12 @@ public final class ProveCommand extends StreamingCommand {
 
   @Override
   protected Exit run() throws IOException, InterruptedException {
-    Trust trust = target.trust();
+    Trust trust = target.canvass().trust();
     List<List<URI>> servers =
         IntStream.range(0, Genesis.MAX_LANES).mapToObj(this::serversOf).toList();
     try (InputStream in = open();
         var network = new Network(() -> trust)) {
-      var archive = new HttpArchive(network.http(), trust.genesis(), servers::get);
+      var archive = new HttpArchive(network.http(), trust.charter(), servers::get);
       var prover = new ReceiptProver(archive, network.loop(), trust.genesis());
       return new Pipeline<>(new Proving(prover, reveal), patience())
           .run(in, ReceiptLines::new, out(), err());

@@ -52,6 +52,7 @@ record ResultLine(String json, Ending ending) {
           case PaymentResult.Executed _ -> Ending.PAID;
           case PaymentResult.AlreadySpent _ -> Ending.PAID_EARLIER;
           case PaymentResult.Cancelled _ -> Ending.CANCELLED;
+          case PaymentResult.Barred _ -> Ending.BARRED;
           case PaymentResult.Refused _ -> Ending.REFUSED;
           case PaymentResult.InDoubt _, PaymentResult.Retry _ -> Ending.UNSETTLED;
         };

@@ -54,6 +54,9 @@ final class Tally {
           case REFUSED, USAGE -> " Each line of the output says what became of it.";
           case DONE -> "";
         };
+    if (counts.containsKey(Ending.NEEDS_PERSON)) {
+      next += " No rerun pays what waits for a person: see `tallyway payout --needs-person`.";
+    }
     err.println((terminal ? REWRITE_LINE : "") + this + "." + next);
     return exit;
   }

@@ -17,6 +17,7 @@ import org.tallyway.client.board.BoardApi;
 import org.tallyway.ledgerapi.HandOvers;
 import org.tallyway.protocol.archive.RawEntry;
 import org.tallyway.protocol.board.Status;
+import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.merkle.Proven;
 import org.tallyway.protocol.payment.SlotId;
 import org.tallyway.protocol.window.WindowRecord;
@@ -37,6 +38,7 @@ final class LiveBooks implements Books {
   private final BoardApi board;
   private final ArchiveApi archive;
   private final GatewayQueries gateways;
+  private final LoggedKeys keys;
 
   private List<WindowRecord> windows = List.of();
   private SlotId firstEntry = SlotId.FIRST;
@@ -47,7 +49,9 @@ final class LiveBooks implements Books {
   private boolean sealsAreLate;
   private int lanes;
 
-  LiveBooks(String bank, BoardApi board, ArchiveApi archive, GatewayQueries gateways) {
+  LiveBooks(
+      String bank, BoardApi board, ArchiveApi archive, GatewayQueries gateways, LoggedKeys keys) {
+    this.keys = keys;
     this.bank = bank;
     this.board = board;
     this.archive = archive;
@@ -97,6 +101,11 @@ final class LiveBooks implements Books {
           handOvers.items().stream().collect(Collectors.toMap(HandOvers.Item::slot, item -> item));
     }
     return Optional.ofNullable(handOversBySlot.get(slot.slot()));
+  }
+
+  @Override
+  public Optional<Hash> lockedKey(SlotId slot) {
+    return keys.of(slot);
   }
 
   @Override

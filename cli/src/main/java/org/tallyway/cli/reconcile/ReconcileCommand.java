@@ -26,11 +26,9 @@ import org.tallyway.cli.shell.Subcommand;
 import org.tallyway.cli.shell.Target;
 import org.tallyway.client.archive.HttpArchive;
 import org.tallyway.client.board.BoardClient;
-import org.tallyway.client.gateway.ReturnState;
+import org.tallyway.client.gateway.InTurn;
 import org.tallyway.ledgerapi.Return;
 import org.tallyway.protocol.decision.BankKey;
-import org.tallyway.protocol.payment.SlotId;
-import org.tallyway.protocol.receipt.Reference;
 import org.tallyway.protocol.wire.InvalidException;
 import org.tallyway.reconcile.BankStatement;
 import org.tallyway.reconcile.Booking;
@@ -40,6 +38,7 @@ import org.tallyway.reconcile.Finding;
 import org.tallyway.reconcile.Period;
 import org.tallyway.reconcile.Reconciliation;
 import org.tallyway.reconcile.StatementTable;
+import org.tallyway.runtime.config.Node;
 import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.config.Token;
 import org.tallyway.runtime.config.Trust;
@@ -57,7 +56,7 @@ import picocli.CommandLine.Parameters;
     name = "reconcile",
     description = {
       "Match a bank's statement against the log and the ledger.",
-      "Names each payment that is missing, repeated, altered or backed by no receipt. It records the payments that came back, as `tallyway returned` does. It needs the bank's key and the gateway and admin tokens, which the payment side's directory has."
+      "Names each payment that is missing, repeated, altered or backed by no receipt. It records the money that it shows coming back, as `tallyway returned` does. It needs the bank's key and the gateway and admin tokens, which the payment side's directory has."
     },
     footer = {
       "  tallyway reconcile --bank bank-3 statement.csv",
@@ -113,18 +112,25 @@ public final class ReconcileCommand extends Subcommand {
   @Override
   protected Exit run() throws IOException {
     period(Optional.empty());
-    Trust trust = target.trust();
     BankKey key = target.bankKey(bank);
+    Trust trust = target.canvass().trust();
     Path scratch = Files.createTempDirectory("tallyway");
     try (var input = new InputFile(file);
         var network = new Network(() -> trust);
         KeyValue store = RocksKeyValue.open(scratch)) {
+      LoggedKeys keys = loggedKeys(network);
       var reconciliation =
-          new Reconciliation(trust.genesis(), key, books(network), store, this::print);
+          new Reconciliation(trust.genesis(), key, books(network, keys), store, this::print);
       Coverage coverage = read(input.path(), reconciliation::add);
-      Period period = period(coverage.expected(reconciliation.checkBookings()));
+      Period period =
+          period(coverage.expected(reconciliation.checkBookings(period(coverage.stated()))));
       reconciliation.checkLedger(period);
       summarise(reconciliation.matched(), period);
+      if (keys.someLaneWasSilent()) {
+        err()
+            .println(
+                "The log gave no keys, so a hold may show as missing, and a line with no account was not compared. See `tallyway status`.");
+      }
       if (!check && !reconciliation.returns().isEmpty()) {
         record(reconciliation.returns(), network);
       }
@@ -146,28 +152,33 @@ public final class ReconcileCommand extends Subcommand {
   }
 
   /** The findings stand whether or not this works, so it changes no exit code. */
-  private void record(List<String> references, Network network) {
+  private void record(List<Return> returns, Network network) {
     try {
       String token = target.adminToken(target.trust().nodes(Role.GATEWAY).getFirst());
       var gateways = new GatewayQueries(network.http(), target.urls(Role.GATEWAY), token);
-      for (String reference : references) {
-        Reference named = Reference.findIn(reference, target.trust().genesis()).orElseThrow();
-        ReturnState state =
-            gateways.returned(new Return(new SlotId(named.lane(), named.slot()), true));
-        err().println(reference + " came back. Its outcome is now " + state.outcome().code() + ".");
+      for (Return back : returns) {
+        err().println(ReturnedCommand.describe(gateways.returned(back)) + ".");
       }
     } catch (Problem | Failure failure) {
       err()
           .println(
               "The returns were not all recorded ("
                   + failure.getMessage()
-                  + "). Run `tallyway returned "
-                  + String.join(" ", references)
-                  + "`.");
+                  + "). Run this again where the payment side's admin token is.");
     }
   }
 
-  private Books books(Network network) {
+  private LoggedKeys loggedKeys(Network network) {
+    String token = target.token(Token.GATEWAY);
+    return new LoggedKeys(
+        lane -> {
+          Trust trust = lane < target.trust().lanes() ? target.trust() : target.currentTrust();
+          return new InTurn(
+              network.http(), trust.group(Role.LOG, lane).stream().map(Node::url).toList(), token);
+        });
+  }
+
+  private Books books(Network network, LoggedKeys keys) {
     Trust trust = target.trust();
     // Watches come first, so that reading does not slow the log's receipts.
     List<URI> servers =
@@ -175,8 +186,9 @@ public final class ReconcileCommand extends Subcommand {
     return new LiveBooks(
         bank,
         BoardClient.overHttp(trust, network.loop(), network.http()),
-        new HttpArchive(network.http(), trust.genesis(), _ -> servers),
-        new GatewayQueries(network.http(), target.urls(Role.GATEWAY), target.token(Token.GATEWAY)));
+        new HttpArchive(network.http(), trust.charter(), _ -> servers),
+        new GatewayQueries(network.http(), target.urls(Role.GATEWAY), target.token(Token.GATEWAY)),
+        keys);
   }
 
   private Coverage read(Path statement, Consumer<Booking> bookings) throws IOException {

@@ -1,8 +1,10 @@
 package org.tallyway.cli.reconcile;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.tallyway.protocol.wire.InvalidException.require;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.tallyway.cli.doubts.GatewayQueries;
 import org.tallyway.cli.shell.Exit;
 import org.tallyway.cli.shell.Failure;
@@ -16,10 +18,12 @@ import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.payment.SlotId;
 import org.tallyway.protocol.receipt.Reference;
 import org.tallyway.protocol.wire.Decoder;
+import org.tallyway.protocol.wire.InvalidException;
 import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.http.Problem;
 import org.tallyway.runtime.json.Json;
 import org.tallyway.runtime.text.Terminal;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -44,31 +48,70 @@ public final class ReturnedCommand extends Subcommand {
   @Option(names = "--undo", description = "Take back a return that was recorded by mistake.")
   boolean undo;
 
+  @ArgGroup(exclusive = false)
+  @Nullable Part part;
+
+  static final class Part {
+    @Option(
+        names = "--part",
+        required = true,
+        paramLabel = "MINOR",
+        description = "All that has come back of one payment so far, in minor units.")
+    long backMinor;
+
+    @Option(
+        names = "--of",
+        required = true,
+        paramLabel = "MINOR",
+        description = "That payment's amount, in minor units.")
+    long paidMinor;
+  }
+
   @Mixin Target target;
 
   @Override
   protected Exit run() {
     List<SlotId> slots = references.stream().map(this::slot).toList();
+    Return.Extent extent = extent();
     String token = target.adminToken(target.trust().nodes(Role.GATEWAY).getFirst());
     Exit exit = Exit.DONE;
     try (var network = new Network(target::trust)) {
       var gateways = new GatewayQueries(network.http(), target.urls(Role.GATEWAY), token);
       for (SlotId slot : slots) {
-        ReturnState state = gateways.returned(new Return(slot, !undo));
+        ReturnState state = gateways.returned(new Return(slot, extent, ""));
         boolean recorded =
-            state.outcome() == (undo ? PaymentOutcome.PAID : PaymentOutcome.RETURNED);
-        String words = state.outcome().code() + (recorded ? "." : ", so nothing was recorded.");
-        out()
-            .println(
-                json
-                    ? new String(Json.object(state::writeFields), UTF_8)
-                    : state.reference() + ": " + words);
+            state.outcome() == PaymentOutcome.PAID || state.outcome() == PaymentOutcome.RETURNED;
+        String words = describe(state) + (recorded ? "." : ", so nothing was recorded.");
+        out().println(json ? new String(Json.object(state::writeFields), UTF_8) : words);
         exit = exit.and(recorded ? Exit.DONE : Exit.REFUSED);
       }
     } catch (Problem problem) {
       throw Failure.of(problem);
     }
     return exit;
+  }
+
+  static String describe(ReturnState state) {
+    long back = state.report().returnedMinor();
+    return state.reference()
+        + ": "
+        + state.outcome().code()
+        + (back == 0 ? "" : ", of which " + back + " in minor units came back");
+  }
+
+  private Return.Extent extent() {
+    if (part == null) {
+      return undo ? Return.UNDO : Return.WHOLE;
+    }
+    try {
+      require(!undo && references.size() == 1, "--part takes one reference, and no --undo");
+      return new Return.Part(Return.Source.PERSON, "total", part.backMinor, part.paidMinor);
+    } catch (InvalidException wrong) {
+      throw new Failure(
+          Exit.USAGE,
+          String.valueOf(wrong.getMessage()),
+          "For 5.00 of 125.50, give --part 500 --of 12550.");
+    }
   }
 
   private SlotId slot(String text) {

@@ -10,10 +10,13 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.tallyway.client.board.Canvass;
 import org.tallyway.client.board.TrustFeed;
+import org.tallyway.client.board.wire.BoardTransport;
 import org.tallyway.protocol.decision.AccountForm;
 import org.tallyway.protocol.decision.BankKey;
 import org.tallyway.runtime.EventLoops;
@@ -82,6 +85,19 @@ public final class Target extends Directory {
       var _ = feed.tryToCatchUp();
       trust = feed.get();
       return trust;
+    }
+  }
+
+  /**
+   * As {@link #currentTrust}, for a command that checks the operator, and so takes no one node's
+   * word for how the board stands.
+   */
+  public Canvass canvass() {
+    var known = new AtomicReference<>(trust());
+    try (var network = new Network(known::get)) {
+      Canvass found = Canvass.take(trust(), BoardTransport.overHttp(network.http()), known::set);
+      trust = found.trust();
+      return found;
     }
   }
 

@@ -1,11 +1,10 @@
 package org.tallyway.cli.worker;
 
-import java.io.PrintWriter;
 import java.net.URI;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.cli.shell.Exit;
@@ -19,11 +18,9 @@ import org.tallyway.client.board.BoardClient;
 import org.tallyway.client.board.Certified;
 import org.tallyway.client.demand.BoardSubmitter;
 import org.tallyway.client.demand.WatchedDemands;
-import org.tallyway.client.statement.CertifiedConviction;
 import org.tallyway.client.statement.Witnesses;
+import org.tallyway.protocol.amendment.Charter;
 import org.tallyway.protocol.board.Certificate;
-import org.tallyway.protocol.board.Status;
-import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.decision.Passbook;
 import org.tallyway.protocol.demand.Demand;
 import org.tallyway.protocol.genesis.Genesis;
@@ -37,15 +34,14 @@ final class Deployment implements AutoCloseable {
   /** Beyond the demand deadline: time for the demand to be filed, and for the conviction. */
   private static final Duration DEADLINE_SLACK = Duration.ofMinutes(2);
 
-  /** An operator that has lost its bond can add convictions for nothing, and without end. */
-  private static final Duration CONVICTIONS_PATIENCE = Duration.ofSeconds(10);
-
   private final Target target;
   private final Network network;
   private final BoardApi board;
+  private final OptionalLong height;
 
   Deployment(Target target) {
     this.target = target;
+    height = target.canvass().height();
     Trust trust = target.trust();
     network = new Network(() -> trust);
     board = BoardClient.overHttp(trust, network.loop(), network.http());
@@ -64,6 +60,10 @@ final class Deployment implements AutoCloseable {
     return target.trust().genesis();
   }
 
+  Charter charter() {
+    return target.trust().charter();
+  }
+
   Loop loop() {
     return network.loop();
   }
@@ -73,14 +73,15 @@ final class Deployment implements AutoCloseable {
   }
 
   /**
-   * A certificate made after this call began, if the board makes one. Only a height that is seen to
-   * rise shows that a node is not repeating an old status.
+   * A certificate that is newer than any which a node showed as the command began, if one comes.
    */
   Optional<Certificate> freshCertificate() {
+    if (height.isEmpty()) {
+      return Optional.empty();
+    }
     return board
-        .status(0, false)
-        .thenCompose(first -> board.status(first.status().height() + 1, false))
-        .handle((second, _) -> Optional.ofNullable(second).map(Certified::certificate))
+        .status(height.getAsLong() + 1, false)
+        .handle((next, _) -> Optional.ofNullable(next).map(Certified::certificate))
         .join();
   }
 
@@ -99,32 +100,11 @@ final class Deployment implements AutoCloseable {
   }
 
   BoardSubmitter<Demand> demandsThroughWatches() {
-    return WatchedDemands.through(watches(target.trust()), genesis(), network.http(), loop());
+    return WatchedDemands.through(watches(target.trust()), charter(), network.http(), loop());
   }
 
   Witnesses witnesses(Passbook passbook) {
     return Witnesses.at(watchUrls(), target.trust(), network.http(), passbook);
-  }
-
-  /** The convictions under a status that concern an account, as far as the board gives them. */
-  List<CertifiedConviction> convictionsAbout(Hash tag, Status status, PrintWriter err) {
-    List<CertifiedConviction> found = new ArrayList<>();
-    long deadlineNanos = System.nanoTime() + CONVICTIONS_PATIENCE.toNanos();
-    for (long from = 0; from < status.convictions().size(); ) {
-      var page = board.convictions(from, BoardApi.MAX_ITEMS).exceptionally(_ -> null).join();
-      if (page == null || page.value().isEmpty() || System.nanoTime() - deadlineNanos > 0) {
-        err.printf(
-            "Only %s of %s convictions could be read. Another may concern this account.%n",
-            from, status.convictions().size());
-        break;
-      }
-      page.value().stream()
-          .map(proven -> new CertifiedConviction(page.certificate(), proven))
-          .filter(conviction -> conviction.concerns(tag))
-          .forEach(found::add);
-      from += page.value().size();
-    }
-    return found;
   }
 
   List<URI> watchUrls() {
@@ -144,7 +124,7 @@ final class Deployment implements AutoCloseable {
   }
 
   ArchiveApi archive(IntFunction<List<URI>> serversOfLane) {
-    return new HttpArchive(network.http(), genesis(), serversOfLane);
+    return new HttpArchive(network.http(), charter(), serversOfLane);
   }
 
   @Override

@@ -137,7 +137,7 @@ final class ReferenceSearch implements StatementSink {
   private static String described(StatementEntry entry) {
     return entry.decision().map(Words::decision).orElse("it cannot be read")
         + ". It is "
-        + Words.outcome(entry.outcome())
+        + Words.outcome(entry)
         + ".";
   }
 
@@ -172,7 +172,14 @@ final class ReferenceSearch implements StatementSink {
     return switch (entry.outcome()) {
       case NOT_SENT, CANCELLED, REJECTED ->
           new Finding(false, name + " should NOT be on a bank statement. The log has: " + what);
-      default ->
+      case UNKNOWN ->
+          new Finding(
+              false,
+              name
+                  + " is in the statement, with that amount, but CHECK AGAIN LATER: it may have been cancelled. The log has: "
+                  + what
+                  + caveat);
+      case PAID, RETURNED, AT_BANK, IN_DOUBT ->
           new Finding(true, name + " is in the statement, with that amount: " + what + caveat);
     };
   }

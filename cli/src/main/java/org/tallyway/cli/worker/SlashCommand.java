@@ -141,7 +141,10 @@ public final class SlashCommand extends Subcommand {
       }
       for (Input statement : statements) {
         StatementFile.verify(
-            statement.path(), genesis, Witnesses.keysIn(target.trust()), cases.statement());
+            statement.path(),
+            target.trust().charter(),
+            Witnesses.keysIn(target.trust()),
+            cases.statement());
       }
     } catch (InvalidException forged) {
       throw new Failure(

@@ -20,7 +20,7 @@ import org.tallyway.cli.shell.Target;
 import org.tallyway.client.board.Certified;
 import org.tallyway.client.board.Progress;
 import org.tallyway.client.board.json.ProgressJson;
-import org.tallyway.client.statement.CertifiedConviction;
+import org.tallyway.client.statement.ConvictionSource;
 import org.tallyway.client.statement.HistorySource;
 import org.tallyway.client.statement.StatementFetcher;
 import org.tallyway.client.statement.StatementSink;
@@ -128,14 +128,7 @@ public final class StatementCommand extends Subcommand {
     Optional<Certificate> fresh = deployment.freshCertificate();
     Certificate board =
         fresh
-            .or(
-                () ->
-                    fetcher(
-                            deployment,
-                            passbook,
-                            deployment.genesis().lanes(),
-                            _ -> Optional.empty())
-                        .certificateFromServers())
+            .or(() -> fetcher(deployment, passbook, _ -> Optional.empty()).certificateFromServers())
             .orElseThrow(Deployment::boardOutOfReach);
     Optional<GapDemands> demands =
         demand && fresh.isPresent()
@@ -144,17 +137,17 @@ public final class StatementCommand extends Subcommand {
                     deployment, receipt(passbook), deployment.patience(timeoutSeconds), err()))
             : Optional.empty();
     demands.map(GapDemands::sink).ifPresent(sinks::add);
-    List<CertifiedConviction> offences =
-        fresh
-            .map(its -> deployment.convictionsAbout(passbook.tag(), its.status(), err()))
-            .orElse(List.of());
+    ConvictionSource convictions =
+        fresh.isPresent() ? ConvictionSource.of(deployment.board()) : ConvictionSource.NONE;
     Verdict verdict =
         fetcher(
                 deployment,
                 passbook,
-                board.status().lanes().size(),
-                lane -> demands.map(its -> its.source(passbook.tag(), lane, board.status())))
-            .fetch(board, offences, StatementSink.all(sinks));
+                lane ->
+                    demands
+                        .filter(_ -> lane < board.status().lanes().size())
+                        .map(its -> its.source(passbook.tag(), lane, board.status())))
+            .fetch(board, convictions, StatementSink.all(sinks));
     Exit exit = verdict.complete() ? Exit.DONE : Exit.REFUSED;
     if (search.isPresent()) {
       search.get().sentences().forEach((json ? err() : out())::println);
@@ -168,16 +161,26 @@ public final class StatementCommand extends Subcommand {
     } else if (fresh.isEmpty()) {
       err().println("The board could not be reached, so there may be newer decisions than these.");
       exit = Exit.UNKNOWN;
-    } else if (!verdict.complete()) {
+    } else if (!verdict.unfetched().isEmpty() && verdict.missing().isEmpty()) {
       err()
           .println(
-              verdict.missing().isEmpty()
-                      && !(verdict.watched().unconfirmedLanes().isEmpty()
-                          && verdict.watched().unwatchedLanes().isEmpty())
-                  ? "Run the command again in a minute. A watch demands what it lacks by itself."
-                  : "Run the command again with --demand to take this to the board.");
+              "Check the connection, and run the command again. If the servers stay silent, add --demand.");
+      exit = Exit.UNKNOWN;
+    } else if (!verdict.complete()) {
+      err().println(advice(verdict));
     }
     return exit;
+  }
+
+  private static String advice(Verdict verdict) {
+    Verdict.Watched watched = verdict.watched();
+    if (verdict.missing().isEmpty()
+        && !(watched.unconfirmedLanes().isEmpty() && watched.unwatchedLanes().isEmpty())) {
+      return "Run the command again in a minute. A watch demands what it lacks by itself.";
+    }
+    return verdict.matchesCount()
+        ? "Run the command again in a minute."
+        : "Run the command again with --demand to take this to the board.";
   }
 
   private void saveConvictions(List<Certified<Progress>> convictions) throws IOException {
@@ -195,12 +198,10 @@ public final class StatementCommand extends Subcommand {
   }
 
   private static StatementFetcher fetcher(
-      Deployment deployment,
-      Passbook passbook,
-      int laneCount,
-      IntFunction<Optional<HistorySource>> lastResort) {
+      Deployment deployment, Passbook passbook, IntFunction<Optional<HistorySource>> lastResort) {
     List<StatementFetcher.Sources> lanes = new ArrayList<>();
-    for (int each = 0; each < laneCount; each++) {
+    // A count may show a lane that was added a moment ago.
+    for (int each = 0; each < Genesis.MAX_LANES; each++) {
       int lane = each;
       Function<List<URI>, List<HistorySource>> sources =
           urls ->
@@ -216,7 +217,7 @@ public final class StatementCommand extends Subcommand {
               lastResort.apply(lane)));
     }
     return new StatementFetcher(
-        deployment.genesis(), passbook, lanes, deployment.witnesses(passbook), CATCH_UP_PATIENCE);
+        deployment.charter(), passbook, lanes, deployment.witnesses(passbook), CATCH_UP_PATIENCE);
   }
 
   private Passbook passbook(Genesis genesis) throws IOException {

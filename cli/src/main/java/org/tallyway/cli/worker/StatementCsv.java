@@ -3,6 +3,8 @@ package org.tallyway.cli.worker;
 import java.io.IOException;
 import java.io.Writer;
 import java.math.BigDecimal;
+import java.time.LocalDate;
+import java.time.ZoneId;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.regex.Pattern;
@@ -13,7 +15,10 @@ import org.jspecify.annotations.Nullable;
 import org.tallyway.client.statement.StatementEntry;
 import org.tallyway.client.statement.StatementSink;
 import org.tallyway.protocol.decision.Decision;
+import org.tallyway.protocol.decision.Kind;
+import org.tallyway.protocol.decision.PaymentOutcome;
 import org.tallyway.protocol.genesis.Genesis;
+import org.tallyway.runtime.text.Money;
 
 /** Writes a statement for a spreadsheet, where text must stay text and amounts be numbers. */
 final class StatementCsv implements StatementSink {
@@ -50,7 +55,12 @@ final class StatementCsv implements StatementSink {
         "lane",
         "slot",
         "ordinal",
-        "outcome");
+        "outcome",
+        "returned_minor",
+        "local_date",
+        "paid",
+        "held",
+        "taken_back");
   }
 
   /** The text, behind an apostrophe if a spreadsheet would otherwise make something else of it. */
@@ -83,6 +93,24 @@ final class StatementCsv implements StatementSink {
         entry.lane(),
         entry.leaf().slot(),
         entry.leaf().ordinal(),
-        entry.outcome().code());
+        entry.outcome().code(),
+        entry.returnedMinor() > 0 ? (Object) entry.returnedMinor() : "",
+        LocalDate.ofInstant(entry.sealedAt(), ZoneId.systemDefault()).toString(),
+        carriedOut(entry, Kind.PAY),
+        carriedOut(entry, Kind.HOLD),
+        carriedOut(entry, Kind.CLAWBACK));
+  }
+
+  /** What the bank carried out of that kind, less any part that came back, so a column adds up. */
+  private static Object carriedOut(StatementEntry entry, Kind kind) {
+    return entry
+        .decision()
+        .filter(its -> its.kind() == kind && entry.outcome() == PaymentOutcome.PAID)
+        .flatMap(
+            its ->
+                Money.majorUnits(
+                    Math.max(0, its.amountMinor() - entry.returnedMinor()), its.currency()))
+        .<Object>map(BigDecimal::new)
+        .orElse("");
   }
 }

@@ -27,10 +27,11 @@ record StatementText(PrintWriter out, Genesis genesis) implements StatementSink 
     out.println(
         Terminal.printable(
                 String.format(
-                    "%s  %-24s %s%s",
+                    "%s  %-24s %s%s%s",
                     Words.time(entry.sealedAt()),
                     entry.reference().format(genesis),
                     what,
+                    Words.partBack(entry).map(part -> "  (" + part + ")").orElse(""),
                     Words.isHidden(entry) ? "  (HIDDEN from the count)" : ""))
             .stripTrailing());
   }

@@ -35,8 +35,9 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "verify",
     description = {
-      "Check receipts, proofs, a statement or a conviction, offline.",
-      "It needs only the trust file. Exits 1 if anything is false, or a statement is not complete."
+      "Check receipts, proofs, a statement or a conviction.",
+      "It needs only the trust file, and sends nothing of FILE anywhere.",
+      "Exits 1 if anything is false, or a statement is not complete."
     },
     footer = "  tallyway verify statement.json --trust trust.json --report report.html")
 public final class VerifyCommand extends Subcommand {
@@ -56,6 +57,14 @@ public final class VerifyCommand extends Subcommand {
       description = "Write a printable page saying what is and is not proved. Default: report.html")
   private @Nullable Path reportFile;
 
+  // It gains a check that opens no connection. It is off because a trust file that has missed
+  // changes of seats believes keys that have left the board. Turn it on where no connection may be
+  // opened, with a trust file that is up to date. See journal/one-certified-moment.md.
+  @Option(
+      names = "--offline",
+      description = "Do not ask the board whether its keys have changed since the trust file.")
+  private boolean offline;
+
   @Mixin private Target target = new Target();
 
   /** One line of the JSON output. */
@@ -68,8 +77,11 @@ public final class VerifyCommand extends Subcommand {
 
   @Override
   protected Exit run() throws IOException {
+    if (!offline) {
+      var _ = target.canvass();
+    }
     Genesis genesis = target.trust().genesis();
-    var verifier = new ItemVerifier(genesis, target.trust().signingKeys());
+    var verifier = new ItemVerifier(target.trust().charter(), target.trust().signingKeys());
     try (var input = new Input(file);
         PrintableReport opened =
             reportFile == null
@@ -121,7 +133,10 @@ public final class VerifyCommand extends Subcommand {
     try {
       verdict =
           StatementFile.verify(
-              path, genesis, Witnesses.keysIn(target.trust()), entry -> addRow(entry, genesis));
+              path,
+              target.trust().charter(),
+              Witnesses.keysIn(target.trust()),
+              entry -> addRow(entry, genesis));
     } catch (InvalidException wrong) {
       if (page != null) {
         page.dropRows();
@@ -144,7 +159,7 @@ public final class VerifyCommand extends Subcommand {
               + Words.time(entry.sealedAt())
               + (Words.isHidden(entry) ? ", HIDDEN from the count" : "")
               + "; "
-              + Words.outcome(entry.outcome()),
+              + Words.outcome(entry),
           entry.decision().map(Words::decision).orElse("It cannot be read."));
     }
   }

@@ -11,9 +11,11 @@ import java.util.TreeMap;
 import org.tallyway.client.statement.StatementEntry;
 import org.tallyway.client.statement.Totals;
 import org.tallyway.client.statement.Verdict;
+import org.tallyway.protocol.board.Status;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.decision.PaymentOutcome;
 import org.tallyway.protocol.evidence.Conviction;
+import org.tallyway.protocol.receipt.Receipt;
 import org.tallyway.runtime.text.Money;
 
 /** Amounts, times and users' text, as people read them. */
@@ -61,14 +63,24 @@ final class Words {
     List<String> lines = new ArrayList<>();
     lines.add(headline(verdict));
     lines.addAll(verdict.faults());
+    if (verdict.later() > 0) {
+      lines.add(
+          "Entries sealed after that time: %s. Others from after it may be absent."
+              .formatted(verdict.later()));
+    }
     verdict.offences().stream()
         .limit(MAX_OFFENCES_SHOWN)
         .forEach(
             offence -> lines.add("This concerns you: " + conviction(offence.conviction()) + "."));
-    if (verdict.board().convictions().size() > 0) {
+    for (Receipt receipt : verdict.brokenReceipts()) {
+      lines.add(
+          "The operator signed a receipt, and did not seal it: " + decision(receipt.open()) + ".");
+    }
+    Status latest = verdict.convictions().latest();
+    if (latest.convictions().size() > 0) {
       lines.add(
           "The operator has been convicted of cheating (convictions: %s), and is now %s."
-              .formatted(verdict.board().convictions().size(), verdict.board().standing().code()));
+              .formatted(latest.convictions().size(), latest.standing().code()));
     }
     return lines;
   }
@@ -77,13 +89,13 @@ final class Words {
     String form;
     if (!verdict.complete()) {
       form = "NOT COMPLETE as of %s: %s verified.";
-    } else if (!verdict.offences().isEmpty()) {
+    } else if (!verdict.offences().isEmpty() || !verdict.brokenReceipts().isEmpty()) {
       form =
           "The operator CHEATED about this account. The list is what it had sealed as of %s: %s.";
     } else if (!verdict.confirmed()) {
       form = "Matches the operator's own count as of %s: %s. No watch has confirmed that count.";
     } else {
-      form = "Complete and verified as of %s: %s.";
+      form = "Complete and verified as of %s: %s. It covers one account at one bank.";
     }
     return form.formatted(
         time(verdict.asOf()), verdict.entries() + (verdict.entries() == 1 ? " entry" : " entries"));
@@ -100,7 +112,12 @@ final class Words {
           .add(
               row.group().kind().code()
                   + " "
-                  + Money.words(row.amountMinor(), row.group().currency()));
+                  + Money.words(row.amountMinor(), row.group().currency())
+                  + (row.returnedMinor().signum() > 0
+                      ? " (of which "
+                          + Money.words(row.returnedMinor(), row.group().currency())
+                          + " came back)"
+                      : ""));
     }
     return sums.entrySet().stream()
         .map(
@@ -109,7 +126,19 @@ final class Words {
         .toList();
   }
 
-  static String outcome(PaymentOutcome outcome) {
+  /** The part of an entry's money that came back, if one did. */
+  static Optional<String> partBack(StatementEntry entry) {
+    return entry
+        .decision()
+        .filter(_ -> entry.returnedMinor() > 0)
+        .map(decision -> Money.words(entry.returnedMinor(), decision.currency()) + " came back");
+  }
+
+  static String outcome(StatementEntry entry) {
+    return outcome(entry.outcome()) + partBack(entry).map(part -> ", and " + part).orElse("");
+  }
+
+  private static String outcome(PaymentOutcome outcome) {
     return switch (outcome) {
       case PAID -> "executed by the bank";
       case NOT_SENT -> "not sent to the bank";

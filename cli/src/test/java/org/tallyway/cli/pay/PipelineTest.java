@@ -2,6 +2,7 @@ package org.tallyway.cli.pay;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -21,6 +22,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.tallyway.cli.shell.Exit;
+import org.tallyway.cli.shell.Failure;
 import org.tallyway.client.engine.Outcome;
 import org.tallyway.client.log.DecisionResult;
 import org.tallyway.protocol.decision.AccountForm;
@@ -110,7 +112,10 @@ class PipelineTest {
         IntStream.range(0, 2000).mapToObj(i -> line("d" + i, most)).collect(Collectors.joining());
     var check =
         new DryRun(
-            Optional.of(List.of("bank-0")), _ -> AccountForm.USUAL, false, new PrintWriter(out));
+            Optional.of(List.of("bank-0")),
+            _ -> Optional.of(AccountForm.USUAL),
+            false,
+            new PrintWriter(out));
 
     Exit exit =
         check.run(
@@ -123,6 +128,31 @@ class PipelineTest {
             "line 2003: amount_minor",
             "180143985094819820.00 in 2,000",
             "1 repeated");
+  }
+
+  @Test
+  void aCheckFailsAFileWithNoDecisions() {
+    var check = new DryRun(Optional.empty(), _ -> Optional.empty(), false, new PrintWriter(out));
+
+    assertThatThrownBy(() -> check.run(new DecisionLines(stream("\n\n"))))
+        .isInstanceOf(Failure.class)
+        .hasMessageContaining("no decisions");
+  }
+
+  @Test
+  void aCheckHoldsAnAccountOnlyToAFormThatItKnows() throws IOException {
+    String file = line("d", 1).replaceFirst("(\"account\": ?\")[^\"]*", "$1acct_1MadeUp");
+    Optional<List<String>> banks = Optional.of(List.of("bank-0"));
+
+    assertThat(check(Optional.empty(), Optional.empty(), file)).isEqualTo(Exit.DONE);
+    assertThat(check(banks, Optional.empty(), file)).isEqualTo(Exit.DONE);
+    assertThat(check(banks, Optional.of(AccountForm.USUAL), file)).isEqualTo(Exit.REFUSED);
+  }
+
+  private Exit check(Optional<List<String>> banks, Optional<AccountForm> form, String file)
+      throws IOException {
+    return new DryRun(banks, _ -> form, false, new PrintWriter(out))
+        .run(new DecisionLines(stream(file)));
   }
 
   private Exit decide(String file) throws InterruptedException {

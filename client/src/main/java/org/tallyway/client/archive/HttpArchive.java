@@ -12,7 +12,9 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.tallyway.protocol.amendment.Charter;
 import org.tallyway.protocol.archive.ArchivePaths;
 import org.tallyway.protocol.archive.CertifiedLeaves;
 import org.tallyway.protocol.archive.EntryPage;
@@ -48,16 +50,29 @@ public final class HttpArchive implements ArchiveApi {
   private static final String STATEMENTS_OF_ANY_AGE =
       ArchivePaths.STATEMENTS + "?" + ArchivePaths.ALLOW_STALE + "=1";
 
+  private record Checked(Certificate certificate, Charter by) {}
+
   private final HttpClient http;
-  private final Genesis genesis;
+  private final Supplier<Charter> charter;
   private final IntFunction<List<URI>> serversOfLane;
   private final Map<Integer, AtomicInteger> lastAnswered = new ConcurrentHashMap<>();
-  private volatile @Nullable Certificate lastVerified;
+  private volatile @Nullable Checked lastVerified;
 
   /** Asks the given servers for each lane, at first in the given order. */
   public HttpArchive(HttpClient http, Genesis genesis, IntFunction<List<URI>> serversOfLane) {
+    this(http, Charter.of(genesis), serversOfLane);
+  }
+
+  /** The same, for a caller that has no status of the board to hold a proof against. */
+  public HttpArchive(HttpClient http, Charter charter, IntFunction<List<URI>> serversOfLane) {
+    this(http, () -> charter, serversOfLane);
+  }
+
+  /** The same, for a caller that outlives changes of the board's seats. */
+  public HttpArchive(
+      HttpClient http, Supplier<Charter> charter, IntFunction<List<URI>> serversOfLane) {
     this.http = http;
-    this.genesis = genesis;
+    this.charter = charter;
     this.serversOfLane = serversOfLane;
   }
 
@@ -118,9 +133,10 @@ public final class HttpArchive implements ArchiveApi {
 
   /** Servers change their certificate about once a second, so most replies repeat the last. */
   private Status verified(Certificate certificate) {
-    if (!certificate.equals(lastVerified)) {
-      certificate.verify(genesis);
-      lastVerified = certificate;
+    var wanted = new Checked(certificate, charter.get());
+    if (!wanted.equals(lastVerified)) {
+      wanted.by().verifyCurrent(certificate);
+      lastVerified = wanted;
     }
     return certificate.status();
   }

@@ -61,13 +61,11 @@ final class TenurePoll {
     return replies.stream().filter(other -> other.getClass() == reply.getClass()).count();
   }
 
-  /** A node that lacks the call is on a board at the first level, which holds no lane back. */
   private static Optional<Progress> read(RpcResult result) {
     try {
       return result instanceof RpcResult.Reply(byte[] body)
           ? Optional.of(BoardCalls.TENURE.answered().parse(body).value())
-          : Optional.<Progress>of(new Progress.Confirmed())
-              .filter(_ -> result.equals(RpcResult.NotDone.UNKNOWN_METHOD));
+          : Optional.empty();
     } catch (InvalidException garbled) {
       return Optional.empty();
     }

@@ -102,19 +102,27 @@ public final class TrustFeed implements Supplier<Trust> {
     }
   }
 
-  private CompletableFuture<Trust> take(Certified<List<Proven<Enacted>>> page) {
-    Trust before = trust;
+  /** The trust after a verified page of amendments. Refuses a page of another board's. */
+  static Trust amended(Trust before, Certified<List<Proven<Enacted>>> page) {
     Trust after = before.amendedBy(page.value().stream().map(Proven::item).toList());
     TreeHead certified = page.status().amendments().list();
     TreeHead known = after.charter().summary().list();
     require(
         known.size() != certified.size() || known.equals(certified),
         "its amendments are not those of the board");
+    return after;
+  }
+
+  private CompletableFuture<Trust> take(Certified<List<Proven<Enacted>>> page) {
+    Trust before = trust;
+    Trust after = amended(before, page);
     if (!after.charter().equals(before.charter())) {
       trust = after;
       listeners.forEach(listener -> listener.accept(after));
     }
-    return known.size() < certified.size() ? catchUp() : CompletableFuture.completedFuture(after);
+    return after.charter().amendments().size() < page.status().amendments().count()
+        ? catchUp()
+        : CompletableFuture.completedFuture(after);
   }
 
   private void complainOnce(Throwable failure) {

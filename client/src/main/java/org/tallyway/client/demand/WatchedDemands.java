@@ -11,10 +11,10 @@ import org.tallyway.client.board.Certified;
 import org.tallyway.client.board.Progress;
 import org.tallyway.client.board.ReplyChecks;
 import org.tallyway.client.watch.HttpWatch;
+import org.tallyway.protocol.amendment.Charter;
 import org.tallyway.protocol.board.Certificate;
 import org.tallyway.protocol.board.Status;
 import org.tallyway.protocol.demand.Demand;
-import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.http.HttpClient;
@@ -35,21 +35,21 @@ public final class WatchedDemands {
   private static final int MAX_IDLE_REPLIES = 20;
 
   private final HttpClient http;
-  private final Genesis genesis;
+  private final Charter charter;
   private final List<URI> watches;
   private int current;
   private int idleReplies;
 
-  private WatchedDemands(HttpClient http, Genesis genesis, List<URI> watches) {
+  private WatchedDemands(HttpClient http, Charter charter, List<URI> watches) {
     this.http = http;
-    this.genesis = genesis;
+    this.charter = charter;
     this.watches = watches;
   }
 
   /** {@code http} must run on {@code loop}, and there must be at least one watch. */
   public static BoardSubmitter<Demand> through(
-      List<URI> watches, Genesis genesis, HttpClient http, Loop loop) {
-    return new BoardSubmitter<>(loop, new WatchedDemands(http, genesis, watches)::file);
+      List<URI> watches, Charter charter, HttpClient http, Loop loop) {
+    return new BoardSubmitter<>(loop, new WatchedDemands(http, charter, watches)::file);
   }
 
   private CompletableFuture<Certified<List<Progress>>> file(List<Demand> demands) {
@@ -69,13 +69,13 @@ public final class WatchedDemands {
 
   private Certified<List<Progress>> verified(List<Demand> demands, JsonValue reply) {
     Certificate certificate = Decoder.parse(reply.bytes("certificate"), Certificate::decode);
-    Status status = certificate.verify(genesis);
+    Status status = charter.verifyCurrent(certificate);
     List<Progress> results =
         reply.list(
             ListRequest.RESULTS, each -> Decoder.parse(each.bytes("progress"), Progress::decode));
     require(results.size() == demands.size(), "the results do not match the demands");
     for (int i = 0; i < demands.size(); i++) {
-      ReplyChecks.demand(demands.get(i), results.get(i), status, genesis);
+      ReplyChecks.demand(demands.get(i), results.get(i), status, charter.genesis());
       // Nothing proves a refusal, so one watch's must not end the errand.
       require(!(results.get(i) instanceof Progress.Refused), "the watch refused");
     }

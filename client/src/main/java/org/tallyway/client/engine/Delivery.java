@@ -172,6 +172,16 @@ final class Delivery<T, R> {
     if (askedMillis >= LONG_PAUSE_MILLIS) {
       pauseNanos += Math.floorMod(-(loop.nanoTime() + pauseNanos), GATHERING_NANOS);
     }
-    loop.schedule(Duration.ofNanos(Math.min(pauseNanos, leftNanos)), () -> send(items));
+    loop.schedule(Duration.ofNanos(Math.min(pauseNanos, leftNanos)), () -> sendUnlessLate(items));
+  }
+
+  /** After a pause of the process, whoever set the deadline may be counting on it. */
+  private void sendUnlessLate(List<Item<T, R>> items) {
+    if (loop.nanoTime() - deadline < MIN_ATTEMPT_NANOS) {
+      send(items);
+    } else {
+      items.forEach(item -> end(item, requireNonNull(item.standing)));
+      caughtUp();
+    }
   }
 }

@@ -22,8 +22,14 @@ final class Outbox {
   private final Map<Key, Attempt<?, ?>> filling = new HashMap<>();
   private List<Attempt<?, ?>> leaving = new ArrayList<>();
 
+  private boolean gathering = true;
+
   Outbox(Loop loop) {
     this.loop = loop;
+  }
+
+  void stopGathering() {
+    gathering = false;
   }
 
   Loop loop() {
@@ -37,13 +43,13 @@ final class Outbox {
       Duration timeout,
       List<Delivery.Item<T, R>> items) {
     var key = new Key(api, route, priority, Math.ceilDiv(timeout.toMillis(), TIMEOUT_STEP_MILLIS));
-    // Gathered cash-outs stay a short list, which is how a forwarded one is known to be instant.
+    // Gathered cash-outs stay a short list, so that none waits long for the others.
     int room = priority == Priority.INSTANT ? Priority.LONGEST_INSTANT_LIST : MAX_REQUEST_ITEMS;
     for (int from = 0; from < items.size(); from += MAX_REQUEST_ITEMS) {
       var piece = items.subList(from, Math.min(items.size(), from + MAX_REQUEST_ITEMS));
       @SuppressWarnings("unchecked") // Its key has this API.
       var attempt = (Attempt<T, R>) filling.get(key);
-      if (attempt == null || attempt.size() + piece.size() > room) {
+      if (attempt == null || !gathering || attempt.size() + piece.size() > room) {
         attempt = new Attempt<>(api, route, priority, timeout);
         filling.put(key, attempt);
         if (leaving.isEmpty()) {

@@ -5,14 +5,15 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import org.tallyway.client.archive.SlotList;
+import org.tallyway.client.gateway.ReportJson;
 import org.tallyway.protocol.decision.PaymentOutcome;
+import org.tallyway.protocol.decision.PaymentReport;
 import org.tallyway.protocol.payment.SlotId;
 import org.tallyway.runtime.http.Request;
-import org.tallyway.runtime.json.Codes;
 import org.tallyway.runtime.json.JsonValue;
 
 /** Asks any gateway what the ledger has for some slots. */
-record OutcomesApi(Route gateways, String token) implements ListApi<SlotId, PaymentOutcome> {
+record OutcomesApi(Route gateways, String token) implements ListApi<SlotId, PaymentReport> {
   private static final long PAUSE_MILLIS = 250;
 
   @Override
@@ -32,12 +33,13 @@ record OutcomesApi(Route gateways, String token) implements ListApi<SlotId, Paym
   }
 
   @Override
-  public PaymentOutcome read(JsonValue result) {
-    return Codes.read(result, "outcome", PaymentOutcome.values());
+  public PaymentReport read(JsonValue result) {
+    return ReportJson.read(result);
   }
 
   @Override
-  public Optional<Again> judge(SlotId slot, PaymentOutcome outcome, Server from) {
+  public Optional<Again> judge(SlotId slot, PaymentReport report, Server from) {
+    PaymentOutcome outcome = report.outcome();
     return outcome == PaymentOutcome.UNKNOWN
         ? Optional.of(new Again(outcome.code(), PAUSE_MILLIS, false))
         : Optional.empty();

@@ -75,10 +75,6 @@ final class PaymentsApi implements ListApi<Presented, PaymentResult> {
       }
       return Optional.of(new Again(Codes.of(retry.reason()), retry.afterMillis(), false));
     }
-    if (receipt.attempt().isPresent() && isInvalid(result)) {
-      // A gateway of release 0.1.0 takes only a bare receipt.
-      return Optional.of(new Again("in_doubt", 0, false));
-    }
     if (result instanceof PaymentResult.Refused refused
         && refused.reason() == PaymentResult.Refusal.WRONG_BANK
         && byBank.computeIfAbsent(bankOf(receipt), _ -> new Route(servers, 0)).drop(from)) {
@@ -93,14 +89,7 @@ final class PaymentsApi implements ListApi<Presented, PaymentResult> {
   @Override
   public Presented again(Presented receipt, JsonValue result) {
     OptionalLong own = PaymentReply.attemptIn(result);
-    return own.isPresent() || isInvalid(read(result))
-        ? new Presented(receipt.receipt(), own)
-        : receipt;
-  }
-
-  private static boolean isInvalid(PaymentResult result) {
-    return result instanceof PaymentResult.Refused refused
-        && refused.reason() == PaymentResult.Refusal.INVALID_RECEIPT;
+    return own.isPresent() ? new Presented(receipt.receipt(), own) : receipt;
   }
 
   private static String bankOf(Presented receipt) {

@@ -4,6 +4,7 @@ import static org.tallyway.protocol.wire.InvalidException.require;
 
 import java.util.Optional;
 import org.tallyway.client.log.DecisionResult;
+import org.tallyway.client.payout.PayoutResult;
 import org.tallyway.protocol.board.Status;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.genesis.Genesis;
@@ -32,11 +33,27 @@ public final class ReceiptCheck {
   /** Throws an {@link InvalidException} that says what is wrong, if anything is. */
   public void check(Decision sent, DecisionResult.Issued issued) {
     Receipt receipt = Receipt.parse(issued.receipt());
-    PublicPart part = receipt.publicPart();
     Decision logged = receipt.open();
     require(
         logged.equals(sent) || logged.equals(sent.inCapitals()),
         "the receipt is for another decision");
+    checkPlace(sent, issued, receipt.publicPart());
+  }
+
+  /**
+   * The same for a payout. One that waits for its {@code ref} has only the public part, which shows
+   * a signed slot but not what it holds.
+   */
+  public void check(Decision sent, PayoutResult.Logged logged) {
+    DecisionResult.Issued issued = logged.issued();
+    if (sent.ref() != null && !logged.isExecuted() && logged.equals(logged.withoutPrivatePart())) {
+      checkPlace(sent, issued, Receipt.publicPartOf(issued.receipt()));
+    } else {
+      check(sent, issued);
+    }
+  }
+
+  private void checkPlace(Decision sent, DecisionResult.Issued issued, PublicPart part) {
     require(
         issued.id().equals(sent.id())
             && issued.lane() == part.lane()

@@ -6,19 +6,19 @@ import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import org.tallyway.client.gateway.Guess;
 import org.tallyway.client.gateway.GuessJson;
 import org.tallyway.client.gateway.PaymentReply;
 import org.tallyway.client.gateway.PaymentResult;
 import org.tallyway.client.gateway.Presented;
-import org.tallyway.client.gateway.ReturnPage;
-import org.tallyway.client.gateway.ReturnState;
+import org.tallyway.client.gateway.ReturnChanges;
 import org.tallyway.client.log.DecisionResult;
 import org.tallyway.client.payout.PayoutResult;
 import org.tallyway.client.payout.Priority;
 import org.tallyway.protocol.decision.Decision;
-import org.tallyway.protocol.decision.PaymentOutcome;
+import org.tallyway.protocol.decision.PaymentReport;
 import org.tallyway.protocol.payment.SlotId;
 import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.flow.Greeter;
@@ -28,6 +28,7 @@ import org.tallyway.runtime.http.Request;
 import org.tallyway.runtime.http.Response;
 import org.tallyway.runtime.json.Json;
 import org.tallyway.runtime.json.JsonException;
+import org.tallyway.runtime.json.JsonValue;
 
 /**
  * Sends decisions and receipts from one loop, with retries and failover, and reports each item as
@@ -61,6 +62,7 @@ public final class Sender {
   private final String logToken;
   private final String gatewayToken;
   private long logsCheckedAt;
+  private boolean wantsReceipts = true;
 
   /** Both HTTP clients must be bound to the loop. The second is for health probes. */
   public Sender(
@@ -95,6 +97,16 @@ public final class Sender {
         HttpClient.open(loop, settings.multiplexed()),
         HttpClient.open(loop, settings),
         new SplittableRandom());
+  }
+
+  /** From now on, a payout's result has an empty receipt. A look-up still gives it. */
+  public void declineReceipts() {
+    wantsReceipts = false;
+  }
+
+  /** From now on, no two lists share a request, as with a plain HTTP client. For measuring. */
+  public void sendEachAlone() {
+    outbox.stopGathering();
   }
 
   public Loop loop() {
@@ -150,25 +162,40 @@ public final class Sender {
   public void payOut(
       List<Decision> batch, Priority priority, Duration patience, Progress<PayoutResult> progress) {
     new Delivery<>(
-            outbox, new PayoutsApi(decisions, logToken, priority), priority, patience, progress)
+            outbox,
+            new PayoutsApi(decisions, logToken, priority, wantsReceipts),
+            priority,
+            patience,
+            progress)
         .start(batch);
     checkIdleLogs();
   }
 
-  /** Asks one gateway, once, for the next returns in a lane. Empty if it gives no list. */
-  public void returns(SlotId from, Duration timeout, Consumer<Optional<ReturnPage>> done) {
+  /**
+   * Asks one gateway, once, for the next changes to a lane's returns. Empty if it gives no list.
+   */
+  public void returnChanges(
+      int lane, String after, Duration timeout, Consumer<Optional<ReturnChanges>> done) {
+    read(
+        ReturnChanges.PATH + "?lane=" + lane + "&after=" + after,
+        timeout,
+        ReturnChanges::read,
+        done);
+  }
+
+  private <T> void read(
+      String path, Duration timeout, Function<JsonValue, T> reader, Consumer<Optional<T>> done) {
     Server gateway = outcomes.gateways().pick();
-    String path = ReturnState.PATH + "?lane=" + from.lane() + "&slot=" + from.slot();
     gateway.send(
         Request.get(gateway.url(), path, timeout).withToken(outcomes.token()),
         outcomes.gateways()::anyUp,
-        result -> done.accept(returnsIn(result)));
+        result -> done.accept(bodyOf(result, reader)));
   }
 
-  private static Optional<ReturnPage> returnsIn(HttpResult result) {
+  private static <T> Optional<T> bodyOf(HttpResult result, Function<JsonValue, T> reader) {
     try {
       return result instanceof HttpResult.Answered(Response reply) && reply.status() == 200
-          ? Optional.of(ReturnPage.read(Json.parse(reply.body())))
+          ? Optional.of(reader.apply(Json.parse(reply.body())))
           : Optional.empty();
     } catch (JsonException garbled) {
       return Optional.empty();
@@ -176,7 +203,7 @@ public final class Sender {
   }
 
   /** Asks what became of payments, without paying any. */
-  public void outcomes(List<SlotId> slots, Duration patience, Progress<PaymentOutcome> progress) {
+  public void outcomes(List<SlotId> slots, Duration patience, Progress<PaymentReport> progress) {
     new Delivery<>(outbox, outcomes, Priority.ofList(slots.size()), patience, progress)
         .start(slots);
   }

@@ -108,11 +108,7 @@ public final class TallywayClient implements AutoCloseable {
     return toLog(
         decisions,
         underWay,
-        (sender, sent, progress) -> sender.payOut(sent, priority, patience, progress),
-        result ->
-            result instanceof PayoutResult.Logged logged
-                ? Optional.of(logged.issued())
-                : Optional.empty());
+        (sender, sent, progress) -> sender.payOut(sent, priority, patience, progress));
   }
 
   /** Gets one decision's receipt. Nothing is paid until that is presented. */
@@ -160,18 +156,11 @@ public final class TallywayClient implements AutoCloseable {
     return toLog(
         decisions,
         underWay,
-        (sender, sent, progress) -> sender.decide(sent, priority, patience, progress),
-        result ->
-            result instanceof DecisionResult.Issued issued
-                ? Optional.of(issued)
-                : Optional.empty());
+        (sender, sent, progress) -> sender.decide(sent, priority, patience, progress));
   }
 
   private <R> CompletableFuture<List<Outcome<R>>> toLog(
-      List<Decision> decisions,
-      Runnable underWay,
-      Call<Decision, R> call,
-      Function<R, Optional<DecisionResult.Issued>> receiptIn) {
+      List<Decision> decisions, Runnable underWay, Call<Decision, R> call) {
     KnownStatus known = status.orElseThrow(() -> new IllegalStateException("no log was given"));
     List<Decision> sent = List.copyOf(decisions);
     return this.<R>admitted(
@@ -183,7 +172,7 @@ public final class TallywayClient implements AutoCloseable {
           return collector
               .all()
               .thenCombine(known.firstRead(), (outcomes, _) -> outcomes)
-              .thenCompose(outcomes -> verified(sent, outcomes, known, receiptIn));
+              .thenCompose(outcomes -> verified(sent, outcomes, known));
         });
   }
 
@@ -313,27 +302,25 @@ public final class TallywayClient implements AutoCloseable {
   }
 
   private static <R> CompletableFuture<List<Outcome<R>>> verified(
-      List<Decision> sent,
-      List<Outcome<R>> outcomes,
-      KnownStatus known,
-      Function<R, Optional<DecisionResult.Issued>> receiptIn) {
-    List<Outcome<R>> checked = checked(sent, outcomes, known.check(), receiptIn);
+      List<Decision> sent, List<Outcome<R>> outcomes, KnownStatus known) {
+    List<Outcome<R>> checked = checked(sent, outcomes, known.check());
     return checked.stream().anyMatch(outcome -> outcome instanceof Outcome.Unverified)
-        ? known.refresh().thenApply(_ -> checked(sent, outcomes, known.check(), receiptIn))
+        ? known.refresh().thenApply(_ -> checked(sent, outcomes, known.check()))
         : CompletableFuture.completedFuture(checked);
   }
 
   private static <R> List<Outcome<R>> checked(
-      List<Decision> sent,
-      List<Outcome<R>> outcomes,
-      ReceiptCheck receipts,
-      Function<R, Optional<DecisionResult.Issued>> receiptIn) {
+      List<Decision> sent, List<Outcome<R>> outcomes, ReceiptCheck receipts) {
     var checked = new ArrayList<>(outcomes);
     for (int i = 0; i < sent.size(); i++) {
       if (outcomes.get(i) instanceof Outcome.Answered<R>(R result)) {
         Decision decision = sent.get(i);
         try {
-          receiptIn.apply(result).ifPresent(issued -> receipts.check(decision, issued));
+          if (result instanceof DecisionResult.Issued issued) {
+            receipts.check(decision, issued);
+          } else if (result instanceof PayoutResult.Logged logged) {
+            receipts.check(decision, logged);
+          }
         } catch (InvalidException wrong) {
           checked.set(i, new Outcome.Unverified<>(result, wrong.getMessage()));
         }

@@ -21,6 +21,7 @@ public final class PaymentJson {
   private static final String ALREADY_SPENT = "already_spent";
   private static final String IN_DOUBT = "in_doubt";
   private static final String CANCELLED = "cancelled";
+  private static final String BARRED = "barred";
 
   private PaymentJson() {}
 
@@ -40,6 +41,12 @@ public final class PaymentJson {
         writeState(out, CANCELLED, reference);
         out.writeBooleanField("spendable", false);
       }
+      case PaymentResult.Barred _ -> {
+        out.writeStringField("status", BARRED);
+        out.writeStringField(
+            "detail",
+            "No decision had this id, and now none can. Check that it is the id you meant.");
+      }
       case Refused(Refusal reason, String detail, boolean spendable) -> {
         Results.refused(out, Codes.of(reason), detail);
         out.writeBooleanField("spendable", spendable);
@@ -56,6 +63,7 @@ public final class PaymentJson {
       case ALREADY_SPENT -> new AlreadySpent(json.text("reference"));
       case IN_DOUBT -> new InDoubt(json.text("reference"));
       case CANCELLED -> new Cancelled(json.text("reference"));
+      case BARRED -> new PaymentResult.Barred();
       case Results.REFUSED ->
           new Refused(
               Codes.read(json, "reason", Refusal.values()),

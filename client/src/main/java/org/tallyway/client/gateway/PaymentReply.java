@@ -14,8 +14,10 @@ import org.tallyway.runtime.json.JsonValue;
  *
  * @param attempt for a payment in doubt, the attempt that was made for this caller, if any was
  * @param atBank for the same, whether its bank has accepted it and not settled it
+ * @param bankCode for a rejection, the bank's own code, if it gave one
  */
-public record PaymentReply(PaymentResult result, OptionalLong attempt, boolean atBank) {
+public record PaymentReply(
+    PaymentResult result, OptionalLong attempt, boolean atBank, String bankCode) {
   private static final String OUTCOME = "outcome";
   static final String ATTEMPT = "attempt";
   private static final Pattern HEX_ATTEMPT = Pattern.compile("[0-9a-f]{16}");
@@ -28,11 +30,16 @@ public record PaymentReply(PaymentResult result, OptionalLong attempt, boolean a
     this(result, attempt, false);
   }
 
+  public PaymentReply(PaymentResult result, OptionalLong attempt, boolean atBank) {
+    this(result, attempt, atBank, "");
+  }
+
   public static PaymentReply read(JsonValue reply) {
     return new PaymentReply(
         PaymentJson.read(reply),
         attemptIn(reply),
-        reply.has(OUTCOME) && reply.text(OUTCOME).equals(PaymentOutcome.AT_BANK.code()));
+        reply.has(OUTCOME) && reply.text(OUTCOME).equals(PaymentOutcome.AT_BANK.code()),
+        ReportJson.codeIn(reply));
   }
 
   public static OptionalLong attemptIn(JsonValue reply) {
@@ -48,6 +55,7 @@ public record PaymentReply(PaymentResult result, OptionalLong attempt, boolean a
     if (reply.atBank) {
       out.writeStringField(OUTCOME, PaymentOutcome.AT_BANK.code());
     }
+    ReportJson.writeCode(out, reply.bankCode);
     out.writeEndObject();
   }
 

@@ -15,6 +15,12 @@ public sealed interface PaymentResult {
   record Cancelled(String reference) implements PaymentResult {}
 
   /**
+   * The log's answer to the cancellation of an id that no decision has: now none can. The id may be
+   * mistyped, so this says nothing of the payment that was meant.
+   */
+  record Barred() implements PaymentResult {}
+
+  /**
    * This request did nothing, and repeating it will not help.
    *
    * @param spendable false only if the ledger has recorded that the receipt was never executed and

@@ -2,8 +2,13 @@ package org.tallyway.client.gateway;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.tallyway.protocol.receipt.Receipt;
+import org.tallyway.protocol.receipt.ReceiptFrame;
+import org.tallyway.runtime.http.ListRequest;
 import org.tallyway.runtime.json.Json;
 import org.tallyway.runtime.json.JsonValue;
 
@@ -11,12 +16,31 @@ import org.tallyway.runtime.json.JsonValue;
  * A receipt as it is sent to a gateway.
  *
  * @param attempt the attempt that an earlier answer said was this caller's own
+ * @param unpacked stands for the text, if it came in a {@link ReceiptFrame}
  */
-public record Presented(String receipt, OptionalLong attempt) {
+public record Presented(String receipt, OptionalLong attempt, @Nullable Receipt unpacked) {
+  /** The content type of a request that is one {@link ReceiptFrame}. Only the log sends those. */
+  public static final String FRAME_TYPE = "application/vnd.tallyway.receipts";
+
   private static final String RECEIPT = "receipt";
 
   public Presented(String receipt) {
     this(receipt, OptionalLong.empty());
+  }
+
+  public Presented(String receipt, OptionalLong attempt) {
+    this(receipt, attempt, null);
+  }
+
+  public static List<Presented> readFrame(byte[] frame) {
+    return ReceiptFrame.unpack(frame, ListRequest.MAX_ITEMS).stream()
+        .map(each -> new Presented("", OptionalLong.empty(), each))
+        .toList();
+  }
+
+  /** Refuses with an {@code InvalidException}. */
+  public Receipt parse() {
+    return unpacked == null ? Receipt.parse(receipt) : unpacked;
   }
 
   public static Presented read(JsonValue item) {

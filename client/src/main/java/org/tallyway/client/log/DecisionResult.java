@@ -30,7 +30,9 @@ public sealed interface DecisionResult {
     SUSPENDED,
     OVERLOADED,
     NO_LEADER,
-    DISK_LOW
+    DISK_LOW,
+    /** The decision that its {@code ref} names is not executed yet. */
+    AWAITING_REF
   }
 
   @Nullable String id();

@@ -70,13 +70,15 @@ public final class DecisionResultJson {
     };
   }
 
-  /** Writes a receipt and its place, without its id. */
+  /** Writes a receipt and its place, without its id. An empty one was declined. */
   public static void writeReceipt(JsonGenerator out, Issued issued) throws IOException {
     out.writeNumberField("lane", issued.lane());
     out.writeNumberField("slot", issued.slot());
     out.writeNumberField("window", issued.window());
-    out.writeFieldName("receipt");
-    Json.writeLongText(out, issued.receipt());
+    if (!issued.receipt().isEmpty()) {
+      out.writeFieldName("receipt");
+      Json.writeLongText(out, issued.receipt());
+    }
   }
 
   /** Reads a receipt with its place and its id. */
@@ -86,6 +88,6 @@ public final class DecisionResultJson {
         json.count("lane"),
         json.number("slot"),
         json.number("window"),
-        json.text("receipt"));
+        json.has("receipt") ? json.text("receipt") : "");
   }
 }

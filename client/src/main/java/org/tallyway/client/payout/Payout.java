@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.util.Optional;
 import org.tallyway.client.gateway.PaymentResult;
 import org.tallyway.client.log.DecisionResult;
+import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.decision.PaymentOutcome;
 import org.tallyway.protocol.receipt.Receipt;
 import org.tallyway.protocol.window.Windows;
@@ -14,9 +15,9 @@ import org.tallyway.runtime.json.JsonValue;
 /**
  * A logged decision, and what has become of it.
  *
- * @param receipt only the public part, if release 0.1.0 logged it and it was never sent as a payout
+ * @param receipt only the public part, if release 0.1.0 logged it and it was never sent as a
+ *     payout, or if it is a payout with a {@code ref} that is not sent yet
  * @param asked whether the log was asked to pay it. If not, only its receipt's holder can.
- * @param needsPerson whether the log has stopped trying, or a bank's silence has lasted too long
  */
 public record Payout(
     String id,
@@ -26,7 +27,7 @@ public record Payout(
     String receipt,
     PaymentOutcome outcome,
     boolean asked,
-    boolean needsPerson) {
+    Remarks remarks) {
   public static Payout read(JsonValue json) {
     return new Payout(
         json.text("id"),
@@ -36,7 +37,7 @@ public record Payout(
         json.text("receipt"),
         Codes.read(json, "outcome", PaymentOutcome.values()),
         json.bool("asked"),
-        json.bool("needs_person"));
+        Remarks.read(json));
   }
 
   public static void write(JsonGenerator out, Payout payout) throws IOException {
@@ -49,16 +50,32 @@ public record Payout(
     out.writeStringField("id", id);
     out.writeStringField("outcome", outcome.code());
     out.writeBooleanField("asked", asked);
-    out.writeBooleanField("needs_person", needsPerson);
+    remarks.writeFields(out);
     out.writeStringField("reference", reference);
     out.writeNumberField("lane", lane);
     out.writeNumberField("slot", slot);
     out.writeStringField("receipt", receipt);
   }
 
+  /** Whether it waits for a person, which its remarks give the reason for. */
+  public boolean needsPerson() {
+    return remarks.reason().isPresent();
+  }
+
+  /** The decision as it was sent, if the receipt is whole. */
+  public Optional<Decision> decision() {
+    return hasWholeReceipt() ? Optional.of(Receipt.parse(receipt).open()) : Optional.empty();
+  }
+
   /** Whether a gateway would take its receipt. */
   public boolean hasWholeReceipt() {
     return !Receipt.withoutPrivatePart(receipt).equals(receipt);
+  }
+
+  /** The same, with a receipt that no gateway would pay. */
+  public Payout withoutPrivatePart() {
+    return new Payout(
+        id, lane, slot, reference, Receipt.withoutPrivatePart(receipt), outcome, asked, remarks);
   }
 
   /** As the answer to a request to pay it. */
@@ -81,7 +98,7 @@ public record Payout(
         new DecisionResult.Issued(id, lane, slot, Windows.windowOf(slot), receipt),
         reference,
         outcome,
-        needsPerson,
+        remarks,
         refusal);
   }
 }

@@ -6,22 +6,24 @@ import org.tallyway.protocol.decision.PaymentOutcome;
 import org.tallyway.runtime.json.Codes;
 import org.tallyway.runtime.json.JsonValue;
 
-/** A decision has a new outcome. */
+/** A decision has a new outcome, or new remarks. */
 public record PayoutEvent(
-    String id, int lane, long slot, String reference, PaymentOutcome outcome) {
+    String id, int lane, long slot, String reference, PaymentOutcome outcome, Remarks remarks) {
   public static PayoutEvent read(JsonValue json) {
     return new PayoutEvent(
         json.text("id"),
         json.count("lane"),
         json.number("slot"),
         json.text("reference"),
-        Codes.read(json, "outcome", PaymentOutcome.values()));
+        Codes.read(json, "outcome", PaymentOutcome.values()),
+        Remarks.read(json));
   }
 
   public static void write(JsonGenerator out, PayoutEvent event) throws IOException {
     out.writeStartObject();
     out.writeStringField("id", event.id());
     out.writeStringField("outcome", event.outcome().code());
+    event.remarks().writeFields(out);
     out.writeStringField("reference", event.reference());
     out.writeNumberField("lane", event.lane());
     out.writeNumberField("slot", event.slot());

@@ -22,6 +22,23 @@ public final class PayoutJson {
     out.writeEndObject();
   }
 
+  /** For an engine that declines its receipts. */
+  public static void writeWithoutReceipt(JsonGenerator out, PayoutResult result)
+      throws IOException {
+    write(
+        out,
+        result
+                instanceof
+                PayoutResult.Logged(var it, var reference, var outcome, var remarks, var refusal)
+            ? new PayoutResult.Logged(
+                new DecisionResult.Issued(it.id(), it.lane(), it.slot(), it.window(), ""),
+                reference,
+                outcome,
+                remarks,
+                refusal)
+            : result);
+  }
+
   /** Adds the result's fields to an object that the caller has opened. */
   public static void writeFields(JsonGenerator out, PayoutResult result) throws IOException {
     switch (result) {
@@ -30,29 +47,42 @@ public final class PayoutJson {
         out.writeStringField("id", logged.issued().id());
         if (logged.refusal().isPresent()) {
           PaymentJson.writeFields(out, logged.refusal().get());
+        } else if (logged.isReturned()) {
+          out.writeStringField("status", "returned");
+          out.writeBooleanField("spendable", false);
         } else {
           out.writeStringField("status", logged.isExecuted() ? "executed" : "pending");
         }
         out.writeStringField("outcome", logged.outcome().code());
-        if (logged.needsPerson()) {
-          out.writeBooleanField("needs_person", true);
-        }
+        writeRemarks(out, logged);
         out.writeStringField("reference", logged.reference());
         DecisionResultJson.writeReceipt(out, logged.issued());
       }
     }
   }
 
+  private static void writeRemarks(JsonGenerator out, PayoutResult.Logged logged)
+      throws IOException {
+    if (logged.needsPerson()) {
+      out.writeBooleanField("needs_person", true);
+      // A refusal has written the same reason.
+      if (logged.refusal().isEmpty()) {
+        out.writeStringField("reason", Codes.of(logged.remarks().reason().orElseThrow()));
+      }
+    }
+    logged.remarks().writeBankFields(out);
+  }
+
   /** Reads a result, or throws a {@code JsonException}. */
   public static PayoutResult read(JsonValue json) {
-    if (!json.has("receipt")) {
+    if (!json.has("slot")) {
       return new PayoutResult.NotLogged(DecisionResultJson.read(json));
     }
     return new PayoutResult.Logged(
         DecisionResultJson.readReceipt(json),
         json.text("reference"),
         Codes.read(json, "outcome", PaymentOutcome.values()),
-        json.has("needs_person") && json.bool("needs_person"),
+        Remarks.read(json),
         json.text("status").equals(Results.REFUSED)
             ? Optional.of((PaymentResult.Refused) PaymentJson.read(json))
             : Optional.empty());

@@ -23,7 +23,7 @@ import org.tallyway.runtime.json.JsonValue;
  * throws a {@link Problem} if a node refuses it, or the last one's if none can answer.
  */
 public record PayoutQueries(HttpClient http, List<URI> logs, String token) {
-  /** The reason of the 404 for an id with no slot. A node that lacks the route gives another. */
+  /** The reason of the 404 for an id with no slot. */
   public static final String NO_SUCH_ID = "no_such_id";
 
   /** Longer than the log waits for an event, or for a gateway. */
@@ -62,6 +62,20 @@ public record PayoutQueries(HttpClient http, List<URI> logs, String token) {
         .list(ListRequest.RESULTS, PaymentJson::read);
   }
 
+  /** Has the log pay those of these payouts that wait for a person and were never sent. */
+  public Resumed resume(List<String> ids) {
+    return resume(Json.list("ids", ids, JsonGenerator::writeString));
+  }
+
+  /** The same for all of one bank's payouts. */
+  public Resumed resumeBank(String bank) {
+    return resume(Json.object(out -> out.writeStringField("bank", bank)));
+  }
+
+  private Resumed resume(byte[] body) {
+    return Resumed.read(ask(log -> Request.post(log, "/v1/payouts/resume", body, TIMEOUT)));
+  }
+
   private JsonValue get(String path) {
     return ask(log -> Request.get(log, path, TIMEOUT));
   }
@@ -70,7 +84,7 @@ public record PayoutQueries(HttpClient http, List<URI> logs, String token) {
     return new InTurn(http, logs, token).ask(request, "No log node answers.");
   }
 
-  private static String escaped(String text) {
+  static String escaped(String text) {
     return URLEncoder.encode(text, StandardCharsets.UTF_8);
   }
 }

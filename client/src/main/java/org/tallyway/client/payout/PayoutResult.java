@@ -4,6 +4,7 @@ import java.util.Optional;
 import org.tallyway.client.gateway.PaymentResult;
 import org.tallyway.client.log.DecisionResult;
 import org.tallyway.protocol.decision.PaymentOutcome;
+import org.tallyway.protocol.receipt.Receipt;
 
 /** What the log says about one decision that it was asked to pay. */
 public sealed interface PayoutResult {
@@ -21,27 +22,45 @@ public sealed interface PayoutResult {
       DecisionResult.Issued issued,
       String reference,
       PaymentOutcome outcome,
-      boolean needsPerson,
+      Remarks remarks,
       Optional<PaymentResult.Refused> refusal)
       implements PayoutResult {
-    /** Whether the bank accepted it, because of this request or an earlier one. */
+    /** Whether the bank accepted it, now or earlier, and it has not come back. */
     public boolean isExecuted() {
-      return outcome == PaymentOutcome.PAID || outcome == PaymentOutcome.RETURNED;
+      return outcome == PaymentOutcome.PAID;
     }
 
-    /** Whether it is neither executed nor refused yet. */
+    /** Whether the bank accepted it, and the whole of it came back. */
+    public boolean isReturned() {
+      return outcome == PaymentOutcome.RETURNED;
+    }
+
+    /** Whether it is not executed, returned or refused yet. */
     public boolean isPending() {
-      return !isExecuted() && refusal.isEmpty();
+      return !isExecuted() && !isReturned() && refusal.isEmpty();
     }
 
-    /** The same payout, with later news. A receipt that is refused and unspent needs a person. */
-    public Logged with(PaymentOutcome later, Optional<PaymentResult.Refused> refused) {
+    /** Whether it waits for a person, which its remarks give the reason for. */
+    public boolean needsPerson() {
+      return remarks.reason().isPresent();
+    }
+
+    /** The same, with a receipt that no gateway would pay. */
+    public Logged withoutPrivatePart() {
+      String publicPart = Receipt.withoutPrivatePart(issued.receipt());
       return new Logged(
-          issued,
+          new DecisionResult.Issued(
+              issued.id(), issued.lane(), issued.slot(), issued.window(), publicPart),
           reference,
-          later,
-          refused.filter(PaymentResult.Refused::spendable).isPresent(),
-          refused);
+          outcome,
+          remarks,
+          refusal);
+    }
+
+    /** The same payout, with later news. */
+    public Logged with(
+        PaymentOutcome later, Remarks laterRemarks, Optional<PaymentResult.Refused> refused) {
+      return new Logged(issued, reference, later, laterRemarks, refused);
     }
   }
 }

@@ -1,6 +1,6 @@
 package org.tallyway.client.payout;
 
-import java.util.stream.Stream;
+import org.tallyway.runtime.flow.Urgency;
 import org.tallyway.runtime.http.Exchange;
 import org.tallyway.runtime.http.Request;
 import org.tallyway.runtime.json.Codes;
@@ -17,6 +17,19 @@ public enum Priority {
 
   public static Priority ofList(int length) {
     return length <= LONGEST_INSTANT_LIST ? INSTANT : BULK;
+  }
+
+  /** This priority, for work that may be dropped once the request's caller has gone. */
+  public Urgency urgencyOf(Exchange request) {
+    return new Urgency(this == INSTANT, request::isAbandoned);
+  }
+
+  public Urgency urgency() {
+    return this == INSTANT ? Urgency.INSTANT : Urgency.BULK;
+  }
+
+  public static Priority of(Urgency urgency) {
+    return urgency.instant() ? INSTANT : BULK;
   }
 
   /** The same request, with this priority in its header. */
@@ -36,9 +49,10 @@ public enum Priority {
   }
 
   private static Priority named(String code) {
-    return Stream.of(values())
-        .filter(priority -> Codes.of(priority).equals(code))
-        .findFirst()
-        .orElseThrow(() -> new JsonException("'priority' must be instant or bulk."));
+    return switch (code) {
+      case "instant" -> INSTANT;
+      case "bulk" -> BULK;
+      default -> throw new JsonException("'priority' must be instant or bulk.");
+    };
   }
 }

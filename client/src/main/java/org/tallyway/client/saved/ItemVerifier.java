@@ -11,6 +11,7 @@ import org.tallyway.client.board.ReplyChecks;
 import org.tallyway.client.demand.DemandOutcome;
 import org.tallyway.client.log.DecisionJson;
 import org.tallyway.client.log.DecisionResultJson;
+import org.tallyway.protocol.amendment.Charter;
 import org.tallyway.protocol.board.Certificate;
 import org.tallyway.protocol.board.KeySchedule;
 import org.tallyway.protocol.board.Status;
@@ -29,19 +30,21 @@ import org.tallyway.protocol.wire.InvalidException;
 /** Checks saved receipts, proofs, demands and convictions with nothing but the trust file. */
 public final class ItemVerifier {
   private final Genesis genesis;
+  private final Charter charter;
   private final KeySchedule keys;
   private @Nullable Certificate lastCertificate;
 
-  /** For a deployment whose operator is not known to have changed its signing key. */
+  /** For a deployment that is not known to have changed a seat or a signing key. */
   public ItemVerifier(Genesis genesis) {
-    this(genesis, KeySchedule.initial(genesis));
+    this(Charter.of(genesis), KeySchedule.initial(genesis));
   }
 
   /** {@code keys} matter only for bare receipts: every other item carries its own. */
-  public ItemVerifier(Genesis genesis, KeySchedule keys) {
+  public ItemVerifier(Charter charter, KeySchedule keys) {
     // A lane that the keys do not name yet began under the newest of them, or a later one.
     this.keys = keys.withLanes(Genesis.MAX_LANES);
-    this.genesis = genesis;
+    this.charter = charter;
+    genesis = charter.genesis();
   }
 
   /**
@@ -105,7 +108,7 @@ public final class ItemVerifier {
     PublicPart part = partOf(item);
     require(
         part.isSignedBy(keys.keyFor(part.lane(), part.window()), genesis),
-        "it is not signed by the operator's key in the trust file; if the operator has changed keys, run `tallyway key fetch` and try again");
+        "it is not signed by the operator's key in the trust file; if the operator has changed keys, run `tallyway key fetch` where the board can be reached, and try again");
     SavedJson.requireAgrees(item, out -> out.writeStringField("status", DecisionResultJson.ISSUED));
     return new Verified.SignedReceipt(part, decision(item, part));
   }
@@ -139,7 +142,7 @@ public final class ItemVerifier {
   /** Neighbouring items nearly always share one. */
   private Status verified(Certificate certificate) {
     if (!certificate.equals(lastCertificate)) {
-      certificate.verify(genesis);
+      charter.verifyCurrent(certificate);
       lastCertificate = certificate;
     }
     return certificate.status();

@@ -10,7 +10,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.tallyway.protocol.board.Certificate;
 import org.tallyway.protocol.board.Status;
 import org.tallyway.protocol.crypto.Hash;
@@ -19,6 +22,8 @@ import org.tallyway.protocol.decision.PaymentOutcome;
 import org.tallyway.protocol.evidence.Conviction;
 import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.receipt.Leaf;
+import org.tallyway.protocol.receipt.PublicPart;
+import org.tallyway.protocol.receipt.Receipt;
 import org.tallyway.protocol.statement.Census;
 import org.tallyway.protocol.statement.LaneHistory;
 import org.tallyway.protocol.statement.Outcomes;
@@ -28,18 +33,20 @@ import org.tallyway.protocol.window.WindowRecord;
 import org.tallyway.protocol.wire.InvalidException;
 
 /**
- * Checks one account's entries in all lanes against the sealed counts. It keeps no entry. A fetched
- * statement and a saved one pass through the same checks.
+ * Checks one account's entries in all lanes against the sealed counts. It keeps only their slots. A
+ * fetched statement and a saved one pass through the same checks.
  */
 public final class AccountHistory {
-  private final Genesis genesis;
+  private final Moment moment;
   private final Hash tag;
-  private final Certificate board;
-  private final Signers signers;
+  private final Function<WatchWord<?>, Signers> signersFor;
   private final Totals totals = new Totals();
-  private final List<CertifiedConviction> offences = new ArrayList<>();
+  private final Map<Long, CertifiedConviction> convictions = new TreeMap<>();
+  private final Map<Integer, Long> unfetchedFrom = new TreeMap<>();
   private final Map<Integer, Lane> lanes = new TreeMap<>();
+  private final BrokenReceipts brokenReceipts = new BrokenReceipts();
   private long entries;
+  private long later;
   private long unreadable;
   private long uncounted;
   private long misnumbered;
@@ -50,9 +57,8 @@ public final class AccountHistory {
     Certificate lastVerified;
     final List<WatchWord<Census>> censuses = new ArrayList<>();
     final Set<WatchWord<Census>> cutShort = new HashSet<>();
-    long lastSlot = -1;
+    final RisingSlots slots = new RisingSlots();
     long highestOrdinal;
-    long entries;
 
     Lane(CertifiedCount count, LaneHistory history) {
       this.count = count;
@@ -61,13 +67,13 @@ public final class AccountHistory {
     }
 
     boolean isConfirmedBy(WatchWord<Census> word) {
-      return word.message().windows() == count.windows() && word.message().leaves() == entries;
+      return word.message().windows() == count.windows() && word.message().leaves() == slots.size();
     }
 
     /** Whether this watch may be the honest one, and know of a leaf that is not listed. */
     boolean isDoubtedBy(WatchWord<Census> word) {
       return word.message().windows() < count.windows()
-          || (word.message().leaves() > entries && cutShort.contains(word));
+          || (word.message().leaves() > slots.size() && cutShort.contains(word));
     }
 
     /** A doubt outweighs any watch that agrees. A count that its watch cannot back does not. */
@@ -82,27 +88,53 @@ public final class AccountHistory {
 
   /** Refuses a false certificate or count, and two counts for one lane. */
   AccountHistory(
-      Genesis genesis, Signers signers, Hash tag, Certificate board, List<CertifiedCount> counts) {
-    this.signers = signers;
-    this.genesis = genesis;
+      Moment moment,
+      Function<WatchWord<?>, Signers> signersFor,
+      Hash tag,
+      List<CertifiedCount> counts) {
+    this.moment = moment;
+    this.signersFor = signersFor;
     this.tag = tag;
-    this.board = board;
-    board.verify(genesis);
     for (CertifiedCount count : counts) {
       int lane = count.window().lane();
       require(!lanes.containsKey(lane), "a lane is counted twice");
-      lanes.put(lane, new Lane(count, check(count, lane, tag, genesis)));
+      lanes.put(lane, new Lane(count, check(count, lane, tag, moment.note(count.certificate()))));
     }
   }
 
-  /** Refuses a count that is false, or is about another account or lane. */
-  static LaneHistory check(CertifiedCount count, int lane, Hash tag, Genesis genesis) {
-    return new LaneHistory(
-        tag, lane, count.certificate().verify(genesis), Optional.of(count.count()));
+  /** Refuses a count that is not under its verified status, or is about another account or lane. */
+  static LaneHistory check(CertifiedCount count, int lane, Hash tag, Status status) {
+    return new LaneHistory(tag, lane, status, Optional.of(count.count()));
+  }
+
+  /**
+   * The lanes that a statement must count: every one in which its certificate, or that of any of
+   * its counts, shows a seal.
+   */
+  static List<Integer> lanesToCount(Status board, List<CertifiedCount> counts) {
+    return Stream.concat(
+            Stream.of(board), counts.stream().map(count -> count.certificate().status()))
+        .flatMap(
+            status ->
+                IntStream.range(0, status.lanes().size())
+                    .filter(lane -> status.lane(lane).sealedWindows() > 0)
+                    .boxed())
+        .distinct()
+        .sorted()
+        .toList();
+  }
+
+  /** How many windows the count of one of those lanes must cover. */
+  static long windowsToCount(Status board, int lane) {
+    return Math.max(1, sealedWindows(board, lane));
+  }
+
+  static long sealedWindows(Status status, int lane) {
+    return lane < status.lanes().size() ? status.lane(lane).sealedWindows() : 0;
   }
 
   Genesis genesis() {
-    return genesis;
+    return moment.genesis();
   }
 
   Hash tag() {
@@ -110,7 +142,7 @@ public final class AccountHistory {
   }
 
   Certificate board() {
-    return board;
+    return moment.board();
   }
 
   /** The count of each lane that has one. */
@@ -127,13 +159,13 @@ public final class AccountHistory {
     WindowRecord window = proof.entry().window();
     Lane lane = counted(window.lane());
     if (!proof.certificate().equals(lane.lastVerified)) {
-      proof.certificate().verify(genesis);
+      moment.verify(proof.certificate());
     }
     // Kept even if equal, so that the rest of its page compares by identity.
     lane.lastVerified = proof.certificate();
     Status status = proof.certificate().status();
     Leaf leaf = proof.leaf();
-    require(leaf.slot() > lane.lastSlot, "the entry is repeated or out of order");
+    require(leaf.slot() > lane.slots.last(), "the entry is repeated or out of order");
     boolean counted = leaf.ordinal() <= lane.history.count();
     if (counted && leaf.ordinal() >= lane.history.nextOrdinal()) {
       lane.history.accept(proof.entry(), status);
@@ -145,21 +177,24 @@ public final class AccountHistory {
       lane.history.found(leaf.ordinal());
     }
     Optional<StatementEntry.Opened> opened = key.flatMap(its -> open(proof.entry().body(), its));
-    lane.lastSlot = leaf.slot();
+    lane.slots.add(leaf.slot());
     boolean reused = leaf.ordinal() <= lane.highestOrdinal;
     lane.highestOrdinal = Math.max(lane.highestOrdinal, leaf.ordinal());
-    lane.entries++;
     entries++;
+    later += window.window() < sealedWindows(board().status(), window.lane()) ? 0 : 1;
     misnumbered += reused ? 1 : 0;
     unreadable += opened.isEmpty() ? 1 : 0;
     uncounted += counted ? 0 : 1;
-    return new StatementEntry(
-        proof, leaf, opened, counted, reused, PaymentOutcome.UNKNOWN, Optional.empty());
+    var entry =
+        new StatementEntry(
+            proof, leaf, opened, counted, reused, PaymentOutcome.UNKNOWN, Optional.empty());
+    brokenReceipts.compareWith(entry);
+    return entry;
   }
 
   /** Takes a census, or refuses one that is false or about something else. */
   void accept(WatchWord<Census> word) {
-    Census census = word.verify(signers.watches(), genesis);
+    Census census = word.verify(signersFor.apply(word).watches(), genesis());
     Lane lane = counted(census.lane());
     require(
         census.tag().equals(tag) && census.windows() <= lane.count.windows(),
@@ -172,26 +207,59 @@ public final class AccountHistory {
     counted(word.message().lane()).cutShort.add(word);
   }
 
-  /** Takes a conviction, or refuses one that is false or does not concern this account. */
-  void accept(CertifiedConviction offence) {
-    Conviction.verify(offence.proven(), offence.certificate().verify(genesis), genesis);
-    require(offence.concerns(tag), "the conviction is not about this account");
-    require(
-        offences.isEmpty() || offences.getLast().proven().index() < offence.proven().index(),
-        "the conviction is repeated or out of order");
-    offences.add(offence);
+  /** Takes a receipt that is said to be broken, before any entry. Refuses a false one. */
+  void acceptBroken(Receipt receipt) {
+    PublicPart part = receipt.publicPart();
+    part.checkSignature(moment.latest().keys().keyFor(part.lane(), part.window()), genesis());
+    require(part.leaf().tag().equals(tag), "a receipt is about another account");
+    var _ = receipt.open();
+    brokenReceipts.add(receipt);
+  }
+
+  private boolean wouldList(PublicPart part) {
+    return part.window() < countedWindows(part.lane())
+        && counted(part.lane()).history.gaps().isEmpty();
+  }
+
+  /** Notes that no server answered for a lane's entries from that ordinal on. */
+  void couldNotFetch(int lane, long firstOrdinal) {
+    unfetchedFrom.put(lane, firstOrdinal);
+  }
+
+  /** Takes a conviction, whomever it concerns, or refuses one that is false or repeated. */
+  void accept(CertifiedConviction conviction) {
+    require(!convictions.containsKey(conviction.proven().index()), "a conviction is repeated");
+    Conviction.verify(conviction.proven(), conviction.certificate().status(), genesis());
+    moment.note(conviction.certificate());
+    convictions.put(conviction.proven().index(), conviction);
+  }
+
+  /** How many convictions a certificate of this statement shows, and the statement lacks. */
+  long unreadConvictions() {
+    return Math.max(0, moment.latest().convictions().size() - convictions.size());
+  }
+
+  private boolean isConcernedBy(CertifiedConviction conviction) {
+    return conviction.names(tag)
+        || conviction
+            .heldUp()
+            .filter(held -> lanes.containsKey(held.lane()))
+            .filter(held -> counted(held.lane()).slots.anyAmong(held.first(), held.count()))
+            .isPresent();
   }
 
   /** Refuses outcomes that are false, old or about another lane. */
   void check(WatchWord<Outcomes> word, int lane) {
-    Outcomes outcomes = signers.verify(word, board.status(), genesis);
+    long sealedUtcMs = counted(lane).count.window().sealedUtcMs();
+    Outcomes outcomes =
+        signersFor.apply(word).verify(word, board().status(), sealedUtcMs, genesis());
     require(outcomes.lane() == lane, "the outcomes are about another lane");
   }
 
   /** Gives an accepted entry its outcome, from a word that has been checked, and adds it up. */
   StatementEntry tell(StatementEntry entry, Optional<WatchWord<Outcomes>> word) {
     StatementEntry told = word.map(entry::with).orElse(entry);
-    told.decision().ifPresent(decision -> totals.add(decision, told.outcome()));
+    totals.add(told);
     return told;
   }
 
@@ -216,8 +284,8 @@ public final class AccountHistory {
     }
   }
 
-  /** The verdict if no more entries come. */
-  Verdict verdict() {
+  /** How the entries so far compare with the watches' counts. */
+  Verdict.Watched watched() {
     List<WatchWord<Census>> censuses = new ArrayList<>();
     List<Integer> unconfirmed = new ArrayList<>();
     List<Integer> unwatched = new ArrayList<>();
@@ -227,39 +295,66 @@ public final class AccountHistory {
           best.ifPresentOrElse(censuses::add, () -> unwatched.add(number));
           best.filter(word -> !lane.isConfirmedBy(word)).ifPresent(_ -> unconfirmed.add(number));
         });
-    return verdict(new Verdict.Watched(censuses, unconfirmed, unwatched));
+    return new Verdict.Watched(censuses, unconfirmed, unwatched, false);
   }
 
+  /** The verdict if no more entries or convictions come. */
   Verdict verdict(Verdict.Watched watched) {
-    Status status = board.status();
-    List<Verdict.Missing> missing = new ArrayList<>();
-    lanes.forEach(
-        (number, lane) ->
-            lane.history
-                .gaps()
-                .forEach(gap -> missing.add(new Verdict.Missing(number, gap.first(), gap.last()))));
+    return verdict(watched, totals);
+  }
+
+  Verdict verdict(Verdict.Watched watched, Totals sums) {
+    Status status = board().status();
     List<Integer> stale =
-        IntStream.range(0, status.lanes().size())
-            .filter(lane -> countedWindows(lane) < status.lane(lane).sealedWindows())
-            .boxed()
+        lanesToCount(status, counts()).stream()
+            .filter(lane -> countedWindows(lane) < windowsToCount(status, lane))
             .toList();
+    // A count may be newer than the certificate, which alone says what lanes there were.
     long asOfMs =
         counts().stream()
             .mapToLong(count -> count.window().sealedUtcMs())
-            .min()
-            .orElse(status.utcMs());
+            .reduce(status.utcMs(), Math::min);
+    List<Verdict.Missing> missing = new ArrayList<>();
+    List<Verdict.Unfetched> unfetched = new ArrayList<>();
+    lanes.forEach(
+        (number, lane) -> {
+          long from = unfetchedFrom.getOrDefault(number, Long.MAX_VALUE);
+          for (LaneHistory.Gap gap : lane.history.gaps()) {
+            if (gap.first() < from) {
+              missing.add(new Verdict.Missing(number, gap.first(), Math.min(gap.last(), from - 1)));
+            }
+          }
+        });
+    unfetchedFrom.forEach(
+        (lane, from) -> {
+          if (lanes.containsKey(lane)
+              ? counted(lane).history.gaps().stream().anyMatch(gap -> gap.last() >= from)
+              : stale.contains(lane)) {
+            unfetched.add(new Verdict.Unfetched(lane, from));
+          }
+        });
+    Map<Boolean, List<CertifiedConviction>> concerning =
+        convictions.values().stream().collect(Collectors.partitioningBy(this::isConcernedBy));
     return new Verdict(
         Instant.ofEpochMilli(asOfMs),
         status,
         entries,
+        later,
         missing,
+        unfetched,
         stale,
         unreadable,
         uncounted,
         misnumbered,
         watched,
-        List.copyOf(offences),
-        totals.rows());
+        new Verdict.Convictions(
+            moment.latest(),
+            concerning.getOrDefault(true, List.of()),
+            concerning.getOrDefault(false, List.of()),
+            unreadConvictions()),
+        brokenReceipts.proven(this::wouldList),
+        moment.signedByLeavers(),
+        sums.rows());
   }
 
   private long countedWindows(int number) {

@@ -37,8 +37,28 @@ public record CertifiedConviction(Certificate certificate, Proven<Conviction> pr
   }
 
   /** Whether the evidence holds a receipt, leaf, count or demand about this account. */
-  public boolean concerns(Hash tag) {
+  public boolean names(Hash tag) {
     return tags().anyMatch(tag::equals);
+  }
+
+  /** Some slots of one lane. */
+  record Slots(int lane, long first, long count) {}
+
+  /** The slots that the operator withheld, or sealed late. Neither offence names an account. */
+  Optional<Slots> heldUp() {
+    if (conviction().evidence() instanceof Evidence.MissedSeal) {
+      var charge = conviction().charge();
+      return Optional.of(
+          new Slots(charge.lane(), Windows.firstSlot(charge.window()), Windows.SIZE));
+    }
+    return conviction()
+        .facts()
+        .demand()
+        .flatMap(
+            open ->
+                open.demand() instanceof Demand.Range(var lane, var first, var count)
+                    ? Optional.of(new Slots(lane, first, count))
+                    : Optional.empty());
   }
 
   private Stream<Hash> tags() {

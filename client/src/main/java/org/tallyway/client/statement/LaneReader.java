@@ -28,6 +28,7 @@ final class LaneReader {
   private final Passbook passbook;
   private final int lane;
   private final long count;
+  private final long windows;
   private final List<Feed> feeds;
   private final List<CompletableFuture<Optional<List<CertifiedEntry>>>> beyondCount;
   private final CensusReader bySlot;
@@ -48,6 +49,7 @@ final class LaneReader {
     this.passbook = passbook;
     lane = counted.window().lane();
     count = counted.count().proof().count();
+    windows = counted.windows();
     feeds = sources.stream().map(Feed::new).toList();
     boolean disputed = censuses.stream().anyMatch(reply -> disputes(reply.census()));
     bySlot = new CensusReader(disputed ? censuses : List.of(), this::accept, history::fellSilent);
@@ -64,7 +66,7 @@ final class LaneReader {
             .toList();
   }
 
-  /** The next entry that any source can prove. Those that none can are left as gaps. */
+  /** The next entry that any source can prove. Those that none can are gaps, if one answered. */
   Optional<StatementEntry> next() {
     return bySlot.next().or(this::nextByOrdinal);
   }
@@ -84,6 +86,9 @@ final class LaneReader {
         }
       }
       ordinal = feeds.stream().mapToLong(feed -> feed.mayHaveAfter(wanted)).min().orElseThrow();
+    }
+    if (feeds.stream().noneMatch(Feed::isAlive)) {
+      history.couldNotFetch(lane, feeds.stream().mapToLong(feed -> feed.pageEnd).max().orElse(1));
     }
     return nextUncounted();
   }
@@ -120,8 +125,7 @@ final class LaneReader {
     private int failures;
 
     /** The pages from {@code pageEnd} on that are already on their way. */
-    private final Queue<CompletableFuture<Optional<List<CertifiedEntry>>>> asked =
-        new ArrayDeque<>();
+    private final Queue<CompletableFuture<Optional<HistorySource.Page>>> asked = new ArrayDeque<>();
 
     Feed(HistorySource source) {
       this.source = source;
@@ -150,10 +154,21 @@ final class LaneReader {
       askAhead(first);
       page.clear();
       try {
-        for (CertifiedEntry entry : asked.remove().join().orElseThrow(LaneReader::noAnswer)) {
+        HistorySource.Page reply = asked.remove().join().orElseThrow(LaneReader::noAnswer);
+        for (CertifiedEntry entry : reply.entries()) {
           page.put(entry.leaf().ordinal(), entry);
         }
-        pageEnd = first + source.pageSize();
+        long end = first + source.pageSize();
+        if (reply.windows() < windows && !page.containsKey(end - 1)) {
+          // A source that is behind has not answered for anything after its last entry.
+          page.keySet().removeIf(given -> given < first || given >= first + source.pageSize());
+          if (page.isEmpty()) {
+            throw noAnswer();
+          }
+          end = page.lastKey() + 1;
+          asked.clear();
+        }
+        pageEnd = end;
         failures = 0;
       } catch (InvalidException silentOrMalformed) {
         asked.clear();
@@ -166,7 +181,7 @@ final class LaneReader {
       for (long from = first + (long) asked.size() * size;
           from <= count && asked.size() < source.pagesAtOnce();
           from += size) {
-        asked.add(source.entries(from, (int) Math.min(size, count - from + 1)));
+        asked.add(source.page(from, (int) Math.min(size, count - from + 1)));
       }
     }
   }

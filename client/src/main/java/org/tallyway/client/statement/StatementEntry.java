@@ -42,6 +42,16 @@ public record StatementEntry(
         proof, leaf, opened, counted, misnumbered, told.message().of(leaf), Optional.of(told));
   }
 
+  StatementEntry untold() {
+    return new StatementEntry(
+        proof, leaf, opened, counted, misnumbered, PaymentOutcome.UNKNOWN, Optional.empty());
+  }
+
+  /** The part of a paid entry's money that came back, or zero. */
+  public long returnedMinor() {
+    return word.map(told -> told.message().returnedMinorOf(leaf)).orElse(0L);
+  }
+
   public WindowRecord window() {
     return proof.entry().window();
   }

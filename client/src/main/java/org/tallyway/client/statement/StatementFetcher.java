@@ -5,20 +5,24 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.PriorityQueue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.tallyway.protocol.amendment.Charter;
 import org.tallyway.protocol.board.Certificate;
+import org.tallyway.protocol.board.Status;
 import org.tallyway.protocol.decision.Passbook;
-import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.statement.CensusRequest;
 import org.tallyway.protocol.wire.InvalidException;
 
@@ -28,6 +32,9 @@ import org.tallyway.protocol.wire.InvalidException;
  */
 public final class StatementFetcher {
   private static final Duration RETRY_PAUSE = Duration.ofMillis(50);
+
+  /** An operator that has lost its bond can add convictions for nothing, and without end. */
+  private static final Duration CONVICTIONS_PATIENCE = Duration.ofSeconds(10);
 
   /**
    * Where one lane's history can be had.
@@ -50,7 +57,7 @@ public final class StatementFetcher {
 
   private record Head(StatementEntry entry, OutcomeFetcher rest) {}
 
-  private final Genesis genesis;
+  private final Charter charter;
   private final Passbook passbook;
   private final List<Sources> lanes;
   private final Witnesses witnesses;
@@ -61,21 +68,21 @@ public final class StatementFetcher {
    * Verdict#matchesCount}.
    */
   public StatementFetcher(
-      Genesis genesis, Passbook passbook, List<Sources> lanes, Duration patience) {
-    this(genesis, passbook, lanes, Witnesses.NONE, patience);
+      Charter charter, Passbook passbook, List<Sources> lanes, Duration patience) {
+    this(charter, passbook, lanes, Witnesses.NONE, patience);
   }
 
   /**
    * @param patience how long servers get to catch up with the board
    */
   public StatementFetcher(
-      Genesis genesis,
+      Charter charter,
       Passbook passbook,
       List<Sources> lanes,
       Witnesses witnesses,
       Duration patience) {
     this.witnesses = witnesses;
-    this.genesis = genesis;
+    this.charter = charter;
     this.passbook = passbook;
     this.lanes = lanes;
     this.patience = patience;
@@ -83,45 +90,83 @@ public final class StatementFetcher {
 
   /** A certificate that the servers have caught up with, for when the board is out of reach. */
   public Optional<Certificate> certificateFromServers() {
-    return IntStream.range(0, lanes.size())
-        .mapToObj(lane -> askServers(lane, Long.MAX_VALUE))
+    return IntStream.range(0, Math.min(lanes.size(), charter.lanes()))
+        .mapToObj(lane -> askServers(lane, Long.MAX_VALUE, charter::verifyCurrent))
         .flatMap(Optional::stream)
         .map(counted -> counted.count().certificate())
         .min(Comparator.comparingLong(certificate -> certificate.status().height()));
   }
 
   /**
-   * Streams the statement to {@code sink}. It is complete only if it is as new as {@code board},
-   * and this fetcher has sources for every lane that {@code board} lists.
+   * Streams the statement to {@code sink}. It speaks of the moment of {@code board}. It is complete
+   * only if this fetcher has sources for every lane that has a seal, and there is no conviction.
    */
   public Verdict fetch(Certificate board, StatementSink sink) throws IOException {
-    return fetch(board, List.of(), sink);
+    return fetch(board, ConvictionSource.NONE, sink);
   }
 
-  /** The same, with the convictions that concern the account, in the board's order. */
-  public Verdict fetch(Certificate board, List<CertifiedConviction> offences, StatementSink sink)
+  /** The same, with the board's convictions. */
+  public Verdict fetch(Certificate board, ConvictionSource convictions, StatementSink sink)
       throws IOException {
-    long deadlineNanos = System.nanoTime() + patience.toNanos();
-    List<Counted> counts = new ArrayList<>();
-    for (int lane = 0; lane < Math.min(lanes.size(), board.status().lanes().size()); lane++) {
-      long sealed = board.status().lane(lane).sealedWindows();
-      if (sealed > 0) {
-        count(lane, sealed, deadlineNanos).ifPresent(counts::add);
-      }
-    }
+    Moment moment = Moment.now(charter, board);
+    List<Integer> unanswered = new ArrayList<>();
+    List<Counted> counts = counts(moment, unanswered::add);
     var history =
-        new AccountHistory(
-            genesis,
-            witnesses.keys(),
-            passbook.tag(),
-            board,
-            counts.stream().map(Counted::count).toList());
-    offences.forEach(history::accept);
+        new AccountHistory(moment, _ -> witnesses.keys(), passbook.tag(), proofsOf(counts));
+    unanswered.forEach(lane -> history.couldNotFetch(lane, 1));
     sink.begin(history);
     merge(readers(history, counts), sink);
-    Verdict verdict = history.verdict();
+    // They come last, since a demand for a missing entry may end in one.
+    readConvictions(convictions, history);
+    Verdict verdict = history.verdict(history.watched());
     sink.end(verdict);
     return verdict;
+  }
+
+  /** A count for each lane, and then for each further lane that those counts show. */
+  private List<Counted> counts(Moment moment, Consumer<Integer> unanswered) {
+    long deadlineNanos = System.nanoTime() + patience.toNanos();
+    Status board = moment.board().status();
+    List<Counted> counts = new ArrayList<>();
+    Set<Integer> asked = new HashSet<>();
+    while (true) {
+      Optional<Integer> next =
+          AccountHistory.lanesToCount(board, proofsOf(counts)).stream()
+              .filter(lane -> lane < lanes.size() && !asked.contains(lane))
+              .findFirst();
+      if (next.isEmpty()) {
+        return counts;
+      }
+      int lane = next.get();
+      asked.add(lane);
+      Optional<Counted> found =
+          count(lane, AccountHistory.windowsToCount(board, lane), deadlineNanos, moment::verify);
+      found.ifPresent(counted -> moment.note(counted.count().certificate()));
+      found.ifPresentOrElse(counts::add, () -> unanswered.accept(lane));
+    }
+  }
+
+  private static List<CertifiedCount> proofsOf(List<Counted> counts) {
+    return counts.stream().map(Counted::count).toList();
+  }
+
+  private void readConvictions(ConvictionSource source, AccountHistory history) {
+    long deadlineNanos = System.nanoTime() + CONVICTIONS_PATIENCE.toNanos();
+    boolean mayHaveDemanded = lanes.stream().anyMatch(lane -> lane.lastResort().isPresent());
+    long read = 0;
+    while ((history.unreadConvictions() > 0 || (read == 0 && mayHaveDemanded))
+        && System.nanoTime() - deadlineNanos < 0) {
+      List<CertifiedConviction> page = source.from(read);
+      if (page.isEmpty()) {
+        return;
+      }
+      try {
+        page.forEach(history::accept);
+      } catch (InvalidException falsePage) {
+        return;
+      }
+      read += page.size();
+    }
   }
 
   private static void merge(List<OutcomeFetcher> readers, StatementSink sink) throws IOException {
@@ -161,7 +206,7 @@ public final class StatementFetcher {
             word.message().lane() == request.lane()
                 && word.message().windows() <= request.windows()
                 && word.message().tag().equals(passbook.tag())
-                && word.signed().isSignedBy(word.watch(), genesis),
+                && word.signed().isSignedBy(word.watch(), charter.genesis()),
         patience);
   }
 
@@ -183,24 +228,27 @@ public final class StatementFetcher {
         censuses.isEmpty() ? sources.watches() : List.of());
   }
 
-  private Optional<Counted> count(int lane, long sealedWindows, long deadlineNanos) {
-    Optional<Counted> best = askServers(lane, sealedWindows);
+  private Optional<Counted> count(
+      int lane, long sealedWindows, long deadlineNanos, Function<Certificate, Status> verify) {
+    Optional<Counted> best = askServers(lane, sealedWindows, verify);
     while (!covers(best, sealedWindows) && System.nanoTime() - deadlineNanos < 0) {
       LockSupport.parkNanos(RETRY_PAUSE.toNanos());
-      best = newer(best, askServers(lane, sealedWindows));
+      best = newer(best, askServers(lane, sealedWindows, verify));
     }
     if (!covers(best, sealedWindows)) {
-      best = newer(best, lanes.get(lane).lastResort().flatMap(its -> ask(its, lane).join()));
+      best =
+          newer(best, lanes.get(lane).lastResort().flatMap(its -> ask(its, lane, verify).join()));
     }
     return best;
   }
 
   /** Asks all at once, so that a silent one costs nothing, and takes the first that will do. */
-  private Optional<Counted> askServers(int lane, long sealedWindows) {
+  private Optional<Counted> askServers(
+      int lane, long sealedWindows, Function<Certificate, Status> verify) {
     var replies = new LinkedBlockingQueue<Optional<Counted>>();
     List<HistorySource> servers = lanes.get(lane).servers();
     for (HistorySource server : servers) {
-      var _ = ask(server, lane).thenAccept(replies::add);
+      var _ = ask(server, lane, verify).thenAccept(replies::add);
     }
     Optional<Counted> best = Optional.empty();
     try {
@@ -214,19 +262,20 @@ public final class StatementFetcher {
     return best;
   }
 
-  private CompletableFuture<Optional<Counted>> ask(HistorySource source, int lane) {
+  private CompletableFuture<Optional<Counted>> ask(
+      HistorySource source, int lane, Function<Certificate, Status> verify) {
     return source
         .count()
         .thenApply(
             reply ->
                 reply
-                    .filter(count -> isTrue(count, lane))
+                    .filter(count -> isTrue(count, lane, verify))
                     .map(count -> new Counted(count, source)));
   }
 
-  private boolean isTrue(CertifiedCount count, int lane) {
+  private boolean isTrue(CertifiedCount count, int lane, Function<Certificate, Status> verify) {
     try {
-      AccountHistory.check(count, lane, passbook.tag(), genesis);
+      AccountHistory.check(count, lane, passbook.tag(), verify.apply(count.certificate()));
       return true;
     } catch (InvalidException falseCount) {
       return false;

@@ -2,9 +2,11 @@ package org.tallyway.client.statement;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.List;
 import org.tallyway.client.log.DecisionJson;
 import org.tallyway.client.saved.SavedJson;
+import org.tallyway.protocol.board.Status;
 import org.tallyway.protocol.evidence.Conviction;
 import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.statement.Census;
@@ -14,13 +16,20 @@ import org.tallyway.runtime.json.Json;
 /** The fields of a saved statement. Writing and checking both go through here. */
 final class StatementFields {
   static final String FORMAT = "tallyway-statement";
-  static final int VERSION = 2;
+  static final int VERSION = 3;
 
   /** It has no outcomes, and no word from a watch. */
   static final int FIRST_VERSION = 1;
 
   static final String OUTCOME_PROOF = "outcome_proof";
   static final String ENTRIES = "entries";
+
+  static final String UNFETCHED = "unfetched";
+  static final String BROKEN_RECEIPTS = "broken_receipts";
+  static final String OTHER_CONVICTIONS = "other_convictions";
+
+  /** The fields whose rules differ between the versions. */
+  private record Claim(boolean complete, Instant asOf, List<Integer> staleLanes, Status standing) {}
 
   private StatementFields() {}
 
@@ -71,13 +80,75 @@ final class StatementFields {
   /** A lane's signed outcomes are written with the first entry that they speak of. */
   static void outcome(JsonGenerator out, StatementEntry entry, boolean proof) throws IOException {
     out.writeStringField("outcome", entry.outcome().code());
+    if (entry.returnedMinor() > 0) {
+      out.writeNumberField("returned_minor", entry.returnedMinor());
+    }
     if (proof) {
       SavedJson.encode(out, OUTCOME_PROOF, entry.word().orElseThrow());
     }
   }
 
+  /** The fields after the entries. */
+  static void tail(JsonGenerator out, Verdict verdict) throws IOException {
+    var claim =
+        new Claim(
+            verdict.faultsWhenSaved().isEmpty(),
+            verdict.asOf(),
+            verdict.staleLanes(),
+            verdict.convictions().latest());
+    verdict(out, verdict, claim);
+    findings(out, verdict);
+    Json.writeList(
+        out,
+        BROKEN_RECEIPTS,
+        verdict.brokenReceipts(),
+        (each, receipt) -> each.writeString(receipt.format()));
+    Json.writeList(out, UNFETCHED, verdict.unfetched(), StatementFields::unfetched);
+    Json.writeList(
+        out, OTHER_CONVICTIONS, verdict.convictions().others(), StatementFields::offence);
+  }
+
+  /**
+   * Those fields as versions 1 and 2 have them. They claimed more than they showed, so they are
+   * only compared, and the verdict on such a file is today's.
+   */
+  static void olderTail(
+      JsonGenerator out, Verdict verdict, List<CertifiedCount> counts, int version)
+      throws IOException {
+    Status board = verdict.board();
+    List<Integer> stale =
+        verdict.staleLanes().stream()
+            .filter(AccountHistory.lanesToCount(board, List.of())::contains)
+            .toList();
+    long faults =
+        verdict.missing().size()
+            + verdict.unfetched().size()
+            + stale.size()
+            + verdict.unreadable()
+            + verdict.uncounted()
+            + verdict.misnumbered()
+            + verdict.watched().unconfirmedLanes().size()
+            + verdict.watched().unwatchedLanes().size();
+    long asOfMs =
+        counts.stream()
+            .mapToLong(count -> count.window().sealedUtcMs())
+            .min()
+            .orElse(board.utcMs());
+    verdict(out, verdict, new Claim(faults == 0, Instant.ofEpochMilli(asOfMs), stale, board));
+    if (version > FIRST_VERSION) {
+      findings(out, verdict);
+    }
+  }
+
+  private static void unfetched(JsonGenerator out, Verdict.Unfetched rest) throws IOException {
+    out.writeStartObject();
+    out.writeNumberField("lane", rest.lane());
+    out.writeNumberField("first_ordinal", rest.first());
+    out.writeEndObject();
+  }
+
   /** The fields that the first version lacks. */
-  static void findings(JsonGenerator out, Verdict verdict) throws IOException {
+  private static void findings(JsonGenerator out, Verdict verdict) throws IOException {
     Verdict.Watched watched = verdict.watched();
     Json.writeList(out, "censuses", watched.censuses(), StatementFields::census);
     lanes(out, "unconfirmed_lanes", watched.unconfirmedLanes());
@@ -112,6 +183,9 @@ final class StatementFields {
     out.writeStringField("outcome", row.group().outcome().code());
     out.writeNumberField("entries", row.entries());
     out.writeNumberField("amount_minor", row.amountMinor());
+    if (row.returnedMinor().signum() > 0) {
+      out.writeNumberField("returned_minor", row.returnedMinor());
+    }
     out.writeEndObject();
   }
 
@@ -120,9 +194,9 @@ final class StatementFields {
     Json.writeList(out, field, lanes, (each, lane) -> each.writeNumber(lane));
   }
 
-  static void verdict(JsonGenerator out, Verdict verdict) throws IOException {
-    out.writeBooleanField("complete", verdict.complete());
-    out.writeStringField("as_of", verdict.asOf().toString());
+  private static void verdict(JsonGenerator out, Verdict verdict, Claim claim) throws IOException {
+    out.writeBooleanField("complete", claim.complete());
+    out.writeStringField("as_of", claim.asOf().toString());
     out.writeArrayFieldStart("missing");
     for (Verdict.Missing gap : verdict.missing()) {
       out.writeStartObject();
@@ -132,8 +206,8 @@ final class StatementFields {
       out.writeEndObject();
     }
     out.writeEndArray();
-    lanes(out, "stale_lanes", verdict.staleLanes());
-    out.writeStringField("standing", verdict.board().standing().code());
-    out.writeNumberField("convictions", verdict.board().convictions().size());
+    lanes(out, "stale_lanes", claim.staleLanes());
+    out.writeStringField("standing", claim.standing().standing().code());
+    out.writeNumberField("convictions", claim.standing().convictions().size());
   }
 }

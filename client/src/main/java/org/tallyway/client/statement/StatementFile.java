@@ -14,9 +14,10 @@ import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.client.saved.SavedJson;
+import org.tallyway.protocol.amendment.Charter;
 import org.tallyway.protocol.board.Certificate;
 import org.tallyway.protocol.crypto.Hash;
-import org.tallyway.protocol.genesis.Genesis;
+import org.tallyway.protocol.receipt.Receipt;
 import org.tallyway.protocol.statement.Census;
 import org.tallyway.protocol.statement.Outcomes;
 import org.tallyway.protocol.statement.ProvenEntry;
@@ -36,10 +37,12 @@ public final class StatementFile {
   private final AccountHistory history;
   private final Map<Integer, Certificate> inForce = new HashMap<>();
   private final Map<Integer, WatchWord<Outcomes>> lastWord = new HashMap<>();
+  private final UnlistedWatches unlisted;
   private final boolean hasOutcomes;
   private @Nullable StatementEntry last;
 
-  private StatementFile(AccountHistory history, boolean hasOutcomes) {
+  private StatementFile(AccountHistory history, UnlistedWatches unlisted, boolean hasOutcomes) {
+    this.unlisted = unlisted;
     this.hasOutcomes = hasOutcomes;
     this.history = history;
   }
@@ -55,36 +58,49 @@ public final class StatementFile {
    *
    * @param watches whose word counts: see {@link Witnesses#keysIn}
    */
-  public static Verdict verify(Path file, Genesis genesis, Signers watches, StatementSink sink)
+  public static Verdict verify(Path file, Charter charter, Signers watches, StatementSink sink)
       throws IOException {
     JsonNode outline = readOutline(file);
-    AccountHistory history = readCounts(outline, genesis, watches);
-    boolean first = outline.path("version").asLong() == StatementFields.FIRST_VERSION;
-    if (!first) {
-      proofsIn(outline, "censuses", Census::decodeSigned).forEach(history::accept);
-      proofsIn(outline, "offences", CertifiedConviction::decode).forEach(history::accept);
+    var unlisted = new UnlistedWatches(watches);
+    AccountHistory history = readCounts(outline, charter, unlisted);
+    int version = Math.max(StatementFields.FIRST_VERSION, outline.path("version").asInt());
+    boolean first = version == StatementFields.FIRST_VERSION;
+    proofsIn(outline, "censuses", Census::decodeSigned).forEach(history::accept);
+    for (String list : List.of("offences", StatementFields.OTHER_CONVICTIONS)) {
+      proofsIn(outline, list, CertifiedConviction::decode).forEach(history::accept);
+    }
+    for (JsonNode receipt : outline.path(StatementFields.BROKEN_RECEIPTS)) {
+      history.acceptBroken(Receipt.parse(receipt.asText()));
+    }
+    // Nothing proves a failed fetch. It only renames a fault, and never removes one.
+    for (JsonNode rest : outline.path(StatementFields.UNFETCHED)) {
+      history.couldNotFetch(rest.path("lane").asInt(), rest.path("first_ordinal").asLong());
     }
     sink.begin(history);
-    new StatementFile(history, !first).readEntries(file, sink);
-    Verdict verdict = first ? history.verdict(Verdict.Watched.NOT_ASKED) : history.verdict();
-    if (!verdict.complete() && outline.path("complete").asBoolean()) {
-      throw new InvalidException(
+    new StatementFile(history, unlisted, !first).readEntries(file, sink);
+    Verdict verdict = history.verdict(first ? Verdict.Watched.NOT_ASKED : history.watched());
+    try {
+      SavedJson.requireSame(
+          outline,
+          out -> {
+            StatementFields.head(out, history, version);
+            out.writeArrayFieldStart(ENTRIES);
+            out.writeEndArray();
+            if (version == StatementFields.VERSION) {
+              StatementFields.tail(out, verdict);
+            } else {
+              StatementFields.olderTail(out, verdict, history.counts(), version);
+            }
+          });
+    } catch (InvalidException differs) {
+      require(
+          verdict.faultsWhenSaved().isEmpty() || !outline.path("complete").asBoolean(),
           "it claims to be complete, and is not: " + String.join(" ", verdict.faults()));
+      throw differs;
     }
-    SavedJson.requireSame(
-        outline,
-        out -> {
-          StatementFields.head(
-              out, history, first ? StatementFields.FIRST_VERSION : StatementFields.VERSION);
-          out.writeArrayFieldStart(ENTRIES);
-          out.writeEndArray();
-          StatementFields.verdict(out, verdict);
-          if (!first) {
-            StatementFields.findings(out, verdict);
-          }
-        });
-    sink.end(verdict);
-    return verdict;
+    Verdict believed = history.verdict(unlisted.believed(verdict.watched()), unlisted.totals());
+    sink.end(believed);
+    return believed;
   }
 
   private static JsonNode readOutline(Path file) throws IOException {
@@ -97,18 +113,18 @@ public final class StatementFile {
     }
   }
 
-  private static AccountHistory readCounts(JsonNode outline, Genesis genesis, Signers watches) {
+  private static AccountHistory readCounts(
+      JsonNode outline, Charter charter, UnlistedWatches unlisted) {
     require(
         outline.path("version").asLong() <= StatementFields.VERSION,
         "the statement is in a newer format; upgrade Tallyway to check it");
     require(
-        SavedJson.text(outline, "deployment").equals(genesis.fingerprint().hex()),
+        SavedJson.text(outline, "deployment").equals(charter.genesis().fingerprint().hex()),
         "the statement is from another deployment than the trust file's");
     return new AccountHistory(
-        genesis,
-        watches,
+        Moment.saved(charter, SavedJson.decode(outline, "certificate", Certificate::decode)),
+        unlisted::signersFor,
         Hash.fromBase64(SavedJson.text(outline, "tag")),
-        SavedJson.decode(outline, "certificate", Certificate::decode),
         proofsIn(outline, "lanes", CertifiedCount::decode));
   }
 
@@ -130,7 +146,7 @@ public final class StatementFile {
       in.nextToken();
       for (long position = 1; in.nextToken() != JsonToken.END_ARRAY; position++) {
         try {
-          sink.entry(check(in.readValueAsTree()));
+          sink.entry(unlisted.believed(check(in.readValueAsTree())));
         } catch (InvalidException wrong) {
           throw new InvalidException("at entry " + position + ", " + wrong.getMessage());
         }

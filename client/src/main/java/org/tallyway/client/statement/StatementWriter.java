@@ -46,8 +46,7 @@ public final class StatementWriter implements StatementSink {
   @Override
   public void end(Verdict verdict) throws IOException {
     out.writeEndArray();
-    StatementFields.verdict(out, verdict);
-    StatementFields.findings(out, verdict);
+    StatementFields.tail(out, verdict);
     out.writeEndObject();
     out.writeRaw('\n');
     out.flush();

@@ -19,17 +19,32 @@ public final class Totals {
   /** Entries that may be added up. */
   public record Group(String currency, Kind kind, PaymentOutcome outcome) {}
 
-  public record Row(Group group, long entries, BigInteger amountMinor) {}
+  /**
+   * {@code returnedMinor} is the part of {@code amountMinor} that came back while it stayed paid.
+   */
+  public record Row(Group group, long entries, BigInteger amountMinor, BigInteger returnedMinor) {}
 
   private final Map<Group, Row> rows = new TreeMap<>(ORDER);
 
-  void add(Decision decision, PaymentOutcome outcome) {
+  void add(StatementEntry entry) {
+    entry.decision().ifPresent(decision -> add(decision, entry.outcome(), entry.returnedMinor()));
+  }
+
+  private void add(Decision decision, PaymentOutcome outcome, long returnedMinor) {
     var group = new Group(decision.currency(), decision.kind(), outcome);
     rows.merge(
         group,
-        new Row(group, 1, BigInteger.valueOf(decision.amountMinor())),
+        new Row(
+            group,
+            1,
+            BigInteger.valueOf(decision.amountMinor()),
+            BigInteger.valueOf(returnedMinor)),
         (sum, more) ->
-            new Row(group, sum.entries() + 1, sum.amountMinor().add(more.amountMinor())));
+            new Row(
+                group,
+                sum.entries() + 1,
+                sum.amountMinor().add(more.amountMinor()),
+                sum.returnedMinor().add(more.returnedMinor())));
   }
 
   List<Row> rows() {

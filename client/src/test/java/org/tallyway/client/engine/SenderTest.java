@@ -71,15 +71,12 @@ class SenderTest {
   }
 
   @Test
-  void anAttemptOfItsOwnIsNamedUntilAnOldGatewayRefusesThat() {
+  void anAttemptOfItsOwnIsNamedInEveryLaterTry() {
     var doubt = new PaymentReply(new PaymentResult.InDoubt("R"), OptionalLong.of(7));
     byte[] own = Json.list("results", List.of(doubt), PaymentReply::write);
     var spent = new PaymentResult.AlreadySpent("R");
-    var invalid = new PaymentResult.Refused(PaymentResult.Refusal.INVALID_RECEIPT, "", true);
     var answers =
-        new ArrayDeque<>(
-            List.of(
-                answer(Response.json(200, own)), results(LATER), results(invalid), results(spent)));
+        new ArrayDeque<>(List.of(answer(Response.json(200, own)), results(LATER), results(spent)));
     serve(A, answers::remove);
     var collector = new Collector<PaymentResult>(1, () -> {});
 
@@ -90,7 +87,7 @@ class SenderTest {
     assertThat(http.posts())
         .flatMap(post -> Json.parse(post.body()).list("receipts", Presented::read))
         .map(item -> item.attempt().orElse(0))
-        .containsExactly(0L, 7L, 7L, 0L);
+        .containsExactly(0L, 7L, 7L);
   }
 
   @Test

@@ -30,12 +30,12 @@ import org.tallyway.client.saved.ItemVerifier;
 import org.tallyway.client.saved.SavedItems;
 import org.tallyway.client.saved.SavedJson;
 import org.tallyway.client.statement.StatementFile;
+import org.tallyway.client.statement.Witnesses;
 import org.tallyway.protocol.board.Checkpoint;
 import org.tallyway.protocol.decision.Passbook;
 import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.receipt.Receipt;
 import org.tallyway.protocol.receipt.Reference;
-import org.tallyway.protocol.statement.Signers;
 import org.tallyway.runtime.config.Credentials;
 import org.tallyway.runtime.config.KeyFiles;
 import org.tallyway.runtime.config.NodeConfig;
@@ -109,8 +109,11 @@ class FileFuzzTest {
   @Test
   void aSavedStatement() throws IOException {
     Path file = frozen.resolve("statement.json");
+    Trust trust = Trust.read(frozen.resolve(".tallyway/trust.json"));
     fuzzInPlace(
-        file, mutator::json, _ -> StatementFile.verify(file, genesis, Signers.NONE, _ -> {}));
+        file,
+        mutator::json,
+        _ -> StatementFile.verify(file, trust.charter(), Witnesses.keysIn(trust), _ -> {}));
   }
 
   @Test

@@ -18,6 +18,7 @@ import org.tallyway.client.board.wire.BoardCalls;
 import org.tallyway.client.statement.StatementFile;
 import org.tallyway.ledgerapi.LedgerWire;
 import org.tallyway.ledgerapi.PackedReceipts;
+import org.tallyway.protocol.amendment.Charter;
 import org.tallyway.protocol.board.Certificate;
 import org.tallyway.protocol.decision.Passbook;
 import org.tallyway.protocol.genesis.Genesis;
@@ -113,7 +114,7 @@ class NewerVersionTest {
             party.accountKey(),
             statement)) {
       Files.writeString(
-          file, Files.readString(file).replaceFirst("(\"version\" ?: ?|tallyway-key )1", "$19"));
+          file, Files.readString(file).replaceFirst("(\"version\" ?: ?|tallyway-key )\\d", "$19"));
     }
 
     assertNames("Upgrade", _ -> Trust.read(party.trust()));
@@ -121,7 +122,8 @@ class NewerVersionTest {
     assertNames("Upgrade", _ -> JsonFiles.read(party.settings("watch-1"), NodeSettings.class, ""));
     assertNames("Upgrade", _ -> KeyFiles.signingKey(party.accountKey()));
     assertNames(
-        "newer format", _ -> StatementFile.verify(statement, genesis, Signers.NONE, _ -> {}));
+        "newer format",
+        _ -> StatementFile.verify(statement, Charter.of(genesis), Signers.NONE, _ -> {}));
   }
 
   private static void assertNames(String cause, Trial.Parser reading) {

@@ -6,8 +6,8 @@ import java.util.HexFormat;
  * One try at paying one receipt.
  *
  * @param reference what the bank prints on statements; the same for every try
- * @param number random but for its {@link Rail}'s mark, and granted by the ledger to one gateway
- *     for one hand-over
+ * @param number the bits of an {@link AttemptNumber}, granted by the ledger to one gateway for one
+ *     hand-over
  */
 public record Attempt(String reference, long number) {
   /** The number as banks and people see it. */

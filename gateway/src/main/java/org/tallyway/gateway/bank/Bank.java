@@ -57,14 +57,35 @@ public interface Bank {
     return false;
   }
 
-  /** Whether new transfers would have to wait too long, as for the bank's rate limit. */
+  /** Whether new transfers would have to wait too long, as when the bank has asked for a pause. */
   default boolean isBusy() {
     return false;
   }
 
-  /** Whether it is to be sent nothing new, though it still answers. Any thread may ask. */
+  /** What spaces its requests, if anything does. Little is claimed ahead of the turns there. */
+  default Optional<RequestPacer> pacer() {
+    return Optional.empty();
+  }
+
+  /**
+   * Whether it is to be sent nothing new, for lack of funds or another fault of the payer, though
+   * it still answers. Any thread may ask.
+   */
   default boolean awaitsFunds() {
     return false;
+  }
+
+  /** Whether this decision is not to be claimed for now, because of what the bank has refused. */
+  default boolean holdsBack(Decision decision) {
+    return awaitsFunds();
+  }
+
+  /**
+   * What the payer must mend at this bank, in sentences that name it. They go to {@code status} and
+   * raise a gauge. Any thread may ask.
+   */
+  default List<String> payerFaults() {
+    return List.of();
   }
 
   /** Present if an attempt that the bank cannot find may be sent again under its key. */

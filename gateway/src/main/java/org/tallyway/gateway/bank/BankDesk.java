@@ -13,6 +13,8 @@ import org.tallyway.runtime.Halt;
 import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.flow.Conveyor;
 import org.tallyway.runtime.flow.Countdown;
+import org.tallyway.spend.AttemptNumber;
+import org.tallyway.spend.PayerRule;
 
 /**
  * The queues to one bank. Each bank has a desk of its own, which is why a slow or dead one holds up
@@ -22,14 +24,11 @@ public final class BankDesk {
   /** Of each sort: with a fence, and without. */
   public static final int ENQUIRIES_IN_FLIGHT = 4;
 
-  /**
-   * A grant this old is given up instead of sent. If this gateway was paused, its attempt may be
-   * fenced by now, or, where the bank cannot fence, in a person's hands.
-   */
-  private static final long GRANT_LIFE_NANOS = Duration.ofSeconds(4).toNanos();
-
   /** Of each priority. More would fill the gateway, and so delay other banks' payments. */
   private static final int WAITING_LIMIT = 10_000;
+
+  /** A line with a second's work is tolerated this long, as when cash-outs take most turns. */
+  private static final Duration BRIEF_PATIENCE = Duration.ofSeconds(3);
 
   /** How the bank has been answering. */
   public enum Condition {
@@ -44,7 +43,7 @@ public final class BankDesk {
 
   private final Loop loop;
   private final Bank bank;
-  private final Rail rail;
+  private final long rail;
   private final BankHealth bankHealth;
   private final Outbound<HandOver> handOvers;
   private final Conveyor<Enquiry> enquiries;
@@ -53,7 +52,7 @@ public final class BankDesk {
   public BankDesk(Loop loop, Bank bank) {
     this.loop = loop;
     this.bank = bank;
-    rail = new Rail(bank.rail());
+    rail = AttemptNumber.railOf(bank.rail());
     handOvers = new Outbound<>(loop, new KnownTerms(), this::sendTransfers);
     bankHealth = new BankHealth(loop, bank, this::conditionChanged);
     enquiries = enquiryConveyor(false);
@@ -91,6 +90,21 @@ public final class BankDesk {
     return bankHealth.isDown() || bank.awaitsFunds();
   }
 
+  /** Whether nothing should be claimed for this decision for now. */
+  public boolean holdsBack(Decision decision) {
+    return bankHealth.isDown() || bank.holdsBack(decision);
+  }
+
+  /** See {@link Bank#payerFaults}. */
+  public List<String> payerFaults() {
+    return bank.payerFaults();
+  }
+
+  /** See {@link Resends#isDue}. A person's enquiry does not wait for it. */
+  public boolean isDue(Attempt attempt, boolean toResend) {
+    return bank.resends().map(resends -> resends.isDue(attempt, toResend)).orElse(true);
+  }
+
   public Condition condition() {
     if (bankHealth.isDown()) {
       return Condition.DOWN;
@@ -100,13 +114,18 @@ public final class BankDesk {
 
   /** A new try at a payment, to be claimed and then handed over here. */
   public Attempt newAttempt(String reference, RandomGenerator random) {
-    Attempt fresh = rail.newAttempt(reference, random);
+    Attempt fresh = new Attempt(reference, AttemptNumber.draw(rail, reference, random).bits());
     return bank.resends().map(resends -> resends.stamp(fresh)).orElse(fresh);
   }
 
   /** The way to send an attempt again, if that is still allowed. */
   public Optional<Resends> resendsOf(Attempt attempt) {
     return bank.resends().filter(resends -> isOwn(attempt) && resends.areOpenFor(attempt));
+  }
+
+  /** How long a request for one of this rail's attempts may still reach the bank under its key. */
+  public Duration untilLastArrival(Attempt attempt) {
+    return bank.resends().map(resends -> resends.untilLastArrival(attempt)).orElse(Duration.ZERO);
   }
 
   public boolean hasKeys() {
@@ -119,7 +138,7 @@ public final class BankDesk {
 
   /** Whether an attempt was made for the rail that this desk uses, by any gateway. */
   public boolean isOwn(Attempt attempt) {
-    return rail.made(attempt);
+    return new AttemptNumber(attempt.number()).isFor(rail, attempt.reference());
   }
 
   /**
@@ -136,14 +155,18 @@ public final class BankDesk {
 
   /**
    * Waits its turn for room, and says whether that is now booked. It is not if the bank goes down,
-   * too many are waiting, or none comes in the time that a bank may take.
+   * too many are waiting, or none comes in time.
+   *
+   * @param briefly whether to wait only behind a second's work, and not for as long as a bank may
+   *     take
    */
-  public void awaitBooking(Priority priority, Consumer<Boolean> booked) {
-    if (handOvers.waitingForRoom(priority) >= WAITING_LIMIT) {
+  public void awaitBooking(Priority priority, boolean briefly, Consumer<Boolean> booked) {
+    int waiting = handOvers.waitingForRoom(priority);
+    if (waiting >= WAITING_LIMIT || (briefly && waiting > handOvers.transfersPerSecond(priority))) {
       booked.accept(false);
       return;
     }
-    long deadline = loop.nanoTime() + Bank.PATIENCE.toNanos();
+    long deadline = loop.nanoTime() + (briefly ? BRIEF_PATIENCE : Bank.PATIENCE).toNanos();
     handOvers.awaitRoom(
         priority,
         () -> {
@@ -161,9 +184,8 @@ public final class BankDesk {
    *
    * @param claimedAt the loop's time before its claim left for the ledger
    */
-  public void handOver(
-      Transfer transfer, Priority priority, long claimedAt, Consumer<BankAnswer> done) {
-    handOvers.add(priority, new HandOver(transfer, claimedAt, done));
+  public void handOver(Transfer transfer, long claimedAt, Consumer<BankAnswer> done) {
+    handOvers.add(transfer.priority(), new HandOver(transfer, claimedAt, done));
   }
 
   /**
@@ -177,7 +199,9 @@ public final class BankDesk {
       enquiries.add(
           new Enquiry(
               attempt,
-              answer -> done.accept(answer == BankAnswer.EXECUTED ? answer : BankAnswer.UNKNOWN)));
+              answer ->
+                  done.accept(
+                      PayerRule.believes(answer.word(), false) ? answer : BankAnswer.UNKNOWN)));
     }
   }
 
@@ -193,7 +217,7 @@ public final class BankDesk {
     var transfers = new ArrayList<Transfer>(batch.size());
     var callers = new ArrayList<Consumer<BankAnswer>>(batch.size());
     for (HandOver handOver : batch) {
-      if (bankHealth.isDown() || now - handOver.claimedAt() > GRANT_LIFE_NANOS) {
+      if (bankHealth.isDown() || !PayerRule.isFresh(now - handOver.claimedAt())) {
         handOver.done().accept(BankAnswer.NOT_EXECUTED);
       } else {
         transfers.add(handOver.transfer());
@@ -255,6 +279,18 @@ public final class BankDesk {
     @Override
     public boolean isPaused() {
       return bankHealth.isDown() || bankHealth.isSuspect() || bank.isBusy();
+    }
+
+    @Override
+    public int turnsInSight(Priority priority) {
+      return bank.pacer()
+          .map(pacer -> pacer.turnsInSight(priority, loop.nanoTime()))
+          .orElse(Integer.MAX_VALUE);
+    }
+
+    @Override
+    public double requestsPerSecond() {
+      return bank.pacer().map(RequestPacer::perSecond).orElse(Double.POSITIVE_INFINITY);
     }
   }
 }

@@ -1,5 +1,7 @@
 package org.tallyway.gateway.bank;
 
+import org.tallyway.ledgerapi.Return;
+
 /** Takes what a bank says beyond an attempt's outcome. Any thread may call. */
 public interface BankNews {
   BankNews UNHEARD =
@@ -8,16 +10,22 @@ public interface BankNews {
         public void rejected(String reference, String code, String words) {}
 
         @Override
-        public void returned(String reference, Runnable heard) {}
+        public void returned(String reference, Return.Extent extent, String code, Runnable heard) {}
       };
 
   /** Call it before answering {@code REJECTED}. Either the code or the words may be empty. */
   void rejected(String reference, String code, String words);
 
   /**
-   * An executed payment came back.
+   * Some or all of an executed payment came back.
    *
+   * @param code the bank's own for the return, or empty
    * @param heard runs, on any thread, if this needs no more telling. Otherwise tell it again later.
    */
-  void returned(String reference, Runnable heard);
+  void returned(String reference, Return.Extent extent, String code, Runnable heard);
+
+  /** All of it came back, and the bank gave no code. */
+  default void returned(String reference, Runnable heard) {
+    returned(reference, Return.WHOLE, "", heard);
+  }
 }

@@ -12,6 +12,7 @@ import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.tallyway.client.payout.Priority;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.decision.Kind;
 import org.tallyway.runtime.Loop;
@@ -26,6 +27,7 @@ import org.tallyway.runtime.http.Results;
 import org.tallyway.runtime.json.Json;
 import org.tallyway.runtime.json.JsonException;
 import org.tallyway.runtime.json.JsonValue;
+import org.tallyway.spend.PayerRule;
 
 /** A bank that speaks the JSON protocol of docs/banks.md, as the sandbox bank does. */
 public final class HttpBank implements Bank {
@@ -33,9 +35,6 @@ public final class HttpBank implements Bank {
   public static final int SPARE_CONNECTIONS = 2 * BankDesk.ENQUIRIES_IN_FLIGHT + 1;
 
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(5);
-
-  /** With the life of a grant, this is less than the age at which a person may rule on a claim. */
-  private static final long CONNECTING_NANOS = Duration.ofSeconds(5).toNanos();
 
   private static final int TOO_MANY_REQUESTS = 429;
   private static final HttpResult NO_TURN = new HttpResult.NotSent("the rate limit is reached");
@@ -52,7 +51,11 @@ public final class HttpBank implements Bank {
   public record Terms(
       String name, String rail, URI url, Supplier<String> token, Set<Kind> kinds, boolean fences) {}
 
-  private record Said(BankAnswer answer, String code, String words) {}
+  private record Said(BankAnswer answer, String code, String words) {
+    String text() {
+      return (code + " " + words).strip();
+    }
+  }
 
   private final HttpClient http;
   private final Terms terms;
@@ -62,7 +65,7 @@ public final class HttpBank implements Bank {
   private boolean streams;
   private final RequestPacer requestPacer;
   private final BankNews news;
-  private int requestsOut;
+  private final Refusals refusals;
 
   public HttpBank(HttpClient http, Terms terms) {
     this(
@@ -70,14 +73,21 @@ public final class HttpBank implements Bank {
         terms,
         Capacity.MODEST,
         new RequestPacer(() -> Double.POSITIVE_INFINITY, http.loop().nanoTime()),
-        BankNews.UNHEARD);
+        BankNews.UNHEARD,
+        new Refusals(terms.name()));
   }
 
   /**
    * @param http must allow the capacity's requests and {@link #SPARE_CONNECTIONS} at once
    */
   public HttpBank(
-      HttpClient http, Terms terms, Capacity capacity, RequestPacer requestPacer, BankNews news) {
+      HttpClient http,
+      Terms terms,
+      Capacity capacity,
+      RequestPacer requestPacer,
+      BankNews news,
+      Refusals refusals) {
+    this.refusals = refusals;
     this.requestPacer = requestPacer;
     this.news = news;
     this.capacity = capacity;
@@ -104,12 +114,32 @@ public final class HttpBank implements Bank {
 
   @Override
   public Capacity capacity() {
-    return requestPacer.narrow(capacity, requestsOut, http.loop().nanoTime());
+    return refusals.narrow(capacity, http.loop().nanoTime());
+  }
+
+  @Override
+  public boolean awaitsFunds() {
+    return refusals.pausesAll(http.loop().nanoTime());
+  }
+
+  @Override
+  public boolean holdsBack(Decision decision) {
+    return refusals.holdsBack(decision, http.loop().nanoTime());
+  }
+
+  @Override
+  public List<String> payerFaults() {
+    return refusals.describe(http.loop().nanoTime());
   }
 
   @Override
   public boolean isBusy() {
-    return requestPacer.isBusy(http.loop().nanoTime());
+    return requestPacer.isPaused(http.loop().nanoTime());
+  }
+
+  @Override
+  public Optional<RequestPacer> pacer() {
+    return Optional.of(requestPacer);
   }
 
   @Override
@@ -147,9 +177,10 @@ public final class HttpBank implements Bank {
         new ListAnswer<Said>(
             count,
             HttpBank::readSaid,
-            (index, said) -> each.accept(heed(transfers.get(index).attempt(), said), index));
+            (index, said) -> each.accept(heed(transfers.get(index), said), index));
     send(
         ListAnswer.streamed(request),
+        transfers.getFirst().priority(),
         part -> {
           streams = true;
           answers.part(part);
@@ -161,6 +192,15 @@ public final class HttpBank implements Bank {
             if (answers.end(result) instanceof HttpResult.Unknown(String why)) {
               troubles.note("sent an unreadable answer (" + why + ")");
             }
+          }
+          if (result instanceof HttpResult.Answered(Response response) && deniesTheKey(response)) {
+            // This protocol does not promise that such a request did nothing.
+            var _ =
+                refusals.ofTransfer(
+                    transfers.getFirst().decision(),
+                    Fault.PAYER,
+                    "HTTP " + response.status(),
+                    http.loop().nanoTime());
           }
           BankAnswer rest = neverTaken(result) ? BankAnswer.NOT_EXECUTED : BankAnswer.UNKNOWN;
           for (int i = 0; i < count; i++) {
@@ -181,37 +221,38 @@ public final class HttpBank implements Bank {
             });
     send(
         Request.post(terms.url(), path + "/enquiries", body, PATIENCE),
-        result -> answers.accept(read(result, attempts)));
+        result -> {
+          if (result instanceof HttpResult.Answered(Response response)) {
+            refusals.noteRight("ask about transfers", deniesTheKey(response));
+          }
+          answers.accept(read(result, attempts));
+        });
   }
 
   private void send(Request request, Consumer<HttpResult> done) {
-    send(request, _ -> {}, done);
+    send(request, Priority.INSTANT, _ -> {}, done);
   }
 
-  private void send(Request request, Consumer<Response> parts, Consumer<HttpResult> done) {
-    long deadline = http.loop().nanoTime() + CONNECTING_NANOS;
-    requestsOut++;
-    Consumer<HttpResult> ended =
-        result -> {
-          requestsOut--;
-          done.accept(result);
-        };
+  private void send(
+      Request request, Priority priority, Consumer<Response> parts, Consumer<HttpResult> done) {
+    long handedAt = http.loop().nanoTime();
     requestPacer.take(
         http.loop(),
+        priority,
         turn -> {
           if (turn) {
-            sendBy(deadline, request, parts, ended);
+            sendInTime(handedAt, request, parts, done);
           } else {
-            http.loop().execute(() -> ended.accept(NO_TURN));
+            http.loop().execute(() -> done.accept(NO_TURN));
           }
         });
   }
 
-  private void sendBy(
-      long deadline, Request request, Consumer<Response> parts, Consumer<HttpResult> done) {
+  private void sendInTime(
+      long handedAt, Request request, Consumer<Response> parts, Consumer<HttpResult> done) {
     http.send(
         request.withToken(terms.token().get()),
-        () -> http.loop().nanoTime() - deadline < 0,
+        () -> PayerRule.mayLeave(http.loop().nanoTime() - handedAt),
         parts,
         result -> {
           if (result instanceof HttpResult.Answered(Response response)
@@ -247,6 +288,10 @@ public final class HttpBank implements Bank {
     };
   }
 
+  public static boolean deniesTheKey(Response response) {
+    return response.status() == 401 || response.status() == 403;
+  }
+
   public static boolean saysNotTaken(Response response) {
     return response.status() == 503 && Problem.from(response).reason().equals(NOT_TAKEN);
   }
@@ -275,11 +320,34 @@ public final class HttpBank implements Bank {
     return Collections.nCopies(count, BankAnswer.UNKNOWN);
   }
 
-  private BankAnswer heed(Attempt attempt, Said said) {
+  private BankAnswer heed(Transfer transfer, Said said) {
+    long now = http.loop().nanoTime();
     if (said.answer() == BankAnswer.REJECTED) {
-      news.rejected(attempt.reference(), said.code(), said.words());
+      Fault fault = Fault.ofRejection(said.code());
+      return explained(
+          transfer.attempt(),
+          said,
+          refusals.ofTransfer(transfer.decision(), fault, said.text(), now));
+    }
+    if (said.answer() == BankAnswer.EXECUTED || said.answer() == BankAnswer.PENDING) {
+      refusals.accepted(transfer.decision(), now);
     }
     return said.answer();
+  }
+
+  private BankAnswer heed(Attempt attempt, Said said) {
+    if (said.answer() != BankAnswer.REJECTED) {
+      return said.answer();
+    }
+    Fault fault = Fault.ofRejection(said.code());
+    return explained(attempt, said, refusals.ofAttempt(fault, said.text(), http.loop().nanoTime()));
+  }
+
+  private BankAnswer explained(Attempt attempt, Said said, BankAnswer answer) {
+    if (answer == BankAnswer.REJECTED) {
+      news.rejected(attempt.reference(), said.code(), said.words());
+    }
+    return answer;
   }
 
   private static Said readSaid(JsonValue result) {

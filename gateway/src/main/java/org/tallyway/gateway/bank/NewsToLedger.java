@@ -12,28 +12,30 @@ import org.tallyway.protocol.receipt.Reference;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.runtime.Loop;
 
-/** Has the ledger record a bank's news. */
-public record NewsToLedger(Loop loop, LedgerApi ledger, Genesis genesis) implements BankNews {
+/** Has the ledger record a bank's news. That of a rejection goes with its settlement. */
+public record NewsToLedger(
+    Loop loop, LedgerApi ledger, Genesis genesis, RecentRejections rejections) implements BankNews {
   /** The settlement that a return undoes may still be on its way. */
   private static final Set<PaymentOutcome> TOO_EARLY =
       Set.of(PaymentOutcome.AT_BANK, PaymentOutcome.IN_DOUBT, PaymentOutcome.UNKNOWN);
 
   @Override
   public void rejected(String reference, String code, String words) {
-    slotOf(reference)
-        .ifPresent(
-            slot -> loop.dispatch(() -> ledger.explain(Grounds.of(slot, code, words), _ -> {})));
+    slotOf(reference).ifPresent(slot -> rejections.add(Grounds.of(slot, code, words)));
   }
 
   @Override
-  public void returned(String reference, Runnable heard) {
-    slotOf(reference).ifPresentOrElse(slot -> loop.dispatch(() -> record(slot, heard)), heard);
+  public void returned(String reference, Return.Extent extent, String code, Runnable heard) {
+    slotOf(reference)
+        .ifPresentOrElse(
+            slot -> loop.dispatch(() -> record(new Return(slot, extent, code), heard)), heard);
   }
 
-  private void record(SlotId slot, Runnable heard) {
+  private void record(Return word, Runnable heard) {
     ledger.returned(
-        new Return(slot, true),
-        outcome -> outcome.filter(its -> !TOO_EARLY.contains(its)).ifPresent(_ -> heard.run()));
+        word,
+        report ->
+            report.filter(its -> !TOO_EARLY.contains(its.outcome())).ifPresent(_ -> heard.run()));
   }
 
   /** The bank's account may also serve others, whose references are not this deployment's. */

@@ -44,16 +44,24 @@ final class Outbound<T> {
 
     /** Whether nothing more should be claimed for now. */
     boolean isPaused();
+
+    /** How many more requests would soon have turns under the bank's rate limit. */
+    int turnsInSight(Priority priority);
+
+    /** The rate limit, which may be infinite. */
+    double requestsPerSecond();
   }
 
   private final class Lane {
+    final Priority priority;
     final ArrayDeque<BooleanSupplier> waitingForRoom = new ArrayDeque<>();
     final ArrayDeque<T> queue = new ArrayDeque<>();
     int booked;
     int requests;
     long leftAt;
 
-    Lane(long now) {
+    Lane(Priority priority, long now) {
+      this.priority = priority;
       leftAt = now;
     }
 
@@ -72,16 +80,27 @@ final class Outbound<T> {
 
     boolean hasRoom() {
       long soon = openRequests.meanAgeNanos() < BRISK_NANOS ? Math.max(1, places()) : free();
-      return booked < soon * terms.capacity().transfersInRequest() && !terms.isPaused();
+      long requestsSoon = Math.min(soon, terms.turnsInSight(priority));
+      return booked < requestsSoon * terms.capacity().transfersInRequest() && !terms.isPaused();
+    }
+
+    boolean hasFullList() {
+      return queue.size() >= terms.capacity().transfersInRequest();
+    }
+
+    /** A list that could grow does not wait in line for a turn behind others from this lane. */
+    int mayLeave() {
+      return requests == 0 || hasFullList()
+          ? free()
+          : Math.min(free(), terms.turnsInSight(priority));
     }
 
     /** Under a steady load, this keeps half of the places free for a burst or a slower spell. */
-    long gapNanos() {
-      boolean fullList = queue.size() >= terms.capacity().transfersInRequest();
-      if (requests < UNSPACED_REQUESTS || fullList) {
+    long gapNanos(int mayLeave) {
+      if (requests < UNSPACED_REQUESTS || hasFullList()) {
         return 0;
       }
-      return Math.max(LEAST_GAP_NANOS, 2 * openRequests.meanAgeNanos() / free());
+      return Math.max(LEAST_GAP_NANOS, 2 * openRequests.meanAgeNanos() / mayLeave);
     }
   }
 
@@ -100,8 +119,8 @@ final class Outbound<T> {
     this.terms = terms;
     this.carrier = carrier;
     openRequests = new OpenRequests(loop);
-    instant = new Lane(loop.nanoTime());
-    bulk = new Lane(loop.nanoTime());
+    instant = new Lane(Priority.INSTANT, loop.nanoTime());
+    bulk = new Lane(Priority.BULK, loop.nanoTime());
   }
 
   /** Books room for one transfer, if there is any. It must then be added or unbooked. */
@@ -125,6 +144,12 @@ final class Outbound<T> {
 
   int waitingForRoom(Priority priority) {
     return lane(priority).waitingForRoom.size();
+  }
+
+  /** About how many transfers the bank takes in a second, by its limit and by how it answers. */
+  double transfersPerSecond(Priority priority) {
+    double byPlaces = lane(priority).places() * 1e9 / (2 * openRequests.meanAgeNanos() + 1);
+    return Math.min(byPlaces, terms.requestsPerSecond()) * terms.capacity().transfersInRequest();
   }
 
   void add(Priority priority, T transfer) {
@@ -172,8 +197,14 @@ final class Outbound<T> {
 
   private void depart(Lane lane) {
     while (!lane.queue.isEmpty() && lane.free() > 0) {
-      long early = lane.gapNanos() - (loop.nanoTime() - lane.leftAt);
-      int spare = terms.waitsForSlowest() ? lane.places() / 2 - lane.requests : 0;
+      int mayLeave = lane.mayLeave();
+      if (mayLeave == 0) {
+        pause(LONGEST_PAUSE_NANOS);
+        return;
+      }
+      long early = lane.gapNanos(mayLeave) - (loop.nanoTime() - lane.leftAt);
+      int spare =
+          terms.waitsForSlowest() ? Math.min(lane.places() / 2 - lane.requests, mayLeave / 2) : 0;
       if (spare <= 0 && early > 0) {
         pause(early);
         return;

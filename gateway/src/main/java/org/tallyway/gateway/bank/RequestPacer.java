@@ -3,19 +3,32 @@ package org.tallyway.gateway.bank;
 import io.netty.handler.codec.DateFormatter;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayDeque;
 import java.util.Date;
 import java.util.function.Consumer;
 import java.util.function.DoubleSupplier;
 import org.jspecify.annotations.Nullable;
+import org.tallyway.client.payout.Priority;
 import org.tallyway.runtime.Loop;
 
 /**
  * Spaces one gateway's requests to one bank, and keeps them back while the bank has asked for a
  * pause. All of the process's loops share one.
+ *
+ * <p>Each request adds a turn, but does not own it. A turn goes to the oldest instant request, on
+ * whichever loop, except that bulk ones get every fourth.
  */
 public final class RequestPacer {
-  /** A request that would wait longer is not made. */
+  /** A request that is expected to wait longer is not made. */
   private static final long LONGEST_WAIT_NANOS = Duration.ofSeconds(2).toNanos();
+
+  /** Nor is one that others have passed for this long. */
+  private static final long OVERDUE_NANOS = 2 * LONGEST_WAIT_NANOS;
+
+  /** Payments are claimed this far ahead of their turns, which covers the trip to the ledger. */
+  private static final long SIGHT_NANOS = Duration.ofMillis(500).toNanos();
+
+  private static final int INSTANT_TURNS_IN_A_ROW = 3;
 
   /** Requests bunch on the way, so they leave a little further apart than the limit asks. */
   private static final double HEADROOM = 0.95;
@@ -25,7 +38,12 @@ public final class RequestPacer {
   /** A mistaken header must not stop a bank for days. */
   private static final Duration LONGEST_PAUSE = Duration.ofHours(1);
 
+  private record Waiting(Loop loop, long since, Consumer<Boolean> mayLeave) {}
+
   private final DoubleSupplier perSecond;
+  private final ArrayDeque<Waiting> instant = new ArrayDeque<>();
+  private final ArrayDeque<Waiting> bulk = new ArrayDeque<>();
+  private int instantSinceBulk;
   private long nextAt;
   private long pausedUntil;
 
@@ -51,13 +69,22 @@ public final class RequestPacer {
   }
 
   /** Tells the loop when a request may leave, or that it may not. It may do so inside the call. */
-  public void take(Loop loop, Consumer<Boolean> mayLeave) {
-    long wait = reserve(loop.nanoTime());
-    if (wait <= 0) {
-      mayLeave.accept(wait == 0);
-    } else {
-      loop.schedule(Duration.ofNanos(wait), () -> mayLeave.accept(!isPaused(loop.nanoTime())));
+  public void take(Loop loop, Priority priority, Consumer<Boolean> mayLeave) {
+    long now = loop.nanoTime();
+    boolean inTime;
+    synchronized (this) {
+      inTime = expectedWait(priority, now) <= LONGEST_WAIT_NANOS;
+      if (inTime) {
+        long untilTurn = Math.max(0, nextAt - now);
+        nextAt = now + untilTurn + gapNanos();
+        if (untilTurn > 0 || !instant.isEmpty() || !bulk.isEmpty()) {
+          (priority == Priority.INSTANT ? instant : bulk).add(new Waiting(loop, now, mayLeave));
+          loop.schedule(Duration.ofNanos(untilTurn), this::giveTurn);
+          return;
+        }
+      }
     }
+    mayLeave.accept(inTime);
   }
 
   public synchronized void pause(Duration pause, long now) {
@@ -66,37 +93,58 @@ public final class RequestPacer {
     nextAt = until - nextAt > 0 ? until : nextAt;
   }
 
-  /** Whether new work should stay away, to leave the last turns to work that has begun. */
-  public synchronized boolean isBusy(long now) {
-    return isPaused(now) || nextAt - now > LONGEST_WAIT_NANOS / 2;
-  }
-
-  /**
-   * Narrows a capacity to the requests that are out and the turns of the next second, so that
-   * little is claimed only to be given back.
-   */
-  public synchronized Capacity narrow(Capacity most, int out, long now) {
-    double turns = Math.max(0, LONGEST_WAIT_NANOS / 2 - Math.max(0, nextAt - now)) / 1e9;
-    double rate = perSecond.getAsDouble();
-    // A quarter of the places is kept for the other priority.
-    return Double.isInfinite(rate)
-        ? most
-        : new Capacity(
-            Math.clamp((long) (out * 4.0 / 3 + turns * rate), 1, most.requests()),
-            most.transfersInRequest());
-  }
-
   public synchronized boolean isPaused(long now) {
     return pausedUntil - now > 0;
   }
 
-  /** The wait for the turn that it has taken, or -1 if it has taken none. */
-  private synchronized long reserve(long now) {
-    long wait = Math.max(0, nextAt - now);
-    if (wait > LONGEST_WAIT_NANOS) {
-      return -1;
+  /** How many more requests of this priority would soon have turns. */
+  synchronized int turnsInSight(Priority priority, long now) {
+    long gap = gapNanos();
+    if (gap == 0) {
+      return Integer.MAX_VALUE;
     }
-    nextAt = now + wait + (long) (1e9 / (perSecond.getAsDouble() * HEADROOM));
-    return wait;
+    double share = 1;
+    if (priority == Priority.BULK && !instant.isEmpty()) {
+      share = 1.0 / (INSTANT_TURNS_IN_A_ROW + 1);
+    }
+    return (int) Math.ceil(share * Math.max(0, SIGHT_NANOS - expectedWait(priority, now)) / gap);
+  }
+
+  /** It is infinite if there is no limit. */
+  double perSecond() {
+    return perSecond.getAsDouble() * HEADROOM;
+  }
+
+  private long gapNanos() {
+    return (long) (1e9 / perSecond());
+  }
+
+  /** The newest turn's wait, less the turns of those whom a new request would pass. */
+  private long expectedWait(Priority priority, long now) {
+    int passed =
+        priority == Priority.INSTANT
+            ? bulk.size() - instant.size() / INSTANT_TURNS_IN_A_ROW
+            : instant.size() - bulk.size() * INSTANT_TURNS_IN_A_ROW;
+    long wait = nextAt - now - Math.max(0, passed) * gapNanos();
+    return Math.max(0, Math.max(wait, pausedUntil - now));
+  }
+
+  private void giveTurn() {
+    Waiting next = nextInLine();
+    Loop loop = next.loop();
+    loop.dispatch(
+        () -> {
+          long now = loop.nanoTime();
+          next.mayLeave().accept(!isPaused(now) && now - next.since() < OVERDUE_NANOS);
+        });
+  }
+
+  private synchronized Waiting nextInLine() {
+    if (instant.isEmpty() || (!bulk.isEmpty() && instantSinceBulk == INSTANT_TURNS_IN_A_ROW)) {
+      instantSinceBulk = 0;
+      return bulk.remove();
+    }
+    instantSinceBulk = Math.min(instantSinceBulk + 1, INSTANT_TURNS_IN_A_ROW);
+    return instant.remove();
   }
 }

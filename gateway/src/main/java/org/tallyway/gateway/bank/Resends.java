@@ -1,5 +1,6 @@
 package org.tallyway.gateway.bank;
 
+import java.time.Duration;
 import java.util.function.Consumer;
 
 /**
@@ -12,6 +13,17 @@ public interface Resends {
 
   /** Whether some gateway may still send this attempt again. */
   boolean areOpenFor(Attempt attempt);
+
+  /** How long a request that some gateway sent, or may yet send, can still be acted on. */
+  Duration untilLastArrival(Attempt attempt);
+
+  /**
+   * Whether the bank has been left in peace for long enough about an attempt that it could not
+   * find.
+   *
+   * @param toResend whether the caller would send it again
+   */
+  boolean isDue(Attempt attempt, boolean toResend);
 
   /**
    * Sends an attempt that the ledger has recorded as shared. Others may be sending it too, so the

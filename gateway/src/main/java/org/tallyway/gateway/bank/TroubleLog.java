@@ -27,7 +27,7 @@ public final class TroubleLog {
       logged.clear();
     }
     if (logged.size() < KINDS_IN_QUIET && logged.add(trouble)) {
-      LOG.log(Level.WARNING, bank + " " + trouble + ".");
+      LOG.log(Level.WARNING, bank + " " + trouble.replaceAll("[\\p{C}\\p{Z}]+", " ") + ".");
     }
   }
 }

@@ -5,11 +5,11 @@ import java.io.IOException;
 import java.util.HexFormat;
 import java.util.List;
 import org.tallyway.client.gateway.PaymentReply;
-import org.tallyway.ledgerapi.Doubt;
 import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.payment.SlotId;
 import org.tallyway.runtime.json.Json;
 import org.tallyway.runtime.json.JsonValue;
+import org.tallyway.spend.OpenClaim;
 
 /**
  * Some payments in doubt, as {@code GET /v1/doubts} lists them.
@@ -19,7 +19,7 @@ import org.tallyway.runtime.json.JsonValue;
 public record DoubtPage(List<Listed> doubts, boolean more) {
 
   /** A doubt, with the reference that its bank knows it by. */
-  public record Listed(Doubt doubt, String reference) {
+  public record Listed(OpenClaim doubt, String reference) {
     public String attempt() {
       return HexFormat.of().toHexDigits(doubt.attempt());
     }
@@ -37,12 +37,13 @@ public record DoubtPage(List<Listed> doubts, boolean more) {
       var slot = new SlotId(json.count("lane"), json.number("slot"));
       long attempt = PaymentReply.requiredAttempt(json);
       return new Listed(
-          new Doubt(slot, json.text("bank"), attempt, json.number("age_ms")),
+          new OpenClaim(
+              slot, json.text("bank"), attempt, json.number("age_ms"), OpenClaim.Attention.OVERDUE),
           json.text("reference"));
     }
   }
 
-  public static DoubtPage of(List<Doubt> doubts, int limit, Genesis genesis) {
+  public static DoubtPage of(List<OpenClaim> doubts, int limit, Genesis genesis) {
     return new DoubtPage(
         doubts.stream().map(doubt -> new Listed(doubt, doubt.slot().reference(genesis))).toList(),
         doubts.size() == limit);

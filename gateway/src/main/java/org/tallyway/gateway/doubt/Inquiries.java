@@ -1,5 +1,6 @@
 package org.tallyway.gateway.doubt;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -15,25 +16,24 @@ import org.tallyway.gateway.pay.ServedBank;
 import org.tallyway.gateway.pay.Settler;
 import org.tallyway.gateway.pay.WitnessWait;
 import org.tallyway.gateway.pay.World;
-import org.tallyway.ledgerapi.Doubt;
 import org.tallyway.ledgerapi.DoubtQuery;
 import org.tallyway.ledgerapi.HandOvers;
 import org.tallyway.ledgerapi.LedgerApi;
-import org.tallyway.ledgerapi.Settlement;
-import org.tallyway.ledgerapi.Settlement.Ending;
-import org.tallyway.ledgerapi.SlotState;
 import org.tallyway.protocol.payment.Fate;
 import org.tallyway.protocol.payment.SlotId;
 import org.tallyway.runtime.flow.Countdown;
+import org.tallyway.spend.AttemptNumber;
+import org.tallyway.spend.OpenClaim;
+import org.tallyway.spend.RulingRule;
+import org.tallyway.spend.Settlement;
+import org.tallyway.spend.Settlement.Ending;
+import org.tallyway.spend.SlotState;
 
 /**
  * What people ask about payments. An empty answer means that the ledger is out of reach. Used on
  * one loop.
  */
 public final class Inquiries {
-  /** By now a gateway that still holds the grant has sent the transfer, or has given it up. */
-  public static final long RULING_AGE_MILLIS = 10_000;
-
   private final World world;
   private final Settler settler;
 
@@ -53,13 +53,12 @@ public final class Inquiries {
         .look(
             slot,
             reply -> {
-              if (reply.orElse(null) instanceof SlotState.Held(Doubt doubt)
-                  && doubt.isUnwitnessed()) {
+              if (reply.orElse(null) instanceof SlotState.NotYet) {
                 WitnessWait.after(waits)
                     .ifPresentOrElse(
                         pause -> world.loop().schedule(pause, () -> state(slot, waits + 1, done)),
                         () -> done.accept(Optional.of(stateOf(slot, Status.IN_DOUBT))));
-              } else if (reply.orElse(null) instanceof SlotState.Held(Doubt doubt)) {
+              } else if (reply.orElse(null) instanceof SlotState.Held(OpenClaim doubt)) {
                 // The ledger hears of an execution a moment after the client does.
                 askBank(doubt, false, answer -> done.accept(Optional.of(stateOf(doubt, answer))));
               } else {
@@ -69,19 +68,19 @@ public final class Inquiries {
   }
 
   /** The overdue claims of all shards, in slot order. */
-  public void list(DoubtQuery query, Consumer<Optional<List<Doubt>>> done) {
+  public void list(DoubtQuery query, Consumer<Optional<List<OpenClaim>>> done) {
     merge(query, (shard, reply) -> world.ledger().doubts(shard, query, reply), done);
   }
 
   /** The same, for the claims that banks have and have not settled. */
-  public void listAtBank(DoubtQuery query, Consumer<Optional<List<Doubt>>> done) {
+  public void listAtBank(DoubtQuery query, Consumer<Optional<List<OpenClaim>>> done) {
     merge(query, (shard, reply) -> world.ledger().atBank(shard, query, reply), done);
   }
 
   private void merge(
       DoubtQuery query,
-      BiConsumer<Integer, Consumer<Optional<List<Doubt>>>> ask,
-      Consumer<Optional<List<Doubt>>> done) {
+      BiConsumer<Integer, Consumer<Optional<List<OpenClaim>>>> ask,
+      Consumer<Optional<List<OpenClaim>>> done) {
     askAllShards(
         ask,
         all ->
@@ -90,7 +89,7 @@ public final class Inquiries {
                     pages ->
                         pages.stream()
                             .flatMap(List::stream)
-                            .sorted(Comparator.comparing(Doubt::slot))
+                            .sorted(Comparator.comparing(OpenClaim::slot))
                             .limit(query.limit())
                             .toList())));
   }
@@ -138,90 +137,103 @@ public final class Inquiries {
   }
 
   /**
-   * Records what a person has found out from the bank, and gives the slot's state afterwards. It
-   * does nothing unless the ruling names the attempt that is held, and that is old enough. The bank
-   * is asked once more, and if it has an answer, that wins. A receipt is freed only if the bank
-   * answers, on the attempt's own rail, that it does not have it or lacked the funds. On a
-   * forgotten attempt no bank can be asked, so the person's word stands.
+   * Records what a person has found out from the bank, if it names the attempt that is held and the
+   * {@link RulingRule} allows, and gives the slot's state afterwards. On a forgotten attempt no
+   * bank can be asked, so the person's word stands.
    *
-   * @param declined told why, in place of {@code done}, if only another gateway could take it
+   * @param declined told why, in place of {@code done}, if it needs another gateway or a long wait
    */
   public void rule(
-      Settlement ruling, Consumer<Optional<PaymentState>> done, Consumer<String> declined) {
+      Settlement ruling,
+      boolean overruleBank,
+      Consumer<Optional<PaymentState>> done,
+      Consumer<String> declined) {
+    Runnable answer = () -> state(ruling.slot(), done);
     world
         .ledger()
         .look(
             ruling.slot(),
             reply -> {
-              if (reply.isPresent() && ruling.attempt() == Doubt.FORGOTTEN_ATTEMPT) {
+              if (reply.isPresent() && AttemptNumber.isForgotten(ruling.attempt())) {
                 settler.now(
-                    Settlement.ofForgotten(ruling.slot(), ruling.ending()),
-                    _ -> state(ruling.slot(), done));
-              } else if (reply.orElse(null) instanceof SlotState.Held(Doubt doubt)
-                  && doubt.attempt() == ruling.attempt()
-                  && doubt.ageMillis() >= RULING_AGE_MILLIS) {
-                obstacle(ruling.ending(), doubt)
-                    .ifPresentOrElse(declined, () -> apply(ruling.ending(), doubt, done));
+                    Settlement.ofForgotten(ruling.slot(), ruling.ending()), _ -> answer.run());
+              } else if (reply.orElse(null) instanceof SlotState.Held(OpenClaim held)
+                  && held.attempt() == ruling.attempt()) {
+                Duration wait = untilLastArrival(held);
+                RulingRule.beforeAsking(ruling.ending(), held, reachOf(held), wait)
+                    .ifPresentOrElse(
+                        obstacle -> inWords(obstacle, held, wait).ifPresentOrElse(declined, answer),
+                        () -> apply(ruling.ending(), overruleBank, held, done));
               } else {
-                state(ruling.slot(), done);
+                answer.run();
               }
             });
   }
 
-  private Optional<String> obstacle(Ending ruled, Doubt doubt) {
-    ServedBank bank = world.banks().get(doubt.bank());
-    if (bank == null && ruled != Ending.EXECUTED) {
-      return Optional.of("This gateway does not serve " + doubt.bank() + ".");
+  private RulingRule.Reach reachOf(OpenClaim held) {
+    ServedBank bank = world.banks().get(held.bank());
+    if (bank == null) {
+      return RulingRule.Reach.NONE;
     }
-    if (bank != null
-        && ruled != Ending.EXECUTED
-        && Doubt.shared(doubt.attempt()) == doubt.attempt()
-        && bank.desk().resendsOf(attemptOf(doubt)).isPresent()) {
-      return Optional.of(
-          "A gateway may be sending that attempt again. Present its receipt, or wait out the first tenth of its key's life.");
-    }
-    if (bank != null && ruled == Ending.RELEASED && !bank.desk().isOwn(attemptOf(doubt))) {
-      return Optional.of(
-          "That attempt went to "
-              + doubt.bank()
-              + " by another rail than this gateway's. Give one gateway the bank's old settings, or say rejected and issue the payment anew.");
-    }
-    return Optional.empty();
+    return bank.desk().isOwn(attemptOf(held))
+        ? RulingRule.Reach.OWN_RAIL
+        : RulingRule.Reach.OTHER_RAIL;
   }
 
-  private void apply(Ending ruled, Doubt doubt, Consumer<Optional<PaymentState>> done) {
+  private Duration untilLastArrival(OpenClaim held) {
+    ServedBank bank = world.banks().get(held.bank());
+    return bank == null ? Duration.ZERO : bank.desk().untilLastArrival(attemptOf(held));
+  }
+
+  /** Empty for an obstacle that may pass in a moment, so that a list of rulings goes on. */
+  private static Optional<String> inWords(
+      RulingRule.Obstacle obstacle, OpenClaim held, Duration wait) {
+    return switch (obstacle) {
+      case BANK_NOT_SERVED -> Optional.of("This gateway does not serve " + held.bank() + ".");
+      case OTHER_RAIL ->
+          Optional.of(
+              "That attempt went to "
+                  + held.bank()
+                  + " by another rail than this gateway's. Give one gateway the bank's old settings, or say rejected, overruling the bank, and issue the payment anew.");
+      case KEY_MAY_ARRIVE ->
+          Optional.of(
+              "That transfer may still reach "
+                  + held.bank()
+                  + " under its key. Present its receipt, or wait "
+                  + wait.toMinutes()
+                  + " minutes and only then ask the bank.");
+      case TOO_YOUNG, BANK_HAS_IT, BANK_SILENT, BANK_DISPUTES_IT -> Optional.empty();
+    };
+  }
+
+  private void apply(
+      Ending ruled, boolean overruleBank, OpenClaim held, Consumer<Optional<PaymentState>> done) {
     askBank(
-        doubt,
+        held,
         true,
         answer -> {
-          Optional<Ending> allowed =
-              Optional.of(ruled)
-                  .filter(
-                      _ ->
-                          ruled != Ending.RELEASED
-                              || answer == BankAnswer.NOT_SEEN
-                              || answer == BankAnswer.UNFUNDED);
-          Settler.endingOf(answer)
-              .or(() -> allowed)
-              .ifPresentOrElse(
-                  ending ->
-                      settler.now(
-                          new Settlement(doubt.slot(), doubt.attempt(), ending),
-                          _ -> state(doubt.slot(), done)),
-                  () -> done.accept(Optional.of(stateOf(doubt.slot(), Status.IN_DOUBT))));
+          Ending proved = answer.word().ending();
+          if (proved == null
+              && RulingRule.afterAsking(ruled, answer.word(), overruleBank).isPresent()) {
+            done.accept(Optional.of(stateOf(held, answer)));
+          } else {
+            settler.now(
+                new Settlement(held.slot(), held.attempt(), proved == null ? ruled : proved),
+                _ -> state(held.slot(), done));
+          }
         });
   }
 
-  private void askBank(Doubt doubt, boolean fence, Consumer<BankAnswer> done) {
+  private void askBank(OpenClaim doubt, boolean fence, Consumer<BankAnswer> done) {
     ServedBank bank = world.banks().get(doubt.bank());
-    if (bank == null || doubt.isForgotten()) {
+    if (bank == null) {
       done.accept(BankAnswer.UNKNOWN);
     } else {
       bank.desk().enquire(attemptOf(doubt), fence, done);
     }
   }
 
-  private Attempt attemptOf(Doubt doubt) {
+  private Attempt attemptOf(OpenClaim doubt) {
     return new Attempt(doubt.slot().reference(world.genesis()), doubt.attempt());
   }
 
@@ -229,7 +241,7 @@ public final class Inquiries {
     return new PaymentState(slot, slot.reference(world.genesis()), status, false);
   }
 
-  private PaymentState stateOf(Doubt held, BankAnswer answer) {
+  private PaymentState stateOf(OpenClaim held, BankAnswer answer) {
     if (answer == BankAnswer.EXECUTED) {
       return stateOf(held.slot(), Status.EXECUTED);
     }
@@ -240,6 +252,10 @@ public final class Inquiries {
   }
 
   private static Status statusOf(SlotState state) {
-    return state instanceof SlotState.Settled(Fate fate) ? Status.of(fate) : Status.UNCLAIMED;
+    return switch (state) {
+      case SlotState.Settled(Fate fate) -> Status.of(fate);
+      case SlotState.Open _ -> Status.UNCLAIMED;
+      default -> Status.IN_DOUBT;
+    };
   }
 }

@@ -11,7 +11,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.tallyway.ledgerapi.LedgerApi;
 import org.tallyway.ledgerapi.OutcomeQuery;
-import org.tallyway.protocol.decision.PaymentOutcome;
+import org.tallyway.protocol.decision.PaymentReport;
 import org.tallyway.protocol.payment.SlotId;
 import org.tallyway.runtime.flow.Countdown;
 
@@ -21,8 +21,8 @@ public final class LedgerOutcomes {
 
   /** A slot whose shard is out of reach is {@code UNKNOWN}. Use it on the ledger client's loop. */
   public static void read(
-      LedgerApi ledger, List<SlotId> slots, Consumer<List<PaymentOutcome>> done) {
-    var outcomes = new ArrayList<>(Collections.nCopies(slots.size(), PaymentOutcome.UNKNOWN));
+      LedgerApi ledger, List<SlotId> slots, Consumer<List<PaymentReport>> done) {
+    var outcomes = new ArrayList<>(Collections.nCopies(slots.size(), PaymentReport.UNKNOWN));
     Map<Integer, List<Integer>> byShard =
         IntStream.range(0, slots.size())
             .boxed()

@@ -1,6 +1,6 @@
 package org.tallyway.gateway.doubt;
 
-import org.tallyway.ledgerapi.Settlement;
+import org.tallyway.spend.Settlement;
 
 /** What a person has learned from the bank about a payment in doubt. */
 public enum Ruling {
@@ -8,6 +8,11 @@ public enum Ruling {
   REJECTED(Settlement.Ending.REJECTED),
   /** It was not executed and never will be, so the receipt may be presented again. */
   NOT_EXECUTED(Settlement.Ending.RELEASED);
+
+  /**
+   * The field by which a person vouches that a transfer is lost, though its bank does not say so.
+   */
+  public static final String OVERRULE_BANK = "overrule_bank";
 
   private final Settlement.Ending ending;
 

@@ -15,12 +15,13 @@ import org.tallyway.gateway.pay.PendingNotes;
 import org.tallyway.gateway.pay.ServedBank;
 import org.tallyway.gateway.pay.Settler;
 import org.tallyway.gateway.pay.World;
-import org.tallyway.ledgerapi.Doubt;
 import org.tallyway.ledgerapi.DoubtQuery;
+import org.tallyway.ledgerapi.HeldAttempt;
 import org.tallyway.ledgerapi.PerShard;
-import org.tallyway.ledgerapi.Settlement;
 import org.tallyway.protocol.payment.SlotId;
 import org.tallyway.runtime.flow.Countdown;
+import org.tallyway.spend.OpenClaim;
+import org.tallyway.spend.Settlement;
 
 /**
  * Settles overdue claims, whichever gateway made them, by asking their banks and fencing the
@@ -119,14 +120,15 @@ public final class Sweep {
     }
   }
 
-  private void read(List<ServedBank> wanted, SlotId from, Consumer<Optional<List<Doubt>>> done) {
+  private void read(
+      List<ServedBank> wanted, SlotId from, Consumer<Optional<List<OpenClaim>>> done) {
     List<String> names = wanted.stream().map(ServedBank::name).toList();
     world.ledger().doubts(shard, new DoubtQuery(names, from, PAGE_LIMIT), done);
   }
 
-  private void workThrough(ServedBank bank, List<Doubt> page) {
+  private void workThrough(ServedBank bank, List<OpenClaim> page) {
     busy.add(bank.name());
-    List<Doubt> own =
+    List<OpenClaim> own =
         page.stream()
             .filter(doubt -> doubt.bank().equals(bank.name()) && !doubt.isForgotten())
             .toList();
@@ -135,7 +137,7 @@ public final class Sweep {
     answered.run();
   }
 
-  private void turn(ServedBank bank, List<Doubt> page) {
+  private void turn(ServedBank bank, List<OpenClaim> page) {
     if (page.size() < PAGE_LIMIT) {
       busy.remove(bank.name());
     } else {
@@ -144,14 +146,19 @@ public final class Sweep {
     }
   }
 
-  private void ask(ServedBank bank, Doubt doubt, Runnable answered) {
+  private void ask(ServedBank bank, OpenClaim doubt, Runnable answered) {
+    var attempt = new Attempt(doubt.slot().reference(world.genesis()), doubt.attempt());
+    if (!bank.desk().isDue(attempt, false)) {
+      answered.run();
+      return;
+    }
     bank.desk()
         .enquire(
-            new Attempt(doubt.slot().reference(world.genesis()), doubt.attempt()),
+            attempt,
             doubt.isOverdue(),
             answer -> {
-              notes.heard(doubt, answer);
-              Settler.endingOf(answer)
+              notes.heard(new HeldAttempt(doubt.slot(), doubt.attempt()), answer);
+              Optional.ofNullable(answer.word().ending())
                   .ifPresent(
                       ending ->
                           settler.soon(new Settlement(doubt.slot(), doubt.attempt(), ending)));

@@ -1,6 +1,5 @@
 package org.tallyway.gateway.pay;
 
-import java.util.Optional;
 import org.tallyway.client.gateway.PaymentResult.Delay;
 import org.tallyway.client.gateway.PaymentResult.Refusal;
 import org.tallyway.client.gateway.PaymentResult.Refused;
@@ -93,15 +92,11 @@ final class Answers {
         Math.min(VOUCH_MILLIS * windowsSealedSince, LONGEST_WAIT_MILLIS));
   }
 
-  static Refused rejected(Optional<Grounds> grounds) {
-    return grounds
-        .map(Grounds::text)
-        .filter(text -> !text.isEmpty())
-        .map(
-            text ->
-                new Refused(
-                    Refusal.BANK_REJECTED, "The bank rejected the transfer: " + text, false))
-        .orElse(BANK_REJECTED);
+  static Refused rejected(Grounds grounds) {
+    return grounds.text().isEmpty()
+        ? BANK_REJECTED
+        : new Refused(
+            Refusal.BANK_REJECTED, "The bank rejected the transfer: " + grounds.text(), false);
   }
 
   static Refused uncarried(String why) {

@@ -141,7 +141,7 @@ final class ClaimConditions {
     if (bank.waitForSeal()) {
       return new Answer(Answers.AWAITING_SEAL);
     }
-    return audit == Audit.EXPECTED ? spendAt(bank) : awaitAudit(audit);
+    return audit == Audit.EXPECTED ? spendAt(bank, payment) : awaitAudit(audit);
   }
 
   private Verdict inSealedWindow(Payment payment, LaneStatus lane) {
@@ -165,7 +165,7 @@ final class ClaimConditions {
     Audit audit = audit(payment);
     boolean payable =
         audit == Audit.VOUCHED || (audit == Audit.EXPECTED && payment.decision.kind() == Kind.PAY);
-    return payable ? spendAt(bank) : awaitAudit(audit);
+    return payable ? spendAt(bank, payment) : awaitAudit(audit);
   }
 
   private boolean isSigned(PublicPart part, Status status) {
@@ -190,7 +190,7 @@ final class ClaimConditions {
         Answers.OUTSIDE_WINDOW, Optional.of(new Evidence.ReceiptOutsideWindow(payment.part)));
   }
 
-  private static Verdict spendAt(ServedBank bank) {
-    return bank.desk().takesNothing() ? new AnswerIfUnspent(Answers.BANK_DOWN) : SPEND;
+  private static Verdict spendAt(ServedBank bank, Payment payment) {
+    return bank.desk().holdsBack(payment.decision) ? new AnswerIfUnspent(Answers.BANK_DOWN) : SPEND;
   }
 }

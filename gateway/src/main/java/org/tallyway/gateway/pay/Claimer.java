@@ -2,8 +2,8 @@ package org.tallyway.gateway.pay;
 
 import org.tallyway.client.payout.Priority;
 import org.tallyway.ledgerapi.LedgerApi;
-import org.tallyway.ledgerapi.Presentation;
-import org.tallyway.ledgerapi.SlotState;
+import org.tallyway.spend.Presentation;
+import org.tallyway.spend.SlotState;
 
 /**
  * Takes claims to the ledger. Those that the log may have guessed travel apart, so that an early
@@ -13,9 +13,9 @@ final class Claimer {
   private final Presenter ordinary;
   private final Presenter early;
 
-  Claimer(World world, Presenter ordinary, Guesses guesses) {
+  Claimer(World world, Presenter ordinary) {
     this.ordinary = ordinary;
-    early = new Presenter(world.loop(), world.ledger()::shardOf, guesses::claim);
+    early = new Presenter(world.loop(), world.ledger()::shardOf, world.ledger().early()::claim);
   }
 
   void claim(

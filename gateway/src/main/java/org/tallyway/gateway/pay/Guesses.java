@@ -1,20 +1,15 @@
 package org.tallyway.gateway.pay;
 
-import java.time.Duration;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import org.tallyway.client.gateway.Guess;
 import org.tallyway.gateway.bank.BankDesk;
-import org.tallyway.ledgerapi.Bundle;
-import org.tallyway.ledgerapi.Earmark;
-import org.tallyway.ledgerapi.LedgerApi;
-import org.tallyway.ledgerapi.SlotState;
 import org.tallyway.protocol.payment.SlotId;
 import org.tallyway.protocol.window.Windows;
+import org.tallyway.spend.Earmark;
 
 /**
  * Passes the log's guesses on to the ledger, each with an attempt of this gateway's drawing. It
@@ -24,20 +19,12 @@ public final class Guesses {
   /** The operator's guesses may take this much of the ledger's queue, and no more. */
   private static final int IN_HAND_LIMIT = 2048;
 
-  private static final long ASKING_NANOS = Duration.ofSeconds(1).toNanos();
-
   private final World world;
 
-  /** The shards that take earmarks. Levels never fall. */
-  private final BitSet ready = new BitSet();
-
-  private long askedAt;
   private int inHand;
 
   public Guesses(World world) {
     this.world = world;
-    askedAt = world.loop().nanoTime();
-    world.loop().execute(this::askShards);
   }
 
   /** Says of each guess whether it is on its way. */
@@ -47,15 +34,19 @@ public final class Guesses {
     for (Guess guess : guesses) {
       int shard = world.ledger().shardOf(guess.slot());
       Optional<BankDesk> desk =
-          deskFor(guess.bank())
-              .filter(_ -> inHand < IN_HAND_LIMIT && isReady(shard) && isOpen(guess.slot()));
+          deskFor(guess.bank()).filter(_ -> inHand < IN_HAND_LIMIT && isOpen(guess.slot()));
       passed.add(desk.isPresent());
       if (desk.isPresent()) {
         inHand++;
         String reference = guess.slot().reference(world.genesis());
         byShard
             .computeIfAbsent(shard, _ -> new ArrayList<>())
-            .add(new Earmark(guess, desk.get().newAttempt(reference, world.random()).number()));
+            .add(
+                new Earmark(
+                    guess.slot(),
+                    guess.leaf(),
+                    guess.bank(),
+                    desk.get().newAttempt(reference, world.random()).number()));
       }
     }
     byShard.forEach(
@@ -67,15 +58,6 @@ public final class Guesses {
   /** Only a fence can show, once a shard's leader is lost, that a guess was never paid. */
   static boolean suit(ServedBank bank) {
     return !bank.desk().holdsClaimsLong() && !bank.waitForSeal();
-  }
-
-  /** Presents claims so that those which were guessed are granted early. */
-  void claim(int shard, List<Bundle> bundles, LedgerApi.Ending<List<SlotState>> done) {
-    if (isReady(shard)) {
-      world.ledger().early().claim(shard, bundles, done);
-    } else {
-      world.ledger().present(shard, bundles, done);
-    }
   }
 
   private Optional<BankDesk> deskFor(String bank) {
@@ -92,22 +74,5 @@ public final class Guesses {
         .filter(status -> slot.lane() < status.lanes().size())
         .flatMap(status -> status.lane(slot.lane()).openWindow(Windows.windowOf(slot.slot())))
         .isPresent();
-  }
-
-  private boolean isReady(int shard) {
-    if (!ready.get(shard) && world.loop().nanoTime() - askedAt >= ASKING_NANOS) {
-      askShards();
-    }
-    return ready.get(shard);
-  }
-
-  private void askShards() {
-    askedAt = world.loop().nanoTime();
-    for (int i = 0; i < world.ledger().shards(); i++) {
-      int shard = i;
-      if (!ready.get(shard)) {
-        world.ledger().early().askIfReady(shard, () -> ready.set(shard));
-      }
-    }
   }
 }

@@ -1,52 +1,37 @@
 package org.tallyway.gateway.pay;
 
-import java.time.Duration;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.tallyway.client.gateway.PaymentResult;
 import org.tallyway.gateway.bank.Attempt;
-import org.tallyway.gateway.bank.Bank;
 import org.tallyway.gateway.bank.BankAnswer;
 import org.tallyway.gateway.bank.BankDesk;
 import org.tallyway.gateway.bank.Resends;
 import org.tallyway.gateway.bank.Transfer;
-import org.tallyway.ledgerapi.Doubt;
-import org.tallyway.ledgerapi.Presentation;
-import org.tallyway.ledgerapi.Settlement;
-import org.tallyway.ledgerapi.Settlement.Ending;
-import org.tallyway.ledgerapi.SlotState;
+import org.tallyway.ledgerapi.HeldAttempt;
 import org.tallyway.protocol.evidence.Evidence;
 import org.tallyway.protocol.payment.Fate;
 import org.tallyway.protocol.receipt.PublicPart;
 import org.tallyway.runtime.Halt;
 import org.tallyway.runtime.flow.Countdown;
+import org.tallyway.spend.AttemptNumber;
+import org.tallyway.spend.OpenClaim;
+import org.tallyway.spend.PayerRule;
+import org.tallyway.spend.PayerRule.Step;
+import org.tallyway.spend.Presentation;
+import org.tallyway.spend.Settlement;
+import org.tallyway.spend.Settlement.Ending;
+import org.tallyway.spend.SlotState;
 
 /**
- * Takes a payment from its verdict to its result.
- *
- * <p>Nothing is paid twice because of two things here. A transfer is handed over only in {@link
- * #handOver}, once for each grant. And a claim is released only on proof that its attempt can never
- * be executed: the word of the rail that it went by, or this gateway's own knowledge that it never
- * sent it. The one other way to a bank is {@link #resend}, under a key that the bank acts on once.
+ * Takes a payment from its verdict to its result, by carrying out the steps of {@link PayerRule}.
+ * Only {@link #handOver} and {@link #resend} send money.
  */
 final class Payer {
-  /** How often to wait for a rival on a rail that is not expected to answer soon. */
-  private static final int BRIEF_WAITS = 4;
-
   /** Once this many attempts have come to nothing, the bank is said not to take the payment. */
   private static final int MAX_ROUNDS = 5;
-
-  private static final Duration RIVAL_PAUSE = Duration.ofMillis(10);
-  private static final Duration BANK_PAUSE = Duration.ofMillis(150);
-  private static final int LONGEST_BANK_PAUSES = 5;
-  private static final int LONGEST_RIVAL_PAUSES = 15;
-
-  /** A log's new leader repeats all that is at the banks. A loop asks about 4,000 a second. */
-  private static final int RIVALS_ASKED_IN_PAUSE = 40;
-
-  private static final int CROWDED_RIVAL_PAUSES = 300;
 
   private final World world;
   private final ClaimConditions claimConditions;
@@ -56,17 +41,18 @@ final class Payer {
   private final Settler settler;
   private final PendingNotes notes;
   private final ClaimHeartbeat claimHeartbeat;
+  private final RivalWaits rivalWaits;
   private long unansweredClaims;
-  private int awaitingRivals;
 
-  Payer(World world, Settler settler, Guesses guesses) {
+  Payer(World world, Settler settler) {
     this.world = world;
     this.settler = settler;
     notes = new PendingNotes(world.loop(), world.ledger());
     claimConditions = new ClaimConditions(world.genesis(), world.outlook(), world.banks());
     prover = new Prover(world.loop(), world.archive());
     presenter = new Presenter(world.loop(), world.ledger()::shardOf, world.ledger()::present);
-    claimer = new Claimer(world, presenter, guesses);
+    claimer = new Claimer(world, presenter);
+    rivalWaits = new RivalWaits(world.loop(), this::advance, this::conclude);
     claimHeartbeat = new ClaimHeartbeat(world.loop(), world.ledger());
   }
 
@@ -110,6 +96,11 @@ final class Payer {
   }
 
   private void claim(Payment payment) {
+    if (payment.unwanted.getAsBoolean()) {
+      payment.unbook();
+      payment.finish(Answers.OVERLOADED);
+      return;
+    }
     ServedBank served = Objects.requireNonNull(world.banks().get(payment.decision.bank()));
     BankDesk bank = served.desk();
     if (payment.bookedAt == null && !bank.book(payment.priority)) {
@@ -123,32 +114,52 @@ final class Payer {
         served,
         new Presentation.Claim(payment.decision.bank(), attempt.number()),
         (reply, mayStand) -> {
-          if (reply.orElse(null) instanceof SlotState.Granted) {
-            handOver(payment, bank, attempt);
-            return;
-          }
-          if (reply.orElse(null) instanceof SlotState.GrantedEarly(long number)) {
-            useEarmark(payment, bank, new Attempt(payment.reference, number));
-            return;
-          }
-          payment.unbook();
-          if (reply.isEmpty()) {
-            unansweredClaims++;
-            if (mayStand) {
-              settler.releaseUnanswered(payment.slot, attempt.number());
-            }
-            payment.finish(Answers.LEDGER_UNREACHABLE);
+          if (reply.isPresent()) {
+            claimed(payment, bank, attempt, reply.get());
           } else {
-            notGranted(payment, reply.get());
+            unanswered(payment, attempt, mayStand);
           }
         });
+  }
+
+  private void claimed(Payment payment, BankDesk bank, Attempt presented, SlotState reply) {
+    long number = PayerRule.attemptIn(reply, presented.number());
+    Attempt attempt =
+        number == presented.number() ? presented : new Attempt(payment.reference, number);
+    Step step = PayerRule.afterClaim(reply, bank.isOwn(attempt));
+    if (step == Step.SEND) {
+      handOver(payment, bank, attempt);
+      return;
+    }
+    payment.unbook();
+    if (step == Step.GIVE_BACK) {
+      settler.now(
+          new Settlement(payment.slot, number, Ending.RELEASED),
+          recorded -> tryAgain(payment, recorded));
+    } else {
+      notGranted(payment, reply);
+    }
+  }
+
+  private void unanswered(Payment payment, Attempt attempt, boolean mayStand) {
+    payment.unbook();
+    unansweredClaims++;
+    if (PayerRule.afterUnansweredClaim(mayStand) == Step.GIVE_BACK) {
+      settler.releaseUnanswered(payment.slot, attempt.number());
+    }
+    payment.finish(Answers.LEDGER_UNREACHABLE);
   }
 
   /** The payment is judged again afterwards, since the wait may be long. */
   private void awaitRoom(Payment payment, BankDesk bank) {
     long failuresBefore = unansweredClaims;
+    if (payment.waitsBriefly) {
+      // Or this bank would set the pace for the whole file.
+      payment.onGrant.run();
+    }
     bank.awaitBooking(
         payment.priority,
+        payment.waitsBriefly,
         booked -> {
           payment.bookedAt = booked ? bank : null;
           if (unansweredClaims != failuresBefore) {
@@ -164,30 +175,17 @@ final class Payer {
         });
   }
 
-  /** Another gateway drew this attempt. If it is for another rail, it would be fenced there. */
-  private void useEarmark(Payment payment, BankDesk bank, Attempt attempt) {
-    if (bank.isOwn(attempt)) {
-      handOver(payment, bank, attempt);
-    } else {
-      payment.unbook();
-      settler.now(
-          new Settlement(payment.slot, attempt.number(), Ending.RELEASED),
-          recorded -> tryAgain(payment, recorded));
-    }
-  }
-
   private void handOver(Payment payment, BankDesk bank, Attempt attempt) {
     Consumer<BankAnswer> conclude = answer -> conclude(payment, attempt.number(), answer);
     payment.ownAttempt = OptionalLong.of(attempt.number());
     payment.bookedAt = null;
     ClaimHeartbeat.Wait wait = claimHeartbeat.begin(payment, bank);
     bank.handOver(
-        new Transfer(attempt, payment.decision),
-        payment.priority,
+        new Transfer(attempt, payment.decision, payment.priority),
         payment.presentedAt,
         answer -> {
           wait.end();
-          if (answer == BankAnswer.UNKNOWN) {
+          if (PayerRule.afterSending(answer.word()) == Step.FENCE) {
             bank.enquire(attempt, true, conclude);
           } else {
             conclude.accept(answer);
@@ -233,10 +231,17 @@ final class Payer {
           when fate == Fate.REJECTED && payment.goal == Payment.Goal.PAY ->
           world
               .ledger()
-              .grounds(payment.slot, grounds -> payment.finish(Answers.rejected(grounds)));
+              .grounds(
+                  payment.slot,
+                  grounds ->
+                      grounds.ifPresentOrElse(
+                          payment::finishRejected,
+                          () -> payment.finish(Answers.LEDGER_UNREACHABLE)));
       case SlotState.Settled(Fate fate) -> payment.finish(resultOf(payment, fate));
-      case SlotState.Held(Doubt doubt) when doubt.isUnwitnessed() -> awaitWitness(payment);
-      case SlotState.Held(Doubt doubt) -> askBank(payment, doubt);
+      case SlotState.NotYet _ -> awaitWitness(payment);
+      case SlotState.Forgotten _ -> payment.finishUnsettled(false);
+      case SlotState.Held(OpenClaim rival) -> askBank(payment, rival, false);
+      case SlotState.AtBank(OpenClaim rival) -> askBank(payment, rival.overdue(), true);
       case SlotState.NeedsProof _ -> compareWithSeal(payment, Answers.NO_PROOF);
       case SlotState.Barred _ -> payment.finish(neverPayable(payment, Answers.BARRED));
       case SlotState.Conflict(Optional<PublicPart> rival) -> conflict(payment, rival);
@@ -284,131 +289,61 @@ final class Payer {
    * Another attempt holds the claim. While its gateway attends it, or its bank is at work on it, it
    * is left unfenced and waited for.
    */
-  private void askBank(Payment payment, Doubt doubt) {
-    ServedBank served = world.banks().get(doubt.bank());
-    if (doubt.isForgotten()
-        || served == null
-        || served.desk().isDown()
-        || (doubt.isAtBank() && !served.desk().enquiriesAreFree())) {
-      payment.finishUnsettled(doubt.isAtBank());
+  private void askBank(Payment payment, OpenClaim rival, boolean atBank) {
+    ServedBank served = world.banks().get(rival.bank());
+    if (served == null || served.desk().isDown() || (atBank && !served.desk().enquiriesAreFree())) {
+      payment.finishUnsettled(atBank);
       return;
     }
     BankDesk bank = served.desk();
-    if (payment.waits >= BRIEF_WAITS && !doubt.isUnattended() && mayWait(payment, bank)) {
-      awaitRival(payment);
-      return;
+    var attempt = new Attempt(payment.reference, rival.attempt());
+    if (rival.isOverdue() && !bank.isDue(attempt, payment.payable)) {
+      payment.finishUnsettled(false);
+    } else if (!rivalWaits.beforeAsking(payment, rival, bank)) {
+      bank.enquire(
+          attempt,
+          RivalWaits.isTimeToFence(rival, bank),
+          answer -> heardOfRival(payment, rival, bank, answer));
     }
-    // A ledger of the first release knows of no attending, and two payers could fence each other.
-    boolean fence =
-        (payment.rounds == 0 && !bank.answersLater()) ? doubt.isUnattended() : doubt.isOverdue();
-    bank.enquire(
-        new Attempt(payment.reference, doubt.attempt()),
-        fence,
-        answer -> {
-          if (isUnderWay(doubt, answer, bank) && mayWait(payment, bank)) {
-            if (answer == BankAnswer.PENDING && seemsJustLost(doubt) && bank.canFence()) {
-              awaitBank(payment, doubt, bank);
-            } else {
-              awaitRival(payment);
-            }
-          } else if (answer == BankAnswer.NOT_SEEN && doubt.isOverdue() && payment.payable) {
-            resend(payment, doubt, bank);
-          } else {
-            conclude(payment, doubt.attempt(), answer);
-          }
-        });
+  }
+
+  private void heardOfRival(Payment payment, OpenClaim rival, BankDesk bank, BankAnswer answer) {
+    if (PayerRule.afterEnquiry(answer.word(), rival, payment.payable) == Step.RESEND) {
+      resend(payment, rival, bank);
+    } else if (!rivalWaits.afterAsking(payment, rival, bank, answer)) {
+      conclude(payment, rival.attempt(), answer);
+    }
   }
 
   /** "Not found" proves nothing, so the attempt stays held, and keeps its key. */
-  private void resend(Payment payment, Doubt doubt, BankDesk bank) {
-    Resends resends = bank.resendsOf(new Attempt(payment.reference, doubt.attempt())).orElse(null);
+  private void resend(Payment payment, OpenClaim held, BankDesk bank) {
+    Resends resends = bank.resendsOf(new Attempt(payment.reference, held.attempt())).orElse(null);
     if (resends == null) {
       payment.finishUnsettled(false);
       return;
     }
-    var attempt = new Attempt(payment.reference, Doubt.shared(doubt.attempt()));
+    var attempt = new Attempt(payment.reference, new AttemptNumber(held.attempt()).shared().bits());
     world
         .ledger()
         .share(
-            doubt,
+            new HeldAttempt(payment.slot, held.attempt()),
             shared -> {
               if (shared) {
-                ClaimHeartbeat.Wait wait = claimHeartbeat.begin(payment, bank);
+                // It is not attended, or it would leave the list for a person with each try.
+                payment.onGrant.run();
                 resends.send(
-                    new Transfer(attempt, payment.decision),
-                    answer -> {
-                      wait.end();
-                      conclude(payment, attempt.number(), answer);
-                    });
+                    new Transfer(attempt, payment.decision, payment.priority),
+                    answer -> conclude(payment, attempt.number(), answer));
               } else {
                 payment.finishUnsettled(false);
               }
             });
   }
 
-  private static boolean isUnderWay(Doubt doubt, BankAnswer answer, BankDesk bank) {
-    return switch (answer) {
-      case NOT_SEEN -> !doubt.isOverdue();
-      case PENDING -> !bank.answersLater() && doubt.ageMillis() < Bank.PATIENCE.toMillis();
-      default -> false;
-    };
-  }
-
-  /**
-   * Enough to stop waiting for its gateway's word, though not yet to fence it. An overdue claim is
-   * left to the sweep, which asks more sparingly.
-   */
-  private static boolean seemsJustLost(Doubt doubt) {
-    return doubt.ageMillis() >= Doubt.UNATTENDED_MILLIS / 2 && !doubt.isOverdue();
-  }
-
-  private static boolean mayWait(Payment payment, BankDesk bank) {
-    return bank.answersLater()
-        ? payment.waits < BRIEF_WAITS
-        : payment.waited.compareTo(Bank.PATIENCE) < 0;
-  }
-
-  private void awaitRival(Payment payment) {
-    int steps = Math.min(++payment.waits, LONGEST_RIVAL_PAUSES);
-    int forCrowd = Math.min(++awaitingRivals / RIVALS_ASKED_IN_PAUSE, CROWDED_RIVAL_PAUSES);
-    Duration pause = RIVAL_PAUSE.multipliedBy(Math.max(steps, forCrowd));
-    payment.waited = payment.waited.plus(pause);
-    world
-        .loop()
-        .schedule(
-            pause,
-            () -> {
-              awaitingRivals--;
-              advance(payment);
-            });
-  }
-
-  /**
-   * A lost gateway's transfer is with the bank, so the ledger will learn nothing of it first. Only
-   * for a bank with fences, which takes enquiries in lists.
-   */
-  private void awaitBank(Payment payment, Doubt doubt, BankDesk bank) {
-    long beats = Math.min(1 + payment.waited.toSeconds() / 2, LONGEST_BANK_PAUSES);
-    payment.waited = payment.waited.plus(BANK_PAUSE.multipliedBy(beats));
-    Consumer<BankAnswer> heard =
-        answer -> {
-          if (answer == BankAnswer.PENDING && mayWait(payment, bank)) {
-            awaitBank(payment, doubt, bank);
-          } else {
-            conclude(payment, doubt.attempt(), answer);
-          }
-        };
-    var attempt = new Attempt(payment.reference, doubt.attempt());
-    // On a common beat, so that one request asks about all that wait.
-    long beat = BANK_PAUSE.toNanos();
-    Duration pause = Duration.ofNanos(beats * beat - Math.floorMod(world.loop().nanoTime(), beat));
-    world.loop().schedule(pause, () -> bank.enquire(attempt, false, heard));
-  }
-
   private void conclude(Payment payment, long attempt, BankAnswer answer) {
-    Ending ending = Settler.endingOf(answer).orElse(null);
+    Ending ending = answer.word().ending();
     if (ending == null) {
-      notes.heard(new Doubt(payment.slot, payment.decision.bank(), attempt, 0), answer);
+      notes.heard(new HeldAttempt(payment.slot, attempt), answer);
       payment.finishUnsettled(answer == BankAnswer.PENDING);
     } else if (ending == Ending.EXECUTED && goesByKeys(payment)) {
       recordThenAnswer(payment, attempt);
@@ -436,7 +371,7 @@ final class Payer {
    */
   private void recordThenAnswer(Payment payment, long attempt) {
     Runnable recorded = Countdown.of(2, () -> payment.finish(payment.executedBy(attempt)));
-    for (long number : new long[] {attempt, Doubt.shared(attempt)}) {
+    for (long number : new long[] {attempt, new AttemptNumber(attempt).shared().bits()}) {
       settler.now(new Settlement(payment.slot, number, Ending.EXECUTED), _ -> recorded.run());
     }
   }

@@ -2,6 +2,7 @@ package org.tallyway.gateway.pay;
 
 import java.time.Duration;
 import java.util.OptionalLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -9,9 +10,7 @@ import org.tallyway.client.gateway.PaymentReply;
 import org.tallyway.client.gateway.PaymentResult;
 import org.tallyway.client.payout.Priority;
 import org.tallyway.gateway.bank.BankDesk;
-import org.tallyway.ledgerapi.Doubt;
-import org.tallyway.ledgerapi.Presentation;
-import org.tallyway.ledgerapi.Presentation.SealCheck;
+import org.tallyway.ledgerapi.Grounds;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.decision.BankKey;
 import org.tallyway.protocol.decision.Decision;
@@ -23,6 +22,9 @@ import org.tallyway.protocol.receipt.PublicPart;
 import org.tallyway.protocol.receipt.Receipt;
 import org.tallyway.protocol.window.WindowRecord;
 import org.tallyway.protocol.wire.InvalidException;
+import org.tallyway.spend.AttemptNumber;
+import org.tallyway.spend.Presentation;
+import org.tallyway.spend.Presentation.SealCheck;
 
 /** One receipt that a client has presented, and how far it has got. */
 final class Payment {
@@ -42,7 +44,10 @@ final class Payment {
 
   Priority priority = Priority.INSTANT;
 
-  /** Runs whenever it has a grant, and only its bank is left to wait for. */
+  /** Whether its caller has gone, or asked too long ago. Then it is not claimed. */
+  BooleanSupplier unwanted = () -> false;
+
+  /** Runs whenever only its bank is left to wait for. */
   Runnable onGrant = () -> {};
 
   /** The record of its slot's window, once the receipt has been compared with the seal. */
@@ -53,6 +58,9 @@ final class Payment {
 
   /** The loop's time when it last left for the ledger. */
   long presentedAt;
+
+  /** Whether it is better given back to its sender than kept in line for a bank. */
+  boolean waitsBriefly;
 
   boolean statusReadAgain;
 
@@ -96,11 +104,10 @@ final class Payment {
    */
   static Payment read(
       Goal goal,
-      String text,
+      Receipt receipt,
       Genesis genesis,
       Function<String, @Nullable BankKey> bankKeys,
       Consumer<PaymentReply> done) {
-    Receipt receipt = Receipt.parse(text);
 
     Decision decision = receipt.open();
     BankKey key = bankKeys.apply(decision.bank());
@@ -130,7 +137,7 @@ final class Payment {
 
   /** What its caller is told once this attempt is known to be executed. */
   PaymentResult executedBy(long attempt) {
-    return ownAttempt.isPresent() && Doubt.shared(ownAttempt.getAsLong()) == Doubt.shared(attempt)
+    return ownAttempt.isPresent() && AttemptNumber.isSameTry(ownAttempt.getAsLong(), attempt)
         ? new PaymentResult.Executed(reference)
         : new PaymentResult.AlreadySpent(reference);
   }
@@ -143,6 +150,11 @@ final class Payment {
   /** Ends it with no outcome, saying whether its bank is known to have it. */
   void finishUnsettled(boolean atBank) {
     done.accept(new PaymentReply(new PaymentResult.InDoubt(reference), ownAttempt, atBank));
+  }
+
+  void finishRejected(Grounds grounds) {
+    done.accept(
+        new PaymentReply(Answers.rejected(grounds), OptionalLong.empty(), false, grounds.code()));
   }
 
   void finish(PaymentResult result) {

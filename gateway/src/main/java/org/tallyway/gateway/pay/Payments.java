@@ -1,9 +1,11 @@
 package org.tallyway.gateway.pay;
 
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.client.gateway.PaymentReply;
@@ -12,41 +14,57 @@ import org.tallyway.client.payout.Priority;
 import org.tallyway.gateway.bank.BankDesk;
 import org.tallyway.protocol.decision.BankKey;
 import org.tallyway.protocol.wire.InvalidException;
+import org.tallyway.runtime.flow.Urgency;
 import org.tallyway.runtime.http.ResultSink;
 
 /** Takes clients' lists of receipts, and answers each receipt once. Used on one loop. */
 public final class Payments {
+  /** The log lists a payout as never sent only once no request for it can still lead to a claim. */
+  private static final long CLAIM_PATIENCE_NANOS = Duration.ofSeconds(45).toNanos();
+
   private final World world;
   private final Payer payer;
   private final PaymentsUnderWay paymentsUnderWay;
   private final ReceiptCheckQueue receiptCheckQueue;
 
-  public Payments(
-      World world, Settler settler, Guesses guesses, PaymentsUnderWay paymentsUnderWay) {
+  public Payments(World world, Settler settler, PaymentsUnderWay paymentsUnderWay) {
     this.world = world;
     this.paymentsUnderWay = paymentsUnderWay;
     receiptCheckQueue = new ReceiptCheckQueue(world.loop(), paymentsUnderWay);
-    payer = new Payer(world, settler, guesses);
+    payer = new Payer(world, settler);
   }
 
   /** Pays each receipt at most once across all gateways. */
-  public void pay(List<Presented> receipts, Priority priority, ResultSink<PaymentReply> results) {
-    new Order(Payment.Goal.PAY, priority, receipts, results).start();
+  public void pay(List<Presented> receipts, Urgency urgency, ResultSink<PaymentReply> results) {
+    new Order(Payment.Goal.PAY, urgency, receipts, results).start();
   }
 
-  /** The same, giving all the results together and in order. */
+  /** The same for the log, which keeps on its disk the bulk payouts that must wait for a bank. */
+  public void payForLog(
+      List<Presented> receipts, Urgency urgency, ResultSink<PaymentReply> results) {
+    var order = new Order(Payment.Goal.PAY, urgency, receipts, results);
+    order.waitsBriefly = !urgency.instant();
+    order.start();
+  }
+
+  /** As {@link #pay}, giving all the results together and in order. */
   public void pay(List<Presented> receipts, Consumer<List<PaymentReply>> done) {
-    pay(receipts, Priority.ofList(receipts.size()), ResultSink.whole(receipts.size(), done));
+    pay(
+        receipts,
+        Priority.ofList(receipts.size()).urgency(),
+        ResultSink.whole(receipts.size(), done));
   }
 
   /** Spends each receipt without paying it, unless it is paid already. */
-  public void cancel(
-      List<Presented> receipts, Priority priority, ResultSink<PaymentReply> results) {
-    new Order(Payment.Goal.CANCEL, priority, receipts, results).start();
+  public void cancel(List<Presented> receipts, Urgency urgency, ResultSink<PaymentReply> results) {
+    new Order(Payment.Goal.CANCEL, urgency, receipts, results).start();
   }
 
   public void cancel(List<Presented> receipts, Consumer<List<PaymentReply>> done) {
-    cancel(receipts, Priority.ofList(receipts.size()), ResultSink.whole(receipts.size(), done));
+    cancel(
+        receipts,
+        Priority.ofList(receipts.size()).urgency(),
+        ResultSink.whole(receipts.size(), done));
   }
 
   /** Whether the gateway has no payment under way. */
@@ -63,6 +81,7 @@ public final class Payments {
   private final class Order implements ReceiptCheckQueue.Work {
     private final Payment.Goal goal;
     private final Priority priority;
+    private final BooleanSupplier unwanted;
 
     /** Each text is let go once it is read, since a payment may wait long. */
     private final ArrayDeque<Presented> unread;
@@ -74,17 +93,20 @@ public final class Payments {
     private final BitSet untaken = new BitSet();
 
     private int started;
+    private boolean waitsBriefly;
 
     /** Then the rest need not each wait to learn it. */
     private boolean ledgerIsLost;
 
     Order(
         Payment.Goal goal,
-        Priority priority,
+        Urgency urgency,
         List<Presented> receipts,
         ResultSink<PaymentReply> results) {
       this.goal = goal;
-      this.priority = priority;
+      priority = Priority.of(urgency);
+      long deadline = world.loop().nanoTime() + CLAIM_PATIENCE_NANOS;
+      unwanted = () -> urgency.isAbandoned() || world.loop().nanoTime() - deadline > 0;
       this.results = results;
       unread = new ArrayDeque<>(receipts);
       atBanks = new AtomicInteger[receipts.size()];
@@ -116,6 +138,10 @@ public final class Payments {
     public void startNext() {
       int index = started++;
       Presented presented = unread.remove();
+      if (unwanted.getAsBoolean()) {
+        finish(index, new PaymentReply(Answers.OVERLOADED));
+        return;
+      }
       if (ledgerIsLost) {
         finish(index, new PaymentReply(Answers.LEDGER_UNREACHABLE));
         return;
@@ -125,7 +151,7 @@ public final class Payments {
         payment =
             Payment.read(
                 goal,
-                presented.receipt(),
+                presented.parse(),
                 world.genesis(),
                 Payments.this::keyOf,
                 result -> finish(index, result));
@@ -137,6 +163,8 @@ public final class Payments {
         payment.ownAttempt = presented.attempt();
       }
       payment.priority = priority;
+      payment.unwanted = unwanted;
+      payment.waitsBriefly = waitsBriefly;
       payment.onGrant = () -> noteTaken(index);
       if (takeRoomAtBank(index, payment)) {
         payer.advance(payment);

@@ -3,7 +3,7 @@ package org.tallyway.gateway.pay;
 import java.util.List;
 import java.util.function.Consumer;
 import org.tallyway.gateway.bank.BankAnswer;
-import org.tallyway.ledgerapi.Doubt;
+import org.tallyway.ledgerapi.HeldAttempt;
 import org.tallyway.ledgerapi.LedgerApi;
 import org.tallyway.ledgerapi.PerShard;
 import org.tallyway.runtime.Loop;
@@ -17,11 +17,11 @@ public final class PendingNotes {
   private static final int MAX_UNNOTED = 16_000;
 
   private final LedgerApi ledger;
-  private final PerShard<Conveyor<Doubt>> pending;
-  private final PerShard<Conveyor<Doubt>> doubtful;
+  private final PerShard<Conveyor<HeldAttempt>> pending;
+  private final PerShard<Conveyor<HeldAttempt>> doubtful;
 
   private interface Call {
-    void make(int shard, List<Doubt> attempts, Consumer<Boolean> done);
+    void make(int shard, List<HeldAttempt> attempts, Consumer<Boolean> done);
   }
 
   public PendingNotes(Loop loop, LedgerApi ledger) {
@@ -31,24 +31,24 @@ public final class PendingNotes {
   }
 
   /** Passes on what a bank said of a held attempt, if the ledger has a use for it. */
-  public void heard(Doubt held, BankAnswer answer) {
+  public void heard(HeldAttempt held, BankAnswer answer) {
     if (answer == BankAnswer.PENDING
         || answer == BankAnswer.DISPUTED
         || answer == BankAnswer.UNFUNDED
         || answer == BankAnswer.NOT_SEEN) {
-      PerShard<Conveyor<Doubt>> shards = answer == BankAnswer.PENDING ? pending : doubtful;
-      Conveyor<Doubt> notes = shards.get(ledger.shardOf(held.slot()));
+      PerShard<Conveyor<HeldAttempt>> shards = answer == BankAnswer.PENDING ? pending : doubtful;
+      Conveyor<HeldAttempt> notes = shards.get(ledger.shardOf(held.slot()));
       if (notes.queuedWeight() < MAX_UNNOTED) {
         notes.add(held);
       }
     }
   }
 
-  /** One note at a time, since a ledger of the first release lets each wait out its patience. */
-  private static PerShard<Conveyor<Doubt>> conveyors(Loop loop, Call call) {
+  /** One call at a time, so that the notes on one attempt do not overtake each other. */
+  private static PerShard<Conveyor<HeldAttempt>> conveyors(Loop loop, Call call) {
     return new PerShard<>(
         shard ->
-            new Conveyor<Doubt>(
+            new Conveyor<HeldAttempt>(
                 loop,
                 MAX_UNNOTED,
                 1,

@@ -9,12 +9,12 @@ import org.tallyway.ledgerapi.Bundle;
 import org.tallyway.ledgerapi.LedgerApi;
 import org.tallyway.ledgerapi.PackedReceipts;
 import org.tallyway.ledgerapi.PerShard;
-import org.tallyway.ledgerapi.Presentation;
-import org.tallyway.ledgerapi.SlotState;
 import org.tallyway.protocol.payment.SlotId;
 import org.tallyway.protocol.receipt.PublicPart;
 import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.flow.Conveyor;
+import org.tallyway.spend.Presentation;
+import org.tallyway.spend.SlotState;
 
 /** Takes payments to their shards of the ledger, in batches. */
 final class Presenter {

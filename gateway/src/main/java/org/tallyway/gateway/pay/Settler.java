@@ -3,15 +3,18 @@ package org.tallyway.gateway.pay;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
+import java.util.Objects;
 import java.util.function.Consumer;
-import org.tallyway.gateway.bank.BankAnswer;
+import org.jspecify.annotations.Nullable;
+import org.tallyway.gateway.bank.RecentRejections;
+import org.tallyway.ledgerapi.Grounds;
 import org.tallyway.ledgerapi.LedgerApi;
 import org.tallyway.ledgerapi.PerShard;
-import org.tallyway.ledgerapi.Settlement;
+import org.tallyway.ledgerapi.Settlements;
 import org.tallyway.protocol.payment.SlotId;
 import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.flow.Conveyor;
+import org.tallyway.spend.Settlement;
 
 /**
  * Tells the ledger how attempts ended. A settlement that is lost costs only time, because the claim
@@ -30,10 +33,12 @@ public final class Settler {
     int taken;
   }
 
-  private record Waiting(Settlement settlement, Places places, Consumer<Boolean> done) {}
+  private record Waiting(
+      Settlement settlement, @Nullable Grounds grounds, Places places, Consumer<Boolean> done) {}
 
   private final Loop loop;
   private final LedgerApi ledger;
+  private final RecentRejections rejections;
   private final PerShard<Conveyor<Waiting>> shards;
   private final List<Waiting> lingering = new ArrayList<>();
   private final Places ofGranted = new Places();
@@ -41,7 +46,8 @@ public final class Settler {
   /** Apart, since an outage makes these without end, and nearly all are for nothing. */
   private final Places ofUnanswered = new Places();
 
-  public Settler(Loop loop, LedgerApi ledger) {
+  public Settler(Loop loop, LedgerApi ledger, RecentRejections rejections) {
+    this.rejections = rejections;
     this.loop = loop;
     this.ledger = ledger;
     shards =
@@ -54,31 +60,21 @@ public final class Settler {
                     (batch, returned) -> send(shard, batch, returned)));
   }
 
-  /** The ending that a bank's answer proves, if any. */
-  public static Optional<Settlement.Ending> endingOf(BankAnswer answer) {
-    return switch (answer) {
-      case EXECUTED -> Optional.of(Settlement.Ending.EXECUTED);
-      case REJECTED -> Optional.of(Settlement.Ending.REJECTED);
-      case NOT_EXECUTED -> Optional.of(Settlement.Ending.RELEASED);
-      case PENDING, DISPUTED, UNFUNDED, NOT_SEEN, UNKNOWN -> Optional.empty();
-    };
-  }
-
   /**
    * Records a settlement without delay, and says whether it is durable. If not, it keeps trying.
    */
   public void now(Settlement settlement, Consumer<Boolean> done) {
     ofGranted.taken++;
-    dispatch(new Waiting(settlement, ofGranted, done));
+    dispatch(new Waiting(settlement, groundsOf(settlement), ofGranted, done));
   }
 
   public void soon(Settlement settlement) {
-    linger(settlement, ofGranted);
+    linger(settlement, groundsOf(settlement), ofGranted);
   }
 
   /** Gives up a claim that may stand though no answer came, and that will never be used. */
   public void releaseUnanswered(SlotId slot, long attempt) {
-    linger(new Settlement(slot, attempt, Settlement.Ending.RELEASED), ofUnanswered);
+    linger(new Settlement(slot, attempt, Settlement.Ending.RELEASED), null, ofUnanswered);
   }
 
   /** How many settlements the ledger has yet to confirm. */
@@ -86,7 +82,13 @@ public final class Settler {
     return ofGranted.taken + ofUnanswered.taken;
   }
 
-  private void linger(Settlement settlement, Places places) {
+  private @Nullable Grounds groundsOf(Settlement settlement) {
+    return settlement.ending() == Settlement.Ending.REJECTED
+        ? rejections.of(settlement.slot())
+        : null;
+  }
+
+  private void linger(Settlement settlement, @Nullable Grounds grounds, Places places) {
     if (places.taken >= UNRECORDED_LIMIT) {
       return;
     }
@@ -94,7 +96,7 @@ public final class Settler {
       loop.schedule(LINGER, this::sendLingering);
     }
     places.taken++;
-    lingering.add(new Waiting(settlement, places, _ -> {}));
+    lingering.add(new Waiting(settlement, grounds, places, _ -> {}));
   }
 
   private void sendLingering() {
@@ -109,13 +111,15 @@ public final class Settler {
   private void send(int shard, List<Waiting> batch, Runnable returned) {
     ledger.settle(
         shard,
-        batch.stream().map(Waiting::settlement).toList(),
+        new Settlements(
+            batch.stream().map(Waiting::settlement).toList(),
+            batch.stream().map(Waiting::grounds).filter(Objects::nonNull).toList()),
         recorded -> {
           returned.run();
           for (Waiting waiting : batch) {
             waiting.places().taken--;
             if (!recorded) {
-              linger(waiting.settlement(), waiting.places());
+              linger(waiting.settlement(), waiting.grounds(), waiting.places());
             }
             waiting.done().accept(recorded);
           }

@@ -14,7 +14,6 @@ import org.tallyway.client.gateway.Presented;
 import org.tallyway.ledgerapi.Bundle;
 import org.tallyway.ledgerapi.LedgerWire;
 import org.tallyway.ledgerapi.PackedReceipts;
-import org.tallyway.ledgerapi.Presentation;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.crypto.SigningKey;
 import org.tallyway.protocol.decision.BankKey;
@@ -33,6 +32,7 @@ import org.tallyway.runtime.MadeUpDecision;
 import org.tallyway.runtime.http.ListRequest;
 import org.tallyway.runtime.http.Results;
 import org.tallyway.runtime.json.Json;
+import org.tallyway.spend.Presentation;
 
 /**
  * Checks and packs made-up receipts, under keys of its own, so that the compiler has done its work
@@ -61,7 +61,7 @@ public final class WarmUp {
         receipts.stream()
             .map(
                 receipt ->
-                    Payment.read(Payment.Goal.PAY, receipt.receipt(), genesis, _ -> bank, _ -> {}))
+                    Payment.read(Payment.Goal.PAY, receipt.parse(), genesis, _ -> bank, _ -> {}))
             .toList();
     Halt.check(
         payments.getFirst().part.batch().isSignedBy(operator.publicKey(), genesis),

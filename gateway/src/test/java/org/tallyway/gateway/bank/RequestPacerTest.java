@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import org.junit.jupiter.api.Test;
+import org.tallyway.client.payout.Priority;
 import org.tallyway.runtime.Loop;
 import org.tallyway.testkit.SimulatedClock;
 
@@ -25,14 +26,14 @@ class RequestPacerTest {
     Loop loop = clock.newLoop();
     var requestPacer = new RequestPacer(() -> 10, loop.nanoTime());
     var left = new ArrayList<Boolean>();
-    requestPacer.take(loop, left::add);
-    requestPacer.take(loop, left::add);
+    requestPacer.take(loop, Priority.INSTANT, left::add);
+    requestPacer.take(loop, Priority.INSTANT, left::add);
     requestPacer.pause(Duration.ofSeconds(5), loop.nanoTime());
-    requestPacer.take(loop, left::add);
+    requestPacer.take(loop, Priority.INSTANT, left::add);
     clock.runFor(Duration.ofMillis(4900));
-    assertThat(requestPacer.isBusy(loop.nanoTime())).isTrue();
+    assertThat(requestPacer.isPaused(loop.nanoTime())).isTrue();
     clock.runFor(Duration.ofMillis(200));
-    requestPacer.take(loop, left::add);
+    requestPacer.take(loop, Priority.INSTANT, left::add);
     assertThat(left).containsExactly(true, false, false, true);
   }
 }

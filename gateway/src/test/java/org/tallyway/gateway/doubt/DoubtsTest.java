@@ -26,21 +26,24 @@ import org.tallyway.gateway.bank.Attempt;
 import org.tallyway.gateway.bank.Bank;
 import org.tallyway.gateway.bank.BankAnswer;
 import org.tallyway.gateway.bank.BankDesk;
+import org.tallyway.gateway.bank.RecentRejections;
 import org.tallyway.gateway.bank.Transfer;
 import org.tallyway.gateway.board.BoardView;
 import org.tallyway.gateway.pay.ServedBank;
 import org.tallyway.gateway.pay.Settler;
 import org.tallyway.gateway.pay.World;
-import org.tallyway.ledgerapi.Doubt;
 import org.tallyway.ledgerapi.DoubtQuery;
 import org.tallyway.ledgerapi.LedgerApi;
-import org.tallyway.ledgerapi.Settlement;
-import org.tallyway.ledgerapi.SlotState;
+import org.tallyway.ledgerapi.Settlements;
 import org.tallyway.protocol.decision.BankKey;
 import org.tallyway.protocol.decision.Kind;
 import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.payment.SlotId;
 import org.tallyway.runtime.Loop;
+import org.tallyway.spend.Deadlines;
+import org.tallyway.spend.OpenClaim;
+import org.tallyway.spend.Settlement;
+import org.tallyway.spend.SlotState;
 import org.tallyway.testkit.ReceiptPrinter;
 import org.tallyway.testkit.SimulatedClock;
 
@@ -50,15 +53,16 @@ class DoubtsTest {
 
   private final SimulatedClock clock = new SimulatedClock();
   private final Loop loop = clock.newLoop();
-  private final List<Doubt> held = new ArrayList<>();
+  private final List<OpenClaim> held = new ArrayList<>();
   private final List<Object> settled = new ArrayList<>();
   private final Set<Object> notedPending = new HashSet<>();
   private final List<String> declined = new ArrayList<>();
   private final SplittableRandom random = new SplittableRandom(1);
   private final Set<Attempt> askedAbout = new HashSet<>();
   private final LedgerApi ledger = ledger();
-  private final Settler settler = new Settler(loop, ledger);
+  private final Settler settler = new Settler(loop, ledger, new RecentRejections());
   private boolean fences;
+  private boolean overruleBank;
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
@@ -79,7 +83,10 @@ class DoubtsTest {
     "east, PENDING, RELEASED,",
     "east, UNKNOWN, RELEASED,",
     "east, EXECUTED, RELEASED, EXECUTED",
-    "east, PENDING, REJECTED, REJECTED",
+    "east, PENDING, REJECTED,",
+    "east, UNKNOWN, REJECTED,",
+    "east, NOT_SEEN, REJECTED, REJECTED",
+    "east, DISPUTED, REJECTED, REJECTED",
     "west, EXECUTED, RELEASED,",
     "west, EXECUTED, REJECTED,",
     "west, EXECUTED, EXECUTED, EXECUTED"
@@ -97,6 +104,22 @@ class DoubtsTest {
   }
 
   @ParameterizedTest
+  @CsvSource({
+    "PENDING, REJECTED, REJECTED",
+    "UNKNOWN, REJECTED, REJECTED",
+    "EXECUTED, REJECTED, EXECUTED",
+    "PENDING, RELEASED,",
+    "UNKNOWN, RELEASED,"
+  })
+  void overrulingABankCanRejectATransferAndNeverFreesItsReceipt(
+      BankAnswer answer, Settlement.Ending ruling, Settlement.Ending recorded) {
+    overruleBank = true;
+    hold(RAIL, 1);
+    rule(serving(answer, "east"), ruling);
+    assertSettledAs(recorded);
+  }
+
+  @ParameterizedTest
   @EnumSource(BankAnswer.class)
   void ofAnotherRailsAttemptASweepBelievesOnlyThatItWasExecuted(BankAnswer answer) {
     hold("another", 1);
@@ -110,6 +133,7 @@ class DoubtsTest {
   @CsvSource({"RELEASED,", "REJECTED, REJECTED", "EXECUTED, EXECUTED"})
   void aPersonCanCloseAnotherRailsAttemptAndNotReleaseIt(
       Settlement.Ending ruling, Settlement.Ending recorded) {
+    overruleBank = true;
     hold("another", 1);
     rule(serving(BankAnswer.NOT_SEEN, "east"), ruling);
     assertSettledAs(recorded);
@@ -141,11 +165,17 @@ class DoubtsTest {
     Attempt attempt =
         new BankDesk(loop, new SlowRail(rail, BankAnswer.UNKNOWN))
             .newAttempt(slot.reference(GENESIS), random);
-    held.add(new Doubt(slot, "east", attempt.number(), Inquiries.RULING_AGE_MILLIS));
+    held.add(
+        new OpenClaim(
+            slot,
+            "east",
+            attempt.number(),
+            Deadlines.STANDARD.rulingAge().toMillis(),
+            OpenClaim.Attention.OVERDUE));
   }
 
   private void rule(World world, Settlement.Ending ruling) {
-    new Inquiries(world, settler).rule(ofFirstHeld(ruling), _ -> {}, declined::add);
+    new Inquiries(world, settler).rule(ofFirstHeld(ruling), overruleBank, _ -> {}, declined::add);
     clock.runFor(Duration.ofSeconds(5));
   }
 
@@ -194,7 +224,7 @@ class DoubtsTest {
                 case "doubts" -> Optional.of(page((DoubtQuery) given[1]));
                 case "look" -> Optional.of(new SlotState.Held(held.getFirst()));
                 case "pending" -> notedPending.addAll((List<?>) given[1]);
-                case "settle" -> settled.addAll((List<?>) given[1]);
+                case "settle" -> settled.addAll(((Settlements) given[1]).all());
                 default -> throw new AssertionError(method);
               };
           loop.execute(() -> ((Consumer<Object>) given[given.length - 1]).accept(reply));
@@ -202,7 +232,7 @@ class DoubtsTest {
         });
   }
 
-  private List<Doubt> page(DoubtQuery query) {
+  private List<OpenClaim> page(DoubtQuery query) {
     return held.stream()
         .filter(doubt -> query.wants(doubt.bank()) && doubt.slot().compareTo(query.from()) >= 0)
         .limit(query.limit())

@@ -7,14 +7,18 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tallyway.client.gateway.PaymentResult;
 import org.tallyway.client.gateway.PaymentState;
 import org.tallyway.ledgerapi.OutcomeQuery;
 import org.tallyway.protocol.amendment.ShardMap;
 import org.tallyway.protocol.decision.Kind;
 import org.tallyway.protocol.decision.PaymentOutcome;
+import org.tallyway.protocol.decision.PaymentReport;
 import org.tallyway.protocol.payment.SlotId;
 import org.tallyway.protocol.receipt.Receipt;
+import org.tallyway.spend.OpenClaim;
 import org.tallyway.testkit.replication.MemoryGroup;
 
 /** Payments that the log guessed, rightly or wrongly. A stalled group stands for a distant one. */
@@ -28,7 +32,7 @@ class EarlyGrantsTest {
   private final MemoryGroup group;
 
   EarlyGrantsTest() {
-    // A gateway asks again, once a second, whether a shard takes earmarks.
+    // Each gateway finds the shard's leader first.
     Receipt first = side.issue(Kind.PAY, "bank-1");
     for (int gateway = 0; gateway < PaymentSide.GATEWAYS; gateway++) {
       side.pay(gateway, first);
@@ -86,6 +90,22 @@ class EarlyGrantsTest {
     assertThat(side.pay(1, receipt)).isEqualTo("executed");
     side.sealAndAudit();
     assertThat(side.contradicted).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anOrphanWhoseBankIsDownIsListedAsInDoubt(boolean rightGuess) {
+    guess(rightGuess ? receipt : rival);
+    side.lines.values().forEach(line -> line.down = true);
+    loseLeader();
+    side.runFor(Duration.ofSeconds(5));
+    assertThat(outcome(Optional.empty())).isEqualTo(PaymentOutcome.IN_DOUBT);
+    assertThat(side.doubts()).map(OpenClaim::slot).containsExactly(SlotId.of(receipt.publicPart()));
+
+    side.lines.values().forEach(line -> line.down = false);
+    side.runFor(Duration.ofSeconds(10));
+    assertThat(outcome(Optional.empty())).isEqualTo(PaymentOutcome.NOT_SENT);
+    assertThat(side.pay(1, receipt)).isEqualTo("executed");
   }
 
   @Test
@@ -148,7 +168,7 @@ class EarlyGrantsTest {
     var read = readOutcome(Optional.empty());
     side.runFor(MOMENT);
     group.flow();
-    assertThat(side.clock.await(read).orElseThrow().getFirst())
+    assertThat(side.clock.await(read).orElseThrow().getFirst().outcome())
         .isIn(PaymentOutcome.AT_BANK, PaymentOutcome.PAID);
   }
 
@@ -207,10 +227,10 @@ class EarlyGrantsTest {
   }
 
   private PaymentOutcome outcome(Optional<Receipt> sealed) {
-    return side.clock.await(readOutcome(sealed)).orElseThrow().getFirst();
+    return side.clock.await(readOutcome(sealed)).orElseThrow().getFirst().outcome();
   }
 
-  private CompletableFuture<Optional<List<PaymentOutcome>>> readOutcome(Optional<Receipt> sealed) {
+  private CompletableFuture<Optional<List<PaymentReport>>> readOutcome(Optional<Receipt> sealed) {
     var query =
         new OutcomeQuery(
             SlotId.of(receipt.publicPart()), sealed.map(its -> its.publicPart().leaf().hash()));

@@ -23,16 +23,17 @@ import org.tallyway.gateway.bank.BankAnswer;
 import org.tallyway.gateway.doubt.Ruling;
 import org.tallyway.ledgerapi.Bundle;
 import org.tallyway.ledgerapi.Check;
-import org.tallyway.ledgerapi.Doubt;
-import org.tallyway.ledgerapi.Presentation;
-import org.tallyway.ledgerapi.Settlement;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.decision.Kind;
 import org.tallyway.protocol.payment.SlotId;
 import org.tallyway.protocol.receipt.Receipt;
 import org.tallyway.runtime.config.Role;
+import org.tallyway.runtime.flow.Urgency;
 import org.tallyway.runtime.http.ResultSink;
 import org.tallyway.sandbox.bank.Books;
+import org.tallyway.spend.OpenClaim;
+import org.tallyway.spend.Presentation;
+import org.tallyway.spend.Settlement;
 
 /** Payments while gateways, banks and ledger nodes fail. All times are simulated. */
 class FaultsTest {
@@ -98,8 +99,10 @@ class FaultsTest {
 
   static LongStream momentsAroundTheEndOfTheGrace() {
     return LongStream.rangeClosed(0, 20)
-        .map(step -> Doubt.GRACE_MILLIS - 20 * step)
-        .flatMap(late -> LongStream.of(late, late - Doubt.GRACE_MILLIS + Doubt.UNATTENDED_MILLIS));
+        .map(step -> OpenClaim.GRACE_MILLIS - 20 * step)
+        .flatMap(
+            late ->
+                LongStream.of(late, late - OpenClaim.GRACE_MILLIS + OpenClaim.UNATTENDED_MILLIS));
   }
 
   @Test
@@ -205,7 +208,7 @@ class FaultsTest {
     var heard = new ArrayList<String>();
     ResultSink<PaymentReply> sink =
         (index, reply) -> heard.add(index + " " + PaymentSide.describe(reply.result()));
-    side.loopOf(0).execute(() -> side.gateway(0).payments().pay(mixed, Priority.INSTANT, sink));
+    side.loopOf(0).execute(() -> side.gateway(0).payments().pay(mixed, Urgency.INSTANT, sink));
     side.runFor(Duration.ofMillis(50));
     assertThat(heard).containsExactly("1 executed");
     side.runFor(Duration.ofSeconds(5));
@@ -264,7 +267,7 @@ class FaultsTest {
     var results = trickle(20);
     assertThat(results.subList(4, 20).stream().map(this::awaitOne)).containsOnly("retry bank_down");
     assertThat(bank.lists).containsExactly(1, 1, 1, 1);
-    side.runFor(Duration.ofMillis(Doubt.GRACE_MILLIS));
+    side.runFor(Duration.ofMillis(OpenClaim.GRACE_MILLIS));
     assertThat(side.doubts()).hasSize(4);
   }
 
@@ -362,7 +365,7 @@ class FaultsTest {
     var ruling =
         new Settlement(SlotId.of(receipt.publicPart()), attempt, Ruling.NOT_EXECUTED.ending());
     CompletableFuture<Optional<PaymentState>> after =
-        side.on(1, (core, done) -> core.inquiries().rule(ruling, done, Assertions::fail));
+        side.on(1, (core, done) -> core.inquiries().rule(ruling, false, done, Assertions::fail));
     return side.clock.await(after).orElseThrow().status();
   }
 }

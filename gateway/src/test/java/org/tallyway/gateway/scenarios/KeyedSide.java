@@ -53,12 +53,18 @@ final class KeyedSide {
   private final Books books = new Books(new MemoryAppendFile(), new MemoryKeyValue(), side.outside);
   private final SimulatedHttp http = new SimulatedHttp(side.network);
   private final BankNews news =
-      new NewsToLedger(side.outside, side.ledgerAs("news", Role.GATEWAY), side.stage.genesis);
+      new NewsToLedger(
+          side.outside, side.ledgerAs("news", Role.GATEWAY), side.stage.genesis, side.rejections);
 
   /**
    * @param perSecond the limit that the gateways are told of, between them
    */
   KeyedSide(Duration keyLife, double perSecond) {
+    this(keyLife, perSecond, false);
+  }
+
+  private KeyedSide(Duration keyLife, double perSecond, boolean oneProcess) {
+    var shared = new Standing(BANK, news, () -> perSecond, side.clock.nanoTime());
     new BankRoutes(List.of(BANK), books, new MemoryAppendFile(), side.outside)
         .addTo(http.listen("bank", side.outside));
     var terms = new Provider.Terms("keys", EnumSet.allOf(Kind.class), keyLife);
@@ -68,13 +74,21 @@ final class KeyedSide {
               new KeyedBank(
                   loop,
                   new HttpProvider(line(loop), URL, BANK, () -> "", terms),
-                  new Standing(BANK, news, () -> perSecond / PaymentSide.GATEWAYS, loop.nanoTime()),
+                  oneProcess
+                      ? shared
+                      : new Standing(
+                          BANK, news, () -> perSecond / PaymentSide.GATEWAYS, loop.nanoTime()),
                   256);
           loop.execute(bank::followReturns);
           return bank;
         };
     IntStream.range(0, PaymentSide.GATEWAYS).forEach(side::startGateway);
     side.runFor(Duration.ofSeconds(1));
+  }
+
+  /** The gateways share what the loops of one process do, the bank's limit above all. */
+  static KeyedSide asLoopsOfOneGateway(double perSecond) {
+    return new KeyedSide(Duration.ofDays(1), perSecond, true);
   }
 
   List<Receipt> issue(int count, String account) {

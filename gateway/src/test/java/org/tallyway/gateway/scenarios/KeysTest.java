@@ -8,14 +8,19 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.tallyway.client.gateway.PaymentResult;
 import org.tallyway.gateway.bank.Attempt;
 import org.tallyway.gateway.bank.Transfer;
 import org.tallyway.gateway.bank.keyed.Word;
 import org.tallyway.gateway.doubt.LedgerOutcomes;
 import org.tallyway.protocol.decision.PaymentOutcome;
+import org.tallyway.protocol.decision.PaymentReport;
 import org.tallyway.protocol.payment.SlotId;
 import org.tallyway.protocol.receipt.Receipt;
+import org.tallyway.spend.OpenClaim;
+import org.tallyway.spend.Settlement;
 
 /** Gateways, the ledger and a bank with idempotency keys. */
 class KeysTest {
@@ -42,7 +47,11 @@ class KeysTest {
   }
 
   private PaymentOutcome outcome(Receipt receipt) {
-    CompletableFuture<List<PaymentOutcome>> outcomes =
+    return report(receipt).outcome();
+  }
+
+  private PaymentReport report(Receipt receipt) {
+    CompletableFuture<List<PaymentReport>> outcomes =
         keyed.side.on(
             0,
             (core, done) ->
@@ -165,6 +174,66 @@ class KeysTest {
     assertThat(keyed.side.pay(1, receipt)).isEqualTo("in_doubt");
     assertThat(keyed.side.doubts()).hasSize(1);
     assertThat(keyed.executions()).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"RELEASED, true", "REJECTED, true", "RELEASED, false", "REJECTED, false"})
+  void aRulingWaitsUntilNoCopyCanStillReachTheBank(Settlement.Ending ruled, boolean sentAgain) {
+    Receipt receipt = lostOnTheWay();
+    if (sentAgain) {
+      keyed.losesTransfers = true;
+      keyed.side.pay(1, receipt);
+    }
+    keyed.side.runFor(Duration.ofSeconds(15));
+
+    // Another gateway's clock may still call the key young, and its request may take an hour.
+    setClocksAhead(DAY.dividedBy(10).plusMinutes(89));
+    assertThat(rule(ruled)).contains("may still reach bank-0");
+    assertThat(outcome(receipt)).isEqualTo(PaymentOutcome.IN_DOUBT);
+
+    setClocksAhead(DAY.dividedBy(10).plusMinutes(92));
+    assertThat(rule(ruled))
+        .isEqualTo(ruled == Settlement.Ending.RELEASED ? "UNCLAIMED" : "BANK_REJECTED");
+  }
+
+  private String rule(Settlement.Ending ruled) {
+    OpenClaim held = keyed.side.doubts().getFirst();
+    var ruling = new Settlement(held.slot(), held.attempt(), ruled);
+    CompletableFuture<String> answer =
+        keyed.side.on(
+            2,
+            (core, done) ->
+                core.inquiries()
+                    .rule(
+                        ruling,
+                        false,
+                        state -> done.accept(state.orElseThrow().status().name()),
+                        done));
+    return keyed.side.clock.await(answer);
+  }
+
+  @Test
+  void aRejectionKeepsItsCodeThoughTheLedgerWasOutOfReachWhenItCame() {
+    Receipt receipt = keyed.issue(1, "CLOSED1").getFirst();
+    List<Runnable> stalled = new ArrayList<>();
+    keyed.connecting = stalled;
+    var first = keyed.side.send(0, List.of(receipt));
+    keyed.side.runFor(Duration.ofMillis(100));
+    keyed.connecting = null;
+    // No look-up will hear the code again.
+    keyed.setTerms(", 'look_up_lag_ms': 600000");
+    IntStream.range(0, PaymentSide.SHARDS * PaymentSide.REPLICAS)
+        .forEach(
+            i ->
+                keyed.side.cutOff.add(
+                    PaymentSide.replica(i / PaymentSide.REPLICAS, i % PaymentSide.REPLICAS)));
+    stalled.forEach(Runnable::run);
+    keyed.side.clock.await(first);
+    keyed.side.runFor(OVERDUE);
+    keyed.side.cutOff.clear();
+    keyed.side.runFor(OVERDUE.multipliedBy(2));
+
+    assertThat(report(receipt)).isEqualTo(PaymentReport.of(PaymentOutcome.REJECTED, 0, "AC04"));
   }
 
   @Test

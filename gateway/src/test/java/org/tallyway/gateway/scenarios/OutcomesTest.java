@@ -1,6 +1,7 @@
 package org.tallyway.gateway.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.tallyway.protocol.decision.PaymentOutcome.AT_BANK;
 import static org.tallyway.protocol.decision.PaymentOutcome.CANCELLED;
 import static org.tallyway.protocol.decision.PaymentOutcome.IN_DOUBT;
@@ -10,22 +11,30 @@ import static org.tallyway.protocol.decision.PaymentOutcome.REJECTED;
 import static org.tallyway.protocol.decision.PaymentOutcome.RETURNED;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.tallyway.ledgerapi.Doubt;
+import org.tallyway.client.gateway.ReturnChanges;
+import org.tallyway.gateway.bank.BankAnswer;
+import org.tallyway.gateway.doubt.ReturnFeed;
 import org.tallyway.ledgerapi.DoubtQuery;
+import org.tallyway.ledgerapi.HeldAttempt;
 import org.tallyway.ledgerapi.LedgerApi;
 import org.tallyway.ledgerapi.OutcomeQuery;
 import org.tallyway.ledgerapi.Return;
 import org.tallyway.protocol.amendment.ShardMap;
 import org.tallyway.protocol.decision.Kind;
 import org.tallyway.protocol.decision.PaymentOutcome;
+import org.tallyway.protocol.decision.PaymentReport;
 import org.tallyway.protocol.payment.SlotId;
 import org.tallyway.protocol.receipt.Receipt;
+import org.tallyway.protocol.wire.InvalidException;
 import org.tallyway.runtime.config.Role;
+import org.tallyway.spend.OpenClaim;
 
 /** What the ledger tells a watch about sealed leaves. */
 class OutcomesTest {
@@ -45,19 +54,21 @@ class OutcomesTest {
   private PaymentOutcome outcome(Receipt receipt) {
     var query = new OutcomeQuery(slot(receipt), Optional.of(receipt.publicPart().leaf().hash()));
     int shard = slot(receipt).run().shard(ShardMap.of(PaymentSide.SHARDS));
-    return this.<Optional<List<PaymentOutcome>>>ask(
+    return this.<Optional<List<PaymentReport>>>ask(
             done -> ledger.outcomes(shard, List.of(query), done))
         .orElseThrow()
-        .getFirst();
+        .getFirst()
+        .outcome();
   }
 
   private PaymentOutcome returned(Receipt receipt, boolean stands) {
-    return this.<Optional<PaymentOutcome>>ask(
+    return this.<Optional<PaymentReport>>ask(
             done -> ledger.returned(new Return(slot(receipt), stands), done))
-        .orElseThrow();
+        .orElseThrow()
+        .outcome();
   }
 
-  private void notePending(Doubt attempt) {
+  private void notePending(HeldAttempt attempt) {
     int shard = attempt.slot().run().shard(ShardMap.of(PaymentSide.SHARDS));
     assertThat(this.<Boolean>ask(done -> ledger.pending(shard, List.of(attempt), done))).isTrue();
   }
@@ -99,15 +110,15 @@ class OutcomesTest {
     side.runFor(Duration.ofSeconds(1));
     side.loopOf(0).pause();
     side.runFor(Duration.ofSeconds(3));
-    Doubt held = side.doubts().getFirst();
-    notePending(held);
+    OpenClaim held = side.doubts().getFirst();
+    notePending(new HeldAttempt(held.slot(), held.attempt()));
     int shard = held.slot().run().shard(ShardMap.of(PaymentSide.SHARDS));
     // Its gateway is heard from again, which renews its grace and does not make it younger.
     side.loopOf(0).resume();
     side.runFor(Duration.ofMillis(300));
 
     var everyBank = new DoubtQuery(List.of(), SlotId.FIRST, 10);
-    Optional<List<Doubt>> listed = ask(done -> ledger.atBank(shard, everyBank, done));
+    Optional<List<OpenClaim>> listed = ask(done -> ledger.atBank(shard, everyBank, done));
     assertThat(listed.orElseThrow().getFirst().ageMillis()).isBetween(4200L, 4500L);
   }
 
@@ -122,10 +133,10 @@ class OutcomesTest {
     side.runFor(Duration.ofSeconds(2));
     assertThat(outcome(receipt)).isEqualTo(IN_DOUBT);
 
-    Doubt held = side.doubts().getFirst();
-    notePending(new Doubt(held.slot(), held.bank(), held.attempt() + 1, 0));
+    OpenClaim held = side.doubts().getFirst();
+    notePending(new HeldAttempt(held.slot(), held.attempt() + 1));
     assertThat(outcome(receipt)).isEqualTo(IN_DOUBT);
-    notePending(held);
+    notePending(new HeldAttempt(held.slot(), held.attempt()));
     assertThat(outcome(receipt)).isEqualTo(AT_BANK);
 
     side.startGateway(0);
@@ -141,6 +152,27 @@ class OutcomesTest {
   }
 
   @Test
+  void onceNoGatewayServesABankOnlyWhatWasNeverSentCanBeCancelledAndTheRestIsListed() {
+    Receipt paid = side.issue(Kind.PAY, "bank-0");
+    Receipt unsent = side.issue(Kind.PAY, "bank-0");
+    side.pay(0, paid);
+    side.line("bank-0").says = BankAnswer.PENDING;
+    Receipt receipt = side.issue(Kind.PAY, "bank-0");
+    side.pay(0, receipt);
+    side.runFor(Duration.ofMinutes(11));
+    assertThat(outcome(receipt)).isEqualTo(AT_BANK);
+
+    side.lines.remove("bank-0");
+    IntStream.range(0, PaymentSide.GATEWAYS).forEach(side::startGateway);
+    side.runFor(Duration.ofMinutes(11));
+    assertThat(outcome(receipt)).isEqualTo(IN_DOUBT);
+    assertThat(side.doubts()).hasSize(1);
+    assertThat(side.cancel(0, receipt)).isEqualTo("in_doubt");
+    assertThat(side.cancel(0, paid)).isEqualTo("already_spent");
+    assertThat(side.cancel(0, unsent)).isEqualTo("cancelled");
+  }
+
+  @Test
   void onlyAnExecutedPaymentCanComeBackAndItsReceiptStaysSpent() {
     Receipt receipt = side.issue(Kind.PAY, "bank-0");
     Receipt neighbour = side.issue(Kind.PAY, "bank-0");
@@ -153,5 +185,47 @@ class OutcomesTest {
     assertThat(List.of(receipt, neighbour)).map(this::outcome).containsExactly(RETURNED, PAID);
     assertThat(side.pay(1, receipt)).isEqualTo("already_spent");
     assertThat(returned(receipt, false)).isEqualTo(PAID);
+  }
+
+  @Test
+  void anEndThatThisLeaderCannotYetTellIsUnknownAndNotInDoubt() {
+    Receipt receipt = side.issue(Kind.PAY, "bank-0");
+    side.cutOff.add("watch");
+    side.cancel(0, receipt);
+    assertThat(outcome(receipt)).isEqualTo(PaymentOutcome.UNKNOWN);
+
+    side.cutOff.clear();
+    side.runFor(Duration.ofSeconds(3));
+    assertThat(outcome(receipt)).isEqualTo(PaymentOutcome.CANCELLED);
+  }
+
+  @Test
+  void aCursorGoesOnFromWhereItStoppedInEveryShard() {
+    var receipts = new ArrayList<Receipt>();
+    for (int window = 0; window < PaymentSide.SHARDS; window++) {
+      receipts.add(side.issue(Kind.PAY, "bank-0"));
+      side.pay(0, receipts.getLast());
+      side.sealAndAudit();
+    }
+    assertThat(receipts.stream().map(each -> ledger.shardOf(slot(each))).distinct())
+        .hasSizeGreaterThan(1);
+    receipts.forEach(each -> returned(each, true));
+
+    ReturnChanges first = changesAfter(ReturnChanges.START);
+    assertThat(first.changes()).hasSameSizeAs(receipts);
+    assertThat(changesAfter(first.next()).changes()).isEmpty();
+
+    returned(receipts.getLast(), false);
+    returned(receipts.getLast(), true);
+    assertThat(changesAfter(first.next()).changes())
+        .map(change -> change.after().outcome())
+        .containsExactly(PAID, RETURNED);
+    assertThatThrownBy(() -> ReturnFeed.read(ledger, 0, "x", _ -> {}))
+        .isInstanceOf(InvalidException.class);
+  }
+
+  private ReturnChanges changesAfter(String cursor) {
+    return this.<Optional<ReturnChanges>>ask(done -> ReturnFeed.read(ledger, 0, cursor, done))
+        .orElseThrow();
   }
 }

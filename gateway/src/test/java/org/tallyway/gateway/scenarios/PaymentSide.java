@@ -30,6 +30,7 @@ import org.tallyway.client.gateway.Presented;
 import org.tallyway.client.payout.Priority;
 import org.tallyway.gateway.Gateway;
 import org.tallyway.gateway.bank.BankDesk;
+import org.tallyway.gateway.bank.RecentRejections;
 import org.tallyway.gateway.board.BoardFollower;
 import org.tallyway.gateway.board.VouchFeed;
 import org.tallyway.gateway.pay.PaymentsUnderWay;
@@ -38,7 +39,6 @@ import org.tallyway.gateway.pay.World;
 import org.tallyway.ledger.Ledger;
 import org.tallyway.ledger.MemoryShard;
 import org.tallyway.ledgerapi.ClaimAudit;
-import org.tallyway.ledgerapi.Doubt;
 import org.tallyway.ledgerapi.DoubtQuery;
 import org.tallyway.ledgerapi.FoundingCall;
 import org.tallyway.ledgerapi.LedgerApi;
@@ -52,12 +52,14 @@ import org.tallyway.protocol.receipt.PublicPart;
 import org.tallyway.protocol.receipt.Receipt;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.runtime.config.Role;
+import org.tallyway.runtime.flow.Urgency;
 import org.tallyway.runtime.http.ResultSink;
 import org.tallyway.runtime.json.Json;
 import org.tallyway.runtime.json.JsonValue;
 import org.tallyway.runtime.metrics.Metrics;
 import org.tallyway.runtime.rpc.Rpc;
 import org.tallyway.sandbox.bank.Books;
+import org.tallyway.spend.OpenClaim;
 import org.tallyway.testkit.MemoryAppendFile;
 import org.tallyway.testkit.MemoryDirectory;
 import org.tallyway.testkit.MemoryKeyValue;
@@ -84,6 +86,7 @@ final class PaymentSide {
   final RandomGenerator random;
   final SimulatedNetwork network;
   final Stage stage;
+  final RecentRejections rejections = new RecentRejections();
   final Map<String, BankLine> lines = new TreeMap<>();
   final List<MemoryGroup> groups = new ArrayList<>();
   final Set<String> cutOff = new HashSet<>();
@@ -165,7 +168,8 @@ final class PaymentSide {
                 stage,
                 ledger,
                 banks),
-            new PaymentsUnderWay(inHandLimit));
+            new PaymentsUnderWay(inHandLimit),
+            rejections);
     loop.execute(() -> gateway.sweepDoubts(1));
     gateways.put(number, gateway);
   }
@@ -199,11 +203,16 @@ final class PaymentSide {
 
   CompletableFuture<List<PaymentResult>> send(
       int gateway, Priority priority, List<Receipt> receipts) {
+    return send(gateway, priority.urgency(), receipts);
+  }
+
+  CompletableFuture<List<PaymentResult>> send(
+      int gateway, Urgency urgency, List<Receipt> receipts) {
     List<Presented> items = receipts.stream().map(Receipt::format).map(Presented::new).toList();
     return this.<List<PaymentReply>>on(
             gateway,
             (core, done) ->
-                core.payments().pay(items, priority, ResultSink.whole(items.size(), done)))
+                core.payments().pay(items, urgency, ResultSink.whole(items.size(), done)))
         .thenApply(PaymentSide::resultsOf);
   }
 
@@ -283,8 +292,8 @@ final class PaymentSide {
     return clock.await(state).orElseThrow().status();
   }
 
-  List<Doubt> doubts() {
-    CompletableFuture<Optional<List<Doubt>>> doubts =
+  List<OpenClaim> doubts() {
+    CompletableFuture<Optional<List<OpenClaim>>> doubts =
         on(
             2,
             (core, done) ->

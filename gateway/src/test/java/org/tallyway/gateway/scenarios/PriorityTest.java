@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.tallyway.client.gateway.PaymentResult;
 import org.tallyway.client.payout.Priority;
 import org.tallyway.gateway.bank.Capacity;
+import org.tallyway.runtime.flow.Urgency;
 
 /** Cash-outs beside more bulk work than a gateway or a bank has room for. Times are simulated. */
 class PriorityTest {
@@ -48,6 +50,20 @@ class PriorityTest {
     side.runFor(Duration.ofMillis(100));
     assertExecutedWithin(send(Priority.BULK, 4, "bank-0"), Duration.ofMillis(1100));
     assertThat(cashOuts).isNotDone();
+  }
+
+  @Test
+  void whatIsNotClaimedWhenItsCallerLeavesIsNotPaid() {
+    bank.capacity = new Capacity(8, 1);
+    var gone = new AtomicBoolean();
+    var file = side.send(0, new Urgency(false, gone::get), side.issue(120, "bank-0"));
+    side.runFor(Duration.ofMillis(100));
+    gone.set(true);
+
+    assertThat(side.clock.runUntil(file::isDone, Duration.ofSeconds(30))).isTrue();
+    assertThat(bank.lists).hasSizeBetween(1, 16);
+    assertThat(file.join().stream().filter(PaymentResult.Retry.class::isInstance))
+        .hasSize(120 - bank.lists.size());
   }
 
   @Test

@@ -11,9 +11,9 @@ import org.junit.jupiter.api.Test;
 import org.tallyway.gateway.doubt.LedgerOutcomes;
 import org.tallyway.ledgerapi.LedgerApi;
 import org.tallyway.ledgerapi.LedgerClient;
-import org.tallyway.ledgerapi.SlotState;
 import org.tallyway.protocol.board.Status;
 import org.tallyway.protocol.decision.PaymentOutcome;
+import org.tallyway.protocol.decision.PaymentReport;
 import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.payment.SlotId;
 import org.tallyway.protocol.window.Windows;
@@ -21,6 +21,7 @@ import org.tallyway.runtime.config.Address;
 import org.tallyway.runtime.config.Node;
 import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.config.Trust;
+import org.tallyway.spend.SlotState;
 
 /** A reader whose status is old cannot know which shard has a later window. */
 class UnseenWindowsTest {
@@ -35,9 +36,10 @@ class UnseenWindowsTest {
     assertThat(look(SEEN)).contains(new SlotState.Open());
     assertThat(look(UNSEEN)).isEmpty();
 
-    var outcomes = new CompletableFuture<List<PaymentOutcome>>();
+    var outcomes = new CompletableFuture<List<PaymentReport>>();
     LedgerOutcomes.read(ledger, List.of(SEEN, UNSEEN), outcomes::complete);
     assertThat(side.clock.await(outcomes))
+        .map(PaymentReport::outcome)
         .containsExactly(PaymentOutcome.NOT_SENT, PaymentOutcome.UNKNOWN);
   }
 

@@ -2,9 +2,7 @@ package org.tallyway.ledger.early;
 
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -13,20 +11,21 @@ import org.tallyway.ledger.rules.Earmarking;
 import org.tallyway.ledger.store.Earmarks;
 import org.tallyway.ledgerapi.Bundle;
 import org.tallyway.ledgerapi.Check;
-import org.tallyway.ledgerapi.Earmark;
-import org.tallyway.ledgerapi.Presentation;
-import org.tallyway.ledgerapi.SlotState;
 import org.tallyway.protocol.payment.SlotId;
-import org.tallyway.protocol.window.Windows;
 import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.flow.Countdown;
+import org.tallyway.spend.Earmark;
+import org.tallyway.spend.Offers;
+import org.tallyway.spend.Presentation;
+import org.tallyway.spend.SlotState;
 
 /**
  * A leader's side of {@link Earmarking}. It grants an earmark that a quorum has synced, once, to
  * whichever gateway first shows the signed receipt, as soon as its own disk has that receipt.
  *
  * <p>That is safe only if nothing that could end the earmark is ahead of the claim in the log. So
- * this must hear of every presentation, check and withdrawal as it is queued. Used on one loop.
+ * its {@link Offers} must hear of every presentation, check and withdrawal as it is queued. Used on
+ * one loop.
  */
 public final class EarlyGrants {
   /** A right guess is taken up within a round of the log's quorum. */
@@ -44,9 +43,6 @@ public final class EarlyGrants {
 
     void withdraw(List<SlotId> slots, Runnable ended);
   }
-
-  /** An earmark that this leader has queued, and behind which nothing rival has been queued. */
-  private record Offer(Earmark earmark, Round round) {}
 
   /** One command's way to the quorum. */
   private static final class Round {
@@ -78,7 +74,7 @@ public final class EarlyGrants {
   private final EarlyReceipts receipts;
   private final RandomGenerator random;
   private final Runnable count;
-  private final Map<SlotId, Offer> offers = new HashMap<>();
+  private final Offers<Round> offers = new Offers<>();
   private @Nullable Long link;
   private boolean withdrawing;
 
@@ -103,7 +99,7 @@ public final class EarlyGrants {
   }
 
   public boolean hasOffers() {
-    return !offers.isEmpty();
+    return offers.size() > 0;
   }
 
   /**
@@ -113,9 +109,9 @@ public final class EarlyGrants {
     var round = new Round(loop.nanoTime());
     var earmarks = new ArrayList<Earmark>();
     for (Earmark asked : wanted) {
-      if (offers.size() < Earmarks.LIMIT && !offers.containsKey(asked.slot())) {
+      if (offers.size() < Earmarks.LIMIT && !offers.has(asked.slot())) {
         earmarks.add(asked.redrawn(random));
-        offers.put(asked.slot(), new Offer(earmarks.getLast(), round));
+        offers.queued(earmarks.getLast(), round);
       }
     }
     round.whenEnded(ended);
@@ -127,24 +123,22 @@ public final class EarlyGrants {
   }
 
   public void queuedRivals(List<Bundle> bundles) {
-    bundles.forEach(bundle -> bundle.presentations().forEach(each -> offers.remove(each.slot())));
+    bundles.forEach(
+        bundle -> bundle.presentations().forEach(each -> offers.queuedRival(each.slot())));
   }
 
   public void queuedCheck(Check.Begin check) {
-    offers
-        .keySet()
-        .removeIf(
-            slot -> slot.lane() == check.lane() && Windows.windowOf(slot.slot()) < check.windows());
+    offers.queuedCheck(check.lane(), check.windows());
   }
 
   /** Withdraws the earmarks that nobody took up. Those of an earlier leader become orphans. */
   public void review() {
-    offers.values().removeIf(this::isStale);
+    offers.giveUp(this::isStale);
     List<SlotId> idle =
         shard.earmarksIfGranting().stream()
             .flatMap(earmarks -> earmarks.all().stream())
             .map(Earmark::slot)
-            .filter(slot -> !offers.containsKey(slot))
+            .filter(slot -> !offers.has(slot))
             .toList();
     if (!idle.isEmpty() && !withdrawing) {
       withdrawing = true;
@@ -161,7 +155,7 @@ public final class EarlyGrants {
     List<Bundle> guessed =
         bundles.stream()
             .filter(
-                bundle -> bundle.presentations().stream().anyMatch(each -> offerFor(each) != null))
+                bundle -> bundle.presentations().stream().anyMatch(each -> roundFor(each) != null))
             .toList();
     if (guessed.isEmpty() || !receipts.hasRoom()) {
       ordinary.run();
@@ -171,8 +165,7 @@ public final class EarlyGrants {
     List<Round> rounds =
         guessed.stream()
             .flatMap(bundle -> bundle.presentations().stream())
-            .flatMap(each -> Optional.ofNullable(offerFor(each)).stream())
-            .map(offer -> offer.round)
+            .flatMap(each -> Optional.ofNullable(roundFor(each)).stream())
             .distinct()
             .toList();
     receipts.keep(
@@ -183,13 +176,13 @@ public final class EarlyGrants {
         });
   }
 
-  private @Nullable Offer offerFor(Presentation presented) {
-    Offer offer = offers.get(presented.slot());
-    return offer != null && offer.earmark.fits(presented) && !isStale(offer) ? offer : null;
+  private @Nullable Round roundFor(Presentation presented) {
+    Round round = offers.noteFor(presented);
+    return round == null || isStale(round) ? null : round;
   }
 
-  private boolean isStale(Offer offer) {
-    return loop.nanoTime() - offer.round.beganAt > LIFE_NANOS;
+  private boolean isStale(Round round) {
+    return loop.nanoTime() - round.beganAt > LIFE_NANOS;
   }
 
   private static List<byte[]> packed(List<Bundle> bundles) {
@@ -214,7 +207,7 @@ public final class EarlyGrants {
     void decide(List<Bundle> onDisk, EarlyReceipts.Kept kept) {
       Earmarks standing = shard.earmarksIfGranting().orElse(null);
       for (Bundle bundle : bundles) {
-        take(bundle, onDisk.contains(bundle) ? standing : null);
+        take(bundle, standing, onDisk.contains(bundle));
       }
       if (!taken.isEmpty() && shard.present(taken, reply -> ended(reply, kept))) {
         taken.forEach(bundle -> bundle.presentations().forEach(_ -> count.run()));
@@ -225,18 +218,17 @@ public final class EarlyGrants {
       }
     }
 
-    private void take(Bundle bundle, @Nullable Earmarks standing) {
+    private void take(Bundle bundle, @Nullable Earmarks standing, boolean synced) {
       var claims = new ArrayList<Presentation>();
       for (Presentation presented : bundle.presentations()) {
-        Offer offer = offerFor(presented);
-        if (offer == null
-            || standing == null
-            || !offer.earmark.equals(standing.at(presented.slot()))) {
+        Presentation.Claim claim =
+            standing == null || roundFor(presented) == null
+                ? null
+                : offers.grant(presented, standing.at(presented.slot()), synced);
+        if (claim == null) {
           states.add(new SlotState.Open());
           continue;
         }
-        offers.remove(presented.slot());
-        var claim = new Presentation.Claim(offer.earmark.guess().bank(), offer.earmark.attempt());
         claims.add(new Presentation(presented.slot(), presented.leaf(), presented.seal(), claim));
         states.add(new SlotState.GrantedEarly(claim.attempt()));
       }

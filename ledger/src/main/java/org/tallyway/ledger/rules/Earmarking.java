@@ -2,16 +2,15 @@ package org.tallyway.ledger.rules;
 
 import java.util.List;
 import java.util.function.LongSupplier;
-import org.tallyway.client.gateway.Guess;
 import org.tallyway.ledger.store.ClaimStore;
 import org.tallyway.ledger.store.Earmarks;
-import org.tallyway.ledger.store.Page;
-import org.tallyway.ledger.store.WholeClaim;
-import org.tallyway.ledgerapi.Earmark;
+import org.tallyway.ledger.store.StoredSlot;
 import org.tallyway.protocol.payment.SlotId;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.Encoder;
 import org.tallyway.protocol.wire.Wire;
+import org.tallyway.spend.Earmark;
+import org.tallyway.spend.LedgerRule;
 
 /**
  * Earmarks, as the whole shard keeps them.
@@ -49,19 +48,15 @@ public final class Earmarking {
   }
 
   public void follow(Link link) {
-    if (link.previous() != earmarks.link()) {
+    if (LedgerRule.mayHaveLostAClaim(earmarks.link(), link.previous())) {
       orphanAll();
     }
     earmarks.link(link.next());
   }
 
-  /** Takes only slots in which a claim would be granted with no more said. */
   public void add(List<Earmark> wanted) {
     for (Earmark earmark : wanted) {
-      SlotId slot = earmark.slot();
-      if (!store.isBegun(slot.run())
-          && !store.bar().covers(slot)
-          && store.page(slot.run()).whole(slot.offset()) == null) {
+      if (LedgerRule.mayEarmark(at(earmark))) {
         earmarks.add(earmark);
       }
     }
@@ -72,15 +67,12 @@ public final class Earmarking {
   }
 
   public void orphanAll() {
-    long now = nanoTime.getAsLong();
     for (Earmark earmark : List.copyOf(earmarks.all())) {
-      Guess guess = earmark.guess();
-      Page page = store.page(guess.slot().run());
-      page.put(
-          guess.slot().offset(),
-          WholeClaim.orphan(guess.leaf(), earmark.attempt(), guess.bank(), now));
-      store.changed(page);
-      earmarks.remove(guess.slot());
+      LedgerRule.orphan(at(earmark), earmark);
     }
+  }
+
+  private StoredSlot at(Earmark earmark) {
+    return new StoredSlot(store, earmark.slot(), nanoTime.getAsLong());
   }
 }

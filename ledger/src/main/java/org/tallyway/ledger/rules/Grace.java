@@ -3,13 +3,13 @@ package org.tallyway.ledger.rules;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import org.tallyway.ledger.store.WholeClaim;
-import org.tallyway.ledgerapi.Doubt;
 import org.tallyway.protocol.payment.SlotId;
+import org.tallyway.spend.OpenClaim;
 
 /**
  * Decides when a claim has gone unattended for too long. The grace doubles for a payment whose
- * unattended attempt was released, or a starved gateway's would be fenced for ever. Like a claim's
- * age, this only paces enquiries, and is neither replicated nor stored.
+ * unattended attempt was released, or a starved gateway's would be fenced for ever. This only paces
+ * enquiries, and is neither replicated nor stored.
  */
 final class Grace {
   private static final int LONGEST_STRETCH = 8;
@@ -28,20 +28,15 @@ final class Grace {
     this.attendance = attendance;
   }
 
-  Doubt doubt(SlotId slot, WholeClaim claim, long now) {
-    long spent = spentMillis(slot, claim, now);
-    return spent >= Doubt.GRACE_MILLIS
-        ? claim.asDoubt(slot, now)
-        : new Doubt(slot, claim.bank(), claim.attempt(), spent);
-  }
-
-  boolean isOver(SlotId slot, WholeClaim claim, long now) {
-    return spentMillis(slot, claim, now) >= Doubt.GRACE_MILLIS;
+  /** Nobody attends an orphan. */
+  OpenClaim.Attention attention(SlotId slot, WholeClaim claim, long now) {
+    return OpenClaim.Attention.after(
+        claim.isOrphan() ? claim.ageMillis(now) : spentMillis(slot, claim, now));
   }
 
   /** Notes that a held claim is being released. */
   void released(SlotId slot, WholeClaim claim, long now) {
-    if (doubt(slot, claim, now).isUnattended()) {
+    if (spentMillis(slot, claim, now) >= OpenClaim.UNATTENDED_MILLIS) {
       releases.putLast(slot, new Release(now, Math.min(2 * stretch(slot, claim), LONGEST_STRETCH)));
       if (releases.size() > SLOTS_REMEMBERED) {
         releases.pollFirstEntry();

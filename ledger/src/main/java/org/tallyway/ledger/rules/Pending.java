@@ -4,12 +4,11 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
-import org.tallyway.ledgerapi.Doubt;
 import org.tallyway.protocol.payment.Run;
 import org.tallyway.protocol.payment.SlotId;
 
 /**
- * The held claims of which the bank has said that it has them, and when to ask it again. Every
+ * The held claims of which one bank has said that it has them, and when to ask it again. Every
  * gateway passes here before it asks, so more gateways and more retries draw no more enquiries.
  *
  * <p>No rule rests on this, so it is neither replicated nor stored: a new leader is told again by
@@ -27,15 +26,28 @@ final class Pending {
    */
   private record Notes(BitSet offsets, byte[] dueSeconds) {}
 
+  /** Gateways sweep every few seconds, while any serves the bank and the bank is up. */
+  private static final long UNSWEPT_NANOS = TimeUnit.MINUTES.toNanos(10);
+
   private final Map<Run, Notes> notes = new HashMap<>();
+  private long sweptAt;
+
+  void swept(long now) {
+    sweptAt = now;
+  }
+
+  boolean isUnswept(long now) {
+    return now - sweptAt > UNSWEPT_NANOS;
+  }
 
   /** The bank is left in peace for as long again as it has had the transfer. */
-  void add(Doubt held, long now) {
+  void add(SlotId slot, long ageMillis, long now) {
+    swept(now);
     Notes inRun =
-        notes.computeIfAbsent(held.slot().run(), _ -> new Notes(new BitSet(), new byte[Run.SLOTS]));
-    inRun.offsets().set(held.slot().offset());
-    int pause = Math.clamp(held.ageMillis() / 1000, SHORTEST_PAUSE_SECONDS, LONGEST_PAUSE_SECONDS);
-    inRun.dueSeconds()[held.slot().offset()] = (byte) (seconds(now) + pause);
+        notes.computeIfAbsent(slot.run(), _ -> new Notes(new BitSet(), new byte[Run.SLOTS]));
+    inRun.offsets().set(slot.offset());
+    int pause = Math.clamp(ageMillis / 1000, SHORTEST_PAUSE_SECONDS, LONGEST_PAUSE_SECONDS);
+    inRun.dueSeconds()[slot.offset()] = (byte) (seconds(now) + pause);
   }
 
   boolean contains(SlotId slot) {
@@ -43,10 +55,9 @@ final class Pending {
     return inRun != null && inRun.offsets().get(slot.offset());
   }
 
-  /** The caller must not change them. */
-  BitSet in(Run run) {
+  int countIn(Run run) {
     Notes inRun = notes.get(run);
-    return inRun == null ? new BitSet() : inRun.offsets();
+    return inRun == null ? 0 : inRun.offsets().cardinality();
   }
 
   /** Whether the caller should ask the bank about a held claim. If so, others should not. */

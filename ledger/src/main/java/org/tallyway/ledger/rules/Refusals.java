@@ -4,11 +4,10 @@ import java.util.LinkedHashMap;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.ledger.store.ClaimStore;
-import org.tallyway.ledgerapi.Doubt;
-import org.tallyway.ledgerapi.SlotState;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.payment.Fate;
 import org.tallyway.protocol.payment.SlotId;
+import org.tallyway.spend.SlotState;
 
 /**
  * Keeps back the word that a receipt will never be paid until a witness has seen the entry that it
@@ -42,14 +41,14 @@ final class Refusals {
   /** What may be said of a receipt that the entry being applied presents. */
   SlotState told(SlotId slot, Hash leaf, SlotState state) {
     return state instanceof SlotState.Barred || state instanceof SlotState.Conflict
-        ? onceWitnessed(firstIndexOf(new Refused(slot, leaf), entryBeingApplied()), slot, state)
+        ? onceWitnessed(firstIndexOf(new Refused(slot, leaf), entryBeingApplied()), state)
         : told(slot, state);
   }
 
   /** What may be said of a slot. */
   SlotState told(SlotId slot, SlotState state) {
     return state instanceof SlotState.Settled(Fate fate) && fate != Fate.EXECUTED
-        ? onceWitnessed(indexes.getOrDefault(new Refused(slot, null), floor), slot, state)
+        ? onceWitnessed(indexes.getOrDefault(new Refused(slot, null), floor), state)
         : state;
   }
 
@@ -58,8 +57,8 @@ final class Refusals {
     return witnessed.test(firstIndexOf(new Refused(slot, leaf), store.appliedIndex()));
   }
 
-  private SlotState onceWitnessed(long index, SlotId slot, SlotState state) {
-    return witnessed.test(index) ? state : new SlotState.Held(Doubt.unwitnessed(slot));
+  private SlotState onceWitnessed(long index, SlotState state) {
+    return witnessed.test(index) ? state : new SlotState.Unwitnessed();
   }
 
   /** The entry's own index may be higher, but no mark lies between the two. */

@@ -1,52 +1,105 @@
 package org.tallyway.ledger.rules;
 
-import java.util.BitSet;
-import java.util.HashMap;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import org.tallyway.ledger.store.ClaimStore;
+import org.tallyway.ledger.store.Page;
 import org.tallyway.ledger.store.WholeClaim;
-import org.tallyway.ledgerapi.Doubt;
+import org.tallyway.ledgerapi.HandOvers;
 import org.tallyway.ledgerapi.OutcomeQuery;
 import org.tallyway.ledgerapi.Return;
-import org.tallyway.ledgerapi.SlotState;
 import org.tallyway.protocol.decision.PaymentOutcome;
+import org.tallyway.protocol.decision.PaymentReport;
 import org.tallyway.protocol.payment.Fate;
 import org.tallyway.protocol.payment.Run;
 import org.tallyway.protocol.payment.SlotId;
+import org.tallyway.spend.OpenClaim;
+import org.tallyway.spend.SlotState;
 
 /** Says what became of a payment, in the words that workers and engines read. */
 public final class Reporting {
+  /** Few enough that a listing does not hold up the claims behind it. */
+  private static final int PAGES_IN_LISTING = 16;
+
   private final ClaimStore store;
+  private final OpenClaims openClaims;
   private final Spending spending;
 
-  public Reporting(ClaimStore store, Spending spending) {
+  public Reporting(ClaimStore store, Spending spending, OpenClaims openClaims) {
+    this.openClaims = openClaims;
     this.store = store;
     this.spending = spending;
   }
 
-  public List<PaymentOutcome> outcomes(List<OutcomeQuery> queries) {
-    Map<Run, BitSet> returns = new HashMap<>();
-    return queries.stream()
-        .map(query -> outcome(query, run -> returns.computeIfAbsent(run, store.returns()::in)))
-        .toList();
+  public List<PaymentReport> outcomes(List<OutcomeQuery> queries) {
+    Function<SlotId, PaymentReport> executed = store.returns().reader();
+    return queries.stream().map(query -> report(query, executed)).toList();
   }
 
-  /** Records a return, if the payment was executed, and gives its outcome afterwards. */
-  public PaymentOutcome record(Return word) {
-    if (spending.look(word.slot()).equals(new SlotState.Settled(Fate.EXECUTED))) {
-      store.returns().set(word.slot(), word.stands());
+  /** Records a return, if the payment was executed, and says how it stands afterwards. */
+  public PaymentReport record(Return word) {
+    if (isExecuted(word.slot())) {
+      store.returns().record(word);
     }
-    return outcome(new OutcomeQuery(word.slot(), Optional.empty()), store.returns()::in);
+    return report(new OutcomeQuery(word.slot(), Optional.empty()), store.returns().reader());
   }
 
-  private PaymentOutcome outcome(OutcomeQuery query, Function<Run, BitSet> returns) {
+  /** Applies a return that release 0.2.0 left in the Raft log. */
+  public void recordUnnumbered(Return word) {
+    if (isExecuted(word.slot())) {
+      store.returns().unnumbered().set(word.slot(), word.extent() instanceof Return.Whole);
+    }
+  }
+
+  /** What went to one bank, in the first few pages of the slots asked about. */
+  public HandOvers handOvers(HandOvers.Query query) {
+    var end = new Run(query.from().lane(), Math.ceilDiv(query.endSlot(), Run.SLOTS));
+    List<Page> pages = store.pages(query.from().run(), end, PAGES_IN_LISTING);
+    var listed = new ArrayList<HandOvers.Item>();
+    Function<SlotId, PaymentReport> executed = store.returns().reader();
+    for (Page page : pages) {
+      for (int offset = 0; offset < Run.SLOTS; offset++) {
+        WholeClaim claim = page.whole(offset);
+        Fate fate = claim == null ? page.shrunk(offset) : claim.fate();
+        boolean wentOut = fate == null ? claim != null && claim.isHeld() : fate != Fate.CANCELLED;
+        if (wentOut
+            && query.bank().equals(claim == null ? page.shrunkBank(offset) : claim.bank())) {
+          SlotId slot = page.run().slot(offset);
+          listed.add(
+              fate == Fate.EXECUTED
+                  ? HandOvers.Item.executed(slot.slot(), executed.apply(slot))
+                  : new HandOvers.Item(slot.slot(), Optional.ofNullable(fate)));
+        }
+      }
+    }
+    long next =
+        pages.size() < PAGES_IN_LISTING
+            ? query.endSlot()
+            : Math.min(query.endSlot(), (pages.getLast().run().number() + 1) * Run.SLOTS);
+    listed.removeIf(item -> item.slot() < query.from().slot() || item.slot() >= next);
+    return new HandOvers(listed, next);
+  }
+
+  private boolean isExecuted(SlotId slot) {
+    return spending.look(slot).equals(new SlotState.Settled(Fate.EXECUTED));
+  }
+
+  private PaymentReport report(OutcomeQuery query, Function<SlotId, PaymentReport> executed) {
+    PaymentOutcome outcome = outcome(query);
+    return switch (outcome) {
+      case PAID -> executed.apply(query.slot());
+      case REJECTED -> PaymentReport.of(outcome, 0, store.rejections().of(query.slot()).code());
+      default -> PaymentReport.of(outcome);
+    };
+  }
+
+  private PaymentOutcome outcome(OutcomeQuery query) {
     SlotId slot = query.slot();
     WholeClaim claim = store.page(slot.run()).whole(slot.offset());
     if (claim != null && claim.isOrphan() && !store.bar().covers(slot)) {
-      return Orphans.outcome(claim, query);
+      return ofOrphan(claim, query);
     }
     if (isAnotherReceipts(query)) {
       // After a rollback, the sealed leaf may have had the slot first.
@@ -56,14 +109,14 @@ public final class Reporting {
           : PaymentOutcome.IN_DOUBT;
     }
     return switch (spending.look(slot)) {
-      case SlotState.Held(Doubt doubt) ->
-          isAtBank(doubt) ? PaymentOutcome.AT_BANK : PaymentOutcome.IN_DOUBT;
+      case SlotState.Held(OpenClaim held) ->
+          openClaims.isUnderWay(held) ? PaymentOutcome.AT_BANK : PaymentOutcome.IN_DOUBT;
+      case SlotState.Forgotten _, SlotState.BehindOrphan _ -> PaymentOutcome.IN_DOUBT;
+      // An earlier leader may have told of its end, so it must not go back to being in doubt.
+      case SlotState.Unwitnessed _ -> PaymentOutcome.UNKNOWN;
       case SlotState.Settled(Fate fate) ->
           switch (fate) {
-            case EXECUTED ->
-                returns.apply(slot.run()).get(slot.offset())
-                    ? PaymentOutcome.RETURNED
-                    : PaymentOutcome.PAID;
+            case EXECUTED -> PaymentOutcome.PAID;
             case REJECTED -> PaymentOutcome.REJECTED;
             case CANCELLED -> PaymentOutcome.CANCELLED;
           };
@@ -72,10 +125,17 @@ public final class Reporting {
     };
   }
 
-  private boolean isAtBank(Doubt doubt) {
-    return !doubt.isForgotten()
-        && !doubt.isUnwitnessed()
-        && (!doubt.isOverdue() || spending.isPending(doubt.slot()));
+  /**
+   * Without the sealed leaf, a wrong guess cannot be told from a payment. Its bank usually settles
+   * that in a moment. If not, the slot is in doubt like any other that is held.
+   */
+  private PaymentOutcome ofOrphan(WholeClaim orphan, OutcomeQuery query) {
+    if (query.sealedLeaf().isPresent()) {
+      return isAnotherReceipts(query) ? PaymentOutcome.NOT_SENT : PaymentOutcome.IN_DOUBT;
+    }
+    return openClaims.isOverdue(query.slot(), orphan)
+        ? PaymentOutcome.IN_DOUBT
+        : PaymentOutcome.UNKNOWN;
   }
 
   /**

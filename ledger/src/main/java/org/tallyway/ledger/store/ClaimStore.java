@@ -81,7 +81,7 @@ public final class ClaimStore {
     open = new OpenPages(store, nanoTime.getAsLong());
     history = new History(store, this::appliedIndex);
     bar = new Bar(store);
-    returns = new Returns(store);
+    returns = new Returns(store, history);
     earmarks = new Earmarks(store);
     rejections = new Rejections(store);
   }

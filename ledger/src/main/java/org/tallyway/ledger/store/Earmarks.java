@@ -5,13 +5,13 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import org.tallyway.ledgerapi.Earmark;
 import org.tallyway.protocol.payment.SlotId;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.Encoder;
 import org.tallyway.protocol.wire.Wire;
 import org.tallyway.runtime.store.Batch;
 import org.tallyway.runtime.store.KeyValue;
+import org.tallyway.spend.Earmark;
 
 /** The earmarks that stand. Each lasts a moment, so they are kept apart from the pages. */
 public final class Earmarks {
@@ -57,7 +57,7 @@ public final class Earmarks {
   }
 
   public void remove(SlotId slot) {
-    unwritten |= standing.remove(slot) != null;
+    unwritten |= !standing.isEmpty() && standing.remove(slot) != null;
   }
 
   /** The number by which the next entry shows that it follows on from the last. */

@@ -6,7 +6,6 @@ import java.util.function.LongSupplier;
 import org.tallyway.ledgerapi.Mark;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.Encoder;
-import org.tallyway.protocol.wire.Level;
 import org.tallyway.protocol.wire.Wire;
 import org.tallyway.runtime.store.Batch;
 import org.tallyway.runtime.store.KeyValue;
@@ -33,11 +32,6 @@ public final class History {
     if (stored != null) {
       var _ = Decoder.parse(stored, this::read);
     }
-  }
-
-  /** The first era raises it. */
-  public int level() {
-    return eras.isEmpty() ? Level.FIRST : Level.SECOND;
   }
 
   public long generation() {

@@ -27,8 +27,14 @@ enum Keys {
   /** A note on a page that is unchecked or has held claims, so that no start reads every page. */
   OPEN('o'),
   PAGE('p'),
-  /** Which of a run's executed payments came back. */
-  RETURNS('r');
+  /** See {@link UnnumberedReturns}. */
+  UNNUMBERED_RETURNS('r'),
+  /** What came back of a run's executed payments. */
+  RETURNS('s'),
+  /** A change to a lane's returns, under its number. */
+  RETURN_CHANGE('t'),
+  /** The number of the last such change. */
+  LAST_RETURN_CHANGE('u');
 
   private static final int BYTES = 2 + Long.BYTES;
 

@@ -5,6 +5,7 @@ import java.util.TreeMap;
 import org.tallyway.ledgerapi.Grounds;
 import org.tallyway.ledgerapi.LedgerWire;
 import org.tallyway.protocol.payment.SlotId;
+import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.runtime.store.Batch;
 import org.tallyway.runtime.store.KeyValue;
 
@@ -23,7 +24,7 @@ public final class Rejections {
       return fresh;
     }
     byte[] stored = store.get(keyOf(slot));
-    return stored == null ? new Grounds(slot, "") : LedgerWire.GROUNDS.decode(stored);
+    return stored == null ? Grounds.of(slot, "", "") : Decoder.parse(stored, Grounds::decodeStored);
   }
 
   public void keep(Grounds grounds) {

@@ -1,45 +1,115 @@
 package org.tallyway.ledger.store;
 
-import java.util.BitSet;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
+import org.tallyway.client.gateway.ReturnChanges.Change;
+import org.tallyway.ledgerapi.ChangeQuery;
+import org.tallyway.ledgerapi.LedgerWire;
+import org.tallyway.ledgerapi.Return;
+import org.tallyway.protocol.decision.PaymentOutcome;
+import org.tallyway.protocol.decision.PaymentReport;
 import org.tallyway.protocol.payment.Run;
 import org.tallyway.protocol.payment.SlotId;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.Encoder;
+import org.tallyway.protocol.wire.InvalidException;
 import org.tallyway.protocol.wire.Wire;
 import org.tallyway.runtime.store.Batch;
 import org.tallyway.runtime.store.KeyValue;
 
-/** Which executed payments came back. They are few, so they are kept apart from the pages. */
+/**
+ * What came back of executed payments, and a numbered list of every change to that. Returns are
+ * few, so they are kept apart from the pages.
+ */
 public final class Returns {
+  /** Each resumption after a rollback starts above every number that may have been given out. */
+  private static final long NUMBERS_IN_GENERATION = 1L << 36;
+
+  private static final PaymentReport PAID = PaymentReport.of(PaymentOutcome.PAID);
+
   private final KeyValue store;
-  private final Map<Run, BitSet> unwritten = new TreeMap<>();
+  private final History history;
+  private final UnnumberedReturns unnumbered;
+  private final Map<Run, Map<Integer, MoneyBack>> unwritten = new TreeMap<>();
+  private final Map<Integer, List<Change>> unwrittenChanges = new TreeMap<>();
+  private long lastNumber;
 
-  Returns(KeyValue store) {
+  Returns(KeyValue store, History history) {
     this.store = store;
+    this.history = history;
+    unnumbered = new UnnumberedReturns(store);
+    byte[] last = store.get(Keys.LAST_RETURN_CHANGE.first());
+    lastNumber = last == null ? 0 : Decoder.parse(last, Decoder::number);
   }
 
-  /** The offsets of a run's returned payments. The caller must not change them. */
-  public BitSet in(Run run) {
-    BitSet changed = unwritten.get(run);
-    if (changed != null) {
-      return changed;
+  public UnnumberedReturns unnumbered() {
+    return unnumbered;
+  }
+
+  /** Says how executed payments stand, reading each run once. Use it within one call. */
+  public Function<SlotId, PaymentReport> reader() {
+    Map<Run, Map<Integer, MoneyBack>> read = new HashMap<>();
+    return slot -> {
+      MoneyBack back =
+          unnumbered.contains(slot)
+              ? MoneyBack.ALL
+              : read.computeIfAbsent(slot.run(), this::in).get(slot.offset());
+      return back == null ? PAID : back.report();
+    };
+  }
+
+  /** The payment must be executed. A word that changes nothing that is told gets no number. */
+  public void record(Return word) {
+    numberAll();
+    SlotId slot = word.slot();
+    Map<Integer, MoneyBack> run = in(slot.run());
+    MoneyBack before = run.getOrDefault(slot.offset(), MoneyBack.NONE);
+    MoneyBack after = before.after(word);
+    if (!after.equals(before)) {
+      run.compute(slot.offset(), (_, _) -> after.equals(MoneyBack.NONE) ? null : after);
+      unwritten.put(slot.run(), run);
     }
-    byte[] stored = store.get(Keys.RETURNS.of(run));
-    return stored == null ? new BitSet() : offsetsIn(stored);
+    if (!after.report().equals(before.report())) {
+      lastNumber = Math.max(lastNumber, history.generation() * NUMBERS_IN_GENERATION) + 1;
+      unwrittenChanges
+          .computeIfAbsent(slot.lane(), _ -> new ArrayList<>())
+          .add(new Change(lastNumber, slot.slot(), after.report()));
+    }
   }
 
-  /** The first few returned payments in a lane, from a slot on. */
+  public void numberAll() {
+    unnumbered.takeAll().forEach(slot -> record(new Return(slot, true)));
+  }
+
+  /** The first few changes that a query asks for, oldest first. */
+  public List<Change> changes(ChangeQuery query, int limit) {
+    var found = new ArrayList<Change>();
+    store.scan(
+        Keys.RETURN_CHANGE.of(query.lane(), query.after() + 1),
+        Keys.RETURN_CHANGE.of(query.lane() + 1, 0),
+        (_, stored) -> found.add(LedgerWire.CHANGE.decode(stored)) && found.size() < limit);
+    unwrittenChanges.getOrDefault(query.lane(), List.of()).stream()
+        .filter(change -> change.number() > query.after())
+        .limit(limit - found.size())
+        .forEach(found::add);
+    return found;
+  }
+
+  /** The first few payments in a lane that came back whole, from a slot on. */
   public List<SlotId> from(SlotId first, int limit) {
+    InvalidException.require(unnumbered.isEmpty(), "the shard has only just been upgraded");
     var found = new TreeSet<SlotId>();
-    BiConsumer<Run, BitSet> add =
-        (run, offsets) ->
-            offsets.stream()
-                .mapToObj(run::slot)
+    BiConsumer<Run, Map<Integer, MoneyBack>> add =
+        (run, all) ->
+            all.entrySet().stream()
+                .filter(each -> each.getValue().report().outcome() == PaymentOutcome.RETURNED)
+                .map(each -> run.slot(each.getKey()))
                 .filter(slot -> slot.lane() == first.lane() && slot.compareTo(first) >= 0)
                 .forEach(found::add);
     store.scan(
@@ -47,7 +117,7 @@ public final class Returns {
         Keys.RETURNS.of(first.lane() + 1, 0),
         (key, stored) -> {
           if (!unwritten.containsKey(Keys.runOf(key))) {
-            add.accept(Keys.runOf(key), offsetsIn(stored));
+            add.accept(Keys.runOf(key), parse(stored));
           }
           return found.size() < limit;
         });
@@ -55,22 +125,48 @@ public final class Returns {
     return found.stream().limit(limit).toList();
   }
 
-  private static BitSet offsetsIn(byte[] stored) {
-    return Decoder.parse(stored, in -> BitSet.valueOf(in.bytes(Run.SLOTS / Byte.SIZE).array()));
+  private Map<Integer, MoneyBack> in(Run run) {
+    Map<Integer, MoneyBack> changed = unwritten.get(run);
+    if (changed != null) {
+      return changed;
+    }
+    byte[] stored = store.get(Keys.RETURNS.of(run));
+    return stored == null ? new TreeMap<>() : parse(stored);
   }
 
-  public void set(SlotId slot, boolean returned) {
-    BitSet offsets = in(slot.run());
-    offsets.set(slot.offset(), returned);
-    unwritten.put(slot.run(), offsets);
+  private static Map<Integer, MoneyBack> parse(byte[] stored) {
+    return Decoder.parse(
+        stored,
+        in -> {
+          Map<Integer, MoneyBack> all = new TreeMap<>();
+          for (int left = in.number(Run.SLOTS); left > 0; left--) {
+            all.put(in.number(Run.SLOTS - 1), MoneyBack.decode(in));
+          }
+          return all;
+        });
   }
 
   void writeTo(Batch batch) {
+    unnumbered.writeTo(batch);
     unwritten.forEach(
-        (run, offsets) ->
-            batch.put(
-                Keys.RETURNS.of(run),
-                new Encoder().u8(Wire.VERSION).bytes(offsets.toByteArray()).toArray()));
+        (run, all) -> {
+          var out = new Encoder().u8(Wire.VERSION).number(all.size());
+          all.forEach((offset, back) -> out.number(offset).put(back));
+          batch.put(Keys.RETURNS.of(run), out.toArray());
+        });
     unwritten.clear();
+    if (!unwrittenChanges.isEmpty()) {
+      batch.put(
+          Keys.LAST_RETURN_CHANGE.first(),
+          new Encoder().u8(Wire.VERSION).number(lastNumber).toArray());
+    }
+    unwrittenChanges.forEach(
+        (lane, changes) ->
+            changes.forEach(
+                change ->
+                    batch.put(
+                        Keys.RETURN_CHANGE.of(lane, change.number()),
+                        LedgerWire.CHANGE.encode(change))));
+    unwrittenChanges.clear();
   }
 }

@@ -1,14 +1,16 @@
 package org.tallyway.ledger.store;
 
-import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
-import org.tallyway.ledgerapi.Doubt;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.payment.Fate;
-import org.tallyway.protocol.payment.SlotId;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.Encoder;
+import org.tallyway.protocol.wire.InvalidException;
+import org.tallyway.spend.AttemptNumber;
+import org.tallyway.spend.ClaimState;
 
 /**
  * A claim that has not been shrunk. It ties its slot to one leaf, whatever becomes of the attempt.
@@ -18,79 +20,55 @@ import org.tallyway.protocol.wire.Encoder;
  * @param contradicted whether a watch found a different leaf in the seal
  */
 public record WholeClaim(
-    Hash leaf, Phase phase, long attempt, String bank, long grantedAt, boolean contradicted) {
-
-  /** Where a claim stands. Executed, rejected and cancelled are final. */
-  public enum Phase {
-    HELD,
-    RELEASED,
-    EXECUTED,
-    REJECTED,
-    CANCELLED,
-    /** Held for a guess, which a leader that is gone may or may not have granted. */
-    ORPHAN
-  }
-
-  public static WholeClaim held(Hash leaf, long attempt, String bank, long grantedAt) {
-    return new WholeClaim(leaf, Phase.HELD, attempt, bank, grantedAt, false);
-  }
-
-  public static WholeClaim orphan(Hash leaf, long attempt, String bank, long since) {
-    return new WholeClaim(leaf, Phase.ORPHAN, attempt, bank, since, false);
-  }
-
-  public static WholeClaim cancelled(Hash leaf) {
-    return new WholeClaim(leaf, Phase.CANCELLED, 0, "", 0, false);
-  }
-
-  public WholeClaim ended(Phase ending) {
-    return new WholeClaim(leaf, ending, attempt, bank, 0, contradicted);
-  }
+    Hash leaf, ClaimState state, long attempt, String bank, long grantedAt, boolean contradicted) {
+  /**
+   * The stored format's numbers. A forgotten claim is stored as held, under its reserved attempt.
+   */
+  private static final List<ClaimState> STORED =
+      List.of(
+          ClaimState.HELD,
+          ClaimState.RELEASED,
+          ClaimState.EXECUTED,
+          ClaimState.REJECTED,
+          ClaimState.CANCELLED,
+          ClaimState.ORPHAN);
 
   public WholeClaim asContradicted() {
-    return new WholeClaim(leaf, phase, attempt, bank, grantedAt, true);
-  }
-
-  public WholeClaim asShared() {
-    return new WholeClaim(leaf, phase, Doubt.shared(attempt), bank, grantedAt, contradicted);
+    return new WholeClaim(leaf, state, attempt, bank, grantedAt, true);
   }
 
   public boolean isHeld() {
-    return phase == Phase.HELD || isOrphan();
+    return state.isHeld();
   }
 
-  /** An orphan's leaf may never have been signed, so it shuts no other out. */
   public boolean isOrphan() {
-    return phase == Phase.ORPHAN;
-  }
-
-  public boolean isForgotten() {
-    return attempt == Doubt.FORGOTTEN_ATTEMPT && phase != Phase.CANCELLED;
+    return state == ClaimState.ORPHAN;
   }
 
   /** How the receipt ended, if it has. */
   public @Nullable Fate fate() {
-    return switch (phase) {
-      case HELD, RELEASED, ORPHAN -> null;
-      case EXECUTED -> Fate.EXECUTED;
-      case REJECTED -> Fate.REJECTED;
-      case CANCELLED -> Fate.CANCELLED;
-    };
+    return state.fate();
   }
 
-  public Doubt asDoubt(SlotId slot, long now) {
-    return new Doubt(slot, bank, attempt, Duration.ofNanos(now - grantedAt).toMillis());
+  public long ageMillis(long now) {
+    return TimeUnit.NANOSECONDS.toMillis(now - grantedAt);
   }
 
   void encode(Encoder out) {
-    out.put(leaf).choice(phase).i64(attempt).text(bank).bool(contradicted);
+    int number = STORED.indexOf(state == ClaimState.FORGOTTEN ? ClaimState.HELD : state);
+    out.put(leaf).u8(number).i64(attempt).text(bank).bool(contradicted);
   }
 
   static WholeClaim decode(Decoder in, long grantedAt) {
+    Hash leaf = Hash.decode(in);
+    int number = in.u8();
+    InvalidException.require(number < STORED.size(), "a claim's state is unknown");
+    long attempt = in.i64();
+    boolean forgotten = STORED.get(number) == ClaimState.HELD && AttemptNumber.isForgotten(attempt);
     return new WholeClaim(
-        Hash.decode(in),
-        in.choice(Phase.values()),
-        in.i64(),
+        leaf,
+        forgotten ? ClaimState.FORGOTTEN : STORED.get(number),
+        attempt,
         in.text(Genesis.MAX_NAME_BYTES),
         grantedAt,
         in.bool());

@@ -1,20 +1,13 @@
 package org.tallyway.log.book;
 
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.TreeMap;
-import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.tallyway.log.ids.Placement;
-import org.tallyway.protocol.genesis.Genesis;
-import org.tallyway.protocol.wire.Decoder;
-import org.tallyway.protocol.wire.Encoder;
+import org.tallyway.protocol.decision.PaymentOutcome;
 import org.tallyway.protocol.wire.Wire;
 import org.tallyway.runtime.store.Batch;
 import org.tallyway.runtime.store.KeyValue;
@@ -30,52 +23,48 @@ public final class Book {
   /** About 1.5 MB. */
   private static final int MAX_CHANGED_PAGES = 256;
 
-  /** Bounds the time that one search keeps the thread from writing. */
-  private static final int PAGES_IN_SEARCH = 64;
-
   private static final int CHANGES_IN_RECORD = 1024;
   private static final byte[] NOTHING = {};
 
-  /**
-   * Part of a search.
-   *
-   * @param next the slot to go on from, unless the search has reached the end
-   */
-  public record Found(List<Tracked> items, OptionalLong next) {}
-
-  /** A page that has payouts to carry, and their banks. */
-  private record ToCarry(List<String> banks, Seniority seniority) {}
+  /** A page that is being changed, and the shares that the store has for it. */
+  private record Open(Page page, Map<Group, Share> stored) {}
 
   private final KeyValue store;
-  private final Map<Long, Page> changed = new TreeMap<>();
-
-  /** Mirrors {@link Keys#TO_CARRY}. A payout leaves it at its age limit, which bounds it. */
-  private final NavigableMap<Long, ToCarry> toCarry = new TreeMap<>();
-
+  private final StoredBook stored;
+  private final Groups groups;
+  private final Map<Long, Open> changed = new TreeMap<>();
   private Batch unwritten = new Batch();
   private long appliedIndex;
+  private long writtenIndex;
   private long events;
+  private String returns;
 
   public Book(KeyValue store) {
     this.store = store;
-    byte[] position = store.get(Keys.POSITION.of(0));
-    if (position != null) {
-      List<Long> numbers = Decoder.parse(position, in -> List.of(in.number(), in.number()));
-      appliedIndex = numbers.get(0);
-      events = numbers.get(1);
+    stored = new StoredBook(store);
+    groups = new Groups(store);
+    Position position = stored.position();
+    appliedIndex = position.appliedIndex();
+    writtenIndex = appliedIndex;
+    events = position.events();
+    returns = position.returns();
+    if (!position.grouped()) {
+      groupAll();
     }
-    Keys.TO_CARRY.scan(
+  }
+
+  /** Opens a book of format version 2, in one write, so that a crash leaves it either way. */
+  private void groupAll() {
+    Keys.UNFINISHED.scan(
         store,
         0,
-        (key, value) -> {
+        (key, _) -> {
           long number = Keys.numberIn(key);
-          List<String> banks =
-              Decoder.parse(
-                  value,
-                  in -> in.list(Integer.MAX_VALUE, from -> from.text(Genesis.MAX_NAME_BYTES)));
-          toCarry.put(number, new ToCarry(banks, Seniority.from(number * Page.SLOTS)));
+          groups.update(unwritten, number, Map.of(), stored.page(number).shares());
+          unwritten.delete(Keys.TO_CARRY.of(number));
           return true;
         });
+    write();
   }
 
   /** Takes the decisions of one signed batch. */
@@ -93,10 +82,9 @@ public final class Book {
   }
 
   public void ask(long index, List<Ask> asks, long utcMs) {
-    if (index <= appliedIndex) {
+    if (!isNew(index)) {
       return;
     }
-    appliedIndex = index;
     for (Ask ask : asks) {
       long slot = ask.placement().slot();
       Page page = toChange(slot);
@@ -109,130 +97,139 @@ public final class Book {
     limitMemory();
   }
 
-  public void take(long index, List<Note> notes) {
-    if (index <= appliedIndex) {
-      return;
+  public void take(long index, List<Note> notes, long utcMs) {
+    if (isNew(index)) {
+      List<Change> changes = new ArrayList<>();
+      notes.forEach(note -> toChange(note.slot()).take(note, utcMs).ifPresent(changes::add));
+      publish(changes);
     }
-    appliedIndex = index;
-    List<Change> changes = new ArrayList<>();
-    for (Note note : notes) {
-      if (toChange(note.slot()).take(note)) {
-        changes.add(new Change(note.slot(), note.outcome()));
+  }
+
+  /**
+   * Takes notes that format version 2 logged, which also told of returns. They give the events that
+   * they gave then, since a replica that took them then must number the feed alike.
+   */
+  public void takeUndated(long index, List<Note> notes) {
+    if (isNew(index)) {
+      List<Change> changes = new ArrayList<>();
+      for (Note note : notes) {
+        Page page = toChange(note.slot());
+        boolean cameBack =
+            note.outcome() == PaymentOutcome.RETURNED
+                && outcomeOf(note.slot()) == PaymentOutcome.PAID;
+        Optional<Change> change =
+            cameBack
+                ? page.finish(new Change(note.slot(), note.outcome()))
+                : page.take(note, Page.UNDATED);
+        change.ifPresent(changes::add);
       }
+      publish(changes);
     }
+  }
+
+  /**
+   * Takes the ledger's changes to returns between two cursors, if they are the next. So each is
+   * taken once and in order, whichever leader read it.
+   */
+  public void takeReturns(long index, String from, String to, List<Change> news) {
+    if (isNew(index) && from.equals(returns)) {
+      returns = to;
+      List<Change> changes = new ArrayList<>();
+      for (Change change : news) {
+        Page page = toChange(change.slot());
+        // Only a payment that was executed can come back, and the feed says so first.
+        page.take(new Note(change.slot(), PaymentOutcome.PAID, Note.Next.NO_CHANGE), Page.UNDATED)
+            .ifPresent(changes::add);
+        PaymentOutcome outcome = outcomeOf(change.slot());
+        if (outcome == PaymentOutcome.PAID || outcome == PaymentOutcome.RETURNED) {
+          page.finish(change).ifPresent(changes::add);
+        }
+      }
+      publish(changes);
+    }
+  }
+
+  /** Gives the store all that has changed, in one write. It still has to flush it. */
+  public void writeOut() {
+    if (!changed.isEmpty() || writtenIndex != appliedIndex) {
+      changed.values().forEach(this::put);
+      changed.clear();
+      write();
+    }
+  }
+
+  /** The book for reading, with all that has changed so far. */
+  public StoredBook written() {
+    writeOut();
+    return stored;
+  }
+
+  /** How many decisions each group has, for those that have any. */
+  public Map<Group, Long> sizes() {
+    writeOut();
+    return groups.sizes();
+  }
+
+  /** The cursor from which {@link #takeReturns} goes on. */
+  public String returnsCursor() {
+    return returns;
+  }
+
+  /**
+   * Up to {@code limit} wanted decisions of one group, from a slot on.
+   *
+   * @param mayBeWanted false only for a share of which none is wanted
+   */
+  public StoredBook.Found in(
+      Group group,
+      long fromSlot,
+      Predicate<Share> mayBeWanted,
+      Predicate<Tracked> wanted,
+      int limit) {
+    writeOut();
+    return stored.search(
+        groups.pages(group, Page.numberOf(fromSlot), mayBeWanted, StoredBook.PAGES_IN_SEARCH + 1),
+        page -> page.in(group, fromSlot).filter(wanted),
+        limit);
+  }
+
+  private boolean isNew(long index) {
+    boolean isNew = index > appliedIndex;
+    appliedIndex = Math.max(appliedIndex, index);
+    return isNew;
+  }
+
+  private PaymentOutcome outcomeOf(long slot) {
+    return toChange(slot).get(slot).map(Tracked::outcome).orElse(PaymentOutcome.UNKNOWN);
+  }
+
+  private void publish(List<Change> changes) {
     for (int from = 0; from < changes.size(); from += CHANGES_IN_RECORD) {
       List<Change> part = changes.subList(from, Math.min(changes.size(), from + CHANGES_IN_RECORD));
-      Wire record = out -> out.list(part);
+      Wire record = out -> Change.encodeAll(out, part);
       events += part.size();
       unwritten.put(Keys.CHANGES.of(events), record.toBytes());
     }
     limitMemory();
   }
 
-  /** Gives the store all that has changed, in one write. It still has to flush it. */
-  public void writeOut() {
-    if (changed.isEmpty()) {
-      return;
-    }
-    changed.values().forEach(this::put);
-    changed.clear();
-    Wire position = out -> out.number(appliedIndex).number(events);
-    store.write(unwritten.put(Keys.POSITION.of(0), position.toBytes()));
-    unwritten = new Batch();
-  }
-
-  public List<Optional<Tracked>> get(List<Long> slots) {
-    writeOut();
-    Map<Long, Page> pages = new HashMap<>();
-    return slots.stream()
-        .map(slot -> pages.computeIfAbsent(Page.numberOf(slot), this::read).get(slot))
-        .toList();
-  }
-
-  /** Up to {@code limit} wanted decisions that have no final outcome, from a slot on. */
-  public Found unfinished(long fromSlot, Predicate<Tracked> wanted, int limit) {
-    writeOut();
-    List<Long> pages = new ArrayList<>();
-    Keys.UNFINISHED.scan(
-        store,
-        Page.numberOf(fromSlot),
-        (key, _) -> pages.add(Keys.numberIn(key)) && pages.size() <= PAGES_IN_SEARCH);
-    return search(pages, page -> page.unfinished(fromSlot).filter(wanted), limit);
-  }
-
-  /**
-   * The same, among one bank's payouts that await carrying.
-   *
-   * @param mayBeWanted false only where no payout is wanted
-   */
-  public Found awaitingCarrying(
-      String bank,
-      long fromSlot,
-      Predicate<Seniority> mayBeWanted,
-      Predicate<Tracked> wanted,
-      int limit) {
-    if (changed.values().stream().map(Page::seniority).anyMatch(mayBeWanted)) {
-      writeOut();
-    }
-    List<Long> pages =
-        toCarry.tailMap(Page.numberOf(fromSlot)).entrySet().stream()
-            .filter(page -> mayBeWanted.test(page.getValue().seniority()))
-            .filter(page -> page.getValue().banks().contains(bank))
-            .filter(page -> !changed.containsKey(page.getKey()))
-            .limit(PAGES_IN_SEARCH + 1)
-            .map(Map.Entry::getKey)
-            .toList();
-    return search(pages, page -> page.awaitingCarrying(bank, fromSlot).filter(wanted), limit);
-  }
-
-  /** Up to {@code limit} events, after the first {@code seen}. */
-  public List<Change> changes(long seen, int limit) {
-    writeOut();
-    List<Change> found = new ArrayList<>();
-    Keys.CHANGES.scan(
-        store,
-        seen + 1,
-        (key, value) -> {
-          List<Change> stored =
-              Decoder.parse(value, in -> in.list(CHANGES_IN_RECORD, Change::decode));
-          long skipped = Math.max(0, seen - (Keys.numberIn(key) - stored.size()));
-          stored.stream().skip(skipped).limit(limit - found.size()).forEach(found::add);
-          return found.size() < limit;
-        });
-    return found;
-  }
-
-  /** A page beyond {@link #PAGES_IN_SEARCH} only shows where to go on. */
-  private Found search(List<Long> pages, Function<Page, Stream<Tracked>> matches, int limit) {
-    List<Tracked> found = new ArrayList<>();
-    for (int i = 0; i < pages.size(); i++) {
-      if (i == PAGES_IN_SEARCH) {
-        return new Found(found, OptionalLong.of(pages.get(i) * Page.SLOTS));
-      }
-      matches.apply(read(pages.get(i))).limit(limit - found.size()).forEach(found::add);
-      if (found.size() == limit) {
-        return new Found(found, OptionalLong.of(found.getLast().slot() + 1));
-      }
-    }
-    return new Found(found, OptionalLong.empty());
-  }
-
-  private void put(Page page) {
-    long number = page.number();
-    unwritten.put(Keys.PAGE.of(number), page.toBytes());
-    if (page.isFinished()) {
+  private void put(Open open) {
+    long number = open.page().number();
+    Map<Group, Share> shares = open.page().shares();
+    unwritten.put(Keys.PAGE.of(number), open.page().toBytes());
+    if (shares.isEmpty() && !open.stored().isEmpty()) {
       unwritten.delete(Keys.UNFINISHED.of(number));
-    } else {
+    } else if (!shares.isEmpty() && open.stored().isEmpty()) {
       unwritten.put(Keys.UNFINISHED.of(number), NOTHING);
     }
-    List<String> banks = page.banksAwaitingCarrying();
-    if (!banks.isEmpty()) {
-      Wire names = out -> out.list(banks, Encoder::text);
-      toCarry.put(number, new ToCarry(banks, page.seniority()));
-      unwritten.put(Keys.TO_CARRY.of(number), names.toBytes());
-    } else if (toCarry.remove(number) != null) {
-      unwritten.delete(Keys.TO_CARRY.of(number));
-    }
+    groups.update(unwritten, number, open.stored(), shares);
+  }
+
+  private void write() {
+    var position = new Position(appliedIndex, events, returns, true);
+    store.write(unwritten.put(Keys.POSITION.of(0), position.toBytes()));
+    unwritten = new Batch();
+    writtenIndex = appliedIndex;
   }
 
   private void limitMemory() {
@@ -242,11 +239,11 @@ public final class Book {
   }
 
   private Page toChange(long slot) {
-    return changed.computeIfAbsent(Page.numberOf(slot), this::read);
+    return changed.computeIfAbsent(Page.numberOf(slot), this::open).page();
   }
 
-  private Page read(long number) {
-    byte[] stored = store.get(Keys.PAGE.of(number));
-    return stored == null ? new Page(number) : Decoder.parse(stored, in -> Page.decode(number, in));
+  private Open open(long number) {
+    Page page = stored.page(number);
+    return new Open(page, page.shares());
   }
 }

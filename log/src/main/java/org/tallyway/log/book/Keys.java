@@ -12,11 +12,13 @@ enum Keys {
   PAGE('p'),
   /** Empty, and present while any of the page is unfinished. */
   UNFINISHED('u'),
-  /** The banks for which the page has a payout to carry. */
+  /** Only format version 2 has these. */
   TO_CARRY('c'),
+  /** By group and page number: the page's share of the group. */
+  GROUPS('q'),
   /** By the number of the event after the last in the record. */
   CHANGES('e'),
-  /** One record: the last command applied, and how many events there are. */
+  /** One record, the {@link Position}. */
   POSITION('b');
 
   private final char prefix;
@@ -30,11 +32,15 @@ enum Keys {
   }
 
   byte[] of(long number) {
-    return new Encoder(1 + Long.BYTES).u8(prefix).i64(number).toArray();
+    return begin(new Encoder(1 + Long.BYTES)).i64(number).toArray();
+  }
+
+  Encoder begin(Encoder key) {
+    return key.u8(prefix);
   }
 
   /** Visits the records of this kind, from a number on. */
   void scan(KeyValue store, long from, KeyValue.Visitor visitor) {
-    store.scan(of(from), of(Long.MAX_VALUE), visitor);
+    store.scan(of(from), new byte[] {(byte) (prefix + 1)}, visitor);
   }
 }

@@ -1,31 +1,66 @@
 package org.tallyway.log.book;
 
+import org.tallyway.client.payout.Remarks;
 import org.tallyway.protocol.decision.PaymentOutcome;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.Encoder;
 import org.tallyway.protocol.wire.Wire;
 
 /**
- * News of one decision from the payment side.
+ * News of one unfinished decision.
  *
  * @param outcome {@code UNKNOWN} if there is no news of that
+ * @param remarks a reason in them counts only if it fits where the decision then stands
  */
-public record Note(long slot, PaymentOutcome outcome, Next next) implements Wire {
+public record Note(long slot, PaymentOutcome outcome, Next next, Remarks remarks) implements Wire {
+  private static final PaymentOutcome[] OUTCOMES = PaymentOutcome.values();
+  private static final Next[] NEXTS = Next.values();
+
   /** What the log does next with a payout that is not sent. The order is part of the format. */
   public enum Next {
     NO_CHANGE,
-    /** Nobody has it in hand, so the backlog may take it at once. */
+    /** Nobody has it in hand, so the leader may take it at once. */
     CARRY,
-    /** It goes no further until a person pays or cancels it. */
-    STOP
+    /** It goes no further until a person resumes, pays or cancels it. */
+    STOP,
+    /** Nobody has it in hand, and it waits for the decision that its {@code ref} names. */
+    AWAIT_REF,
+    /** A person wants it paid. If it was listed as never sent, its age counts from now. */
+    RESUME,
+    /** Its times lie in the future, so they count from now. */
+    REDATE,
+    /**
+     * A gateway does not know the outcome. It also says so of what the ledger has as at the bank,
+     * so that is news only of a payout that was not sent.
+     */
+    DOUBT
+  }
+
+  public Note(long slot, PaymentOutcome outcome, Next next) {
+    this(slot, outcome, next, Remarks.NONE);
+  }
+
+  /** With no news of its outcome. */
+  public Note(long slot, Next next) {
+    this(slot, PaymentOutcome.UNKNOWN, next);
   }
 
   public static Note decode(Decoder in) {
-    return new Note(in.number(), in.choice(PaymentOutcome.values()), in.choice(Next.values()));
+    return new Note(in.number(), in.choice(OUTCOMES), in.choice(NEXTS), Remarks.decode(in));
+  }
+
+  /** As format version 2 stored it. */
+  public static Note decodeBare(Decoder in) {
+    return new Note(in.number(), in.choice(OUTCOMES), in.choice(NEXTS));
   }
 
   @Override
   public void encode(Encoder out) {
+    encodeBare(out);
+    out.put(remarks);
+  }
+
+  public void encodeBare(Encoder out) {
     out.number(slot).choice(outcome).choice(next);
   }
 }

@@ -1,21 +1,30 @@
 package org.tallyway.log.book;
 
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.tallyway.client.payout.Remarks;
+import org.tallyway.client.payout.WaitReason;
 import org.tallyway.protocol.decision.PaymentOutcome;
 import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.Encoder;
 import org.tallyway.protocol.wire.Wire;
 
-/** Where 1,024 consecutive slots stand: a byte for each, and its bank while any is unfinished. */
+/**
+ * Where 1,024 consecutive slots stand: a byte for each, its bank while it is unfinished, and more
+ * for the few that need it.
+ */
 final class Page implements Wire {
   static final int SLOTS = 1024;
+
+  /** The time of news that format version 2 logged, which has none. */
+  static final long UNDATED = 0;
 
   /** Zero, which is {@code UNKNOWN}, marks a slot that the book does not have. */
   private static final int OUTCOME = 0x0f;
@@ -23,6 +32,7 @@ final class Page implements Wire {
   private static final int ASKED = 0x10;
   private static final int HANDED_BACK = 0x20;
   private static final int STOPPED = 0x40;
+  private static final int AWAITS_REF = 0x80;
   private static final PaymentOutcome[] OUTCOMES = PaymentOutcome.values();
 
   private final long number;
@@ -30,14 +40,13 @@ final class Page implements Wire {
   private final int[] bankOf = new int[SLOTS];
   private final List<String> banks = new ArrayList<>();
 
-  /** For the slots that were asked for after they were logged. */
-  private final Map<Integer, Long> askedUtcMs = new TreeMap<>();
+  /** For the slots whose age does not count from when they were logged. */
+  private final Map<Integer, Long> sinceUtcMs = new TreeMap<>();
 
+  private final Map<Integer, Long> markedUtcMs = new TreeMap<>();
+  private final Map<Integer, Remarks> remarks = new TreeMap<>();
   private int used;
   private long loggedUtcMs;
-
-  /** False only if no slot is handed back. */
-  private boolean anyHandedBack;
 
   Page(long number) {
     this.number = number;
@@ -56,13 +65,23 @@ final class Page implements Wire {
     for (int at = 0; at < page.used; at++) {
       if (page.isUnfinished(at)) {
         page.bankOf[at] = in.number(page.banks.size() - 1);
-        page.anyHandedBack |= (page.states[at] & HANDED_BACK) != 0;
       }
     }
-    for (int left = in.number(SLOTS); left > 0; left--) {
-      page.askedUtcMs.put(in.number(SLOTS - 1), in.number());
+    decodeTimes(in, page.sinceUtcMs);
+    // Format version 2 ends here.
+    if (in.remaining() > 0) {
+      decodeTimes(in, page.markedUtcMs);
+      for (int left = in.number(SLOTS); left > 0; left--) {
+        page.remarks.put(in.number(SLOTS - 1), Remarks.decode(in));
+      }
     }
     return page;
+  }
+
+  private static void decodeTimes(Decoder in, Map<Integer, Long> times) {
+    for (int left = in.number(SLOTS); left > 0; left--) {
+      times.put(in.number(SLOTS - 1), in.number());
+    }
   }
 
   @Override
@@ -74,8 +93,12 @@ final class Page implements Wire {
         out.number(bankOf[at]);
       }
     }
-    out.number(askedUtcMs.size());
-    askedUtcMs.forEach((at, utcMs) -> out.number(at).number(utcMs));
+    for (Map<Integer, Long> times : List.of(sinceUtcMs, markedUtcMs)) {
+      out.number(times.size());
+      times.forEach((at, utcMs) -> out.number(at).number(utcMs));
+    }
+    out.number(remarks.size());
+    remarks.forEach((at, given) -> out.number(at).put(given));
   }
 
   long number() {
@@ -95,31 +118,85 @@ final class Page implements Wire {
 
   void ask(long slot, Handling handling, long utcMs) {
     int at = index(slot);
-    if (begin(at, handling) || (isUnfinished(at) && (states[at] & ASKED) == 0)) {
-      states[at] |= ASKED;
-      askedUtcMs.put(at, utcMs);
+    if (begin(at, handling) || (isUnfinished(at) && !has(at, ASKED))) {
+      flag(at, ASKED, HANDED_BACK);
+      sinceUtcMs.put(at, utcMs);
     }
   }
 
-  /** Says whether the outcome changed. Nothing follows a final one, except a return. */
-  boolean take(Note note) {
+  /** Gives the event, if the outcome or the remarks changed. No note follows a final outcome. */
+  Optional<Change> take(Note note, long utcMs) {
     int at = index(note.slot());
-    PaymentOutcome before = outcome(at);
-    boolean returned = before == PaymentOutcome.PAID && note.outcome() == PaymentOutcome.RETURNED;
-    if (!isUnfinished(at) && !returned) {
-      return false;
+    if (!isUnfinished(at)) {
+      return Optional.empty();
     }
-    PaymentOutcome after = note.outcome() == PaymentOutcome.UNKNOWN ? before : note.outcome();
-    int flags =
-        (states[at] & ~OUTCOME)
-            | switch (note.next()) {
-              case NO_CHANGE -> 0;
-              case CARRY -> HANDED_BACK;
-              case STOP -> STOPPED;
-            };
-    states[at] = (byte) ((Tracked.isFinal(after) ? flags & ASKED : flags) | after.ordinal());
-    anyHandedBack |= (states[at] & HANDED_BACK) != 0;
-    return after != before;
+    if (Tracked.isFinal(note.outcome())) {
+      return finish(new Change(note.slot(), note.outcome(), note.remarks()));
+    }
+    Change before = standing(at);
+    boolean isNews =
+        note.next() == Note.Next.DOUBT
+            ? outcome(at) == PaymentOutcome.NOT_SENT
+            : note.outcome() != outcome(at);
+    if (isNews && note.outcome() != PaymentOutcome.UNKNOWN) {
+      flag(at, note.outcome().ordinal(), OUTCOME & ~note.outcome().ordinal());
+      remarks.remove(at);
+      markedUtcMs.remove(at);
+    }
+    follow(at, note.next(), utcMs);
+    note.remarks()
+        .reason()
+        .filter(reason -> fits(at, reason))
+        .ifPresent(reason -> remarks.put(at, Remarks.waiting(reason)));
+    if (utcMs != UNDATED && (stage(at) == Stage.IN_DOUBT || stage(at) == Stage.STOPPED)) {
+      markedUtcMs.putIfAbsent(at, utcMs);
+    }
+    return Optional.of(standing(at)).filter(after -> !after.equals(before));
+  }
+
+  private void follow(int at, Note.Next next, long utcMs) {
+    switch (next) {
+      case NO_CHANGE, DOUBT -> {}
+      case CARRY -> flag(at, HANDED_BACK, AWAITS_REF);
+      case STOP -> flag(at, STOPPED, 0);
+      case AWAIT_REF -> flag(at, HANDED_BACK | AWAITS_REF, 0);
+      case RESUME -> {
+        if (tracked(at).isResumable()) {
+          flag(at, HANDED_BACK, STOPPED | AWAITS_REF);
+          sinceUtcMs.put(at, utcMs);
+          markedUtcMs.remove(at);
+          remarks.remove(at);
+        }
+      }
+      case REDATE -> {
+        sinceUtcMs.put(at, Math.min(since(at), utcMs));
+        markedUtcMs.computeIfPresent(at, (_, marked) -> Math.min(marked, utcMs));
+      }
+    }
+  }
+
+  /** A reason may be stale by the time it is applied, as after a person has resumed the payout. */
+  private boolean fits(int at, WaitReason reason) {
+    return has(at, ASKED)
+        && reason.outcome() == outcome(at)
+        && (outcome(at) != PaymentOutcome.NOT_SENT || has(at, STOPPED));
+  }
+
+  /** Sets a final outcome, and gives the event if that is a change. */
+  Optional<Change> finish(Change change) {
+    int at = index(change.slot());
+    if (!isUnfinished(at) && standing(at).equals(change)) {
+      return Optional.empty();
+    }
+    states[at] = (byte) ((states[at] & ASKED) | change.outcome().ordinal());
+    sinceUtcMs.remove(at);
+    markedUtcMs.remove(at);
+    if (change.remarks().equals(Remarks.NONE)) {
+      remarks.remove(at);
+    } else {
+      remarks.put(at, change.remarks());
+    }
+    return Optional.of(change);
   }
 
   boolean isFinished() {
@@ -130,31 +207,62 @@ final class Page implements Wire {
     return at == used;
   }
 
-  Seniority seniority() {
-    long since = askedUtcMs.values().stream().reduce(loggedUtcMs, Math::min);
-    return new Seniority(number * SLOTS, anyHandedBack, since);
-  }
-
   /** The unfinished slots from one on, in order. */
   Stream<Tracked> unfinished(long fromSlot) {
-    return from(fromSlot).filter(this::isUnfinished).mapToObj(this::tracked);
+    return unfinishedFrom(fromSlot).mapToObj(this::tracked);
   }
 
-  Stream<Tracked> awaitingCarrying(String bank, long fromSlot) {
-    int wanted = banks.indexOf(bank);
-    return from(fromSlot)
-        .filter(at -> bankOf[at] == wanted && isUnfinished(at))
-        .mapToObj(this::tracked)
-        .filter(Tracked::awaitsCarrying);
+  Stream<Tracked> in(Group group, long fromSlot) {
+    int bank = banks.indexOf(group.bank());
+    return unfinishedFrom(fromSlot)
+        .filter(at -> bankOf[at] == bank && stage(at) == group.stage())
+        .filter(at -> remarks(at).reason().equals(group.reason()))
+        .mapToObj(this::tracked);
   }
 
-  List<String> banksAwaitingCarrying() {
-    return IntStream.range(0, used)
-        .filter(at -> isUnfinished(at) && tracked(at).awaitsCarrying())
-        .map(at -> bankOf[at])
-        .distinct()
-        .mapToObj(banks::get)
-        .toList();
+  /** Its share of each group. This runs for every page written, so it allocates little. */
+  Map<Group, Share> shares() {
+    final class Sum {
+      int count;
+      long firstSlot;
+      long since = Long.MAX_VALUE;
+    }
+    Map<Group, Sum> sums = new LinkedHashMap<>();
+    var usual = new Sum[banks.size()][Stage.values().length];
+    for (int at = 0; at < used; at++) {
+      if (isUnfinished(at)) {
+        Optional<WaitReason> reason = remarks(at).reason();
+        Stage stage = stage(at);
+        Sum sum = reason.isEmpty() ? usual[bankOf[at]][stage.ordinal()] : null;
+        if (sum == null) {
+          var group = new Group(banks.get(bankOf[at]), stage, reason);
+          sum = sums.computeIfAbsent(group, _ -> new Sum());
+          if (reason.isEmpty()) {
+            usual[bankOf[at]][stage.ordinal()] = sum;
+          }
+        }
+        if (sum.count++ == 0) {
+          sum.firstSlot = number * SLOTS + at;
+        }
+        sum.since = Math.min(sum.since, since(at));
+      }
+    }
+    Map<Group, Share> shares = new LinkedHashMap<>();
+    sums.forEach((group, sum) -> shares.put(group, new Share(sum.count, sum.firstSlot, sum.since)));
+    return shares;
+  }
+
+  private Stage stage(int at) {
+    if (outcome(at) != PaymentOutcome.NOT_SENT) {
+      return outcome(at) == PaymentOutcome.AT_BANK ? Stage.AT_BANK : Stage.IN_DOUBT;
+    } else if (!has(at, ASKED)) {
+      return has(at, HANDED_BACK) ? Stage.WITH_HOLDER : Stage.NEW;
+    } else if (has(at, STOPPED)) {
+      return Stage.STOPPED;
+    } else if (has(at, AWAITS_REF)) {
+      return Stage.AWAITING_REF;
+    }
+    return has(at, HANDED_BACK) ? Stage.TO_CARRY : Stage.IN_HAND;
   }
 
   private boolean begin(int at, Handling handling) {
@@ -171,26 +279,51 @@ final class Page implements Wire {
     return true;
   }
 
-  private IntStream from(long slot) {
-    return IntStream.range(Math.clamp(slot - number * SLOTS, 0, used), used);
+  private IntStream unfinishedFrom(long slot) {
+    return IntStream.range(Math.clamp(slot - number * SLOTS, 0, used), used)
+        .filter(this::isUnfinished);
   }
 
   private boolean isUnfinished(int at) {
     return states[at] != 0 && !Tracked.isFinal(outcome(at));
   }
 
+  private boolean has(int at, int flag) {
+    return (states[at] & flag) != 0;
+  }
+
+  private void flag(int at, int set, int cleared) {
+    states[at] = (byte) ((states[at] | set) & ~cleared);
+  }
+
   private PaymentOutcome outcome(int at) {
     return OUTCOMES[states[at] & OUTCOME];
+  }
+
+  private Remarks remarks(int at) {
+    return remarks.isEmpty() ? Remarks.NONE : remarks.getOrDefault(at, Remarks.NONE);
+  }
+
+  private long since(int at) {
+    return sinceUtcMs.isEmpty() ? loggedUtcMs : sinceUtcMs.getOrDefault(at, loggedUtcMs);
+  }
+
+  private Change standing(int at) {
+    return new Change(number * SLOTS + at, outcome(at), remarks(at));
   }
 
   private Tracked tracked(int at) {
     return new Tracked(
         number * SLOTS + at,
+        isUnfinished(at) ? banks.get(bankOf[at]) : "",
         outcome(at),
-        (states[at] & ASKED) != 0,
-        (states[at] & HANDED_BACK) != 0,
-        (states[at] & STOPPED) != 0,
-        askedUtcMs.isEmpty() ? loggedUtcMs : askedUtcMs.getOrDefault(at, loggedUtcMs));
+        remarks(at),
+        has(at, ASKED),
+        has(at, HANDED_BACK),
+        has(at, STOPPED),
+        has(at, AWAITS_REF),
+        since(at),
+        markedUtcMs.isEmpty() ? since(at) : markedUtcMs.getOrDefault(at, since(at)));
   }
 
   private static int index(long slot) {

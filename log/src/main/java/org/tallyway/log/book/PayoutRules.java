@@ -1,16 +1,22 @@
 package org.tallyway.log.book;
 
 import java.time.Duration;
-import java.time.InstantSource;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import org.tallyway.client.payout.Remarks;
+import org.tallyway.client.payout.WaitReason;
 import org.tallyway.protocol.decision.PaymentOutcome;
+import org.tallyway.protocol.decision.PaymentReport;
 
 /**
- * When the log carries a payout by itself, and when it leaves it to a person.
+ * When the log carries a payout by itself, and when it leaves it to a person. Only {@link #review}
+ * turns an age into a need for a person, and all else reads that from the book.
  *
- * @param firstTry how long the node that takes a payout keeps trying it
+ * @param firstTry how long a node keeps trying a payout that it has in hand
  * @param maxAge someone may have paid by hand what has waited this long, so it is not sent
  */
-public record PayoutRules(InstantSource clock, Duration firstTry, Duration maxAge) {
+public record PayoutRules(Calendar clock, Duration firstTry, Duration maxAge) {
   public static final Duration USUAL_MAX_AGE = Duration.ofHours(6);
 
   /** A bank may take 20 s. */
@@ -19,43 +25,112 @@ public record PayoutRules(InstantSource clock, Duration firstTry, Duration maxAg
   /** This long after its first try, a node has reported unless it has died. */
   private static final Duration REPORTING = Duration.ofSeconds(3);
 
+  /** Most payments that the engine makes by itself are over by then. */
+  private static final Duration FIRST_LOOK = Duration.ofSeconds(3);
+
   /** A transfer settles within days, even across a holiday. */
   private static final Duration LONGEST_AT_BANK = Duration.ofDays(7);
 
-  public boolean needsPerson(Tracked payout, PaymentOutcome outcome) {
-    return payout.asked()
-        && switch (outcome) {
-          case NOT_SENT -> payout.stopped() || isOlder(payout, maxAge);
-          // Gateways settle a doubt within seconds, if its bank lets them.
-          case IN_DOUBT -> isOlder(payout, firstTry.multipliedBy(2));
-          case AT_BANK -> isOlder(payout, LONGEST_AT_BANK);
-          case UNKNOWN, PAID, REJECTED, CANCELLED, RETURNED -> false;
-        };
-  }
-
-  public boolean needsPerson(Tracked payout) {
-    return needsPerson(payout, payout.outcome());
-  }
-
-  /** Whether presenting it now could pay what a person has been asked to look at. */
+  /** Whether the log may no longer present it, since a person may be dealing with it. */
   public boolean isBarred(Tracked payout) {
-    return !payout.isFinished() && needsPerson(payout, PaymentOutcome.NOT_SENT);
+    return !payout.isFinished() && payout.asked() && (payout.stopped() || isOlder(payout, maxAge));
   }
 
-  /** Whether the node that took it may still be at work on it. */
-  public boolean isInFirstHands(Tracked payout) {
-    return payout.awaitsCarrying()
-        && !payout.handedBack()
-        && !isOlder(payout, firstTry.plus(REPORTING));
+  /** Until it reaches its age limit. */
+  public Duration timeLeft(Tracked payout) {
+    return maxAge.minusMillis(Math.max(0, clock.millis() - payout.sinceUtcMs()));
   }
 
-  /** Whether that goes for all of some payouts that await carrying. */
-  public boolean areInFirstHands(Seniority payouts) {
-    return !payouts.handedBack()
-        && clock.millis() - payouts.sinceUtcMs() < firstTry.plus(REPORTING).toMillis();
+  /** How long the node that takes a repeat of a payout may go on sending it. */
+  public Duration repeatsTime() {
+    return firstTry.compareTo(maxAge) < 0 ? firstTry : maxAge;
+  }
+
+  /** Whether a repeat may only be reported, since sending it could outlast the age limit. */
+  public boolean barsRepeat(Tracked payout) {
+    return isBarred(payout) || (payout.asked() && timeLeft(payout).compareTo(repeatsTime()) < 0);
+  }
+
+  /**
+   * Whether a decision is too new to ask about. One that is dated well into the future is not, so a
+   * wrong date hides nothing.
+   */
+  public boolean isTooNew(Stage stage, long sinceUtcMs) {
+    Duration rest =
+        switch (stage) {
+          case NEW -> FIRST_LOOK;
+          case IN_HAND -> leftInHand();
+          default -> Duration.ZERO;
+        };
+    return Math.abs(clock.millis() - sinceUtcMs) < rest.toMillis();
+  }
+
+  /** A node that took a payout may have died, and the leader must find out while it may be sent. */
+  private Duration leftInHand() {
+    return Collections.min(List.of(firstTry.plus(REPORTING), maxAge.dividedBy(2)));
   }
 
   public boolean isOlder(Tracked decision, Duration age) {
-    return clock.millis() - decision.sinceUtcMs() >= age.toMillis();
+    return Math.max(0, clock.millis() - decision.sinceUtcMs()) >= age.toMillis();
+  }
+
+  /**
+   * The next step for an unfinished decision that nobody has in hand.
+   *
+   * @param report the ledger's word, which was asked for after the book was read
+   * @param readUtcMs when the book was read
+   */
+  public Optional<Note> review(Tracked had, long readUtcMs, PaymentReport report) {
+    long slot = had.slot();
+    // What came back reaches the book only through the ledger's changes, and so in order.
+    PaymentOutcome heard =
+        report.outcome() == PaymentOutcome.RETURNED ? PaymentOutcome.PAID : report.outcome();
+    if (heard != PaymentOutcome.UNKNOWN && heard != had.outcome()) {
+      Remarks remarks = heard == PaymentOutcome.REJECTED ? Remarks.of(report) : Remarks.NONE;
+      return Optional.of(new Note(slot, heard, Note.Next.CARRY, remarks));
+    }
+    if (Math.max(had.sinceUtcMs(), had.markedUtcMs()) - clock.millis() >= REPORTING.toMillis()) {
+      return Optional.of(new Note(slot, Note.Next.REDATE));
+    }
+    if (had.outcome() == PaymentOutcome.NOT_SENT && !had.stopped()) {
+      return isBarred(had)
+          ? Optional.of(new Note(slot, Note.Next.STOP))
+          : Optional.of(new Note(slot, Note.Next.CARRY)).filter(_ -> !had.handedBack());
+    }
+    boolean explained = had.remarks().reason().filter(why -> why != WaitReason.UNKNOWN).isPresent();
+    return reasonFor(had, Duration.ofMillis(readUtcMs - had.markedUtcMs()), heard)
+        .map(Remarks::waiting)
+        .filter(waiting -> had.asked() && !explained && !waiting.equals(had.remarks()))
+        .map(waiting -> new Note(slot, PaymentOutcome.UNKNOWN, Note.Next.NO_CHANGE, waiting));
+  }
+
+  private Optional<WaitReason> reasonFor(Tracked had, Duration marked, PaymentOutcome heard) {
+    if (had.outcome() == PaymentOutcome.NOT_SENT) {
+      return Optional.of(whyUnsent(had, heard)).filter(_ -> marked.compareTo(dyingDown()) >= 0);
+    }
+    boolean overdue = isOlder(had, LONGEST_AT_BANK);
+    if (had.outcome() == PaymentOutcome.AT_BANK) {
+      return Optional.of(WaitReason.LONG_AT_BANK).filter(_ -> overdue);
+    }
+    // Gateways settle a doubt within seconds, if its bank lets them.
+    return Optional.of(WaitReason.IN_DOUBT)
+        .filter(_ -> overdue || marked.compareTo(firstTry.multipliedBy(2)) >= 0);
+  }
+
+  private WaitReason whyUnsent(Tracked had, PaymentOutcome heard) {
+    if (heard == PaymentOutcome.UNKNOWN) {
+      return WaitReason.UNKNOWN;
+    } else if (!isOlder(had, maxAge)) {
+      return WaitReason.REFUSED;
+    }
+    return had.awaitsRef() ? WaitReason.AWAITING_REF : WaitReason.TOO_OLD;
+  }
+
+  /**
+   * How long after a stop a payout may still be claimed. No request for it leaves after its age
+   * limit, and a gateway claims nothing 45 s after a request came.
+   */
+  private Duration dyingDown() {
+    return firstTry.multipliedBy(2);
   }
 }

@@ -1,29 +1,42 @@
 package org.tallyway.log.book;
 
+import org.tallyway.client.payout.Remarks;
 import org.tallyway.protocol.decision.PaymentOutcome;
 
 /**
  * One decision, as the book has it.
  *
+ * @param bank empty text once it is finished
  * @param outcome the last that the log heard of. The ledger may know a later one.
+ * @param remarks their reason is the one record of whether it needs a person
  * @param handedBack whether the node that first carried it has given up
- * @param stopped whether it waits for a person
- * @param sinceUtcMs when it was asked for, or else logged. It may be late by a window's length.
+ * @param stopped whether the log sends it no more
+ * @param sinceUtcMs when it was resumed, or else asked for, or else logged. It may be late by a
+ *     window's length.
+ * @param markedUtcMs when it was stopped, or fell into doubt
  */
 public record Tracked(
     long slot,
+    String bank,
     PaymentOutcome outcome,
+    Remarks remarks,
     boolean asked,
     boolean handedBack,
     boolean stopped,
-    long sinceUtcMs) {
+    boolean awaitsRef,
+    long sinceUtcMs,
+    long markedUtcMs) {
   public boolean isFinished() {
     return isFinal(outcome);
   }
 
-  /** Whether the log owes it a trip to a gateway. */
-  public boolean awaitsCarrying() {
-    return asked && !stopped && outcome == PaymentOutcome.NOT_SENT;
+  public boolean needsPerson() {
+    return remarks.reason().isPresent();
+  }
+
+  /** Whether it waits for a person and was never sent. */
+  public boolean isResumable() {
+    return remarks.reason().filter(reason -> reason.isResumable()).isPresent();
   }
 
   /**
@@ -33,7 +46,7 @@ public record Tracked(
     return isFinished() || (asked && outcome != PaymentOutcome.NOT_SENT);
   }
 
-  static boolean isFinal(PaymentOutcome outcome) {
+  public static boolean isFinal(PaymentOutcome outcome) {
     return switch (outcome) {
       case PAID, REJECTED, CANCELLED, RETURNED -> true;
       case UNKNOWN, NOT_SENT, AT_BANK, IN_DOUBT -> false;

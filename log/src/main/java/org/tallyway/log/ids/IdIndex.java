@@ -4,19 +4,26 @@ import java.util.ArrayDeque;
 import java.util.List;
 
 /**
- * Knows which ids have a slot. Used on the replica's loop.
+ * Knows which ids have a slot or are barred. Used on the replica's loop.
  *
  * <p>The front threads look an id up on disk, and its command says below which slot they found
  * nothing. That leaves only the newest ids to check here, and those are in memory. A follower gets
- * the same command, so it reads no disk either.
+ * the same command, so it reads no disk either. A bar takes no slot, and counts as being at the
+ * slot that was next.
  */
 public final class IdIndex {
-  /** The ids with slots from {@code firstSlot} up to the next generation's. */
-  private record Generation(long firstSlot, IdTable ids) {}
+  /**
+   * The ids taken from {@code firstSlot} up to the next generation's.
+   *
+   * @param barsBefore how many ids the earlier generations barred
+   */
+  private record Generation(long firstSlot, long barsBefore, IdTable ids) {}
 
   private final StoredIds stored;
   private final int generationSize;
   private final ArrayDeque<Generation> generations = new ArrayDeque<>();
+
+  private long bars;
 
   /** Written only so that the compiler keeps the reads. */
   @SuppressWarnings("UnusedVariable")
@@ -26,7 +33,7 @@ public final class IdIndex {
   public IdIndex(StoredIds stored, int generationSize) {
     this.stored = stored;
     this.generationSize = generationSize;
-    generations.add(new Generation(stored.completeBelow(), new IdTable(generationSize)));
+    generations.add(new Generation(stored.completeBelow(), 0, new IdTable(generationSize)));
   }
 
   /** Makes {@link #claim} quicker for these ids, by fetching their memory all at once. */
@@ -41,9 +48,9 @@ public final class IdIndex {
   }
 
   /**
-   * Gives the id this slot, unless it has one.
+   * Gives the id this slot, unless it has one or is barred.
    *
-   * @param absentBelow the id is known to have no slot below this one
+   * @param absentBelow the id is known to have no slot or bar below this one
    */
   public boolean claim(IdKey id, long slot, long absentBelow) {
     for (Generation generation : generations) {
@@ -52,14 +59,26 @@ public final class IdIndex {
       }
     }
     long remembered = generations.getFirst().firstSlot();
-    if (absentBelow < remembered && stored.find(List.of(id), remembered).getFirst().isPresent()) {
+    // A forgotten bar may be at that very slot.
+    if (absentBelow <= remembered
+        && stored.statesOf(List.of(id), remembered).getFirst() != IdState.Unplaced.FREE) {
       return false;
     }
     if (generations.getLast().ids().full()) {
-      generations.add(new Generation(slot, emptyTable()));
+      generations.add(new Generation(slot, bars, emptyTable()));
     }
     generations.getLast().ids().add(id, slot);
     return true;
+  }
+
+  /**
+   * Bars the id, on the same terms. Each id that it bars must then be given to {@link
+   * StoredIds#bar}.
+   */
+  public boolean bar(IdKey id, long nextSlot, long absentBelow) {
+    boolean barred = claim(id, nextSlot, absentBelow);
+    bars += barred ? 1 : 0;
+    return barred;
   }
 
   /** Forgets old generations that are wholly on disk, and reuses the memory of one. */
@@ -67,7 +86,8 @@ public final class IdIndex {
     IdTable spare = null;
     while (generations.size() > 1) {
       Generation oldest = generations.removeFirst();
-      if (generations.getFirst().firstSlot() > stored.completeBelow()) {
+      Generation next = generations.getFirst();
+      if (next.firstSlot() > stored.completeBelow() || next.barsBefore() > stored.barsWritten()) {
         generations.addFirst(oldest);
         break;
       }

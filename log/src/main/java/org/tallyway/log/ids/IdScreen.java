@@ -1,6 +1,7 @@
 package org.tallyway.log.ids;
 
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
@@ -9,7 +10,7 @@ import org.tallyway.runtime.store.DamagedException;
 /**
  * Tells most new ids from stored ones without asking the store, whose own filters cost 5 µs an id.
  *
- * <p>Its filter is never saved. Long lists pay for filling it from the store, a slice each, so a
+ * <p>Its filter is never saved. Look-ups pay for filling it from the store, a slice each, so a
  * follower has none. It counts only once it holds every stored id. Any thread may use it.
  */
 final class IdScreen {
@@ -22,7 +23,7 @@ final class IdScreen {
   /** Reading them takes about as long as one look-up. */
   private static final int READ_FOR_LOOK_UP = 16;
 
-  /** A shorter list is looked up on an event loop, and someone is waiting for it. */
+  /** Look-ups pay for a slice once there are this many, since each slice costs a seek. */
   private static final int LEAST_TO_HELP = 32;
 
   /** The stored ids, in the order of their bytes. */
@@ -36,6 +37,7 @@ final class IdScreen {
   private final Source source;
   private final int mostWords;
   private final Lock helping = new ReentrantLock();
+  private final AtomicInteger unpaid = new AtomicInteger();
   private volatile Filters filters = new Filters(null, null);
   private IdKey readFrom = IdKey.FIRST;
   private boolean givenUp;
@@ -64,11 +66,12 @@ final class IdScreen {
 
   /** Does the share of the filling that falls to this many look-ups. It may read the disk. */
   void help(int lookUps) {
-    if (lookUps >= LEAST_TO_HELP && helping.tryLock()) {
+    if (unpaid.addAndGet(lookUps) >= LEAST_TO_HELP && helping.tryLock()) {
       try {
+        unpaid.set(0);
         if (!givenUp) {
           resize();
-          fill(lookUps * READ_FOR_LOOK_UP);
+          fill(Math.max(lookUps, LEAST_TO_HELP) * READ_FOR_LOOK_UP);
         }
       } catch (DamagedException damage) {
         giveUp();

@@ -10,7 +10,7 @@ import org.tallyway.protocol.wire.Wire;
  *
  * @param position how many leaves of its batch come before it
  */
-public record Placement(long batchStart, int batchSize, int position) implements Wire {
+public record Placement(long batchStart, int batchSize, int position) implements IdState, Wire {
   public static Placement decode(Decoder in) {
     return new Placement(
         in.number(), in.number(BatchHeader.MAX_COUNT), in.number(BatchHeader.MAX_COUNT - 1));

@@ -1,9 +1,12 @@
 package org.tallyway.log.ids;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.Encoder;
 import org.tallyway.protocol.wire.Wire;
@@ -11,15 +14,22 @@ import org.tallyway.runtime.store.Batch;
 import org.tallyway.runtime.store.KeyValue;
 
 /**
- * Every id's placement. One thread writes and any may read. New ids gather in memory and go to the
- * store together and in order, which costs it a fraction of what ids in random order do.
+ * Every id's placement or bar. One thread writes and any may read. New ids gather in memory and go
+ * to the store together and in order, which costs it a fraction of what ids in random order do.
  *
  * <p>After a crash the store may be ahead of the lane, whose commands are then applied again. So a
- * reader names a slot, and placements from that slot on do not exist for it.
+ * reader names a slot, and placements from that slot on do not exist for it. A bar that is ahead
+ * does no harm, since no command before it gave its id a slot.
  */
 public final class StoredIds {
   private static final int PREFIX = 'i';
   private static final int PLACEMENT_BYTES = 13;
+
+  /** A bar is stored among the placements, so it goes wherever they go. It has no fields. */
+  private static final byte[] BAR = {Wire.VERSION};
+
+  /** Holds the number of the last command that barred ids. */
+  private static final byte[] BARRING_KEY = {'x'};
 
   private static final int LEAST_GATHERED = 1 << 6;
 
@@ -39,6 +49,7 @@ public final class StoredIds {
   private final IdScreen screen;
   private volatile Gathered gathered;
   private volatile long completeBelow;
+  private final AtomicLong barsWritten = new AtomicLong();
 
   public StoredIds(KeyValue store, long completeBelow) {
     this.store = store;
@@ -54,6 +65,11 @@ public final class StoredIds {
 
   /** The placement of each id that has one below the given slot. May read the disk. */
   public List<Optional<Placement>> find(List<IdKey> ids, long below) {
+    return statesOf(ids, below).stream().map(IdState::placement).toList();
+  }
+
+  /** The same, telling barred ids from free ones. */
+  public List<IdState> statesOf(List<IdKey> ids, long below) {
     screen.help(ids.size());
     // Taken first, since an id leaves it only once the store and the screen have it.
     Gathered newest = gathered;
@@ -66,19 +82,49 @@ public final class StoredIds {
     for (int i = 0; i < packed.length; i++) {
       mayBeStored[i] = screen.mayBeStored(ids.get(i));
     }
-    List<Optional<Placement>> found = new ArrayList<>(ids.size());
+    List<IdState> found = new ArrayList<>(ids.size());
     for (int i = 0; i < packed.length; i++) {
-      Optional<Placement> at = Optional.empty();
+      IdState state = IdState.Unplaced.FREE;
       if (packed[i] != IdTable.ABSENT) {
-        at = Optional.of(Placement.unpack(packed[i], newest.baseSlot()));
+        state = Placement.unpack(packed[i], newest.baseSlot());
       } else if (mayBeStored[i]) {
-        at =
-            Optional.ofNullable(store.get(key(ids.get(i))))
-                .map(bytes -> Decoder.parse(bytes, Placement::decode));
+        byte[] stored = store.get(key(ids.get(i)));
+        state = stored == null ? state : decode(stored);
       }
-      found.add(at.filter(placement -> placement.slot() < below));
+      found.add(
+          state instanceof Placement at && at.slot() >= below ? IdState.Unplaced.FREE : state);
     }
     return found;
+  }
+
+  private static IdState decode(byte[] stored) {
+    return Arrays.equals(stored, BAR)
+        ? IdState.Unplaced.BARRED
+        : Decoder.parse(stored, Placement::decode);
+  }
+
+  /**
+   * Bars ids that have no slot.
+   *
+   * @param barring how many commands have barred ids, with this one
+   */
+  public void bar(long barring, List<IdKey> ids) {
+    var write = new Batch().put(BARRING_KEY, new Encoder().i64(barring).toArray());
+    ids.forEach(id -> write.put(key(id), BAR));
+    store.write(write);
+    screen.stored(ids);
+    barsWritten.addAndGet(ids.size());
+  }
+
+  /** How many ids were given to {@link #bar} since the store opened. */
+  long barsWritten() {
+    return barsWritten.get();
+  }
+
+  /** The last number that was given to {@link #bar}, in any life of the store. */
+  public long lastBarring() {
+    byte[] stored = store.get(BARRING_KEY);
+    return stored == null ? 0 : ByteBuffer.wrap(stored).getLong();
   }
 
   private List<IdKey> storedFrom(IdKey first, int limit) {
@@ -115,7 +161,7 @@ public final class StoredIds {
         new byte[] {PREFIX},
         new byte[] {PREFIX + 1},
         (_, value) -> {
-          var _ = Decoder.parse(value, Placement::decode);
+          var _ = decode(value);
           empty.set(false);
           return false;
         });

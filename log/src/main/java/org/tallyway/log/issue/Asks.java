@@ -3,6 +3,7 @@ package org.tallyway.log.issue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.Executor;
 import java.util.function.Function;
 import org.tallyway.client.log.DecisionResult;
 import org.tallyway.log.book.Ask;
@@ -30,8 +31,10 @@ final class Asks {
   private final Lane lane;
   private final PayoutRules rules;
   private final Loop loop;
+  private final Executor readers;
 
-  Asks(Lane lane, PayoutRules rules, Loop loop) {
+  Asks(Lane lane, PayoutRules rules, Loop loop, Executor readers) {
+    this.readers = readers;
     this.lane = lane;
     this.rules = rules;
     this.loop = loop;
@@ -40,14 +43,14 @@ final class Asks {
   /** Finishes the tickets. Any thread. */
   void record(List<Asking> askings) {
     List<Long> slots = askings.stream().map(asking -> asking.placement().slot()).toList();
-    lane.consult(book -> book.get(slots), (_, known) -> known, loop)
-        .thenAccept(
+    lane.readBook(book -> book.get(slots), (_, known) -> known, readers)
+        .thenAcceptAsync(
             known ->
                 known.ifPresentOrElse(
                     tracked -> sort(askings, tracked),
                     () ->
-                        finish(
-                            askings, asking -> NoReceiptResults.noLeader(asking.ticket().id()))));
+                        finish(askings, asking -> NoReceiptResults.noLeader(asking.ticket().id()))),
+            loop);
   }
 
   private void sort(List<Asking> askings, List<Optional<Tracked>> known) {
@@ -55,7 +58,7 @@ final class Asks {
     for (int i = 0; i < askings.size(); i++) {
       Asking asking = askings.get(i);
       Optional<Tracked> tracked = known.get(i);
-      if (tracked.filter(had -> rules.isBarred(had) || had.hasGoneOut()).isPresent()) {
+      if (tracked.filter(had -> rules.barsRepeat(had) || had.hasGoneOut()).isPresent()) {
         asking.ticket().finish(NoReceiptResults.lookUp(asking.ticket().id(), Decisions.LOOK_UP));
       } else if (tracked.filter(Tracked::asked).isPresent()) {
         asking.ticket().finish(asking.recorded());

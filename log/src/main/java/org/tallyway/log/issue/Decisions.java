@@ -19,6 +19,11 @@ public interface Decisions {
    */
   String LOOK_UP_FIRST = "look_up_first";
 
+  /** What a caller is told in place of those two, if the look-up fails. */
+  static DecisionResult unanswered(String id) {
+    return NoReceiptResults.leaderChanged(id);
+  }
+
   /** The result for a decision that there is no room for. */
   static DecisionResult overloaded(Decision decision) {
     return NoReceiptResults.overloaded(decision.id());

@@ -98,7 +98,8 @@ public final class Guesser {
     var guesses = new ArrayList<Guess>();
     for (List<Ticket> tickets : requests) {
       // Any decision moves its account's ordinal on, but following a file would cost too much.
-      if (tickets.size() <= Priority.LONGEST_INSTANT_LIST) {
+      if (tickets.size() <= Priority.LONGEST_INSTANT_LIST
+          || tickets.stream().anyMatch(Ticket::hurried)) {
         for (int i = 0; i < tickets.size(); i++) {
           Ticket ticket = tickets.get(i);
           Leaf leaf = expect(machine, slot + i, ticket.draft());

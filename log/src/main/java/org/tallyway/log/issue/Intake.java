@@ -4,15 +4,14 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
-import java.util.function.IntConsumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.tallyway.client.log.DecisionResult;
 import org.tallyway.client.payout.Priority;
 import org.tallyway.protocol.decision.Decision;
-import org.tallyway.runtime.flow.Throttle;
+import org.tallyway.runtime.flow.Stage;
+import org.tallyway.runtime.flow.Urgency;
 
 /**
  * Bounds the decisions in hand, and so every queue behind it. Bulk work waits here, where it is in
@@ -33,16 +32,18 @@ public final class Intake {
 
   static final long INSTANT_MEMORY_NANOS = Duration.ofSeconds(2).toNanos();
 
-  /** Up to this many cost an event loop little more than handing them over would. */
-  private static final int MAX_ON_LOOP = 16;
+  /** Half a millisecond of an event loop, and two wake-ups fewer. */
+  private static final int MAX_ON_LOOP = Priority.LONGEST_INSTANT_LIST;
 
   private static final int PIECE = 256;
+
+  /** A client waits three times as long, so it hears the refusal. */
+  private static final Duration PATIENCE = Duration.ofSeconds(10);
 
   private final Executor workers;
   private final LongSupplier nanoTime;
   private final Supplier<Duration> quorumDistance;
-  private final AtomicInteger instantInHand = new AtomicInteger();
-  private final Throttle bulk = new Throttle(this::roomForBulk, MAX_BULK_WAITING);
+  private final Stage stage;
   private volatile long lastInstantAt;
 
   public Intake(Executor workers, LongSupplier nanoTime, Supplier<Duration> quorumDistance) {
@@ -50,22 +51,24 @@ public final class Intake {
     this.workers = workers;
     this.nanoTime = nanoTime;
     lastInstantAt = nanoTime.getAsLong() - INSTANT_MEMORY_NANOS;
+    stage =
+        new Stage(
+            nanoTime,
+            PATIENCE,
+            new Stage.Limits(MAX_INSTANT_IN_HAND, 0),
+            new Stage.Limits(this::roomForBulk, MAX_BULK_WAITING));
   }
 
-  /** A door to {@code next} for lists whose length gives their priority. */
-  Decisions before(Decisions next) {
-    return (decisions, front, done) ->
-        before(next, Priority.ofList(decisions.size())).decide(decisions, front, done);
-  }
-
-  public Decisions before(Decisions next, Priority priority) {
+  public Decisions before(Decisions next, Urgency urgency) {
     return (decisions, front, done) -> {
-      boolean taken =
-          priority == Priority.INSTANT
-              ? startInstant(next, decisions, front, done)
-              : bulk.offer(pieces(next, decisions, bulk::finished, done));
-      if (!taken) {
-        done.accept(NoReceiptResults.forAll(decisions, NoReceiptResults::overloaded));
+      int count = decisions.size();
+      if (urgency.instant()) {
+        lastInstantAt = nanoTime.getAsLong();
+      }
+      if (urgency.instant() && count <= MAX_ON_LOOP && stage.tryStart(urgency, count)) {
+        next.decide(decisions, front, finishing(urgency, count, done));
+      } else {
+        stage.offer(urgency, pieces(next, decisions, urgency, done));
       }
     };
   }
@@ -78,50 +81,32 @@ public final class Intake {
     return (int) Math.min(BULK_IN_HAND_BESIDE_INSTANT + onTheWay, BULK_IN_HAND_ALONE);
   }
 
-  private boolean startInstant(
-      Decisions next,
-      List<Decision> decisions,
-      Executor front,
-      Consumer<List<DecisionResult>> done) {
-    lastInstantAt = nanoTime.getAsLong();
-    int count = decisions.size();
-    if (instantInHand.addAndGet(count) > MAX_INSTANT_IN_HAND) {
-      instantInHand.addAndGet(-count);
-      return false;
-    }
-    if (count <= MAX_ON_LOOP) {
-      next.decide(
-          decisions,
-          front,
-          results -> {
-            instantInHand.addAndGet(-count);
-            done.accept(results);
-          });
-    } else {
-      pieces(next, decisions, ended -> instantInHand.addAndGet(-ended), done)
-          .forEach(piece -> piece.start().run());
-    }
-    return true;
+  private Consumer<List<DecisionResult>> finishing(
+      Urgency urgency, int count, Consumer<List<DecisionResult>> done) {
+    return results -> {
+      stage.finished(urgency, count);
+      done.accept(results);
+    };
   }
 
-  private List<Throttle.Job> pieces(
+  private List<Stage.Job> pieces(
       Decisions next,
       List<Decision> decisions,
-      IntConsumer release,
+      Urgency urgency,
       Consumer<List<DecisionResult>> done) {
     var answers = new Answers(decisions.size(), done);
-    var jobs = new ArrayList<Throttle.Job>();
+    var jobs = new ArrayList<Stage.Job>();
     for (int from = 0; from < decisions.size(); from += PIECE) {
       int first = from;
       List<Decision> piece = decisions.subList(first, Math.min(decisions.size(), first + PIECE));
-      Consumer<List<DecisionResult>> ended =
-          results -> {
-            release.accept(piece.size());
-            answers.setAll(i -> first + i, results);
-          };
+      Consumer<List<DecisionResult>> answer = results -> answers.setAll(i -> first + i, results);
       jobs.add(
-          new Throttle.Job(
-              piece.size(), () -> workers.execute(() -> next.decide(piece, workers, ended))));
+          new Stage.Job(
+              piece.size(),
+              () ->
+                  workers.execute(
+                      () -> next.decide(piece, workers, finishing(urgency, piece.size(), answer))),
+              () -> answer.accept(NoReceiptResults.forAll(piece, NoReceiptResults::overloaded))));
     }
     return jobs;
   }

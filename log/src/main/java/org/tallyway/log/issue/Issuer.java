@@ -1,19 +1,19 @@
 package org.tallyway.log.issue;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.Executor;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import org.tallyway.client.log.DecisionResult;
 import org.tallyway.client.payout.Priority;
 import org.tallyway.log.book.Handling;
 import org.tallyway.log.book.PayoutRules;
-import org.tallyway.log.ids.IdKey;
-import org.tallyway.log.state.BankStanding;
-import org.tallyway.log.state.Banks;
+import org.tallyway.log.ids.IdState;
 import org.tallyway.log.state.Cession;
 import org.tallyway.log.state.Command;
 import org.tallyway.log.state.Draft;
@@ -21,12 +21,10 @@ import org.tallyway.log.state.Fate;
 import org.tallyway.log.state.Lane;
 import org.tallyway.log.state.LaneMachine;
 import org.tallyway.log.state.Operator;
+import org.tallyway.log.state.Terms;
 import org.tallyway.log.store.LaneStore;
 import org.tallyway.log.windows.Obstacle;
 import org.tallyway.log.windows.WindowKeeper;
-import org.tallyway.protocol.decision.BankKey;
-import org.tallyway.protocol.decision.Decision;
-import org.tallyway.protocol.decision.Slips;
 import org.tallyway.replication.Batcher;
 import org.tallyway.replication.Outcome;
 import org.tallyway.runtime.Loop;
@@ -38,7 +36,8 @@ import org.tallyway.runtime.Loop;
  */
 public final class Issuer {
   /** New decisions from one request, none of whose ids has a slot below {@code absentBelow}. */
-  private record Submission(List<Ticket> tickets, int bytes, long absentBelow, Executor front) {}
+  private record Submission(
+      List<Ticket> tickets, Priority priority, int bytes, long absentBelow, Executor front) {}
 
   /**
    * One round at a time. A round costs the same however little it carries, and so does each call
@@ -74,89 +73,69 @@ public final class Issuer {
     this.operator = operator;
     this.keeper = keeper;
     this.loop = loop;
-    repeats = new Repeats(operator, readers, new Asks(lane, rules, loop));
+    repeats = new Repeats(operator, readers, new Asks(lane, rules, loop, readers));
     instant = new Batcher<>(loop, lane.replica(), INSTANT_LIMITS, new Commands());
     bulkBesideInstant = new Batcher<>(loop, lane.replica(), bulkLimits(2), new Commands());
     bulkAlone = new Batcher<>(loop, lane.replica(), bulkLimits(8), new Commands());
     lastInstantAt = loop.nanoTime() - Intake.INSTANT_MEMORY_NANOS;
   }
 
-  Decisions serving(Purpose purpose) {
-    return (decisions, front, done) -> {
-      if (purpose == Purpose.PAYOUT && !lane.keepsBook()) {
-        done.accept(
-            NoReceiptResults.forAll(
-                decisions,
-                lane.machine().isEmpty()
-                    ? NoReceiptResults::noLeader
-                    : NoReceiptResults::notUpgraded));
-      } else {
-        decide(decisions, purpose, front, done);
-      }
-    };
-  }
-
-  private void decide(
-      List<Decision> decisions,
-      Purpose purpose,
-      Executor front,
-      Consumer<List<DecisionResult>> done) {
-    var answers = new Answers(decisions.size(), done);
-    List<Ticket> tickets = new ArrayList<>(decisions.size());
-    for (int i = 0; i < decisions.size(); i++) {
-      Decision decision = decisions.get(i);
-      Banks banks = operator.banksNow();
-      Optional<BankKey> bank = banks.key(decision.bank());
-      BankStanding standing = banks.standingOf(decision.bank());
-      if (bank.isEmpty()) {
-        answers.set(
-            i,
-            standing == BankStanding.OPEN
-                ? NoReceiptResults.unknownBank(decision.id())
-                : NoReceiptResults.bankNotOpen(decision.id(), standing));
-        continue;
-      }
-      Ticket ticket =
-          Ticket.prepare(
-              decision, bank.get(), purpose, Priority.ofList(decisions.size()), answers, i);
-      Optional<String> slip = Slips.in(decision, bank.get().accounts());
-      if (standing != BankStanding.OPEN) {
-        loop.execute(
-            () -> refuseUnlessIssued(ticket, id -> NoReceiptResults.bankNotOpen(id, standing)));
-      } else if (slip.isPresent()) {
-        loop.execute(
-            () -> refuseUnlessIssued(ticket, id -> NoReceiptResults.invalid(id, slip.get())));
-      } else {
-        tickets.add(ticket);
-      }
-    }
+  /** Gives each ticket whose id is free a slot, and the others their earlier answers. */
+  void issue(List<Ticket> tickets, Priority priority, Executor front) {
     if (!tickets.isEmpty()) {
       lane.machine()
           .ifPresentOrElse(
-              machine -> sort(machine.store(), tickets, front),
+              machine -> sort(machine.store(), tickets, priority, front),
               () -> finish(tickets, NoReceiptResults::noLeader));
     }
   }
 
-  /** Puts the spelling of accounts in front of whatever leads here. */
-  Decisions spelling(Decisions door) {
-    return new Spelling(operator, door);
-  }
-
-  /** An id keeps the receipt that it got before its slip was checked for, or its bank retired. */
-  private void refuseUnlessIssued(Ticket ticket, Function<String, DecisionResult> refusal) {
-    Optional<LaneMachine> machine = lane.machine();
-    if (machine.isEmpty() || !lane.replica().leading()) {
-      finish(List.of(ticket), NoReceiptResults::noLeader);
+  /**
+   * Gives no slot: an id that has one keeps its receipt, and a free one gets its result here. A
+   * refusal is given only by a lane that is current and whole, and still has these terms.
+   */
+  void withhold(Map<Ticket, DecisionResult> results, Terms terms) {
+    if (results.isEmpty()) {
       return;
     }
-    LaneStore store = machine.get().store();
-    store.whenWritten(
-        () -> repeats.answer(store, List.of(ticket), unlessCeded(machine.get(), refusal)));
+    List<Ticket> tickets = List.copyOf(results.keySet());
+    loop.execute(
+        () ->
+            lane.replica()
+                .awaitCurrent()
+                .thenAccept(
+                    current -> {
+                      Optional<Function<String, DecisionResult>> doubt = doubt(current, terms);
+                      answerWithoutSlots(
+                          tickets,
+                          ticket ->
+                              doubt
+                                  .map(wait -> wait.apply(ticket.id()))
+                                  .orElseGet(() -> requireNonNull(results.get(ticket))));
+                    }));
+  }
+
+  /** What to answer in place of a refusal on these terms, unless one would be final. */
+  private Optional<Function<String, DecisionResult>> doubt(boolean current, Terms terms) {
+    Optional<LaneMachine> machine = lane.machine();
+    if (!current || machine.isEmpty()) {
+      return Optional.of(NoReceiptResults::noLeader);
+    } else if (!keeper.holdsWholeHistory()) {
+      Obstacle obstacle = obstacle();
+      return Optional.of(id -> NoReceiptResults.blocked(id, obstacle));
+    }
+    return machine.get().terms().equals(terms)
+        ? Optional.empty()
+        : Optional.of(NoReceiptResults::termsAwaited);
+  }
+
+  /** Repeats the ticket's receipt, if it has one. Any thread. */
+  void repeat(Ticket ticket, DecisionResult ifFree) {
+    loop.execute(() -> answerWithoutSlots(List.of(ticket), _ -> ifFree));
   }
 
   /** Sends known ids to be repeated, and the others to the loop. */
-  private void sort(LaneStore store, List<Ticket> tickets, Executor front) {
+  private void sort(LaneStore store, List<Ticket> tickets, Priority priority, Executor front) {
     long below = store.ids().completeBelow();
     var found = repeats.find(store, tickets, below);
     if (found.isEmpty()) {
@@ -167,7 +146,7 @@ public final class Issuer {
     List<Ticket> known = new ArrayList<>();
     int bytes = 0;
     for (int i = 0; i < tickets.size(); i++) {
-      if (found.get().get(i).isPresent()) {
+      if (found.get().get(i) != IdState.Unplaced.FREE) {
         known.add(tickets.get(i));
       } else {
         fresh.add(tickets.get(i));
@@ -175,11 +154,11 @@ public final class Issuer {
       }
     }
     if (!fresh.isEmpty()) {
-      var submission = new Submission(fresh, bytes, below, front);
+      var submission = new Submission(fresh, priority, bytes, below, front);
       loop.execute(() -> admit(submission));
     }
     if (!known.isEmpty()) {
-      repeats.answer(store, known, NoReceiptResults::noLeader);
+      repeats.answer(store, known, ticket -> NoReceiptResults.noLeader(ticket.id()));
     }
   }
 
@@ -202,7 +181,7 @@ public final class Issuer {
   /** The log is one queue, so a cash-out waits for all the bulk that is ahead of it there. */
   private Batcher<Submission, List<Fate>> batcherFor(Submission submission) {
     long now = loop.nanoTime();
-    if (Priority.ofList(submission.tickets().size()) == Priority.INSTANT) {
+    if (submission.priority() == Priority.INSTANT) {
       lastInstantAt = now;
       return instant;
     }
@@ -211,31 +190,36 @@ public final class Issuer {
 
   /** For tickets that got no slot: an earlier request may have, too lately for the look-up. */
   private void passOver(List<Ticket> tickets) {
+    Obstacle obstacle = obstacle();
+    answerWithoutSlots(tickets, ticket -> NoReceiptResults.blocked(ticket.id(), obstacle));
+  }
+
+  private Obstacle obstacle() {
+    return lane.machine()
+        .flatMap(machine -> keeper.obstacle(machine.schedule()))
+        .orElse(Obstacle.NO_WINDOW);
+  }
+
+  /** Looks the ids up as of all that is applied. {@code ifFree} is not asked about a ceded id. */
+  private void answerWithoutSlots(List<Ticket> tickets, Function<Ticket, DecisionResult> ifFree) {
     Optional<LaneMachine> machine = lane.machine();
     if (machine.isEmpty()) {
       finish(tickets, NoReceiptResults::noLeader);
       return;
     }
     LaneStore store = machine.get().store();
-    Obstacle obstacle = keeper.obstacle(machine.get().schedule()).orElse(Obstacle.NO_WINDOW);
+    Cession cession = machine.get().cession();
     store.whenWritten(
         () ->
             repeats.answer(
                 store,
                 tickets,
-                unlessCeded(machine.get(), id -> NoReceiptResults.blocked(id, obstacle))));
-  }
-
-  /** For ids that have no slot here. */
-  private static Function<String, DecisionResult> unlessCeded(
-      LaneMachine machine, Function<String, DecisionResult> otherwise) {
-    Cession cession = machine.cession();
-    return id -> {
-      OptionalInt heir = cession.heirOf(IdKey.of(Decision.hashOfId(id)));
-      return heir.isPresent()
-          ? NoReceiptResults.elsewhere(id, heir.getAsInt())
-          : otherwise.apply(id);
-    };
+                ticket -> {
+                  OptionalInt heir = cession.heirOf(ticket.draft().id());
+                  return heir.isPresent()
+                      ? NoReceiptResults.elsewhere(ticket.id(), heir.getAsInt())
+                      : ifFree.apply(ticket);
+                }));
   }
 
   private void applied(Submission submission, List<Fate> fates) {
@@ -297,10 +281,7 @@ public final class Issuer {
                       Math.max(usableFrom, keeper.closingBelow()),
                       submissions.stream().map(Submission::tickets).toList()));
       var issue = new Command.Issue(usableFrom, absentBelow, drafts);
-      // A payout was admitted only once the lane kept a book, and levels never fall.
-      boolean tracked = lane.keepsBook() || handlings.stream().anyMatch(Handling::asked);
-      return (tracked ? new Command.IssueTracked(issue, rules.clock().millis(), handlings) : issue)
-          .toBytes();
+      return new Command.IssueTracked(issue, rules.clock().millis(), handlings).toBytes();
     }
 
     @Override

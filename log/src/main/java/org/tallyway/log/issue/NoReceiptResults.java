@@ -7,7 +7,6 @@ import java.util.stream.IntStream;
 import org.tallyway.client.log.DecisionResult;
 import org.tallyway.client.log.DecisionResult.Delay;
 import org.tallyway.client.log.DecisionResult.Refusal;
-import org.tallyway.log.state.BankStanding;
 import org.tallyway.log.windows.Obstacle;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.genesis.Genesis;
@@ -17,6 +16,8 @@ final class NoReceiptResults {
   private static final long SOON_MILLIS = 50;
   private static final long LATER_MILLIS = 250;
   private static final String LEADER_CHANGED = "leader_changed";
+  private static final String TERMS_AWAITED =
+      "The lane is taking up the standing or the account form of the decision's bank.";
 
   private static final List<String> ELSEWHERE =
       IntStream.range(0, Genesis.MAX_LANES)
@@ -31,14 +32,45 @@ final class NoReceiptResults {
   }
 
   static DecisionResult unknownBank(String id) {
-    return invalid(id, "bank must be one of this deployment's banks");
+    return againstTerms(id, "bank must be one of this deployment's banks");
   }
 
-  static DecisionResult bankNotOpen(String id, BankStanding standing) {
-    return standing == BankStanding.RETIRED
-        ? invalid(id, "bank has been retired, and takes no new decisions")
-        : new DecisionResult.Retry(
-            id, Delay.NO_WINDOW, "The decision's bank is being added or retired.", LATER_MILLIS);
+  static DecisionResult retiredBank(String id) {
+    return againstTerms(id, "bank has been retired, and takes no new decisions");
+  }
+
+  /** The operator may change the terms, and then only a bar stops a repeat from being paid. */
+  static DecisionResult againstTerms(String id, String why) {
+    return invalid(id, why + "; before you pay under another id or by hand, cancel this id");
+  }
+
+  static DecisionResult bankAwaited(String id) {
+    return new DecisionResult.Retry(
+        id,
+        Delay.NO_WINDOW,
+        "The lane's leader lacks the key or the amendment of the decision's bank.",
+        LATER_MILLIS);
+  }
+
+  static DecisionResult termsAwaited(String id) {
+    return new DecisionResult.Retry(id, Delay.NO_WINDOW, TERMS_AWAITED, SOON_MILLIS);
+  }
+
+  /** It has no reason of its own, since programs that know only two must still read it. */
+  static DecisionResult barred(String id) {
+    return invalid(id, "id was barred by a cancellation, so no decision can have it");
+  }
+
+  static DecisionResult takenInAnotherForm(String id) {
+    return new DecisionResult.Refused(
+        id,
+        Refusal.ID_CONFLICT,
+        "A decision has this id in another Unicode form. Look the id up to see it.");
+  }
+
+  static boolean isConflict(DecisionResult result) {
+    return result instanceof DecisionResult.Refused refused
+        && refused.reason() == Refusal.ID_CONFLICT;
   }
 
   static DecisionResult invalid(String id, String why) {
@@ -91,22 +123,15 @@ final class NoReceiptResults {
         id, reason, "The payout is logged. Send it again, or look it up by its id.");
   }
 
-  static DecisionResult notUpgraded(String id) {
-    return new DecisionResult.Retry(
-        id,
-        Delay.NO_WINDOW,
-        "The lane takes payouts once every one of its nodes is upgraded.",
-        LATER_MILLIS);
-  }
-
   static DecisionResult keyMissing(String id) {
     return new DecisionResult.Unknown(
         id, "key_missing", "The decision has its slot, but this node lacks that window's key.");
   }
 
-  /** Whether the lane's next leader is likely to give a better result. */
-  static boolean cameOfAnElection(DecisionResult result) {
-    return (result instanceof DecisionResult.Retry retry && retry.reason() == Delay.NO_LEADER)
+  /** Whether a try in a moment is likely to give a better result, as after an election. */
+  static boolean passesSoon(DecisionResult result) {
+    return (result instanceof DecisionResult.Retry retry
+            && (retry.reason() == Delay.NO_LEADER || retry.detail().equals(TERMS_AWAITED)))
         || (result instanceof DecisionResult.Unknown unknown
             && unknown.reason().equals(LEADER_CHANGED));
   }

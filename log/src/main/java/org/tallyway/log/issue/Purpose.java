@@ -1,5 +1,6 @@
 package org.tallyway.log.issue;
 
+import org.tallyway.client.payout.Priority;
 import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.rpc.RpcMethod;
 
@@ -17,7 +18,7 @@ public enum Purpose {
   }
 
   /** The call by which one log node forwards such decisions to another. */
-  RpcMethod forwarding() {
-    return RpcMethod.of(method, Role.LOG);
+  RpcMethod forwarding(Priority priority) {
+    return RpcMethod.of(priority == Priority.BULK ? method + ".bulk" : method, Role.LOG);
   }
 }

@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import org.tallyway.client.log.DecisionResult;
+import org.tallyway.log.ids.IdState;
 import org.tallyway.log.ids.Placement;
 import org.tallyway.log.state.Operator;
 import org.tallyway.log.store.LaneStore;
@@ -26,15 +27,17 @@ final class Repeats {
     this.readers = readers;
   }
 
-  /** Where each ticket's id is, among the slots below the given one. Empty if the store failed. */
-  Optional<List<Optional<Placement>>> find(LaneStore store, List<Ticket> tickets, long below) {
+  /** The state of each ticket's id, as of the given slot. Empty if the store failed. */
+  Optional<List<IdState>> find(LaneStore store, List<Ticket> tickets, long below) {
     return store.read(
         () ->
-            store.ids().find(tickets.stream().map(ticket -> ticket.draft().id()).toList(), below));
+            store
+                .ids()
+                .statesOf(tickets.stream().map(ticket -> ticket.draft().id()).toList(), below));
   }
 
-  /** Finishes the tickets on a reader thread. {@code ifAbsent} answers an id that has no slot. */
-  void answer(LaneStore store, List<Ticket> tickets, Function<String, DecisionResult> ifAbsent) {
+  /** Finishes the tickets on a reader thread. {@code ifFree} answers an id that is free. */
+  void answer(LaneStore store, List<Ticket> tickets, Function<Ticket, DecisionResult> ifFree) {
     readers.execute(
         () -> {
           var found = find(store, tickets, store.ids().completeBelow());
@@ -43,10 +46,12 @@ final class Repeats {
             Ticket ticket = tickets.get(i);
             if (found.isEmpty()) {
               ticket.finish(NoReceiptResults.noLeader(ticket.id()));
-            } else if (found.get().get(i).isEmpty()) {
-              ticket.finish(ifAbsent.apply(ticket.id()));
+            } else if (found.get().get(i) instanceof Placement at) {
+              repeat(store, ticket, at, askings);
+            } else if (found.get().get(i) == IdState.Unplaced.BARRED) {
+              ticket.finish(NoReceiptResults.barred(ticket.id()));
             } else {
-              repeat(store, ticket, found.get().get(i).orElseThrow(), askings);
+              ticket.finish(ifFree.apply(ticket));
             }
           }
           if (!askings.isEmpty()) {

@@ -11,6 +11,7 @@ import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.tallyway.client.log.DecisionResult;
+import org.tallyway.client.payout.Priority;
 import org.tallyway.log.lanes.EarlierLanes;
 import org.tallyway.log.lanes.Leaders;
 import org.tallyway.log.lanes.WorkingLanes;
@@ -44,22 +45,24 @@ public final class Router {
   }
 
   /**
-   * Returns the way to the lanes for one purpose, and starts serving what other nodes forward here.
-   * That has an intake of its own, or two nodes' bulk work could each wait for the other's room.
+   * Returns the way to the lanes for one purpose and priority, and starts serving what other nodes
+   * forward here. That has an intake of its own, or two nodes' bulk work could each wait for the
+   * other's room.
    */
   public static Decisions open(
       WorkingLanes working,
       Lane own,
       EarlierLanes earlier,
-      Issuer issuer,
+      Screening screening,
       Purpose purpose,
+      Priority priority,
       Leaders leaders,
       Intake forwarded) {
-    Decisions serving = issuer.serving(purpose);
+    Decisions serving = screening.serving(purpose, priority);
     var once = new Copies(earlier.exist() ? new Threshold(earlier, serving) : serving);
-    RpcMethod forwarding = purpose.forwarding();
-    Forwarding.serve(leaders, forwarding, forwarded.before(once));
-    return issuer.spelling(new Router(working, own, once, leaders, forwarding)::route);
+    RpcMethod forwarding = purpose.forwarding(priority);
+    Forwarding.serve(leaders, forwarding, forwarded.before(once, priority.urgency()));
+    return new Router(working, own, once, leaders, forwarding)::route;
   }
 
   private void route(
@@ -157,7 +160,7 @@ public final class Router {
         WorkingLanes.MAX_HOPS,
         front,
         results -> {
-          if (results.stream().noneMatch(NoReceiptResults::cameOfAnElection)
+          if (results.stream().noneMatch(NoReceiptResults::passesSoon)
               || leaders.loop().nanoTime() - deadline >= 0) {
             done.accept(results);
           } else {

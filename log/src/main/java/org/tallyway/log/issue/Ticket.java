@@ -46,7 +46,10 @@ record Ticket(
         new Handling(
             decision.bank(), bank.lock(body.key(), draft.commitment()), purpose == Purpose.PAYOUT);
     boolean hurried =
-        handling.asked() && priority == Priority.INSTANT && decision.kind() == Kind.PAY;
+        handling.asked()
+            && priority == Priority.INSTANT
+            && decision.kind() == Kind.PAY
+            && decision.ref() == null;
     return new Ticket(decision.id(), body, draft, handling, hurried, answers, index);
   }
 

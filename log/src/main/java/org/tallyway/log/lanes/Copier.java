@@ -67,7 +67,7 @@ public final class Copier {
         Donor.PAGE,
         new Donor.Question(lane.number(), List.of(at.from())).toBytes(),
         (result, _) ->
-            Donor.read(result)
+            Donor.read(result, lane)
                 .ifPresentOrElse(
                     page -> writer.execute(() -> keep(store, page, began)),
                     () -> loop.schedule(IDLE_PAUSE, this::step)));

@@ -5,20 +5,22 @@ import static org.tallyway.protocol.wire.InvalidException.require;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executor;
-import java.util.function.ObjLongConsumer;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.tallyway.log.ids.IdKey;
+import org.tallyway.log.ids.IdState;
 import org.tallyway.log.ids.InheritedIds.Bookmark;
+import org.tallyway.log.ids.StoredIds;
 import org.tallyway.log.state.Command;
 import org.tallyway.log.state.Lane;
 import org.tallyway.log.state.LaneMachine;
+import org.tallyway.log.state.Terms;
 import org.tallyway.log.store.LaneStore;
 import org.tallyway.log.windows.WindowKeeper;
 import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.genesis.IdLanes;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.Encoder;
-import org.tallyway.protocol.wire.Level;
 import org.tallyway.protocol.wire.Wire;
 import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.config.Role;
@@ -48,18 +50,20 @@ public final class Donor {
   }
 
   /**
-   * Ids that have slots here.
+   * Ids that have slots here, or are barred.
    *
    * @param next where a copy goes on
+   * @param terms those on which this lane may have refused the others
    */
-  record Held(List<IdKey> ids, Bookmark next) implements Wire {
+  record Held(List<IdKey> ids, Bookmark next, Terms terms) implements Wire {
     static Held decode(Decoder in) {
-      return new Held(in.list(Integer.MAX_VALUE, IdKey::decode), Bookmark.decode(in));
+      return new Held(
+          in.list(Integer.MAX_VALUE, IdKey::decode), Bookmark.decode(in), Terms.decode(in));
     }
 
     @Override
     public void encode(Encoder out) {
-      out.list(ids).put(next);
+      out.list(ids).put(next).put(terms);
     }
   }
 
@@ -92,10 +96,16 @@ public final class Donor {
     leaders.serve(PAGE, this::page);
   }
 
-  /** Reads an answer. It is empty if the lane has not ceded, or gave none. */
-  static Optional<Held> read(RpcResult result) {
+  /**
+   * Reads an answer. It is empty if the lane has not ceded or gave none, and until the heir has its
+   * terms: the heir could otherwise issue what that lane has refused.
+   */
+  static Optional<Held> read(RpcResult result, Lane heir) {
     return result instanceof RpcResult.Reply(byte[] answer)
         ? Decoder.parse(answer, in -> in.optional(Held::decode))
+            .filter(
+                held ->
+                    heir.machine().filter(ours -> ours.terms().covers(held.terms())).isPresent())
         : Optional.empty();
   }
 
@@ -104,17 +114,22 @@ public final class Donor {
     onceCeded(
         request,
         question.heir(),
-        (store, slot) ->
-            store
-                .whenFindable(slot)
-                .thenAccept(ready -> reply(request, ready, store, () -> held(store, question))));
+        machine ->
+            machine
+                .store()
+                .whenFindable(machine.cession().slot())
+                .thenAccept(
+                    ready ->
+                        reply(request, ready, machine.store(), () -> held(machine, question))));
   }
 
-  private Held held(LaneStore store, Question question) {
-    var places = store.ids().find(question.ids(), store.ids().completeBelow()).iterator();
+  private Held held(LaneMachine machine, Question question) {
+    StoredIds stored = machine.store().ids();
+    var states = stored.statesOf(question.ids(), stored.completeBelow()).iterator();
     return new Held(
-        question.ids().stream().filter(_ -> places.next().isPresent()).toList(),
-        Bookmark.startOf(lane.number()));
+        question.ids().stream().filter(_ -> states.next() != IdState.Unplaced.FREE).toList(),
+        Bookmark.startOf(lane.number()),
+        machine.terms());
   }
 
   /** The question's one id is where the page begins. */
@@ -124,23 +139,26 @@ public final class Donor {
     onceCeded(
         request,
         question.heir(),
-        (store, slot) ->
-            store
-                .whenListable(slot)
-                .thenAccept(ready -> reply(request, ready, store, () -> page(store, question))));
+        machine ->
+            machine
+                .store()
+                .whenListable(machine.cession().slot())
+                .thenAccept(
+                    ready ->
+                        reply(request, ready, machine.store(), () -> page(machine, question))));
   }
 
-  private Held page(LaneStore store, Question question) {
-    List<IdKey> listed = store.ids().list(question.ids().getFirst(), pageIds + 1);
+  private Held page(LaneMachine machine, Question question) {
+    List<IdKey> listed = machine.store().ids().list(question.ids().getFirst(), pageIds + 1);
     Bookmark next =
         listed.size() > pageIds
             ? new Bookmark(lane.number(), listed.removeLast())
             : Bookmark.startOf(lane.number() + 1);
     listed.removeIf(id -> !IdLanes.takes(question.heir(), id.low()));
-    return new Held(listed, next);
+    return new Held(listed, next, machine.terms());
   }
 
-  private void onceCeded(RpcRequest request, int heir, ObjLongConsumer<LaneStore> then) {
+  private void onceCeded(RpcRequest request, int heir, Consumer<LaneMachine> then) {
     require(heir >= firstHeir, "ids go only to a later lane that was added");
     loop.execute(
         () -> {
@@ -158,15 +176,13 @@ public final class Donor {
 
   /** A copy of the lane's disks must not speak for the lane, and only the lane itself can issue. */
   private boolean mayCede(LaneMachine machine) {
-    return machine.level() >= Level.SECOND && keeper.obstacle(machine.schedule()).isEmpty();
+    return keeper.obstacle(machine.schedule()).isEmpty();
   }
 
-  private void ifCeded(RpcRequest request, int heir, ObjLongConsumer<LaneStore> then) {
+  private void ifCeded(RpcRequest request, int heir, Consumer<LaneMachine> then) {
     lane.machine()
         .filter(machine -> machine.cession().covers(heir))
-        .ifPresentOrElse(
-            machine -> then.accept(machine.store(), machine.cession().slot()),
-            () -> request.reply(NOT_CEDED.toBytes()));
+        .ifPresentOrElse(then, () -> request.reply(NOT_CEDED.toBytes()));
   }
 
   private void reply(RpcRequest request, boolean ready, LaneStore store, Supplier<Held> reader) {

@@ -115,7 +115,7 @@ public final class EarlierLanes {
                 new Word(
                     earlier,
                     Set.copyOf(ids),
-                    Donor.read(result).map(held -> Set.copyOf(held.ids())))));
+                    Donor.read(result, lane).map(held -> Set.copyOf(held.ids())))));
     return word;
   }
 }

@@ -2,6 +2,7 @@ package org.tallyway.log.node;
 
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -10,6 +11,8 @@ import java.util.stream.Stream;
 import org.tallyway.log.state.BankStanding;
 import org.tallyway.log.state.Banks;
 import org.tallyway.log.state.Operator;
+import org.tallyway.protocol.amendment.Change;
+import org.tallyway.protocol.amendment.Enacted;
 import org.tallyway.protocol.decision.BankKey;
 import org.tallyway.runtime.NodeContext;
 import org.tallyway.runtime.config.ConfigException;
@@ -21,15 +24,8 @@ final class KeyReloader {
   private static final System.Logger LOG = System.getLogger(KeyReloader.class.getName());
   private static final Duration PERIOD = Duration.ofMillis(500);
 
-  /**
-   * A refusal tells the engine that it may pay the worker another way. So it waits until every
-   * replica has learnt of the retirement, and every earlier copy of the decision has had its turn.
-   */
-  private static final Duration CLOSING = Duration.ofSeconds(5);
-
   private final NodeContext context;
   private final Operator operator;
-  private final Map<String, Long> retiredSinceNanos = new HashMap<>();
   private volatile List<String> concerns = List.of();
 
   private KeyReloader(NodeContext context, Operator operator) {
@@ -50,7 +46,7 @@ final class KeyReloader {
     NodeConfig config = context.config().with(context.trust());
     try {
       Map<String, BankKey> bankKeys = config.bankKeys();
-      operator.updateBanks(new Banks(bankKeys, standings(config.trust(), bankKeys.keySet())));
+      operator.updateBanks(banks(config.trust(), bankKeys));
       operator.updateSigningKeys(config.signingKeys());
       context.reportBankKeys(bankKeys.values());
       concerns =
@@ -70,19 +66,24 @@ final class KeyReloader {
     }
   }
 
-  private Map<String, BankStanding> standings(Trust trust, Set<String> withKeys) {
-    long now = context.loop().nanoTime();
-    retiredSinceNanos.keySet().removeIf(bank -> !trust.charter().isRetired(bank));
+  private static Banks banks(Trust trust, Map<String, BankKey> keys) {
     Map<String, BankStanding> unopen = new HashMap<>();
-    for (String bank : Stream.concat(trust.bankNames().stream(), withKeys.stream()).toList()) {
-      if (trust.bank(bank).isEmpty() || !withKeys.contains(bank)) {
+    for (String bank : Stream.concat(trust.bankNames().stream(), keys.keySet().stream()).toList()) {
+      if (trust.charter().isRetired(bank)) {
+        unopen.put(bank, BankStanding.RETIRED);
+      } else if (trust.bank(bank).isEmpty() || !keys.containsKey(bank)) {
         unopen.put(bank, BankStanding.AWAITED);
-      } else if (trust.charter().isRetired(bank)) {
-        long since = retiredSinceNanos.computeIfAbsent(bank, _ -> now);
-        unopen.put(
-            bank, now - since < CLOSING.toNanos() ? BankStanding.CLOSING : BankStanding.RETIRED);
       }
     }
-    return unopen;
+    Set<String> retired = new HashSet<>();
+    Map<String, Integer> reopenings = new HashMap<>();
+    for (Enacted each : trust.charter().amendments()) {
+      if (each.change() instanceof Change.RetireBank(String bank)) {
+        retired.add(bank);
+      } else if (each.change() instanceof Change.AddBank(String bank, _) && retired.remove(bank)) {
+        reopenings.merge(bank, 1, Integer::sum);
+      }
+    }
+    return new Banks(keys, unopen, reopenings);
   }
 }

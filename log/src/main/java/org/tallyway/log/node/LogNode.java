@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -15,6 +16,7 @@ import org.tallyway.archive.serve.ArchiveRoutes;
 import org.tallyway.client.board.BoardApi;
 import org.tallyway.client.board.BoardClient;
 import org.tallyway.log.LogCore;
+import org.tallyway.log.issue.Decisions;
 import org.tallyway.log.issue.WarmUp;
 import org.tallyway.log.payout.PayoutRoutes;
 import org.tallyway.log.payout.PayoutWorld;
@@ -76,6 +78,10 @@ public final class LogNode {
       return Bookkeeper.of(archive);
     }
 
+    default Decisions decisions(Decisions logging) {
+      return logging;
+    }
+
     default Routes routes(Routes server, LogCore core) {
       return server;
     }
@@ -123,7 +129,8 @@ public final class LogNode {
                 accountLimit(),
                 new SecureRandom(),
                 payouts,
-                context.metrics()));
+                context.metrics()),
+            parts::decisions);
     List<Loop> fronts =
         IntStream.range(0, context.frontLoops())
             .mapToObj(i -> context.newLoop("log-front-" + i))
@@ -138,7 +145,7 @@ public final class LogNode {
             core.lane().replica(),
             giveWay -> warmUp(context, () -> isWanted(giveWay, core)));
     warm.awaitUnlessLeading();
-    serve(context, core, operator, parts, fronts);
+    serve(context, core, operator, parts, fronts, threads.readers());
     return new RunningNode() {
       @Override
       public void stepDown() {
@@ -184,7 +191,12 @@ public final class LogNode {
   }
 
   private static void serve(
-      NodeContext context, LogCore core, Operator operator, Parts parts, List<Loop> fronts) {
+      NodeContext context,
+      LogCore core,
+      Operator operator,
+      Parts parts,
+      List<Loop> fronts,
+      Executor readers) {
     Lane lane = core.lane();
     ArchiveRoutes proofs =
         ArchiveRoutes.forNode(
@@ -199,6 +211,7 @@ public final class LogNode {
           Routes routes = parts.routes(server, core);
           LogRoutes.addTo(routes, core, operator);
           LogRoutes.addTrust(routes, context::trust);
+          new LockedKeyRoute(lane, readers).addTo(routes);
           proofs.addTo(routes);
         },
         fronts);

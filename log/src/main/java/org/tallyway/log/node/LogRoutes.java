@@ -67,10 +67,11 @@ public final class LogRoutes {
   }
 
   private static void decide(Exchange exchange, LogCore core) {
+    exchange.leaveDoor();
     DECISIONS
         .handler(
             (decisions, done) ->
-                core.decisions(Priority.read(exchange, decisions.size()))
+                core.decisions(Priority.read(exchange, decisions.size()).urgencyOf(exchange))
                     .decide(decisions, exchange.loop(), done))
         .accept(introducing(exchange, core));
   }

@@ -3,7 +3,7 @@ package org.tallyway.log.node;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.InstantSource;
+import java.time.Instant;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
@@ -67,7 +67,7 @@ final class PayoutWiring {
             config.limit(Limit.PAYOUT_MAX_AGE_S, PayoutRules.USUAL_MAX_AGE.toSeconds()));
     return new PayoutWorld(
         operator,
-        new PayoutRules(InstantSource.system(), PayoutRules.USUAL_FIRST_TRY, maxAge),
+        new PayoutRules(Instant::now, PayoutRules.USUAL_FIRST_TRY, maxAge),
         new Gateways(wiring::gateways, wiring::sender),
         context.newLoop("log-payouts"),
         readers,

@@ -29,6 +29,7 @@ import org.tallyway.runtime.json.Codes;
 final class Courier {
   private static final System.Logger LOG = System.getLogger(Courier.class.getName());
   private static final String BANK_DOWN = Codes.of(PaymentResult.Delay.BANK_DOWN);
+  private static final String OVERLOADED = Codes.of(PaymentResult.Delay.OVERLOADED);
   private static final String AWAITING_AUDIT = Codes.of(PaymentResult.Delay.AWAITING_AUDIT);
 
   private static final Duration CANCEL_PATIENCE = Duration.ofSeconds(10);
@@ -39,6 +40,7 @@ final class Courier {
   /** Whom a trip is for, which decides how long it goes on and how much room it may take. */
   enum Urgency {
     INSTANT,
+    /** What a gateway or its bank has no room for is left to the backlog. */
     BULK,
     /** Nobody waits for it, and the backlog will offer it again. */
     BACKLOG,
@@ -72,15 +74,20 @@ final class Courier {
     this.inHandLimit = inHandLimit;
   }
 
-  /** Call it on the loop. What there is no room for is left to the backlog. */
-  void carry(Loop loop, List<Load> loads, Urgency urgency, Listener listener) {
+  /**
+   * Call it on the loop. What there is no room for is left to the backlog.
+   *
+   * @param timeLeft until the first load reaches its age limit, after which nothing is sent
+   */
+  void carry(Loop loop, List<Load> loads, Urgency urgency, Duration timeLeft, Listener listener) {
     var trip = new Trip(loads, urgency, listener);
     int room = urgency == Urgency.INSTANT ? inHandLimit : inHandLimit - inHandLimit / 4;
-    if (inHand.getAndAdd(loads.size()) >= room || !gateways.areKnown()) {
+    if (inHand.getAndAdd(loads.size()) >= room || !gateways.areKnown() || !timeLeft.isPositive()) {
       trip.endAll(new Outcome.NotSent<>("no room"));
     } else {
       Priority priority = urgency == Urgency.INSTANT ? Priority.INSTANT : Priority.BULK;
-      gateways.from(loop).handOver(receipts(loads), priority, patience, trip);
+      Duration time = timeLeft.compareTo(patience) < 0 ? timeLeft : patience;
+      gateways.from(loop).handOver(receipts(loads), priority, time, trip);
     }
   }
 
@@ -135,6 +142,7 @@ final class Courier {
     public boolean keepsTrying(int index, String reason) {
       return urgency != Urgency.REMINDER
           && !reason.equals(BANK_DOWN)
+          && !(urgency == Urgency.BULK && reason.equals(OVERLOADED))
           && !(urgency == Urgency.BACKLOG && reason.equals(AWAITING_AUDIT));
     }
 

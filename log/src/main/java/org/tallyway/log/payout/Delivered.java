@@ -4,6 +4,8 @@ import java.util.Optional;
 import org.tallyway.client.engine.Outcome;
 import org.tallyway.client.gateway.PaymentReply;
 import org.tallyway.client.gateway.PaymentResult;
+import org.tallyway.client.payout.Remarks;
+import org.tallyway.client.payout.WaitReason;
 import org.tallyway.log.book.Note;
 import org.tallyway.protocol.decision.PaymentOutcome;
 
@@ -11,13 +13,14 @@ import org.tallyway.protocol.decision.PaymentOutcome;
  * What came of taking a receipt to the gateways.
  *
  * @param outcome {@code UNKNOWN} if none answered
+ * @param remarks a receipt that is refused and unspent needs a person
  * @param refusal a gateway's refusal, if that is how it ended
  */
-record Delivered(PaymentOutcome outcome, Optional<PaymentResult.Refused> refusal) {
+record Delivered(PaymentOutcome outcome, Remarks remarks, Optional<PaymentResult.Refused> refusal) {
   static final Delivered NOT_SENT = new Delivered(PaymentOutcome.NOT_SENT);
 
   Delivered(PaymentOutcome outcome) {
-    this(outcome, Optional.empty());
+    this(outcome, Remarks.NONE, Optional.empty());
   }
 
   static Delivered of(Outcome<PaymentReply> ending) {
@@ -30,8 +33,14 @@ record Delivered(PaymentOutcome outcome, Optional<PaymentResult.Refused> refusal
       case PaymentResult.InDoubt _ ->
           new Delivered(reply.atBank() ? PaymentOutcome.AT_BANK : PaymentOutcome.IN_DOUBT);
       case PaymentResult.Cancelled _ -> new Delivered(PaymentOutcome.CANCELLED);
-      case PaymentResult.Retry _ -> NOT_SENT;
-      case PaymentResult.Refused refused -> new Delivered(outcomeOf(refused), Optional.of(refused));
+      case PaymentResult.Retry _, PaymentResult.Barred _ -> NOT_SENT;
+      case PaymentResult.Refused refused ->
+          new Delivered(
+              outcomeOf(refused),
+              refused.spendable()
+                  ? Remarks.waiting(WaitReason.of(refused.reason()))
+                  : Remarks.ofBank(reply.bankCode(), 0),
+              Optional.of(refused));
     };
   }
 
@@ -44,10 +53,14 @@ record Delivered(PaymentOutcome outcome, Optional<PaymentResult.Refused> refusal
   /** "Not sent" speaks for one try, so it is no news of the payment. */
   Note note(long slot) {
     if (outcome != PaymentOutcome.NOT_SENT && outcome != PaymentOutcome.UNKNOWN) {
-      return new Note(slot, outcome, Note.Next.NO_CHANGE);
+      Note.Next next = outcome == PaymentOutcome.IN_DOUBT ? Note.Next.DOUBT : Note.Next.NO_CHANGE;
+      return new Note(slot, outcome, next, remarks);
     }
     return new Note(
-        slot, PaymentOutcome.UNKNOWN, refusal.isPresent() ? Note.Next.STOP : Note.Next.CARRY);
+        slot,
+        PaymentOutcome.UNKNOWN,
+        refusal.isPresent() ? Note.Next.STOP : Note.Next.CARRY,
+        remarks);
   }
 
   private static PaymentOutcome outcomeOf(PaymentResult.Refused refused) {

@@ -12,7 +12,7 @@ import org.tallyway.client.engine.Collector;
 import org.tallyway.client.engine.Endpoints;
 import org.tallyway.client.engine.Outcome;
 import org.tallyway.client.engine.Sender;
-import org.tallyway.protocol.decision.PaymentOutcome;
+import org.tallyway.protocol.decision.PaymentReport;
 import org.tallyway.protocol.payment.SlotId;
 import org.tallyway.runtime.Loop;
 
@@ -65,13 +65,13 @@ public final class Gateways {
   }
 
   /** The ledger's word on each slot, or {@code UNKNOWN}. It calls back on the loop. */
-  void outcomes(Loop loop, List<SlotId> slots, Consumer<List<PaymentOutcome>> done) {
-    List<PaymentOutcome> unknown = Collections.nCopies(slots.size(), PaymentOutcome.UNKNOWN);
+  void reports(Loop loop, List<SlotId> slots, Consumer<List<PaymentReport>> done) {
+    List<PaymentReport> unknown = Collections.nCopies(slots.size(), PaymentReport.UNKNOWN);
     if (slots.isEmpty() || !areKnown()) {
       done.accept(unknown);
       return;
     }
-    var collector = new Collector<PaymentOutcome>(slots.size(), () -> {});
+    var collector = new Collector<PaymentReport>(slots.size(), () -> {});
     from(loop).outcomes(slots, QUERY_PATIENCE, collector);
     collector
         .all()
@@ -83,9 +83,9 @@ public final class Gateways {
                         : answers.stream()
                             .map(
                                 answer ->
-                                    answer instanceof Outcome.Answered<PaymentOutcome>(var outcome)
+                                    answer instanceof Outcome.Answered<PaymentReport>(var outcome)
                                         ? outcome
-                                        : PaymentOutcome.UNKNOWN)
+                                        : PaymentReport.UNKNOWN)
                             .toList()),
             loop);
   }

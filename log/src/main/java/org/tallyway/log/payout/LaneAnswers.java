@@ -1,5 +1,6 @@
 package org.tallyway.log.payout;
 
+import com.fasterxml.jackson.core.JsonGenerator;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -16,11 +17,16 @@ import java.util.stream.IntStream;
 import org.tallyway.client.payout.Payout;
 import org.tallyway.client.payout.PayoutEvent;
 import org.tallyway.client.payout.PayoutFilter;
-import org.tallyway.log.book.Book;
+import org.tallyway.client.payout.Remarks;
+import org.tallyway.log.book.Change;
 import org.tallyway.log.book.PayoutRules;
+import org.tallyway.log.book.StoredBook;
 import org.tallyway.log.book.Tracked;
 import org.tallyway.log.ids.IdKey;
+import org.tallyway.log.ids.IdState;
 import org.tallyway.log.ids.Placement;
+import org.tallyway.log.lanes.Barring;
+import org.tallyway.log.lanes.BoundedReads;
 import org.tallyway.log.lanes.EarlierLanes;
 import org.tallyway.log.lanes.Leaders;
 import org.tallyway.log.state.Cession;
@@ -29,6 +35,7 @@ import org.tallyway.log.store.LaneStore;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.decision.PaymentOutcome;
+import org.tallyway.protocol.decision.PaymentReport;
 import org.tallyway.protocol.payment.SlotId;
 import org.tallyway.protocol.receipt.PublicPart;
 import org.tallyway.protocol.receipt.Receipt;
@@ -46,6 +53,7 @@ import org.tallyway.runtime.rpc.RpcRequest;
  */
 final class LaneAnswers {
   static final RpcMethod FIND = RpcMethod.of("log.payouts.find", Role.LOG);
+  static final RpcMethod BAR = RpcMethod.of("log.payouts.bar", Role.LOG);
   static final RpcMethod LIST = RpcMethod.of("log.payouts.list", Role.LOG);
   static final RpcMethod EVENTS = RpcMethod.of("log.payouts.events", Role.LOG);
 
@@ -79,17 +87,29 @@ final class LaneAnswers {
   }
 
   void serveOn(Leaders leaders) {
-    leaders.serve(FIND, this::find);
-    leaders.serve(LIST, this::list);
-    leaders.serve(EVENTS, this::events);
+    Loop loop = leaders.loop();
+    leaders.serve(FIND, BoundedReads.ofList(loop, ids -> find(ids, false)));
+    leaders.serve(BAR, BoundedReads.ofList(loop, ids -> find(ids, true)));
+    leaders.serve(LIST, new BoundedReads(loop, _ -> IN_PAGE, this::list));
+    leaders.serve(EVENTS, new BoundedReads(loop, _ -> IN_PAGE, this::events));
   }
 
-  private void find(RpcRequest request) {
+  /** Looks ids up. With {@code barFree}, it first bars those that are free and this lane's. */
+  private void find(RpcRequest request, boolean barFree) {
     List<String> ids =
         Decoder.parse(
             request.body(),
             in -> in.list(ListRequest.MAX_ITEMS, from -> from.text(Decision.MAX_ID_BYTES)));
     List<Hash> hashes = ids.stream().map(Decision::hashOfId).toList();
+    List<IdKey> keys = hashes.stream().map(IdKey::of).toList();
+    Consumer<List<OptionalInt>> claimed =
+        claims -> {
+          if (barFree) {
+            world.readers().execute(() -> bar(request, ids, keys, claims));
+          } else {
+            find(request, ids, keys, claims);
+          }
+        };
     world
         .readers()
         .execute(
@@ -98,14 +118,19 @@ final class LaneAnswers {
                     .claimsOn(hashes)
                     .thenAccept(
                         claims ->
-                            claims.ifPresentOrElse(
-                                found ->
-                                    find(
-                                        request,
-                                        ids,
-                                        hashes.stream().map(IdKey::of).toList(),
-                                        found),
-                                () -> request.decline(UNREADABLE))));
+                            claims.ifPresentOrElse(claimed, () -> request.decline(UNREADABLE))));
+  }
+
+  private void bar(
+      RpcRequest request, List<String> ids, List<IdKey> keys, List<OptionalInt> claims) {
+    List<IdKey> own =
+        IntStream.range(0, keys.size())
+            .filter(i -> claims.get(i).isEmpty())
+            .mapToObj(keys::get)
+            .toList();
+    new Barring(lane, holdsWholeHistory, replicaLoop)
+        .attempt(own)
+        .thenRun(() -> find(request, ids, keys, claims));
   }
 
   private void find(
@@ -113,12 +138,13 @@ final class LaneAnswers {
     whenCurrent(
         request,
         _ -> true,
-        (store, _) -> store.ids().find(keys, store.ids().completeBelow()),
-        (places, whole) -> {
-          if (!whole && places.contains(Optional.empty())) {
+        (store, _) -> store.ids().statesOf(keys, store.ids().completeBelow()),
+        (states, whole) -> {
+          if (!whole && states.contains(IdState.Unplaced.FREE)) {
             request.decline(PARTIAL);
             return;
           }
+          List<Optional<Placement>> places = states.stream().map(IdState::placement).toList();
           List<Long> slots =
               places.stream().flatMap(Optional::stream).map(Placement::slot).toList();
           consult(
@@ -135,24 +161,36 @@ final class LaneAnswers {
                                 Json.writeList(out, "payouts", payouts, Payout::write);
                                 Json.writeList(
                                     out,
+                                    IdSearch.BARRED,
+                                    barred(ids, states),
+                                    JsonGenerator::writeString);
+                                Json.writeList(
+                                    out,
                                     Lead.FIELD,
-                                    leads(ids, keys, places, claims, lane.cession()),
+                                    leads(ids, keys, states, claims, lane.cession()),
                                     Lead::write);
                               })));
         });
   }
 
-  /** Where to look next for the ids that have no slot here. */
+  private static List<String> barred(List<String> ids, List<IdState> states) {
+    return IntStream.range(0, ids.size())
+        .filter(i -> states.get(i) == IdState.Unplaced.BARRED)
+        .mapToObj(ids::get)
+        .toList();
+  }
+
+  /** Where to look next for the ids that are free here. */
   private static List<Lead> leads(
       List<String> ids,
       List<IdKey> keys,
-      List<Optional<Placement>> places,
+      List<IdState> states,
       List<OptionalInt> claims,
       Cession cession) {
     List<Lead> leads = new ArrayList<>();
     for (int i = 0; i < ids.size(); i++) {
       OptionalInt next = claims.get(i).isPresent() ? claims.get(i) : cession.heirOf(keys.get(i));
-      if (places.get(i).isEmpty() && next.isPresent()) {
+      if (states.get(i) == IdState.Unplaced.FREE && next.isPresent()) {
         leads.add(new Lead(ids.get(i), next.getAsInt()));
       }
     }
@@ -192,9 +230,8 @@ final class LaneAnswers {
     Predicate<Tracked> candidate =
         decision ->
             rules.isOlder(decision, filter.olderThan())
-                && (!filter.needsPerson()
-                    || rules.needsPerson(decision)
-                    || rules.isBarred(decision));
+                && filter.bank().map(decision.bank()::equals).orElse(true)
+                && (!filter.needsPerson() || decision.needsPerson());
     whenCurrent(
         request,
         book -> book.unfinished(query.slot(), candidate, IN_PAGE),
@@ -207,8 +244,9 @@ final class LaneAnswers {
           withOutcomes(
               listed.stored(),
               payouts -> {
-                if (payouts.stream()
-                    .anyMatch(payout -> payout.outcome() == PaymentOutcome.UNKNOWN)) {
+                if (!filter.needsPerson()
+                    && payouts.stream()
+                        .anyMatch(payout -> payout.outcome() == PaymentOutcome.UNKNOWN)) {
                   reply(request, out -> out.writeBooleanField(Questions.NO_LEDGER, true));
                 } else {
                   reply(request, payouts.stream().filter(filter::takes).toList(), listed.next());
@@ -217,7 +255,7 @@ final class LaneAnswers {
         });
   }
 
-  private Listed listed(LaneStore store, Book.Found found) {
+  private Listed listed(LaneStore store, StoredBook.Found found) {
     var receipts = new StoredReceipts(store, world.operator());
     List<Stored> stored = new ArrayList<>();
     for (Tracked decision : found.items()) {
@@ -234,23 +272,39 @@ final class LaneAnswers {
 
   private void events(RpcRequest request) {
     long seen = Decoder.parse(request.body(), Decoder::number);
+    Function<StoredBook, Optional<List<Change>>> query = book -> book.changes(seen, IN_PAGE);
+    BiFunction<LaneStore, Optional<List<Change>>, Optional<Json.Fields>> read =
+        (store, changes) -> changes.map(found -> events(store, found));
+    // Only a leader that is current can say that the feed is shorter than a cursor.
+    Runnable askAgain =
+        () ->
+            whenCurrent(
+                request,
+                query,
+                read,
+                (page, _) ->
+                    reply(
+                        request,
+                        page.orElse(out -> out.writeBooleanField(Questions.BEYOND_END, true))));
     consult(
-        request,
-        book -> book.changes(seen, IN_PAGE),
-        (store, changes) -> {
-          var receipts = new StoredReceipts(store, world.operator());
-          return changes.stream()
-              .map(
-                  change ->
-                      new PayoutEvent(
-                          idIn(receipts, change.slot()),
-                          lane.number(),
-                          change.slot(),
-                          reference(change.slot()),
-                          change.outcome()))
-              .toList();
-        },
-        events -> reply(request, out -> Json.writeList(out, "events", events, PayoutEvent::write)));
+        request, query, read, page -> page.ifPresentOrElse(some -> reply(request, some), askAgain));
+  }
+
+  private Json.Fields events(LaneStore store, List<Change> changes) {
+    var receipts = new StoredReceipts(store, world.operator());
+    List<PayoutEvent> events =
+        changes.stream()
+            .map(
+                change ->
+                    new PayoutEvent(
+                        idIn(receipts, change.slot()),
+                        lane.number(),
+                        change.slot(),
+                        reference(change.slot()),
+                        change.outcome(),
+                        change.remarks()))
+            .toList();
+    return out -> Json.writeList(out, "events", events, PayoutEvent::write);
   }
 
   private static String idIn(StoredReceipts receipts, long slot) {
@@ -262,7 +316,7 @@ final class LaneAnswers {
         stored.stream().map(each -> new SlotId(lane.number(), each.slot())).toList();
     world
         .gateways()
-        .outcomes(
+        .reports(
             world.loop(),
             slots,
             outcomes ->
@@ -272,13 +326,19 @@ final class LaneAnswers {
                         .toList()));
   }
 
-  private Payout payout(Stored stored, PaymentOutcome fromLedger) {
+  private Payout payout(Stored stored, PaymentReport fromLedger) {
     Optional<Tracked> tracked = stored.tracked();
-    // The ledger hears of an execution a moment after the log does, and a return can be taken back.
-    PaymentOutcome outcome =
-        fromLedger == PaymentOutcome.RETURNED || fromLedger == PaymentOutcome.PAID
-            ? fromLedger
-            : tracked.filter(Tracked::isFinished).map(Tracked::outcome).orElse(fromLedger);
+    // The ledger hears of an execution a moment after the log does, and of a return before it.
+    Optional<Tracked> ahead =
+        tracked.filter(had -> had.isFinished() && !Tracked.isFinal(fromLedger.outcome()));
+    PaymentOutcome outcome = ahead.map(Tracked::outcome).orElse(fromLedger.outcome());
+    // The book's reason stands unless the ledger knows that the payout has moved on.
+    Remarks remarks =
+        tracked
+            .filter(had -> had.outcome() == outcome || outcome == PaymentOutcome.UNKNOWN)
+            .filter(had -> had.needsPerson() || ahead.isPresent())
+            .map(Tracked::remarks)
+            .orElse(Remarks.of(fromLedger));
     return new Payout(
         stored.id(),
         lane.number(),
@@ -287,14 +347,14 @@ final class LaneAnswers {
         stored.receipt(),
         outcome,
         tracked.filter(Tracked::asked).isPresent(),
-        tracked.filter(payout -> world.rules().needsPerson(payout, outcome)).isPresent());
+        remarks);
   }
 
   private String reference(long slot) {
     return new SlotId(lane.number(), slot).reference(world.operator().genesis());
   }
 
-  private void reply(RpcRequest request, Json.Fields fields) {
+  void reply(RpcRequest request, Json.Fields fields) {
     request.reply(
         Json.object(
             out -> {
@@ -319,9 +379,9 @@ final class LaneAnswers {
    * founded again or restored, so {@code then} is also told whether its history is known to be
    * whole.
    */
-  private <T, U> void whenCurrent(
+  <T, U> void whenCurrent(
       RpcRequest request,
-      Function<Book, T> query,
+      Function<StoredBook, T> query,
       BiFunction<LaneStore, T, U> read,
       BiConsumer<U, Boolean> then) {
     replicaLoop.execute(
@@ -341,10 +401,10 @@ final class LaneAnswers {
 
   private <T, U> void consult(
       RpcRequest request,
-      Function<Book, T> query,
+      Function<StoredBook, T> query,
       BiFunction<LaneStore, T, U> read,
       Consumer<U> then) {
-    lane.consult(query, read, world.readers())
+    lane.readBook(query, read, world.readers())
         .thenAcceptAsync(
             found -> found.ifPresentOrElse(then, () -> request.decline(UNREADABLE)), world.loop());
   }

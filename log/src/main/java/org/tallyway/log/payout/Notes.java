@@ -4,7 +4,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import org.tallyway.log.book.Calendar;
 import org.tallyway.log.book.Note;
 import org.tallyway.log.lanes.Leaders;
 import org.tallyway.log.state.Command;
@@ -22,40 +24,44 @@ import org.tallyway.runtime.rpc.RpcMethod;
  */
 final class Notes {
   private static final RpcMethod NOTE = RpcMethod.of("log.notes", Role.LOG);
+
+  /** An empty reply would say that the lead was lost, and the notes would be sent again. */
   private static final byte[] TAKEN = {1};
+
   private static final int IN_COMMAND = 50_000;
   private static final int MAX_QUEUED = 4 * IN_COMMAND;
 
   /** No payment waits for a note, so notes leave the lane's syncs to decisions. */
   private static final Duration GAP = Duration.ofMillis(50);
 
+  private final Lane lane;
+  private final Loop replicaLoop;
   private final Leaders leaders;
+  private final Calendar clock;
   private final Map<Integer, Tray> byLane = new ConcurrentHashMap<>();
 
-  Notes(Lane lane, Loop replicaLoop, Leaders leaders) {
+  Notes(Lane lane, Loop replicaLoop, Leaders leaders, Calendar clock) {
+    this.lane = lane;
+    this.replicaLoop = replicaLoop;
     this.leaders = leaders;
+    this.clock = clock;
     leaders.serve(
         NOTE,
-        request -> {
-          // Read here, where a bad request fails alone. On the replica's loop it would halt the
-          // node.
-          var command =
-              new Command.TakeNotes(
-                  Decoder.parse(request.body(), in -> in.list(IN_COMMAND, Note::decode)));
-          replicaLoop.execute(
-              () -> {
-                if (lane.keepsBook()) {
-                  lane.replica()
-                      .submit(command.toBytes())
-                      .thenAccept(
-                          outcome ->
-                              request.reply(
-                                  outcome instanceof Outcome.Applied ? TAKEN : new byte[0]));
-                } else {
-                  request.reply(TAKEN);
-                }
-              });
-        });
+        request ->
+            enter(Decoder.parse(request.body(), in -> in.list(IN_COMMAND, Note::decode)))
+                .thenAccept(entered -> request.reply(entered ? TAKEN : new byte[0])));
+  }
+
+  /** Says whether this node, as the leader, has had them replicated. Any thread. */
+  CompletableFuture<Boolean> enter(List<Note> notes) {
+    return submit(new Command.TakeNotes(clock.millis(), notes));
+  }
+
+  CompletableFuture<Boolean> submit(Command command) {
+    byte[] bytes = command.toBytes();
+    return CompletableFuture.supplyAsync(() -> lane.replica().submit(bytes), replicaLoop)
+        .thenCompose(ending -> ending)
+        .thenApply(outcome -> outcome instanceof Outcome.Applied);
   }
 
   /** Any thread. */

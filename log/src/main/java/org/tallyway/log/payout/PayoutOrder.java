@@ -9,6 +9,7 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.client.log.DecisionResult;
 import org.tallyway.client.payout.PayoutResult;
+import org.tallyway.client.payout.Remarks;
 import org.tallyway.protocol.decision.PaymentOutcome;
 import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.payment.SlotId;
@@ -47,7 +48,7 @@ final class PayoutOrder implements Courier.Listener {
     return add(
         index,
         new PayoutResult.Logged(
-            issued, reference, PaymentOutcome.NOT_SENT, false, Optional.empty()));
+            issued, reference, PaymentOutcome.NOT_SENT, Remarks.NONE, Optional.empty()));
   }
 
   /** The same for a payout that was logged before, with what the ledger has just said of it. */
@@ -68,7 +69,7 @@ final class PayoutOrder implements Courier.Listener {
       untold.replaceAll(
           logged ->
               Objects.requireNonNull(logged).outcome() == PaymentOutcome.NOT_SENT
-                  ? logged.with(PaymentOutcome.AT_BANK, Optional.empty())
+                  ? logged.with(PaymentOutcome.AT_BANK, Remarks.NONE, Optional.empty())
                   : logged);
       deadline = loop.schedule(wait, this::tellAll);
     } else {
@@ -99,7 +100,7 @@ final class PayoutOrder implements Courier.Listener {
   private void update(int load, Delivered delivered) {
     PayoutResult.Logged before = untold.get(load);
     if (before != null && (delivered.isTaken() || !perhapsSent.get(load))) {
-      untold.set(load, before.with(delivered.outcome(), delivered.refusal()));
+      untold.set(load, before.with(delivered.outcome(), delivered.remarks(), delivered.refusal()));
     }
   }
 

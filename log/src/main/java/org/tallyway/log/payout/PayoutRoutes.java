@@ -28,7 +28,9 @@ import org.tallyway.runtime.http.ListRequest;
 import org.tallyway.runtime.http.Practice;
 import org.tallyway.runtime.http.Problem;
 import org.tallyway.runtime.http.Response;
+import org.tallyway.runtime.http.ResultSink;
 import org.tallyway.runtime.http.Routes;
+import org.tallyway.runtime.json.Json;
 import org.tallyway.runtime.json.JsonValue;
 
 /** The HTTP side of the one-call API. */
@@ -43,7 +45,7 @@ public final class PayoutRoutes {
   private static final ListRequest.Form<Decision, PayoutResult> PAYOUTS =
       new ListRequest.Form<>(
           "decisions",
-          Set.of("wait_ms", "priority"),
+          Set.of("wait_ms", "priority", "receipts"),
           DecisionJson::read,
           (item, detail) -> new PayoutResult.NotLogged(DecisionResultJson.invalid(item, detail)),
           PayoutJson::write);
@@ -51,15 +53,17 @@ public final class PayoutRoutes {
   private static final ListRequest.Form<String, PaymentResult> CANCELLATIONS =
       new ListRequest.Form<>(
           "ids",
-          JsonValue::text,
+          id -> Decision.checkId(id.text()),
           (_, detail) ->
               new PaymentResult.Refused(PaymentResult.Refusal.INVALID_RECEIPT, detail, true),
           PaymentJson::write);
 
   private final Payouts payouts;
+  private final OpenBatches openBatches;
 
   public PayoutRoutes(Payouts payouts) {
     this.payouts = payouts;
+    openBatches = new OpenBatches(payouts);
   }
 
   /** Made-up payouts, each paid as soon as {@code lane} has given its receipt. */
@@ -86,6 +90,7 @@ public final class PayoutRoutes {
   public void addTo(Routes routes, UnaryOperator<Exchange> amended) {
     routes.post(PATH, Routes.Access.TOKEN, call -> pay(amended.apply(call)));
     routes.get(PATH, Routes.Access.TOKEN, this::look);
+    routes.post(PATH + "/resume", Routes.Access.TOKEN, this::resume);
     routes.post("/v1/cancellations", Routes.Access.TOKEN, this::cancel);
     routes.get("/v1/events", Routes.Access.TOKEN, this::events);
   }
@@ -96,10 +101,13 @@ public final class PayoutRoutes {
     JsonValue waitMs = request.option("wait_ms");
     Duration wait = waitOf(waitMs.isPresent() ? waitMs.number() : USUAL_WAIT_MS);
     Priority priority = Priority.read(request.option("priority"), call, decisions.size());
+    boolean declined = request.option("receipts").isPresent() && !request.option("receipts").bool();
     if (decisions.isEmpty()) {
       request.respond(List.of());
     } else {
-      payouts.pay(call.loop(), decisions, priority, wait, request.sink(call.loop()));
+      ResultSink<PayoutResult> sink =
+          request.sink(call.loop(), declined ? PayoutJson::writeWithoutReceipt : PayoutJson::write);
+      openBatches.pay(call.loop(), decisions, priority.urgencyOf(call), wait, sink);
     }
   }
 
@@ -108,20 +116,39 @@ public final class PayoutRoutes {
     answer(call, payouts.cancel(call.loop(), request.items()), request::respond);
   }
 
-  private void look(Exchange call) {
-    String id = call.parameter("id");
-    if (id == null) {
-      answer(
-          call,
-          payouts.questions().list(filter(call), cursor(call)),
-          page -> call.respond(Response.json(page::writeFields)));
-      return;
+  private void resume(Exchange call) {
+    JsonValue body = Json.parse(call.body()).only(Set.of("ids", "bank"));
+    if (body.has("ids") == body.has("bank")) {
+      throw Problem.badRequest("Give either 'ids' or 'bank'.");
+    }
+    List<String> ids = body.has("ids") ? body.list("ids", JsonValue::text) : List.of();
+    if (ids.size() > ListRequest.MAX_ITEMS) {
+      throw Problem.badRequest("Give at most " + ListRequest.MAX_ITEMS + " ids.");
     }
     answer(
         call,
-        payouts.questions().find(List.of(id)),
+        body.has("ids")
+            ? payouts.resuming().ids(ids)
+            : payouts.resuming().bank(payouts.knownBank(body.text("bank"))),
+        resumed -> call.respond(Response.json(resumed::writeFields)));
+  }
+
+  private void look(Exchange call) {
+    String id = call.parameter("id");
+    if (id == null) {
+      call.takesOnly("outcome", "needs_person", "older_than_s", "bank", "after");
+      answer(
+          call,
+          payouts.questions().list(filter(call), cursor(call), call::isAbandoned),
+          page -> call.respond(Response.json(page::writeFields)));
+      return;
+    }
+    call.takesOnly("id");
+    answer(
+        call,
+        payouts.questions().lookUp(id),
         found -> {
-          Payout payout = found.get(id);
+          Payout payout = found.orElse(null);
           call.respond(
               payout == null
                   ? new Problem(404, PayoutQueries.NO_SUCH_ID, "No decision has this id.")
@@ -130,7 +157,7 @@ public final class PayoutRoutes {
         });
   }
 
-  private static PayoutFilter filter(Exchange call) {
+  private PayoutFilter filter(Exchange call) {
     Optional<PaymentOutcome> outcome =
         Optional.ofNullable(call.parameter("outcome")).map(PaymentOutcome::of);
     boolean needsPerson = call.number("needs_person", 0) != 0;
@@ -140,14 +167,16 @@ public final class PayoutRoutes {
     return new PayoutFilter(
         outcome,
         needsPerson,
-        Duration.ofSeconds(Math.min(call.number("older_than_s", 0), LONGEST_AGE_S)));
+        Duration.ofSeconds(Math.min(call.number("older_than_s", 0), LONGEST_AGE_S)),
+        Optional.ofNullable(call.parameter("bank")).map(payouts::knownBank));
   }
 
   private void events(Exchange call) {
+    call.takesOnly("after", "wait_ms");
     Duration wait = waitOf(call.number("wait_ms", USUAL_EVENT_WAIT_MS));
     answer(
         call,
-        payouts.questions().events(cursor(call), wait),
+        payouts.questions().events(cursor(call), wait, call::isAbandoned),
         page -> call.respond(Response.json(page::writeFields)));
   }
 

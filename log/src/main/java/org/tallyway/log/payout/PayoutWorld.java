@@ -2,6 +2,7 @@ package org.tallyway.log.payout;
 
 import java.time.Duration;
 import java.util.concurrent.Executor;
+import org.tallyway.log.book.Calendar;
 import org.tallyway.log.book.PayoutRules;
 import org.tallyway.log.issue.Guesser;
 import org.tallyway.log.state.Operator;
@@ -10,7 +11,7 @@ import org.tallyway.runtime.Loop;
 /**
  * What a log node's payouts are handed.
  *
- * @param loop runs the backlog and the leader's answers to questions
+ * @param loop runs the reconciler and the leader's answers to questions
  * @param readers may wait for the disk
  * @param inHandLimit how many payouts this node may have on their way at once
  * @param guessAbove the least distance to the lane's quorum for which its leader guesses
@@ -32,5 +33,11 @@ public record PayoutWorld(
       Executor readers,
       int inHandLimit) {
     this(operator, rules, gateways, loop, readers, inHandLimit, Guesser.USUAL_WORTH);
+  }
+
+  /** The same world, with ages counted by another calendar. */
+  public PayoutWorld datedBy(Calendar calendar) {
+    var dated = new PayoutRules(calendar, rules.firstTry(), rules.maxAge());
+    return new PayoutWorld(operator, dated, gateways, loop, readers, inHandLimit, guessAbove);
   }
 }

@@ -2,32 +2,30 @@ package org.tallyway.log.payout;
 
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
-import org.tallyway.client.engine.Outcome;
+import java.util.stream.Stream;
 import org.tallyway.client.gateway.PaymentResult;
 import org.tallyway.client.log.DecisionResult;
 import org.tallyway.client.payout.Payout;
 import org.tallyway.client.payout.PayoutResult;
-import org.tallyway.client.payout.Priority;
 import org.tallyway.log.issue.Decisions;
+import org.tallyway.log.issue.Purpose;
 import org.tallyway.log.lanes.EarlierLanes;
 import org.tallyway.log.lanes.Leaders;
 import org.tallyway.log.lanes.WorkingLanes;
 import org.tallyway.log.state.Lane;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.genesis.Genesis;
-import org.tallyway.protocol.payment.SlotId;
 import org.tallyway.runtime.Loop;
-import org.tallyway.runtime.flow.Throttle;
+import org.tallyway.runtime.flow.Stage;
+import org.tallyway.runtime.flow.Urgency;
 import org.tallyway.runtime.http.Problem;
 import org.tallyway.runtime.http.ResultSink;
 import org.tallyway.runtime.metrics.Metrics;
@@ -39,20 +37,23 @@ import org.tallyway.runtime.metrics.Metrics;
 public final class Payouts {
 
   private static final int MAX_BULK_WAITING = 20_000;
+  private static final Duration BULK_PATIENCE = Duration.ofSeconds(10);
 
   private static final Set<String> REPEATS = Set.of(Decisions.LOOK_UP, Decisions.LOOK_UP_FIRST);
 
-  private static final Duration NEW_BANK_REVIEW = Duration.ofMillis(500);
-
   private final PayoutWorld world;
+  private final WorkingLanes working;
   private final Genesis genesis;
-  private final Function<Priority, Decisions> logging;
+  private final Function<Urgency, Decisions> logging;
 
   /** A file waits here, unlogged, rather than be left to the backlog for want of room. */
-  private final Throttle bulk;
+  private final Stage bulk;
 
   private final Courier courier;
   private final Questions questions;
+  private final Followers.Helpers following;
+  private final Resuming resuming;
+  private final Attention attention;
 
   /**
    * @param logging gives a decision its receipt once the book has that it is to be paid
@@ -65,68 +66,63 @@ public final class Payouts {
       WorkingLanes working,
       EarlierLanes earlier,
       BooleanSupplier holdsWholeHistory,
-      Function<Priority, Decisions> logging,
+      Function<Urgency, Decisions> logging,
       Metrics metrics) {
     this.world = world;
+    this.working = working;
     this.logging = logging;
-    bulk = new Throttle(() -> world.inHandLimit() / 2, MAX_BULK_WAITING);
+    var room = new Stage.Limits(world.inHandLimit() / 2, MAX_BULK_WAITING);
+    bulk = new Stage(world.loop()::nanoTime, BULK_PATIENCE, room, room);
     genesis = world.operator().genesis();
-    var notes = new Notes(lane, replicaLoop, leaders);
+    var notes = new Notes(lane, replicaLoop, leaders, world.rules().clock());
     courier = new Courier(world.gateways(), notes, world.rules().firstTry(), world.inHandLimit());
     questions = new Questions(working, leaders);
-    new LaneAnswers(world, lane, earlier, holdsWholeHistory, replicaLoop).serveOn(leaders);
-    new Reminders(world, lane, courier).start();
-    new OutcomePoll(world, lane, notes).start();
-    new ReturnPoll(world, lane, notes).start();
-    startBacklogs(lane);
+    var answers = new LaneAnswers(world, lane, earlier, holdsWholeHistory, replicaLoop);
+    answers.serveOn(leaders);
+    resuming = new Resuming(world, notes, questions, working);
+    resuming.serveOn(leaders, answers);
+    following =
+        new Followers.Helpers(
+            world, new RefLookUp(questions, world.operator(), leaders.loop()), notes);
+    var reconciler = new Reconciler(world, lane, courier, notes, following.refs());
+    attention = new Attention(lane.number(), reconciler::sizes, metrics);
     metrics.gauge(
         "tallyway_log_payouts_in_hand",
         "Payouts on their way from this node to a bank.",
         courier::inHand);
   }
 
-  /** One for each bank that the operator has a key for, now or later. */
-  private void startBacklogs(Lane lane) {
-    Set<String> started = new HashSet<>();
-    Runnable review =
-        () -> {
-          for (String bank : world.operator().banks()) {
-            if (started.add(bank)) {
-              new Backlog(world, lane, courier, bank).start();
-            }
-          }
-        };
-    review.run();
-    world.loop().every(NEW_BANK_REVIEW, review);
-  }
-
   /** Call it on the loop, where each result is then given. */
   public void pay(
       Loop loop,
       List<Decision> decisions,
-      Priority priority,
+      Urgency urgency,
       Duration wait,
       ResultSink<PayoutResult> sink) {
     requireGateways();
     long deadline = loop.nanoTime() + wait.toNanos();
-    if (priority == Priority.INSTANT) {
-      start(loop, decisions, priority, deadline, sink);
+    if (urgency.instant()) {
+      start(loop, decisions, urgency, deadline, sink);
       return;
     }
-    Runnable start = () -> start(loop, decisions, priority, deadline, new MakingRoom(sink, bulk));
-    if (!bulk.offer(List.of(new Throttle.Job(decisions.size(), () -> loop.execute(start))))) {
-      for (int i = 0; i < decisions.size(); i++) {
-        sink.put(i, new PayoutResult.NotLogged(Decisions.overloaded(decisions.get(i))));
-      }
-    }
+    Runnable start = () -> start(loop, decisions, urgency, deadline, new MakingRoom(sink, bulk));
+    Runnable refuse =
+        () -> {
+          for (int i = 0; i < decisions.size(); i++) {
+            sink.put(i, new PayoutResult.NotLogged(Decisions.overloaded(decisions.get(i))));
+          }
+        };
+    bulk.offer(
+        urgency,
+        new Stage.Job(decisions.size(), () -> loop.execute(start), () -> loop.execute(refuse)));
   }
 
-  private record MakingRoom(ResultSink<PayoutResult> sink, Throttle throttle)
+  private record MakingRoom(ResultSink<PayoutResult> sink, Stage stage)
       implements ResultSink<PayoutResult> {
     @Override
     public void put(int index, PayoutResult result) {
       sink.put(index, result);
-      throttle.finished(1);
+      stage.finished(Urgency.BULK, 1);
     }
 
     @Override
@@ -135,20 +131,50 @@ public final class Payouts {
     }
   }
 
-  private void start(
+  void start(
       Loop loop,
       List<Decision> decisions,
-      Priority priority,
+      Urgency urgency,
       long deadline,
       ResultSink<PayoutResult> sink) {
-    var request = new Request(loop, priority, deadline, sink);
+    var plain = new Request(loop, urgency, loop.nanoTime(), deadline, sink, Optional.empty());
+    Request request = RefDoor.anyFollows(decisions) ? withFollowers(plain, decisions) : plain;
     logging
-        .apply(priority)
+        .apply(urgency)
         .decide(decisions, loop, results -> loop.dispatch(() -> logged(request, results)));
   }
 
   private record Request(
-      Loop loop, Priority priority, long deadline, ResultSink<PayoutResult> sink) {}
+      Loop loop,
+      Urgency urgency,
+      long began,
+      long deadline,
+      ResultSink<PayoutResult> sink,
+      Optional<Followers> followers) {
+    Request through(Followers some) {
+      return new Request(loop, urgency, began, deadline, some, Optional.of(some));
+    }
+
+    boolean follows(int index) {
+      return followers.isPresent() && followers.get().has(index);
+    }
+  }
+
+  private Request withFollowers(Request plain, List<Decision> decisions) {
+    return plain.through(
+        new Followers(
+            following,
+            plain.loop(),
+            decisions,
+            plain.deadline(),
+            plain.sink(),
+            (followers, ready) -> {
+              var order = new PayoutOrder(genesis, followers);
+              List<Courier.Load> loads = new ArrayList<>();
+              ready.forEach((index, issued) -> loads.add(order.add(index, issued)));
+              carry(plain, order, loads, world.rules().maxAge());
+            }));
+  }
 
   private void logged(Request request, List<DecisionResult> results) {
     var order = new PayoutOrder(genesis, request.sink());
@@ -156,13 +182,19 @@ public final class Payouts {
     Map<Integer, DecisionResult.Unknown> repeats = new TreeMap<>();
     for (int i = 0; i < results.size(); i++) {
       switch (results.get(i)) {
-        case DecisionResult.Issued issued -> loads.add(order.add(i, issued));
+        case DecisionResult.Issued issued -> {
+          if (request.follows(i)) {
+            request.followers().orElseThrow().add(i, issued);
+          } else {
+            loads.add(order.add(i, issued));
+          }
+        }
         case DecisionResult.Unknown unknown when REPEATS.contains(unknown.reason()) ->
             repeats.put(i, unknown);
         case DecisionResult other -> request.sink().put(i, new PayoutResult.NotLogged(other));
       }
     }
-    carry(request, order, loads);
+    carry(request, order, loads, world.rules().maxAge());
     if (!repeats.isEmpty()) {
       questions
           .find(repeats.values().stream().map(DecisionResult.Unknown::id).toList())
@@ -180,72 +212,66 @@ public final class Payouts {
         (index, unknown) -> {
           Payout payout = found.get(unknown.id());
           PayoutResult now =
-              payout == null ? new PayoutResult.NotLogged(unknown) : payout.asResult();
+              payout == null
+                  ? new PayoutResult.NotLogged(Decisions.unanswered(unknown.id()))
+                  : payout.asResult();
           if (unknown.reason().equals(Decisions.LOOK_UP_FIRST)
               && now instanceof PayoutResult.Logged logged
               && logged.isPending()
               && !logged.needsPerson()) {
-            loads.add(order.add(index, logged));
+            if (request.follows(index)) {
+              request.followers().orElseThrow().leave(index, logged);
+            } else {
+              loads.add(order.add(index, logged));
+            }
           } else {
             request.sink().put(index, now);
           }
         });
-    carry(request, order, loads);
+    carry(request, order, loads, world.rules().repeatsTime());
   }
 
-  private void carry(Request request, PayoutOrder order, List<Courier.Load> loads) {
+  /** None of the loads reaches its age limit within {@code allowed} of when the request began. */
+  private void carry(
+      Request request, PayoutOrder order, List<Courier.Load> loads, Duration allowed) {
     if (!loads.isEmpty()) {
       Loop loop = request.loop();
       order.waitAtMost(loop, Duration.ofNanos(request.deadline() - loop.nanoTime()));
       courier.carry(
           loop,
           loads,
-          request.priority() == Priority.INSTANT ? Courier.Urgency.INSTANT : Courier.Urgency.BULK,
+          request.urgency().instant() ? Courier.Urgency.INSTANT : Courier.Urgency.BULK,
+          allowed.minusNanos(loop.nanoTime() - request.began()),
           order);
     }
   }
 
-  /** Spends the receipts of these ids without paying them. Call it on the loop. */
+  /** See {@link Cancellations}. Call it on the loop. */
   CompletableFuture<List<PaymentResult>> cancel(Loop loop, List<String> ids) {
     requireGateways();
-    return questions
-        .find(ids)
-        .thenComposeAsync(
-            found -> {
-              List<Payout> whole =
-                  found.values().stream()
-                      .filter(Payout::hasWholeReceipt)
-                      .sorted(Comparator.comparingInt(Payout::lane).thenComparingLong(Payout::slot))
-                      .toList();
-              List<Courier.Load> loads =
-                  whole.stream()
-                      .map(
-                          payout ->
-                              new Courier.Load(
-                                  new SlotId(payout.lane(), payout.slot()), payout.receipt()))
-                      .toList();
-              return courier
-                  .cancel(loop, loads)
-                  .thenApply(
-                      outcomes -> {
-                        Map<String, PaymentResult> results = new HashMap<>();
-                        for (int i = 0; i < whole.size(); i++) {
-                          results.put(
-                              whole.get(i).id(),
-                              outcomes.get(i) instanceof Outcome.Answered<PaymentResult>(var result)
-                                  ? result
-                                  : new PaymentResult.InDoubt(whole.get(i).reference()));
-                        }
-                        return ids.stream()
-                            .map(id -> results.getOrDefault(id, noReceipt(found.containsKey(id))))
-                            .toList();
-                      });
-            },
-            loop);
+    return new Cancellations(questions.search(), courier).cancel(loop, ids);
   }
 
-  /** What a person must put right before this node can take payouts to the gateways. */
+  /** Those of the ids that have slots, just as they are written. Any thread may ask. */
+  public CompletableFuture<Set<String>> loggedAmong(List<String> ids) {
+    return questions.search().exactly(ids).thenApply(found -> found.payouts().keySet());
+  }
+
+  /** Puts the rule for a {@code ref} before a way to the lanes. */
+  public Decisions behindRefs(Decisions lanes, Purpose purpose) {
+    return new RefDoor(following.refs(), purpose, lanes);
+  }
+
+  /** What a person must see to. */
   public List<String> concerns() {
+    return Stream.concat(obstacles().stream(), attention.concerns().stream()).toList();
+  }
+
+  private List<String> obstacles() {
+    if (world.operator().missesKey()) {
+      return List.of(
+          "The log lacks a signing key that it needs, so the payouts under that key wait. Copy every key in keys/signing, old ones too, to each log node.");
+    }
     if (!world.gateways().areKnown()) {
       return List.of(
           "The log has no gateway token, so it cannot pay payouts. Copy the payment side's keys/gateway.token to each log node.");
@@ -256,20 +282,27 @@ public final class Payouts {
         : List.of();
   }
 
+  /** A mistyped name would find nothing, which could pass for good news. */
+  String knownBank(String name) {
+    if (world.operator().bankKey(name).isEmpty()) {
+      throw Problem.badRequest("This log node has the key of no bank with that name.");
+    }
+    return name;
+  }
+
+  Resuming resuming() {
+    return resuming;
+  }
+
   Questions questions() {
     return questions;
   }
 
-  private static PaymentResult noReceipt(boolean logged) {
-    return new PaymentResult.Refused(
-        PaymentResult.Refusal.INVALID_RECEIPT,
-        logged
-            ? "The log cannot make this receipt from its id. Send the decision to /v1/decisions, and cancel the receipt at a gateway."
-            : "No decision has this id.",
-        true);
+  int laneOf(Decision decision) {
+    return working.count() == 1 ? 0 : working.laneOf(Decision.hashOfId(decision.id()));
   }
 
-  private void requireGateways() {
+  void requireGateways() {
     if (!world.gateways().areKnown()) {
       throw Problem.unavailable(
           "This log node cannot call the gateways. Put their token in its keys/gateway.token.");

@@ -1,15 +1,14 @@
 package org.tallyway.log.payout;
 
-import java.nio.charset.StandardCharsets;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -20,10 +19,11 @@ import org.tallyway.client.payout.Payout;
 import org.tallyway.client.payout.PayoutEvent;
 import org.tallyway.client.payout.PayoutFilter;
 import org.tallyway.client.payout.PayoutPage;
+import org.tallyway.log.lanes.BoundedReads;
 import org.tallyway.log.lanes.Leaders;
 import org.tallyway.log.lanes.WorkingLanes;
-import org.tallyway.protocol.decision.Decision;
-import org.tallyway.protocol.wire.Encoder;
+import org.tallyway.log.ref.RefRule;
+import org.tallyway.protocol.decision.PaymentOutcome;
 import org.tallyway.protocol.wire.Wire;
 import org.tallyway.runtime.http.Problem;
 import org.tallyway.runtime.json.Json;
@@ -39,12 +39,18 @@ final class Questions {
   /** Marks a leader's answer to a search for which the ledger's word could not be had. */
   static final String NO_LEDGER = "no_ledger";
 
+  /** Marks a leader's answer to a cursor that counts more events than its lane has had. */
+  static final String BEYOND_END = "beyond_end";
+
   /** In every answer, so that a node that cannot hear the board leaves no lane out of a list. */
   static final String CEDED_BELOW = "ceded_below";
 
   private static final Pattern LIST_CURSOR = Pattern.compile("([0-9]{1,4})-([0-9]{1,15})");
   private static final Pattern EVENT_CURSOR = Pattern.compile("[0-9]{1,15}(\\.[0-9]{1,15})*");
   private static final Duration EVENT_PAUSE = Duration.ofMillis(100);
+
+  /** A gateway's news, and a log node's, each leave 50 ms after the answer that told it. */
+  static final Duration NEWS_ON_ITS_WAY = Duration.ofMillis(250);
 
   private final WorkingLanes working;
   private final Leaders leaders;
@@ -54,72 +60,81 @@ final class Questions {
     this.leaders = leaders;
   }
 
-  /** The decisions with these ids, leaving out any that has no slot. */
-  CompletableFuture<Map<String, Payout>> find(List<String> ids) {
-    return find(
-            ids.stream()
-                .filter(id -> id.getBytes(StandardCharsets.UTF_8).length <= Decision.MAX_ID_BYTES)
-                .distinct()
-                .map(id -> new Lead(id, working.laneOf(Decision.hashOfId(id))))
-                .toList(),
-            WorkingLanes.MAX_HOPS)
-        .thenApply(found -> found.stream().collect(Collectors.toMap(Payout::id, payout -> payout)));
-  }
-
-  private CompletableFuture<List<Payout>> find(List<Lead> leads, int hopsLeft) {
-    if (leads.isEmpty()) {
-      return CompletableFuture.completedFuture(List.of());
-    }
-    if (hopsLeft < 0) {
-      return CompletableFuture.failedFuture(noLeader());
-    }
-    List<CompletableFuture<JsonValue>> replies = new ArrayList<>();
-    leads.stream()
-        .collect(
-            Collectors.groupingBy(
-                Lead::lane, TreeMap::new, Collectors.mapping(Lead::id, Collectors.toList())))
-        .forEach(
-            (lane, own) ->
-                replies.add(ask(lane, LaneAnswers.FIND, out -> out.list(own, Encoder::text))));
-    return all(replies)
+  /**
+   * One decision, for a caller who may just have been told its outcome. If it seems to be under
+   * way, it is read again once that news has had time to be recorded.
+   */
+  CompletableFuture<Optional<Payout>> lookUp(String id) {
+    Supplier<CompletableFuture<Optional<Payout>>> read =
+        () ->
+            find(List.of(id))
+                .thenApply(found -> Optional.ofNullable(found.get(id)).map(Questions::forEngine));
+    return read.get()
         .thenCompose(
-            pages ->
-                find(listed(pages, Lead.FIELD, Lead::read), hopsLeft - 1)
-                    .thenApply(
-                        further ->
-                            Stream.concat(
-                                    listed(pages, "payouts", Payout::read).stream(),
-                                    further.stream())
-                                .toList()));
+            first -> {
+              PaymentOutcome outcome = first.map(Payout::outcome).orElse(PaymentOutcome.UNKNOWN);
+              if (outcome != PaymentOutcome.AT_BANK && outcome != PaymentOutcome.IN_DOUBT) {
+                return CompletableFuture.completedFuture(first);
+              }
+              var later = new CompletableFuture<Boolean>();
+              leaders.loop().schedule(NEWS_ON_ITS_WAY, () -> later.complete(true));
+              return later.thenCompose(_ -> read.get());
+            });
   }
 
-  private static <T> List<T> listed(
-      List<JsonValue> pages, String field, Function<JsonValue, T> read) {
+  /**
+   * The decisions with these ids, in any Unicode form, leaving out any that has no slot. Their
+   * receipts are whole, and so not for an engine to see.
+   */
+  CompletableFuture<Map<String, Payout>> find(List<String> ids) {
+    return search().inAnyForm(ids).thenApply(FoundIds::payouts);
+  }
+
+  private static Payout forEngine(Payout payout) {
+    boolean withheld =
+        payout.asked()
+            && payout
+                .decision()
+                .filter(decision -> RefRule.withholdsReceipt(decision, payout.outcome()))
+                .isPresent();
+    return withheld ? payout.withoutPrivatePart() : payout;
+  }
+
+  IdSearch search() {
+    return new IdSearch(this, working);
+  }
+
+  static <T> List<T> listed(List<JsonValue> pages, String field, Function<JsonValue, T> read) {
     return pages.stream().flatMap(page -> page.list(field, read).stream()).toList();
   }
 
-  /** The next payouts that pass the filter. The page is empty only at the end of the list. */
-  CompletableFuture<PayoutPage> list(PayoutFilter filter, Optional<String> cursor) {
+  /**
+   * The next payouts that pass the filter. The page is empty only at the end of the list, or once
+   * its caller has gone.
+   */
+  CompletableFuture<PayoutPage> list(
+      PayoutFilter filter, Optional<String> cursor, BooleanSupplier abandoned) {
     Matcher at = LIST_CURSOR.matcher(cursor.orElse("0-0"));
     if (!at.matches() || Integer.parseInt(at.group(1)) >= working.added()) {
       throw badCursor();
     }
-    return list(filter, Integer.parseInt(at.group(1)), Long.parseLong(at.group(2)));
+    return list(filter, Integer.parseInt(at.group(1)), Long.parseLong(at.group(2)), abandoned);
   }
 
-  private CompletableFuture<PayoutPage> list(PayoutFilter filter, int lane, long slot) {
+  private CompletableFuture<PayoutPage> list(
+      PayoutFilter filter, int lane, long slot, BooleanSupplier abandoned) {
     return ask(lane, LaneAnswers.LIST, new PayoutFilter.From(filter, slot))
         .thenCompose(
             page -> {
               if (page.has(NO_LEDGER)) {
                 throw Problem.unavailable("No gateway could say what became of these payments.");
               }
-              List<Payout> payouts = page.list("payouts", Payout::read);
+              List<Payout> payouts = page.list("payouts", json -> forEngine(Payout.read(json)));
               int nextLane = page.has("next") ? lane : lane + 1;
               long nextSlot = page.has("next") ? page.number("next") : 0;
               boolean ended = nextLane >= working.count();
-              return payouts.isEmpty() && !ended
-                  ? list(filter, nextLane, nextSlot)
+              return payouts.isEmpty() && !ended && !abandoned.getAsBoolean()
+                  ? list(filter, nextLane, nextSlot, abandoned)
                   : CompletableFuture.completedFuture(
                       new PayoutPage(
                           payouts,
@@ -128,7 +143,8 @@ final class Questions {
   }
 
   /** The events after a cursor, which counts those seen from each lane. It waits for the first. */
-  CompletableFuture<EventPage> events(Optional<String> cursor, Duration wait) {
+  CompletableFuture<EventPage> events(
+      Optional<String> cursor, Duration wait, BooleanSupplier abandoned) {
     String[] counts = cursor.filter(text -> !text.isEmpty()).orElse("0").split("\\.", -1);
     if (counts.length > working.added()
         || !EVENT_CURSOR.matcher(String.join(".", counts)).matches()) {
@@ -136,32 +152,35 @@ final class Questions {
     }
     long[] seen = Stream.of(counts).mapToLong(Long::parseLong).toArray();
     var page = new CompletableFuture<EventPage>();
-    poll(seen, leaders.loop().nanoTime() + wait.toNanos(), page);
+    long deadline = leaders.loop().nanoTime() + wait.toNanos();
+    poll(seen, () -> leaders.loop().nanoTime() - deadline < 0 && !abandoned.getAsBoolean(), page);
     return page;
   }
 
-  private void poll(long[] cursor, long deadline, CompletableFuture<EventPage> page) {
+  private void poll(long[] cursor, BooleanSupplier mayWait, CompletableFuture<EventPage> page) {
     long[] seen = Arrays.copyOf(cursor, Math.max(cursor.length, working.count()));
     // A lane with no leader holds up no other lane's events.
-    List<CompletableFuture<Optional<List<PayoutEvent>>>> replies =
+    List<CompletableFuture<JsonValue>> replies =
         IntStream.range(0, seen.length)
-            .mapToObj(
-                lane ->
-                    ask(lane, LaneAnswers.EVENTS, out -> out.number(seen[lane]))
-                        .handle(
-                            (reply, _) ->
-                                Optional.ofNullable(reply)
-                                    .map(json -> json.list("events", PayoutEvent::read))))
+            .mapToObj(lane -> ask(lane, LaneAnswers.EVENTS, out -> out.number(seen[lane])))
             .toList();
     all(replies)
-        .thenAccept(
-            byLane -> {
-              List<PayoutEvent> events =
-                  byLane.stream().flatMap(Optional::stream).flatMap(List::stream).toList();
-              if (events.isEmpty() && leaders.loop().nanoTime() - deadline < 0) {
-                leaders.loop().schedule(EVENT_PAUSE, () -> poll(seen, deadline, page));
-              } else if (events.isEmpty() && byLane.contains(Optional.empty())) {
-                page.completeExceptionally(noLeader());
+        .whenComplete(
+            (_, failure) -> {
+              List<JsonValue> pages =
+                  replies.stream()
+                      .filter(reply -> !reply.isCompletedExceptionally())
+                      .map(CompletableFuture::join)
+                      .toList();
+              if (pages.stream().anyMatch(each -> each.has(BEYOND_END))) {
+                page.completeExceptionally(badCursor());
+                return;
+              }
+              List<PayoutEvent> events = listed(pages, "events", PayoutEvent::read);
+              if (events.isEmpty() && mayWait.getAsBoolean()) {
+                leaders.loop().schedule(EVENT_PAUSE, () -> poll(seen, mayWait, page));
+              } else if (events.isEmpty() && failure != null) {
+                page.completeExceptionally(failure);
               } else {
                 events.forEach(event -> seen[event.lane()]++);
                 page.complete(
@@ -174,14 +193,16 @@ final class Questions {
             });
   }
 
-  private CompletableFuture<JsonValue> ask(int lane, RpcMethod method, Wire question) {
+  CompletableFuture<JsonValue> ask(int lane, RpcMethod method, Wire question) {
     var answer = new CompletableFuture<JsonValue>();
     leaders.call(
         lane,
         method,
         question.toBytes(),
         (result, _) -> {
-          if (result instanceof RpcResult.Reply(byte[] body)) {
+          if (result instanceof RpcResult.Reply(byte[] body) && BoundedReads.isRefusal(body)) {
+            answer.completeExceptionally(Problem.overloaded());
+          } else if (result instanceof RpcResult.Reply(byte[] body)) {
             JsonValue reply = Json.parse(body);
             working.atLeast(reply.count(CEDED_BELOW));
             answer.complete(reply);
@@ -192,12 +213,12 @@ final class Questions {
     return answer;
   }
 
-  private static <T> CompletableFuture<List<T>> all(List<CompletableFuture<T>> futures) {
+  static <T> CompletableFuture<List<T>> all(List<CompletableFuture<T>> futures) {
     return CompletableFuture.allOf(futures.toArray(CompletableFuture[]::new))
         .thenApply(_ -> futures.stream().map(CompletableFuture::join).toList());
   }
 
-  private static Problem noLeader() {
+  static Problem noLeader() {
     return Problem.unavailable(
         "A lane has no leader, or may lack some of its history. See `tallyway status`.");
   }

@@ -31,11 +31,19 @@ final class StoredReceipts {
     return body(slot)
         .flatMap(
             body ->
-                publicPart(span(slot).orElseThrow().placement(slot))
+                sign(span(slot).orElseThrow().placement(slot))
                     .map(part -> new Receipt(part, body)));
   }
 
+  /**
+   * For a slot that the book does not have, which no node can open. It is empty for any other, so
+   * that a key which this node lacks is never taken for a fact about the decision.
+   */
   Optional<PublicPart> publicPart(Placement at) {
+    return span(at.slot()).isEmpty() ? sign(at) : Optional.empty();
+  }
+
+  private Optional<PublicPart> sign(Placement at) {
     return batches.holding(store, at).publicPart(at.position(), operator);
   }
 

@@ -2,25 +2,48 @@ package org.tallyway.log.state;
 
 import java.util.Map;
 import java.util.Optional;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import org.tallyway.protocol.decision.BankKey;
 
 /**
- * The banks as one node knows them at one moment. A key and a standing are read together, or a bank
+ * The banks as one node knows them at one moment. That is news for the lane's {@link Terms}, and a
+ * reason to wait, but never a reason to refuse. A key and a standing are read together, or a bank
  * could seem unknown, or open, while it is being added.
  *
  * @param unopen the standing of each bank that is not open
+ * @param reopenings how often each bank was added again after it was retired, if it was
  */
-public record Banks(Map<String, BankKey> keys, Map<String, BankStanding> unopen) {
+public record Banks(
+    Map<String, BankKey> keys, Map<String, BankStanding> unopen, Map<String, Integer> reopenings) {
   public Banks {
     keys = Map.copyOf(keys);
     unopen = Map.copyOf(unopen);
+    reopenings = Map.copyOf(reopenings);
+  }
+
+  public Banks(Map<String, BankKey> keys, Map<String, BankStanding> unopen) {
+    this(keys, unopen, Map.of());
   }
 
   public Optional<BankKey> key(String bank) {
     return Optional.ofNullable(keys.get(bank));
   }
 
-  public BankStanding standingOf(String bank) {
-    return unopen.getOrDefault(bank, BankStanding.OPEN);
+  public SortedSet<String> names() {
+    var names = new TreeSet<>(keys.keySet());
+    names.addAll(unopen.keySet());
+    return names;
+  }
+
+  /** The bank's {@link BankTerms#turn}, by the amendments that this node has. */
+  public int turnOf(String bank) {
+    boolean hasKey = keys.containsKey(bank);
+    int open = 2 * reopenings.getOrDefault(bank, 0) + 1;
+    return switch (unopen.getOrDefault(bank, BankStanding.OPEN)) {
+      case OPEN -> hasKey ? open : 0;
+      case AWAITED -> hasKey ? 0 : open;
+      case RETIRED -> open + 1;
+    };
   }
 }

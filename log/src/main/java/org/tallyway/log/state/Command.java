@@ -2,8 +2,10 @@ package org.tallyway.log.state;
 
 import java.util.List;
 import org.tallyway.log.book.Ask;
+import org.tallyway.log.book.Change;
 import org.tallyway.log.book.Handling;
 import org.tallyway.log.book.Note;
+import org.tallyway.log.ids.IdKey;
 import org.tallyway.protocol.board.LaneStatus;
 import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.window.ReservedWindow;
@@ -32,16 +34,23 @@ public sealed interface Command extends Wire {
       case Raise.KIND -> new Raise(in.number(Level.NEWEST));
       case IssueTracked.KIND -> IssueTracked.decode(in);
       case AskToPay.KIND -> new AskToPay(in.number(), in.list(Integer.MAX_VALUE, Ask::decode));
-      case TakeNotes.KIND -> new TakeNotes(in.list(Integer.MAX_VALUE, Note::decode));
+      case TakeUndatedNotes.KIND ->
+          new TakeUndatedNotes(in.list(Integer.MAX_VALUE, Note::decodeBare));
+      case TakeNotes.KIND -> new TakeNotes(in.number(), in.list(Integer.MAX_VALUE, Note::decode));
+      case TakeReturns.KIND ->
+          new TakeReturns(
+              in.text(Integer.MAX_VALUE), in.text(Integer.MAX_VALUE), Change.decodeAll(in));
+      case Bar.KIND -> new Bar(in.number(), in.list(Integer.MAX_VALUE, IdKey::decode));
+      case Agree.KIND -> new Agree(Terms.decode(in));
       default -> throw new InvalidException("a log command's kind is unknown");
     };
   }
 
   /**
-   * Gives a slot to each draft whose id has none.
+   * Gives a slot to each draft whose id has none, and is not barred.
    *
    * @param usableFrom the windows before this one may no longer be used, and are closed first
-   * @param absentBelow none of the ids has a slot below this one
+   * @param absentBelow none of the ids has a slot or a bar below this one
    */
   record Issue(long usableFrom, long absentBelow, List<Draft> drafts) implements Command {
     private static final int KIND = 0;
@@ -59,6 +68,30 @@ public sealed interface Command extends Wire {
         size += draft.size();
       }
       return new Encoder(size).u8(VERSION).put(this).toArray();
+    }
+  }
+
+  /**
+   * Bars for good each of the ids that has no slot, and is not ceded.
+   *
+   * @param absentBelow as for {@link Issue}
+   */
+  record Bar(long absentBelow, List<IdKey> ids) implements Command {
+    private static final int KIND = 14;
+
+    @Override
+    public void encode(Encoder out) {
+      out.u8(KIND).number(absentBelow).list(ids);
+    }
+  }
+
+  /** Adds what is newer in these terms to the lane's. */
+  record Agree(Terms terms) implements Command {
+    private static final int KIND = 15;
+
+    @Override
+    public void encode(Encoder out) {
+      out.u8(KIND).put(terms);
     }
   }
 
@@ -125,7 +158,7 @@ public sealed interface Command extends Wire {
   /**
    * Issues, and enters each new decision in the book.
    *
-   * @param utcMs the leader's calendar time, from which a payout's age counts
+   * @param utcMs the lane's calendar time, from which a payout's age counts
    * @param handlings one for each draft
    */
   record IssueTracked(Issue issue, long utcMs, List<Handling> handlings) implements Command {
@@ -160,13 +193,33 @@ public sealed interface Command extends Wire {
     }
   }
 
-  /** Enters news from the payment side in the book. */
-  record TakeNotes(List<Note> notes) implements Command {
+  /** Notes as format version 2 logged them. */
+  record TakeUndatedNotes(List<Note> notes) implements Command {
     private static final int KIND = 11;
 
     @Override
     public void encode(Encoder out) {
-      out.u8(KIND).list(notes);
+      out.u8(KIND).list(notes, (to, note) -> note.encodeBare(to));
+    }
+  }
+
+  /** Enters news of unfinished decisions in the book. */
+  record TakeNotes(long utcMs, List<Note> notes) implements Command {
+    private static final int KIND = 12;
+
+    @Override
+    public void encode(Encoder out) {
+      out.u8(KIND).number(utcMs).list(notes);
+    }
+  }
+
+  /** Enters the ledger's changes to returns between two of its cursors. */
+  record TakeReturns(String from, String to, List<Change> changes) implements Command {
+    private static final int KIND = 13;
+
+    @Override
+    public void encode(Encoder out) {
+      Change.encodeAll(out.u8(KIND).text(from).text(to), changes);
     }
   }
 }

@@ -5,7 +5,10 @@ public sealed interface Fate {
   /** It got a slot, and a quorum has synced that. */
   record Placed(LeafBatch batch, int position) implements Fate {}
 
-  /** It got none, because its id has one or is ceded, or because no window was in hand. */
+  /**
+   * It got none, because its id has one or is barred or ceded, its bank is retired, or no window
+   * was in hand.
+   */
   enum Passed implements Fate {
     OVER
   }

@@ -6,12 +6,13 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.archive.Archive;
 import org.tallyway.log.book.Book;
+import org.tallyway.log.book.StoredBook;
 import org.tallyway.log.store.LaneStore;
-import org.tallyway.protocol.wire.Level;
 import org.tallyway.replication.Replica;
 import org.tallyway.replication.Replication;
 import org.tallyway.runtime.Loop;
@@ -68,36 +69,42 @@ public final class Lane {
     return machine == null ? formerCession : formerCession.orWider(machine.cession());
   }
 
-  /** Whether every member can keep the book, so that payouts may be taken. Any thread. */
-  public boolean keepsBook() {
-    return machine().filter(machine -> machine.level() >= Level.SECOND).isPresent();
-  }
-
   /**
    * Reads the book as of every command applied so far, and then the store, on {@code reader}. The
    * answer is empty if this replica cannot read its files now. Any thread.
    */
   public <T, U> CompletableFuture<Optional<U>> consult(
       Function<Book, T> query, BiFunction<LaneStore, T, U> read, Executor reader) {
+    return ask(store -> store.consult(query), read, reader);
+  }
+
+  /** The same for a caller's question, which must keep no writer from its work. */
+  public <T, U> CompletableFuture<Optional<U>> readBook(
+      Function<StoredBook, T> query, BiFunction<LaneStore, T, U> read, Executor reader) {
+    return ask(store -> store.readBook(query, reader), read, reader);
+  }
+
+  private <T, U> CompletableFuture<Optional<U>> ask(
+      Function<LaneStore, CompletableFuture<Optional<T>>> query,
+      BiFunction<LaneStore, T, U> read,
+      Executor reader) {
     var answer = new CompletableFuture<Optional<U>>();
+    Consumer<LaneStore> asking =
+        store ->
+            query
+                .apply(store)
+                .thenAccept(
+                    found ->
+                        reader.execute(
+                            () ->
+                                answer.complete(
+                                    found.flatMap(
+                                        value -> store.read(() -> read.apply(store, value))))));
     loop.execute(
         () ->
             machine()
                 .map(LaneMachine::store)
-                .ifPresentOrElse(
-                    store ->
-                        store
-                            .consult(query)
-                            .thenAccept(
-                                found ->
-                                    reader.execute(
-                                        () ->
-                                            answer.complete(
-                                                found.flatMap(
-                                                    value ->
-                                                        store.read(
-                                                            () -> read.apply(store, value)))))),
-                    () -> answer.complete(Optional.empty())));
+                .ifPresentOrElse(asking, () -> answer.complete(Optional.empty())));
     return answer;
   }
 

@@ -5,8 +5,12 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import org.tallyway.log.book.Book;
 import org.tallyway.log.book.Handling;
 import org.tallyway.log.ids.IdIndex;
+import org.tallyway.log.ids.IdKey;
 import org.tallyway.log.store.LaneStore;
 import org.tallyway.log.store.Run;
 import org.tallyway.protocol.receipt.BatchHeader;
@@ -25,43 +29,60 @@ import org.tallyway.replication.StateMachine;
  * sealing all happen on other threads.
  */
 public final class LaneMachine implements StateMachine<List<Fate>> {
-  /** What the store keeps for the machine at each durable point. */
+  /**
+   * What the store keeps for the machine at each durable point. Earlier releases wrote only its
+   * first two fields, or its first five.
+   *
+   * @param barrings how many commands have barred ids
+   */
   private record Marker(
-      long appliedIndex, Schedule schedule, int level, Tenure tenure, Cession cession)
+      long appliedIndex,
+      Schedule schedule,
+      int level,
+      Tenure tenure,
+      Cession cession,
+      Terms terms,
+      long barrings)
       implements Wire {
     static Marker decode(Decoder in) {
-      Marker first = atFirstLevel(in.number(), Schedule.decode(in));
+      long appliedIndex = in.number();
+      Schedule schedule = Schedule.decode(in);
+      if (in.remaining() == 0) {
+        return atFirstLevel(appliedIndex, schedule);
+      }
+      int level = in.number(Level.NEWEST);
+      Tenure tenure = Tenure.decode(in);
+      Cession cession = Cession.decode(in);
       return in.remaining() == 0
-          ? first
+          ? new Marker(appliedIndex, schedule, level, tenure, cession, Terms.NONE, 0)
           : new Marker(
-              first.appliedIndex,
-              first.schedule,
-              in.number(Level.NEWEST),
-              Tenure.decode(in),
-              Cession.decode(in));
+              appliedIndex, schedule, level, tenure, cession, Terms.decode(in), in.number());
     }
 
     static Marker atFirstLevel(long appliedIndex, Schedule schedule) {
-      return new Marker(appliedIndex, schedule, Level.FIRST, Tenure.NONE, Cession.NONE);
+      return new Marker(
+          appliedIndex, schedule, Level.FIRST, Tenure.NONE, Cession.NONE, Terms.NONE, 0);
     }
 
     @Override
     public void encode(Encoder out) {
       out.number(appliedIndex).put(schedule);
-      if (level > Level.FIRST) {
-        out.number(level).put(tenure).put(cession);
-      }
+      out.number(level).put(tenure).put(cession);
+      out.put(terms).number(barrings);
     }
   }
 
   private final LaneStore store;
   private final IdIndex ids;
+  private final AtomicLong bookEntries = new AtomicLong();
   private long appliedIndex;
   private Schedule schedule;
   private long nextSlot;
   private volatile int level;
   private Tenure tenure;
   private volatile Cession cession;
+  private volatile Terms terms;
+  private long barrings;
 
   LaneMachine(LaneStore store, int recentIds) {
     this.store = store;
@@ -76,7 +97,10 @@ public final class LaneMachine implements StateMachine<List<Fate>> {
     level = marker.level();
     tenure = marker.tenure();
     cession = marker.cession();
+    terms = marker.terms();
+    barrings = marker.barrings();
     nextSlot = store.archive().nextSlot();
+    store.requireBarrings(barrings);
   }
 
   /** The marker under which a new group takes over an archive that has these windows sealed. */
@@ -110,6 +134,16 @@ public final class LaneMachine implements StateMachine<List<Fate>> {
     return cession;
   }
 
+  /** Any thread. */
+  public Terms terms() {
+    return terms;
+  }
+
+  /** Rises with each command that may change the book. Any thread. */
+  public long bookEntries() {
+    return bookEntries.get();
+  }
+
   public LaneStore store() {
     return store;
   }
@@ -127,17 +161,23 @@ public final class LaneMachine implements StateMachine<List<Fate>> {
         return issue(issue, List.of(), 0);
       }
       case Command.IssueTracked(var issue, long utcMs, var handlings) -> {
+        bookEntries.incrementAndGet();
         return issue(issue, handlings, utcMs);
       }
-      case Command.AskToPay(long utcMs, var asks) ->
-          store.enter(book -> book.ask(index, asks, utcMs));
-      case Command.TakeNotes(var notes) -> store.enter(book -> book.take(index, notes));
+      case Command.AskToPay(long utcMs, var asks) -> enter(book -> book.ask(index, asks, utcMs));
+      case Command.TakeUndatedNotes(var notes) -> enter(book -> book.takeUndated(index, notes));
+      case Command.TakeNotes(long utcMs, var notes) ->
+          enter(book -> book.take(index, notes, utcMs));
+      case Command.TakeReturns(String from, String to, var changes) ->
+          enter(book -> book.takeReturns(index, from, to, changes));
 
       case Command.Steer steer -> {
         steer.confirmed().forEach(window -> schedule = schedule.taking(window));
         closeBelow(steer.closeBelow());
         schedule = schedule.granting(steer.grant());
       }
+      case Command.Bar(long absentBelow, var absent) -> bar(absent, absentBelow);
+      case Command.Agree(Terms news) -> terms = terms.with(news);
       case Command.Raise raise -> level = Math.max(level, raise.level());
       case Command.BeginTenure(Tenure next) ->
           tenure = next.number() == tenure.number() + 1 ? next : tenure;
@@ -149,6 +189,21 @@ public final class LaneMachine implements StateMachine<List<Fate>> {
           schedule = schedule.pausing(schedule.pause().withShutdown(begun));
     }
     return List.of();
+  }
+
+  private void bar(List<IdKey> absent, long absentBelow) {
+    List<IdKey> barred = new ArrayList<>();
+    for (IdKey id : absent) {
+      if (cession.heirOf(id).isEmpty() && ids.bar(id, nextSlot, absentBelow)) {
+        barred.add(id);
+      }
+    }
+    store.bar(++barrings, barred);
+  }
+
+  private void enter(Consumer<Book> change) {
+    bookEntries.incrementAndGet();
+    store.enter(change);
   }
 
   private List<Fate> issue(Command.Issue command, List<Handling> handlings, long utcMs) {
@@ -175,6 +230,7 @@ public final class LaneMachine implements StateMachine<List<Fate>> {
     while (fates.size() < command.drafts().size() && nextSlot < batchEnd) {
       Draft draft = command.drafts().get(fates.size());
       if (cession.heirOf(draft.id()).isEmpty()
+          && (handlings.isEmpty() || !terms.hasRetired(handlings.get(fates.size()).bank()))
           && ids.claim(draft.id(), nextSlot, command.absentBelow())) {
         if (!handlings.isEmpty()) {
           run.handlings().add(handlings.get(fates.size()));
@@ -207,13 +263,16 @@ public final class LaneMachine implements StateMachine<List<Fate>> {
 
   @Override
   public CompletableFuture<Void> persist() {
-    return store.persist(new Marker(appliedIndex, schedule, level, tenure, cession).toBytes());
+    return store.persist(marker());
   }
 
   @Override
   public CompletableFuture<Void> export(Path target) {
-    return store.export(
-        new Marker(appliedIndex, schedule, level, tenure, cession).toBytes(), target);
+    return store.export(marker(), target);
+  }
+
+  private byte[] marker() {
+    return new Marker(appliedIndex, schedule, level, tenure, cession, terms, barrings).toBytes();
   }
 
   @Override

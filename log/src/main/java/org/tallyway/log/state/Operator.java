@@ -5,6 +5,8 @@ import static java.util.stream.Collectors.toUnmodifiableMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.tallyway.protocol.crypto.PublicKey;
 import org.tallyway.protocol.crypto.SigningKey;
 import org.tallyway.protocol.decision.BankKey;
@@ -15,6 +17,7 @@ import org.tallyway.protocol.genesis.Signed;
 /** The operator's secrets, as this node has them. Any thread may use it. */
 public final class Operator {
   private final Genesis genesis;
+  private final Set<PublicKey> missed = ConcurrentHashMap.newKeySet();
   private volatile Map<PublicKey, SigningKey> signingKeys = Map.of();
   private volatile Banks banks = new Banks(Map.of(), Map.of());
 
@@ -77,6 +80,16 @@ public final class Operator {
 
   /** Empty if this node lacks the key. */
   public <T extends Signable> Optional<Signed<T>> sign(T message, PublicKey key) {
-    return Optional.ofNullable(signingKeys.get(key)).map(own -> Signed.sign(message, genesis, own));
+    SigningKey own = signingKeys.get(key);
+    if (own == null) {
+      missed.add(key);
+      return Optional.empty();
+    }
+    return Optional.of(Signed.sign(message, genesis, own));
+  }
+
+  /** Whether this node has had to sign with a key that it still lacks. */
+  public boolean missesKey() {
+    return !missed.stream().allMatch(this::holds);
   }
 }

@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Consumer;
@@ -17,7 +18,9 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.archive.Archive;
 import org.tallyway.log.book.Book;
+import org.tallyway.log.book.StoredBook;
 import org.tallyway.log.book.StoredHandlings;
+import org.tallyway.log.ids.IdKey;
 import org.tallyway.log.ids.InheritedIds;
 import org.tallyway.log.ids.StoredIds;
 import org.tallyway.protocol.archive.RawEntry;
@@ -76,6 +79,7 @@ public final class LaneStore {
   /** Used by the index's writer alone. */
   private final Book book;
 
+  private final AtomicInteger unwrittenBarrings = new AtomicInteger();
   private final Semaphore room = new Semaphore(MAX_UNWRITTEN);
   private final AtomicReferenceArray<@Nullable Seal> recentSeals =
       new AtomicReferenceArray<>(LaneStatus.MAX_OPEN_WINDOWS);
@@ -131,6 +135,18 @@ public final class LaneStore {
     }
   }
 
+  /** The same for bars, which move no slot on. It closes the store if it throws. */
+  public void requireBarrings(long count) {
+    try {
+      if (ids.lastBarring() < count) {
+        throw new DamagedException("The id index lacks ids that were barred.");
+      }
+    } catch (DamagedException damage) {
+      close();
+      throw damage;
+    }
+  }
+
   /** The listeners run on any thread. Damage stops the writers; a flaw has only failed a read. */
   public void listen(
       Runnable sealListener, Consumer<String> damageListener, Consumer<String> flawListener) {
@@ -177,6 +193,14 @@ public final class LaneStore {
     }
   }
 
+  /** See {@link StoredIds#bar}. */
+  public void bar(long barring, List<IdKey> barred) {
+    writeLot();
+    unwrittenBarrings.incrementAndGet();
+    pipeline.add(
+        () -> ids.bar(barring, barred), () -> {}, _ -> unwrittenBarrings.decrementAndGet());
+  }
+
   public void closeWindow() {
     nextSlot = Windows.firstSlot(++openWindow);
     writeLot();
@@ -189,24 +213,28 @@ public final class LaneStore {
         _ -> {});
   }
 
-  /** Runs a task, on a writer, once all that was added can be read or the store has failed. */
+  /**
+   * Runs a task, on a writer, once all that was added can be read or the store has failed. It must
+   * only hand work on.
+   */
   public void whenWritten(Runnable task) {
     writeLot();
-    pipeline.add(() -> {}, () -> {}, _ -> task.run());
+    pipeline.barrier(book::writeOut, _ -> task.run());
   }
 
   /**
-   * Completes once every id below this slot can be found, or with false if the store has failed.
+   * Completes once every bar, and every id below this slot, can be found, or with false if the
+   * store has failed.
    */
   public CompletableFuture<Boolean> whenFindable(long slot) {
-    return ids.completeBelow() >= slot
+    return ids.completeBelow() >= slot && unwrittenBarrings.get() == 0
         ? CompletableFuture.completedFuture(true)
         : afterWriting(() -> {});
   }
 
   /** The same, for ids that are to be listed. */
   public CompletableFuture<Boolean> whenListable(long slot) {
-    return ids.listableBelow() >= slot
+    return ids.listableBelow() >= slot && unwrittenBarrings.get() == 0
         ? CompletableFuture.completedFuture(true)
         : afterWriting(ids::writeOut);
   }
@@ -236,6 +264,23 @@ public final class LaneStore {
         () -> found.set(query.apply(book)),
         () -> {},
         read -> answer.complete(Optional.ofNullable(found.get()).filter(_ -> read)));
+    return answer;
+  }
+
+  /**
+   * As {@link #consult}, for a caller's question. It is answered on {@code reader}, and the writers
+   * do nothing for it that they do not do once for all who ask together.
+   */
+  public <T> CompletableFuture<Optional<T>> readBook(
+      Function<StoredBook, T> query, Executor reader) {
+    var answer = new CompletableFuture<Optional<T>>();
+    Runnable ask =
+        () -> {
+          Optional<T> found = read(() -> query.apply(new StoredBook(index)));
+          // By now the book may name slots that the archive has yet to take.
+          pipeline.barrier(book::writeOut, sound -> answer.complete(found.filter(_ -> sound)));
+        };
+    whenWritten(() -> reader.execute(ask));
     return answer;
   }
 

@@ -1,5 +1,7 @@
 package org.tallyway.log.store;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -24,6 +26,8 @@ final class Pipeline {
   private volatile Consumer<String> onFlaw = _ -> {};
   private volatile boolean broken;
   private boolean closed;
+  private List<Consumer<Boolean>> awaitingBarrier = new ArrayList<>();
+  private boolean barrierUnderWay;
 
   Pipeline(Executor indexWriter, Executor archiveWriter) {
     this.indexWriter = indexWriter;
@@ -42,6 +46,33 @@ final class Pipeline {
           boolean indexed = write(onIndex);
           archiveWriter.execute(() -> after.accept(indexed && write(onArchive)));
         });
+  }
+
+  /**
+   * Calls back, on a writer, once all earlier steps are done and {@code flush} has run on the index
+   * after them. Callers that come together share one step, and one at most is queued, so no number
+   * of them can delay a write. Any thread.
+   */
+  synchronized void barrier(Runnable flush, Consumer<Boolean> after) {
+    awaitingBarrier.add(after);
+    if (!barrierUnderWay) {
+      startBarrier(flush);
+    }
+  }
+
+  private synchronized void startBarrier(Runnable flush) {
+    List<Consumer<Boolean>> waiting = awaitingBarrier;
+    awaitingBarrier = new ArrayList<>();
+    barrierUnderWay = !waiting.isEmpty();
+    if (barrierUnderWay) {
+      add(
+          flush,
+          () -> {},
+          done -> {
+            waiting.forEach(after -> after.accept(done));
+            startBarrier(flush);
+          });
+    }
   }
 
   /** The same executor, except that closing waits for its running tasks and drops the others. */

@@ -114,6 +114,10 @@ final class Peers {
     return names.get().isEmpty();
   }
 
+  boolean anyHasWorked() {
+    return reports().stream().anyMatch(Report::hasWorked);
+  }
+
   /** The seals that peers computed for a window, one for each peer that has reported one. */
   List<Seal> seals(long window) {
     return reports().stream()

@@ -11,10 +11,12 @@ import org.tallyway.protocol.wire.Wire;
 /**
  * What one replica tells another of its lane.
  *
+ * @param hasWorked whether it has seen its group at work since it started
  * @param seals those that it has computed, from the window asked about
  * @param outlook its view of the board, if that was asked for
  */
-record Report(Shortage shortage, List<Seal> seals, Optional<NewestCertificate> outlook)
+record Report(
+    Shortage shortage, boolean hasWorked, List<Seal> seals, Optional<NewestCertificate> outlook)
     implements Wire {
   /** The question that a report answers. */
   record Ask(long sealsFrom, boolean wantsOutlook) implements Wire {
@@ -31,12 +33,13 @@ record Report(Shortage shortage, List<Seal> seals, Optional<NewestCertificate> o
   static Report decode(Decoder in) {
     return new Report(
         in.choice(Shortage.values()),
+        in.bool(),
         in.list(LaneStatus.MAX_OPEN_WINDOWS, Seal::decode),
         in.optional(NewestCertificate::decode));
   }
 
   @Override
   public void encode(Encoder out) {
-    out.choice(shortage).list(seals).optional(outlook);
+    out.choice(shortage).bool(hasWorked).list(seals).optional(outlook);
   }
 }

@@ -14,11 +14,9 @@ import org.tallyway.log.state.LaneMachine;
 import org.tallyway.log.state.Operator;
 import org.tallyway.log.state.Schedule;
 import org.tallyway.protocol.board.Status;
-import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.genesis.Signed;
 import org.tallyway.protocol.window.Tenure;
 import org.tallyway.protocol.window.TenureBid;
-import org.tallyway.protocol.wire.Level;
 import org.tallyway.replication.Outcome;
 import org.tallyway.runtime.Loop;
 
@@ -36,6 +34,7 @@ final class TenureCheck {
   private final Loop loop;
   private final RandomGenerator random;
   private final Function<Signed<TenureBid>, CompletableFuture<Progress>> board;
+  private final Stillness stillness;
 
   /** The schedule when the replica had first caught up, and so had applied all that was copied. */
   private @Nullable Schedule inherited;
@@ -46,6 +45,9 @@ final class TenureCheck {
 
   /** The schedule when the board confirmed this process's own tenure. */
   private @Nullable Schedule wonAt;
+
+  /** Whether it has seen the lane with no tenure in force, so that any copy needs the next too. */
+  private boolean seenAtRest;
 
   private boolean busy;
   private long askAtNanos;
@@ -61,7 +63,13 @@ final class TenureCheck {
     this.loop = loop;
     this.random = random;
     this.board = board;
+    stillness = new Stillness(lane.number(), operator.genesis().timing());
     askAtNanos = loop.nanoTime();
+  }
+
+  /** Call it with each status from the start, so that the wait runs while the replica recovers. */
+  void observe(Status status) {
+    stillness.see(status);
   }
 
   /** Call it with each review. */
@@ -70,14 +78,16 @@ final class TenureCheck {
     if (inherited == null) {
       inherited = now;
     }
+    seenAtRest |=
+        now.inHand().isEmpty() && (now.paused() || !machine.tenure().isUnused(now.closed()));
     if (wonAt != null && (wonAt.closed() != now.closed() || wonAt.pause() != now.pause())) {
       wonAt = null;
     }
   }
 
-  /** Whether the replica may send the board what its group has already agreed on. */
-  boolean mayRelay(LaneMachine machine) {
-    return machine.level() < Level.SECOND || hasWon(machine) || hasSeenWork(machine.schedule());
+  /** Whether its group has worked the lane since this process started, and so may seal. */
+  boolean hasWorked(LaneMachine machine) {
+    return hasWon(machine) || hasSeenWork(machine.schedule());
   }
 
   /**
@@ -86,9 +96,7 @@ final class TenureCheck {
    */
   boolean mayLead(LaneMachine machine) {
     Schedule now = machine.schedule();
-    return machine.level() < Level.SECOND
-        || (wonAt != null && hasWon(machine))
-        || (hasSeenWork(now) && !now.inHand().isEmpty());
+    return (wonAt != null && hasWon(machine)) || (hasSeenWork(now) && !now.inHand().isEmpty());
   }
 
   /** Whether the board has turned down the lane's newest tenure. */
@@ -99,14 +107,22 @@ final class TenureCheck {
   /**
    * Takes a leader's next step towards a tenure of its own. It first has the board confirm the last
    * one, so that a group that has lost cannot win by counting on.
+   *
+   * <p>A lane that is at work never learns that the board has given the next tenure away. So a
+   * replica that may be a copy of one waits, until that lane would have left it behind.
+   *
+   * @param vouchedFor whether a peer {@link #hasWorked}, so that this group is no fresh copy
    */
-  void pursue(LaneMachine machine, Status status, Runnable onProgress) {
+  void pursue(LaneMachine machine, Status status, boolean vouchedFor, Runnable onProgress) {
     if (busy || loop.nanoTime() - askAtNanos < 0) {
+      return;
+    }
+    if (!(seenAtRest || vouchedFor || hasWorked(machine) || stillness.isIdle(status))) {
       return;
     }
     Tenure last = machine.tenure();
     if (last.equals(Tenure.NONE) || last.equals(confirmed)) {
-      own = new Tenure(last.number() + 1, Hash.random(random));
+      own = last.next(machine.schedule().closed(), random);
       await(
           lane.replica().submit(new Command.BeginTenure(own).toBytes()),
           Outcome.Applied.class::isInstance,
@@ -127,7 +143,11 @@ final class TenureCheck {
     } else if (reply instanceof Progress.Confirmed) {
       refused = null;
       confirmed = asked;
-      wonAt = asked.equals(own) ? lane.machine().map(LaneMachine::schedule).orElse(null) : null;
+      wonAt =
+          lane.machine()
+              .map(LaneMachine::schedule)
+              .filter(now -> asked.equals(own) && own.isUnused(now.closed()))
+              .orElse(null);
     }
     return reply instanceof Progress.Confirmed;
   }

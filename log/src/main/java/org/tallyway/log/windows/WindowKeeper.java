@@ -23,7 +23,6 @@ import org.tallyway.protocol.window.Seal;
 import org.tallyway.protocol.window.TenureBid;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.Level;
-import org.tallyway.replication.Upgrade;
 import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.rpc.Rpc;
 import org.tallyway.runtime.rpc.RpcRequest;
@@ -62,8 +61,7 @@ public final class WindowKeeper implements AutoCloseable {
       Supplier<List<String>> peers,
       BooleanSupplier diskLow,
       long accountLimit,
-      RandomGenerator random,
-      Upgrade upgrade) {}
+      RandomGenerator random) {}
 
   private final Lane lane;
   private final Operator operator;
@@ -153,6 +151,7 @@ public final class WindowKeeper implements AutoCloseable {
 
   /** Does whatever is due. */
   public void review() {
+    outlook().ifPresent(seen -> tenureCheck.observe(seen.status()));
     lane.machine().ifPresent(this::review);
   }
 
@@ -218,7 +217,7 @@ public final class WindowKeeper implements AutoCloseable {
   private boolean relay(LaneMachine machine) {
     Optional<Status> status = outlook().map(NewestCertificate::status);
     return status.isPresent()
-        && tenureCheck.mayRelay(machine)
+        && tenureCheck.hasWorked(machine)
         && relay.review(
             status.get(),
             machine.schedule(),
@@ -236,7 +235,8 @@ public final class WindowKeeper implements AutoCloseable {
     if (steering) {
       return;
     }
-    if (around.upgrade().isDue(machine.level(), machine.appliedIndex() == 0)) {
+    // The handshake keeps older replicas out, so there is nobody to wait for.
+    if (machine.level() < Level.NEWEST) {
       submit(new Command.Raise(Level.NEWEST));
       return;
     }
@@ -261,9 +261,9 @@ public final class WindowKeeper implements AutoCloseable {
       return;
     }
     boolean owesSeals =
-        !status.lane(lane.number()).open().isEmpty() && !tenureCheck.mayRelay(machine);
+        !status.lane(lane.number()).open().isEmpty() && !tenureCheck.hasWorked(machine);
     if (due.isPresent() || owesSeals || !machine.schedule().inHand().isEmpty()) {
-      tenureCheck.pursue(machine, status, this::review);
+      tenureCheck.pursue(machine, status, peers.anyHasWorked(), this::review);
     }
   }
 
@@ -305,7 +305,8 @@ public final class WindowKeeper implements AutoCloseable {
     List<Seal> seals =
         lane.machine().map(machine -> machine.store().seals(ask.sealsFrom())).orElse(List.of());
     Optional<NewestCertificate> outlook = ask.wantsOutlook() ? ownOutlook() : Optional.empty();
-    request.reply(new Report(shortage(), seals, outlook).toBytes());
+    boolean hasWorked = lane.machine().filter(tenureCheck::hasWorked).isPresent();
+    request.reply(new Report(shortage(), hasWorked, seals, outlook).toBytes());
   }
 
   private Optional<WindowPolicy> policy(Schedule schedule) {

@@ -3,7 +3,9 @@ package org.tallyway.log.ids;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -37,6 +39,47 @@ class IdIndexTest {
         int from = (int) stored.completeBelow();
         stored.add(from, bySlot.subList(from, bySlot.size()));
         stored.completedBelow(bySlot.size());
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+  void aBarHoldsHoweverFewSlotsFollowItAndThroughRestarts(long seed) {
+    var random = new SplittableRandom(seed);
+    var store = new MemoryKeyValue();
+    var stored = new StoredIds(store, 0);
+    var index = new IdIndex(stored, 4);
+    List<IdKey> ids =
+        Stream.generate(() -> new IdKey(random.nextLong(), random.nextLong())).limit(900).toList();
+    Map<IdKey, Integer> takenAt = new HashMap<>();
+    List<IdKey> bySlot = new ArrayList<>();
+    List<IdKey> unwrittenBars = new ArrayList<>();
+
+    for (int i = 0; i < 3000; i++) {
+      IdKey id = ids.get(random.nextInt(ids.size()));
+      // The latest look-up that could have missed it.
+      long lookedBelow = Math.min(stored.completeBelow(), takenAt.getOrDefault(id, bySlot.size()));
+      boolean barring = random.nextInt(20) > 0;
+      boolean taken =
+          barring
+              ? index.bar(id, bySlot.size(), lookedBelow)
+              : index.claim(id, bySlot.size(), lookedBelow);
+      assertThat(taken).isEqualTo(takenAt.putIfAbsent(id, bySlot.size()) == null);
+      if (taken) {
+        (barring ? unwrittenBars : bySlot).add(id);
+      }
+      if (random.nextInt(40) == 0) {
+        stored.bar(i, unwrittenBars);
+        unwrittenBars.clear();
+        int from = (int) stored.completeBelow();
+        stored.add(from, bySlot.subList(from, bySlot.size()));
+        stored.completedBelow(bySlot.size());
+        if (random.nextInt(4) == 0) {
+          stored.writeOut();
+          stored = new StoredIds(store, bySlot.size());
+          index = new IdIndex(stored, 4);
+        }
       }
     }
   }

@@ -5,10 +5,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import org.tallyway.client.gateway.PaymentResult;
 import org.tallyway.client.payout.EventPage;
 import org.tallyway.client.payout.Payout;
 import org.tallyway.client.payout.PayoutFilter;
 import org.tallyway.client.payout.PayoutPage;
+import org.tallyway.client.payout.Resumed;
+import org.tallyway.runtime.Loop;
 
 /** A node's look-ups, for tests outside this package. */
 public record LookUps(Payouts payouts) {
@@ -16,11 +20,32 @@ public record LookUps(Payouts payouts) {
     return payouts.questions().find(ids);
   }
 
+  public CompletableFuture<List<PaymentResult>> cancel(Loop loop, List<String> ids) {
+    return payouts.cancel(loop, ids);
+  }
+
   public CompletableFuture<PayoutPage> list(PayoutFilter filter, Optional<String> cursor) {
-    return payouts.questions().list(filter, cursor);
+    return payouts.questions().list(filter, cursor, () -> false);
+  }
+
+  public CompletableFuture<PayoutPage> firstPage(PayoutFilter filter, BooleanSupplier abandoned) {
+    return payouts.questions().list(filter, Optional.empty(), abandoned);
+  }
+
+  public CompletableFuture<Resumed> resume(List<String> ids) {
+    return payouts.resuming().ids(ids);
+  }
+
+  public CompletableFuture<Resumed> resumeBank(String bank) {
+    return payouts.resuming().bank(bank);
+  }
+
+  /** As {@code GET /v1/payouts?id=} does. */
+  public CompletableFuture<Optional<Payout>> lookUp(String id) {
+    return payouts.questions().lookUp(id);
   }
 
   public CompletableFuture<EventPage> events(Optional<String> cursor) {
-    return payouts.questions().events(cursor, Duration.ZERO);
+    return payouts.questions().events(cursor, Duration.ZERO, () -> false);
   }
 }

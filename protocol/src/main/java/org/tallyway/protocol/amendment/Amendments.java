@@ -6,6 +6,8 @@ import java.util.List;
 import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.tallyway.protocol.board.Certificate;
+import org.tallyway.protocol.board.Status;
 import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.merkle.TreeHead;
 import org.tallyway.protocol.wire.Decoder;
@@ -23,6 +25,12 @@ public record Amendments(TreeHead list, List<Milestone> milestones) implements W
   public static final int MAX_MILESTONES = 128;
 
   public static final Amendments NONE = new Amendments(TreeHead.EMPTY, List.of());
+
+  public static final String SIGNED_BY_LEAVERS =
+      "nearly all of the keys that signed it have since left the board, so it cannot be told from a forgery; fetch it again";
+
+  /** The board tolerates one liar, so one of two signers who still sit is honest. */
+  private static final int SITTING_SIGNERS = 2;
 
   public static Amendments decode(Decoder in) {
     return new Amendments(TreeHead.decode(in), in.list(MAX_MILESTONES, Milestone::decode));
@@ -65,6 +73,42 @@ public record Amendments(TreeHead list, List<Milestone> milestones) implements W
   /** Who signs once all of these are in force. */
   public Seats seats(Genesis genesis) {
     return seatsAt(Long.MAX_VALUE, genesis);
+  }
+
+  /** How many changes of seats are in force at that height. */
+  public long seatChangesBelow(long height) {
+    return milestones.stream()
+        .filter(each -> each.change() instanceof Change.ReplaceParty && each.height() < height)
+        .count();
+  }
+
+  /** Refuses a status that leaves out one of these milestones, as keys that have left would. */
+  public void checkShownBy(Status status) {
+    List<Milestone> due =
+        milestones.stream().filter(each -> each.height() <= status.height()).toList();
+    List<Milestone> shown = status.amendments().milestones();
+    require(
+        shown.size() >= due.size() && shown.subList(0, due.size()).equals(due),
+        "the certificate leaves out an amendment that the board has enacted");
+  }
+
+  /**
+   * Whether so many of a certificate's signers have left since that it proves nothing. They could
+   * sign anything today, and date it before they left.
+   */
+  public boolean outdates(Certificate certificate) {
+    long height = certificate.status().height();
+    return certificate.signatures().stream().filter(each -> !left(each.party(), height)).count()
+        < SITTING_SIGNERS;
+  }
+
+  private boolean left(int seat, long sinceHeight) {
+    return milestones.stream()
+        .anyMatch(
+            each ->
+                each.height() >= sinceHeight
+                    && each.change() instanceof Change.ReplaceParty change
+                    && change.seat() == seat);
   }
 
   /** After one more, whose addition gave the list this head. */

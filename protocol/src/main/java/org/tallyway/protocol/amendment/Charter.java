@@ -125,12 +125,14 @@ public final class Charter {
    */
   public Status verify(Certificate certificate) {
     Status status = certificate.verify(genesis);
-    List<Milestone> due =
-        summary.milestones().stream().filter(each -> each.height() <= status.height()).toList();
-    List<Milestone> shown = status.amendments().milestones();
-    require(
-        shown.size() >= due.size() && shown.subList(0, due.size()).equals(due),
-        "the certificate leaves out an amendment that the board has enacted");
+    summary.checkShownBy(status);
+    return status;
+  }
+
+  /** As {@link #verify}, and it also refuses one whose signers have nearly all left since. */
+  public Status verifyCurrent(Certificate certificate) {
+    Status status = verify(certificate);
+    require(!summary.outdates(certificate), Amendments.SIGNED_BY_LEAVERS);
     return status;
   }
 

@@ -3,13 +3,16 @@ package org.tallyway.protocol.decision;
 import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.regex.PatternSyntaxException;
+import org.tallyway.protocol.wire.Decoder;
+import org.tallyway.protocol.wire.Encoder;
 import org.tallyway.protocol.wire.InvalidException;
+import org.tallyway.protocol.wire.Wire;
 
 /**
  * What one bank's accounts look like. It decides how a new decision spells its account, and has no
  * bearing on tags, which come from the account in capitals.
  */
-public final class AccountForm {
+public final class AccountForm implements Wire {
   /** Letters and digits, in capitals however they were typed. */
   public static final AccountForm USUAL = new AccountForm(Optional.empty());
 
@@ -27,6 +30,16 @@ public final class AccountForm {
     } catch (PatternSyntaxException malformed) {
       throw new InvalidException("it is no regular expression: " + malformed.getDescription());
     }
+  }
+
+  public static AccountForm decode(Decoder in) {
+    String expression = in.text(Integer.MAX_VALUE);
+    return expression.isEmpty() ? USUAL : matching(expression);
+  }
+
+  @Override
+  public void encode(Encoder out) {
+    out.text(toString());
   }
 
   /** The decision as it is logged. */

@@ -41,7 +41,7 @@ public record Decision(
   private static final String CURRENCY_RULE = "currency must be an ISO 4217 code, such as EUR";
 
   public Decision {
-    checkName("id", id, MAX_ID_BYTES);
+    checkId(id);
     checkName("worker", worker, MAX_ID_BYTES);
     checkName("bank", bank, MAX_BANK_BYTES);
     require(
@@ -112,6 +112,12 @@ public record Decision(
     String canonical = account.replace(" ", "").toUpperCase(Locale.ROOT);
     require(isAccount(canonical), ACCOUNT_RULE);
     return canonical;
+  }
+
+  /** Returns the id, unless no decision could have it. */
+  public static String checkId(String id) {
+    checkName("id", id, MAX_ID_BYTES);
+    return id;
   }
 
   /** What the log's index knows an id by. It also picks the lane. */

@@ -24,6 +24,7 @@ public final class Slips {
   /** The first slip in a decision that is spelt as its bank does, in words for whoever made it. */
   public static Optional<String> in(Decision decision, AccountForm form) {
     return invisibleIn(decision.id())
+        .or(() -> decomposedIn(decision.id()))
         .or(() -> form.faultOf(decision.account()))
         .or(() -> Ibans.faultOf(decision.account()));
   }
@@ -44,6 +45,13 @@ public final class Slips {
                 character,
                 Objects.requireNonNullElse(Character.getName(character), "unassigned"),
                 id.codePointCount(0, invisible.start()) + 1));
+  }
+
+  private static Optional<String> decomposedIn(String id) {
+    return IdForms.composed(id).equals(id)
+        ? Optional.empty()
+        : Optional.of(
+            "id is not in Unicode's composed form (NFC), in which an accent is part of its letter; send the same id in that form");
   }
 
   private static boolean isPlain(String id) {

@@ -24,7 +24,7 @@ import org.tallyway.protocol.wire.Wire;
 public final class PublicPart implements Wire {
   static final String PREFIX = "tw1.";
 
-  private static final int MAX_PATH = 8;
+  static final int MAX_PATH = 8;
 
   /** Room for a signed header and a well-formed leaf. */
   private static final int BYTES_BESIDES_PATH = 240;

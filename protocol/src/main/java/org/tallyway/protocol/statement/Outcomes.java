@@ -30,15 +30,44 @@ public record Outcomes(
   /** How far behind a statement's certificate its outcomes may be. */
   public static final long MAX_AGE_MS = 5_000;
 
-  /** One leaf, by its hash, and what became of it. */
-  public record Item(Hash leaf, PaymentOutcome outcome) implements Wire {
+  /**
+   * One leaf, by its hash, and what became of it.
+   *
+   * @param returnedMinor the part of a paid payment that came back, or zero
+   */
+  public record Item(Hash leaf, PaymentOutcome outcome, long returnedMinor) implements Wire {
+    /** In place of an outcome's number: paid, and the part that came back follows. */
+    private static final int PAID_AND_PART_BACK = 8;
+
+    public Item {
+      require(
+          returnedMinor == 0 || (returnedMinor > 0 && outcome == PaymentOutcome.PAID),
+          "only a paid payment has a part that came back");
+    }
+
+    public Item(Hash leaf, PaymentOutcome outcome) {
+      this(leaf, outcome, 0);
+    }
+
     static Item decode(Decoder in) {
-      return new Item(Hash.decode(in), in.choice(PaymentOutcome.values()));
+      Hash leaf = Hash.decode(in);
+      int kind = in.u8();
+      require(kind <= PAID_AND_PART_BACK, "a kind is unknown");
+      if (kind < PAID_AND_PART_BACK) {
+        return new Item(leaf, PaymentOutcome.values()[kind]);
+      }
+      long returnedMinor = in.number();
+      require(returnedMinor > 0, "the part that came back is zero");
+      return new Item(leaf, PaymentOutcome.PAID, returnedMinor);
     }
 
     @Override
     public void encode(Encoder out) {
-      out.put(leaf).choice(outcome);
+      if (returnedMinor == 0) {
+        out.put(leaf).choice(outcome);
+      } else {
+        out.put(leaf).u8(PAID_AND_PART_BACK).number(returnedMinor);
+      }
     }
   }
 
@@ -72,11 +101,16 @@ public record Outcomes(
 
   /** What became of a leaf of this lane, which is unknown if it is not listed. */
   public PaymentOutcome of(Leaf leaf) {
+    return itemOf(leaf).map(Item::outcome).orElse(PaymentOutcome.UNKNOWN);
+  }
+
+  /** The part of a paid leaf's money that came back, or zero. */
+  public long returnedMinorOf(Leaf leaf) {
+    return itemOf(leaf).map(Item::returnedMinor).orElse(0L);
+  }
+
+  private Optional<Item> itemOf(Leaf leaf) {
     Hash wanted = leaf.hash();
-    return items.stream()
-        .filter(item -> item.leaf().equals(wanted))
-        .map(Item::outcome)
-        .findFirst()
-        .orElse(PaymentOutcome.UNKNOWN);
+    return items.stream().filter(item -> item.leaf().equals(wanted)).findFirst();
   }
 }

@@ -16,8 +16,13 @@ import org.tallyway.protocol.genesis.Genesis;
 public record Signers(Set<PublicKey> watches, Set<PublicKey> paymentSide) {
   public static final Signers NONE = new Signers(Set.of(), Set.of());
 
-  /** Outcomes that may stand under {@code status}: fresh, and from a pinned watch. */
-  public Outcomes verify(WatchWord<Outcomes> word, Status status, Genesis genesis) {
+  /**
+   * Outcomes that may stand under {@code status}: fresh, and from a pinned watch.
+   *
+   * @param sealedUtcMs when the lane's count was sealed, which may be after {@code status}
+   */
+  public Outcomes verify(
+      WatchWord<Outcomes> word, Status status, long sealedUtcMs, Genesis genesis) {
     Outcomes outcomes = word.verify(watches, genesis);
     outcomes.checkFresh(status);
     require(
@@ -27,7 +32,7 @@ public record Signers(Set<PublicKey> watches, Set<PublicKey> paymentSide) {
                 .filter(pinning -> paymentSide.contains(pinning.watch()))
                 .map(pinning -> pinning.verify(paymentSide, genesis))
                 .filter(its -> its.watch().equals(word.watch()))
-                .filter(its -> its.untilUtcMs() >= status.utcMs())
+                .filter(its -> its.untilUtcMs() >= Math.max(status.utcMs(), sealedUtcMs))
                 .isPresent(),
         "the outcomes are from a watch that the payment side has not pinned");
     return outcomes;

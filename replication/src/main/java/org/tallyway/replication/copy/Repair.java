@@ -101,8 +101,7 @@ public final class Repair {
     var download =
         new Download(
             world,
-            // Not in every later round, since an older release does not know the call.
-            round % 2 == 1 ? protocol.takingAny() : protocol,
+            round > 0 ? protocol.takingAny() : protocol,
             donor,
             new CopyProtocol.Need(world.random().nextLong(), outline.base()),
             directories.incoming(),

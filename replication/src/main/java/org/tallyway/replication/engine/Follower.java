@@ -65,6 +65,7 @@ final class Follower {
       outbox.send(from, new Message.Reject(term, append.serial(), hint));
       return;
     }
+    log.allowSyncOnLoop();
     matched = Math.max(matched, result.getAsLong());
     heldByAll = append.heldByAll();
     leaderCommit = append.commit();

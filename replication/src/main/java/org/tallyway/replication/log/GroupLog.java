@@ -176,6 +176,11 @@ public final class GroupLog {
     wal.append(entry);
   }
 
+  /** See {@link WriteAheadLog#allowSyncOnLoop}. */
+  public void allowSyncOnLoop() {
+    wal.allowSyncOnLoop();
+  }
+
   public void cutAfter(long index) {
     Halt.check(index >= commit, "a committed entry was about to be overwritten");
     outline().cutAfter(index);

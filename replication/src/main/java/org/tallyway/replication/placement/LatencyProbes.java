@@ -76,7 +76,7 @@ final class LatencyProbes {
 
   private void ended(String node, long sentAt, RpcResult result) {
     long now = loop.nanoTime();
-    boolean answered = result.equals(RpcResult.NotDone.UNKNOWN_METHOD);
+    boolean answered = false;
     if (result instanceof RpcResult.Reply(byte[] body)) {
       answered = true;
       heard.put(node, new Heard(Decoder.parse(body, Reading::decode), now));

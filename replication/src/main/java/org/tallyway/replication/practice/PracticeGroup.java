@@ -43,6 +43,11 @@ public final class PracticeGroup<R> implements AutoCloseable {
   /** The real replica's syncs should not queue behind these. */
   private static final class Unsynced implements Disk {
     @Override
+    public boolean syncsQuickly() {
+      return true;
+    }
+
+    @Override
     public void sync(FileChannel file) {}
 
     @Override

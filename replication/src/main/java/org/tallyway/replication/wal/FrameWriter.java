@@ -9,7 +9,7 @@ import org.tallyway.replication.model.Entry;
 import org.tallyway.replication.world.Disk;
 import org.tallyway.runtime.store.FileWork;
 
-/** Writes and syncs frames. Used by the writer's thread alone. */
+/** Writes and syncs frames. Used by one thread at a time. */
 final class FrameWriter {
   /** Writes run to the end of a page, so that the kernel never has to read the page first. */
   private static final int PAGE_BYTES = 4096;

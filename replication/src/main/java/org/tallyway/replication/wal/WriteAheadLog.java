@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.replication.model.Anchor;
@@ -17,12 +18,15 @@ import org.tallyway.runtime.metrics.Histogram;
 import org.tallyway.runtime.store.FileWork;
 
 /**
- * Makes entries and ballots durable without blocking the loop. Whatever gathers during one sync
- * goes into the next. Nothing is ever rewritten: to cut the log back, or jump ahead, start a new
- * segment, which overrules what came before it.
+ * Makes entries and ballots durable without blocking the loop for long. Whatever gathers during one
+ * sync goes into the next. Nothing is ever rewritten: to cut the log back, or jump ahead, start a
+ * new segment, which overrules what came before it.
  */
 public final class WriteAheadLog {
   private static final int MAX_FRAME_ENTRY_BYTES = 2 << 20;
+
+  /** A longer frame is worth a thread, since the loop can apply earlier ones meanwhile. */
+  private static final int MAX_ON_LOOP_BYTES = 64 << 10;
 
   /** A frame that is still gathering entries, or being written. */
   private static final class Draft {
@@ -31,6 +35,7 @@ public final class WriteAheadLog {
     final List<Entry> entries = new ArrayList<>();
     final List<Runnable> waiting = new ArrayList<>();
     int bytes;
+    boolean nothingElseToDo;
 
     /** How far the log is durable once this frame is. */
     long covers;
@@ -129,6 +134,16 @@ public final class WriteAheadLog {
     unsyncedBytes += entry.bytes();
   }
 
+  /**
+   * Lets the loop itself sync what was just appended, if the disk is quick. That spares a follower,
+   * which only waits for the sync, two of its three wake-ups.
+   */
+  public void allowSyncOnLoop() {
+    if (!drafts.isEmpty()) {
+      drafts.getLast().nothingElseToDo = true;
+    }
+  }
+
   /** Saves the ballot: now, or with the first segment if there is none yet. */
   public void save(Ballot newBallot) {
     ballot = newBallot;
@@ -224,10 +239,14 @@ public final class WriteAheadLog {
     long covered = Math.min(commit, draft.covers);
     var frame = new Frame(draft.segment.stamp, ballot, covered, draft.start, draft.entries);
     int offset = draft.segment.end;
-    world
-        .writer()
-        .execute(
-            () -> FileWork.orHalt("sync the replication log", () -> write(draft, frame, offset)));
+    boolean onLoop =
+        draft.nothingElseToDo
+            && draft.bytes <= MAX_ON_LOOP_BYTES
+            && offset > 0
+            && world.disk().syncsQuickly();
+    Executor thread = onLoop ? Runnable::run : world.writer();
+    thread.execute(
+        () -> FileWork.orHalt("sync the replication log", () -> write(draft, frame, offset)));
   }
 
   private void write(Draft draft, Frame frame, int offset) throws IOException {

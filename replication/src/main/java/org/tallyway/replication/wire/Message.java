@@ -86,7 +86,7 @@ public sealed interface Message {
       long nonce, long boot, int term, Position last, long rosterIndex, List<String> roster)
       implements Message {}
 
-  /** A message about lineages. It has a method of its own, which an older release ignores. */
+  /** A message about lineages. It has a method of its own. */
   sealed interface Witnessing extends Message {}
 
   /** Asks a peer for its boot id. Only one whose mark is in force answers. */

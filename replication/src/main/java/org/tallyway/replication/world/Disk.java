@@ -12,6 +12,9 @@ public interface Disk {
   /** Makes a file's bytes and length durable. */
   void sync(FileChannel file) throws IOException;
 
+  /** Whether the last sync took little longer than handing it to another thread would. */
+  boolean syncsQuickly();
+
   /** Makes the names in a directory durable. */
   void syncDirectory(Path directory);
 

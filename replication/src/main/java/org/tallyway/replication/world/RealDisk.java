@@ -6,6 +6,7 @@ import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.tallyway.runtime.config.ConfigException;
@@ -15,12 +16,23 @@ import org.tallyway.runtime.store.FileWork;
 final class RealDisk implements Disk {
   private static final System.Logger LOG = System.getLogger(RealDisk.class.getName());
 
+  private static final long QUICK_NANOS = Duration.ofMillis(2).toNanos();
+
+  private volatile boolean quick;
+
   /** Kept until the process ends, since the collector would close the files and so unlock them. */
   private final List<MarkFiles.Mapped> mapped = new CopyOnWriteArrayList<>();
 
   @Override
   public void sync(FileChannel file) throws IOException {
+    long began = System.nanoTime();
     file.force(false);
+    quick = System.nanoTime() - began < QUICK_NANOS;
+  }
+
+  @Override
+  public boolean syncsQuickly() {
+    return quick;
   }
 
   @Override

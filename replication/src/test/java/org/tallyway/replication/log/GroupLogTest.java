@@ -22,6 +22,7 @@ import java.util.stream.LongStream;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tallyway.replication.model.Anchor;
 import org.tallyway.replication.model.Ballot;
@@ -79,6 +80,35 @@ class GroupLogTest {
     LongStream.rangeClosed(3, 9).forEach(index -> log.append(command(index, 1)));
     clock.runFor(Duration.ofSeconds(1));
     assertThat(syncs).containsExactly(2L, 9L);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, true, true", "true, false, false", "false, true, false"})
+  void onlyAFollowerWithAQuickDiskSyncsOnItsLoop(boolean follows, boolean quick, boolean onLoop)
+      throws IOException {
+
+    disk =
+        new Worlds.NoSync() {
+
+          @Override
+          public boolean syncsQuickly() {
+            return quick;
+          }
+        };
+    GroupLog log = founded();
+
+    log.append(command(2, 1));
+    if (follows) {
+      log.allowSyncOnLoop();
+    }
+    clock.settle();
+
+    assertThat(log.syncedIndex())
+        .as("before the writer has had any time")
+        .isEqualTo(onLoop ? 2 : 1);
+    clock.runFor(Duration.ofSeconds(1));
+    assertThat(log.syncedIndex()).isEqualTo(2);
+    assertThat(open().last()).isEqualTo(new Position(1, 2));
   }
 
   @Test

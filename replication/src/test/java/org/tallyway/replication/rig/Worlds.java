@@ -36,6 +36,12 @@ public final class Worlds {
 
   /** A write is durable once its task has run, and a crash drops the tasks that have not. */
   public static class NoSync implements Disk {
+    /** A sync on the loop would leave no moment for a crash to fall before it. */
+    @Override
+    public boolean syncsQuickly() {
+      return false;
+    }
+
     private final Map<Path, ByteBuffer> memories = new HashMap<>();
 
     /** Clears what the machine with this directory kept in memory. */

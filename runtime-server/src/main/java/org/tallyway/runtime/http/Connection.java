@@ -2,6 +2,7 @@ package org.tallyway.runtime.http;
 
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.MaxMessagesRecvByteBufAllocator;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.vertx.core.http.HttpConnection;
@@ -42,6 +43,13 @@ abstract sealed class Connection permits SerialConnection, MultiplexedConnection
     peer = InetAddress.ofLiteral(socket.remoteAddress().hostAddress());
     allowance = serverLimits.allowance(peer);
     AnonymousConnections.takenUp(context.channel());
+    // One read brings 200 payouts, and the usual 16 would keep the loop from answering for so long
+    // that clients would take the node for dead. What is not read waits in the sender's buffers.
+    context
+        .channel()
+        .config()
+        .<MaxMessagesRecvByteBufAllocator>getRecvByteBufAllocator()
+        .maxMessagesPerRead(1);
   }
 
   static Connection of(HttpConnection socket, ServerLimits serverLimits) {
@@ -84,9 +92,13 @@ abstract sealed class Connection permits SerialConnection, MultiplexedConnection
     }
   }
 
+  /** A socket closes a moment before its requests hear of it, and then takes no option. */
   final void aboutToWrite(int bytes) {
     Channel channel = context.channel();
-    if (stranger && bytes > MAX_UNSENT_BYTES && channel instanceof EpollSocketChannel) {
+    if (stranger
+        && bytes > MAX_UNSENT_BYTES
+        && channel instanceof EpollSocketChannel
+        && channel.isOpen()) {
       channel.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, MAX_UNSENT_BYTES);
     }
   }

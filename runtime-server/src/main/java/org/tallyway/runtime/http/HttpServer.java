@@ -200,7 +200,10 @@ public final class HttpServer {
           .onFailure(bound::completeExceptionally);
       loop.every(
           Duration.ofSeconds(1),
-          () -> List.copyOf(connections.values()).forEach(Connection::secondPassed));
+          () -> {
+            List.copyOf(connections.values()).forEach(Connection::secondPassed);
+            serverLimits.reviewDoors();
+          });
     }
 
     private void opened(HttpConnection socket) {

@@ -54,7 +54,12 @@ public final class Passes {
     if (beingChecked.add(header)) {
       try {
         RequestQueue.Place place =
-            checks.enter(sender.name(), header.length(), clock, () -> beingChecked.remove(header));
+            checks.enter(
+                sender.name(),
+                header.length(),
+                clock,
+                () -> false,
+                () -> beingChecked.remove(header));
         place.execute(
             () -> {
               Pass.check(header, trust.get(), server).ifPresent(pass -> remember(header, pass));

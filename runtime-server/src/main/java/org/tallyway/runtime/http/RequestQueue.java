@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.flow.Shares;
@@ -78,6 +79,7 @@ public final class RequestQueue {
             exchange.requester().name() + " " + exchange.routeName(),
             SWELLING * exchange.body().length,
             exchange.loop(),
+            exchange::isAbandoned,
             () -> exchange.respond(Problem.overloaded().response()));
     place.queue(
         done -> {
@@ -94,10 +96,12 @@ public final class RequestQueue {
    * Gives a request a place, or throws the 429.
    *
    * @param bytes the memory that it takes until it leaves
+   * @param abandoned once it says so, the request is evicted before its next step
    * @param evicted must refuse the request, whose further steps will not run
    */
-  public Place enter(String caller, int bytes, Loop clock, Runnable evicted) {
-    var place = new Place(caller, bytes, clock, evicted);
+  public Place enter(
+      String caller, int bytes, Loop clock, BooleanSupplier abandoned, Runnable evicted) {
+    var place = new Place(caller, bytes, clock, abandoned, evicted);
     if (!place.holding.resize(Math.clamp(bytes, LEAST_BYTES, MAX_BYTES))) {
       throw Problem.overloaded();
     }
@@ -121,23 +125,26 @@ public final class RequestQueue {
     private final String caller;
     private final Loop clock;
     private final Shares.Holding holding;
+    private final BooleanSupplier abandoned;
+    private final Runnable evicted;
     private final List<Turns.Job> steps = new ArrayList<>(1);
     private volatile long expectedNanos;
     private volatile boolean gone;
 
-    private Place(String caller, int bytes, Loop clock, Runnable evicted) {
+    private Place(
+        String caller, int bytes, Loop clock, BooleanSupplier abandoned, Runnable evicted) {
       this.caller = caller;
       this.clock = clock;
       expectedNanos = LEAST_NANOS + bytes * NANOS_PER_BYTE;
-      holding =
-          places.open(
-              caller,
-              clock::nanoTime,
-              () -> {
-                gone = true;
-                withdraw();
-                evicted.run();
-              });
+      this.abandoned = abandoned;
+      this.evicted = evicted;
+      holding = places.open(caller, clock::nanoTime, this::evict);
+    }
+
+    private void evict() {
+      gone = true;
+      withdraw();
+      evicted.run();
     }
 
     @Override
@@ -163,6 +170,10 @@ public final class RequestQueue {
               expected,
               clock::nanoTime,
               done -> {
+                if (!gone && abandoned.getAsBoolean()) {
+                  leave();
+                  evict();
+                }
                 if (gone) {
                   done.run();
                 } else {

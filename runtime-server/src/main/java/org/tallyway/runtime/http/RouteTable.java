@@ -12,8 +12,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds the route for a method and path. It is filled before the port opens, then only read. */
 public final class RouteTable implements Routes {
-  /** One method and path, and what answers it. */
+  /**
+   * One method and path, and what answers it.
+   *
+   * @param name as in {@code GET /v1/windows/{lane}/{n}}
+   */
   public record Route(
+      String name,
       String method,
       List<String> segments,
       Access access,
@@ -54,11 +59,8 @@ public final class RouteTable implements Routes {
     add(fixedPosts, "POST", path, access, handler);
   }
 
-  /** Every route, as in {@code GET /v1/windows/{lane}/{n}}. */
   List<String> names() {
-    return all.stream()
-        .map(route -> route.method() + " " + String.join("/", route.segments()))
-        .toList();
+    return all.stream().map(Route::name).toList();
   }
 
   /** Returns the route, or throws the 404 or 405. */
@@ -88,7 +90,12 @@ public final class RouteTable implements Routes {
       Consumer<Exchange> handler) {
     var route =
         new Route(
-            method, split(path), access, tokensInUse.computeIfAbsent(access, tokens), handler);
+            method + " " + path,
+            method,
+            split(path),
+            access,
+            tokensInUse.computeIfAbsent(access, tokens),
+            handler);
     all.add(route);
     if (!path.contains("{")) {
       fixed.put(path, route);

@@ -19,6 +19,8 @@ public interface Routes {
     PROBE,
     /** Holders of the token for this role's API. */
     TOKEN,
+    /** Holders of the gateways' token, on a node of another role. Nobody, while it lacks that. */
+    GATEWAY,
     /** The party that runs the node, for repairs. */
     ADMIN,
     /** Holders of the sandbox token, for arming faults. */

@@ -1,14 +1,19 @@
 package org.tallyway.runtime.http;
 
 import io.netty.buffer.Unpooled;
+import io.vertx.core.MultiMap;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.HttpServerResponse;
 import io.vertx.core.internal.buffer.BufferInternal;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.runtime.Loop;
+import org.tallyway.runtime.flow.Stage;
+import org.tallyway.runtime.flow.Urgency;
 
 /** One request on a server: admitted on its headers, read within limits, then handled. */
 final class ServerExchange implements Exchange {
@@ -33,7 +38,13 @@ final class ServerExchange implements Exchange {
   private boolean responded;
   private boolean unsent;
   private boolean leaving;
-  private boolean abandoned;
+  private volatile boolean abandoned;
+
+  /** From the handler's start to its answer. Its work goes on if the caller leaves meanwhile. */
+  private boolean handling;
+
+  private final AtomicReference<@Nullable Runnable> freePlaces = new AtomicReference<>();
+
   private long unsentPartBytes;
 
   ServerExchange(
@@ -65,14 +76,14 @@ final class ServerExchange implements Exchange {
     if (found.method().equals("POST")) {
       request.handler(chunk -> guard(() -> receive(chunk)));
     }
-    request.endHandler(_ -> guard(() -> handle(found)));
+    request.endHandler(_ -> guard(() -> arrived(found, serverLimits)));
   }
 
   private Charge admit(RouteTable.Route found, ServerLimits serverLimits) {
     return switch (found.access()) {
       case PROBE -> Charge.NONE;
       case PUBLIC -> admitPublic(serverLimits);
-      case TOKEN, ADMIN, SANDBOX -> {
+      case TOKEN, GATEWAY, ADMIN, SANDBOX -> {
         requireToken(found);
         serverLimits.tokenHolderCalled();
         connection.recognise();
@@ -133,7 +144,9 @@ final class ServerExchange implements Exchange {
 
   private void abandoned() {
     abandoned = true;
-    release();
+    if (!handling) {
+      release();
+    }
   }
 
   private void release() {
@@ -151,12 +164,55 @@ final class ServerExchange implements Exchange {
     }
   }
 
+  private void arrived(RouteTable.Route found, ServerLimits serverLimits) {
+    if (responded) {
+      return;
+    }
+    body = arriving.take();
+    turn.enter(Phase.HANDLING);
+    charge.handling();
+    if (!(charge instanceof Charge.OfTokenHolder)) {
+      handle(found);
+      return;
+    }
+    Stage door = serverLimits.doorOf(found);
+    int places = ServerLimits.placesFor(body.length);
+    Runnable free = () -> door.finished(Urgency.INSTANT, places);
+    if (door.tryStart(Urgency.INSTANT, places)) {
+      freePlaces.set(free);
+      handle(found);
+      return;
+    }
+    Runnable afterWaiting =
+        () -> {
+          freePlaces.set(free);
+          // Unread answers may have used the budget up meanwhile.
+          requireRoom(body.length);
+          handle(found);
+        };
+    door.offer(
+        new Urgency(true, this::isAbandoned),
+        new Stage.Job(
+            places,
+            () -> loop.execute(() -> guard(afterWaiting)),
+            () -> respond(Problem.overloaded().response())));
+  }
+
   private void handle(RouteTable.Route found) {
-    if (!responded) {
-      body = arriving.take();
-      turn.enter(Phase.HANDLING);
-      charge.handling();
-      found.handler().accept(this);
+    handling = true;
+    found.handler().accept(this);
+  }
+
+  @Override
+  public boolean isAbandoned() {
+    return abandoned;
+  }
+
+  @Override
+  public void leaveDoor() {
+    Runnable free = freePlaces.getAndSet(null);
+    if (free != null) {
+      free.run();
     }
   }
 
@@ -198,8 +254,17 @@ final class ServerExchange implements Exchange {
   @Override
   public @Nullable String parameter(String name) {
     String inPath = route == null ? null : route.parameter(name, request.path());
+    return inPath != null ? inPath : query().get(name);
+  }
+
+  @Override
+  public List<String> queryNames() {
+    return query().entries().stream().map(Map.Entry::getKey).toList();
+  }
+
+  private MultiMap query() {
     try {
-      return inPath != null ? inPath : request.getParam(name);
+      return request.params();
     } catch (IllegalArgumentException badEscape) {
       throw Problem.badRequest("The query is not properly percent-encoded.");
     }
@@ -219,6 +284,7 @@ final class ServerExchange implements Exchange {
 
   @Override
   public void forgetBody() {
+    leaveDoor();
     body = new byte[0];
     if (canRespondInParts()) {
       loop.dispatch(() -> chargeForParts(0));
@@ -246,7 +312,7 @@ final class ServerExchange implements Exchange {
 
   private void chargeForParts(long moreBytes) {
     unsentPartBytes += moreBytes;
-    if (!responded && !abandoned) {
+    if (!responded) {
       var _ = charge.resize(WAITING_BYTES + unsentPartBytes);
     }
   }
@@ -261,6 +327,8 @@ final class ServerExchange implements Exchange {
       return;
     }
     responded = true;
+    handling = false;
+    leaveDoor();
     arriving.discard();
     body = new byte[0];
     HttpServerResponse out = request.response();

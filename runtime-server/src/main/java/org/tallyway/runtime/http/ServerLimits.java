@@ -3,9 +3,12 @@ package org.tallyway.runtime.http;
 import java.net.InetAddress;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.tallyway.runtime.flow.Shares;
+import org.tallyway.runtime.flow.Stage;
 
 /**
  * The limits that a server's loops share. Token holders, the deployment's own nodes and the public
@@ -23,9 +26,19 @@ final class ServerLimits {
       Math.clamp(
           Runtime.getRuntime().maxMemory() / 8, ListRequest.MAX_BYTES + (1 << 20), 256 << 20);
 
-  /** Once a budget is full, a heavy caller's transfer that has taken this long makes way. */
+  /**
+   * Once a budget is full, a heavy caller's transfer that has taken this long makes way. Nothing
+   * waits longer at a door.
+   */
   private static final Duration PATIENCE = Duration.ofSeconds(5);
 
+  /** A route's places for token holders. A request takes one, and one more for each KiB of body. */
+  private static final Stage.Limits DOOR = new Stage.Limits(256, 1024);
+
+  /** So that three of the longest lists are handled side by side. */
+  private static final int MOST_PLACES_FOR_REQUEST = 86;
+
+  private final Map<String, Stage> doors = new ConcurrentHashMap<>();
   private final Shares forPublic = new Shares(BUDGET_BYTES, PATIENCE);
   private final Shares forNodes = new Shares(BUDGET_BYTES, PATIENCE);
   private final AtomicLong heldByTokens = new AtomicLong();
@@ -45,6 +58,20 @@ final class ServerLimits {
 
   Passes.Recogniser passes() {
     return passes;
+  }
+
+  /** Every route that needs a token has one, so a new route is bounded before anyone asks. */
+  Stage doorOf(RouteTable.Route route) {
+    return doors.computeIfAbsent(
+        route.name(), _ -> new Stage(System::nanoTime, PATIENCE, DOOR, DOOR));
+  }
+
+  static int placesFor(int bodyBytes) {
+    return Math.min(1 + (bodyBytes >> 10), MOST_PLACES_FOR_REQUEST);
+  }
+
+  void reviewDoors() {
+    doors.values().forEach(Stage::review);
   }
 
   Charge chargeTokenHolder() {

@@ -6,6 +6,7 @@ import java.lang.System.Logger.Level;
 import java.security.cert.X509Certificate;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.protocol.wire.InvalidException;
 import org.tallyway.runtime.Loop;
@@ -20,12 +21,18 @@ final class Caller implements Link.Listener {
   private final Loop loop;
   private final Map<Integer, TlsRpc.Service> services;
   private final PeerTls tls;
+  private final Predicate<Identity> newEnough;
   private @Nullable Identity identity;
 
-  Caller(Loop loop, Map<Integer, TlsRpc.Service> services, PeerTls tls) {
+  Caller(
+      Loop loop,
+      Map<Integer, TlsRpc.Service> services,
+      PeerTls tls,
+      Predicate<Identity> newEnough) {
     this.loop = loop;
     this.services = services;
     this.tls = tls;
+    this.newEnough = newEnough;
   }
 
   @Override
@@ -37,6 +44,8 @@ final class Caller implements Link.Listener {
           "Refused {0}: its party may not run such a node.",
           peer.getSubjectX500Principal());
       link.close("refused");
+    } else if (!newEnough.test(identity)) {
+      link.close("its release is older");
     } else {
       link.recognise();
       // In TLS 1.3 the caller finishes first, so this is how it learns that it was accepted.

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 import org.tallyway.runtime.EventLoop;
 import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.config.Address;
+import org.tallyway.runtime.config.Node;
 
 /**
  * The calling end of a connection. Messages wait for the first dial only. After a failure it
@@ -43,6 +44,7 @@ final class DialledPeer implements RpcPeer, Link.Listener {
   private final String node;
   private final EventLoop loop;
   private final PeerTls tls;
+  private final PeerVersions versions;
   private final Supplier<Optional<Address>> whereTo;
   private final Map<Integer, OpenCall> calls = new LinkedHashMap<>();
   private final List<Frame> unsent = new ArrayList<>();
@@ -56,11 +58,17 @@ final class DialledPeer implements RpcPeer, Link.Listener {
   private long redialMillis = MIN_REDIAL_MILLIS;
   private String whyDown = "";
 
-  DialledPeer(String node, EventLoop loop, PeerTls tls, Supplier<Optional<Address>> whereTo) {
+  DialledPeer(
+      String node,
+      EventLoop loop,
+      PeerTls tls,
+      PeerVersions versions,
+      Supplier<Optional<Address>> whereTo) {
     this.whereTo = whereTo;
     this.node = node;
     this.loop = loop;
     this.tls = tls;
+    this.versions = versions;
   }
 
   @Override
@@ -166,7 +174,7 @@ final class DialledPeer implements RpcPeer, Link.Listener {
             new ChannelInitializer<>() {
               @Override
               protected void initChannel(Channel fresh) {
-                fresh.pipeline().addLast(new Greeting(_ -> secure(fresh)));
+                fresh.pipeline().addLast(new Greeting((_, _) -> secure(fresh)));
               }
             });
     Channel dialled = connecting.channel();
@@ -180,20 +188,31 @@ final class DialledPeer implements RpcPeer, Link.Listener {
                 dialled.close();
               }
             });
+    int version =
+        tls.trust().node(node).map(Node::role).map(versions::with).orElse(PeerVersions.NEWEST);
     Runnable ended =
         () -> {
           patience.cancel();
-          lost(link == null ? "cannot connect to " + address : link.whyClosed());
+          lost(whyEnded(address, connecting.isSuccess()));
         };
     connecting.addListener(
         outcome -> {
           if (outcome.isSuccess()) {
             dialled.closeFuture().addListener(_ -> loop.execute(ended));
-            Greeting.send(dialled, firstMethod);
+            Greeting.send(dialled, version, firstMethod);
           } else {
             loop.execute(ended);
           }
         });
+  }
+
+  private String whyEnded(Address address, boolean connected) {
+    if (link != null) {
+      return link.whyClosed();
+    }
+    return connected
+        ? address + " did not answer the greeting. It may run an older release, or be stopping."
+        : "cannot connect to " + address;
   }
 
   private void secure(Channel greeted) {

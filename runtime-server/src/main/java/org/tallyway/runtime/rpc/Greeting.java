@@ -7,27 +7,30 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import java.lang.System.Logger.Level;
 import java.util.List;
-import java.util.function.IntConsumer;
 
 /**
  * The 12 bytes that each side sends before TLS starts: "TWRP", the version, and the first method to
  * be called. The method is only a hint of which loop should own the connection, given before there
- * is any TLS state to move.
+ * is any TLS state to move. The caller chooses the version, and the other side repeats it.
  */
 final class Greeting extends ByteToMessageDecoder {
   private static final int MAGIC = 0x54575250;
-  private static final int VERSION = 1;
   private static final int BYTES = 12;
 
-  private final IntConsumer greeted;
-
-  /** Waits for the other side's greeting, leaves the pipeline, and passes on the method. */
-  Greeting(IntConsumer greeted) {
-    this.greeted = greeted;
+  /** Is told what the other side sent, if this node knows its version. */
+  interface Listener {
+    void greeted(int version, int method);
   }
 
-  static void send(Channel channel, int method) {
-    channel.writeAndFlush(Unpooled.copyInt(MAGIC, VERSION, method));
+  private final Listener listener;
+
+  /** Waits for the other side's greeting, leaves the pipeline, and passes it on. */
+  Greeting(Listener listener) {
+    this.listener = listener;
+  }
+
+  static void send(Channel channel, int version, int method) {
+    channel.writeAndFlush(Unpooled.copyInt(MAGIC, version, method));
   }
 
   @Override
@@ -39,19 +42,20 @@ final class Greeting extends ByteToMessageDecoder {
     int version = in.readInt();
     int method = in.readInt();
     in.skipBytes(in.readableBytes());
-    if (ours && version == VERSION) {
+    if (ours && version >= PeerVersions.FIRST && version <= PeerVersions.NEWEST) {
       context.pipeline().remove(this);
-      greeted.accept(method);
+      listener.greeted(version, method);
       return;
     }
     if (ours) {
       System.getLogger(Greeting.class.getName())
           .log(
               Level.WARNING,
-              "{0} speaks version {1} of the peer protocol, and this node speaks {2}.",
+              "{0} speaks version {1} of the peer protocol, and this node knows none"
+                  + " above {2}. Upgrade this node.",
               context.channel().remoteAddress(),
               version,
-              VERSION);
+              PeerVersions.NEWEST);
     }
     context.close();
   }

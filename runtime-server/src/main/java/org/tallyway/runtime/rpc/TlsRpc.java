@@ -8,6 +8,7 @@ import io.netty.channel.ChannelOption;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -22,6 +23,7 @@ import org.tallyway.runtime.config.Address;
 import org.tallyway.runtime.config.ConfigException;
 import org.tallyway.runtime.config.Credentials;
 import org.tallyway.runtime.config.Node;
+import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.config.Trust;
 
 /** Calls between nodes over real sockets. Its connections end with their loops. */
@@ -34,6 +36,7 @@ public final class TlsRpc implements Rpc, AutoCloseable {
   private final EventLoop acceptor;
   private final @Nullable Address listen;
   private final PeerTls tls;
+  private final PeerVersions versions;
   private final Map<Integer, Service> services = new ConcurrentHashMap<>();
   private final AtomicBoolean opening = new AtomicBoolean();
   private volatile @Nullable Channel port;
@@ -44,6 +47,7 @@ public final class TlsRpc implements Rpc, AutoCloseable {
    * @param listen the peer port, or null for a node that only makes calls
    */
   public TlsRpc(
+      Role role,
       Loop acceptor,
       @Nullable Address listen,
       Supplier<Trust> trust,
@@ -51,20 +55,26 @@ public final class TlsRpc implements Rpc, AutoCloseable {
     this.acceptor = EventLoop.of(acceptor);
     this.listen = listen;
     tls = new PeerTls(trust, credentials);
+    versions = new PeerVersions(role);
   }
 
   /**
    * Calls from a node to itself, over a loopback port that the system picks. Call it on no loop.
    */
   public static TlsRpc toItself(
-      Loop acceptor, Supplier<Trust> trust, Supplier<Credentials> credentials) {
-    var rpc = new TlsRpc(acceptor, null, trust, credentials);
+      Role role, Loop acceptor, Supplier<Trust> trust, Supplier<Credentials> credentials) {
+    var rpc = new TlsRpc(role, acceptor, null, trust, credentials);
     rpc.opening.set(true);
     String host = InetAddress.getLoopbackAddress().getHostAddress();
     Channel opened = rpc.bind(host, 0).syncUninterruptibly().channel();
     rpc.port = opened;
     rpc.onlyAddress = new Address(host, ((InetSocketAddress) opened.localAddress()).getPort());
     return rpc;
+  }
+
+  /** A sentence for each node whose calls are being refused because its release is older. */
+  public List<String> concerns() {
+    return versions.concerns();
   }
 
   /** Sets who is told of each method served from now on. */
@@ -94,6 +104,7 @@ public final class TlsRpc implements Rpc, AutoCloseable {
         node,
         EventLoop.of(loop),
         tls,
+        versions,
         () -> Optional.ofNullable(onlyAddress).or(() -> tls.trust().node(node).map(Node::peer)));
   }
 
@@ -144,20 +155,24 @@ public final class TlsRpc implements Rpc, AutoCloseable {
         .pipeline()
         .addLast(
             new Greeting(
-                method -> {
+                (version, method) -> {
                   patience.cancel();
-                  acceptor.execute(() -> adopt(channel, method));
+                  acceptor.execute(() -> adopt(channel, version, method));
                 }));
   }
 
   /** Moves a connection to the loop of its first method, and starts TLS there. */
-  private void adopt(Channel channel, int method) {
+  private void adopt(Channel channel, int version, int method) {
     Service first = services.get(method);
     EventLoop home = first != null && first.loop() instanceof EventLoop real ? real : acceptor;
     Runnable start =
         () -> {
-          Greeting.send(channel, method);
-          Link.over(channel, home, tls.accepting(channel.alloc()), new Caller(home, services, tls));
+          Greeting.send(channel, version, method);
+          Link.over(
+              channel,
+              home,
+              tls.accepting(channel.alloc()),
+              new Caller(home, services, tls, caller -> versions.admits(caller, version)));
         };
     if (home == acceptor) {
       start.run();

@@ -30,7 +30,7 @@ public final class DiskAppendFile extends RecordFile {
 
   private final Path file;
   private final FileChannel channel;
-  private final EarlySyncs earlySyncs = new EarlySyncs(this::sync);
+  private final EarlySyncs earlySyncs = new EarlySyncs(this::sync, System::nanoTime);
   private boolean journal;
   private long zeroedUntil;
 

@@ -1,6 +1,7 @@
 package org.tallyway.runtime.store;
 
 import java.time.Duration;
+import java.util.function.LongSupplier;
 
 /**
  * Syncs a growing file a piece at a time, before anybody asks. Left to pile up, its megabytes would
@@ -16,12 +17,15 @@ final class EarlySyncs {
   private static final long MOST_SAVED_NANOS = Duration.ofMillis(20).toNanos();
 
   private final Runnable sync;
+  private final LongSupplier nanoTime;
   private long unsyncedBytes;
   private long savedNanos;
-  private long savedUntil = System.nanoTime();
+  private long savedUntil;
 
-  EarlySyncs(Runnable sync) {
+  EarlySyncs(Runnable sync, LongSupplier nanoTime) {
     this.sync = sync;
+    this.nanoTime = nanoTime;
+    savedUntil = nanoTime.getAsLong();
   }
 
   void wrote(int bytes) {
@@ -29,13 +33,13 @@ final class EarlySyncs {
     if (unsyncedBytes < PIECE_BYTES) {
       return;
     }
-    long now = System.nanoTime();
+    long now = nanoTime.getAsLong();
     savedNanos = Math.min(MOST_SAVED_NANOS, savedNanos + (now - savedUntil) / TIME_SHARE);
     savedUntil = now;
     if (savedNanos > 0) {
       sync.run();
       unsyncedBytes = 0;
-      savedNanos -= System.nanoTime() - now;
+      savedNanos -= nanoTime.getAsLong() - now;
     }
   }
 }

@@ -273,7 +273,7 @@ class Http2Test {
 
   private void serve(Address at, @Nullable Credentials credentials) {
     var server = new HttpServer(new Metrics(), 1000, _ -> _ -> true);
-    server.routes().post("/words", Routes.Access.TOKEN, arrived::add);
+    server.routes().post("/words", Routes.Access.TOKEN, this::keep);
     server.listen(at, credentials, List.of(serverLoop));
   }
 
@@ -283,5 +283,11 @@ class Http2Test {
 
   private static Request post(URI server, byte[] body, Duration timeout) {
     return Request.post(server, "/words", body, timeout).withToken("token");
+  }
+
+  /** As a payment route does, which has its own bound. */
+  private void keep(Exchange call) {
+    call.leaveDoor();
+    arrived.add(call);
   }
 }

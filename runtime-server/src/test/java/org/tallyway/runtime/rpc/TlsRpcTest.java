@@ -3,6 +3,11 @@ package org.tallyway.runtime.rpc;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -19,6 +24,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.NodeContext;
 import org.tallyway.runtime.TestDeployment;
@@ -30,6 +37,7 @@ import org.tallyway.runtime.config.Role;
 class TlsRpcTest {
   private static final String LEDGER = "ledger-0-a";
   private static final RpcMethod CLAIM = RpcMethod.of("claim", Role.GATEWAY);
+  private static final RpcMethod ANY = RpcMethod.of("any", Role.values());
   private static final Duration LONG = Duration.ofMinutes(5);
 
   private static TestDeployment deployment;
@@ -90,7 +98,11 @@ class TlsRpcTest {
     NodeContext log = deployment.start("log-0-a");
     RpcPeer posingAsGateway =
         new TlsRpc(
-                log.loop(), null, log::trust, constant(deployment.issue("operator", "gateway-0")))
+                Role.GATEWAY,
+                log.loop(),
+                null,
+                log::trust,
+                constant(deployment.issue("operator", "gateway-0")))
             .connect(LEDGER, log.loop());
 
     assertThat(call(log.rpc().connect(LEDGER, log.loop()), new byte[0]).join())
@@ -104,6 +116,7 @@ class TlsRpcTest {
     var served = new CompletableFuture<RpcRequest>();
     NodeContext other = deployment.start("ledger-0-b");
     new TlsRpc(
+            Role.LEDGER,
             other.loop(),
             deployment.config(LEDGER).peerListen(),
             other::trust,
@@ -161,6 +174,62 @@ class TlsRpcTest {
 
     assertThat(early.join()).isInstanceOf(RpcResult.NotDone.class);
     assertThat(received).containsExactly(2);
+  }
+
+  /** A board node's transport greets everybody in the first version, as each older node does. */
+  @ParameterizedTest
+  @CsvSource({
+    "gateway-0, ledger-0-a, false",
+    "log-0-a, ledger-0-a, false",
+    "ledger-0-b, ledger-0-a, false",
+    "ledger-0-a, log-0-a, false",
+    "watch-0, ledger-0-a, true",
+    "board-1, board-0, true",
+    "log-0-a, board-0, true",
+    "ledger-0-a, board-0, true"
+  })
+  void anOlderCallerIsRefusedAndNamedUnlessAnotherPartyMayRunEitherEnd(
+      String caller, String callee, boolean served) {
+    NodeContext server = deployment.start(callee);
+    server.rpc().serve(ANY, server.loop(), call -> call.reply(call.body()));
+    NodeContext old = deployment.start(caller);
+    RpcPeer peer =
+        new TlsRpc(Role.BOARD, old.loop(), null, old::trust, constant(old.config().credentials()))
+            .connect(callee, old.loop());
+    var result = new CompletableFuture<RpcResult>();
+
+    peer.call(ANY, new byte[0], LONG, result::complete);
+
+    assertThat(result.join())
+        .isInstanceOf(served ? RpcResult.Reply.class : RpcResult.NotDone.class);
+    assertThat(((TlsRpc) server.rpc()).concerns())
+        .hasSize(served ? 0 : 1)
+        .allMatch(concern -> concern.startsWith(caller + " runs an older release"));
+  }
+
+  /** An older node hangs up on any version but the first. */
+  @ParameterizedTest
+  @CsvSource({
+    "gateway-0, ledger-0-a, 2",
+    "log-0-a, ledger-0-a, 2",
+    "watch-0, ledger-0-a, 1",
+    "board-1, board-0, 1",
+    "log-0-a, board-0, 1",
+    "ledger-0-a, board-0, 1"
+  })
+  void aCallerGreetsInTheFirstVersionWhereAnotherPartyMayRunEitherEnd(
+      String caller, String callee, int version) throws IOException {
+    NodeContext dialler = deployment.start(caller);
+    int port = deployment.config(callee).peerListen().port();
+    try (var old = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+      var result = call(dialler.rpc().connect(callee, dialler.loop()), new byte[0]);
+      try (Socket socket = old.accept()) {
+        assertThat(ByteBuffer.wrap(socket.getInputStream().readNBytes(12)).getInt(4))
+            .isEqualTo(version);
+      }
+
+      assertThat(result.join().toString()).contains("NotDone", "may run an older release");
+    }
   }
 
   private static NodeContext serve(Consumer<RpcRequest> handler) {

@@ -3,14 +3,16 @@ package org.tallyway.runtime.store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
 class EarlySyncsTest {
   @Test
-  void smallWritesAreSyncedOnceTheyFillAPiece() throws InterruptedException {
+  void smallWritesAreSyncedOnceTheyFillAPiece() {
     var syncs = new AtomicInteger();
-    var early = new EarlySyncs(syncs::incrementAndGet);
-    Thread.sleep(1);
+    var nanos = new AtomicLong();
+    var early = new EarlySyncs(syncs::incrementAndGet, nanos::get);
+    nanos.addAndGet(1_000_000);
 
     early.wrote(EarlySyncs.PIECE_BYTES - 1);
     assertThat(syncs).hasValue(0);

@@ -18,11 +18,10 @@ public enum Limit {
   WAITING_DEMAND_BYTES(1, Long.MAX_VALUE, Role.BOARD),
   ELECTION_TIMEOUT_MS(60, Integer.MAX_VALUE, Role.BOARD, Role.LOG, Role.LEDGER),
   RAFT_RETAINED_MIB(0, Integer.MAX_VALUE, Role.BOARD, Role.LOG, Role.LEDGER),
-  RAFT_COPY_MIB_PER_S(1, Integer.MAX_VALUE, Role.BOARD, Role.LOG, Role.LEDGER),
+  RAFT_COPY_MIB_PER_S(1, Integer.MAX_VALUE, Role.BOARD, Role.LOG, Role.LEDGER);
 
-  // These two do nothing. A file that release 0.1.0 took may have them.
-  POLL_US(0, 100_000, Role.LOG, Role.LEDGER, Role.GATEWAY, Role.BANK),
-  BACKGROUND_PROCESSORS(0, 4096, Role.values());
+  /** These do nothing, but a node.json from release 0.1.0 may have them, and must still open. */
+  private static final Set<String> RETIRED = Set.of("poll_us", "background_processors");
 
   private final long least;
   private final long most;
@@ -45,6 +44,9 @@ public enum Limit {
     List<Limit> heeded = Arrays.stream(values()).filter(each -> each.roles.contains(role)).toList();
     given.forEach(
         (key, value) -> {
+          if (RETIRED.contains(key)) {
+            return;
+          }
           String where = file + ": limits." + key;
           Limit limit =
               heeded.stream()

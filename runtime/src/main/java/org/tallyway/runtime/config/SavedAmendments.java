@@ -20,13 +20,17 @@ public final class SavedAmendments {
 
   private SavedAmendments() {}
 
+  /** All that the node has saved, even if it took the node's own seat. */
+  public static List<Enacted> of(PartyDirectory files, String node) {
+    Path file = files.amendments(node);
+    return Files.exists(file) ? JsonFiles.read(file, Saved.class, "").amendments() : List.of();
+  }
+
   /** The trust file with what the node has saved. Damage must not keep the node down. */
   static Trust applyTo(Trust listed, PartyDirectory files, String node) {
     Path file = files.amendments(node);
     try {
-      return Files.exists(file)
-          ? atStart(listed, JsonFiles.read(file, Saved.class, "").amendments(), node)
-          : listed;
+      return atStart(listed, of(files, node), node);
     } catch (ConfigException | InvalidException damaged) {
       LOG.log(
           Level.WARNING, "Asking the board for the amendments, since " + file + " is unusable.");

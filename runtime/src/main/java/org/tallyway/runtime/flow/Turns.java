@@ -1,19 +1,20 @@
 package org.tallyway.runtime.flow;
 
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Shares the time of a few threads among callers, by weighted fair queueing. Each caller's jobs run
@@ -25,6 +26,7 @@ public final class Turns {
 
   private final Executor threads;
   private final int atOnce;
+  private final Set<Thread> starters = ConcurrentHashMap.newKeySet();
   private final Map<String, Line> lines = new HashMap<>();
   private final NavigableSet<Line> due =
       new TreeSet<>(
@@ -106,17 +108,28 @@ public final class Turns {
     startDue();
   }
 
+  /** A job may end inside the call that starts it. The next then starts here, and no deeper. */
   private void startDue() {
-    List<Job> starting = new ArrayList<>(1);
-    synchronized (this) {
-      for (; running < atOnce && !due.isEmpty(); running++) {
-        Job job = due.getFirst().jobs.getFirst();
-        fairTime = Math.max(fairTime, due.getFirst().had);
-        change(job.caller, line -> line.had += line.jobs.removeFirst().expectedNanos);
-        starting.add(job);
+    if (starters.add(Thread.currentThread())) {
+      try {
+        for (Job job = takeDue(); job != null; job = takeDue()) {
+          threads.execute(job::run);
+        }
+      } finally {
+        starters.remove(Thread.currentThread());
       }
     }
-    starting.forEach(job -> threads.execute(job::run));
+  }
+
+  private synchronized @Nullable Job takeDue() {
+    if (running >= atOnce || due.isEmpty()) {
+      return null;
+    }
+    running++;
+    Job job = due.getFirst().jobs.getFirst();
+    fairTime = Math.max(fairTime, due.getFirst().had);
+    change(job.caller, line -> line.had += line.jobs.removeFirst().expectedNanos);
+    return job;
   }
 
   /** The only place where anything that the lines are ordered by changes. */

@@ -1,5 +1,6 @@
 package org.tallyway.runtime.http;
 
+import java.util.List;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.runtime.Loop;
@@ -42,6 +43,11 @@ record AmendedExchange(Exchange inner, UnaryOperator<Response> amendment) implem
   }
 
   @Override
+  public List<String> queryNames() {
+    return inner.queryNames();
+  }
+
+  @Override
   public @Nullable String header(String name) {
     return inner.header(name);
   }
@@ -64,5 +70,15 @@ record AmendedExchange(Exchange inner, UnaryOperator<Response> amendment) implem
   @Override
   public void respond(Response response) {
     inner.respond(amendment.apply(response));
+  }
+
+  @Override
+  public boolean isAbandoned() {
+    return inner.isAbandoned();
+  }
+
+  @Override
+  public void leaveDoor() {
+    inner.leaveDoor();
   }
 }

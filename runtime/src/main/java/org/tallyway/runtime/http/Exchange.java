@@ -1,5 +1,7 @@
 package org.tallyway.runtime.http;
 
+import java.util.List;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.runtime.Loop;
@@ -30,11 +32,36 @@ public interface Exchange {
    */
   default void reserve(long answerBytes) {}
 
+  /** Whether the caller has gone, so that nobody will read the answer. One must still be given. */
+  default boolean isAbandoned() {
+    return false;
+  }
+
+  /**
+   * Says that the handler has a queue of its own that bounds its work. Otherwise a token holder's
+   * request keeps one of its route's few places until it is answered.
+   */
+  default void leaveDoor() {}
+
   /** The request's body; empty if it has none. */
   byte[] body();
 
   /** A parameter of the route's path, or else of the query. */
   @Nullable String parameter(String name);
+
+  /** The names of the query's parameters, each as often as it is given. */
+  default List<String> queryNames() {
+    return List.of();
+  }
+
+  /** Throws a 400 if the query has any other parameter, or one of these twice. */
+  default void takesOnly(String... names) {
+    List<String> given = queryNames();
+    if (!List.of(names).containsAll(given) || Set.copyOf(given).size() < given.size()) {
+      throw Problem.badRequest(
+          "This request takes only these parameters, each once: " + String.join(", ", names) + ".");
+    }
+  }
 
   /** A header given on several lines comes joined by commas, in order. */
   @Nullable String header(String name);
@@ -57,7 +84,7 @@ public interface Exchange {
 
   /**
    * The body is no longer needed, and the handler itself bounds how many requests it keeps waiting.
-   * So a token holder is no longer charged for this one.
+   * So it leaves the door, and a token holder is no longer charged for it.
    */
   default void forgetBody() {}
 

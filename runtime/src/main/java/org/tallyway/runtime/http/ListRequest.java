@@ -85,6 +85,11 @@ public final class ListRequest<T, R> {
     public ListRequest<T, R> read(Exchange exchange) {
       return new ListRequest<>(this, exchange);
     }
+
+    /** For a request whose items came in some other form than JSON. */
+    public ListRequest<T, R> of(Exchange exchange, List<T> items) {
+      return new ListRequest<>(this, exchange, items);
+    }
   }
 
   /** Makes the result for an item that cannot be read. */
@@ -105,6 +110,14 @@ public final class ListRequest<T, R> {
     this.form = form;
     this.exchange = exchange;
     options = Json.readRequest(exchange.body(), form.field(), form.options(), this::add);
+  }
+
+  private ListRequest(Form<T, R> form, Exchange exchange, List<T> read) {
+    this.form = form;
+    this.exchange = exchange;
+    options = Map.of();
+    items.addAll(read);
+    read.forEach(_ -> refusals.add(null));
   }
 
   private void add(JsonValue item) {
@@ -149,8 +162,13 @@ public final class ListRequest<T, R> {
    * accepts lines of JSON. Neither the body nor the items are kept meanwhile.
    */
   public ResultSink<R> sink(Loop loop) {
+    return sink(loop, form.writer());
+  }
+
+  /** The same, where the request chooses how its results are written. */
+  public ResultSink<R> sink(Loop loop, Json.Writer<R> writer) {
     exchange.forgetBody();
-    ResultSink<R> all = sinkFor(exchange, loop, form.writer(), refusals.size());
+    ResultSink<R> all = sinkFor(exchange, loop, writer, refusals.size());
     if (refusals.size() == items.size()) {
       return all;
     }

@@ -19,7 +19,7 @@ public record Request(
     Map<String, String> headers,
     byte[] body,
     Duration timeout) {
-  /** Says {@code instant} or {@code bulk}. It is a header so that older nodes ignore it. */
+  /** Says {@code instant} or {@code bulk}. */
   public static final String PRIORITY_HEADER = "tallyway-priority";
 
   private static final Map<String, String> JSON = Map.of("content-type", "application/json");
@@ -34,6 +34,11 @@ public record Request(
   }
 
   /** A copy with one more header, whose name is in lower case. */
+  public Request withBody(String contentType, byte[] other) {
+    return new Request(method, server, path, headers, other, timeout)
+        .withHeader("content-type", contentType);
+  }
+
   public Request withHeader(String name, String value) {
     var more = new HashMap<>(headers);
     more.put(name, value);

@@ -20,10 +20,15 @@ final class StreamPool implements Pool {
   /** A connection is served by one of the server's loops, so a busy client needs several. */
   private static final int MAX_CONNECTIONS = 4;
 
-  /** With this many calls on each connection, another is opened. */
-  private static final int BUSY_CALLS = 2;
+  /**
+   * Calls that share a connection share its packets and wake-ups, so another is used only for each
+   * 4,000 calls a second. A KiB of body counts as a call.
+   */
+  private static final int CALLS_IN_SPELL = 400;
 
-  /** An older server is asked again this often, since it may have been upgraded. */
+  private static final long SPELL_NANOS = Duration.ofMillis(100).toNanos();
+
+  /** A server that lacks HTTP/2 is asked again this often, since a proxy or a bank may change. */
   private static final long ASK_AGAIN_NANOS = Duration.ofSeconds(5).toNanos();
 
   private final EventLoop loop;
@@ -36,6 +41,9 @@ final class StreamPool implements Pool {
   private final List<StreamConnection> usable = new ArrayList<>();
 
   private final List<StreamConnection> all = new ArrayList<>();
+  private long spellBegan;
+  private long callsInSpell;
+  private long callsInLastSpell;
   private boolean dialling;
   private long dialledAt;
   private boolean lastDialFailed;
@@ -47,6 +55,7 @@ final class StreamPool implements Pool {
     this.settings = settings;
     this.server = server;
     this.serial = serial;
+    spellBegan = loop.nanoTime();
   }
 
   @Override
@@ -58,6 +67,7 @@ final class StreamPool implements Pool {
       call.fail("too many requests are waiting");
       serveWaiting();
     } else {
+      count(call);
       waiting.add(call);
       serveWaiting();
     }
@@ -85,7 +95,7 @@ final class StreamPool implements Pool {
         continue;
       }
       StreamConnection best = leastBusy();
-      if (best == null || best.calls() >= BUSY_CALLS) {
+      if (best == null || usable.size() < wanted()) {
         dialIf(
             usable.isEmpty()
                 || (usable.size() < MAX_CONNECTIONS && (!lastDialFailed || isTimeToAskAgain())));
@@ -97,10 +107,29 @@ final class StreamPool implements Pool {
     }
   }
 
+  private void count(Call call) {
+    long now = loop.nanoTime();
+    if (now - spellBegan >= SPELL_NANOS) {
+      callsInLastSpell = callsInSpell * SPELL_NANOS / (now - spellBegan);
+      callsInSpell = 0;
+      spellBegan = now;
+    }
+    callsInSpell += 1 + (call.request().body().length >> 10);
+  }
+
+  private long wanted() {
+
+    return 1 + Math.max(callsInSpell, callsInLastSpell) / CALLS_IN_SPELL;
+  }
+
+  /** Among the oldest that have room, as many as are wanted. */
   private @Nullable StreamConnection leastBusy() {
     StreamConnection best = null;
+    long left = wanted();
     for (StreamConnection connection : usable) {
-      if (connection.hasRoom() && (best == null || connection.calls() < best.calls())) {
+      if (connection.hasRoom()
+          && left-- > 0
+          && (best == null || connection.calls() < best.calls())) {
         best = connection;
       }
     }

@@ -145,11 +145,14 @@ public final class JsonValue {
   }
 
   public boolean bool(String field) {
-    JsonValue value = get(field);
-    if (value.content instanceof Boolean bool) {
+    return get(field).bool();
+  }
+
+  public boolean bool() {
+    if (content instanceof Boolean bool) {
       return bool;
     }
-    throw value.expected("true or false");
+    throw expected("true or false");
   }
 
   /** The bytes that this string holds in base64. */

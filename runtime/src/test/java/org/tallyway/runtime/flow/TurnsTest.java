@@ -16,6 +16,21 @@ class TurnsTest {
   private long now;
 
   @Test
+  void aCrowdOfJobsThatEndAtOnceOnTheCallersThreadNeedsNoDeeperStack() {
+    var inline = new Turns(Runnable::run, 1);
+    List<Runnable> ends = new ArrayList<>();
+    inline.queue("slow", 1, () -> 0, ends::add);
+    for (int i = 0; i < 100_000; i++) {
+      inline.queue("gone", 1, () -> 0, Runnable::run);
+    }
+    inline.queue("gone", 1, () -> 0, ends::add);
+
+    ends.getFirst().run();
+
+    assertThat(ends).hasSize(2);
+  }
+
+  @Test
   void aNewcomerWaitsOnlyForTheJobThatIsRunning() {
     for (int i = 0; i < 300; i++) {
       keepAsking("crowd-" + i, 1000);

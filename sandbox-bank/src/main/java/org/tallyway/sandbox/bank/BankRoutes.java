@@ -141,6 +141,7 @@ public final class BankRoutes {
 
   /** {@code offer} says whether the bank has taken the request. */
   private static void act(Exchange call, Mode mode, BooleanSupplier offer) {
+    call.leaveDoor();
     Runnable act =
         () -> {
           if (mode == Mode.DOWN || !offer.getAsBoolean()) {

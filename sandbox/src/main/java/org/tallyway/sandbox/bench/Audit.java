@@ -36,6 +36,7 @@ final class Audit {
   private final Genesis genesis;
   private final Workload workload;
   private final Supplier<ReceiptCheck> checks;
+  private final boolean hasReceipts;
   private final Executor background;
   private final AtomicInteger backlog = new AtomicInteger();
   private final NumberSet slots = new NumberSet();
@@ -50,7 +51,13 @@ final class Audit {
   /** Rises with each reference that a gateway gave, and falls with each that a bank has. */
   private long referenceBalance;
 
-  Audit(Genesis genesis, Workload workload, Supplier<ReceiptCheck> checks, Executor background) {
+  Audit(
+      Genesis genesis,
+      Workload workload,
+      Supplier<ReceiptCheck> checks,
+      boolean hasReceipts,
+      Executor background) {
+    this.hasReceipts = hasReceipts;
     this.genesis = genesis;
     this.workload = workload;
     this.checks = checks;
@@ -79,7 +86,9 @@ final class Audit {
       return;
     }
     try {
-      receipts.check(payment.decision, issued);
+      if (hasReceipts) {
+        receipts.check(payment.decision, issued);
+      }
       InvalidException.require(
           payment.reference == null
               || payment.reference.equals(

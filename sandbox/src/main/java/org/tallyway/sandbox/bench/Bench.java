@@ -29,7 +29,7 @@ import org.tallyway.sandbox.bank.Delays;
 /** One run against a running cluster: the load, then the check of the banks' records. */
 public final class Bench {
   private static final int CORES = Runtime.getRuntime().availableProcessors();
-  private static final int MAX_DRIVERS = Math.clamp(CORES / 3, 1, 8);
+  private static final int MAX_DRIVERS = Math.clamp(2 * CORES / 3, 1, 8);
   private static final int CHECKERS = Math.clamp(CORES / 3, 1, 8);
 
   /** What one driver can send in a quarter of its time, so that it adds no queue of its own. */
@@ -82,6 +82,7 @@ public final class Bench {
         trust.genesis(),
         workload,
         () -> new ReceiptCheck(Optional.empty(), Optional.empty()),
+        plan.receipts(),
         Runnable::run);
   }
 
@@ -108,7 +109,7 @@ public final class Bench {
     try (var speeds = new BankSpeeds(banks, trust.bankNames(), delays);
         ExecutorService checkers = checkers()) {
       started = Instant.now().plus(LEAD_TIME).plus(plan.warmup());
-      audit = new Audit(trust.genesis(), workload, status::check, checkers);
+      audit = new Audit(trust.genesis(), workload, status::check, plan.receipts(), checkers);
       timings = drive(plan, senders, audit, speeds::timeOf);
     }
     for (int i = 0; i < banks.size(); i++) {
@@ -157,6 +158,7 @@ public final class Bench {
         LIMBERING_CONCURRENCY,
         plan.seed(),
         plan.twoCalls(),
+        plan.receipts(),
         length);
   }
 
@@ -165,6 +167,15 @@ public final class Bench {
     long start = System.nanoTime() + LEAD_TIME.toNanos();
     var runs = new ArrayList<CompletableFuture<Timings>>();
     for (Sender sender : senders) {
+      sender
+          .loop()
+          .execute(
+              () -> {
+                sender.sendEachAlone();
+                if (!load.receipts()) {
+                  sender.declineReceipts();
+                }
+              });
       var share = new Driver.Share(runs.size(), senders.size());
       runs.add(new Driver(load, share, sender, workload, audit, bankTime).start(start));
     }

@@ -11,6 +11,7 @@ import java.util.OptionalDouble;
  * @param warmup load before the timed part, which is checked but not timed
  * @param batch payments in a request
  * @param twoCalls whether to get each receipt and present it, rather than send a payout
+ * @param receipts whether payouts are answered with their receipts, which are then checked
  * @param patience how long each step of a payment is retried
  */
 public record Plan(
@@ -21,6 +22,7 @@ public record Plan(
     int concurrency,
     long seed,
     boolean twoCalls,
+    boolean receipts,
     Duration patience) {
 
   /** Enough to fill every stage: about 10,000 payments in lists, and fewer single ones. */

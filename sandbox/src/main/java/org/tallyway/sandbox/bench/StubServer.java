@@ -16,6 +16,7 @@ import org.tallyway.client.log.DecisionResult;
 import org.tallyway.client.log.DecisionResultJson;
 import org.tallyway.client.payout.PayoutJson;
 import org.tallyway.client.payout.PayoutResult;
+import org.tallyway.client.payout.Remarks;
 import org.tallyway.protocol.decision.PaymentOutcome;
 import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.config.Address;
@@ -35,7 +36,8 @@ final class StubServer {
   private static final DecisionResult.Issued ISSUED =
       new DecisionResult.Issued("id", 0, 1, 0, "tw1." + "A".repeat(500));
   private static final PayoutResult PAID =
-      new PayoutResult.Logged(ISSUED, "reference", PaymentOutcome.PAID, false, Optional.empty());
+      new PayoutResult.Logged(
+          ISSUED, "reference", PaymentOutcome.PAID, Remarks.NONE, Optional.empty());
   private static final PaymentResult EXECUTED = new PaymentResult.Executed("reference");
   private static final PaymentResult LATER =
       new PaymentResult.Retry(PaymentResult.Delay.AWAITING_AUDIT, "", 1);
@@ -67,7 +69,11 @@ final class StubServer {
       Json.Writer<R> writer) {
     var form =
         new ListRequest.Form<R, R>(
-            field, Set.of("wait_ms", "priority"), answer, (item, _) -> answer.apply(item), writer);
+            field,
+            Set.of("wait_ms", "priority", "receipts"),
+            answer,
+            (item, _) -> answer.apply(item),
+            writer);
     server
         .routes()
         .post(path, Routes.Access.TOKEN, form.sinkHandler((results, done) -> done.accept(results)));

@@ -118,7 +118,7 @@ final class Trip implements Progress<DecisionResult> {
           }
         }
         case PaymentResult.Refused refused -> payment.refuseForGood(refused);
-        case PaymentResult.Cancelled _ ->
+        case PaymentResult.Cancelled _, PaymentResult.Barred _ ->
             payment.fault = "a payment was answered as a cancellation";
         case PaymentResult.InDoubt _, PaymentResult.Retry _ -> {}
       }

@@ -73,6 +73,7 @@ public final class Growth {
    * @param places machines for a role's new nodes, in place of those that its old ones are on
    */
   public void prepare(Map<Role, List<String>> places) throws IOException {
+    SeatChange.takeUpEnacted(directory, trust());
     Trust before = trust();
     Shape now = Shape.of(before);
     List<Seat> seats = wanted.seats(Hosts.of(before, places));

@@ -10,11 +10,13 @@ import org.tallyway.ceremony.Newcomer;
 import org.tallyway.ceremony.Proposal;
 import org.tallyway.ceremony.Seat;
 import org.tallyway.protocol.amendment.Change;
+import org.tallyway.protocol.amendment.Enacted;
 import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.runtime.config.ConfigException;
 import org.tallyway.runtime.config.Node;
 import org.tallyway.runtime.config.PartyDirectory;
 import org.tallyway.runtime.config.Role;
+import org.tallyway.runtime.config.SavedAmendments;
 import org.tallyway.runtime.config.Trust;
 import org.tallyway.runtime.store.FileWork;
 
@@ -37,6 +39,29 @@ final class SeatChange {
           "--replace",
           leaver + " is not one of this machine's board nodes",
           "Run it where that node is, or name one of " + seated + ".");
+    }
+  }
+
+  /**
+   * Saves in the directory a change of seat that its board nodes have learnt of. An interrupted run
+   * can leave one unsaved, and the old node is then never ready again.
+   */
+  static void takeUpEnacted(Path directory, Trust trust) {
+    int known = trust.charter().amendments().size();
+    trust.nodes(Role.BOARD).stream()
+        .map(node -> savedBy(node, directory))
+        .filter(saved -> saved.size() > known)
+        .filter(saved -> saved.get(known).change() instanceof Change.ReplaceParty)
+        .findFirst()
+        .ifPresent(
+            saved -> LocalCluster.publish(directory, trust.amendedBy(saved.subList(0, known + 1))));
+  }
+
+  private static List<Enacted> savedBy(Node node, Path directory) {
+    try {
+      return SavedAmendments.of(PartyDirectory.within(directory, node.party()), node.name());
+    } catch (ConfigException damaged) {
+      return List.of();
     }
   }
 

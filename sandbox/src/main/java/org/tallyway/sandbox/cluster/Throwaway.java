@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.tallyway.runtime.store.FileTrees;
 
 /**
@@ -15,9 +16,14 @@ import org.tallyway.runtime.store.FileTrees;
  * files.
  */
 public final class Throwaway implements AutoCloseable {
-  // Below the ports that systems hand to outgoing connections, which on some begin at 16,384.
-  private static final int FIRST_PORT = 8_000;
-  private static final int LAST_PORT = 16_000;
+  /**
+   * The first and last port to choose from. Runs that are side by side each set their own. The
+   * default is below the ports that systems hand to outgoing connections, which on some begin at
+   * 16,384.
+   */
+  private static final String PORTS =
+      System.getenv().getOrDefault("TALLYWAY_FREE_PORTS", "8000-15999");
+
   private static final int PORT_TRIES = 50;
 
   private final Path launcher;
@@ -40,13 +46,14 @@ public final class Throwaway implements AutoCloseable {
 
   /** The same shape, moved to where its ports are free just now. */
   public static Shape onFreePorts(Shape shape) {
+    int[] ends = Stream.of(PORTS.split("-", 2)).mapToInt(Integer::parseInt).toArray();
     for (int i = 0; i < PORT_TRIES; i++) {
-      int port = RandomGenerator.getDefault().nextInt(FIRST_PORT, LAST_PORT - Shape.PORTS);
+      int port = RandomGenerator.getDefault().nextInt(ends[0], ends[1] + 2 - Shape.PORTS);
       if (Ports.allFree(shape.at(port).seats(Hosts.LOOPBACK))) {
         return shape.at(port);
       }
     }
-    throw new ClusterException("no free ports were found from " + FIRST_PORT, "Stop some servers.");
+    throw new ClusterException("no free ports were found in " + PORTS, "Stop some servers.");
   }
 
   /** Runs {@code tallyway up} with the given options, and fails unless it succeeds. */

@@ -8,6 +8,7 @@ import org.tallyway.archive.Archive;
 import org.tallyway.board.follow.AmendmentFollower;
 import org.tallyway.client.board.BoardApi;
 import org.tallyway.log.LogCore;
+import org.tallyway.log.issue.Decisions;
 import org.tallyway.log.node.LogNode;
 import org.tallyway.log.state.Operator;
 import org.tallyway.log.store.Bookkeeper;
@@ -28,6 +29,7 @@ public final class CrookedLog implements LogNode.Parts {
   private final int lane;
   private final Operator operator;
   private final Plot plot;
+  private final Forger forger;
   private volatile @Nullable CookedBooks books;
   private volatile @Nullable TwoFacedBoard board;
 
@@ -36,6 +38,7 @@ public final class CrookedLog implements LogNode.Parts {
     lane = config.group();
     operator = new Operator(config.trust().genesis(), config.signingKeys(), config.bankKeys());
     plot = new Plot(context);
+    forger = new Forger(operator, plot, () -> Objects.requireNonNull(board));
   }
 
   /** Takes {@code NAME --dir PARTY_DIRECTORY}. */
@@ -63,8 +66,12 @@ public final class CrookedLog implements LogNode.Parts {
   }
 
   @Override
+  public Decisions decisions(Decisions honest) {
+    return forger.before(honest);
+  }
+
+  @Override
   public Routes routes(Routes server, LogCore core) {
-    var forger = new Forger(operator, plot, core.decisions(), () -> Objects.requireNonNull(board));
     return new CrookedRoutes(
         server,
         lane,

@@ -1,21 +1,13 @@
 package org.tallyway.sandbox.crooked;
 
-import com.fasterxml.jackson.core.JsonGenerator;
-import java.io.IOException;
-import java.util.List;
-import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
-import org.tallyway.client.log.DecisionResult;
-import org.tallyway.client.log.DecisionResultJson;
 import org.tallyway.log.node.LogRoutes;
+import org.tallyway.log.payout.PayoutRoutes;
 import org.tallyway.protocol.archive.ArchivePaths;
-import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.window.Windows;
 import org.tallyway.runtime.http.Exchange;
-import org.tallyway.runtime.http.ListRequest;
 import org.tallyway.runtime.http.Problem;
 import org.tallyway.runtime.http.Response;
 import org.tallyway.runtime.http.Routes;
@@ -29,7 +21,6 @@ final class CrookedRoutes implements Routes {
   private final Plot plot;
   private final Forger forger;
   private final UnaryOperator<Response> statements;
-  private final ListRequest.Form<Decision, DecisionResult> form;
 
   /** {@code statements} doctors a page of a statement. */
   CrookedRoutes(
@@ -39,8 +30,6 @@ final class CrookedRoutes implements Routes {
     this.plot = plot;
     this.forger = forger;
     this.statements = statements;
-    var honest = LogRoutes.DECISIONS;
-    form = new ListRequest.Form<>(honest.field(), honest.reader(), honest.invalid(), this::write);
     server.post(CrookedLog.FAULTS, Access.SANDBOX, this::arm);
   }
 
@@ -55,7 +44,8 @@ final class CrookedRoutes implements Routes {
         path,
         access,
         switch (path) {
-          case LogRoutes.DECISIONS_PATH -> exchange -> decide(exchange, honest);
+          case LogRoutes.DECISIONS_PATH, PayoutRoutes.PATH ->
+              exchange -> honest.accept(exchange.amending(forger::withSecondReceipts));
           case ArchivePaths.STATEMENTS -> exchange -> honest.accept(exchange.amending(statements));
           default -> honest;
         });
@@ -73,31 +63,6 @@ final class CrookedRoutes implements Routes {
               out.writeStringField("id", id);
             });
     plot.arm(cheat, id).thenRun(() -> exchange.respond(armed));
-  }
-
-  private void decide(Exchange exchange, Consumer<Exchange> honest) {
-    ListRequest<Decision, DecisionResult> request = form.read(exchange);
-    if (request.items().stream().allMatch(decision -> plot.armedFor(decision.id()).isEmpty())) {
-      honest.accept(exchange);
-      return;
-    }
-    List<CompletableFuture<DecisionResult>> results =
-        request.items().stream().map(decision -> forger.decide(decision, exchange.loop())).toList();
-    CompletableFuture.allOf(results.toArray(CompletableFuture[]::new))
-        .thenRun(() -> request.respond(results.stream().map(CompletableFuture::join).toList()));
-  }
-
-  private void write(JsonGenerator out, DecisionResult result) throws IOException {
-    out.writeStartObject();
-    DecisionResultJson.writeFields(out, result);
-    Optional<String> second =
-        result instanceof DecisionResult.Issued issued
-            ? forger.secondReceipt(issued.id())
-            : Optional.empty();
-    if (second.isPresent()) {
-      out.writeStringField(CrookedLog.SECOND_RECEIPT, second.get());
-    }
-    out.writeEndObject();
   }
 
   private Consumer<Exchange> withholding(Consumer<Exchange> honest) {

@@ -1,5 +1,7 @@
 package org.tallyway.sandbox.crooked;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -25,6 +27,7 @@ import org.tallyway.protocol.receipt.PublicPart;
 import org.tallyway.protocol.receipt.Receipt;
 import org.tallyway.protocol.window.ReservedWindow;
 import org.tallyway.protocol.window.Windows;
+import org.tallyway.runtime.http.Response;
 
 /** Answers an armed decision, signing with the operator's real key whatever its cheat calls for. */
 final class Forger {
@@ -33,29 +36,57 @@ final class Forger {
 
   private final Operator operator;
   private final Plot plot;
-  private final Decisions honest;
   private final Supplier<TwoFacedBoard> board;
   private final Map<String, Issued> unlogged = new ConcurrentHashMap<>();
+
+  /** By the first receipt for the same slot. */
   private final Map<String, String> secondReceipts = new ConcurrentHashMap<>();
 
-  Forger(Operator operator, Plot plot, Decisions honest, Supplier<TwoFacedBoard> board) {
+  Forger(Operator operator, Plot plot, Supplier<TwoFacedBoard> board) {
     this.operator = operator;
     this.plot = plot;
-    this.honest = honest;
     this.board = board;
   }
 
-  Optional<String> secondReceipt(String id) {
-    return Optional.ofNullable(secondReceipts.get(id));
+  /** Stands before one of the log's ways of taking decisions, whichever route feeds it. */
+  Decisions before(Decisions honest) {
+    return (decisions, front, done) -> {
+      if (decisions.stream().allMatch(decision -> plot.armedFor(decision.id()).isEmpty())) {
+        honest.decide(decisions, front, done);
+        return;
+      }
+      List<CompletableFuture<DecisionResult>> results =
+          decisions.stream().map(decision -> decide(decision, honest, front)).toList();
+      CompletableFuture.allOf(results.toArray(CompletableFuture[]::new))
+          .thenRun(() -> done.accept(results.stream().map(CompletableFuture::join).toList()));
+    };
   }
 
-  CompletableFuture<DecisionResult> decide(Decision decision, Executor front) {
+  /** Writes each second receipt after its first, in a whole answer or in a line of one. */
+  Response withSecondReceipts(Response answer) {
+    if (secondReceipts.isEmpty()) {
+      return answer;
+    }
+    String body = new String(answer.body(), UTF_8);
+    for (var pair : secondReceipts.entrySet()) {
+      String first = field("receipt", pair.getKey());
+      body = body.replace(first, first + "," + field(CrookedLog.SECOND_RECEIPT, pair.getValue()));
+    }
+    return new Response(answer.status(), answer.headers(), body.getBytes(UTF_8));
+  }
+
+  private static String field(String name, String receipt) {
+    return "\"%s\":\"%s\"".formatted(name, receipt);
+  }
+
+  private CompletableFuture<DecisionResult> decide(
+      Decision decision, Decisions honest, Executor front) {
     Cheat cheat = plot.armedFor(decision.id()).orElse(null);
     int lane = operator.genesis().laneOf(Decision.hashOfId(decision.id()));
     Optional<LaneStatus> onBoard =
         board.get().latest().map(seen -> seen.lane(lane)).filter(seen -> !seen.open().isEmpty());
     if (cheat == null || onBoard.isEmpty() || operator.bankKey(decision.bank()).isEmpty()) {
-      return log(decision, front);
+      return log(decision, honest, front);
     }
     ReservedWindow newest = onBoard.get().open().getLast();
     return switch (cheat) {
@@ -63,24 +94,25 @@ final class Forger {
       case OUTSIDE_WINDOW ->
           signUnlogged(decision, lane, newest.window() + UNRESERVED_LEAD, newest.blockHash());
       case ALTER_LEAF ->
-          log(altered(decision, decision.id()), front)
+          log(altered(decision, decision.id()), honest, front)
               .thenApply(
                   result -> result instanceof Issued real ? signOver(real, decision) : result);
       case DOUBLE_RECEIPT ->
-          log(decision, front).thenApply(result -> withSecondReceipt(result, decision));
+          log(decision, honest, front).thenApply(result -> withSecondReceipt(result, decision));
       case DECOY_EVIDENCE ->
-          log(decision, front)
+          log(decision, honest, front)
               .thenCompose(
                   result ->
                       fileDecoy(result, decision)
                           .thenApply(_ -> withSecondReceipt(result, decision)));
       case SKIP_SEAL, IGNORE_DEMANDS, HIDE_ENTRY, UNDERCOUNT, REUSE_ORDINAL, WITHHOLD_DATA ->
           plot.mark(cheat, passbook(decision).encrypt(decision).published().commitment())
-              .thenComposeAsync(_ -> log(decision, front), front);
+              .thenComposeAsync(_ -> log(decision, honest, front), front);
     };
   }
 
-  private CompletableFuture<DecisionResult> log(Decision decision, Executor front) {
+  private static CompletableFuture<DecisionResult> log(
+      Decision decision, Decisions honest, Executor front) {
     var result = new CompletableFuture<DecisionResult>();
     honest.decide(List.of(decision), front, results -> result.complete(results.getFirst()));
     return result;
@@ -98,7 +130,7 @@ final class Forger {
   private DecisionResult withSecondReceipt(DecisionResult result, Decision decision) {
     if (result instanceof Issued real) {
       String twin = Decision.hashOfId(decision.id()).hex();
-      secondReceipts.put(decision.id(), signOver(real, altered(decision, twin)).receipt());
+      secondReceipts.put(real.receipt(), signOver(real, altered(decision, twin)).receipt());
     }
     return result;
   }

@@ -55,8 +55,7 @@ public final class Drill {
   }
 
   public Finding run() throws IOException, InterruptedException {
-    String honest = stage.decide(decision("drill-honest", Kind.PAY)).getFirst();
-    shell.run("pay", stage.save(honest)).expect(0);
+    String honest = stage.payOut(decision("drill-honest", Kind.PAY));
     if (script.needsNoWatch()) {
       stage.stopWatches();
     }
@@ -64,7 +63,7 @@ public final class Drill {
       loseABondAndPostAnother();
     }
     stage.arm(cheat, CHEATED_ID);
-    List<String> receipts = stage.decide(decision(CHEATED_ID, script.kind()));
+    List<String> receipts = stage.order(decision(CHEATED_ID, script.kind()));
     respond(receipts);
 
     Stage.await("a conviction for " + script.offence().code(), () -> conviction().isPresent());
@@ -76,7 +75,7 @@ public final class Drill {
 
   private void loseABondAndPostAnother() throws IOException, InterruptedException {
     stage.arm(Cheat.OUTSIDE_WINDOW, EARLIER_ID);
-    shell.run("slash", stage.save(stage.decide(decision(EARLIER_ID, Kind.PAY)).getFirst()));
+    shell.run("slash", stage.save(stage.order(decision(EARLIER_ID, Kind.PAY)).getFirst()));
     Stage.await(
         "every window to be sealed without a bond",
         () -> {
@@ -86,9 +85,7 @@ public final class Drill {
         });
     shell.run("bond", "post").expect(0);
     bondAtStake++;
-    shell
-        .run("pay", stage.save(stage.decide(decision("drill-resumed", Kind.PAY)).getFirst()))
-        .expect(0);
+    stage.payOut(decision("drill-resumed", Kind.PAY));
   }
 
   private void respond(List<String> receipts) throws IOException, InterruptedException {

@@ -154,8 +154,7 @@ public final class PartyDrill {
 
   /** The demand takes a seal, a filing and an answer, all through the board. */
   private void payAndProve(String id) throws IOException, InterruptedException {
-    String receipt = stage.save(stage.decide(Drill.decision(id, Kind.PAY)).getFirst());
-    shell.run("pay", receipt).expect(0);
+    String receipt = stage.save(stage.payOut(Drill.decision(id, Kind.PAY)));
     shell.run("demand", receipt).expect(0);
   }
 

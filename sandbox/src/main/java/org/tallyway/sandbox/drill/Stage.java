@@ -9,9 +9,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.tallyway.client.log.DecisionJson;
 import org.tallyway.client.log.DecisionResultJson;
-import org.tallyway.log.node.LogRoutes;
+import org.tallyway.log.payout.PayoutRoutes;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.config.Token;
@@ -33,6 +34,7 @@ import org.tallyway.sandbox.crooked.CrookedLog;
 /** The things that a drill does to a running crooked cluster, over its public API. */
 final class Stage {
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration OUTCOME_WAIT = TIMEOUT.dividedBy(2);
   private static final Duration PATIENCE = Duration.ofSeconds(90);
   private static final Duration POLL = Duration.ofMillis(200);
 
@@ -75,11 +77,21 @@ final class Stage {
     send(Request.post(url(Role.LOG), CrookedLog.FAULTS, fault, TIMEOUT), Token.SANDBOX);
   }
 
-  /** The receipts that the log gives for one decision: two, if it signs a second. */
-  List<String> decide(Decision decision) throws IOException, InterruptedException {
-    List<JsonValue> results = new ArrayList<>();
-    await("a receipt", () -> results.add(ask(decision)) && results.getLast().has("receipt"));
-    JsonValue issued = results.getLast();
+  /** Sends a payout until the log has paid it, and returns its receipt. */
+  String payOut(Decision decision) throws IOException, InterruptedException {
+    return askUntil(
+            "a payment", decision, OUTCOME_WAIT, result -> result.text("status").equals("executed"))
+        .text("receipt");
+  }
+
+  /**
+   * Sends a payout, and leaves the log to pay it or not.
+   *
+   * @return its receipts: two, if the log signs a second
+   */
+  List<String> order(Decision decision) throws IOException, InterruptedException {
+    JsonValue issued =
+        askUntil("a receipt", decision, Duration.ZERO, result -> result.has("receipt"));
     return issued.has(CrookedLog.SECOND_RECEIPT)
         ? List.of(issued.text("receipt"), issued.text(CrookedLog.SECOND_RECEIPT))
         : List.of(issued.text("receipt"));
@@ -120,10 +132,24 @@ final class Stage {
     Shutdown.stop(cluster, Set.of(Role.WATCH));
   }
 
-  private JsonValue ask(Decision decision) {
-    byte[] body = Json.list(LogRoutes.DECISIONS.field(), List.of(decision), DecisionJson::write);
-    byte[] reply =
-        send(Request.post(url(Role.LOG), LogRoutes.DECISIONS_PATH, body, TIMEOUT), Token.LOG);
+  private JsonValue askUntil(
+      String what, Decision decision, Duration wait, Predicate<JsonValue> wanted)
+      throws IOException, InterruptedException {
+    List<JsonValue> results = new ArrayList<>();
+    await(what, () -> results.add(ask(decision, wait)) && wanted.test(results.getLast()));
+    return results.getLast();
+  }
+
+  private JsonValue ask(Decision decision, Duration wait) {
+    byte[] body =
+        Json.object(
+            out -> {
+              out.writeNumberField("wait_ms", wait.toMillis());
+              out.writeArrayFieldStart("decisions");
+              DecisionJson.write(out, decision);
+              out.writeEndArray();
+            });
+    byte[] reply = send(Request.post(url(Role.LOG), PayoutRoutes.PATH, body, TIMEOUT), Token.LOG);
     return Results.read(reply, 1, result -> result).getFirst();
   }
 

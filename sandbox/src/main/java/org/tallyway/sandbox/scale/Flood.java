@@ -19,6 +19,7 @@ import java.util.stream.Stream;
 import org.tallyway.client.board.Certified;
 import org.tallyway.client.board.Progress;
 import org.tallyway.client.demand.WatchedDemands;
+import org.tallyway.protocol.amendment.Charter;
 import org.tallyway.protocol.demand.Answer;
 import org.tallyway.protocol.demand.Demand;
 import org.tallyway.protocol.demand.Filing;
@@ -224,7 +225,7 @@ public final class Flood {
     PublicPart receipt = receipts.getLast();
     Progress outcome =
         WatchedDemands.through(
-                site.urls(Role.WATCH), site.genesis(), site.asideHttp(), site.aside())
+                site.urls(Role.WATCH), Charter.of(site.genesis()), site.asideHttp(), site.aside())
             .settle(() -> new Demand.Inclusion(receipt))
             .thenApply(Certified::value)
             .completeOnTimeout(

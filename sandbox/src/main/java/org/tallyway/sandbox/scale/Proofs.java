@@ -20,6 +20,7 @@ import org.tallyway.client.archive.HttpArchive;
 import org.tallyway.client.archive.SlotList;
 import org.tallyway.client.statement.HistorySource;
 import org.tallyway.client.statement.StatementFetcher;
+import org.tallyway.protocol.amendment.Charter;
 import org.tallyway.protocol.archive.ArchivePaths;
 import org.tallyway.protocol.board.Checkpoint;
 import org.tallyway.protocol.crypto.Hash;
@@ -171,7 +172,7 @@ public final class Proofs {
         new StatementFetcher.Sources(
             List.of(), List.of(HistorySource.of(archive, passbook, 0)), Optional.empty());
     var verdict =
-        new StatementFetcher(site.genesis(), passbook, List.of(sources), PATIENCE)
+        new StatementFetcher(Charter.of(site.genesis()), passbook, List.of(sources), PATIENCE)
             .fetch(site.board().status(0, false).join().certificate(), _ -> {});
     faults.unless(
         verdict.matchesCount() && verdict.entries() == site.history().entriesOf(account),

@@ -171,6 +171,7 @@ final class Tickets {
       case PaymentResult.Retry retry -> "retry " + Codes.of(retry.reason());
       case PaymentResult.Refused _ -> "refused";
       case PaymentResult.Cancelled _ -> "cancelled";
+      case PaymentResult.Barred _ -> "barred";
     };
   }
 
@@ -189,7 +190,7 @@ final class Tickets {
         ticket.paid = true;
       }
       case PaymentResult.InDoubt _, PaymentResult.Retry _ -> {}
-      case PaymentResult.Refused _, PaymentResult.Cancelled _ ->
+      case PaymentResult.Refused _, PaymentResult.Cancelled _, PaymentResult.Barred _ ->
           faults.add("a sound receipt was refused");
     }
   }

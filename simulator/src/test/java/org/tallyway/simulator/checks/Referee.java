@@ -31,6 +31,7 @@ public final class Referee implements Onlooker {
   public final Transfers transfers;
   public final Statements statements;
   public final WatchWords watchWords;
+  public final Wages wages;
 
   private final Journal journal;
   private final List<Outages> outages = new ArrayList<>();
@@ -42,7 +43,8 @@ public final class Referee implements Onlooker {
     receipts = new Receipts(deployment, board, journal);
     transfers = new Transfers(deployment, board, receipts, journal);
     statements = new Statements(deployment.genesis(), receipts, journal);
-    watchWords = new WatchWords(journal);
+    wages = new Wages(journal);
+    watchWords = new WatchWords(journal, wages);
   }
 
   /** Starts recording each lane's outages. */
@@ -78,6 +80,7 @@ public final class Referee implements Onlooker {
   public void executed(AttemptId attempt, Instruction instruction) {
     transfers.executed(attempt, instruction);
     watchWords.executed(instruction.id());
+    wages.executed(instruction.id());
   }
 
   /**

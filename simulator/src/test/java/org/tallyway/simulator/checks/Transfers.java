@@ -12,7 +12,6 @@ import java.util.Set;
 import org.tallyway.archive.Archive;
 import org.tallyway.client.gateway.PaymentResult;
 import org.tallyway.gateway.doubt.Ruling;
-import org.tallyway.ledgerapi.Doubt;
 import org.tallyway.protocol.archive.RawEntry;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.decision.Kind;
@@ -27,6 +26,7 @@ import org.tallyway.sandbox.bank.AttemptId;
 import org.tallyway.sandbox.bank.Instruction;
 import org.tallyway.simulator.Journal;
 import org.tallyway.simulator.cluster.Deployment;
+import org.tallyway.spend.AttemptNumber;
 
 /** Compares what the bank executes with the receipts, the audit, and what gateways have said. */
 public final class Transfers {
@@ -93,7 +93,7 @@ public final class Transfers {
   /** Whether the bank paid this reference under another attempt. Sharing one makes no other. */
   public boolean wasPaidByAnother(String reference, long attempt) {
     Long paid = executedAttempts.get(reference);
-    return paid != null && Doubt.shared(paid) != Doubt.shared(attempt);
+    return paid != null && !AttemptNumber.isSameTry(paid, attempt);
   }
 
   public boolean wasRuledRejected(Receipt receipt) {

@@ -13,6 +13,7 @@ import org.tallyway.simulator.Journal;
 /** Compares what watches sign for a statement with the account's history and the bank's books. */
 public final class WatchWords {
   private final Journal journal;
+  private final Wages wages;
 
   /** The ids of the decisions that the bank has executed. */
   private final Set<String> executed = new HashSet<>();
@@ -20,7 +21,8 @@ public final class WatchWords {
   /** The decisions of which a watch has said that they never were nor will be executed. */
   private final Set<String> writtenOff = new HashSet<>();
 
-  WatchWords(Journal journal) {
+  WatchWords(Journal journal, Wages wages) {
+    this.wages = wages;
     this.journal = journal;
   }
 
@@ -49,7 +51,7 @@ public final class WatchWords {
             writtenOff.add(id);
             yield !executed.contains(id);
           }
-          case RETURNED -> false;
+          case RETURNED -> wages.wasSentBack(id);
           case AT_BANK, IN_DOUBT, UNKNOWN -> true;
         };
     journal.check(

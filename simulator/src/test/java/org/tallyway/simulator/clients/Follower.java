@@ -30,6 +30,10 @@ import org.tallyway.simulator.checks.WatchWords;
 final class Follower {
   private static final Duration PAUSE = Duration.ofMillis(250);
 
+  /** A return that nobody made is a breach as soon as it is told. */
+  private static final Set<PaymentOutcome> EXECUTED =
+      Set.of(PaymentOutcome.PAID, PaymentOutcome.RETURNED);
+
   private final Genesis genesis;
   private final WatchWords check;
   private final HttpWitness watch;
@@ -118,6 +122,6 @@ final class Follower {
     ids.forEach((leaf, id) -> check.told(id, outcomes.of(leaf), executed.contains(id)));
     return ids.keySet().stream()
         .allMatch(
-            leaf -> outcomes.of(leaf) == PaymentOutcome.PAID || !executed.contains(ids.get(leaf)));
+            leaf -> EXECUTED.contains(outcomes.of(leaf)) || !executed.contains(ids.get(leaf)));
   }
 }

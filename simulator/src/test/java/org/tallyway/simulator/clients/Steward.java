@@ -8,7 +8,6 @@ import java.util.Set;
 import java.util.function.Consumer;
 import org.tallyway.gateway.doubt.DoubtPage;
 import org.tallyway.gateway.doubt.Ruling;
-import org.tallyway.ledgerapi.Doubt;
 import org.tallyway.ledgerapi.ShardState;
 import org.tallyway.protocol.board.LaneStatus;
 import org.tallyway.protocol.payment.SlotId;
@@ -28,6 +27,7 @@ import org.tallyway.simulator.checks.Referee;
 import org.tallyway.simulator.cluster.Cluster;
 import org.tallyway.simulator.cluster.Deployment;
 import org.tallyway.simulator.cluster.Host;
+import org.tallyway.spend.AttemptNumber;
 
 /**
  * The payment side's person, who follows the manual when a shard stops: resumes it, and then rules
@@ -103,15 +103,17 @@ public final class Steward {
     }
   }
 
+  /** The list comes first, or the statement would take every paid doubt off it unseen. */
   private void ruleOnAll() {
     Node gateway = hosts(Role.GATEWAY).getFirst().node();
-    settleFromStatement(gateway);
     send(
         Request.get(gateway.url(), "/v1/doubts", PERIOD),
-        page ->
-            DoubtPage.read(page).doubts().stream()
-                .filter(listed -> listed.doubt().isForgotten() || isOvertaken(listed))
-                .forEach(listed -> rule(gateway, listed)));
+        page -> {
+          DoubtPage.read(page).doubts().stream()
+              .filter(listed -> listed.doubt().isForgotten() || isOvertaken(listed))
+              .forEach(listed -> rule(gateway, listed));
+          settleFromStatement(gateway);
+        });
   }
 
   /**
@@ -128,7 +130,7 @@ public final class Steward {
    * A payment that nobody presents again is in no list of doubts, and only its bank knows of it.
    */
   private void settleFromStatement(Node gateway) {
-    String forgotten = HexFormat.of().toHexDigits(Doubt.FORGOTTEN_ATTEMPT);
+    String forgotten = HexFormat.of().toHexDigits(AttemptNumber.FORGOTTEN.bits());
     for (SlotId slot : referee.transfers.booked()) {
       if (!settledFromStatement.contains(slot)) {
         rule(gateway, slot, forgotten, Ruling.EXECUTED, _ -> settledFromStatement.add(slot));

@@ -2,7 +2,7 @@ package org.tallyway.simulator.cluster;
 
 import java.time.Duration;
 import java.time.Instant;
-import java.time.InstantSource;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
@@ -10,11 +10,11 @@ import java.util.function.Consumer;
 import org.tallyway.client.engine.Endpoints;
 import org.tallyway.client.engine.Sender;
 import org.tallyway.client.gateway.Presented;
+import org.tallyway.log.book.Calendar;
 import org.tallyway.log.book.PayoutRules;
 import org.tallyway.log.payout.Gateways;
 import org.tallyway.log.payout.PayoutWorld;
 import org.tallyway.log.state.Operator;
-import org.tallyway.protocol.receipt.Receipt;
 import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.http.HttpClient;
 import org.tallyway.runtime.http.HttpResult;
@@ -45,10 +45,10 @@ final class LogPayouts {
                   http,
                   life.random.split());
             });
-    InstantSource calendar = () -> Instant.EPOCH.plusNanos(life.cluster.clock.nanoTime());
+    Calendar calendar = () -> Instant.EPOCH.plusNanos(life.cluster.clock.nanoTime());
     return new PayoutWorld(
         operator,
-        new PayoutRules(calendar, FIRST_TRY, PayoutRules.USUAL_MAX_AGE),
+        new PayoutRules(calendar, FIRST_TRY, life.cluster.taps.payoutMaxAge()),
         gateways,
         life.newLoop(),
         readers,
@@ -77,9 +77,11 @@ final class LogPayouts {
 
       private void overhear(Request request) {
         if (request.path().equals("/v1/payments")) {
-          Json.parse(request.body())
-              .list("receipts", item -> Receipt.parse(Presented.read(item).receipt()))
-              .forEach(onlooker::carried);
+          List<Presented> receipts =
+              Presented.FRAME_TYPE.equals(request.headers().get("content-type"))
+                  ? Presented.readFrame(request.body())
+                  : Json.parse(request.body()).list("receipts", Presented::read);
+          receipts.forEach(each -> onlooker.carried(each.parse()));
         }
       }
 

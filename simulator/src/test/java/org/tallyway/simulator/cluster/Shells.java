@@ -19,6 +19,7 @@ import org.tallyway.archive.serve.Forwarder;
 import org.tallyway.archive.serve.Readers;
 import org.tallyway.archive.serve.Shelf;
 import org.tallyway.board.BoardCore;
+import org.tallyway.board.assembly.Assembly;
 import org.tallyway.board.assembly.chain.Storage;
 import org.tallyway.board.http.BoardRoutes;
 import org.tallyway.board.state.BoardStore;
@@ -32,6 +33,7 @@ import org.tallyway.gateway.bank.Bank;
 import org.tallyway.gateway.bank.BankDesk;
 import org.tallyway.gateway.bank.BankNews;
 import org.tallyway.gateway.bank.HttpBank;
+import org.tallyway.gateway.bank.RecentRejections;
 import org.tallyway.gateway.bank.keyed.HttpProvider;
 import org.tallyway.gateway.bank.keyed.KeyedBank;
 import org.tallyway.gateway.bank.keyed.Provider;
@@ -133,7 +135,7 @@ final class Shells {
                 life.loop,
                 life.newLoop(),
                 life.random,
-                life.replication(),
+                Assembly::open,
                 rpc,
                 life.dataDir,
                 storage,
@@ -259,7 +261,8 @@ final class Shells {
                 new HttpArchive(http, deployment.genesis(), deployment::archives),
                 LedgerClient.connect(life.rpc, life.loop, life.host::heard, outlook::status),
                 banks),
-            new PaymentsUnderWay(PAYMENTS_IN_HAND));
+            new PaymentsUnderWay(PAYMENTS_IN_HAND),
+            new RecentRejections());
     core.sweepDoubts(1);
     new GatewayRoutes(Map.of(life.loop, core), List.of(), life.metrics)
         .addTo(life.listen(boardFollower::isReady));

@@ -1,9 +1,11 @@
 package org.tallyway.simulator.cluster;
 
+import java.time.Duration;
 import java.util.function.Supplier;
 import org.tallyway.board.state.Head;
 import org.tallyway.client.board.wire.BoardTransport;
 import org.tallyway.gateway.board.BoardView;
+import org.tallyway.log.book.PayoutRules;
 import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.http.HttpClient;
 import org.tallyway.runtime.rpc.Rpc;
@@ -21,6 +23,11 @@ public interface Taps {
    */
   default Rpc boardPeers(String host, Rpc rpc, Loop loop, Supplier<Head> head) {
     return rpc;
+  }
+
+  /** How long a payout may go unsent before the log leaves it to a person. */
+  default Duration payoutMaxAge() {
+    return PayoutRules.USUAL_MAX_AGE;
   }
 
   /** Shown each watch as it starts. */

@@ -120,6 +120,12 @@ final class Blows {
     return () -> setBank(bank, "up");
   }
 
+  Runnable stopBank() {
+    String bank = dice.oneOf(Deployment.BANKS);
+    setBank(bank, "down");
+    return () -> setBank(bank, "up");
+  }
+
   /** An earlier order to a bank may have been lost, or may still be on its way. */
   void mendBanks() {
     loop.schedule(BANK_PATIENCE, () -> Deployment.BANKS.forEach(bank -> setBank(bank, "up")));

@@ -69,6 +69,11 @@ public final class Nemesis {
     timeline.after(dice.millis(0, 1500), () -> campaigns.rollBack(cluster.group(Role.LEDGER, 0)));
   }
 
+  /** Takes one bank down now, beside whatever else is drawn. */
+  public void stopBankFor(Duration time) {
+    timeline.after(time, blows.stopBank());
+  }
+
   /** May strike within milliseconds, to catch what a client has just sent on its way. */
   public void ambush() {
     if (dice.oneIn(5)) {

@@ -8,7 +8,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import org.tallyway.ledgerapi.OutcomeQuery;
 import org.tallyway.ledgerapi.OutcomeReader;
-import org.tallyway.protocol.decision.PaymentOutcome;
+import org.tallyway.protocol.decision.PaymentReport;
 import org.tallyway.runtime.Loop;
 
 /**
@@ -21,7 +21,7 @@ final class OutcomeQueue {
   /** Claims wait while the ledger reads a page for each. */
   private static final int MAX_IN_CALL = 128;
 
-  private record Question(OutcomeQuery leaf, CompletableFuture<PaymentOutcome> answer) {}
+  private record Question(OutcomeQuery leaf, CompletableFuture<PaymentReport> answer) {}
 
   private final Loop loop;
   private final OutcomeReader ledger;
@@ -36,7 +36,7 @@ final class OutcomeQueue {
   }
 
   /** The future never fails: it gives {@code UNKNOWN} if the shard does not answer. */
-  CompletableFuture<PaymentOutcome> ask(OutcomeQuery leaf) {
+  CompletableFuture<PaymentReport> ask(OutcomeQuery leaf) {
     var question = new Question(leaf, new CompletableFuture<>());
     waiting.add(question);
     if (!busy) {
@@ -63,7 +63,7 @@ final class OutcomeQueue {
               batch
                   .get(i)
                   .answer()
-                  .complete(reply.isEmpty() ? PaymentOutcome.UNKNOWN : reply.get().get(i));
+                  .complete(reply.isEmpty() ? PaymentReport.UNKNOWN : reply.get().get(i));
             }
           });
     }

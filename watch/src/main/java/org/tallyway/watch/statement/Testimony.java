@@ -137,7 +137,11 @@ public final class Testimony {
                         .apply(leaf.slot())
                         .ask(leaf)
                         .thenApply(
-                            outcome -> new Outcomes.Item(leaf.sealedLeaf().orElseThrow(), outcome)))
+                            report ->
+                                new Outcomes.Item(
+                                    leaf.sealedLeaf().orElseThrow(),
+                                    report.outcome(),
+                                    report.returnedMinor())))
             .toList();
     return CompletableFuture.allOf(items.toArray(CompletableFuture[]::new))
         .thenApply(_ -> items.stream().map(CompletableFuture::join).toList());

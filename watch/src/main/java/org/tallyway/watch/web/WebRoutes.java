@@ -33,7 +33,7 @@ import org.tallyway.runtime.json.JsonException;
 /** Serves the two pages byte for byte as built, so that anyone can compare their hashes. */
 public final class WebRoutes {
   private static final Duration HEALTH_PERIOD = Duration.ofSeconds(2);
-  private static final Pattern ESCAPED_LINK = Pattern.compile("%(25)*23twp1");
+  private static final Pattern MANGLED_LINK = Pattern.compile("(%(25)*23)?twp1");
 
   private record Served(Trust trust, Response file) {}
 
@@ -67,8 +67,10 @@ public final class WebRoutes {
   public void addTo(Routes routes) {
     Response worker = page("worker.html");
     serve(routes, "/", worker);
-    routes.get("/{link}", PUBLIC, exchange -> serveEscapedLink(exchange, worker));
-    serve(routes, "/dashboard", page("dashboard.html"));
+    routes.get("/{link}", PUBLIC, exchange -> serveMangledLink(exchange, worker));
+    Response dashboard = page("dashboard.html");
+    serve(routes, "/dashboard", dashboard);
+    serve(routes, "/dashboard/", dashboard);
     serve(
         routes,
         "/v1/genesis",
@@ -77,9 +79,11 @@ public final class WebRoutes {
     routes.on(loop).get("/v1/parties", PUBLIC, exchange -> exchange.respond(partiesHealth()));
   }
 
-  /** Some mail programs write a link's {@code #} as {@code %23}, which makes it a path. */
-  private static void serveEscapedLink(Exchange exchange, Response page) {
-    if (!ESCAPED_LINK.matcher(String.valueOf(exchange.parameter("link"))).lookingAt()) {
+  /**
+   * Some mail programs drop a link's {@code #} or write it as {@code %23}, which makes it a path.
+   */
+  private static void serveMangledLink(Exchange exchange, Response page) {
+    if (!MANGLED_LINK.matcher(String.valueOf(exchange.parameter("link"))).lookingAt()) {
       throw Problem.notFound("This node serves nothing at that path.");
     }
     exchange.respond(page.withHeader("cache-control", "no-store"));

@@ -88,6 +88,16 @@ public final class Branches implements Lineage {
     return branch == null ? store.head().status().timeMs() : branch.timeMs;
   }
 
+  /** The blocks that are not applied, up to one in reach. */
+  public List<Mark> marksUpTo(Mark mark) {
+    return path(mark).stream().map(branch -> branch.mark).toList();
+  }
+
+  /** One of {@link #marksUpTo}. */
+  public Block block(Mark mark) {
+    return Block.parse(requireNonNull(known.get(mark)).raw);
+  }
+
   /** The state after a block in reach. Refuses a bad block with an {@link InvalidException}. */
   public BoardStore after(Mark mark) {
     KeyValue beneath = files;

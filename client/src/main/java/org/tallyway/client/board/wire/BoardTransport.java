@@ -5,6 +5,7 @@ import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.tallyway.runtime.Loop;
+import org.tallyway.runtime.config.Node;
 import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.config.Trust;
 import org.tallyway.runtime.http.HttpClient;
@@ -23,15 +24,26 @@ public interface BoardTransport {
    */
   void send(int node, BoardCall<?, ?> call, byte[] request, Consumer<RpcResult> done);
 
+  /** The same, to a board node or to a watch, which relays the call. */
+  interface ToAnyNode {
+    void send(Node node, BoardCall<?, ?> call, byte[] request, Consumer<RpcResult> done);
+  }
+
   /** Over the public port, which takes every call but the operator's window writes. */
   static BoardTransport overHttp(Supplier<Trust> trust, HttpClient http) {
+    ToAnyNode transport = overHttp(http);
+    return (seat, call, body, done) ->
+        transport.send(trust.get().nodes(Role.BOARD).get(seat), call, body, done);
+  }
+
+  static ToAnyNode overHttp(HttpClient http) {
     Map<String, String> headers = Map.of("content-type", "application/octet-stream");
     return (node, call, body, done) ->
         http.send(
             new Request(
                 "POST",
-                trust.get().nodes(Role.BOARD).get(node).url(),
-                call.path(),
+                node.url(),
+                node.role() == Role.WATCH ? "/board" + call.path() : call.path(),
                 headers,
                 body,
                 call.timeout()),

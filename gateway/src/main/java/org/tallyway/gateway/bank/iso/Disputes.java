@@ -62,12 +62,12 @@ final class Disputes {
         StandardOpenOption.SYNC);
     Marks.sync(folder);
     keepReturns(
+        newest,
         records.contentsOf(messageId).stream()
             .filter(
                 attempt ->
                     TransferReports.of(others, attempt)
                         .isUndoneBy(TransferReports.of(List.of(newest), attempt)))
-            .map(Attempt::reference)
             .toList());
     LOG.log(
         Level.WARNING,
@@ -97,10 +97,19 @@ final class Disputes {
     Files.deleteIfExists(returns.resolve(reference));
   }
 
-  private void keepReturns(List<String> references) throws IOException {
+  /** The bank's code for a return that is kept, or nothing. */
+  String codeOfReturn(String reference) throws IOException {
+    try {
+      return Files.readString(returns.resolve(reference));
+    } catch (NoSuchFileException toldByAnother) {
+      return "";
+    }
+  }
+
+  private void keepReturns(StatusReport report, List<Attempt> undone) throws IOException {
     Files.createDirectories(returns);
-    for (String reference : references) {
-      Files.write(returns.resolve(reference), new byte[0]);
+    for (Attempt attempt : undone) {
+      Files.writeString(returns.resolve(attempt.reference()), report.codeOf(attempt));
     }
     Marks.sync(returns);
   }

@@ -5,17 +5,19 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.tallyway.gateway.bank.Attempt;
 import org.tallyway.gateway.bank.Bank;
 import org.tallyway.gateway.bank.BankAnswer;
+import org.tallyway.gateway.bank.BankNews;
 import org.tallyway.gateway.bank.Transfer;
+import org.tallyway.ledgerapi.Return;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.decision.Kind;
 import org.tallyway.runtime.Loop;
@@ -34,6 +36,7 @@ public final class FileBank implements Bank {
   /** Twice what a desk has in flight. Only a hung disk leaves more behind. */
   private static final int MAX_QUEUED_TASKS = 32;
 
+  private final String name;
   private final Loop loop;
   private final Executor worker;
   private final FileExchange exchange;
@@ -44,7 +47,8 @@ public final class FileBank implements Bank {
   /**
    * @param worker one thread, shared by all who use this exchange
    */
-  public FileBank(Loop loop, Executor worker, FileExchange exchange) {
+  public FileBank(String name, Loop loop, Executor worker, FileExchange exchange) {
+    this.name = name;
     this.loop = loop;
     this.worker = worker;
     this.exchange = exchange;
@@ -73,9 +77,9 @@ public final class FileBank implements Bank {
    * From now on tells of each payment that the bank rejected after it had settled it, again and
    * again until that is heard. Call it for one of an exchange's adapters.
    *
-   * @param listener takes a reference, and what to run on the loop once it needs no more telling
+   * @param listener must say on the loop that it needs no more telling
    */
-  public void startTellingOfReturns(BiConsumer<String, Runnable> listener) {
+  public void startTellingOfReturns(BankNews listener) {
     loop.schedule(
         RETURNS_PAUSE,
         () -> {
@@ -83,9 +87,11 @@ public final class FileBank implements Bank {
           heardReturns.clear();
           offLoop(
               _ -> exchange.returnsBut(heard),
-              List.<String>of(),
-              references -> {
-                references.forEach(each -> listener.accept(each, () -> heardReturns.add(each)));
+              Map.<String, String>of(),
+              codes -> {
+                codes.forEach(
+                    (each, code) ->
+                        listener.returned(each, Return.WHOLE, code, () -> heardReturns.add(each)));
                 startTellingOfReturns(listener);
               });
         });
@@ -126,6 +132,15 @@ public final class FileBank implements Bank {
   @Override
   public boolean awaitsFunds() {
     return exchange.awaitsFunds();
+  }
+
+  @Override
+  public List<String> payerFaults() {
+    return awaitsFunds()
+        ? List.of(
+            name
+                + "'s funding account is short, blocked or wrongly given, so its payments wait. The gateways' logs have the bank's code. Mend that. Once the bank confirms that it will execute none of the rows in its unfunded folder, give them to `tallyway doubts settle --list FILE --outcome not_executed`. Then delete those notes.")
+        : List.of();
   }
 
   @Override

@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -139,16 +140,20 @@ public final class FileExchange {
     }
   }
 
-  /** Forgets the returns that the ledger has heard of, and gives the references of others. */
-  List<String> returnsBut(List<String> heard) {
+  /** Forgets the returns that the ledger has heard of, and gives the others' codes by reference. */
+  Map<String, String> returnsBut(List<String> heard) {
     try {
       for (String reference : heard) {
         disputes.forgetReturn(reference);
       }
-      return disputes.returns();
+      var codes = new LinkedHashMap<String, String>();
+      for (String reference : disputes.returns()) {
+        codes.put(reference, disputes.codeOfReturn(reference));
+      }
+      return codes;
     } catch (IOException | UncheckedIOException failure) {
       warnOf(failure);
-      return List.of();
+      return Map.of();
     }
   }
 

@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.tallyway.gateway.bank.Attempt;
+import org.tallyway.gateway.bank.Fault;
 import org.tallyway.runtime.xml.XmlWalk;
 
 /**
@@ -26,11 +27,13 @@ final class StatusReport {
     SETTLED,
     /** Past the bank's checks of form, and not settled yet. */
     ACCEPTED,
-    /** Rejected by name, for a fault. */
+    /** Rejected by itself, for a fault. */
     REJECTED,
-    /** Rejected with its file or batch, for a fault. */
+    /** The same, for one that the payee's bank can find after settlement. */
+    SENT_BACK,
+    /** Rejected for a fault, with its file or batch, or in a file that may be a copy. */
     REJECTED_WITH_ALL,
-    /** Rejected, by name or not, because the funding account cannot pay. */
+    /** Rejected, by name or not, for a fault of the payer. */
     UNFUNDED,
     /** Rejected, and nothing shows whether the bank meant the original or a copy. */
     REJECTED_UNCLEARLY
@@ -51,17 +54,18 @@ final class StatusReport {
   /** What is said of one transfer. */
   private static final class Item {
     private final List<String> names = new ArrayList<>();
-    private final Reasons reasons = new Reasons();
+    private final Reasons reasons = new Reasons(Fault::of);
     private String status = "";
   }
 
   private final Map<String, List<Item>> itemsByName = new HashMap<>();
-  private final Reasons ofWhole = new Reasons();
+  private final Reasons ofWhole = new Reasons(Fault::ofWhole);
   private Item item = new Item();
   private String messageId = "";
   private String groupStatus = "";
   private String batchStatus = "";
   private boolean someItemIsDuplicate;
+  private boolean someItemIsLate;
   private boolean someItemIsFaulty;
   private boolean someItemIsUnfunded;
   private boolean someItemIsNameless;
@@ -70,6 +74,8 @@ final class StatusReport {
   private boolean countsRejections;
   private boolean someItemIsRejected;
   private int batches;
+  private int items;
+  private int itemsOfEitherAccount;
 
   private StatusReport() {}
 
@@ -115,6 +121,15 @@ final class StatusReport {
         .findFirst();
   }
 
+  /** The first code that it gives for a transfer, or else for the whole. */
+  String codeOf(Attempt attempt) {
+    return itemsOf(attempt)
+        .map(said -> said.reasons.code())
+        .filter(code -> !code.isEmpty())
+        .findFirst()
+        .orElse(ofWhole.code());
+  }
+
   private Stream<Item> itemsOf(Attempt attempt) {
     return Stream.of(attempt.reference(), attempt.numberInHex().toUpperCase(Locale.ROOT))
         .flatMap(name -> itemsByName.getOrDefault(name, List.of()).stream());
@@ -127,19 +142,34 @@ final class StatusReport {
 
   private Word rejectionOf(Item said) {
     boolean whole = groupStatus.equals(REJECTED) || batchStatus.equals(REJECTED);
-    if (said.reasons.nameFault() && !ofWhole.hintAtDuplicate()) {
-      return Word.REJECTED;
-    }
-    if (said.reasons.areGiven()
-        ? said.reasons.nameShortage() && !ofWhole.hintAtDuplicate()
-        : ofWhole.nameShortage() || (whole && !ofWhole.areGiven() && someItemIsUnfunded)) {
+    if (!ofWhole.hintAtDuplicate() && blamesThePayer(said, whole)) {
       return Word.UNFUNDED;
     }
-    return whole
-            && !said.reasons.areGiven()
-            && (ofWhole.areGiven() ? ofWhole.nameFault() : someItemIsFaulty)
+    if (ofWhole.hintAtCopy() || (whole && someItemIsLate)) {
+      return Word.REJECTED_UNCLEARLY;
+    }
+    if (said.reasons.nameFault() && !whole) {
+      if (someItemIsLate || someItemIsDuplicate) {
+        return Word.REJECTED_WITH_ALL;
+      }
+      return said.reasons.mayFollowSettlement() ? Word.SENT_BACK : Word.REJECTED;
+    }
+    Reasons given = said.reasons.areGiven() ? said.reasons : ofWhole;
+    return whole && (given.areGiven() ? given.nameFault() : someItemIsFaulty)
         ? Word.REJECTED_WITH_ALL
         : Word.REJECTED_UNCLEARLY;
+  }
+
+  /** A bank may repeat for each transfer that "the account" is blocked, and mean the payer's. */
+  private boolean blamesThePayer(Item said, boolean whole) {
+    if (whole && items > 1 && itemsOfEitherAccount == items) {
+      return true;
+    }
+    if (said.reasons.areGiven()) {
+      return said.reasons.nameThePayer()
+          || (whole && said.reasons.nameEitherAccount() && ofWhole.nameThePayer());
+    }
+    return ofWhole.nameThePayer() || (whole && !ofWhole.areGiven() && someItemIsUnfunded);
   }
 
   /** What is said of the whole holds for a transfer only if no detail casts doubt on that. */
@@ -185,7 +215,10 @@ final class StatusReport {
     someItemIsNameless |= item.names.isEmpty();
     someItemIsDuplicate |= item.reasons.hintAtDuplicate();
     someItemIsFaulty |= item.reasons.nameFault();
-    someItemIsUnfunded |= item.reasons.nameShortage();
+    someItemIsUnfunded |= item.reasons.nameThePayer();
+    someItemIsLate |= item.reasons.hintAtCopy() && !item.reasons.hintAtDuplicate();
+    items++;
+    itemsOfEitherAccount += item.reasons.nameEitherAccount() ? 1 : 0;
     someItemIsRejected |= item.status.equals(REJECTED);
     someItemIsNotRejected |= !item.status.isEmpty() && !item.status.equals(REJECTED);
     item = new Item();

@@ -7,7 +7,6 @@ import java.io.StringWriter;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.time.LocalDate;
-import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -109,7 +108,7 @@ final class TransferFile {
     if (debtor.sepa()) {
       text("PmtTpInf/SvcLvl/Cd", "SEPA");
     }
-    text("ReqdExctnDt/Dt", LocalDate.ofInstant(now, ZoneOffset.UTC).toString());
+    text("ReqdExctnDt/Dt", LocalDate.ofInstant(now, debtor.zone()).toString());
     within("Dbtr", this::payer);
     account("DbtrAcct", debtor.account());
     text("DbtrAgt/FinInstnId/BICFI", debtor.bic());

@@ -19,7 +19,7 @@ record TransferReports(Set<Word> words) {
   /** A file that was accepted and also rejected whole may have reached the bank twice. */
   Optional<BankAnswer> outcome() {
     boolean withAll = words.contains(Word.REJECTED_WITH_ALL);
-    boolean byName = words.contains(Word.REJECTED);
+    boolean byName = words.contains(Word.REJECTED) || words.contains(Word.SENT_BACK);
     if (words.contains(Word.SETTLED)) {
       return byName || withAll ? Optional.empty() : Optional.of(BankAnswer.EXECUTED);
     }
@@ -33,7 +33,10 @@ record TransferReports(Set<Word> words) {
     return words.stream().anyMatch(word -> word != Word.SETTLED && word != Word.ACCEPTED);
   }
 
-  /** Whether it was refused for funds, and neither settled nor rejected for any other reason. */
+  /**
+   * Whether it was refused for a fault of the payer, and neither settled nor rejected for any other
+   * reason.
+   */
   boolean isUnfunded() {
     return words.contains(Word.UNFUNDED)
         && EnumSet.of(Word.UNFUNDED, Word.ACCEPTED).containsAll(words);
@@ -46,6 +49,6 @@ record TransferReports(Set<Word> words) {
 
   /** Whether a further report says that money which was settled has come back. */
   boolean isUndoneBy(TransferReports later) {
-    return words.contains(Word.SETTLED) && later.words.contains(Word.REJECTED);
+    return words.contains(Word.SETTLED) && later.words.equals(Set.of(Word.SENT_BACK));
   }
 }

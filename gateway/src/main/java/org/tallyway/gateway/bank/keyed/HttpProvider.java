@@ -113,9 +113,10 @@ public final class HttpProvider implements Provider {
           yield new Word.Limited(RequestPacer.pauseIn(response.header("retry-after"), utcMillis));
         }
         String why = "answered HTTP " + status;
-        yield status == 401 || status == 403 || HttpBank.saysNotTaken(response)
-            ? new Word.NotTaken(why)
-            : new Word.Unknown(why);
+        if (HttpBank.deniesTheKey(response)) {
+          yield new Word.Denied(why);
+        }
+        yield HttpBank.saysNotTaken(response) ? new Word.NotTaken(why) : new Word.Unknown(why);
       }
     };
   }

@@ -5,43 +5,49 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import org.tallyway.client.payout.Priority;
 import org.tallyway.gateway.bank.Attempt;
+import org.tallyway.gateway.bank.BackOffs;
 import org.tallyway.gateway.bank.Bank;
 import org.tallyway.gateway.bank.BankAnswer;
 import org.tallyway.gateway.bank.Capacity;
+import org.tallyway.gateway.bank.Fault;
+import org.tallyway.gateway.bank.Refusals;
+import org.tallyway.gateway.bank.RequestPacer;
 import org.tallyway.gateway.bank.Resends;
 import org.tallyway.gateway.bank.Transfer;
 import org.tallyway.gateway.bank.TroubleLog;
+import org.tallyway.ledgerapi.Return;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.decision.Kind;
 import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.flow.Countdown;
+import org.tallyway.spend.AttemptNumber;
+import org.tallyway.spend.Deadlines;
+import org.tallyway.spend.KeyRule;
+import org.tallyway.spend.PayerRule;
 
-/**
- * Makes a {@link Bank} of a {@link Provider}. Nothing is paid twice because of three things here.
- * An attempt keeps its key, whoever sends it. A key leaves only while it is young. And once an
- * attempt is shared, only a refusal that the provider keeps under its key can end it unpaid.
- */
+/** Makes a {@link Bank} of a {@link Provider}. The {@link KeyRule} keeps its payments single. */
 public final class KeyedBank implements Bank, Resends {
-  /** With the life of a grant, this is less than the age at which a person may rule on a claim. */
-  private static final long LEAVING_NANOS = Duration.ofSeconds(4).toNanos();
-
   private static final Word NO_TURN = new Word.Limited(Duration.ZERO);
   private static final Attempt NOBODYS = new Attempt("TW-PROBE", 0);
   private static final Duration BETWEEN_LISTS_OF_RETURNS = Duration.ofSeconds(10);
+  private static final Duration BETWEEN_CHECKS_OF_RIGHTS = Duration.ofMinutes(1);
+  private static final String LIST_RETURNS = "list the money that came back";
   private static final int ROTATION = 7919;
 
   private final Loop loop;
   private final Provider provider;
   private final Standing standing;
-  private final KeyAge age;
+  private final KeyRule keys;
   private final Capacity capacity;
   private final TroubleLog troubles;
 
+  private final Refusals refusals;
   private boolean troubled;
-  private int transfersOut;
   private long enquiries;
 
   public KeyedBank(Loop loop, Provider provider, Standing standing, int requestsAtOnce) {
@@ -49,13 +55,27 @@ public final class KeyedBank implements Bank, Resends {
     this.loop = loop;
     this.provider = provider;
     this.standing = standing;
-    age = new KeyAge(provider.terms().keyLife());
+    refusals = standing.refusals;
+    keys = new KeyRule(Deadlines.STANDARD, provider.terms().keyLife());
     troubles = new TroubleLog(standing.name);
+  }
+
+  /**
+   * From now on finds out whether the key may look transfers up, before a lost answer needs that.
+   * Call it for one of a process's adapters.
+   */
+  public void checkRights() {
+    ask(NOBODYS, _ -> loop.schedule(BETWEEN_CHECKS_OF_RIGHTS, this::checkRights));
   }
 
   /** From now on tells the ledger of returns. Call it for one of a process's adapters. */
   public void followReturns() {
-    loop.every(BETWEEN_LISTS_OF_RETURNS, () -> standing.untoldReturns.forEach(this::tellOfReturn));
+    loop.every(
+        BETWEEN_LISTS_OF_RETURNS,
+        () -> {
+          standing.untoldReturns.forEach(this::tellOfReturn);
+          standing.untoldParts.forEach(this::tellOfPart);
+        });
     listReturns("", Duration.ZERO);
   }
 
@@ -86,13 +106,27 @@ public final class KeyedBank implements Bank, Resends {
 
   @Override
   public Capacity capacity() {
-    return standing.requests.narrow(capacity, transfersOut, loop.nanoTime());
+    return refusals.narrow(capacity, loop.nanoTime());
   }
 
   @Override
   public boolean isBusy() {
-    long now = loop.nanoTime();
-    return standing.requests.isBusy(now) || standing.awaitsFunds(now);
+    return standing.requests.isPaused(loop.nanoTime());
+  }
+
+  @Override
+  public Optional<RequestPacer> pacer() {
+    return Optional.of(standing.requests);
+  }
+
+  @Override
+  public boolean holdsBack(Decision decision) {
+    return refusals.holdsBack(decision, loop.nanoTime());
+  }
+
+  @Override
+  public List<String> payerFaults() {
+    return refusals.describe(loop.nanoTime());
   }
 
   @Override
@@ -102,21 +136,31 @@ public final class KeyedBank implements Bank, Resends {
 
   @Override
   public Attempt stamp(Attempt fresh) {
-    return KeyAge.stamp(fresh, loop.utcMillis());
+    return new Attempt(
+        fresh.reference(), new AttemptNumber(fresh.number()).bornAt(loop.utcMillis()).bits());
   }
 
   @Override
   public boolean areOpenFor(Attempt attempt) {
-    return age.allowsResends() && age.isYoung(attempt, loop.utcMillis());
+    return keys.mayResend(attempt.number(), loop.utcMillis());
+  }
+
+  @Override
+  public Duration untilLastArrival(Attempt attempt) {
+    return keys.untilLastArrival(attempt.number(), loop.utcMillis());
+  }
+
+  @Override
+  public boolean isDue(Attempt attempt, boolean toResend) {
+    BackOffs<Attempt> waits = toResend && areOpenFor(attempt) ? standing.resent : standing.missed;
+    return !waits.isWaiting(unshared(attempt), loop.nanoTime());
   }
 
   /** A probe uses up a turn, so none is sent to a provider that has just answered. */
   @Override
   public void probe(Consumer<Boolean> up) {
-    if (standing.awaitsFunds(loop.nanoTime())) {
-      loop.execute(() -> up.accept(false));
-    } else if (troubled) {
-      request(NOBODYS, done -> provider.lookUp(NOBODYS, done), _ -> up.accept(!troubled));
+    if (troubled) {
+      ask(NOBODYS, _ -> up.accept(!troubled));
     } else {
       loop.execute(() -> up.accept(true));
     }
@@ -127,13 +171,21 @@ public final class KeyedBank implements Bank, Resends {
     each(
         transfers,
         0,
-        (transfer, done) -> transmit(transfer, word -> done.accept(ofSoleSender(word))),
+        (transfer, done) -> transmit(transfer, word -> done.accept(ofTransfer(transfer, word))),
         answers);
   }
 
   @Override
   public void send(Transfer transfer, Consumer<BankAnswer> done) {
-    transmit(transfer, word -> done.accept(forAllSenders(word)));
+    transmit(
+        transfer,
+        word -> {
+          BankAnswer answer = forAllSenders(word, ofTransfer(transfer, word));
+          if (answer == BankAnswer.UNKNOWN && !word.equals(NO_TURN)) {
+            standing.resent.failed(unshared(transfer.attempt()), loop.nanoTime());
+          }
+          done.accept(answer);
+        });
   }
 
   /** There may be turns for only a few, so each call begins at another place in its list. */
@@ -145,44 +197,59 @@ public final class KeyedBank implements Bank, Resends {
   private void lookUp(Attempt attempt, Consumer<BankAnswer> done) {
     standing.lookUps.take(
         loop,
+        Priority.INSTANT,
         turn -> {
           if (turn) {
-            request(
-                attempt,
-                told -> provider.lookUp(KeyAge.unshared(attempt), told),
-                word -> done.accept(forAllSenders(word)));
+            ask(unshared(attempt), word -> done.accept(ofLookUp(attempt, word)));
           } else {
             loop.execute(() -> done.accept(BankAnswer.UNKNOWN));
           }
         });
   }
 
+  private void ask(Attempt attempt, Consumer<Word> done) {
+    request(
+        attempt,
+        Priority.INSTANT,
+        told -> provider.lookUp(attempt, told),
+        word -> {
+          if (word instanceof Word.Denied || word instanceof Word.NotFound) {
+            refusals.noteRight("look transfers up", word instanceof Word.Denied);
+          }
+          done.accept(word);
+        });
+  }
+
   private void transmit(Transfer transfer, Consumer<Word> done) {
+    if (holdsBack(transfer.decision())) {
+      loop.execute(() -> done.accept(NO_TURN));
+      return;
+    }
     long handedAt = loop.nanoTime();
-    transfersOut++;
-    var keyed = new Transfer(KeyAge.unshared(transfer.attempt()), transfer.decision());
+    var keyed =
+        new Transfer(unshared(transfer.attempt()), transfer.decision(), transfer.priority());
     BooleanSupplier mayLeave =
         () ->
-            loop.nanoTime() - handedAt < LEAVING_NANOS
-                && (!age.allowsResends() || areOpenFor(keyed.attempt()));
+            PayerRule.mayLeave(loop.nanoTime() - handedAt)
+                && keys.mayLeave(keyed.attempt().number(), loop.utcMillis());
     request(
         keyed.attempt(),
+        transfer.priority(),
         told -> {
-          if (standing.awaitsFunds(loop.nanoTime())) {
+          if (holdsBack(transfer.decision())) {
             loop.execute(() -> told.accept(NO_TURN));
           } else {
             provider.send(keyed, mayLeave, told);
           }
         },
-        word -> {
-          transfersOut--;
-          done.accept(word);
-        });
+        done);
   }
 
-  private void request(Attempt about, Consumer<Consumer<Word>> call, Consumer<Word> done) {
+  private void request(
+      Attempt about, Priority priority, Consumer<Consumer<Word>> call, Consumer<Word> done) {
     standing.requests.take(
         loop,
+        priority,
         turn -> {
           if (turn) {
             call.accept(
@@ -200,13 +267,9 @@ public final class KeyedBank implements Bank, Resends {
     troubled = word instanceof Word.NotTaken || word instanceof Word.Unknown;
     switch (word) {
       case Word.Executed _, Word.Pending _, Word.NotFound _ -> {}
+      case Word.Rejected _, Word.Refused _, Word.NoFunds _ -> {}
       case Word.Returned _ -> tellOfReturn(reference);
-      case Word.Rejected(String code, String words, var _) ->
-          standing.news.rejected(reference, code, words);
-      case Word.NoFunds _ -> {
-        standing.foundUnfunded(loop.nanoTime());
-        troubles.note("says that the funding account is short, so its payments wait");
-      }
+      case Word.Denied(String why) -> troubles.note(why);
       case Word.Limited(Duration pause) -> standing.requests.pause(pause, loop.nanoTime());
       case Word.NotTaken(String why) -> troubles.note(why);
       case Word.Unknown(String why) -> troubles.note(why);
@@ -214,23 +277,77 @@ public final class KeyedBank implements Bank, Resends {
   }
 
   /** Holds only if nobody else has sent the key. If anybody may have, the ledger ignores it. */
-  private static BankAnswer ofSoleSender(Word word) {
-    return switch (word) {
-      case Word.Rejected _ -> BankAnswer.REJECTED;
-      case Word.NoFunds _, Word.NotTaken _, Word.Limited _ -> BankAnswer.NOT_EXECUTED;
-      default -> forAllSenders(word);
-    };
+  private BankAnswer ofTransfer(Transfer transfer, Word word) {
+    Decision decision = transfer.decision();
+    BankAnswer answer =
+        answerTo(
+            transfer.attempt(),
+            word,
+            (fault, said) -> refusals.ofTransfer(decision, fault, said, loop.nanoTime()));
+    if (answer == BankAnswer.EXECUTED || answer == BankAnswer.PENDING) {
+      refusals.accepted(decision, loop.nanoTime());
+    }
+    return answer;
   }
 
-  private static BankAnswer forAllSenders(Word word) {
+  private BankAnswer ofLookUp(Attempt attempt, Word word) {
+    if (word instanceof Word.NotFound || word instanceof Word.Denied) {
+      standing.missed.failed(unshared(attempt), loop.nanoTime());
+    }
+    if (word instanceof Word.Denied) {
+      return BankAnswer.UNKNOWN;
+    }
+    return forAllSenders(
+        word,
+        answerTo(attempt, word, (fault, said) -> refusals.ofAttempt(fault, said, loop.nanoTime())));
+  }
+
+  private BankAnswer answerTo(
+      Attempt attempt, Word word, BiFunction<Fault, String, BankAnswer> judge) {
     return switch (word) {
       case Word.Executed _, Word.Returned _ -> BankAnswer.EXECUTED;
       case Word.Pending _ -> BankAnswer.PENDING;
       case Word.NotFound _ -> BankAnswer.NOT_SEEN;
-      case Word.Rejected rejected -> rejected.kept() ? BankAnswer.REJECTED : BankAnswer.UNKNOWN;
-      case Word.NoFunds(boolean kept) -> kept ? BankAnswer.NOT_EXECUTED : BankAnswer.UNKNOWN;
-      case Word.NotTaken _, Word.Limited _, Word.Unknown _ -> BankAnswer.UNKNOWN;
+      case Word.Rejected(String code, String words, var _) ->
+          refusal(attempt, Fault.ofRejection(code), code, words, judge);
+      case Word.Refused(String code, String words, var _) ->
+          refusal(attempt, Fault.of(code), code, words, judge);
+      case Word.NoFunds _ -> judge.apply(Fault.FUNDS, "the funding account is short");
+      case Word.Denied(String why) -> judge.apply(Fault.PAYER, "it " + why);
+      case Word.NotTaken _, Word.Limited _ -> BankAnswer.NOT_EXECUTED;
+      case Word.Unknown _ -> BankAnswer.UNKNOWN;
     };
+  }
+
+  private BankAnswer refusal(
+      Attempt attempt,
+      Fault fault,
+      String code,
+      String words,
+      BiFunction<Fault, String, BankAnswer> judge) {
+    BankAnswer answer = judge.apply(fault, (code + " " + words).strip());
+    if (answer == BankAnswer.REJECTED) {
+      standing.news.rejected(attempt.reference(), code, words);
+    }
+    return answer;
+  }
+
+  /** That one request moved no money holds for all only if the provider keeps that answer. */
+  private static BankAnswer forAllSenders(Word word, BankAnswer ofOneRequest) {
+    boolean kept =
+        switch (word) {
+          case Word.Rejected rejected -> rejected.kept();
+          case Word.Refused refused -> refused.kept();
+          case Word.NoFunds noFunds -> noFunds.kept();
+          case Word.Executed _, Word.Returned _, Word.Pending _, Word.NotFound _ -> false;
+          case Word.NotTaken _, Word.Denied _, Word.Limited _, Word.Unknown _ -> false;
+        };
+    return KeyRule.holdsForAll(ofOneRequest.word(), kept) ? ofOneRequest : BankAnswer.UNKNOWN;
+  }
+
+  /** The attempt as its bank knows it. */
+  private static Attempt unshared(Attempt attempt) {
+    return new Attempt(attempt.reference(), new AttemptNumber(attempt.number()).unshared().bits());
   }
 
   private static <T> void each(
@@ -254,7 +371,9 @@ public final class KeyedBank implements Bank, Resends {
   private void listReturns(String cursor, Duration pause) {
     Consumer<Provider.Returns> next =
         page -> {
+          refusals.noteRight(LIST_RETURNS, false);
           page.references().forEach(this::tellOfReturn);
+          page.parts().forEach(this::tellOfPart);
           listReturns(page.next(), page.more() ? Duration.ZERO : BETWEEN_LISTS_OF_RETURNS);
         };
     loop.schedule(
@@ -262,8 +381,23 @@ public final class KeyedBank implements Bank, Resends {
         () ->
             request(
                 NOBODYS,
+                Priority.INSTANT,
                 failed -> provider.returns(cursor, next, failed),
-                _ -> listReturns(cursor, BETWEEN_LISTS_OF_RETURNS)));
+                word -> {
+                  if (word instanceof Word.Denied) {
+                    refusals.noteRight(LIST_RETURNS, true);
+                  }
+                  listReturns(cursor, BETWEEN_LISTS_OF_RETURNS);
+                }));
+  }
+
+  private void tellOfPart(Provider.Part part) {
+    standing.untoldParts.add(part);
+    standing.news.returned(
+        part.reference(),
+        new Return.Part(Return.Source.BANK, "total", part.minor(), part.paidMinor()),
+        "",
+        () -> standing.untoldParts.remove(part));
   }
 
   private void tellOfReturn(String reference) {

@@ -26,10 +26,22 @@ public interface Provider {
   /**
    * Payments that came back.
    *
+   * @param references of those that came back whole
    * @param next the cursor to go on from
    * @param more whether to go on at once
    */
-  record Returns(List<String> references, String next, boolean more) {}
+  record Returns(List<String> references, List<Part> parts, String next, boolean more) {
+    public Returns(List<String> references, String next, boolean more) {
+      this(references, List.of(), next, more);
+    }
+  }
+
+  /**
+   * A payment of which only some came back.
+   *
+   * @param minor all that had come back by then. The largest such sum counts, in any order.
+   */
+  record Part(String reference, long minor, long paidMinor) {}
 
   Terms terms();
 

@@ -1,10 +1,14 @@
 package org.tallyway.gateway.bank.keyed;
 
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.DoubleSupplier;
+import org.tallyway.gateway.bank.Attempt;
+import org.tallyway.gateway.bank.BackOffs;
 import org.tallyway.gateway.bank.BankNews;
+import org.tallyway.gateway.bank.Refusals;
 import org.tallyway.gateway.bank.RequestPacer;
 
 /** What one gateway process knows of a provider, for all its loops. */
@@ -12,20 +16,26 @@ public final class Standing {
   /** Look-ups get half of the limit at most, and no more than this. */
   private static final double MOST_LOOK_UPS_PER_SECOND = 500;
 
-  /** Only a transfer can show that the money is there again. */
-  private static final long UNFUNDED_PAUSE_NANOS = Duration.ofSeconds(3).toNanos();
-
-  private static final long UNFUNDED_MEMORY_NANOS = Duration.ofMinutes(1).toNanos();
+  private static final Duration FIRST_WAIT = Duration.ofSeconds(1);
+  private static final Duration LONGEST_WAIT = Duration.ofMinutes(1);
 
   final String name;
   final BankNews news;
   final RequestPacer requests;
   final RequestPacer lookUps;
+  final Refusals refusals;
 
-  /** The references of returns that the ledger has yet to record. */
+  /** The attempts that look-ups have missed, and those that were sent again in vain. */
+  final BackOffs<Attempt> missed = new BackOffs<>(FIRST_WAIT, LONGEST_WAIT);
+
+  final BackOffs<Attempt> resent = new BackOffs<>(FIRST_WAIT, LONGEST_WAIT);
+
+  /** The returns that the ledger has yet to record. */
   final Set<String> untoldReturns = new ConcurrentSkipListSet<>();
 
-  private volatile long unfundedAt;
+  final Set<Provider.Part> untoldParts =
+      new ConcurrentSkipListSet<>(
+          Comparator.comparing(Provider.Part::reference).thenComparingLong(Provider.Part::minor));
 
   /**
    * @param perSecond this gateway's share of the provider's limit, which may be infinite
@@ -37,18 +47,6 @@ public final class Standing {
     lookUps =
         new RequestPacer(
             () -> Math.min(perSecond.getAsDouble() / 2, MOST_LOOK_UPS_PER_SECOND), now);
-    unfundedAt = now - UNFUNDED_MEMORY_NANOS;
-  }
-
-  public boolean wasLatelyUnfunded(long now) {
-    return now - unfundedAt < UNFUNDED_MEMORY_NANOS;
-  }
-
-  void foundUnfunded(long now) {
-    unfundedAt = now;
-  }
-
-  boolean awaitsFunds(long now) {
-    return now - unfundedAt < UNFUNDED_PAUSE_NANOS;
+    refusals = new Refusals(name);
   }
 }

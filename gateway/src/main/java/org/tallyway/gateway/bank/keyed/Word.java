@@ -1,6 +1,7 @@
 package org.tallyway.gateway.bank.keyed;
 
 import java.time.Duration;
+import org.tallyway.gateway.bank.Fault;
 
 /** What a provider said to one request. */
 public sealed interface Word {
@@ -16,11 +17,19 @@ public sealed interface Word {
   record NotFound() implements Word {}
 
   /**
-   * The payment itself is at fault, and this request moved no money.
+   * The payment itself is at fault, unless its code names another {@link Fault}. This request moved
+   * no money.
    *
    * @param kept whether the provider is known to give this answer to every request with the key
    */
   record Rejected(String code, String words, boolean kept) implements Word {}
+
+  /**
+   * This request moved no money, and only its code, if any, can say whose fault that is.
+   *
+   * @param kept as for {@link Rejected}
+   */
+  record Refused(String code, String words, boolean kept) implements Word {}
 
   /**
    * The funding account is short, and this request moved no money.
@@ -35,6 +44,13 @@ public sealed interface Word {
    * @param why completes a sentence that begins with the bank's name
    */
   record NotTaken(String why) implements Word {}
+
+  /**
+   * The same, because the payer's key is wrong or lacks the right.
+   *
+   * @param why as for {@link NotTaken}
+   */
+  record Denied(String why) implements Word {}
 
   /** The same, because of a rate limit. */
   record Limited(Duration pause) implements Word {}

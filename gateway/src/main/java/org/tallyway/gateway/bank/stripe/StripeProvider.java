@@ -24,6 +24,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.tallyway.gateway.bank.Attempt;
+import org.tallyway.gateway.bank.Fault;
 import org.tallyway.gateway.bank.Transfer;
 import org.tallyway.gateway.bank.keyed.HttpProvider;
 import org.tallyway.gateway.bank.keyed.Provider;
@@ -47,7 +48,10 @@ public final class StripeProvider implements Provider {
   private static final long EVENT_OVERLAP_SECONDS = 60;
 
   private static final Pattern ACCOUNT = Pattern.compile("acct_[A-Za-z0-9]+");
-  private static final Set<String> NO_FUNDS = Set.of("balance_insufficient", "insufficient_funds");
+  private static final Word IN_TEST_MODE =
+      new Word.Denied("is in test mode with this key, and the option test_mode is not set");
+  private static final Word NOT_IN_TEST_MODE =
+      new Word.Denied("has a live key, and the option test_mode is set");
 
   /** Stripe counts these in other units than ISO 4217 does. */
   private static final Set<String> OTHER_UNITS = Set.of("ISK", "MGA", "UGX");
@@ -82,7 +86,17 @@ public final class StripeProvider implements Provider {
   private final String rail;
   private final Supplier<String> secretKey;
 
-  public StripeProvider(HttpClient http, URI url, String rail, Supplier<String> secretKey) {
+  private final boolean testMode;
+
+  /** The last key that Stripe has shown to be a test key. No more transfers are sent with it. */
+  private volatile String testKey = "";
+
+  /**
+   * @param testMode whether a transfer in Stripe's test mode, which moves no money, counts as paid
+   */
+  public StripeProvider(
+      HttpClient http, URI url, String rail, Supplier<String> secretKey, boolean testMode) {
+    this.testMode = testMode;
     this.http = http;
     this.url = URI.create(url.toString().replaceAll("/$", ""));
     this.rail = rail;
@@ -119,7 +133,20 @@ public final class StripeProvider implements Provider {
             .build();
     RequestOptions key =
         RequestOptions.builder().setIdempotencyKey(Provider.keyOf(transfer.attempt())).build();
-    call(stripe -> wordOf(stripe.transfers().create(params, key)), mayLeave, done, done);
+    String secret = secretKey.get();
+    if (testMode ? secret.contains("_live_") : secret.equals(testKey)) {
+      http.loop().execute(() -> done.accept(testMode ? NOT_IN_TEST_MODE : IN_TEST_MODE));
+      return;
+    }
+    call(
+        secret,
+        stripe -> wordOf(stripe.transfers().create(params, key)),
+        mayLeave,
+        word -> {
+          testKey = word.equals(IN_TEST_MODE) ? secret : testKey;
+          done.accept(word);
+        },
+        done);
   }
 
   @Override
@@ -127,6 +154,7 @@ public final class StripeProvider implements Provider {
     TransferListParams params =
         TransferListParams.builder().setTransferGroup(attempt.reference()).build();
     call(
+        secretKey.get(),
         stripe -> wordOf(attempt, stripe.transfers().list(params).getData()),
         () -> true,
         done,
@@ -146,37 +174,58 @@ public final class StripeProvider implements Provider {
       params.setStartingAfter(pass.before());
     }
     call(
+        secretKey.get(),
         stripe -> returnsIn(stripe.events().list(params.build()), pass),
         () -> true,
         done,
         word -> failed.accept(ofQuestion(word)));
   }
 
-  private static Returns returnsIn(StripeCollection<Event> page, Pass pass) throws StripeException {
+  private Returns returnsIn(StripeCollection<Event> page, Pass pass) throws StripeException {
     var references = new ArrayList<String>();
+    var parts = new ArrayList<Part>();
     long newest = pass.newest();
     for (Event event : page.getData()) {
       newest = Math.max(newest, event.getCreated());
-      // An event has the account's version of the API, and these two fields are in every version.
+      // An event has the account's version of the API, and these fields are in every version.
       if (event.getDataObjectDeserializer().deserializeUnsafe()
               instanceof com.stripe.model.Transfer transfer
-          && wordOf(transfer) instanceof Word.Returned
-          && transfer.getTransferGroup() != null) {
-        references.add(transfer.getTransferGroup());
+          && isAnAttempt(transfer)) {
+        Word word = wordOf(transfer);
+        if (word instanceof Word.Returned) {
+          references.add(transfer.getTransferGroup());
+        } else if (word instanceof Word.Executed) {
+          partOf(transfer).ifPresent(parts::add);
+        }
       }
     }
     Pass next =
         page.getHasMore()
             ? new Pass(pass.since(), newest, page.getData().getLast().getId())
             : new Pass(Math.max(0, newest - EVENT_OVERLAP_SECONDS), newest, "");
-    return new Returns(references, next.format(), page.getHasMore());
+    return new Returns(references, parts, next.format(), page.getHasMore());
   }
 
-  private static Word wordOf(Attempt attempt, List<com.stripe.model.Transfer> group) {
+  /** Anyone with the key can put a transfer in a payment's group, and reverse it. */
+  private static boolean isAnAttempt(com.stripe.model.Transfer transfer) {
+    return transfer.getTransferGroup() != null
+        && transfer.getMetadata() != null
+        && !transfer.getMetadata().getOrDefault(ATTEMPT, "").isEmpty();
+  }
+
+  private static Optional<Part> partOf(com.stripe.model.Transfer transfer) {
+    long back = Objects.requireNonNullElse(transfer.getAmountReversed(), 0L);
+    long paid = Objects.requireNonNullElse(transfer.getAmount(), 0L);
+    return back > 0 && back <= paid
+        ? Optional.of(new Part(transfer.getTransferGroup(), back, paid))
+        : Optional.empty();
+  }
+
+  private Word wordOf(Attempt attempt, List<com.stripe.model.Transfer> group) {
     return group.stream()
         .filter(transfer -> attempt.numberInHex().equals(transfer.getMetadata().get(ATTEMPT)))
         .findFirst()
-        .map(StripeProvider::wordOf)
+        .map(this::wordOf)
         .orElse(
             group.isEmpty()
                 ? new Word.NotFound()
@@ -184,23 +233,23 @@ public final class StripeProvider implements Provider {
   }
 
   /** A transfer that is reversed only in part was still paid. */
-  private static Word wordOf(com.stripe.model.Transfer transfer) {
+  private Word wordOf(com.stripe.model.Transfer transfer) {
     if (!"transfer".equals(transfer.getObject())) {
       return new Word.Unknown("answered with something other than a transfer");
+    }
+    if (!testMode && Boolean.FALSE.equals(transfer.getLivemode())) {
+      return IN_TEST_MODE;
     }
     return Boolean.TRUE.equals(transfer.getReversed()) ? new Word.Returned() : new Word.Executed();
   }
 
   private static Word ofQuestion(Word failure) {
-    return failure instanceof Word.Rejected || failure instanceof Word.NoFunds
-        ? new Word.Unknown("refused a look-up")
-        : failure;
+    return failure instanceof Word.Refused ? new Word.Unknown("refused a look-up") : failure;
   }
 
   private <T> void call(
-      Call<T> call, BooleanSupplier mayLeave, Consumer<T> done, Consumer<Word> failed) {
+      String key, Call<T> call, BooleanSupplier mayLeave, Consumer<T> done, Consumer<Word> failed) {
     var transport = new OneRequest(http, url, mayLeave);
-    String key = secretKey.get();
     Thread.startVirtualThread(
         () -> {
           try {
@@ -233,12 +282,9 @@ public final class StripeProvider implements Provider {
     var error = refusal.getStripeError();
     String code = Objects.requireNonNullElse(error.getCode(), "");
     boolean kept = "true".equals(response.header("idempotent-replayed"));
-    if (NO_FUNDS.contains(code)) {
-      return new Word.NoFunds(kept);
-    }
-    if (!"invalid_request_error".equals(error.getType())) {
+    if (!"invalid_request_error".equals(error.getType()) && Fault.of(code) != Fault.FUNDS) {
       return HttpProvider.failureOf(result, http.loop().utcMillis());
     }
-    return new Word.Rejected(code, Objects.requireNonNullElse(error.getMessage(), ""), kept);
+    return new Word.Refused(code, Objects.requireNonNullElse(error.getMessage(), ""), kept);
   }
 }

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -30,10 +31,10 @@ class FileBankTest {
     var exchange =
         new FileExchange(
             directory,
-            new Debtor("Acme", null, "1", "DEUTDEFF", true, false),
+            new Debtor("Acme", null, "1", "DEUTDEFF", ZoneOffset.UTC, true, false),
             Duration.ZERO,
             new SplittableRandom(1));
-    var bank = new FileBank(clock.newLoop(), hung::add, exchange);
+    var bank = new FileBank("bank", clock.newLoop(), hung::add, exchange);
     var attempt = new Attempt("TW3FA91C-0-1", 1);
     var decision = Decision.of("id", "w", Kind.PAY, 1, "EUR", "bank-0", "2", null, null, null);
     var answers = new ArrayList<BankAnswer>();

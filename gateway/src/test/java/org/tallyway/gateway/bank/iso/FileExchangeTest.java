@@ -17,8 +17,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
@@ -33,6 +35,7 @@ import org.tallyway.gateway.bank.Attempt;
 import org.tallyway.gateway.bank.BankAnswer;
 import org.tallyway.gateway.bank.BankNews;
 import org.tallyway.gateway.bank.Transfer;
+import org.tallyway.ledgerapi.Return;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.decision.Kind;
 import org.tallyway.protocol.wire.Decoder;
@@ -112,6 +115,11 @@ class FileExchangeTest {
     "RJCT, RJCT AC01, REJECTED, REJECTED",
     "RJCT, '', DISPUTED, DISPUTED",
     "RJCT NARR, '', DISPUTED, DISPUTED",
+    "RJCT DT01, '', DISPUTED, DISPUTED",
+    "RJCT, RJCT DT01, DISPUTED, DISPUTED",
+    "RJCT TM01, RJCT AC04, DISPUTED, DISPUTED",
+    "PART, RJCT CH04, DISPUTED, PENDING",
+    "PART, RJCT AC06, REJECTED, PENDING",
     "RJCT MS03, RJCT, DISPUTED, DISPUTED",
     "RJCT X917, '', DISPUTED, DISPUTED",
     "PART, RJCT NARR, DISPUTED, PENDING",
@@ -192,7 +200,13 @@ class FileExchangeTest {
     "PART, RJCT AM14, GrpSts, UNFUNDED, PENDING",
     "PART, RJCT AM21, GrpSts, UNFUNDED, PENDING",
     "PART, RJCT AG07, GrpSts, UNFUNDED, PENDING",
-    "RJCT AC05, '', GrpSts, UNFUNDED, UNFUNDED"
+    "RJCT AC05, '', GrpSts, UNFUNDED, UNFUNDED",
+    "RJCT AC06, '', GrpSts, UNFUNDED, UNFUNDED",
+    "RJCT AC06, RJCT AC06, PmtInfSts, UNFUNDED, UNFUNDED",
+    "RJCT AC04, '', PmtInfSts, UNFUNDED, UNFUNDED",
+    "RJCT AG01, '', GrpSts, UNFUNDED, UNFUNDED",
+    "RJCT DS0A, '', GrpSts, UNFUNDED, UNFUNDED",
+    "PART, RJCT RR02, GrpSts, UNFUNDED, PENDING"
   })
   void aFundingAccountThatCannotPayRejectsNothingForGoodAndPausesTheBank(
       String whole, String ofFirst, String level, BankAnswer first, BankAnswer second)
@@ -232,6 +246,58 @@ class FileExchangeTest {
   }
 
   @Test
+  void anAccountThatIsBlockedForEveryTransferIsThePayers() throws IOException {
+    deliver(
+        "a.xml",
+        Iso20022.report(send(sender), "RJCT", "TW3FA91C-0-1 RJCT AC06", "TW3FA91C-0-2 RJCT AC06"));
+    assertThat(ask(other, true)).containsOnly(BankAnswer.UNFUNDED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "RJCT, RJCT DT01, ''",
+    "PART, RJCT DT01, ''",
+    "'', RJCT TM01, ''",
+    "'', RJCT FF01, ''",
+    "'', RJCT AM09, ''",
+    "RJCT, RJCT AC04, ''",
+    "'', RJCT AC04, RJCT DT01",
+    "PART, RJCT AC04, RJCT AM05"
+  })
+  void aRejectionThatACopyCouldDrawUndoesNoSettlement(String whole, String first, String second)
+      throws IOException {
+    String file = send(sender);
+    deliver("a.xml", Iso20022.report(file, "ACSC"));
+    other.collectReports();
+    deliver(
+        "b.xml", Iso20022.report(file, whole, "TW3FA91C-0-1 " + first, "TW3FA91C-0-2 " + second));
+    other.collectReports();
+    assertThat(other.returnsBut(List.of())).isEmpty();
+    assertThat(other.openDisputes()).isOne();
+  }
+
+  @Test
+  void aCopyOfAnAcceptedFileRejectsNothingEvenByName() throws IOException {
+    String file = send(sender);
+    deliver("a.xml", Iso20022.report(file, "ACSP"));
+    deliver("b.xml", Iso20022.report(file, "RJCT", "TW3FA91C-0-1 RJCT FF01"));
+    assertThat(ask(other, true)).containsOnly(DISPUTED);
+  }
+
+  /** The account was closed, or a filter caught the repeat, after the original had gone. */
+  @ParameterizedTest
+  @CsvSource({"PART, AC04, AM05", "'', FRAD, DUPL", "'', AM02, DT01"})
+  void aReportThatCallsOneTransferACopyRejectsNoOtherThatWasAccepted(
+      String whole, String first, String second) throws IOException {
+    String file = send(sender);
+    deliver("a.xml", Iso20022.report(file, "ACSP"));
+    deliver(
+        "b.xml",
+        Iso20022.report(file, whole, "TW3FA91C-0-1 RJCT " + first, "TW3FA91C-0-2 RJCT " + second));
+    assertThat(ask(other, true)).first().isEqualTo(DISPUTED);
+  }
+
+  @Test
   void ofAnAcceptedFileOnlyANamedTransferCanBeRejected() throws IOException {
     String file = send(sender);
     deliver("a.xml", Iso20022.report(file, "ACSP"));
@@ -252,7 +318,8 @@ class FileExchangeTest {
           }
 
           @Override
-          public void returned(String reference, Runnable told) {}
+          public void returned(
+              String reference, Return.Extent extent, String code, Runnable told) {}
         });
     deliver(
         "a.xml",
@@ -294,7 +361,7 @@ class FileExchangeTest {
     assertThat(sender.openDisputes()).isEqualTo(notes);
     boolean cameBack = first.equals("ACSC") && second.equals("RJCT AC04");
     assertThat(sender.returnsBut(List.of()))
-        .isEqualTo(cameBack ? List.of("TW3FA91C-0-1") : List.of());
+        .isEqualTo(cameBack ? Map.of("TW3FA91C-0-1", "AC04") : Map.of());
     assertThat(other.returnsBut(List.of("TW3FA91C-0-1"))).isEmpty();
     if (notes > 0) {
       Path note =
@@ -440,7 +507,7 @@ class FileExchangeTest {
   private FileExchange gateway(boolean sepa) {
     return new FileExchange(
         directory,
-        new Debtor("Acme", null, IBAN, "DEUTDEFF", sepa, false),
+        new Debtor("Acme", null, IBAN, "DEUTDEFF", ZoneOffset.UTC, sepa, false),
         Duration.ZERO,
         new SplittableRandom());
   }

@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -163,7 +164,7 @@ class GatheringTest {
   private FileExchange gateway() {
     return new FileExchange(
         directory,
-        new Debtor("Acme", null, IBAN, "DEUTDEFF", true, true),
+        new Debtor("Acme", null, IBAN, "DEUTDEFF", ZoneOffset.UTC, true, true),
         Duration.ofSeconds(10),
         new SplittableRandom());
   }

@@ -7,6 +7,8 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.math.BigDecimal;
 import java.time.Instant;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -57,8 +59,25 @@ class TransferFileTest {
         .hasMessageContaining(option);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "DEUTDEFF, UTC, 2027-01-05T22:59:00Z, 2027-01-05",
+    "DEUTDEFF, UTC, 2027-01-05T23:01:00Z, 2027-01-06",
+    "DEUTDEFF, UTC, 2027-07-05T22:01:00Z, 2027-07-06",
+    "DBSSSGSG, America/New_York, 2027-01-05T16:01:00Z, 2027-01-06",
+    "CHASUS33, America/New_York, 2027-01-06T01:00:00Z, 2027-01-05",
+    "DEUTDEFF, Pacific/Kiritimati, 2027-01-05T10:01:00Z, 2027-01-06"
+  })
+  void aFileNeverAsksForADayThatIsOverAtItsBank(
+      String bic, ZoneId ofGateway, Instant now, String day) {
+    var debtor = new Debtor("Acme", null, IBAN, bic, Debtor.likelyZone(bic, ofGateway), true, true);
+    var credit = new Credit(new Attempt("TW000000-0-1", 1), BigDecimal.ONE, "EUR", "Jan", IBAN);
+    String file = new String(TransferFile.write("1", now, debtor, List.of(credit)), UTF_8);
+    assertThat(Iso20022.texts(file, "ReqdExctnDt/Dt")).containsExactly(day);
+  }
+
   private static String write(@Nullable PostalAddress address, boolean latin, String payee) {
-    var debtor = new Debtor("Acme", address, IBAN, "DEUTDEFF", latin, true);
+    var debtor = new Debtor("Acme", address, IBAN, "DEUTDEFF", ZoneOffset.UTC, latin, true);
     var credit = new Credit(new Attempt("TW000000-0-1", 1), BigDecimal.ONE, "EUR", payee, IBAN);
     return new String(TransferFile.write("1", Instant.EPOCH, debtor, List.of(credit)), UTF_8);
   }

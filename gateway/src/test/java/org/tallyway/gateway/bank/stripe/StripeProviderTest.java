@@ -27,7 +27,7 @@ class StripeProviderTest {
   private final HttpClient http =
       HttpClient.open(loops.newLoop("stripe"), HttpClient.Settings.DEFAULT);
   private volatile String secret = StripeStandIn.SECRET;
-  private final Provider provider = new StripeProvider(http, stripe.url(), "stripe", () -> secret);
+  private Provider provider = new StripeProvider(http, stripe.url(), "stripe", () -> secret, false);
 
   @AfterEach
   void stop() {
@@ -109,11 +109,13 @@ class StripeProviderTest {
   @Test
   void aRefusalCountsAsKeptOnlyOnceItIsReplayed() {
     stripe.funded = false;
-    assertThat(send()).isEqualTo(new Word.NoFunds(false));
+    assertThat(send())
+        .isEqualTo(new Word.Refused("balance_insufficient", "It cannot be done.", false));
     stripe.funded = true;
-    assertThat(send()).isEqualTo(new Word.NoFunds(true));
+    assertThat(send())
+        .isEqualTo(new Word.Refused("balance_insufficient", "It cannot be done.", true));
     assertThat(List.of(send("acct_missing", true), send("acct_missing", true)))
-        .containsOnly(new Word.Rejected("resource_missing", "It cannot be done.", false));
+        .containsOnly(new Word.Refused("resource_missing", "It cannot be done.", false));
   }
 
   @Test
@@ -121,7 +123,25 @@ class StripeProviderTest {
     send();
     assertThat(send("acct_other", true)).isInstanceOf(Word.Unknown.class);
     secret = "expired";
-    assertThat(send()).isInstanceOf(Word.NotTaken.class);
+    assertThat(send()).isInstanceOf(Word.Denied.class);
+  }
+
+  @Test
+  void aTransferInTestModeCountsOnlyIfThatWasAskedFor() {
+    stripe.live = false;
+    assertThat(List.of(send(), send())).hasOnlyElementsOfType(Word.Denied.class);
+    assertThat(stripe.requests).hasValue(1);
+    assertThat(lookUp()).isInstanceOf(Word.Denied.class);
+
+    provider = new StripeProvider(http, stripe.url(), "stripe", () -> secret, true);
+    assertThat(List.of(send(), lookUp())).containsOnly(new Word.Executed());
+  }
+
+  @Test
+  void aLiveKeyIsNotUsedInTestMode() {
+    provider = new StripeProvider(http, stripe.url(), "stripe", () -> "rk_live_madeup", true);
+    assertThat(send()).isInstanceOf(Word.Denied.class);
+    assertThat(stripe.requests).hasValue(0);
   }
 
   @Test
@@ -137,6 +157,26 @@ class StripeProviderTest {
     stripe.reversed.add(ATTEMPT.reference());
     assertThat(returns(second.next()).references()).containsExactly(ATTEMPT.reference(), "old-149");
     assertThat(lookUp()).isEqualTo(new Word.Returned());
+  }
+
+  @Test
+  void aReversalOfAPartIsListedAsThatAndTheTransferStaysExecuted() {
+    send();
+    stripe.reversedMinor = 1238;
+    stripe.reversed.add(ATTEMPT.reference());
+    Provider.Returns page = returns("");
+    assertThat(page.references()).isEmpty();
+    assertThat(page.parts()).containsExactly(new Provider.Part(ATTEMPT.reference(), 1238, 1250));
+    assertThat(lookUp()).isEqualTo(new Word.Executed());
+  }
+
+  /** Such as a repeat that someone made by hand, and has now taken back. */
+  @Test
+  void theReversalOfATransferThatNoGatewayMadeIsNoReturn() {
+    stripe.reversed.add(ATTEMPT.reference());
+    assertThat(returns("").references()).isEmpty();
+    stripe.reversedMinor = 5;
+    assertThat(returns("").parts()).isEmpty();
   }
 
   @Test

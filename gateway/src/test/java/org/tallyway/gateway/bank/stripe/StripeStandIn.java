@@ -39,6 +39,8 @@ final class StripeStandIn implements AutoCloseable {
 
   final AtomicInteger requests = new AtomicInteger();
   volatile boolean funded = true;
+  volatile long reversedMinor = 1250;
+  volatile boolean live = true;
   volatile boolean limited;
   volatile boolean dropsReplies;
   volatile boolean failsAfterPaying;
@@ -145,10 +147,12 @@ final class StripeStandIn implements AutoCloseable {
   }
 
   private String transfer(String group) {
-    return "{'id': 'tr_1', 'object': 'transfer', 'transfer_group': '%s', 'reversed': %s, 'metadata': {'attempt': '%s'}}"
+    return "{'id': 'tr_1', 'object': 'transfer', 'transfer_group': '%s', 'amount': 1250, 'amount_reversed': %s, 'livemode': %s, 'reversed': %s, 'metadata': {'attempt': '%s'}}"
         .formatted(
             group,
-            reversed.contains(group),
+            reversed.contains(group) ? reversedMinor : 0,
+            live,
+            reversed.contains(group) && reversedMinor == 1250,
             transfers.isEmpty() ? "" : transfers.getFirst().get("metadata[attempt]"));
   }
 

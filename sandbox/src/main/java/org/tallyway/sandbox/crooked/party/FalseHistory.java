@@ -3,9 +3,10 @@ package org.tallyway.sandbox.crooked.party;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
-import org.tallyway.board.assembly.OrderingSwitch;
+import org.tallyway.board.assembly.Era;
 import org.tallyway.board.assembly.chain.BlockRequest;
 import org.tallyway.board.assembly.chain.Snapshot;
 import org.tallyway.board.assembly.message.Mark;
@@ -35,8 +36,11 @@ final class FalseHistory {
   private final LiarState liarState;
   private final Map<String, Long> heights = new HashMap<>();
 
-  /** Whether it describes its true state, and only then sends the false one. */
-  private final boolean baits;
+  /**
+   * Whether it describes its true state, and only then sends the false one. Nobody need take the
+   * bait, so it changes its way for each copy.
+   */
+  private boolean baits;
 
   FalseHistory(LiarState liarState) {
     this.liarState = liarState;
@@ -45,9 +49,9 @@ final class FalseHistory {
 
   /** A false reply, or none to let the real node answer. */
   Optional<Wire> answer(RpcMethod method, RpcRequest request) {
-    if (method.equals(OrderingSwitch.ERA)) {
+    if (method.equals(Era.METHOD)) {
       callBackToRaft(liarState.names.indexOf(request.caller()));
-      return Optional.of(OrderingSwitch.Era.RAFT);
+      return Optional.of(Era.RAFT);
     }
     if (method.equals(BlockRequest.METHOD)) {
       Mark last = Decoder.parse(request.body(), BlockRequest::decode).last();
@@ -56,7 +60,10 @@ final class FalseHistory {
     }
     if (method.equals(Snapshot.OFFER)) {
       long height = Decoder.parse(request.body(), Decoder::number);
-      heights.put(request.caller(), height);
+      if (!Objects.equals(heights.put(request.caller(), height), height)) {
+        baits = !baits;
+      }
+
       Snapshot described =
           new Snapshot(new Mark(height, Hash.ZERO), 0, Hash.ZERO).plus(blankState(height));
       return baits

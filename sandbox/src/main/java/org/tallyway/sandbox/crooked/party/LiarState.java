@@ -162,7 +162,7 @@ final class LiarState {
         parent.height() + 1,
         parent.hash(),
         timeMs,
-        0,
+        loop.utcMillis(),
         Hash.random(random),
         WriteKind.EMPTY,
         0,

@@ -1,0 +1,51 @@
+package org.tallyway.client.payout;
+
+import org.tallyway.client.gateway.PaymentResult;
+import org.tallyway.protocol.decision.PaymentOutcome;
+
+/** Why a payout waits for a person. The order is part of the log's stored formats. */
+public enum WaitReason {
+  /** It reached the age limit unsent, and someone may have paid it by hand. */
+  TOO_OLD,
+  /** The same, while the decision that its {@code ref} names was not executed. */
+  AWAITING_REF,
+  /** A gateway refused it, and which of the next five reasons it gave is not on record. */
+  REFUSED,
+  INVALID_RECEIPT,
+  OUTSIDE_WINDOW,
+  NOT_IN_LOG,
+  SLOT_CONFLICT,
+  WRONG_BANK,
+  /** Its bank cannot say what happened. */
+  IN_DOUBT,
+  /** Its bank has had it for days, and has not settled it. */
+  LONG_AT_BANK,
+  /** The log has stopped sending it, and the ledger does not say whether it was sent. */
+  UNKNOWN;
+
+  /** For a refusal that leaves the receipt spendable. */
+  public static WaitReason of(PaymentResult.Refusal refusal) {
+    return switch (refusal) {
+      case INVALID_RECEIPT -> INVALID_RECEIPT;
+      case OUTSIDE_WINDOW -> OUTSIDE_WINDOW;
+      case NOT_IN_LOG -> NOT_IN_LOG;
+      case SLOT_CONFLICT -> SLOT_CONFLICT;
+      case WRONG_BANK -> WRONG_BANK;
+      default -> REFUSED;
+    };
+  }
+
+  /** The outcome that the log had heard of when it gave this reason. */
+  public PaymentOutcome outcome() {
+    return switch (this) {
+      case IN_DOUBT -> PaymentOutcome.IN_DOUBT;
+      case LONG_AT_BANK -> PaymentOutcome.AT_BANK;
+      default -> PaymentOutcome.NOT_SENT;
+    };
+  }
+
+  /** Whether the payout was never sent, so that it can be resumed. */
+  public boolean isResumable() {
+    return outcome() == PaymentOutcome.NOT_SENT && this != UNKNOWN;
+  }
+}

@@ -1,0 +1,25 @@
+package org.tallyway.client.statement;
+
+import java.util.List;
+import java.util.Optional;
+import org.tallyway.client.board.BoardApi;
+
+/** Somewhere to read the board's list of convictions. Nothing that it gives is trusted. */
+public interface ConvictionSource {
+  ConvictionSource NONE = _ -> List.of();
+
+  /** A page of the list from that index on, which is empty if there is no answer. It blocks. */
+  List<CertifiedConviction> from(long index);
+
+  static ConvictionSource of(BoardApi board) {
+    return index ->
+        Optional.ofNullable(
+                board.convictions(index, BoardApi.MAX_ITEMS).exceptionally(_ -> null).join())
+            .stream()
+            .flatMap(
+                page ->
+                    page.value().stream()
+                        .map(proven -> new CertifiedConviction(page.certificate(), proven)))
+            .toList();
+  }
+}

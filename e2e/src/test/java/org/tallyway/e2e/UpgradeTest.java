@@ -1,0 +1,161 @@
+package org.tallyway.e2e;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Files;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.tallyway.client.engine.Endpoints;
+import org.tallyway.runtime.config.Role;
+import org.tallyway.runtime.config.Token;
+import org.tallyway.sandbox.cluster.LocalNode;
+import org.tallyway.sandbox.cluster.Shell;
+import org.tallyway.sandbox.cluster.Throwaway;
+
+/** Follows docs/operating/install.md from each earlier release, while an engine keeps paying. */
+@SuppressWarnings("NullAway.Init")
+@Tag("long")
+@InParts(2)
+@Timeout(value = 10, unit = TimeUnit.MINUTES)
+class UpgradeTest {
+  private static final List<String> PAID = Payroll.ids("paid", 20);
+  private static final List<String> UNPAID = Payroll.ids("unpaid", 5);
+
+  private Cluster cluster;
+  private Shell old;
+  private Shell.Output paid;
+  private Shell.Output unpaid;
+
+  @AfterEach
+  void remove() {
+    old.close();
+    cluster.close();
+  }
+
+  @Test
+  void from020BesidePartiesAndWatchesThatUpgradeLater() throws Exception {
+    var load = foundUnderLoad(OldRelease.V0_2_0);
+    try (load) {
+      load.awaitProgress();
+      oneAtATime(cluster.nodes(Role.BOARD).subList(0, 4), load);
+      switchOver();
+      load.awaitProgress();
+      adjustAndCancel("beside-old");
+      cluster.kill(cluster.node("board-0"));
+      load.awaitProgress();
+      cluster.start(cluster.node("board-0"));
+      oneAtATime(cluster.nodes(Role.BOARD).subList(4, 7), load);
+      oneAtATime(cluster.nodes(Role.WATCH), load);
+    }
+    assertWhole(load);
+  }
+
+  @Test
+  void from010WhoseBoardAndWatchesGoFirst() throws Exception {
+    var load = foundUnderLoad(OldRelease.V0_1_0);
+    try (load) {
+      load.awaitProgress();
+      oneAtATime(cluster.nodes(Role.BOARD), load);
+      Web.until(
+          "the board has left Raft",
+          () -> Web.metric(cluster.url(Role.BOARD), "tallyway_board_level") == 2);
+      oneAtATime(cluster.nodes(Role.WATCH), load);
+      Files.copy(
+          cluster.node("gateway-0").files().token(Token.GATEWAY),
+          cluster.node("log-0-0").files().token(Token.GATEWAY));
+      switchOver();
+      load.awaitProgress();
+    }
+    assertWhole(load);
+  }
+
+  private SteadyLoad foundUnderLoad(OldRelease release) throws Exception {
+    cluster = Cluster.empty();
+    old = new Shell(release.launcher(), cluster.file(""));
+    old.run("up", "--port", "" + Throwaway.freePorts(), "--gateways", "2").expect(0);
+    var payroll = new Payroll(old, cluster.file(""), List.of(), List.of());
+    paid = payroll.decide(PAID);
+    payroll.pay(paid);
+    unpaid = payroll.decide(UNPAID);
+    Files.writeString(cluster.file("unpaid.receipts"), unpaid.out());
+    var endpoints =
+        Endpoints.of(cluster.trust(), cluster.token(Token.LOG), cluster.token(Token.GATEWAY));
+    return new SteadyLoad(() -> endpoints);
+  }
+
+  private void oneAtATime(List<LocalNode> nodes, SteadyLoad load) throws Exception {
+    for (LocalNode node : nodes) {
+      cluster.stop(node);
+      cluster.start(node);
+      load.awaitProgress();
+    }
+  }
+
+  /** One gateway is forgotten at first, and must be refused and named. */
+  private void switchOver() throws Exception {
+    LocalNode forgotten = cluster.node("gateway-1");
+    List<LocalNode> together =
+        Stream.of(Role.LOG, Role.GATEWAY, Role.LEDGER)
+            .flatMap(role -> cluster.nodes(role).stream())
+            .filter(node -> !node.node().equals(forgotten.node()))
+            .toList();
+    cluster.run("pause").expect(0);
+    cluster.stop(forgotten);
+    for (LocalNode node : together) {
+      cluster.stop(node);
+    }
+    assertThat(Payroll.field(cluster.run("demand", "unpaid.receipts").expect(0), "status"))
+        .as("demands while no log node runs")
+        .containsOnly("answered");
+    for (LocalNode node : together) {
+      node.start();
+    }
+    for (LocalNode node : together) {
+      Web.until(
+          node.node().name() + " is ready",
+          () -> Web.get(node.node().url(), "/health", "").status() == 200);
+    }
+    cluster.run("resume").expect(0);
+
+    var _ = old.start(List.of("node", forgotten.node().name()));
+    String refusal = "gateway-1 runs an older release";
+    Web.until(
+        "a ledger node names the old gateway",
+        () ->
+            cluster.nodes(Role.LEDGER).stream()
+                .anyMatch(
+                    node -> Web.get(node.node().url(), "/health", "").body().contains(refusal)));
+    assertThat(cluster.run("status").out()).contains(refusal);
+    cluster.stop(forgotten);
+    cluster.start(forgotten);
+  }
+
+  /** Both need a pinned watch: one its vouch, and the other its mark of the ledger. */
+  private void adjustAndCancel(String id) throws Exception {
+    Payroll payroll = cluster.payroll();
+    payroll.pay(payroll.decideLines(List.of(Payroll.decision(id, "clawback", "STEADY1"))));
+    Files.writeString(cluster.file("cancel.receipts"), payroll.decide(List.of(id + "-x")).out());
+    assertThat(cluster.run("cancel", "cancel.receipts").expect(0).out()).contains("cancelled");
+  }
+
+  private void assertWhole(SteadyLoad load) throws Exception {
+    adjustAndCancel("upgraded");
+    Payroll payroll = cluster.payroll();
+    assertThat(Payroll.field(payroll.decide(PAID), "receipt"))
+        .isEqualTo(Payroll.field(paid, "receipt"));
+    assertThat(Payroll.field(payroll.pay(paid), "status")).containsOnly("already_spent");
+    assertThat(Payroll.field(payroll.pay(unpaid), "status")).containsOnly("executed");
+    assertThat(cluster.paidIds())
+        .doesNotHaveDuplicates()
+        .containsAll(PAID)
+        .containsAll(UNPAID)
+        .containsAll(load.paidIds());
+    cluster.run("board", "audit", "--node", "board-3", "--state", "audit").expect(0);
+    assertThat(cluster.run("status", "--json").json().get("board").number("convictions")).isZero();
+  }
+}

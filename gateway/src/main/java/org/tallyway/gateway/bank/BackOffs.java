@@ -1,0 +1,86 @@
+package org.tallyway.gateway.bank;
+
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * A wait for each thing that has failed, which doubles while it keeps failing. No promise rests on
+ * it, so it forgets the oldest when it is full. Any thread may call.
+ *
+ * @param <K> names a thing
+ */
+public final class BackOffs<K> {
+  private static final int MOST_REMEMBERED = 20_000;
+
+  /** What nobody has tried for this long after its wait is taken to be gone. */
+  private static final long MEMORY_NANOS = Duration.ofMinutes(1).toNanos();
+
+  private static final long MOMENT_NANOS = Duration.ofSeconds(5).toNanos();
+
+  private record Wait(long nanos, long until) {}
+
+  private final long firstNanos;
+  private final long longestNanos;
+
+  /** The wait that began longest ago comes first. */
+  private final LinkedHashMap<K, Wait> waits = new LinkedHashMap<>();
+
+  public BackOffs(Duration first, Duration longest) {
+    firstNanos = first.toNanos();
+    longestNanos = longest.toNanos();
+  }
+
+  /** Begins the next wait. A failure during a wait was already under way, and changes nothing. */
+  public synchronized void failed(K key, long now) {
+    if (!isWaiting(key, now)) {
+      Wait last = waits.get(key);
+      long nanos = last == null ? firstNanos : Math.min(2 * last.nanos(), longestNanos);
+      waits.putLast(key, new Wait(nanos, now + nanos));
+      if (waits.size() > MOST_REMEMBERED) {
+        waits.pollFirstEntry();
+      }
+    }
+  }
+
+  public synchronized boolean isWaiting(K key, long now) {
+    forgetTheOld(now);
+    Wait wait = waits.get(key);
+    return wait != null && wait.until() - now > 0;
+  }
+
+  /** Whether it has failed lately. */
+  public synchronized boolean remembers(K key, long now) {
+    forgetTheOld(now);
+    return waits.containsKey(key);
+  }
+
+  public synchronized boolean isEmpty(long now) {
+    forgetTheOld(now);
+    return waits.isEmpty();
+  }
+
+  /** What is waiting, or was a moment ago. What is still wanted is tried again within that. */
+  public synchronized List<K> failing(long now) {
+    return waits.entrySet().stream()
+        .filter(entry -> now - entry.getValue().until() < MOMENT_NANOS)
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  public synchronized void forget(K key) {
+    waits.remove(key);
+  }
+
+  /** Lets everything be tried at once. What fails again waits longer than it last did. */
+  public synchronized void endWaits(long now) {
+    waits.replaceAll((_, wait) -> new Wait(wait.nanos(), now));
+  }
+
+  private void forgetTheOld(long now) {
+    while (!waits.isEmpty() && now - waits.firstEntry().getValue().until() > MEMORY_NANOS) {
+      waits.pollFirstEntry();
+    }
+  }
+}

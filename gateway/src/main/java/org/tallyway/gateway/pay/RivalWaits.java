@@ -1,0 +1,129 @@
+package org.tallyway.gateway.pay;
+
+import java.time.Duration;
+import java.util.function.Consumer;
+import org.tallyway.gateway.bank.Attempt;
+import org.tallyway.gateway.bank.Bank;
+import org.tallyway.gateway.bank.BankAnswer;
+import org.tallyway.gateway.bank.BankDesk;
+import org.tallyway.runtime.Loop;
+import org.tallyway.spend.OpenClaim;
+
+/**
+ * How a payment waits while another attempt holds its claim and is still being worked on. It only
+ * saves fences and enquiries: ending any of these waits early would be safe. Used on one loop.
+ */
+final class RivalWaits {
+  /** How often to wait for a rival on a rail that is not expected to answer soon. */
+  private static final int BRIEF_WAITS = 4;
+
+  private static final Duration RIVAL_PAUSE = Duration.ofMillis(10);
+  private static final Duration BANK_PAUSE = Duration.ofMillis(150);
+  private static final int LONGEST_BANK_PAUSES = 5;
+  private static final int LONGEST_RIVAL_PAUSES = 15;
+
+  /** A log's new leader repeats all that is at the banks. A loop asks about 4,000 a second. */
+  private static final int RIVALS_ASKED_IN_PAUSE = 40;
+
+  private static final int CROWDED_RIVAL_PAUSES = 300;
+
+  /** Takes the bank's last word on an attempt that was waited for. */
+  interface Conclusion {
+    void conclude(Payment payment, long attempt, BankAnswer answer);
+  }
+
+  private final Loop loop;
+  private final Consumer<Payment> presentAgain;
+  private final Conclusion conclusion;
+  private int awaitingRivals;
+
+  RivalWaits(Loop loop, Consumer<Payment> presentAgain, Conclusion conclusion) {
+    this.loop = loop;
+    this.presentAgain = presentAgain;
+    this.conclusion = conclusion;
+  }
+
+  /**
+   * Waits without asking the bank if the rival is slow and its gateway alive, and says if it does.
+   */
+  boolean beforeAsking(Payment payment, OpenClaim rival, BankDesk bank) {
+    boolean waits = payment.waits >= BRIEF_WAITS && !rival.isUnattended() && mayWait(payment, bank);
+    if (waits) {
+      awaitRival(payment);
+    }
+    return waits;
+  }
+
+  /** Waits if the bank's answer leaves the rival under way, and says if it does. */
+  boolean afterAsking(Payment payment, OpenClaim rival, BankDesk bank, BankAnswer answer) {
+    if (!isUnderWay(rival, answer, bank) || !mayWait(payment, bank)) {
+      return false;
+    }
+    if (answer == BankAnswer.PENDING && seemsJustLost(rival) && bank.canFence()) {
+      awaitBank(payment, rival, bank);
+    } else {
+      awaitRival(payment);
+    }
+    return true;
+  }
+
+  static boolean isTimeToFence(OpenClaim rival, BankDesk bank) {
+    return bank.answersLater() ? rival.isOverdue() : rival.isUnattended();
+  }
+
+  private static boolean isUnderWay(OpenClaim rival, BankAnswer answer, BankDesk bank) {
+    return switch (answer) {
+      case NOT_SEEN -> !rival.isOverdue();
+      case PENDING ->
+          !bank.answersLater()
+              && (!rival.isOverdue() || rival.ageMillis() < Bank.PATIENCE.toMillis());
+      default -> false;
+    };
+  }
+
+  /** An overdue claim is left to the sweep, which asks more sparingly. */
+  private static boolean seemsJustLost(OpenClaim rival) {
+    return rival.attention() != OpenClaim.Attention.ATTENDED && !rival.isOverdue();
+  }
+
+  private static boolean mayWait(Payment payment, BankDesk bank) {
+    return bank.answersLater()
+        ? payment.waits < BRIEF_WAITS
+        : payment.waited.compareTo(Bank.PATIENCE) < 0;
+  }
+
+  private void awaitRival(Payment payment) {
+    int steps = Math.min(++payment.waits, LONGEST_RIVAL_PAUSES);
+    int forCrowd = Math.min(++awaitingRivals / RIVALS_ASKED_IN_PAUSE, CROWDED_RIVAL_PAUSES);
+    Duration pause = RIVAL_PAUSE.multipliedBy(Math.max(steps, forCrowd));
+    payment.waited = payment.waited.plus(pause);
+    loop.schedule(
+        pause,
+        () -> {
+          awaitingRivals--;
+          presentAgain.accept(payment);
+        });
+  }
+
+  /**
+   * A lost gateway's transfer is with the bank, so the ledger will learn nothing of it first. Only
+   * for a bank with fences, which takes enquiries in lists.
+   */
+  private void awaitBank(Payment payment, OpenClaim rival, BankDesk bank) {
+    long beats = Math.min(1 + payment.waited.toSeconds() / 2, LONGEST_BANK_PAUSES);
+    payment.waited = payment.waited.plus(BANK_PAUSE.multipliedBy(beats));
+    Consumer<BankAnswer> heard =
+        answer -> {
+          if (answer == BankAnswer.PENDING && mayWait(payment, bank)) {
+            awaitBank(payment, rival, bank);
+          } else {
+            conclusion.conclude(payment, rival.attempt(), answer);
+          }
+        };
+    var attempt = new Attempt(payment.reference, rival.attempt());
+    // On a common beat, so that one request asks about all that wait.
+    long beat = BANK_PAUSE.toNanos();
+    Duration pause = Duration.ofNanos(beats * beat - Math.floorMod(loop.nanoTime(), beat));
+    loop.schedule(pause, () -> bank.enquire(attempt, false, heard));
+  }
+}

@@ -1,0 +1,55 @@
+package org.tallyway.gateway.bank;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.tallyway.protocol.decision.Decision;
+import org.tallyway.protocol.decision.Kind;
+
+/** A bank refuses many payees in a row for an account that it does not name, and takes another. */
+class BlockedAccountTest {
+  private final Refusals refusals = new Refusals("bank-0");
+  private final List<Decision> payday =
+      IntStream.range(0, 60).mapToObj(i -> decision("d" + i, Kind.PAY)).toList();
+
+  @Test
+  void aSlowAnswerFromBeforeThePayerWasBlockedRejectsNothing() {
+    refuseAllAt(0);
+    refusals.accepted(decision("earlier", Kind.PAY), nanos(2));
+
+    assertThat(refuseAllAt(4)).containsOnly(BankAnswer.NOT_EXECUTED);
+  }
+
+  @Test
+  void aHoldThatIsTakenSaysNothingOfThePayersAccount() {
+    refuseAllAt(0);
+    refusals.accepted(decision("hold", Kind.HOLD), nanos(40));
+
+    assertThat(refuseAllAt(41)).containsOnly(BankAnswer.NOT_EXECUTED);
+  }
+
+  @Test
+  void aPaymentThatIsSentAfterwardsAndTakenShowsThatTheAccountsAreThePayees() {
+    refuseAllAt(0);
+    refusals.accepted(decision("later", Kind.PAY), nanos(40));
+
+    assertThat(refuseAllAt(41)).containsOnly(BankAnswer.REJECTED);
+  }
+
+  private List<BankAnswer> refuseAllAt(int second) {
+    return payday.stream()
+        .map(each -> refusals.ofTransfer(each, Fault.of("AC06"), "AC06", nanos(second)))
+        .toList();
+  }
+
+  private static long nanos(int second) {
+    return Duration.ofSeconds(second).toNanos();
+  }
+
+  private static Decision decision(String id, Kind kind) {
+    return new Decision(id, "w", kind, 1000, "EUR", "bank-0", "A" + id, null, null, null);
+  }
+}

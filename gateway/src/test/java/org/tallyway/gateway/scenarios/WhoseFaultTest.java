@@ -1,0 +1,356 @@
+package org.tallyway.gateway.scenarios;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.net.URI;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.tallyway.gateway.bank.Attempt;
+import org.tallyway.gateway.bank.Bank;
+import org.tallyway.gateway.bank.BankNews;
+import org.tallyway.gateway.bank.HttpBank;
+import org.tallyway.gateway.bank.NewsToLedger;
+import org.tallyway.gateway.bank.Transfer;
+import org.tallyway.gateway.bank.keyed.HttpProvider;
+import org.tallyway.gateway.bank.keyed.KeyedBank;
+import org.tallyway.gateway.bank.keyed.Provider;
+import org.tallyway.gateway.bank.keyed.Standing;
+import org.tallyway.gateway.bank.keyed.Word;
+import org.tallyway.gateway.doubt.LedgerOutcomes;
+import org.tallyway.protocol.decision.Decision;
+import org.tallyway.protocol.decision.Kind;
+import org.tallyway.protocol.decision.PaymentOutcome;
+import org.tallyway.protocol.decision.PaymentReport;
+import org.tallyway.protocol.payment.SlotId;
+import org.tallyway.protocol.receipt.Receipt;
+import org.tallyway.runtime.Loop;
+import org.tallyway.runtime.config.Role;
+import org.tallyway.runtime.http.HttpResult;
+import org.tallyway.runtime.http.Request;
+import org.tallyway.runtime.http.Response;
+import org.tallyway.runtime.json.Json;
+import org.tallyway.runtime.json.JsonValue;
+import org.tallyway.testkit.ScriptedHttp;
+
+/** What follows from a bank's refusal, by each protocol that answers at once. */
+class WhoseFaultTest {
+  private static final String BANK = "bank-0";
+  private static final String EXECUTED = "{'status': 'executed'}";
+  private static final String WAITS = "retry bank_down";
+  private static final String REJECTED = "refused bank_rejected, never spendable";
+  private static final URI URL = URI.create("http://bank");
+  private static final Duration KEY_LIFE = Duration.ofDays(1);
+
+  enum Adapter {
+    HTTP,
+    HTTP_KEYS,
+    /** As at Stripe, only its code can say whose fault a refusal is. */
+    BARE_REFUSALS
+  }
+
+  private final PaymentSide side = new PaymentSide(1);
+  private final BankNews news =
+      new NewsToLedger(
+          side.outside, side.ledgerAs("news", Role.GATEWAY), side.stage.genesis, side.rejections);
+  private final List<Request> requests = new ArrayList<>();
+  private final List<String> executed = new ArrayList<>();
+
+  /** The status that is given, in place of any result, for a method and the end of a path. */
+  private final Map<String, Integer> failures = new HashMap<>();
+
+  private Function<JsonValue, String> rule = _ -> EXECUTED;
+  private final List<Provider.Part> parts = new ArrayList<>();
+  private int issued;
+
+  @ParameterizedTest
+  @CsvSource({
+    "HTTP, AC02",
+    "HTTP, AM04",
+    "HTTP, AC06",
+    "HTTP, TM01",
+    "HTTP, DS0A",
+    "HTTP_KEYS, AC02",
+    "HTTP_KEYS, AM04",
+    "HTTP_KEYS, AC06",
+    "HTTP_KEYS, resource_missing",
+    "BARE_REFUSALS, ''",
+    "BARE_REFUSALS, resource_missing",
+    "BARE_REFUSALS, balance_insufficient"
+  })
+  void aFaultOfThePayerRejectsNothingIsNamedAndIsPaidOnceMended(Adapter adapter, String code) {
+    start(adapter);
+    rule = _ -> rejection(code);
+    List<Receipt> payday = issue(60);
+
+    assertThat(keepPresenting(payday, 40)).containsOnly(WAITS);
+    assertThat(payerFaults()).singleElement().asString().startsWith(BANK);
+
+    rule = _ -> EXECUTED;
+    keepPresenting(payday, 35);
+    assertThat(executed).hasSize(60).doesNotHaveDuplicates();
+    assertThat(payerFaults()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"HTTP, AC04", "HTTP, ''", "HTTP_KEYS, AC04", "HTTP_KEYS, ''"})
+  void aFaultOfThePaymentIsFinalHoweverManyHaveIt(Adapter adapter, String code) {
+    start(adapter);
+    rule = _ -> rejection(code);
+    assertThat(present(issue(30))).containsOnly(REJECTED);
+    assertThat(payerFaults()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aBlockedAccountIsThePayeesIfOthersAreNotRefused(Adapter adapter) {
+    start(adapter);
+    rule = _ -> rejection("AC06");
+    assertThat(keepPresenting(issue(1), 5)).containsExactly(REJECTED);
+    assertThat(payerFaults()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aRejectedCopyFreesNothing(Adapter adapter) {
+    start(adapter);
+    rule = _ -> rejection("AM05");
+    assertThat(present(issue(1))).containsExactly("in_doubt");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "HTTP, AM04",
+    "HTTP, TM01",
+    "HTTP_KEYS, AM04",
+    "HTTP_KEYS, TM01",
+    "BARE_REFUSALS, ''"
+  })
+  void onePaymentThatIsAlwaysRefusedDelaysNoOther(Adapter adapter, String code) {
+    start(adapter);
+    rule = transfer -> transfer.number("amount_minor") > 5000 ? rejection(code) : EXECUTED;
+    List<Receipt> stuck = List.of(issue(9000, "EUR"));
+    for (int i = 0; i < 40; i++) {
+      assertThat(present(stuck)).containsExactly(WAITS);
+      assertThat(present(List.of(issue(1000, "EUR")))).containsExactly("executed");
+      side.runFor(Duration.ofMillis(700));
+    }
+    assertThat(payerFaults()).hasSize(1);
+
+    side.runFor(Duration.ofSeconds(36));
+    assertThat(payerFaults()).as("once nothing waits").isEmpty();
+  }
+
+  @Test
+  void aShortageOfOneCurrencyDelaysNoOtherAndIsNamedOnlyWhileItRefuses() {
+    start(Adapter.HTTP_KEYS);
+    rule =
+        transfer -> transfer.text("currency").equals("EUR") ? "{'status': 'no_funds'}" : EXECUTED;
+    assertThat(present(List.of(issue(10, "EUR")))).containsExactly(WAITS);
+    assertThat(present(List.of(issue(9000, "USD")))).containsExactly("executed");
+    assertThat(payerFaults()).singleElement().asString().contains("short of EUR");
+
+    side.runFor(Duration.ofSeconds(15));
+    assertThat(payerFaults()).isEmpty();
+  }
+
+  @Test
+  void aKeyThatMayNotPayPausesTheBankAndNothingReadsAsAtIt() {
+    failures.put("POST /orders", 403);
+    start(Adapter.HTTP_KEYS);
+    List<Receipt> receipts = issue(5);
+    for (int i = 0; i < 120; i++) {
+      assertThat(present(receipts)).containsOnly(WAITS);
+      assertThat(outcomes(receipts)).containsOnly(PaymentOutcome.NOT_SENT);
+      assertThat(payerFaults()).singleElement().asString().contains("key");
+      side.runFor(Duration.ofMillis(250));
+    }
+    assertThat(requests).filteredOn(sent -> sent.method().equals("POST")).hasSizeLessThan(20);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"GET /orders, look transfers up", "GET /returns, came back"})
+  void aKeyThatLacksAnotherRightIsNamedAndStillPays(String request, String right) {
+    failures.put(request, 403);
+    start(Adapter.HTTP_KEYS);
+    assertThat(present(issue(5))).containsOnly("executed");
+    assertThat(payerFaults()).singleElement().asString().contains(right);
+
+    failures.clear();
+    side.runFor(Duration.ofSeconds(61));
+    assertThat(payerFaults()).isEmpty();
+  }
+
+  @Test
+  void aFailureThatIsKeptUnderItsKeyStaysInDoubtAndDrawsFewRequests() {
+    failures.put("POST /orders", 500);
+    start(Adapter.HTTP_KEYS);
+    List<Receipt> receipts = issue(10);
+    keepPresenting(receipts, 70);
+
+    int before = requests.size();
+    for (int i = 0; i < 60; i++) {
+      present(receipts);
+      assertThat(outcomes(receipts)).containsOnly(PaymentOutcome.IN_DOUBT);
+      side.runFor(Duration.ofSeconds(1));
+    }
+    assertThat(requests.size() - before).isBetween(20, 100);
+  }
+
+  @Test
+  void theLargestPartThatCameBackShowsAndThePaymentStaysPaid() {
+    start(Adapter.BARE_REFUSALS);
+    List<Receipt> paid = issue(1);
+    present(paid);
+    parts.add(new Provider.Part(executed.getFirst(), 990, 1000));
+    parts.add(new Provider.Part(executed.getFirst(), 500, 1000));
+    side.runFor(Duration.ofSeconds(25));
+    assertThat(reports(paid)).containsExactly(new PaymentReport(PaymentOutcome.PAID, 990, ""));
+  }
+
+  private record BareRefusals(Provider real, List<Part> parts) implements Provider {
+    @Override
+    public Terms terms() {
+      return real.terms();
+    }
+
+    @Override
+    public void send(Transfer transfer, BooleanSupplier mayLeave, Consumer<Word> done) {
+      real.send(
+          transfer,
+          mayLeave,
+          word ->
+              done.accept(
+                  word instanceof Word.Rejected(String code, String words, var _)
+                      ? new Word.Refused(code, words, false)
+                      : word));
+    }
+
+    @Override
+    public void lookUp(Attempt attempt, Consumer<Word> done) {
+      real.lookUp(attempt, done);
+    }
+
+    @Override
+    public void returns(String cursor, Consumer<Returns> done, Consumer<Word> failed) {
+      real.returns(cursor, _ -> done.accept(new Returns(List.of(), parts, "", false)), failed);
+    }
+  }
+
+  private void start(Adapter adapter) {
+    side.line(BANK).substitute = loop -> open(adapter, loop);
+    IntStream.range(0, PaymentSide.GATEWAYS).forEach(side::startGateway);
+    side.runFor(Duration.ofSeconds(1));
+  }
+
+  private Bank open(Adapter adapter, Loop loop) {
+    var http = new ScriptedHttp(loop, request -> Optional.of(answer(request)));
+    var kinds = EnumSet.allOf(Kind.class);
+    if (adapter == Adapter.HTTP) {
+      return new HttpBank(http, new HttpBank.Terms(BANK, "rail", URL, () -> "", kinds, true));
+    }
+    var provider =
+        new HttpProvider(http, URL, BANK, () -> "", new Provider.Terms("keys", kinds, KEY_LIFE));
+    var bank =
+        new KeyedBank(
+            loop,
+            adapter == Adapter.BARE_REFUSALS ? new BareRefusals(provider, parts) : provider,
+            new Standing(BANK, news, () -> 100, loop.nanoTime()),
+            256);
+    loop.execute(bank::followReturns);
+    loop.execute(bank::checkRights);
+    return bank;
+  }
+
+  private HttpResult answer(Request request) {
+    requests.add(request);
+    String route =
+        request.method() + " " + request.path().replaceAll("/v1/banks/" + BANK + "|\\?.*", "");
+    String body =
+        failures.containsKey(route)
+            ? "{}"
+            : switch (route) {
+              case "POST /orders" -> take(Json.parse(request.body()));
+              case "POST /transfers" ->
+                  Json.parse(request.body()).list("transfers", this::take).stream()
+                      .collect(Collectors.joining(",", "{'results': [", "]}"));
+              case "GET /returns" -> "{'references': [], 'next': '0'}";
+              default -> "{'status': 'not_seen'}";
+            };
+    return new HttpResult.Answered(
+        Response.json(failures.getOrDefault(route, 200), body.replace('\'', '"').getBytes(UTF_8)));
+  }
+
+  private String take(JsonValue transfer) {
+    String result = rule.apply(transfer);
+    if (result.equals(EXECUTED)) {
+      executed.add(transfer.text("reference"));
+    }
+    return result;
+  }
+
+  private static String rejection(String code) {
+    return "{'status': 'rejected', 'code': '%s', 'detail': 'The account is closed.'}"
+        .formatted(code);
+  }
+
+  private List<Receipt> issue(int count) {
+    return side.stage.issue(
+        IntStream.range(0, count).mapToObj(_ -> decision(1000, "EUR")).toList());
+  }
+
+  private Receipt issue(long amount, String currency) {
+    return side.stage.issue(List.of(decision(amount, currency))).getFirst();
+  }
+
+  private Decision decision(long amount, String currency) {
+    issued++;
+    return Decision.of(
+        "d" + issued, "w", Kind.PAY, amount, currency, BANK, "A" + issued, null, null, null);
+  }
+
+  private List<String> present(List<Receipt> receipts) {
+    return side.clock.await(side.send(0, receipts)).stream().map(PaymentSide::describe).toList();
+  }
+
+  /** As the log does. Gives the last results. */
+  private List<String> keepPresenting(List<Receipt> receipts, int seconds) {
+    long end = side.clock.nanoTime() + Duration.ofSeconds(seconds).toNanos();
+    while (side.clock.nanoTime() < end) {
+      present(receipts);
+      side.runFor(Duration.ofMillis(500));
+    }
+    return present(receipts);
+  }
+
+  private List<String> payerFaults() {
+    return Objects.requireNonNull(side.gateway(0).world().banks().get(BANK)).desk().payerFaults();
+  }
+
+  private List<PaymentOutcome> outcomes(List<Receipt> receipts) {
+    return reports(receipts).stream().map(PaymentReport::outcome).toList();
+  }
+
+  private List<PaymentReport> reports(List<Receipt> receipts) {
+    List<SlotId> slots = receipts.stream().map(receipt -> SlotId.of(receipt.publicPart())).toList();
+    CompletableFuture<List<PaymentReport>> outcomes =
+        side.on(0, (core, done) -> LedgerOutcomes.read(core.world().ledger(), slots, done));
+    return side.clock.await(outcomes);
+  }
+}

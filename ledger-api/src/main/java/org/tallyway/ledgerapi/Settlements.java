@@ -1,0 +1,36 @@
+package org.tallyway.ledgerapi;
+
+import java.util.List;
+import org.tallyway.protocol.wire.Decoder;
+import org.tallyway.protocol.wire.Encoder;
+import org.tallyway.protocol.wire.InvalidException;
+import org.tallyway.protocol.wire.Wire;
+import org.tallyway.spend.Settlement;
+
+/**
+ * How some attempts ended, with the banks' grounds for those that were rejected. They are one
+ * command, so that nobody can read of a rejection before its code is there.
+ */
+public record Settlements(List<Settlement> all, List<Grounds> grounds) implements Wire {
+  public static Settlements of(Settlement only) {
+    return new Settlements(List.of(only), List.of());
+  }
+
+  @Override
+  public void encode(Encoder out) {
+    out.list(all);
+    if (!grounds.isEmpty()) {
+      out.list(grounds);
+    }
+  }
+
+  static Settlements decode(Decoder in) {
+    List<Settlement> all = in.list(LedgerWire.MAX_ITEMS, Settlement::decode);
+    if (in.remaining() == 0) {
+      return new Settlements(all, List.of());
+    }
+    List<Grounds> grounds = in.list(all.size(), Grounds::decode);
+    InvalidException.require(!grounds.isEmpty(), "an empty list of grounds must be left out");
+    return new Settlements(all, grounds);
+  }
+}

@@ -1,0 +1,170 @@
+package org.tallyway.ledger.rules;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiPredicate;
+import java.util.function.LongSupplier;
+import org.tallyway.ledger.store.ClaimStore;
+import org.tallyway.ledger.store.WholeClaim;
+import org.tallyway.ledgerapi.DoubtQuery;
+import org.tallyway.ledgerapi.HeldAttempt;
+import org.tallyway.protocol.payment.Run;
+import org.tallyway.protocol.payment.SlotId;
+import org.tallyway.spend.OpenClaim;
+import org.tallyway.spend.Settlement;
+
+/**
+ * Says which held claims are in doubt, and when to ask their banks. It goes by this replica's clock
+ * and by what gateways tell it, so none of it is replicated, and it changes no claim.
+ */
+public final class OpenClaims {
+  private final ClaimStore store;
+  private final LongSupplier nanoTime;
+  private final Attendance attendance = new Attendance();
+  private final Grace grace = new Grace(attendance);
+  private final Map<String, Pending> pendingByBank = new HashMap<>();
+
+  public OpenClaims(ClaimStore store, LongSupplier nanoTime) {
+    this.store = store;
+    this.nanoTime = nanoTime;
+  }
+
+  /** Notes that a gateway is waiting for these slots' banks. */
+  public void noteAttended(List<SlotId> slots) {
+    attendance.note(slots, nanoTime.getAsLong());
+  }
+
+  /** Notes that the banks have these attempts. One that is no longer held is passed over. */
+  public void notePending(List<HeldAttempt> attempts) {
+    long now = nanoTime.getAsLong();
+    forgetUnswept(now);
+    for (HeldAttempt told : attempts) {
+      WholeClaim claim = store.page(told.slot().run()).whole(told.slot().offset());
+      if (claim != null && claim.isHeld() && claim.attempt() == told.attempt()) {
+        pendingByBank
+            .computeIfAbsent(claim.bank(), _ -> new Pending())
+            .add(told.slot(), claim.ageMillis(now), now);
+      }
+    }
+  }
+
+  /** Puts these attempts back in doubt. */
+  public void noteNotPending(List<HeldAttempt> attempts) {
+    attempts.forEach(
+        told -> pendingByBank.values().forEach(pending -> pending.remove(told.slot())));
+  }
+
+  /** The claims that a query asks for, of those whose grace is over. */
+  public List<OpenClaim> doubts(DoubtQuery query) {
+    long now = nanoTime.getAsLong();
+    forgetUnswept(now);
+    if (query.banks().isEmpty()) {
+      return held(query, (slot, claim) -> isOverdue(slot, claim) && !isPending(slot, claim.bank()));
+    }
+    // A sweep names its banks, and fences an orphan at once.
+    query.banks().stream()
+        .map(pendingByBank::get)
+        .filter(Objects::nonNull)
+        .forEach(pending -> pending.swept(now));
+    return held(
+            query,
+            (slot, claim) ->
+                (claim.isOrphan() || isOverdue(slot, claim)) && takeTurnToAsk(slot, claim.bank()))
+        .stream()
+        .map(OpenClaim::overdue)
+        .toList();
+  }
+
+  /** The claims that a query asks for, of those that their banks have. */
+  public List<OpenClaim> atBank(DoubtQuery query) {
+    forgetUnswept(nanoTime.getAsLong());
+    return held(query, (slot, claim) -> isPending(slot, claim.bank()));
+  }
+
+  public long countOverdue() {
+    long now = nanoTime.getAsLong();
+    forgetUnswept(now);
+    return store.heldSince(
+        now - TimeUnit.MILLISECONDS.toNanos(OpenClaim.GRACE_MILLIS),
+        attendance::knows,
+        run -> pendingByBank.values().stream().mapToInt(pending -> pending.countIn(run)).sum(),
+        (slot, claim) -> !isPending(slot, claim.bank()) && isOverdue(slot, claim));
+  }
+
+  OpenClaim describe(SlotId slot, WholeClaim claim) {
+    long now = nanoTime.getAsLong();
+    return new OpenClaim(
+        slot,
+        claim.bank(),
+        claim.attempt(),
+        claim.ageMillis(now),
+        grace.attention(slot, claim, now));
+  }
+
+  boolean isOverdue(SlotId slot, WholeClaim claim) {
+    return grace.attention(slot, claim, nanoTime.getAsLong()) == OpenClaim.Attention.OVERDUE;
+  }
+
+  /** Whether a gateway is at work on the claim, or its bank has said that it has it. */
+  boolean isUnderWay(OpenClaim claim) {
+    forgetUnswept(nanoTime.getAsLong());
+    return !claim.isOverdue() || isPending(claim.slot(), claim.bank());
+  }
+
+  /** Whether the caller should ask the bank about a held claim. If so, others should not. */
+  boolean takeTurnToAsk(OpenClaim claim) {
+    return takeTurnToAsk(claim.slot(), claim.bank());
+  }
+
+  void ended(Settlement settlement, WholeClaim held) {
+    if (settlement.ending() == Settlement.Ending.RELEASED) {
+      grace.released(settlement.slot(), held, nanoTime.getAsLong());
+    }
+    Pending pending = pendingByBank.get(held.bank());
+    if (pending != null) {
+      pending.remove(settlement.slot());
+    }
+  }
+
+  private boolean takeTurnToAsk(SlotId slot, String bank) {
+    Pending pending = pendingByBank.get(bank);
+    return pending == null || pending.takeTurn(slot, nanoTime.getAsLong());
+  }
+
+  private boolean isPending(SlotId slot, String bank) {
+    Pending pending = pendingByBank.get(bank);
+    return pending != null && pending.contains(slot);
+  }
+
+  /** Once no gateway serves a bank, nobody would ever hear how its payments ended. */
+  private void forgetUnswept(long now) {
+    pendingByBank.values().removeIf(pending -> pending.isUnswept(now));
+  }
+
+  private List<OpenClaim> held(DoubtQuery query, BiPredicate<SlotId, WholeClaim> wanted) {
+    var found = new ArrayList<OpenClaim>();
+    Optional<Run> next = store.nextWithHeld(query.from().run(), query::wants);
+    while (next.isPresent() && found.size() < query.limit()) {
+      Run run = next.get();
+      store
+          .page(run)
+          .forEachHeld(
+              (offset, claim) -> {
+                SlotId slot = run.slot(offset);
+                if (found.size() < query.limit()
+                    && query.wants(claim.bank())
+                    && slot.compareTo(query.from()) >= 0
+                    && wanted.test(slot, claim)) {
+                  found.add(describe(slot, claim));
+                }
+              });
+      next = store.nextWithHeld(new Run(run.lane(), run.number() + 1), query::wants);
+    }
+    return found;
+  }
+}

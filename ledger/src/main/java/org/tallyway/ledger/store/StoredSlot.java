@@ -1,0 +1,136 @@
+package org.tallyway.ledger.store;
+
+import static java.util.Objects.requireNonNull;
+
+import org.jspecify.annotations.Nullable;
+import org.tallyway.protocol.crypto.Hash;
+import org.tallyway.protocol.payment.Fate;
+import org.tallyway.protocol.payment.Run;
+import org.tallyway.protocol.payment.SlotId;
+import org.tallyway.spend.AttemptNumber;
+import org.tallyway.spend.ClaimState;
+import org.tallyway.spend.Slot;
+
+/**
+ * Shows the ledger's rule one slot of the store after another. Use it within one command or read.
+ */
+public final class StoredSlot implements Slot {
+  private final ClaimStore store;
+  private final long now;
+  private SlotId id;
+  private Page page;
+  private boolean pageChanged;
+
+  public StoredSlot(ClaimStore store, SlotId first, long now) {
+    this.store = store;
+    this.now = now;
+    id = first;
+    page = store.page(first.run());
+  }
+
+  /** Stands for another slot from now on. */
+  public StoredSlot moveTo(SlotId next) {
+    if (next.lane() != id.lane() || next.slot() / Run.SLOTS != page.run().number()) {
+      page = store.page(next.run());
+      pageChanged = false;
+    }
+    id = next;
+    return this;
+  }
+
+  public SlotId id() {
+    return id;
+  }
+
+  public @Nullable WholeClaim whole() {
+    return page.whole(id.offset());
+  }
+
+  @Override
+  public ClaimState state() {
+    WholeClaim claim = whole();
+    if (claim != null) {
+      return claim.state();
+    }
+    Fate shrunk = page.shrunk(id.offset());
+    return shrunk == null ? ClaimState.OPEN : ClaimState.of(shrunk);
+  }
+
+  @Override
+  public @Nullable Hash leaf() {
+    WholeClaim claim = whole();
+    return claim == null ? null : claim.leaf();
+  }
+
+  @Override
+  public long attempt() {
+    return requireNonNull(whole()).attempt();
+  }
+
+  @Override
+  public boolean isUnderSeal() {
+    return store.isBegun(page.run());
+  }
+
+  @Override
+  public boolean isBarred() {
+    return store.bar().covers(id);
+  }
+
+  @Override
+  public void take(ClaimState next, Hash leaf, long attempt, String bank) {
+    store.earmarks().remove(id);
+    put(new WholeClaim(leaf, next, attempt, bank, now, false), store.isChecked(page.run()));
+  }
+
+  @Override
+  public void become(ClaimState next) {
+    WholeClaim claim = whole();
+    if (next == ClaimState.OPEN) {
+      page.clear(id.offset());
+      noteChange();
+    } else if (claim == null) {
+      // A person has ruled on a slot whose leaf nobody showed. A shrunk claim needs none.
+      put(new WholeClaim(Hash.ZERO, next, AttemptNumber.FORGOTTEN.bits(), "", 0, false), true);
+    } else {
+      put(
+          new WholeClaim(
+              claim.leaf(), next, claim.attempt(), claim.bank(), 0, claim.contradicted()),
+          store.isChecked(page.run()));
+    }
+  }
+
+  @Override
+  public void renumber(long attempt) {
+    WholeClaim claim = requireNonNull(whole());
+    put(
+        new WholeClaim(
+            claim.leaf(),
+            claim.state(),
+            attempt,
+            claim.bank(),
+            claim.grantedAt(),
+            claim.contradicted()),
+        false);
+  }
+
+  @Override
+  public void unbar() {
+    store.bar().free(id);
+  }
+
+  private void put(WholeClaim claim, boolean shrink) {
+    page.put(id.offset(), claim);
+    if (shrink) {
+      page.shrinkIfDone(id.offset());
+    }
+    noteChange();
+  }
+
+  private void noteChange() {
+    if (!pageChanged) {
+      pageChanged = true;
+      store.changed(page);
+    }
+  }
+}

@@ -1,0 +1,178 @@
+package org.tallyway.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.tallyway.ledgerapi.Return.Source.BANK;
+import static org.tallyway.ledgerapi.Return.Source.STATEMENT;
+import static org.tallyway.protocol.decision.PaymentOutcome.PAID;
+import static org.tallyway.protocol.decision.PaymentOutcome.REJECTED;
+import static org.tallyway.protocol.decision.PaymentOutcome.RETURNED;
+
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.tallyway.client.gateway.ReturnChanges.Change;
+import org.tallyway.ledger.store.Resumption;
+import org.tallyway.ledgerapi.Bundle;
+import org.tallyway.ledgerapi.ChangeQuery;
+import org.tallyway.ledgerapi.Grounds;
+import org.tallyway.ledgerapi.LedgerWire;
+import org.tallyway.ledgerapi.OutcomeQuery;
+import org.tallyway.ledgerapi.Return;
+import org.tallyway.ledgerapi.Settlements;
+import org.tallyway.protocol.crypto.Hash;
+import org.tallyway.protocol.decision.PaymentReport;
+import org.tallyway.protocol.payment.SlotId;
+import org.tallyway.protocol.wire.Encoder;
+import org.tallyway.protocol.wire.Wire;
+import org.tallyway.runtime.Loop;
+import org.tallyway.spend.Presentation;
+import org.tallyway.spend.Settlement;
+import org.tallyway.testkit.MemoryKeyValue;
+import org.tallyway.testkit.SimulatedClock;
+
+/** What a shard records of money that came back, and of banks' codes. */
+class ReturnsTest {
+  private static final SlotId SLOT = new SlotId(0, 5);
+  private static final long AMOUNT = 12_550;
+
+  private final Loop loop = new SimulatedClock().newLoop();
+  private final MemoryKeyValue files = new MemoryKeyValue();
+  private LedgerMachine machine = open();
+
+  @Test
+  void aPaymentStaysPaidUntilAllOfItIsBack() {
+    end(SLOT, Settlement.Ending.EXECUTED);
+    assertThat(part(STATEMENT, "a", 500)).isEqualTo(PaymentReport.of(PAID, 500, ""));
+    reopen();
+    assertThat(part(STATEMENT, "a", 500))
+        .as("the same again")
+        .isEqualTo(PaymentReport.of(PAID, 500, ""));
+    assertThat(part(STATEMENT, "b", 500).returnedMinor()).isEqualTo(1000);
+    assertThat(machine.store().returns().from(SlotId.FIRST, 10)).isEmpty();
+    assertThat(part(STATEMENT, "c", AMOUNT - 1000).outcome()).isEqualTo(RETURNED);
+    assertThat(machine.store().returns().from(SlotId.FIRST, 10)).containsExactly(SLOT);
+  }
+
+  @Test
+  void moneyThatTwoSourcesSawCountsOnceAndALateTotalLowersNothing() {
+    end(SLOT, Settlement.Ending.EXECUTED);
+    part(BANK, "total", 8000);
+    assertThat(part(STATEMENT, "a", 8000)).isEqualTo(PaymentReport.of(PAID, 8000, ""));
+    assertThat(part(BANK, "total", 9000).returnedMinor()).isEqualTo(9000);
+    assertThat(part(BANK, "total", 8000).returnedMinor()).isEqualTo(9000);
+    assertThat(changes(0)).hasSize(2);
+  }
+
+  @Test
+  void everyChangeIsListedOnceAndInOrderThroughARestart() {
+    end(SLOT, Settlement.Ending.EXECUTED);
+    record(new Return(SLOT, Return.WHOLE, "AC04"));
+    record(new Return(SLOT, Return.WHOLE, "MS03"));
+    reopen();
+    record(new Return(SLOT, false));
+    record(new Return(SLOT, false));
+    record(new Return(SLOT, true));
+    record(new Return(SLOT.next(), true));
+
+    assertThat(changes(0))
+        .map(Change::after)
+        .containsExactly(
+            PaymentReport.of(RETURNED, 0, "AC04"),
+            PaymentReport.of(PAID),
+            PaymentReport.of(RETURNED));
+    assertThat(changes(changes(0).get(1).number())).containsExactly(changes(0).getLast());
+    assertThat(machine.store().returns().changes(new ChangeQuery(0, 0), 2))
+        .isEqualTo(changes(0).subList(0, 2));
+    assertThat(machine.store().returns().changes(new ChangeQuery(1, 0), 2)).isEmpty();
+  }
+
+  @Test
+  void aCursorFromBeforeARollbackMissesNoLaterChange() {
+    end(SLOT, Settlement.Ending.EXECUTED);
+    long forgottenChanges = 1_000_000;
+    apply(Command.Type.RESUME, new Resumption(1, List.of(0L)).toBytes());
+    record(new Return(SLOT, true));
+    assertThat(changes(forgottenChanges)).hasSize(1);
+  }
+
+  @Test
+  void theLastReleasesReturnsAreKeptAndJoinTheList() {
+    end(SLOT, Settlement.Ending.EXECUTED);
+    apply(
+        Command.Type.UNNUMBERED_RETURN,
+        new Encoder().u8(Wire.VERSION).put(SLOT).bool(true).toArray());
+    reopen();
+    assertThat(report()).isEqualTo(PaymentReport.of(RETURNED));
+
+    apply(Command.Type.NUMBER_RETURNS, LedgerWire.DONE.encode(true));
+    reopen();
+    assertThat(report()).isEqualTo(PaymentReport.of(RETURNED));
+    assertThat(changes(0)).map(Change::slot).containsExactly(SLOT.slot());
+    assertThat(record(new Return(SLOT, false))).isEqualTo(PaymentReport.of(PAID));
+  }
+
+  @Test
+  void aRejectionKeepsItsCode() {
+    end(SLOT, Settlement.Ending.REJECTED);
+    reopen();
+    assertThat(report()).isEqualTo(PaymentReport.of(REJECTED, 0, "AC04"));
+  }
+
+  @Test
+  void theLastReleasesGroundsAreStillRead() {
+    end(SLOT, Settlement.Ending.REJECTED);
+    apply(Command.Type.EXPLAIN, new Encoder().u8(Wire.VERSION).put(SLOT).text("closed").toArray());
+    reopen();
+    assertThat(machine.store().rejections().of(SLOT)).isEqualTo(new Grounds(SLOT, "closed", ""));
+  }
+
+  private PaymentReport part(Return.Source source, String id, long minor) {
+    return record(new Return(SLOT, new Return.Part(source, id, minor, AMOUNT), ""));
+  }
+
+  private PaymentReport record(Return word) {
+    return LedgerWire.REPORT.decode(apply(Command.Type.RETURN, LedgerWire.RETURN.encode(word)));
+  }
+
+  private PaymentReport report() {
+    return machine
+        .reporting()
+        .outcomes(List.of(new OutcomeQuery(SLOT, Optional.empty())))
+        .getFirst();
+  }
+
+  private List<Change> changes(long after) {
+    return machine.store().returns().changes(new ChangeQuery(0, after), 100);
+  }
+
+  private void end(SlotId slot, Settlement.Ending ending) {
+    var claim =
+        new Presentation(
+            slot, Hash.ZERO, Presentation.SealCheck.NOT_MADE, new Presentation.Claim("bank-0", 2));
+    apply(
+        Command.Type.PRESENT,
+        LedgerWire.BUNDLES.encode(List.of(new Bundle(List.of(claim), new byte[20]))));
+    apply(
+        Command.Type.SETTLE,
+        LedgerWire.SETTLEMENTS.encode(
+            new Settlements(
+                List.of(new Settlement(slot, 2, ending)),
+                List.of(Grounds.of(slot, "AC04", "closed")))));
+  }
+
+  private byte[] apply(Command.Type type, byte[] body) {
+    return machine
+        .apply(machine.appliedIndex() + 1, Command.join(List.of(new Command(type, body))))
+        .getFirst()
+        .orElseThrow();
+  }
+
+  private void reopen() {
+    machine.persist().join();
+    machine = open();
+  }
+
+  private LedgerMachine open() {
+    return new LedgerMachine(new Ledger.Shard(0, 1), files, loop, Runnable::run, _ -> true);
+  }
+}

@@ -1,0 +1,28 @@
+package org.tallyway.log.book;
+
+import org.tallyway.protocol.wire.Decoder;
+import org.tallyway.protocol.wire.Encoder;
+import org.tallyway.protocol.wire.Wire;
+
+/**
+ * How far the book has got.
+ *
+ * @param appliedIndex that of the last command with news
+ * @param returns the cursor after the last of the ledger's changes to returns that it has
+ * @param grouped false if format version 2 wrote it, which kept no {@link Groups}
+ */
+record Position(long appliedIndex, long events, String returns, boolean grouped) implements Wire {
+  static final Position START = new Position(0, 0, "", true);
+
+  static Position decode(Decoder in) {
+    long appliedIndex = in.number();
+    long events = in.number();
+    boolean grouped = in.remaining() > 0;
+    return new Position(appliedIndex, events, grouped ? in.text(Integer.MAX_VALUE) : "", grouped);
+  }
+
+  @Override
+  public void encode(Encoder out) {
+    out.number(appliedIndex).number(events).text(returns);
+  }
+}

@@ -1,0 +1,27 @@
+package org.tallyway.log.book;
+
+/** What an unfinished decision waits for. The order is part of the stored format. */
+public enum Stage {
+  /** Only its receipt was asked for, and the leader has yet to ask the ledger about it. */
+  NEW,
+  /** The same, and its holder had not paid it at the first look. */
+  WITH_HOLDER,
+  /** The node that took it may still be at work on it. */
+  IN_HAND,
+  /** Nobody has it in hand, and the leader owes it a trip to a gateway. */
+  TO_CARRY,
+  /** The same, once the decision that its {@code ref} names is executed. */
+  AWAITING_REF,
+  /** The log sends it no more, unless a person resumes it. */
+  STOPPED,
+  AT_BANK,
+  IN_DOUBT;
+
+  /**
+   * Whether the leader presents its payouts to a gateway. A gateway keeps no receipt, so where a
+   * bank has keys, only that can finish a doubt that never reached the bank.
+   */
+  public boolean isCarried() {
+    return this == TO_CARRY || this == AWAITING_REF || this == IN_DOUBT;
+  }
+}

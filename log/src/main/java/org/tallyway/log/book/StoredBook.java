@@ -1,0 +1,92 @@
+package org.tallyway.log.book;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.tallyway.protocol.wire.Decoder;
+import org.tallyway.runtime.store.KeyValue;
+
+/** The book as far as it has been written out. It holds no state, and any thread may read it. */
+public final class StoredBook {
+  /** Bounds the time that one search takes. */
+  static final int PAGES_IN_SEARCH = 64;
+
+  /**
+   * Part of a search.
+   *
+   * @param next the slot to go on from, unless the search has reached the end
+   */
+  public record Found(List<Tracked> items, OptionalLong next) {}
+
+  private final KeyValue store;
+
+  public StoredBook(KeyValue store) {
+    this.store = store;
+  }
+
+  public List<Optional<Tracked>> get(List<Long> slots) {
+    Map<Long, Page> pages = new HashMap<>();
+    return slots.stream()
+        .map(slot -> pages.computeIfAbsent(Page.numberOf(slot), this::page).get(slot))
+        .toList();
+  }
+
+  /** Up to {@code limit} wanted decisions that have no final outcome, from a slot on. */
+  public Found unfinished(long fromSlot, Predicate<Tracked> wanted, int limit) {
+    List<Long> pages = new ArrayList<>();
+    Keys.UNFINISHED.scan(
+        store,
+        Page.numberOf(fromSlot),
+        (key, _) -> pages.add(Keys.numberIn(key)) && pages.size() <= PAGES_IN_SEARCH);
+    return search(pages, page -> page.unfinished(fromSlot).filter(wanted), limit);
+  }
+
+  /** Up to {@code limit} events, after the first {@code seen}. Empty if there are not so many. */
+  public Optional<List<Change>> changes(long seen, int limit) {
+    if (seen > position().events()) {
+      return Optional.empty();
+    }
+    List<Change> found = new ArrayList<>();
+    Keys.CHANGES.scan(
+        store,
+        seen + 1,
+        (key, value) -> {
+          List<Change> stored = Decoder.parse(value, Change::decodeAll);
+          long skipped = Math.max(0, seen - (Keys.numberIn(key) - stored.size()));
+          stored.stream().skip(skipped).limit(limit - found.size()).forEach(found::add);
+          return found.size() < limit;
+        });
+    return Optional.of(found);
+  }
+
+  /** A page beyond {@link #PAGES_IN_SEARCH} only shows where to go on. */
+  Found search(List<Long> pages, Function<Page, Stream<Tracked>> matches, int limit) {
+    List<Tracked> found = new ArrayList<>();
+    for (int i = 0; i < pages.size(); i++) {
+      if (i == PAGES_IN_SEARCH) {
+        return new Found(found, OptionalLong.of(pages.get(i) * Page.SLOTS));
+      }
+      matches.apply(page(pages.get(i))).limit(limit - found.size()).forEach(found::add);
+      if (found.size() == limit) {
+        return new Found(found, OptionalLong.of(found.getLast().slot() + 1));
+      }
+    }
+    return new Found(found, OptionalLong.empty());
+  }
+
+  Position position() {
+    byte[] stored = store.get(Keys.POSITION.of(0));
+    return stored == null ? Position.START : Decoder.parse(stored, Position::decode);
+  }
+
+  Page page(long number) {
+    byte[] stored = store.get(Keys.PAGE.of(number));
+    return stored == null ? new Page(number) : Decoder.parse(stored, in -> Page.decode(number, in));
+  }
+}

@@ -1,0 +1,49 @@
+package org.tallyway.log.lanes;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import org.tallyway.log.ids.IdKey;
+import org.tallyway.log.ids.IdState;
+import org.tallyway.log.state.Command;
+import org.tallyway.log.state.Lane;
+import org.tallyway.log.store.LaneStore;
+import org.tallyway.runtime.Loop;
+
+/**
+ * Has a lane bar those of some ids that are free. A bar and a slot for one id meet in the lane's
+ * log, where the first wins, so the caller looks the ids up afterwards to learn which did.
+ *
+ * @param holdsWholeHistory is asked on {@code replicaLoop}
+ */
+public record Barring(Lane lane, BooleanSupplier holdsWholeHistory, Loop replicaLoop) {
+  /**
+   * Completes when the attempt is over, whatever came of it. It may read the disk.
+   *
+   * @param ids none that an earlier lane may hold
+   */
+  public CompletableFuture<?> attempt(List<IdKey> ids) {
+    Optional<Command.Bar> command =
+        lane.machine()
+            .flatMap(machine -> machine.store().read(() -> forFree(machine.store(), ids)))
+            .filter(bar -> !bar.ids().isEmpty());
+    return command.isEmpty()
+        ? CompletableFuture.completedFuture(null)
+        : CompletableFuture.supplyAsync(() -> submit(command.get()), replicaLoop)
+            .thenCompose(submitted -> submitted);
+  }
+
+  private static Command.Bar forFree(LaneStore store, List<IdKey> ids) {
+    long below = store.ids().completeBelow();
+    var states = store.ids().statesOf(ids, below).iterator();
+    return new Command.Bar(
+        below, ids.stream().filter(_ -> states.next() == IdState.Unplaced.FREE).toList());
+  }
+
+  private CompletableFuture<?> submit(Command.Bar command) {
+    return holdsWholeHistory.getAsBoolean()
+        ? lane.replica().submit(command.toBytes())
+        : CompletableFuture.completedFuture(null);
+  }
+}

@@ -1,0 +1,78 @@
+package org.tallyway.log.payout;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.tallyway.log.book.Group;
+import org.tallyway.log.book.Note;
+import org.tallyway.log.book.StoredBook;
+import org.tallyway.log.book.Tracked;
+import org.tallyway.log.state.Lane;
+import org.tallyway.protocol.decision.PaymentReport;
+import org.tallyway.protocol.payment.SlotId;
+
+/**
+ * Goes round one group, asks the ledger about each decision, and enters what the rules make of it.
+ */
+final class Checking implements Errand {
+  private static final int AT_ONCE = 2048;
+
+  private final PayoutWorld world;
+  private final Lane lane;
+  private final Notes notes;
+  private final Group group;
+  private final long inheritedBelow;
+  private long nextSlot;
+
+  Checking(PayoutWorld world, Lane lane, Notes notes, Group group, long inheritedBelow) {
+    this.world = world;
+    this.lane = lane;
+    this.notes = notes;
+    this.group = group;
+    this.inheritedBelow = inheritedBelow;
+  }
+
+  @Override
+  public CompletableFuture<Step> step() {
+    long from = nextSlot;
+    long readUtcMs = world.rules().clock().millis();
+    return lane.consult(
+            book ->
+                book.in(
+                    group,
+                    from,
+                    share -> isDue(share.firstSlot(), share.sinceUtcMs()),
+                    decision -> isDue(decision.slot(), decision.sinceUtcMs()),
+                    AT_ONCE),
+            (_, found) -> found,
+            world.loop())
+        .thenComposeAsync(
+            found -> found.map(some -> check(some, readUtcMs)).orElse(NOTHING), world.loop());
+  }
+
+  private boolean isDue(long slot, long sinceUtcMs) {
+    return slot < inheritedBelow || !world.rules().isTooNew(group.stage(), sinceUtcMs);
+  }
+
+  private CompletableFuture<Step> check(StoredBook.Found found, long readUtcMs) {
+    nextSlot = found.next().orElse(0);
+    List<Tracked> had = found.items();
+    var heard = new CompletableFuture<List<PaymentReport>>();
+    world
+        .gateways()
+        .reports(
+            world.loop(),
+            had.stream().map(decision -> new SlotId(lane.number(), decision.slot())).toList(),
+            heard::complete);
+    return heard
+        .thenCompose(
+            words -> {
+              List<Note> news = new ArrayList<>();
+              for (int i = 0; i < had.size(); i++) {
+                world.rules().review(had.get(i), readUtcMs, words.get(i)).ifPresent(news::add);
+              }
+              return news.isEmpty() ? CompletableFuture.completedFuture(false) : notes.enter(news);
+            })
+        .thenApply(entered -> new Step(entered, found.next().isPresent()));
+  }
+}

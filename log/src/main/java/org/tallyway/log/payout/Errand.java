@@ -1,0 +1,19 @@
+package org.tallyway.log.payout;
+
+import java.util.concurrent.CompletableFuture;
+
+/** Work that the {@link Reconciler} comes back to, a step at a time. Used on its loop. */
+interface Errand {
+  /**
+   * How a step went.
+   *
+   * @param fruitful whether it got anywhere
+   * @param more whether the round has further to go
+   */
+  record Step(boolean fruitful, boolean more) {}
+
+  CompletableFuture<Step> NOTHING = CompletableFuture.completedFuture(new Step(false, false));
+
+  /** Never fails. The next step is not begun until this one has completed. */
+  CompletableFuture<Step> step();
+}

@@ -1,0 +1,47 @@
+package org.tallyway.log.payout;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import org.tallyway.client.payout.Payout;
+
+/**
+ * What the lanes hold of some ids. An id that is in neither part was free when it was looked up.
+ *
+ * @param payouts by the id that was asked for, which may be another Unicode form of the payout's
+ */
+public record FoundIds(Map<String, Payout> payouts, Set<String> barred) {
+  static final FoundIds NONE = new FoundIds(Map.of(), Set.of());
+
+  boolean lacks(String id) {
+    return !payouts.containsKey(id) && !barred.contains(id);
+  }
+
+  FoundIds and(FoundIds more) {
+    var allPayouts = new HashMap<>(payouts);
+    allPayouts.putAll(more.payouts);
+    var allBarred = new HashSet<>(barred);
+    allBarred.addAll(more.barred);
+    return new FoundIds(allPayouts, allBarred);
+  }
+
+  /** What was found under the forms of these ids, by the ids themselves. */
+  FoundIds under(List<String> ids, Function<String, List<String>> formsOf) {
+    Map<String, Payout> own = new HashMap<>();
+    Set<String> ownBarred = new HashSet<>();
+    for (String id : ids) {
+      List<String> forms = formsOf.apply(id);
+      forms.stream()
+          .filter(payouts::containsKey)
+          .findFirst()
+          .ifPresent(form -> own.put(id, payouts.get(form)));
+      if (!own.containsKey(id) && forms.stream().anyMatch(barred::contains)) {
+        ownBarred.add(id);
+      }
+    }
+    return new FoundIds(own, ownBarred);
+  }
+}

@@ -1,0 +1,148 @@
+package org.tallyway.log.payout;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import org.tallyway.log.book.Book;
+import org.tallyway.log.book.Group;
+import org.tallyway.log.state.Lane;
+import org.tallyway.log.state.LaneMachine;
+
+/**
+ * Takes every unfinished decision to its end or to a person, while this node leads. Each group in
+ * the book has errands of its own, so no bank waits for another, and an empty book has none. Used
+ * on one loop.
+ */
+final class Reconciler {
+  private static final Duration BEAT = Duration.ofMillis(250);
+
+  /** Makes the longest pause 2 s, which is how late a bank's return to work is noticed. */
+  private static final int MOST_DOUBLINGS = 3;
+
+  private record Try(long beat, Errand errand, int misses, Tour tour) {}
+
+  /** The errands of one group, or of the lane, which end together. */
+  private static final class Tour {
+    boolean over;
+  }
+
+  private final PayoutWorld world;
+  private final Lane lane;
+  private final Courier courier;
+  private final Notes notes;
+  private final RefSifting sifting;
+  private final PriorityQueue<Try> tries = new PriorityQueue<>(Comparator.comparingLong(Try::beat));
+  private final Map<Group, Tour> tours = new HashMap<>();
+  private volatile Map<Group, Long> sizes = Map.of();
+  private Tour term = new Tour();
+  private long beat;
+  private long entriesSeen = -1;
+  private boolean surveying;
+
+  /** The last leader had most of these slots in hand, and may be dead. Negative while following. */
+  private long inheritedBelow = -1;
+
+  Reconciler(PayoutWorld world, Lane lane, Courier courier, Notes notes, RefLookUp refs) {
+    sifting = new RefSifting(world, lane.number(), refs, courier, notes);
+    this.world = world;
+    this.lane = lane;
+    this.courier = courier;
+    this.notes = notes;
+    world.loop().every(BEAT, this::beat);
+  }
+
+  /** The size of each group that has any, or nothing unless this node leads. Any thread. */
+  Map<Group, Long> sizes() {
+    return sizes;
+  }
+
+  /** The one back-off, in beats. A round that is under way is never left for long. */
+  private static long pause(Errand.Step step, int misses) {
+    if (step.more()) {
+      return step.fruitful() ? 0 : 1;
+    }
+    return 1L << misses;
+  }
+
+  private void beat() {
+    beat++;
+    if (!lane.replica().leading() || !world.rules().clock().isSettled()) {
+      standDown();
+      return;
+    }
+    long entries = lane.machine().map(LaneMachine::bookEntries).orElse(entriesSeen);
+    if (entries != entriesSeen && !surveying) {
+      survey(entries);
+    }
+    while (!tries.isEmpty() && tries.peek().beat() <= beat) {
+      run(tries.remove());
+    }
+  }
+
+  private void standDown() {
+    if (inheritedBelow >= 0) {
+      term.over = true;
+      term = new Tour();
+      follow(Map.of());
+      inheritedBelow = -1;
+      entriesSeen = -1;
+    }
+  }
+
+  private void survey(long entries) {
+    surveying = true;
+    lane.consult(
+            Book::sizes, (store, now) -> Map.entry(store.archive().nextSlot(), now), world.loop())
+        .thenAcceptAsync(
+            found -> {
+              surveying = false;
+              if (found.isPresent()) {
+                entriesSeen = entries;
+                if (inheritedBelow < 0) {
+                  inheritedBelow = found.get().getKey();
+                  run(new Try(beat, new Returns(world, lane, notes), 0, term));
+                }
+                follow(found.get().getValue());
+              }
+            },
+            world.loop());
+  }
+
+  /** Starts the errands of new groups, and ends those of empty ones. */
+  private void follow(Map<Group, Long> now) {
+    sizes = now;
+    tours.forEach((group, tour) -> tour.over = !now.containsKey(group));
+    tours.values().removeIf(tour -> tour.over);
+    for (Group group : now.keySet()) {
+      var tour = new Tour();
+      if (tours.putIfAbsent(group, tour) == null) {
+        List<Errand> errands = new ArrayList<>();
+        errands.add(new Checking(world, lane, notes, group, inheritedBelow));
+        if (group.stage().isCarried()) {
+          errands.add(new Sending(world, lane, courier, sifting, group));
+        }
+        errands.forEach(errand -> run(new Try(beat, errand, 0, tour)));
+      }
+    }
+  }
+
+  private void run(Try last) {
+    if (!last.tour().over) {
+      last.errand().step().thenAcceptAsync(step -> stepped(last, step), world.loop());
+    }
+  }
+
+  private void stepped(Try last, Errand.Step step) {
+    int misses = step.fruitful() ? 0 : Math.min(last.misses() + 1, MOST_DOUBLINGS);
+    var next = new Try(beat + pause(step, misses), last.errand(), misses, last.tour());
+    if (next.beat() == beat) {
+      run(next);
+    } else {
+      tries.add(next);
+    }
+  }
+}

@@ -1,0 +1,161 @@
+package org.tallyway.log.payout;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import org.tallyway.log.book.Group;
+import org.tallyway.log.book.Stage;
+import org.tallyway.log.book.StoredBook;
+import org.tallyway.log.book.Tracked;
+import org.tallyway.log.state.Lane;
+import org.tallyway.log.store.LaneStore;
+import org.tallyway.protocol.decision.Decision;
+import org.tallyway.protocol.decision.PaymentOutcome;
+import org.tallyway.protocol.payment.SlotId;
+import org.tallyway.protocol.receipt.Receipt;
+
+/**
+ * Goes round one group, oldest first, and takes its payouts to the gateways. It holds in memory
+ * only what is on its way, and sends more as fast as the bank takes them.
+ */
+final class Sending implements Errand {
+  private static final int LEAST_ON_THE_WAY = 32;
+  private static final int MOST_ON_THE_WAY = 8192;
+  private static final int IN_READING = 512;
+
+  record Due(Tracked payout, Receipt receipt, Decision decision) {
+    Courier.Load load(int lane) {
+      return new Courier.Load(new SlotId(lane, payout.slot()), receipt.format());
+    }
+  }
+
+  /** {@code stuck} if they wait for their refs, and none may go yet. */
+  private record Read(List<Due> due, OptionalLong next, boolean stuck) {}
+
+  private final PayoutWorld world;
+  private final Lane lane;
+  private final Courier courier;
+  private final RefSifting sifting;
+  private final Group group;
+  private final Set<Long> onTheWay = ConcurrentHashMap.newKeySet();
+  private CompletableFuture<Boolean> roomMade = new CompletableFuture<>();
+  private int allowed = LEAST_ON_THE_WAY;
+  private long nextSlot;
+  private boolean failed;
+
+  Sending(PayoutWorld world, Lane lane, Courier courier, RefSifting sifting, Group group) {
+    this.sifting = sifting;
+    this.world = world;
+    this.lane = lane;
+    this.courier = courier;
+    this.group = group;
+  }
+
+  @Override
+  public CompletableFuture<Step> step() {
+    long from = nextSlot;
+    int room = Math.clamp(allowed - onTheWay.size(), 1, IN_READING);
+    // Most of those that wait for a ref will not go, and so need no room.
+    int limit = group.stage() == Stage.AWAITING_REF ? IN_READING : room;
+    return lane.consult(
+            book -> book.in(group, from, _ -> true, this::isDue, limit),
+            this::read,
+            world.readers())
+        .thenComposeAsync(
+            read -> sift(read.orElse(new Read(List.of(), OptionalLong.empty(), false)), room),
+            world.loop())
+        .thenComposeAsync(this::send, world.loop());
+  }
+
+  private CompletableFuture<Read> sift(Read read, int room) {
+    return sifting
+        .mayGo(group.stage(), read.due())
+        .thenApply(
+            ready ->
+                ready.size() > room
+                    ? new Read(
+                        ready.subList(0, room),
+                        OptionalLong.of(ready.get(room).payout().slot()),
+                        false)
+                    : new Read(
+                        ready,
+                        read.next(),
+                        ready.isEmpty() && group.stage() == Stage.AWAITING_REF));
+  }
+
+  private boolean isDue(Tracked payout) {
+    return payout.asked() && !world.rules().isBarred(payout) && !onTheWay.contains(payout.slot());
+  }
+
+  private Read read(LaneStore store, StoredBook.Found found) {
+    var receipts = new StoredReceipts(store, world.operator());
+    List<Due> due = new ArrayList<>();
+    for (Tracked payout : found.items()) {
+      receipts
+          .receipt(payout.slot())
+          .ifPresent(receipt -> due.add(new Due(payout, receipt, receipt.body().decrypt())));
+    }
+    return new Read(due, found.next(), false);
+  }
+
+  /** The step ends once there is room for the next. */
+  private CompletableFuture<Step> send(Read read) {
+    nextSlot = read.next().orElse(0);
+    boolean more = read.next().isPresent();
+    // This process may have stood still since it read them.
+    List<Due> due = read.due().stream().filter(each -> isDue(each.payout())).toList();
+    roomMade = new CompletableFuture<>();
+    CompletableFuture<Step> step =
+        roomMade.thenApply(
+            _ -> {
+              var went = new Step(!failed && !read.stuck() && (more || !due.isEmpty()), more);
+              failed = false;
+              return went;
+            });
+    carry(due);
+    noticeRoom();
+    return step;
+  }
+
+  private void carry(List<Due> due) {
+    List<Long> slots = due.stream().map(each -> each.payout().slot()).toList();
+    if (!slots.isEmpty()) {
+      onTheWay.addAll(slots);
+      courier.carry(
+          world.loop(),
+          due.stream().map(each -> each.load(lane.number())).toList(),
+          group.stage() == Stage.IN_DOUBT ? Courier.Urgency.REMINDER : Courier.Urgency.BACKLOG,
+          Collections.min(due.stream().map(each -> world.rules().timeLeft(each.payout())).toList()),
+          new Courier.Listener() {
+            @Override
+            public void ended(int index, Delivered delivered) {
+              Sending.this.ended(slots.get(index), delivered);
+            }
+
+            // So a backed-up bank's gateways turn away about one for each that they take.
+            @Override
+            public void delayed(int index, PaymentOutcome soFar) {
+              allowed = Math.max(allowed - 1, LEAST_ON_THE_WAY);
+            }
+          });
+    }
+  }
+
+  private void ended(long slot, Delivered delivered) {
+    onTheWay.remove(slot);
+    boolean moved = delivered.isTaken() && delivered.outcome() != PaymentOutcome.IN_DOUBT;
+    allowed = Math.clamp(allowed + (moved ? 1 : -1), LEAST_ON_THE_WAY, MOST_ON_THE_WAY);
+    failed |= !moved;
+    noticeRoom();
+  }
+
+  private void noticeRoom() {
+    if (allowed - onTheWay.size() >= LEAST_ON_THE_WAY / 2) {
+      roomMade.complete(true);
+    }
+  }
+}

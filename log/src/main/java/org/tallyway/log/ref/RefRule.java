@@ -1,0 +1,74 @@
+package org.tallyway.log.ref;
+
+import org.tallyway.protocol.decision.Decision;
+import org.tallyway.protocol.decision.Kind;
+import org.tallyway.protocol.decision.PaymentOutcome;
+
+/**
+ * A hold or claw-back follows the decision that its {@code ref} names, and a payment follows a
+ * hold. This guards against an engine's mistakes. No gateway checks it, so it does not bind the
+ * operator.
+ */
+public final class RefRule {
+  private static final RefVerdict GO = new RefVerdict.Go();
+
+  private RefRule() {}
+
+  /** Judges a decision that has a {@code ref}. */
+  public static RefVerdict judge(Decision follower, Named named) {
+    boolean takes = follower.kind() != Kind.PAY;
+    return switch (named) {
+      case Named.Absent _ -> later("No decision has the id that ref names yet.");
+      case Named.Unheard _ -> later("The lane of the decision that ref names did not answer.");
+      case Named.Barred _ -> new RefVerdict.Never("ref names an id that is barred");
+      case Named.Unopened(boolean sameAccount, PaymentOutcome outcome) ->
+          takes && !sameAccount ? forAnother("bank or account") : after(outcome);
+      case Named.Logged(Decision first, PaymentOutcome outcome) -> {
+        if (first.id().equals(follower.id())) {
+          yield later("Its ref names the decision itself.");
+        } else if (!takes) {
+          yield first.kind() == Kind.HOLD ? after(outcome) : GO;
+        } else if (!first.bank().equals(follower.bank())) {
+          yield forAnother("bank");
+        } else if (!first.account().equalsIgnoreCase(follower.account())) {
+          yield forAnother("account");
+        }
+        yield first.currency().equals(follower.currency())
+            ? after(outcome)
+            : forAnother("currency");
+      }
+    };
+  }
+
+  /**
+   * Whether the log keeps a payout's whole receipt to itself. Any gateway would pay it, so the
+   * engine gets only the public part until a gateway has had it.
+   */
+  public static boolean withholdsReceipt(Decision payout, PaymentOutcome outcome) {
+    return payout.ref() != null
+        && (outcome == PaymentOutcome.NOT_SENT || outcome == PaymentOutcome.UNKNOWN);
+  }
+
+  private static RefVerdict after(PaymentOutcome outcome) {
+    return switch (outcome) {
+      case PAID -> GO;
+      case CANCELLED, REJECTED, RETURNED ->
+          new RefVerdict.Never("ref names a decision that was " + outcome.code());
+      case NOT_SENT -> later("The decision that ref names has not been sent. Have it paid first.");
+      case AT_BANK, IN_DOUBT ->
+          new RefVerdict.Wait(
+              "The decision that ref names has no outcome from its bank yet.", true);
+      case UNKNOWN ->
+          later(
+              "No gateway could say what became of the decision that ref names. See `tallyway status`.");
+    };
+  }
+
+  private static RefVerdict later(String detail) {
+    return new RefVerdict.Wait(detail, false);
+  }
+
+  private static RefVerdict forAnother(String what) {
+    return new RefVerdict.Never("ref names a decision for another " + what);
+  }
+}

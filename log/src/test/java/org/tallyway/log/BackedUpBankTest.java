@@ -1,0 +1,76 @@
+package org.tallyway.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.tallyway.client.gateway.PaymentReply;
+import org.tallyway.client.gateway.PaymentResult;
+import org.tallyway.client.payout.PayoutResult;
+import org.tallyway.protocol.decision.Decision;
+import org.tallyway.protocol.decision.PaymentOutcome;
+import org.tallyway.runtime.flow.Urgency;
+
+/** A file with more for one bank than its rate limit has room for. Times are simulated. */
+class BackedUpBankTest {
+  private static final String HEALTHY_BANK = "bank-1";
+  private static final long SECOND = Duration.ofSeconds(1).toNanos();
+  private static final int SECONDS_OF_WORK = 20;
+
+  private final Rig rig = new Rig(1, 1);
+  private long lineEndsAt = rig.clock.nanoTime();
+
+  @ParameterizedTest
+  @ValueSource(ints = {25, 200})
+  void itsPayoutsArePendingAtOnceAndTheBacklogKeepsItsLimitFull(int limit) {
+    rig.nodes.forEach(
+        node ->
+            node.operator.updateBanks(Map.of(Rig.BANK, rig.bankKey, HEALTHY_BANK, rig.bankKey)));
+    rig.gateway.script =
+        receipt ->
+            receipt.open().bank().equals(HEALTHY_BANK) || joinsLine(limit)
+                ? Optional.empty()
+                : Optional.of(
+                    new PaymentReply(
+                        new PaymentResult.Retry(PaymentResult.Delay.OVERLOADED, "", 500)));
+    int healthy = 200;
+    int limited = SECONDS_OF_WORK * limit;
+    List<Decision> file = new ArrayList<>(RigEngine.decisions(Rig.BANK, limited));
+    file.addAll(RigEngine.decisions(HEALTHY_BANK, healthy));
+
+    List<PaymentOutcome> told = new ArrayList<>();
+    RigNode node = rig.node(2);
+    node.core
+        .payouts()
+        .pay(
+            node.loop,
+            file,
+            Urgency.BULK,
+            Duration.ofSeconds(30),
+            (_, result) -> told.add(((PayoutResult.Logged) result).outcome()));
+    rig.run(0.4);
+    assertThat(told).hasSameSizeAs(file);
+    assertThat(told).filteredOn(PaymentOutcome.NOT_SENT::equals).hasSizeGreaterThan(18 * limit);
+
+    rig.run(SECONDS_OF_WORK - 2);
+    assertThat(rig.gateway.paidSlots.size() - healthy).isGreaterThan((SECONDS_OF_WORK - 2) * limit);
+    rig.run(4);
+    assertThat(rig.gateway.paidSlots).hasSameSizeAs(file);
+    assertThat(rig.gateway.presented).as("no storm of retries").isLessThan(5 * file.size());
+  }
+
+  /** As at a gateway, the line holds a second's work. */
+  private boolean joinsLine(int limit) {
+    long now = rig.clock.nanoTime();
+    boolean room = lineEndsAt - now < SECOND;
+    if (room) {
+      lineEndsAt = Math.max(lineEndsAt, now) + SECOND / limit;
+    }
+    return room;
+  }
+}

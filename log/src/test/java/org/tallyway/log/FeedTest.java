@@ -1,0 +1,209 @@
+package org.tallyway.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.tallyway.client.gateway.PaymentReply;
+import org.tallyway.client.gateway.PaymentResult;
+import org.tallyway.client.log.DecisionResult;
+import org.tallyway.client.payout.EventPage;
+import org.tallyway.client.payout.PayoutEvent;
+import org.tallyway.client.payout.PayoutResult;
+import org.tallyway.client.payout.Priority;
+import org.tallyway.client.payout.Remarks;
+import org.tallyway.log.state.Command;
+import org.tallyway.log.state.LaneMachine;
+import org.tallyway.protocol.decision.Decision;
+import org.tallyway.protocol.decision.PaymentOutcome;
+import org.tallyway.protocol.decision.PaymentReport;
+import org.tallyway.protocol.wire.Decoder;
+import org.tallyway.runtime.http.Problem;
+
+/** What the feed and the look-up say of a payout's ending, and when. */
+class FeedTest {
+  private final Rig rig = new Rig(1, 1);
+  private final RigEngine engine = new RigEngine(rig, rig.node(2));
+  private final Decision decision = Rig.decision("x");
+
+  @Test
+  void aPayoutsOutcomeIsReplicatedOnce() {
+    var commands = new AtomicInteger();
+    rig.commands =
+        command -> {
+          if (Decoder.parse(command, Command::decode) instanceof Command.TakeNotes) {
+            commands.incrementAndGet();
+          }
+          return command;
+        };
+    engine.pay(decision);
+    rig.run(3);
+
+    assertThat(commands).hasValue(1);
+  }
+
+  @Test
+  void aRejectionAfterPendingKeepsTheBanksCodeWhoeverHearsOfIt() {
+    Decision asked = Rig.decision("heard from the ledger");
+    rig.gateway.bankDown = true;
+    engine.pay(decision);
+    long slot = engine.pay(asked).issued().slot();
+    rig.gateway.reports.put(slot, PaymentReport.of(PaymentOutcome.REJECTED, 0, "AC04"));
+    var refused = new PaymentResult.Refused(PaymentResult.Refusal.BANK_REJECTED, "", false);
+    rig.gateway.script =
+        receipt ->
+            Optional.of(new PaymentReply(refused, OptionalLong.empty(), false, "AC04"))
+                .filter(_ -> receipt.open().equals(decision));
+    rig.run(3);
+    rig.gateway.ledgerDown = true;
+
+    assertThat(engine.events())
+        .hasSize(2)
+        .allMatch(event -> event.outcome() == PaymentOutcome.REJECTED)
+        .allMatch(event -> event.remarks().bankCode().equals("AC04"));
+    assertThat(engine.lookUp("x").remarks().bankCode()).isEqualTo("AC04");
+    rig.gateway.ledgerDown = false;
+    assertThat(engine.pay(asked).remarks().bankCode()).isEqualTo("AC04");
+  }
+
+  @Test
+  void everyChangeToWhatCameBackHasOneEventThroughAChangeOfLeader() {
+    long slot = engine.pay(decision).issued().slot();
+    rig.gateway.recordReturn(slot, PaymentReport.of(PaymentOutcome.RETURNED, 0, "AC01"));
+    rig.gateway.recordReturn(slot, PaymentReport.of(PaymentOutcome.PAID));
+    rig.gateway.recordReturn(slot, PaymentReport.of(PaymentOutcome.PAID, 5, ""));
+    rig.run(3);
+    assertThat(engine.lookUp("x").remarks().returnedMinor()).isEqualTo(5);
+    rig.node(0).crash();
+    rig.node(1).lead();
+    rig.gateway.recordReturn(slot, PaymentReport.of(PaymentOutcome.RETURNED, 0, "AC04"));
+    rig.run(3);
+
+    assertThat(engine.events())
+        .extracting(PayoutEvent::outcome, PayoutEvent::remarks)
+        .containsExactly(
+            tuple(PaymentOutcome.PAID, Remarks.NONE),
+            tuple(PaymentOutcome.RETURNED, Remarks.ofBank("AC01", 0)),
+            tuple(PaymentOutcome.PAID, Remarks.NONE),
+            tuple(PaymentOutcome.PAID, Remarks.ofBank("", 5)),
+            tuple(PaymentOutcome.RETURNED, Remarks.ofBank("AC04", 0)));
+    assertThat(engine.pay(decision))
+        .matches(again -> again.isReturned() && !again.isExecuted() && !again.isPending());
+  }
+
+  @Test
+  void aGatewaysDoubtOfWhatTheLedgerHasAtTheBankMakesNoStreamOfEvents() {
+    rig.gateway.script =
+        receipt -> {
+          rig.gateway.reports.put(
+              receipt.publicPart().slot(), PaymentReport.of(PaymentOutcome.AT_BANK));
+          return Optional.of(new PaymentReply(new PaymentResult.InDoubt("r")));
+        };
+    engine.pay(decision);
+    rig.run(60);
+
+    assertThat(engine.events())
+        .extracting(PayoutEvent::outcome)
+        .containsExactly(PaymentOutcome.IN_DOUBT, PaymentOutcome.AT_BANK);
+  }
+
+  @Test
+  void aCursorBeyondTheFeedsEndIsRefused() {
+    engine.pay(decision);
+    assertThat(rig.clock.await(engine.lookUps().events(Optional.of("1"))).events()).isEmpty();
+    CompletableFuture<EventPage> invented = engine.lookUps().events(Optional.of("2"));
+    rig.run(1);
+    assertThat(invented.exceptionNow())
+        .isInstanceOfSatisfying(
+            Problem.class, problem -> assertThat(problem.status()).isEqualTo(400));
+  }
+
+  @Test
+  void aLookUpJustAfterTheAnswerDoesNotSayThatItIsStillAtTheBank() {
+    // A gateway answers first, and tells the ledger a moment later.
+    long slot = ((DecisionResult.Issued) rig.decide(decision)).slot();
+    rig.gateway.reports.put(slot, PaymentReport.of(PaymentOutcome.AT_BANK));
+    rig.clock
+        .newLoop()
+        .schedule(
+            Duration.ofMillis(100),
+            () -> rig.gateway.reports.put(slot, PaymentReport.of(PaymentOutcome.PAID)));
+
+    assertThat(engine.lookUp("x").outcome()).isEqualTo(PaymentOutcome.PAID);
+  }
+
+  @Test
+  void aRepeatWhoseLookUpFailsGetsADocumentedReason() {
+    rig.decide(decision);
+    rig.run(10);
+    LaneMachine leaders = rig.node(0).core.lane().machine().orElseThrow();
+    long entries = leaders.bookEntries();
+    var answer = new CompletableFuture<PayoutResult>();
+    RigNode node = engine.node();
+    node.core
+        .payouts()
+        .pay(
+            node.loop,
+            List.of(decision),
+            Priority.INSTANT.urgency(),
+            Duration.ZERO,
+            (_, result) -> answer.complete(result));
+    rig.clock.runUntil(() -> leaders.bookEntries() > entries, Duration.ofSeconds(1));
+    rig.node(0).leaveLaneWithoutLeader();
+
+    assertThat(((PayoutResult.NotLogged) rig.clock.await(answer)).why())
+        .isInstanceOfSatisfying(
+            DecisionResult.Unknown.class,
+            unknown -> assertThat(unknown.reason()).isEqualTo("leader_changed"));
+  }
+
+  @Test
+  void oneBanksBacklogDelaysNoOtherBanksEvents() {
+    rig.nodes.forEach(
+        node -> node.operator.updateBanks(Map.of(Rig.BANK, rig.bankKey, "slow", rig.bankKey)));
+    rig.gateway.script =
+        receipt -> {
+          if (receipt.open().bank().equals("slow")) {
+            return Optional.of(
+                new PaymentReply(new PaymentResult.Retry(PaymentResult.Delay.BANK_DOWN, "", 0)));
+          }
+          rig.gateway.reports.put(
+              receipt.publicPart().slot(), PaymentReport.of(PaymentOutcome.AT_BANK));
+          return Optional.of(
+              new PaymentReply(new PaymentResult.InDoubt("r"), OptionalLong.empty(), true));
+        };
+    List<Decision> backlog = RigEngine.decisions("slow", 40_000);
+    for (int from = 0; from < backlog.size(); from += 5000) {
+      engine.send(backlog.subList(from, from + 5000));
+    }
+    for (int i = 0; i < 3; i++) {
+      var settling = Rig.decision("settles " + i);
+      PayoutResult.Logged atBank = engine.pay(settling);
+      rig.gateway.reports.put(atBank.issued().slot(), PaymentReport.of(PaymentOutcome.PAID));
+      rig.run(2.3);
+      assertThat(engine.events().getLast())
+          .extracting(PayoutEvent::id, PayoutEvent::outcome)
+          .containsExactly(settling.id(), PaymentOutcome.PAID);
+    }
+  }
+
+  @Test
+  void aLaneWithNothingUnfinishedAsksAboutNothingAndWritesNoNotes() {
+    engine.pay(decision);
+    rig.run(5);
+    long entries = rig.node(0).core.lane().machine().orElseThrow().bookEntries();
+    rig.gateway.presented = 0;
+    rig.gateway.askedAbout = 0;
+    rig.run(60);
+
+    assertThat(rig.gateway.presented + rig.gateway.askedAbout).isZero();
+    assertThat(rig.node(0).core.lane().machine().orElseThrow().bookEntries()).isEqualTo(entries);
+  }
+}

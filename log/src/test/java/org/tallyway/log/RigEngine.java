@@ -1,0 +1,83 @@
+package org.tallyway.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.tallyway.client.payout.EventPage;
+import org.tallyway.client.payout.Payout;
+import org.tallyway.client.payout.PayoutEvent;
+import org.tallyway.client.payout.PayoutFilter;
+import org.tallyway.client.payout.PayoutPage;
+import org.tallyway.client.payout.PayoutResult;
+import org.tallyway.client.payout.Priority;
+import org.tallyway.log.payout.LookUps;
+import org.tallyway.protocol.decision.Decision;
+import org.tallyway.protocol.decision.Kind;
+
+/** An engine that uses the one-call API through one of a rig's nodes, and waits for each answer. */
+record RigEngine(Rig rig, RigNode node) {
+  static List<Decision> decisions(String bank, int count) {
+    return IntStream.range(0, count)
+        .mapToObj(
+            i ->
+                new Decision(
+                    bank + "/" + i, "w", Kind.PAY, 100, "EUR", bank, "A" + i, null, null, null))
+        .toList();
+  }
+
+  List<PayoutResult> send(List<Decision> decisions) {
+    List<PayoutResult> results = new ArrayList<>();
+    node.core
+        .payouts()
+        .pay(
+            node.loop,
+            decisions,
+            Priority.ofList(decisions.size()).urgency(),
+            Duration.ofSeconds(1),
+            (_, result) -> results.add(result));
+    rig.run(1.5);
+    assertThat(results).hasSameSizeAs(decisions);
+    return results;
+  }
+
+  PayoutResult.Logged pay(Decision decision) {
+    return (PayoutResult.Logged) send(List.of(decision)).getFirst();
+  }
+
+  Payout lookUp(String id) {
+    return rig.clock.await(lookUps().lookUp(id)).orElseThrow();
+  }
+
+  List<Payout> list(PayoutFilter filter) {
+    List<Payout> all = new ArrayList<>();
+    Optional<String> next = Optional.empty();
+    do {
+      PayoutPage page = rig.clock.await(lookUps().list(filter, next));
+      all.addAll(page.payouts());
+      next = page.next();
+    } while (next.isPresent());
+    return all;
+  }
+
+  List<Payout> needingPerson() {
+    return list(PayoutFilter.NEEDING_PERSON);
+  }
+
+  List<PayoutEvent> events() {
+    List<PayoutEvent> all = new ArrayList<>();
+    for (EventPage page = rig.clock.await(lookUps().events(Optional.empty()));
+        !page.events().isEmpty();
+        page = rig.clock.await(lookUps().events(Optional.of(page.next())))) {
+      all.addAll(page.events());
+    }
+    return all;
+  }
+
+  LookUps lookUps() {
+    return new LookUps(node.core.payouts());
+  }
+}

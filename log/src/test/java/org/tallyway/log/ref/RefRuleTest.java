@@ -1,0 +1,68 @@
+package org.tallyway.log.ref;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.tallyway.protocol.decision.Decision;
+import org.tallyway.protocol.decision.Kind;
+import org.tallyway.protocol.decision.PaymentOutcome;
+
+class RefRuleTest {
+  /** A new outcome fails here until someone has said what follows it. */
+  @ParameterizedTest
+  @EnumSource
+  void onlyAnExecutionLetsAFollowerGoAndOnlyAnEndWithoutTheMoneyStopsIt(PaymentOutcome outcome) {
+    Class<? extends RefVerdict> expected =
+        switch (outcome) {
+          case PAID -> RefVerdict.Go.class;
+          case CANCELLED, REJECTED, RETURNED -> RefVerdict.Never.class;
+          case NOT_SENT, AT_BANK, IN_DOUBT, UNKNOWN -> RefVerdict.Wait.class;
+        };
+    for (Kind following : Kind.values()) {
+      for (Kind named : Kind.values()) {
+        assertThat(RefRule.judge(follower(following), new Named.Logged(first(named), outcome)))
+            .as("a %s after a %s", following, named)
+            .isInstanceOf(
+                following == Kind.PAY && named != Kind.HOLD ? RefVerdict.Go.class : expected);
+      }
+      assertThat(RefRule.judge(follower(following), new Named.Unopened(true, outcome)))
+          .isInstanceOf(expected);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"bank-1, A1, EUR, bank", "bank-0, A2, EUR, account", "bank-0, A1, USD, currency"})
+  void moneyIsTakenOnlyWhereItWent(String bank, String account, String currency, String what) {
+    var other = new Decision("first", "w", Kind.PAY, 1, currency, bank, account, null, null, null);
+    assertThat(
+            RefRule.judge(
+                follower(Kind.CLAWBACK), new Named.Logged(other, PaymentOutcome.NOT_SENT)))
+        .isEqualTo(new RefVerdict.Never("ref names a decision for another " + what));
+  }
+
+  @Test
+  void whatIsNotKnownWaitsAndWhatCanNeverBeDoesNot() {
+    for (Kind kind : Kind.values()) {
+      assertThat(RefRule.judge(follower(kind), new Named.Absent()))
+          .isInstanceOf(RefVerdict.Wait.class);
+      assertThat(RefRule.judge(follower(kind), new Named.Unheard()))
+          .isInstanceOf(RefVerdict.Wait.class);
+      assertThat(RefRule.judge(follower(kind), new Named.Barred()))
+          .isInstanceOf(RefVerdict.Never.class);
+    }
+    assertThat(RefRule.judge(follower(Kind.HOLD), new Named.Unopened(false, PaymentOutcome.PAID)))
+        .isInstanceOf(RefVerdict.Never.class);
+  }
+
+  private static Decision first(Kind kind) {
+    return new Decision("first", "w", kind, 100, "EUR", "bank-0", "A1", null, null, null);
+  }
+
+  /** Its account is as an engine may have typed it. */
+  private static Decision follower(Kind kind) {
+    return new Decision("next", "w", kind, 100, "EUR", "bank-0", "a1", null, null, "first");
+  }
+}

@@ -1,0 +1,66 @@
+package org.tallyway.spend;
+
+import org.tallyway.protocol.crypto.Hash;
+import org.tallyway.protocol.genesis.Genesis;
+import org.tallyway.protocol.payment.SlotId;
+import org.tallyway.protocol.wire.Decoder;
+import org.tallyway.protocol.wire.Encoder;
+import org.tallyway.protocol.wire.InvalidException;
+import org.tallyway.protocol.wire.Wire;
+
+/**
+ * One receipt, as a gateway puts it to the ledger.
+ *
+ * @param leaf the hash of the receipt's leaf, by which receipts are told apart
+ */
+public record Presentation(SlotId slot, Hash leaf, SealCheck seal, Intent intent) implements Wire {
+  /** What the gateway has proved about the receipt against its window's seal. */
+  public enum SealCheck {
+    NOT_MADE,
+    MATCHES,
+    CONTRADICTS
+  }
+
+  /** What the gateway wants. */
+  public sealed interface Intent {}
+
+  /**
+   * Leave to hand the payment to its bank, once.
+   *
+   * @param attempt random, so that the ledger can tell a repeated request from a rival
+   */
+  public record Claim(String bank, long attempt) implements Intent {}
+
+  /** To spend the receipt without paying it. */
+  public record Cancel() implements Intent {}
+
+  /** Only to learn what became of the receipt. */
+  public record Ask() implements Intent {}
+
+  private static final int CLAIM = 0;
+  private static final int CANCEL = 1;
+  private static final int ASK = 2;
+
+  @Override
+  public void encode(Encoder out) {
+    out.put(slot).put(leaf).choice(seal);
+    switch (intent) {
+      case Claim(String bank, long attempt) -> out.u8(CLAIM).text(bank).i64(attempt);
+      case Cancel _ -> out.u8(CANCEL);
+      case Ask _ -> out.u8(ASK);
+    }
+  }
+
+  public static Presentation decode(Decoder in) {
+    return new Presentation(
+        SlotId.decode(in),
+        Hash.decode(in),
+        in.choice(SealCheck.values()),
+        switch (in.u8()) {
+          case CLAIM -> new Claim(in.text(Genesis.MAX_NAME_BYTES), in.i64());
+          case CANCEL -> new Cancel();
+          case ASK -> new Ask();
+          default -> throw new InvalidException("unknown intent");
+        });
+  }
+}

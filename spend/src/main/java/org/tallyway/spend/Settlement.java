@@ -1,0 +1,38 @@
+package org.tallyway.spend;
+
+import org.tallyway.protocol.payment.SlotId;
+import org.tallyway.protocol.wire.Decoder;
+import org.tallyway.protocol.wire.Encoder;
+import org.tallyway.protocol.wire.Wire;
+
+/** What became of one attempt. It is ignored unless that attempt is the slot's latest. */
+public record Settlement(SlotId slot, long attempt, Ending ending) implements Wire {
+  /** How an attempt ended. */
+  public enum Ending {
+    EXECUTED,
+    REJECTED,
+    /** It was not executed and never will be, so the receipt may be claimed again. */
+    RELEASED
+  }
+
+  /** Not the forgotten attempt's own number, so that no bank's answer about that ends it. */
+  private static final long RULING_ON_FORGOTTEN = Long.MIN_VALUE;
+
+  /** A person's word on a slot that a rollback has barred. */
+  public static Settlement ofForgotten(SlotId slot, Ending ending) {
+    return new Settlement(slot, RULING_ON_FORGOTTEN, ending);
+  }
+
+  public boolean isOfForgotten() {
+    return attempt == RULING_ON_FORGOTTEN;
+  }
+
+  @Override
+  public void encode(Encoder out) {
+    out.put(slot).i64(attempt).choice(ending);
+  }
+
+  public static Settlement decode(Decoder in) {
+    return new Settlement(SlotId.decode(in), in.i64(), in.choice(Ending.values()));
+  }
+}

@@ -1,0 +1,119 @@
+// What was typed into the search: dates, amounts and words. An entry must fit all of them.
+import type { Decision } from "../verify/decision.ts";
+import { majorUnits, money } from "../view/words.ts";
+
+export interface Searched {
+  /** Folded. */
+  text: string;
+  /** On the device's calendar, as `2027-01-31`. */
+  day: string;
+  decision: Pick<Decision, "amount_minor" | "currency"> | undefined;
+}
+
+type Test = (entry: Searched) => boolean;
+
+/** Without case, accents or the hyphen of "claw-back". */
+export function folded(text: string): string {
+  return text
+    .normalize("NFKD")
+    .replace(/[\p{M}\p{Cf}-]/gu, "")
+    .toLowerCase();
+}
+
+const ISO_DATE = /(?<![\w-])(\d{4})-(\d\d)-(\d\d)(?![\w-])/g;
+const NUMERIC_DATE = /(?<![\w.,-])(\d\d?)([./-])(\d\d?)\2(\d{4}|\d\d)(?![\w-])/g;
+const DAY_THEN_MONTH = /(?<![\w.,])(\d\d?)\.?\s+(\p{L}{3,})\.?(?:,?\s+(\d{4}))?(?!\w)/gu;
+const MONTH_THEN_DAY = /(?<!\p{L})(\p{L}{3,})\.?\s+(\d\d?)(?:,?\s+(\d{4}))?(?![\w.,])/gu;
+const SIGNED_AMOUNT = /(\p{Sc})\s?(\d[\d.,]*)|(\d[\d.,]*)\s?(\p{Sc})/gu;
+const NUMBER = /^\d+([.,]\d+)*$/;
+
+/** So many digits may be the end of a reference or an id. */
+const LONG_NUMBER = /^\d{5,}$/;
+
+/** In the device's language, and in English. */
+const MONTHS = [undefined, "en"].map((locale) =>
+  Array.from({ length: 12 }, (_, month) =>
+    folded(new Date(2000, month).toLocaleString(locale, { month: "long" })),
+  ),
+);
+
+const MONTH_COMES_FIRST =
+  new Intl.DateTimeFormat().formatToParts(0).find(({ type }) => type === "day" || type === "month")
+    ?.type === "month";
+
+function monthNamed(name: string): number | undefined {
+  const places = MONTHS.map((names) => names.findIndex((each) => each.startsWith(folded(name))));
+  const place = places.find((each) => each >= 0);
+  return place === undefined ? undefined : place + 1;
+}
+
+/** The year may be absent, or be its last two digits. The text may hold the date too. */
+function onDay(typed: string, year: string | undefined, month: number, day: number): Test {
+  const ending = [year ?? "", ...[month, day].map((each) => String(each).padStart(2, "0"))].join(
+    "-",
+  );
+  return (entry) => entry.day.endsWith(ending) || holdsWhole(entry.text, folded(typed));
+}
+
+/** Whether the text has `part`, and not as a piece of a longer number. */
+function holdsWhole(text: string, part: string): boolean {
+  const literal = part.replace(/[.*+?^${}()|[\]\\]/g, "\\$&");
+  return new RegExp(String.raw`(?<!\d|\d[.,])${literal}(?!\d|[.,]\d)`).test(text);
+}
+
+/** Whether it is the whole amount: as the page shows it, or with a point or a comma. */
+function isAmount(typed: string, { decision }: Searched): boolean {
+  if (!decision) return false;
+  const plain = majorUnits(decision.amount_minor, decision.currency);
+  const shown = money(decision.amount_minor, decision.currency).slice(0, -" EUR".length);
+  const bare = typed.replace(",", ".");
+  const readsAsPlain = /^\d+(\.\d\d?)?$/.test(bare) && Number(bare) === Number(plain);
+  return readsAsPlain || bare === plain || typed === shown.replace(/\s/g, "");
+}
+
+const signs = new Map<string, string>();
+
+function signOf(currency: string): string {
+  const style = { style: "currency", currency, currencyDisplay: "narrowSymbol" } as const;
+  const sign = signs.get(currency) ?? folded(new Intl.NumberFormat("en", style).format(0));
+  signs.set(currency, sign);
+  return sign;
+}
+
+export function readSearch(typed: string): Test[] {
+  const tests: Test[] = [];
+  const taken = (test: Test) => {
+    tests.push(test);
+    return " ";
+  };
+  const named = (all: string, name: string, day: string, year: string | undefined) => {
+    const month = monthNamed(name);
+    return month ? taken(onDay(all, year, month, Number(day))) : all;
+  };
+  const rest = typed
+    .replace(ISO_DATE, (all, year, month, day) =>
+      taken(onDay(all, year, Number(month), Number(day))),
+    )
+    .replace(NUMERIC_DATE, (all, first, _, second, year) => {
+      const [month, day] = MONTH_COMES_FIRST ? [first, second] : [second, first];
+      return taken(onDay(all, year, Number(month), Number(day)));
+    })
+    .replace(DAY_THEN_MONTH, (all, day, name, year) => named(all, name, day, year))
+    .replace(MONTH_THEN_DAY, (all, name, day, year) => named(all, name, day, year))
+    .replace(SIGNED_AMOUNT, (_, signBefore, numberAfter, numberBefore, signAfter) =>
+      taken(
+        (entry) =>
+          isAmount(numberAfter ?? numberBefore, entry) &&
+          signOf(entry.decision?.currency ?? "").includes(folded(signBefore ?? signAfter)),
+      ),
+    );
+  for (const word of folded(rest).split(/\s+/).filter(Boolean))
+    tests.push(
+      NUMBER.test(word)
+        ? (entry) =>
+            isAmount(word, entry) ||
+            (LONG_NUMBER.test(word) ? entry.text.includes(word) : holdsWhole(entry.text, word))
+        : (entry) => entry.text.includes(word),
+    );
+  return tests;
+}

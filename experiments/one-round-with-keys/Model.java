@@ -216,6 +216,11 @@ final class Model {
     }
 
     @Override
+    public void correctToExecuted(String bank) {
+      become(ClaimState.EXECUTED);
+    }
+
+    @Override
     public void renumber(long attempt) {
       held = attempt;
     }

@@ -90,6 +90,15 @@ public interface LedgerApi extends OutcomeReader {
    */
   void share(HeldAttempt held, Consumer<Boolean> done);
 
+  /** Names the files that held attempts leave in. Gives each one's name afterwards, in order. */
+  void depart(int shard, List<Departure> departures, Consumer<Optional<List<String>>> done);
+
+  /**
+   * Makes a payment read as executed after all, and says whether that needs no more telling. It
+   * does while the attempt is held, since the word that this corrects may be on its way.
+   */
+  void executeLate(LateExecution word, Consumer<Boolean> done);
+
   /** Why a bank rejected a payment. The text is empty if it gave no reason. */
   void grounds(SlotId slot, Consumer<Optional<Grounds>> done);
 

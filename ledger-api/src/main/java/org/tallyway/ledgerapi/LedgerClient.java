@@ -228,6 +228,26 @@ public final class LedgerClient implements LedgerApi, AutoCloseable {
   }
 
   @Override
+  public void depart(int shard, List<Departure> departures, Consumer<Optional<List<String>>> done) {
+    call(
+        shard,
+        LedgerMethods.DEPART,
+        LedgerWire.DEPARTURES.encode(departures),
+        LedgerWire.FILES,
+        done);
+  }
+
+  @Override
+  public void executeLate(LateExecution word, Consumer<Boolean> done) {
+    call(
+        shardOf(word.slot()),
+        LedgerMethods.EXECUTE_LATE,
+        LedgerWire.LATE_EXECUTION.encode(word),
+        LedgerWire.YES_OR_NO,
+        reply -> done.accept(reply.orElse(false)));
+  }
+
+  @Override
   public void grounds(SlotId slot, Consumer<Optional<Grounds>> done) {
     call(
         shardOf(slot),

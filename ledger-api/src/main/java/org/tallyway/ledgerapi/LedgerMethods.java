@@ -28,6 +28,8 @@ public final class LedgerMethods {
   public static final RpcMethod NOT_PENDING = RpcMethod.of("ledger.notPending", Role.GATEWAY);
   public static final RpcMethod AT_BANK = RpcMethod.of("ledger.atBank", Role.GATEWAY);
   public static final RpcMethod SHARE = RpcMethod.of("ledger.share", Role.GATEWAY);
+  public static final RpcMethod DEPART = RpcMethod.of("ledger.depart", Role.GATEWAY);
+  public static final RpcMethod EXECUTE_LATE = RpcMethod.of("ledger.executeLate", Role.GATEWAY);
   public static final RpcMethod GROUNDS = RpcMethod.of("ledger.grounds", Role.GATEWAY);
   public static final RpcMethod DOUBTS = RpcMethod.of("ledger.doubts", Role.GATEWAY);
 

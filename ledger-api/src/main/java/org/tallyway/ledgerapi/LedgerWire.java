@@ -92,6 +92,13 @@ public final class LedgerWire {
   public static final Format<HeldAttempt> ATTEMPT =
       new Format<>(HeldAttempt::encode, HeldAttempt::decode);
   public static final Format<List<HeldAttempt>> ATTEMPTS = ATTEMPT.list();
+  public static final Format<List<Departure>> DEPARTURES =
+      new Format<>(Departure::encode, Departure::decode).list();
+  public static final Format<List<String>> FILES =
+      new Format<String>((file, out) -> out.text(file), in -> in.text(Departure.MAX_FILE_BYTES))
+          .list();
+  public static final Format<LateExecution> LATE_EXECUTION =
+      new Format<>(LateExecution::encode, LateExecution::decode);
   public static final Format<Boolean> YES_OR_NO =
       new Format<>((yes, out) -> out.bool(yes), Decoder::bool);
   public static final Format<Grounds> GROUNDS = new Format<>(Grounds::encode, Grounds::decode);

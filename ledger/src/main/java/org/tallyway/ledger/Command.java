@@ -32,7 +32,9 @@ record Command(Type type, byte[] body) implements Wire {
     FOLLOW_MAP,
     RETURN,
     /** The leader's own, once, on a shard that release 0.2.0 recorded returns in. */
-    NUMBER_RETURNS
+    NUMBER_RETURNS,
+    DEPART,
+    EXECUTE_LATE
   }
 
   static Command beginEra(RandomGenerator random) {

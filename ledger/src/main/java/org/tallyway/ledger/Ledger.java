@@ -157,6 +157,10 @@ public final class Ledger implements AutoCloseable {
     serve(LedgerMethods.RETURN, request -> submit(Command.Type.RETURN, request, request::reply));
     serve(LedgerMethods.SHARE, request -> submit(Command.Type.SHARE, request, request::reply));
 
+    serve(LedgerMethods.DEPART, request -> submit(Command.Type.DEPART, request, request::reply));
+    serve(
+        LedgerMethods.EXECUTE_LATE,
+        request -> submit(Command.Type.EXECUTE_LATE, request, request::reply));
     serve(LedgerMethods.GROUNDS, this::grounds);
     serve(LedgerMethods.HAND_OVERS, this::handOvers);
     serve(LedgerMethods.DOUBTS, this::doubts);

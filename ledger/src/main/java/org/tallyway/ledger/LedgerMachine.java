@@ -10,6 +10,7 @@ import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import org.tallyway.ledger.rules.Checking;
+import org.tallyway.ledger.rules.Departing;
 import org.tallyway.ledger.rules.Earmarking;
 import org.tallyway.ledger.rules.OpenClaims;
 import org.tallyway.ledger.rules.Reporting;
@@ -18,12 +19,15 @@ import org.tallyway.ledger.store.ClaimStore;
 import org.tallyway.ledger.store.Origin;
 import org.tallyway.ledger.store.Resumption;
 import org.tallyway.ledgerapi.Bundle;
+import org.tallyway.ledgerapi.Departure;
 import org.tallyway.ledgerapi.EarlyClient;
 import org.tallyway.ledgerapi.Grounds;
 import org.tallyway.ledgerapi.HeldAttempt;
+import org.tallyway.ledgerapi.LateExecution;
 import org.tallyway.ledgerapi.LedgerWire;
 import org.tallyway.ledgerapi.Mark;
 import org.tallyway.ledgerapi.Return;
+import org.tallyway.ledgerapi.Settlements;
 import org.tallyway.protocol.amendment.ShardMap;
 import org.tallyway.protocol.payment.Run;
 import org.tallyway.protocol.payment.SlotId;
@@ -50,6 +54,7 @@ final class LedgerMachine implements StateMachine<List<Optional<byte[]>>> {
   private final Checking checking;
   private final Reporting reporting;
   private final Earmarking earmarking;
+  private final Departing departing;
 
   /**
    * @param witnessed whether the witnesses have seen the entry with this index
@@ -64,6 +69,7 @@ final class LedgerMachine implements StateMachine<List<Optional<byte[]>>> {
     openClaims = new OpenClaims(store, loop::nanoTime);
     spending = new Spending(store, loop::nanoTime, openClaims, witnessed);
     checking = new Checking(store);
+    departing = new Departing(store);
     earmarking = new Earmarking(store, loop::nanoTime);
     reporting = new Reporting(store, spending, openClaims);
   }
@@ -115,7 +121,7 @@ final class LedgerMachine implements StateMachine<List<Optional<byte[]>>> {
       return Optional.of(
           switch (command.type()) {
             case PRESENT -> present(LedgerWire.BUNDLES.decode(body));
-            case SETTLE -> done(spending::settle, LedgerWire.SETTLEMENTS.decode(body));
+            case SETTLE -> done(this::settle, LedgerWire.SETTLEMENTS.decode(body));
             case BEGIN_CHECK -> done(checking::begin, LedgerWire.BEGIN_CHECK.decode(body));
             case FINISH_CHECK -> done(checking::finish, LedgerWire.FINISH_CHECK.decode(body));
             case FOUND -> done(store::found, Decoder.parse(body, Origin::decode));
@@ -135,6 +141,8 @@ final class LedgerMachine implements StateMachine<List<Optional<byte[]>>> {
             case EARMARK -> earmark(EarlyClient.EARMARKS.decode(body));
             case WITHDRAW -> done(earmarking::withdraw, LedgerWire.SLOTS.decode(body));
             case SHARE -> share(LedgerWire.ATTEMPT.decode(body));
+            case DEPART -> depart(LedgerWire.DEPARTURES.decode(body));
+            case EXECUTE_LATE -> executeLate(LedgerWire.LATE_EXECUTION.decode(body));
             case FOLLOW_MAP -> done(store::follow, Decoder.parse(body, ShardMap::decode));
             case EXPLAIN ->
                 done(store.rejections()::keep, Decoder.parse(body, Grounds::decodeStored));
@@ -169,6 +177,23 @@ final class LedgerMachine implements StateMachine<List<Optional<byte[]>>> {
   private Supplier<byte[]> share(HeldAttempt held) {
     InvalidException.require(!store.history().isRolledBack(), "the shard was rolled back");
     return () -> LedgerWire.YES_OR_NO.encode(spending.share(held));
+  }
+
+  private void settle(Settlements settlements) {
+    spending.settle(settlements);
+    departing.forgetEnded(settlements);
+  }
+
+  private Supplier<byte[]> depart(List<Departure> departures) {
+    InvalidException.require(!store.history().isRolledBack(), "the shard was rolled back");
+    departures.forEach(
+        each -> InvalidException.require(holds(each.held().slot().run()), "wrong shard"));
+    return () -> LedgerWire.FILES.encode(departing.record(departures));
+  }
+
+  private Supplier<byte[]> executeLate(LateExecution word) {
+    InvalidException.require(holds(word.slot().run()), "wrong shard");
+    return () -> LedgerWire.YES_OR_NO.encode(spending.executeLate(word));
   }
 
   private Return own(Return word) {

@@ -28,8 +28,8 @@ import org.tallyway.spend.Settlement.Ending;
  * something was lost and the earmark has come to {@link #orphan}. In both cases the attempt is
  * held.
  *
- * <p>Every change passes through {@link #check}, which halts on one that the states do not allow.
- * No command can cause that, however it was made.
+ * <p>Every change but {@link #executeLate} passes through {@link #check}, which halts on one that
+ * the states do not allow. No command can cause that, however it was made.
  */
 public final class LedgerRule {
   /** What the presenter of a receipt, or the reader of a slot, may conclude. */
@@ -114,6 +114,26 @@ public final class LedgerRule {
     if (ending != Ending.RELEASED || slot.state() == FORGOTTEN) {
       move(slot, after(ending));
     }
+    return true;
+  }
+
+  /** Whether the ledger knows how an attempt ended, so that there can be something to correct. */
+  public static boolean mayCorrect(Slot slot, long attempt) {
+    return look(slot) != Verdict.UNKNOWABLE
+        && !(slot.state().isHeld() && slot.attempt() == attempt);
+  }
+
+  /**
+   * Spends a receipt whose bank has executed an attempt that had been ended otherwise, and says
+   * whether that is a change. It is the one way out of a final state, and it frees nothing.
+   */
+  public static boolean executeLate(Slot slot, String bank) {
+    // A released claim leaves no trace once it is checked, so only then can an open slot have had
+    // one.
+    if (slot.state() == EXECUTED || (slot.state() == OPEN && !slot.isUnderSeal())) {
+      return false;
+    }
+    slot.correctToExecuted(bank);
     return true;
   }
 

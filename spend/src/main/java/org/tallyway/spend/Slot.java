@@ -33,6 +33,9 @@ public interface Slot {
   /** Changes the state alone. {@code OPEN} forgets the leaf too. */
   void become(ClaimState next);
 
+  /** Records that this bank has executed the receipt, whatever was recorded before. */
+  void correctToExecuted(String bank);
+
   void renumber(long attempt);
 
   void unbar();

@@ -79,6 +79,11 @@ final class PaperSlot implements Slot {
   }
 
   @Override
+  public void correctToExecuted(String bank) {
+    become(ClaimState.EXECUTED);
+  }
+
+  @Override
   public void renumber(long attempt) {
     this.attempt = attempt;
   }

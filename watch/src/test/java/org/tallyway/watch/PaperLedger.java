@@ -12,11 +12,13 @@ import org.tallyway.ledgerapi.Bundle;
 import org.tallyway.ledgerapi.ChangeQuery;
 import org.tallyway.ledgerapi.Check;
 import org.tallyway.ledgerapi.ClaimPage;
+import org.tallyway.ledgerapi.Departure;
 import org.tallyway.ledgerapi.DoubtQuery;
 import org.tallyway.ledgerapi.EarlyApi;
 import org.tallyway.ledgerapi.Grounds;
 import org.tallyway.ledgerapi.HandOvers;
 import org.tallyway.ledgerapi.HeldAttempt;
+import org.tallyway.ledgerapi.LateExecution;
 import org.tallyway.ledgerapi.LedgerApi;
 import org.tallyway.ledgerapi.OutcomeQuery;
 import org.tallyway.ledgerapi.Return;
@@ -180,6 +182,16 @@ final class PaperLedger implements LedgerApi {
 
   @Override
   public void share(HeldAttempt held, Consumer<Boolean> done) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public void depart(int shard, List<Departure> departures, Consumer<Optional<List<String>>> done) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public void executeLate(LateExecution word, Consumer<Boolean> done) {
     throw new UnsupportedOperationException();
   }
 

@@ -13,6 +13,7 @@ import org.tallyway.ledger.store.WholeClaim;
 import org.tallyway.ledgerapi.Bundle;
 import org.tallyway.ledgerapi.Grounds;
 import org.tallyway.ledgerapi.HeldAttempt;
+import org.tallyway.ledgerapi.LateExecution;
 import org.tallyway.ledgerapi.Settlements;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.payment.Run;
@@ -115,6 +116,24 @@ public final class Spending {
         store.rejections().keep(grounds);
       }
     }
+  }
+
+  /** Takes a bank's word that it has paid after all, and says whether that is dealt with. */
+  public boolean executeLate(LateExecution word) {
+    StoredSlot slot = at(word.slot());
+    if (!LedgerRule.mayCorrect(slot, word.attempt())) {
+      return false;
+    }
+    WholeClaim before = slot.whole();
+    if (slot.mayBeOf(word.bank()) && LedgerRule.executeLate(slot, word.bank())) {
+      if (before != null && before.isHeld()) {
+        openClaims.ended(
+            new Settlement(word.slot(), before.attempt(), Settlement.Ending.EXECUTED), before);
+      }
+      store.departures().forget(word.slot());
+      store.returns().announcePaid(word.slot());
+    }
+    return true;
   }
 
   /** Lets any gateway send a held attempt, and says whether that is now so. */

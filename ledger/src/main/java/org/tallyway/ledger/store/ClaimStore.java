@@ -50,6 +50,7 @@ public final class ClaimStore {
   private final Returns returns;
   private final Earmarks earmarks;
   private final Rejections rejections;
+  private final Departures departures;
   private final LinkedHashMap<Run, Page> cache = new LinkedHashMap<>(16, 0.75f, true);
   private final NavigableMap<Run, Page> changed = new TreeMap<>();
 
@@ -84,6 +85,7 @@ public final class ClaimStore {
     returns = new Returns(store, history);
     earmarks = new Earmarks(store);
     rejections = new Rejections(store);
+    departures = new Departures(store);
   }
 
   public long appliedIndex() {
@@ -120,6 +122,10 @@ public final class ClaimStore {
 
   public Earmarks earmarks() {
     return earmarks;
+  }
+
+  public Departures departures() {
+    return departures;
   }
 
   public Rejections rejections() {
@@ -283,6 +289,7 @@ public final class ClaimStore {
     returns.writeTo(batch);
     earmarks.writeTo(batch);
     rejections.writeTo(batch);
+    departures.writeTo(batch);
     var position = new Encoder().u8(Wire.VERSION).number(appliedIndex);
     for (int lane = 0; lane < Genesis.MAX_LANES; lane++) {
       position.number(begunWindows[lane]).number(checkedRuns[lane]);

@@ -12,6 +12,8 @@ enum Keys {
   BUNDLE('b'),
   /** The receipt of a claim that contradicts the seal, for ever. */
   CONTRADICTED('c'),
+  /** The files that a run's held attempts have left in. */
+  DEPARTURES('d'),
   EARMARKS('e'),
   /** A bank's words for a rejection. */
   EXPLANATION('x'),

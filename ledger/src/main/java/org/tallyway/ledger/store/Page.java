@@ -78,6 +78,7 @@ public final class Page {
     }
     Fate fate = claim.fate();
     if (fate != null) {
+      fates[offset / FATES_IN_BYTE] &= (byte) ~(((1 << FATE_BITS) - 1) << shift(offset));
       fates[offset / FATES_IN_BYTE] |= (byte) ((fate.ordinal() + 1) << shift(offset));
       if (fate != Fate.CANCELLED) {
         banks.set(offset, claim.bank());

@@ -76,11 +76,20 @@ public final class Returns {
       unwritten.put(slot.run(), run);
     }
     if (!after.report().equals(before.report())) {
-      lastNumber = Math.max(lastNumber, history.generation() * NUMBERS_IN_GENERATION) + 1;
-      unwrittenChanges
-          .computeIfAbsent(slot.lane(), _ -> new ArrayList<>())
-          .add(new Change(lastNumber, slot.slot(), after.report()));
+      announce(slot, after.report());
     }
+  }
+
+  /** Lists a payment that was executed after all, since nobody asks again about a final outcome. */
+  public void announcePaid(SlotId slot) {
+    announce(slot, PAID);
+  }
+
+  private void announce(SlotId slot, PaymentReport report) {
+    lastNumber = Math.max(lastNumber, history.generation() * NUMBERS_IN_GENERATION) + 1;
+    unwrittenChanges
+        .computeIfAbsent(slot.lane(), _ -> new ArrayList<>())
+        .add(new Change(lastNumber, slot.slot(), report));
   }
 
   public void numberAll() {

@@ -100,6 +100,31 @@ public final class StoredSlot implements Slot {
     }
   }
 
+  /** False if the slot is known to be another bank's. */
+  public boolean mayBeOf(String bank) {
+    WholeClaim claim = whole();
+    String known = "";
+    if (claim != null) {
+      known = claim.bank();
+    } else if (state() == ClaimState.REJECTED) {
+      known = page.shrunkBank(id.offset());
+    }
+    return known.isEmpty() || known.equals(bank);
+  }
+
+  @Override
+  public void correctToExecuted(String bank) {
+    WholeClaim claim = whole();
+    if (claim == null) {
+      put(new WholeClaim(Hash.ZERO, ClaimState.EXECUTED, 0, bank, 0, false), true);
+    } else {
+      put(
+          new WholeClaim(
+              claim.leaf(), ClaimState.EXECUTED, claim.attempt(), bank, 0, claim.contradicted()),
+          store.isChecked(page.run()));
+    }
+  }
+
   @Override
   public void renumber(long attempt) {
     WholeClaim claim = requireNonNull(whole());

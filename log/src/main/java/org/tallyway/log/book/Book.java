@@ -141,7 +141,10 @@ public final class Book {
         page.take(new Note(change.slot(), PaymentOutcome.PAID, Note.Next.NO_CHANGE), Page.UNDATED)
             .ifPresent(changes::add);
         PaymentOutcome outcome = outcomeOf(change.slot());
-        if (outcome == PaymentOutcome.PAID || outcome == PaymentOutcome.RETURNED) {
+        // A bank may also have paid what was rejected or cancelled.
+        if (outcome == PaymentOutcome.PAID
+            || outcome == PaymentOutcome.RETURNED
+            || (Tracked.isFinal(outcome) && change.outcome() == PaymentOutcome.PAID)) {
           page.finish(change).ifPresent(changes::add);
         }
       }

@@ -82,6 +82,17 @@ class BookTest {
   }
 
   @Test
+  void aRejectedPayoutThatItsBankPaidAfterAllIsPaidWithAnEvent() {
+    book.add(0, List.of(ASKED), 0);
+    take(1, note(0, PaymentOutcome.REJECTED));
+    book.takeReturns(2, "", "1", List.of(new Change(0, PaymentOutcome.PAID)));
+    take(3, note(0, PaymentOutcome.REJECTED));
+    assertThat(feed())
+        .containsExactly(
+            new Change(0, PaymentOutcome.REJECTED), new Change(0, PaymentOutcome.PAID));
+  }
+
+  @Test
   void aReasonThatArrivesAfterAPersonHasResumedThePayoutIsDropped() {
     var listing = new Note(0, PaymentOutcome.UNKNOWN, Note.Next.NO_CHANGE, TOO_OLD);
     book.add(0, List.of(ASKED), 0);

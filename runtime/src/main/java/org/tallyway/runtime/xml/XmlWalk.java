@@ -45,7 +45,20 @@ public final class XmlWalk implements AutoCloseable {
     XMLInputFactory factory = XMLInputFactory.newDefaultFactory();
     factory.setProperty(XMLInputFactory.SUPPORT_DTD, false);
     factory.setProperty(XMLInputFactory.IS_SUPPORTING_EXTERNAL_ENTITIES, false);
-    in = factory.createXMLStreamReader(bytes);
+    in = parsing(() -> factory.createXMLStreamReader(bytes));
+  }
+
+  private interface Step<T> {
+    T take() throws XMLStreamException;
+  }
+
+  /** The parser throws unchecked exceptions for some input, as for an emoji in a DOCTYPE. */
+  private static <T> T parsing(Step<T> step) throws XMLStreamException {
+    try {
+      return step.take();
+    } catch (RuntimeException unreadable) {
+      throw new XMLStreamException(unreadable);
+    }
   }
 
   /**
@@ -72,7 +85,7 @@ public final class XmlWalk implements AutoCloseable {
 
   private void visitAll(String namespace, Consumer<Element> visitor) throws XMLStreamException {
     while (in.hasNext()) {
-      switch (in.next()) {
+      switch (parsing(in::next)) {
         case XMLStreamConstants.DTD -> throw new InvalidException("it has a DOCTYPE");
         case XMLStreamConstants.START_ELEMENT -> enter(namespace);
         case XMLStreamConstants.CHARACTERS, XMLStreamConstants.CDATA ->

@@ -396,6 +396,14 @@ class FileExchangeTest {
   }
 
   @Test
+  void aReportThatTripsTheParserIsLeftUnread() throws IOException {
+    String report = Iso20022.report(send(sender), "ACSC");
+    deliver("a.xml", "<!DOCTYPE Document [<!-- " + Character.toString(0x1F3E6) + " -->]>" + report);
+    assertThat(ask(other, true)).containsOnly(PENDING);
+    assertThat(directory.resolve("inbox/a.xml")).exists();
+  }
+
+  @Test
   void aFencedAttemptNeverLeavesAndNeitherDoesItsFile() throws IOException {
     assertThat(ask(other, false)).containsOnly(NOT_SEEN);
     assertThat(other.enquire(List.of(SECOND.attempt()), true)).containsExactly(NOT_SEEN);

@@ -1,0 +1,35 @@
+package org.tallyway.ledgerapi;
+
+import org.tallyway.protocol.genesis.Genesis;
+import org.tallyway.protocol.wire.Decoder;
+import org.tallyway.protocol.wire.Encoder;
+import org.tallyway.protocol.wire.Wire;
+
+/**
+ * Names the one file in which a held attempt may leave for its bank, if the ledger still has the
+ * name {@code expected} for it. A bank's directory can be restored, copied or mistaken for another,
+ * so it cannot keep this itself. With the same name twice, it only asks.
+ */
+public record Departure(HeldAttempt held, String bank, String expected, String file)
+    implements Wire {
+  /** What the ledger has for an attempt until it is told a file. */
+  public static final String UNNAMED = "";
+
+  /** Bars an attempt from every file. It is also the answer for one that is not held. */
+  public static final String NEVER = "never";
+
+  public static final int MAX_FILE_BYTES = 64;
+
+  @Override
+  public void encode(Encoder out) {
+    out.put(held).text(bank).text(expected).text(file);
+  }
+
+  static Departure decode(Decoder in) {
+    return new Departure(
+        HeldAttempt.decode(in),
+        in.text(Genesis.MAX_NAME_BYTES),
+        in.text(MAX_FILE_BYTES),
+        in.text(MAX_FILE_BYTES));
+  }
+}

@@ -1,0 +1,61 @@
+package org.tallyway.ledger.rules;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.tallyway.ledger.store.ClaimStore;
+import org.tallyway.ledger.store.Departures;
+import org.tallyway.ledger.store.WholeClaim;
+import org.tallyway.ledgerapi.Departure;
+import org.tallyway.ledgerapi.Settlements;
+import org.tallyway.protocol.payment.SlotId;
+import org.tallyway.spend.Settlement;
+
+/** Lets each held attempt leave for its bank in one file only. */
+public final class Departing {
+  private final ClaimStore store;
+  private final Departures departures;
+
+  public Departing(ClaimStore store) {
+    this.store = store;
+    departures = store.departures();
+  }
+
+  /** Gives the name that each attempt has afterwards. */
+  public List<String> record(List<Departure> all) {
+    return all.stream().map(this::record).toList();
+  }
+
+  /** Call it once they are applied. A slot's next attempt starts with no file. */
+  public void forgetEnded(Settlements settlements) {
+    for (Settlement settlement : settlements.all()) {
+      if (departures.mayHave(settlement.slot()) && heldIn(settlement.slot()) == null) {
+        departures.forget(settlement.slot());
+      }
+    }
+  }
+
+  private String record(Departure departure) {
+    SlotId slot = departure.held().slot();
+    WholeClaim claim = heldIn(slot);
+    if (claim == null
+        || claim.attempt() != departure.held().attempt()
+        || !claim.bank().equals(departure.bank())) {
+      return Departure.NEVER;
+    }
+    String named = departures.of(slot);
+    if (store.bar().covers(slot)) {
+      // A rollback may have taken its departure away.
+      return named.equals(Departure.UNNAMED) ? Departure.NEVER : named;
+    }
+    if (!named.equals(departure.expected()) || named.equals(departure.file())) {
+      return named;
+    }
+    departures.keep(slot, departure.file());
+    return departure.file();
+  }
+
+  private @Nullable WholeClaim heldIn(SlotId slot) {
+    WholeClaim claim = store.page(slot.run()).whole(slot.offset());
+    return claim != null && claim.isHeld() ? claim : null;
+  }
+}

@@ -1,0 +1,151 @@
+package org.tallyway.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.tallyway.ledgerapi.Departure.NEVER;
+import static org.tallyway.ledgerapi.Departure.UNNAMED;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.tallyway.client.gateway.ReturnChanges.Change;
+import org.tallyway.ledgerapi.Bundle;
+import org.tallyway.ledgerapi.ChangeQuery;
+import org.tallyway.ledgerapi.Check;
+import org.tallyway.ledgerapi.Departure;
+import org.tallyway.ledgerapi.HeldAttempt;
+import org.tallyway.ledgerapi.LateExecution;
+import org.tallyway.ledgerapi.LedgerWire;
+import org.tallyway.ledgerapi.Settlements;
+import org.tallyway.protocol.crypto.Hash;
+import org.tallyway.protocol.decision.PaymentOutcome;
+import org.tallyway.protocol.decision.PaymentReport;
+import org.tallyway.protocol.payment.Fate;
+import org.tallyway.protocol.payment.SlotId;
+import org.tallyway.runtime.Loop;
+import org.tallyway.spend.Presentation;
+import org.tallyway.spend.Settlement;
+import org.tallyway.spend.Settlement.Ending;
+import org.tallyway.spend.SlotState;
+import org.tallyway.testkit.MemoryKeyValue;
+import org.tallyway.testkit.SimulatedClock;
+
+/** What a shard records for banks that take files. */
+class FileBanksTest {
+  private static final SlotId SLOT = new SlotId(0, 5);
+  private static final String BANK = "east";
+  private static final SlotState EXECUTED = new SlotState.Settled(Fate.EXECUTED);
+
+  private final Loop loop = new SimulatedClock().newLoop();
+  private final MemoryKeyValue files = new MemoryKeyValue();
+  private LedgerMachine machine = open();
+
+  @Test
+  void aHeldAttemptLeavesInOneFileThroughARestart() {
+    assertThat(depart(2, BANK, UNNAMED, "a")).as("not claimed").isEqualTo(NEVER);
+    present(new Presentation.Claim(BANK, 2));
+    assertThat(depart(2, BANK, UNNAMED, UNNAMED)).isEqualTo(UNNAMED);
+    assertThat(depart(2, "west", UNNAMED, "a")).isEqualTo(NEVER);
+    assertThat(depart(2, BANK, UNNAMED, "a")).isEqualTo("a");
+    reopen();
+    assertThat(depart(2, BANK, UNNAMED, "b")).isEqualTo("a");
+    assertThat(depart(2, BANK, UNNAMED, NEVER)).isEqualTo("a");
+    assertThat(depart(2, BANK, "a", "b")).isEqualTo("b");
+  }
+
+  @Test
+  void anEndedAttemptLeavesInNoFileAndTheNextStartsAfresh() {
+    present(new Presentation.Claim(BANK, 2));
+    depart(2, BANK, UNNAMED, "a");
+    settle(9, Ending.RELEASED);
+    assertThat(depart(2, BANK, UNNAMED, "b")).as("another attempt's ending").isEqualTo("a");
+    reopen();
+    settle(2, Ending.RELEASED);
+    present(new Presentation.Claim(BANK, 3));
+    reopen();
+    assertThat(depart(2, BANK, UNNAMED, "b")).isEqualTo(NEVER);
+    assertThat(depart(3, BANK, UNNAMED, "b")).isEqualTo("b");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "REJECTED, '', false",
+    "REJECTED, '', true",
+    "RELEASED, '', false",
+    "RELEASED, '', true",
+    "RELEASED, cancelled, false",
+    "RELEASED, cancelled, true",
+    "RELEASED, claimed, true"
+  })
+  void whatItsBankPaysAfterAllReadsExecutedAndIsListedOnce(
+      Ending first, String then, boolean checked) {
+    present(new Presentation.Claim(BANK, 2));
+    assertThat(executeLate(BANK)).as("its ending may be on its way").isFalse();
+    settle(2, first);
+    if (!then.isEmpty()) {
+      present(then.equals("claimed") ? new Presentation.Claim(BANK, 3) : new Presentation.Cancel());
+    }
+    if (checked) {
+      apply(Command.Type.BEGIN_CHECK, LedgerWire.BEGIN_CHECK.encode(new Check.Begin(0, 1)));
+      apply(
+          Command.Type.FINISH_CHECK,
+          LedgerWire.FINISH_CHECK.encode(new Check.Finish(0, 1, List.of())));
+    }
+    assertThat(executeLate(BANK)).isTrue();
+    reopen();
+    assertThat(executeLate(BANK)).isTrue();
+    assertThat(machine.spending().look(SLOT)).isEqualTo(EXECUTED);
+    assertThat(depart(3, BANK, UNNAMED, "a")).isEqualTo(NEVER);
+    assertThat(machine.store().returns().changes(new ChangeQuery(0, 0), 10))
+        .containsExactly(new Change(1, SLOT.slot(), PaymentReport.of(PaymentOutcome.PAID)));
+  }
+
+  @Test
+  void anotherBanksWordCorrectsNothing() {
+    present(new Presentation.Claim(BANK, 2));
+    settle(2, Ending.REJECTED);
+    executeLate("west");
+    assertThat(machine.spending().look(SLOT)).isEqualTo(new SlotState.Settled(Fate.REJECTED));
+  }
+
+  private String depart(long attempt, String bank, String expected, String file) {
+    var departure = new Departure(new HeldAttempt(SLOT, attempt), bank, expected, file);
+    return LedgerWire.FILES
+        .decode(apply(Command.Type.DEPART, LedgerWire.DEPARTURES.encode(List.of(departure))))
+        .getFirst();
+  }
+
+  private boolean executeLate(String bank) {
+    byte[] word = LedgerWire.LATE_EXECUTION.encode(new LateExecution(SLOT, 2, bank));
+    return LedgerWire.YES_OR_NO.decode(apply(Command.Type.EXECUTE_LATE, word));
+  }
+
+  private void present(Presentation.Intent intent) {
+    var presented = new Presentation(SLOT, Hash.ZERO, Presentation.SealCheck.NOT_MADE, intent);
+    apply(
+        Command.Type.PRESENT,
+        LedgerWire.BUNDLES.encode(List.of(new Bundle(List.of(presented), new byte[20]))));
+  }
+
+  private void settle(long attempt, Ending ending) {
+    apply(
+        Command.Type.SETTLE,
+        LedgerWire.SETTLEMENTS.encode(Settlements.of(new Settlement(SLOT, attempt, ending))));
+  }
+
+  private byte[] apply(Command.Type type, byte[] body) {
+    return machine
+        .apply(machine.appliedIndex() + 1, Command.join(List.of(new Command(type, body))))
+        .getFirst()
+        .orElseThrow();
+  }
+
+  private void reopen() {
+    machine.persist().join();
+    machine = open();
+  }
+
+  private LedgerMachine open() {
+    return new LedgerMachine(new Ledger.Shard(0, 1), files, loop, Runnable::run, _ -> true);
+  }
+}

@@ -105,6 +105,8 @@ public final class LedgerWire {
   public static final Format<Return> RETURN = new Format<>(Return::encode, Return::decode);
   public static final Format<List<PublicPart>> RECEIPTS =
       new Format<PublicPart>(PublicPart::encode, PublicPart::decode).list();
+  public static final Format<List<String>> NAMES =
+      new Format<String>((node, out) -> out.text(node), in -> in.text(in.remaining())).list();
   public static final Format<List<PublicKey>> PINS =
       new Format<PublicKey>(PublicKey::encode, PublicKey::decode).list();
   public static final Format<ClaimPage> CLAIM_PAGE =

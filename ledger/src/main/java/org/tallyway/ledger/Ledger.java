@@ -107,6 +107,7 @@ public final class Ledger implements AutoCloseable {
   private final Founder founder;
   private final Peers peers;
   private final RollbackGuard guard;
+  private final Reach reach;
   private final EarlyDesk early;
   private @Nullable LedgerMachine machine;
   private boolean toldOfLead;
@@ -127,6 +128,7 @@ public final class Ledger implements AutoCloseable {
     guard =
         new RollbackGuard(
             shard.number(), world, replica, peers, () -> requireNonNull(machine).store().history());
+    reach = new Reach(world, replica, peers);
     early =
         new EarlyDesk(
             world,
@@ -247,6 +249,7 @@ public final class Ledger implements AutoCloseable {
     }
     if (leadsFoundedShard()) {
       guard.review();
+      reach.review(guard.state() == ShardState.WAITING);
       recordMap(requireNonNull(machine));
       numberReturns(requireNonNull(machine));
     }
@@ -316,7 +319,10 @@ public final class Ledger implements AutoCloseable {
     if (request.callerRole() == Role.WATCH
         && !world.pinnedWatches().get().contains(request.caller())) {
       request.decline("the payment side has not pinned this watch");
-    } else if (!replica.leading()) {
+      return;
+    }
+    reach.called(request);
+    if (!replica.leading()) {
       request.decline("this replica does not lead");
     } else if (founder.obstacle().isPresent()) {
       request.decline(founder.obstacle().orElseThrow());
@@ -518,6 +524,7 @@ public final class Ledger implements AutoCloseable {
     @Override
     public void leadershipGained() {
       toldOfLead = true;
+      reach.leadershipGained();
       guard.leadershipChanged();
       founder.review();
       tick();

@@ -7,6 +7,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.Encoder;
 import org.tallyway.protocol.wire.Wire;
@@ -54,7 +56,7 @@ final class Peers {
   private final Loop loop;
   private final Rpc rpc;
   private final Own own;
-  private final Map<String, RpcPeer> links = new HashMap<>();
+  private final Map<String, RpcPeer> links = new TreeMap<>();
   private final Set<String> beingAsked = new HashSet<>();
   private final Map<String, Long> warmAt = new HashMap<>();
   private boolean warm;
@@ -108,6 +110,21 @@ final class Peers {
                 METHOD, new byte[0], PERIOD.multipliedBy(2), result -> heard(name, sentAt, result));
       }
     }
+  }
+
+  /** Calls each other voter once, and gives the replies that come. */
+  void askEach(RpcMethod method, BiConsumer<String, byte[]> replied) {
+    links.forEach(
+        (name, link) ->
+            link.call(
+                method,
+                new byte[0],
+                PERIOD,
+                result -> {
+                  if (result instanceof RpcResult.Reply(byte[] body)) {
+                    replied.accept(name, body);
+                  }
+                }));
   }
 
   private boolean isWarm(String voter) {

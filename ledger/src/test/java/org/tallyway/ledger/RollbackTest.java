@@ -61,6 +61,7 @@ class RollbackTest {
   private final Map<String, Metrics> metrics = new HashMap<>();
   private final Map<String, SimulatedLoop> watches = new HashMap<>();
   private final Map<String, MemoryDirectory> disks = new HashMap<>();
+  private final Map<String, List<String>> listedByWatches = new HashMap<>();
   private final LedgerClient gateway =
       new LedgerClient(network.attach("gateway", Role.GATEWAY), outside, List.of(REPLICAS));
   private SimulatedLoop shardLoop = clock.newLoop();
@@ -315,6 +316,36 @@ class RollbackTest {
     }
   }
 
+  @Test
+  void aColdLeaderThatOneWatchDoesNotListHandsOverToAReplicaThatItDoes() {
+    listedByWatches.put("west", List.of("ledger-c"));
+    startColdOn(group.copy(outside));
+
+    assertThat(ledgers.values()).allMatch(ledger -> ledger.health().ready());
+    assertThat(leader().replica().leader()).contains("ledger-c");
+    assertThat(claim(1)).isEqualTo(GRANTED);
+  }
+
+  @Test
+  void aLeaderThatNoGatewayCanReachHandsOver() {
+    network.setReachable(
+        (from, to) -> !List.of(from, to).containsAll(List.of("gateway", "ledger-a")));
+    look(1);
+    look(1);
+
+    assertThat(claim(1)).isEqualTo(GRANTED);
+  }
+
+  @Test
+  void aLeaderKeepsTheLeadWhileNoOtherReplicaHearsAWatchEither() {
+    down.addAll(pinned);
+    startColdOn(group.copy(outside));
+    for (int turn = 0; turn < 5; turn++) {
+      pause();
+      assertThat(leader().health().leader()).isTrue();
+    }
+  }
+
   private void assertRolledBack() {
     pause();
     assertThat(claim(1)).isEmpty();
@@ -377,7 +408,7 @@ class RollbackTest {
     Optional.ofNullable(watches.put(name, loop)).ifPresent(SimulatedLoop::crash);
     disks.put(name, disk);
     var world = new Witness.World(loop, network.attach(name, Role.WATCH), disk::open, loop);
-    var _ = new Witness(world, 0, () -> REPLICAS);
+    var _ = new Witness(world, 0, () -> listedByWatches.getOrDefault(name, REPLICAS));
   }
 
   private MemoryDirectory disk(String watch) {

@@ -101,6 +101,14 @@ public interface Replica<R> extends AutoCloseable {
   /** Passes leadership on if this node has it, and completes when that is done or has failed. */
   CompletableFuture<Void> handOver();
 
+  /**
+   * Begins to pass leadership to one voter, and says whether it has: only a leader does, and only
+   * if that voter is up to date. This node stays, and learns how its commands in flight ended.
+   */
+  default boolean handOverTo(String voter) {
+    return false;
+  }
+
   /** Begins {@link #close} from any thread, and completes when it is done. */
   default CompletableFuture<Void> stop() {
     close();

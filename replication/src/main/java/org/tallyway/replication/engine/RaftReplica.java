@@ -218,6 +218,17 @@ public final class RaftReplica<R> implements Replica<R> {
   }
 
   @Override
+  public boolean handOverTo(String voter) {
+    boolean begins =
+        handOver == null && leadership != null && leadership.promptSuccessors().contains(voter);
+    if (begins) {
+      handOver = HandOver.atOnce(voter);
+      world.loop().execute(this::settle);
+    }
+    return begins;
+  }
+
+  @Override
   public CompletableFuture<Void> stop() {
     world
         .loop()

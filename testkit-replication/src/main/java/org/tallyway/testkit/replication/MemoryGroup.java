@@ -232,6 +232,15 @@ public final class MemoryGroup {
       return CompletableFuture.completedFuture(null);
     }
 
+    @Override
+    public boolean handOverTo(String voter) {
+      boolean begins = leading && seats.containsKey(voter);
+      if (begins) {
+        elect(voter);
+      }
+      return begins;
+    }
+
     /** Stops like a crash: nothing is persisted, and nobody else is elected. */
     @Override
     public void close() {

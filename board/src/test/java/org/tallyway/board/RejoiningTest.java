@@ -95,6 +95,22 @@ class RejoiningTest {
   }
 
   @Test
+  void aSecondForceKeepsTheFirstAndNamesNoNodeThatAnswers() {
+    rig.reserve(0);
+    rig.nodes.forEach(RigNode::kill);
+    rig.nodes.subList(0, 4).forEach(RigNode::start);
+    rig.clock.runFor(Duration.ofSeconds(4));
+    var first = rig.nodes.getFirst().core().replica().administration().orElseThrow();
+    String firstAnswer = first.recover(true).detail();
+    rig.clock.runFor(Duration.ofSeconds(4));
+
+    assertThat(first.recover(true).detail()).startsWith("Forced").isEqualTo(firstAnswer);
+    rig.nodes.subList(1, 4).forEach(RigNode::recoverByForce);
+    rig.clock.runFor(Duration.ofSeconds(10));
+    assertThat(rig.nodes.subList(0, 4)).allMatch(node -> node.core().health().ready());
+  }
+
+  @Test
   void aNodeWhoseBlocksWereLostByForceHaltsAndSignsNoOtherHistory() {
     rig.silence(0, 1, 2);
     rig.reserve(0);

@@ -22,6 +22,7 @@ import org.tallyway.board.assembly.chain.Storage;
 import org.tallyway.board.state.BoardStore;
 import org.tallyway.replication.GroupMarker;
 import org.tallyway.replication.machine.StateDirectories;
+import org.tallyway.replication.model.Progress;
 import org.tallyway.replication.world.Disk;
 import org.tallyway.replication.world.Tuning;
 import org.tallyway.runtime.Loop;
@@ -186,8 +187,12 @@ public final class RigNode implements Storage, Disk {
         .thenCompose(done -> done);
   }
 
+  /** Asks again until the node knows who is absent, as the command does. */
   public void recoverByForce() {
-    core().replica().administration().orElseThrow().recover(true);
+    if (core().replica().administration().orElseThrow().recover(true).stage()
+        == Progress.Stage.WAITING) {
+      loop.schedule(Duration.ofMillis(200), this::recoverByForce);
+    }
   }
 
   public boolean leads() {

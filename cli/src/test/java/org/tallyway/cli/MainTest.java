@@ -94,14 +94,58 @@ class MainTest {
     String dir = "--dir=" + temporary.resolve("all");
     Path backup = temporary.resolve("backup");
     run(0, "init", "sandbox", "--hosts", "a.invalid", dir);
-    Files.writeString(temporary.resolve("all/parties/operator/data/log-0-0/state"), "kept");
+    for (String part : List.of("raft", "state")) {
+      Path data = temporary.resolve("all/parties/operator/data/log-0-0");
+      Files.writeString(Files.createDirectory(data.resolve(part)).resolve("file"), "kept");
+    }
     run(0, "backup", "log-0-0", "--to=" + backup, dir);
     run(0, "init", "pack", "log-0-0", "--out=" + temporary.resolve("first"), dir);
     run(0, "init", "pack", "log-0-0", "--out=" + temporary.resolve("second"), dir);
 
     assertThat(temporary.resolve("first/data/log-0-0")).isNotEmptyDirectory();
     assertThat(temporary.resolve("second/data/log-0-0")).doesNotExist();
-    assertThat(names(backup.resolve("data"))).containsExactly("state");
+    assertThat(names(backup.resolve("data"))).containsExactlyInAnyOrder("raft", "state");
+  }
+
+  @Test
+  void aBackupFollowsLinksAndFailsRatherThanLeaveDataOut(@TempDir Path temporary)
+      throws IOException {
+    String dir = "--dir=" + temporary.resolve("all");
+    run(0, "init", "sandbox", "--hosts", "a.invalid", dir);
+    Path data = temporary.resolve("all/parties/payments/data/ledger-0-0");
+    Path disk = Files.move(data, temporary.resolve("disk"));
+    Files.createSymbolicLink(data, disk);
+    String to = "--to=" + temporary.resolve("backup");
+    assertThat(run(1, "backup", "ledger-0-0", to, dir)).contains("holds no data");
+
+    Files.writeString(Files.createDirectory(disk.resolve("state")).resolve("file"), "state");
+    Path fast = temporary.resolve("fast");
+    Files.createSymbolicLink(disk.resolve("raft"), fast);
+    assertThat(run(1, "backup", "ledger-0-0", to, dir)).contains("leads to no file");
+    Files.createDirectory(fast);
+    assertThat(run(1, "backup", "ledger-0-0", to, dir)).contains("no file of raft/");
+    Files.writeString(fast.resolve("one.wal"), "log");
+    assertThat(run(2, "backup", "ledger-0-0", "--to=" + disk.resolve("backup"), dir))
+        .contains("inside");
+    run(0, "backup", "ledger-0-0", to, dir);
+
+    assertThat(temporary.resolve("backup/data/state/file")).hasContent("state");
+    assertThat(temporary.resolve("backup/data/raft/one.wal")).hasContent("log");
+  }
+
+  @Test
+  void anEmptyBackupIsNotRestored(@TempDir Path temporary) throws IOException {
+    String dir = "--dir=" + temporary.resolve("all");
+    Path data = temporary.resolve("all/parties/payments/data/watch-0");
+    Path list = temporary.resolve("backup/backup.json");
+    run(0, "init", "sandbox", "--hosts", "a.invalid", dir);
+    Files.writeString(data.resolve("state"), "kept");
+    run(0, "backup", "watch-0", "--to=" + list.getParent(), dir);
+    Files.delete(data.resolve("state"));
+    Files.writeString(list, Files.readString(list).replaceAll("\"state\"\\s*:\\s*\\d+", ""));
+
+    assertThat(run(1, "restore", "watch-0", "--from=" + list.getParent(), dir))
+        .contains("holds no data");
   }
 
   @Test

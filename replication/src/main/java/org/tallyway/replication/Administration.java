@@ -11,6 +11,9 @@ public interface Administration {
       Progress.refused(
           "Only `tallyway amend` changes the board's voters. To move a node, give it a new address in the trust file.");
 
+  /** The answer to {@link #recover} until each voter has answered, or been silent for seconds. */
+  Progress STILL_CALLING = Progress.waiting("It is not yet clear which voters answer.");
+
   /** The members as this node knows them, or none if it has no log yet. */
   Members members();
 

@@ -35,6 +35,9 @@ record Recovery(AssemblyWorld premises, Assembly assembly) implements Administra
     if (rejoining.admitted() || assembly.leader().isPresent()) {
       return Progress.done(self + " waits for no absent node, so there is nothing to force.");
     }
+    if (rejoining.isUnsureWhoIsAbsent()) {
+      return STILL_CALLING;
+    }
     if (absent.isEmpty() && rejoining.rooted()) {
       return Progress.done("Every voter answers, so there is nothing to force.");
     }

@@ -8,6 +8,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -21,6 +24,8 @@ import org.tallyway.runtime.config.JsonFiles;
 import org.tallyway.runtime.config.NodeConfig;
 import org.tallyway.runtime.config.NodeLock;
 import org.tallyway.runtime.config.PrivateFiles;
+import org.tallyway.runtime.config.Role;
+import org.tallyway.runtime.store.DiskAppendFile;
 import org.tallyway.runtime.store.FileTrees;
 
 /**
@@ -32,24 +37,24 @@ import org.tallyway.runtime.store.FileTrees;
 record Backup(int version, String fingerprint, String node, Map<String, Long> files) {
   private static final String LIST = "backup.json";
   private static final String DATA = "data";
+  private static final String LOCK = "lock";
+  private static final List<String> REPLICA_PARTS = List.of("raft/", "state/");
 
   static Backup take(NodeConfig config, Path to) throws IOException {
     requireEmpty(to, "Give a new directory.");
-    if (to.startsWith(config.dataDir())) {
-      throw new Failure(
-          Exit.USAGE, to + " is inside the node's data", "Give a directory on another disk.");
-    }
     Map<String, Long> files = new TreeMap<>();
-    try (var _ = NodeLock.acquire(config.files(), config.name());
-        Stream<Path> all = Files.walk(config.dataDir())) {
-      for (Path file : all.filter(Files::isRegularFile).toList()) {
-        // A restored node must never take itself for the founder of a new group.
-        if (!file.equals(GroupMarker.in(config.dataDir()))) {
-          String name = config.dataDir().relativize(file).toString();
-          files.put(name, copy(file, to.resolve(DATA).resolve(name)));
-        }
+    try (var _ = NodeLock.acquire(config.files(), config.name())) {
+      List<String> names = filesOf(config, to);
+      requireData(
+          config,
+          names,
+          config.dataDir(),
+          "Check that the node has run, and that its disks are mounted.");
+      for (String name : names) {
+        files.put(name, copy(config.dataDir().resolve(name), to.resolve(DATA).resolve(name)));
       }
     }
+    syncDirectories(to);
     var backup = new Backup(JsonFiles.VERSION, config.trust().fingerprint(), config.name(), files);
     PrivateFiles.write(to.resolve(LIST), JsonFiles.text(backup));
     return backup;
@@ -66,6 +71,11 @@ record Backup(int version, String fingerprint, String node, Map<String, Long> fi
           from + " is of " + backup.node + " in deployment " + backup.fingerprint,
           "Give this node's own backup, or start it with an empty data directory.");
     }
+    requireData(
+        config,
+        backup.files.keySet(),
+        from,
+        "Use another backup, or start the node with an empty data directory.");
     return backup;
   }
 
@@ -81,6 +91,7 @@ record Backup(int version, String fingerprint, String node, Map<String, Long> fi
       PrivateFiles.createDirectory(draft);
       try {
         copyChecked(from.resolve(DATA), draft);
+        syncDirectories(draft);
         try (Stream<Path> restored = Files.list(draft)) {
           for (Path entry : restored.toList()) {
             Files.move(entry, dataDir.resolve(entry.getFileName()), StandardCopyOption.ATOMIC_MOVE);
@@ -89,7 +100,49 @@ record Backup(int version, String fingerprint, String node, Map<String, Long> fi
       } finally {
         FileTrees.delete(draft);
       }
+      DiskAppendFile.syncDirectory(dataDir);
     }
+  }
+
+  /** The node's files by their paths in its data directory, wherever links put them. */
+  private static List<String> filesOf(NodeConfig config, Path to) throws IOException {
+    List<String> names = new ArrayList<>();
+    Path realTo = to.toRealPath();
+    for (Path path : FileTrees.walk(config.dataDir())) {
+      if (Files.isDirectory(path)) {
+        if (realTo.startsWith(path.toRealPath())) {
+          throw new Failure(
+              Exit.USAGE, to + " is inside the node's data", "Give a directory on another disk.");
+        }
+      } else if (!Files.isRegularFile(path)) {
+        throw new Failure(
+            Exit.REFUSED,
+            path + " leads to no file or directory",
+            "Mount the disk that it links to, or remove it.");
+      } else if (!path.equals(GroupMarker.in(config.dataDir()))) {
+        // A restored node must never take itself for the founder of a new group.
+        names.add(config.dataDir().relativize(path).toString());
+      }
+    }
+    return names;
+  }
+
+  private static void requireData(
+      NodeConfig config, Collection<String> names, Path place, String fix) {
+    if (names.stream().allMatch(LOCK::equals)) {
+      throw new Failure(Exit.REFUSED, place + " holds no data of " + config.name(), fix);
+    }
+    if (config.role() == Role.LOG || config.role() == Role.LEDGER) {
+      for (String part : REPLICA_PARTS) {
+        if (names.stream().noneMatch(name -> name.startsWith(part))) {
+          throw new Failure(Exit.REFUSED, place + " holds no file of " + part, fix);
+        }
+      }
+    }
+  }
+
+  private static void syncDirectories(Path root) throws IOException {
+    FileTrees.walk(root).stream().filter(Files::isDirectory).forEach(DiskAppendFile::syncDirectory);
   }
 
   private void copyChecked(Path from, Path to) throws IOException {

@@ -1,5 +1,6 @@
 package org.tallyway.cli.group;
 
+import java.time.Duration;
 import java.util.Map;
 import org.tallyway.cli.shell.Exit;
 import org.tallyway.cli.shell.Failure;
@@ -22,6 +23,9 @@ import picocli.CommandLine.Parameters;
     },
     footer = {"  tallyway recover board-3", "  tallyway recover board-3 --force"})
 public final class RecoverCommand extends Subcommand {
+  private static final Duration PAUSE = Duration.ofMillis(200);
+  private static final Duration PATIENCE = Duration.ofSeconds(30);
+
   @Parameters(paramLabel = "NODE", description = "The running node that is waiting.")
   private String name = "";
 
@@ -33,23 +37,37 @@ public final class RecoverCommand extends Subcommand {
   @Mixin private Target target = new Target();
 
   @Override
-  protected Exit run() {
+  protected Exit run() throws InterruptedException {
     Node node = GroupCalls.replica(target, name);
     try (var calls = new GroupCalls(target)) {
-      Progress progress =
-          calls
-              .post(node, AdminRoutes.RECOVER, out -> out.writeBooleanField("force", force))
-              .orElseThrow(
-                  () ->
-                      new Failure(
-                          Exit.UNKNOWN,
-                          name + " does not answer",
-                          "Start it with `tallyway node " + name + "`, and try again."));
+      long deadline = System.nanoTime() + PATIENCE.toNanos();
+      Progress progress = ask(calls, node);
+      while (progress.stage() == Progress.Stage.WAITING) {
+        if (System.nanoTime() - deadline > 0) {
+          throw new Failure(
+              Exit.UNKNOWN,
+              "some of the peers of " + name + " answer only now and then",
+              "Nothing was changed. Look at their machines and links, and try again.");
+        }
+        Thread.sleep(PAUSE);
+        progress = ask(calls, node);
+      }
       boolean done = progress.stage() == Progress.Stage.DONE;
       report(
           Map.of("status", Codes.of(progress.stage()), "detail", progress.detail()),
           progress.detail() + (done ? "" : " Nothing was changed; add --force to go on."));
       return done ? Exit.DONE : Exit.REFUSED;
     }
+  }
+
+  private Progress ask(GroupCalls calls, Node node) {
+    return calls
+        .post(node, AdminRoutes.RECOVER, out -> out.writeBooleanField("force", force))
+        .orElseThrow(
+            () ->
+                new Failure(
+                    Exit.UNKNOWN,
+                    name + " does not answer",
+                    "Start it with `tallyway node " + name + "`, and try again."));
   }
 }

@@ -14,8 +14,10 @@ import java.time.ZoneOffset;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Random;
+import java.util.SplittableRandom;
 import java.util.function.BiConsumer;
 import org.tallyway.replication.log.GroupLog;
+import org.tallyway.replication.model.Eras;
 import org.tallyway.replication.model.Payload;
 import org.tallyway.replication.model.Position;
 import org.tallyway.replication.wire.Message;
@@ -66,6 +68,8 @@ public final class Consensus {
             .setMaxPendingLogEntryCount(4 * MAX_PENDING_ENTRIES)
             .setAppendEntriesRequestBatchSize(1)
             .build();
+    long seed = world.random().nextLong();
+    var names = new SplittableRandom(seed);
     node =
         (RaftNodeImpl)
             RaftNode.newBuilder()
@@ -74,9 +78,10 @@ public final class Consensus {
                 .setConfig(config)
                 .setExecutor(executor)
                 .setClock(executor.withZone(ZoneOffset.UTC))
-                .setRandom(new Random(world.random().nextLong()))
+                .setRandom(new Random(seed))
                 .setStore(new LogStore(log))
-                .setStateMachine(new NoMachine())
+                .setStateMachine(
+                    new NoMachine(() -> log.namesEras() ? names.nextInt() | 1 : Eras.UNNAMED))
                 .setTransport(new Interceptor())
                 .build();
     node.start().join();

@@ -3,10 +3,17 @@ package org.tallyway.replication.consensus;
 import io.microraft.statemachine.StateMachine;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import org.tallyway.replication.model.Payload;
 
 /** MicroRaft's machine does nothing: the role's is fed from the log, at its own pace. */
 final class NoMachine implements StateMachine {
+  private final IntSupplier eraNames;
+
+  NoMachine(IntSupplier eraNames) {
+    this.eraNames = eraNames;
+  }
+
   @Override
   public Object runOperation(long commitIndex, Object operation) {
     return operation;
@@ -20,6 +27,6 @@ final class NoMachine implements StateMachine {
 
   @Override
   public Object getNewTermOperation() {
-    return new Payload.NewTerm();
+    return new Payload.NewTerm(eraNames.getAsInt());
   }
 }

@@ -37,11 +37,11 @@ record CopyProtocol(RpcMethod offer, RpcMethod offerAny, RpcMethod read, RpcMeth
   record Need(long id, Anchor prefix) implements Wire {
     @Override
     public void encode(Encoder out) {
-      out.i64(id).put(prefix);
+      prefix.encodeTail(out.i64(id).put(prefix));
     }
 
     static Need decode(Decoder in) {
-      return new Need(in.i64(), Anchor.decode(in));
+      return new Need(in.i64(), Anchor.decode(in).withTail(in));
     }
   }
 

@@ -10,12 +10,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.replication.machine.Applier;
 import org.tallyway.replication.machine.StateDirectories;
 import org.tallyway.replication.model.Anchor;
-import org.tallyway.replication.model.Position;
 import org.tallyway.replication.world.Seat;
 import org.tallyway.replication.world.World;
 import org.tallyway.runtime.rpc.RpcMethod;
@@ -50,17 +50,21 @@ public final class Donor {
   private final World world;
   private final StateDirectories directories;
   private final Applier<?> applier;
-  private final Consumer<Position> learnCommitted;
+  private final Predicate<Anchor> accept;
   private final Map<String, Loan> loans = new TreeMap<>();
   private long exports;
 
+  /**
+   * @param accept takes a copier's committed prefix, on the replica's loop, and says whether this
+   *     node's state is sure to be of the same history
+   */
   public Donor(
       Seat seat,
       World world,
       StateDirectories directories,
       Applier<?> applier,
-      Consumer<Position> learnCommitted) {
-    this.learnCommitted = learnCommitted;
+      Predicate<Anchor> accept) {
+    this.accept = accept;
     this.seat = seat;
     this.world = world;
     this.directories = directories;
@@ -119,10 +123,7 @@ public final class Donor {
                   .loop()
                   .execute(
                       () -> {
-                        // If the leader died before it told us, nobody else can: the group may need
-                        // this copier for a quorum.
-                        learnCommitted.accept(prefix.position());
-                        if (evenFlawed || applier.flaw().isEmpty()) {
+                        if (accept.test(prefix) && (evenFlawed || applier.flaw().isEmpty())) {
                           applier.export(
                               root, prefix.lastCommand(), worked -> exported(loan, worked));
                         } else {
@@ -144,7 +145,8 @@ public final class Donor {
                   .execute(
                       () -> {
                         loan.items = items;
-                        loan.refusal = worked ? null : "its own state is damaged or too old";
+                        loan.refusal =
+                            worked ? null : "its own state is damaged, too old or not yet admitted";
                         if (!loans.containsValue(loan)) {
                           delete(loan.root);
                         }

@@ -1,10 +1,13 @@
 package org.tallyway.replication.engine;
 
+import java.util.Iterator;
 import java.util.OptionalLong;
-import java.util.function.BooleanSupplier;
 import org.tallyway.replication.consensus.Consensus;
 import org.tallyway.replication.log.GroupLog;
+import org.tallyway.replication.log.Outline;
+import org.tallyway.replication.machine.Applier;
 import org.tallyway.replication.model.Anchor;
+import org.tallyway.replication.model.Entry;
 import org.tallyway.replication.model.Position;
 import org.tallyway.replication.wire.Message;
 import org.tallyway.replication.wire.Outbox;
@@ -15,7 +18,7 @@ final class Follower {
   private final GroupLog log;
   private final Voter voter;
   private final RestartRollCall restartRollCall;
-  private final BooleanSupplier whole;
+  private final Applier<?> applier;
   private final Outbox outbox;
   private String leader = "";
   private int term = -1;
@@ -29,12 +32,12 @@ final class Follower {
       GroupLog log,
       Voter voter,
       RestartRollCall restartRollCall,
-      BooleanSupplier whole,
+      Applier<?> applier,
       Outbox outbox) {
     this.log = log;
     this.voter = voter;
     this.restartRollCall = restartRollCall;
-    this.whole = whole;
+    this.applier = applier;
     this.outbox = outbox;
   }
 
@@ -52,12 +55,14 @@ final class Follower {
     if (!follow(from, append.term(), append.serial())) {
       return;
     }
+    if (!log.blank()) {
+      compareHistories(append);
+    }
     Consensus consensus = voter.consensus();
     if (consensus == null) {
       outbox.send(from, new Message.Reject(term, append.serial(), Message.Reject.BLANK));
       return;
     }
-    requireSameHistory(append.previous());
     OptionalLong result = consensus.append(from, append);
     if (result.isEmpty()) {
       long last = log.last().index();
@@ -77,11 +82,16 @@ final class Follower {
 
   void jump(String from, Message.Jump jump) {
     Anchor anchor = jump.anchor();
-    if (!follow(from, jump.term(), jump.serial()) || anchor.index() < log.commitIndex()) {
+    if (!follow(from, jump.term(), jump.serial())) {
+      return;
+    }
+    requireSameHistory(!log.isOtherHistory(anchor));
+    if (anchor.index() < log.commitIndex()) {
       return;
     }
     // A late jump must not throw away entries that this node has acknowledged since.
     if (log.blank() || !log.outline().holds(anchor.position())) {
+      applier.beforeJumpTo(anchor);
       voter.restartAt(anchor);
       matched = anchor.index();
     }
@@ -111,16 +121,30 @@ final class Follower {
     return true;
   }
 
-  /** MicroRaft takes a committed prefix on trust, which a forced recovery can betray. */
-  private void requireSameHistory(Position previous) {
-    Anchor base = log.outline().base();
-    boolean forked =
-        previous.index() < base.index()
-            ? previous.term() > base.position().term()
-            : previous.index() <= log.commitIndex() && !log.outline().holds(previous);
+  /**
+   * MicroRaft takes a committed prefix on trust, and an equal term for an equal entry. A group that
+   * was restored or forced betrays both.
+   */
+  private void compareHistories(Message.Append append) {
+    Outline own = log.outline();
+    Position theirs = append.previous();
+    Iterator<Entry> rest = append.entries().iterator();
+    while (!own.contradicts(theirs)) {
+      if (!rest.hasNext() || theirs.index() >= own.last().index()) {
+        return;
+      }
+      theirs = theirs.then(rest.next());
+    }
+    requireSameHistory(!log.isOtherHistory(theirs));
+    if (own.at(theirs.index()).term() == theirs.term()) {
+      voter.cutAfter(Math.max(log.commitIndex(), own.eraStart(theirs.index()) - 1));
+    }
+  }
+
+  private static void requireSameHistory(boolean same) {
     Halt.check(
-        !forked,
-        "this node holds commands that its group has lost, as after `recover --force`."
+        same,
+        "this node holds commands that its group has lost, as after a restore or `recover --force`."
             + " Move its data directory aside for inspection, and start it with an empty one");
   }
 
@@ -138,6 +162,6 @@ final class Follower {
             acknowledged,
             restartRollCall.boot(),
             restartRollCall.admitted(),
-            whole.getAsBoolean()));
+            applier.whole()));
   }
 }

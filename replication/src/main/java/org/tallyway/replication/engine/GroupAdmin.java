@@ -3,7 +3,6 @@ package org.tallyway.replication.engine;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.SortedSet;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -92,7 +91,13 @@ public final class GroupAdmin implements Administration {
       return Progress.done(
           seat.name() + " waits for no absent node, so there is nothing to force.");
     }
-    SortedSet<String> absent = restartRollCall.absent();
+    if (restartRollCall.dispute().isPresent()) {
+      return Progress.done("Forcing would not help. " + restartRollCall.dispute().get());
+    }
+    if (restartRollCall.isUnsureWhoIsAbsent()) {
+      return STILL_CALLING;
+    }
+    List<String> absent = restartRollCall.absent();
     if (absent.isEmpty() && !log.blank()) {
       return Progress.done("Every voter answers, so there is nothing to force.");
     }
@@ -122,7 +127,7 @@ public final class GroupAdmin implements Administration {
             });
   }
 
-  private String risk(SortedSet<String> absent) {
+  private String risk(List<String> absent) {
     int voters = restartRollCall.voters().size();
     int quorum = voters / 2 + 1;
     var risk = new StringBuilder();

@@ -21,6 +21,7 @@ import org.tallyway.replication.leader.Leadership;
 import org.tallyway.replication.log.GroupLog;
 import org.tallyway.replication.machine.Applier;
 import org.tallyway.replication.machine.StateDirectories;
+import org.tallyway.replication.model.Anchor;
 import org.tallyway.replication.model.Payload;
 import org.tallyway.replication.placement.Placement;
 import org.tallyway.replication.wire.Links;
@@ -88,7 +89,7 @@ public final class RaftReplica<R> implements Replica<R> {
             restartRollCall,
             () -> applier.whole() && !stopping,
             this::settle);
-    follower = new Follower(log, voter, restartRollCall, applier::whole, links);
+    follower = new Follower(log, voter, restartRollCall, applier, links);
     readiness = new Readiness(seat.name(), log, applier, restartRollCall, voter, follower);
     admin =
         new GroupAdmin(
@@ -99,14 +100,14 @@ public final class RaftReplica<R> implements Replica<R> {
   /** Runs on the loop, once. {@code release} runs when the replica has let go of its files. */
   void start(Runnable release) {
     filesClosed.thenRun(release).thenRun(() -> closed.complete(null));
-    applier.open();
+    applier.start();
     if (!log.blank()) {
       voter.start();
     }
     log.onSync(this::synced);
     links.listen(this::receive);
     admin.listen();
-    new Donor(seat, world, new StateDirectories(seat.dataDir()), applier, voter::learnCommitted)
+    new Donor(seat, world, new StateDirectories(seat.dataDir()), applier, this::sharesHistory)
         .start();
     ReplicaGauges.register(world.metrics(), log, applier, restartRollCall, standing);
     tick();
@@ -196,6 +197,11 @@ public final class RaftReplica<R> implements Replica<R> {
     return applier.flaw();
   }
 
+  /** Why the group's disks keep this replica from starting, if they do. */
+  Optional<String> dispute() {
+    return restartRollCall.dispute();
+  }
+
   @Override
   public void noteCaller(String whereabouts, int bytes) {
     if (standing.leading()) {
@@ -283,6 +289,13 @@ public final class RaftReplica<R> implements Replica<R> {
                   leader.confirm(index -> links.send(from, new Message.Current(nonce, index))));
     }
     settle();
+  }
+
+  private boolean sharesHistory(Anchor copiersPrefix) {
+    // If the leader died before it told us, nobody else can: the group may need this copier for a
+    // quorum.
+    voter.learnCommitted(copiersPrefix.position());
+    return restartRollCall.admitted() && !log.isOtherHistory(copiersPrefix);
   }
 
   private void synced() {

@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.replication.CopyCheck;
 import org.tallyway.replication.GroupMarker;
@@ -70,12 +71,16 @@ public final class RaftReplication implements Replication {
 
   /** What the operator should know although the replica works. Call it on the loop. */
   public List<String> concerns() {
-    return Optional.ofNullable(replica).flatMap(RaftReplica::flaw).stream()
+    Optional<RaftReplica<?>> open = Optional.ofNullable(replica);
+    return Stream.concat(open.flatMap(RaftReplica::dispute).stream(), flaws(open)).toList();
+  }
+
+  private static Stream<String> flaws(Optional<RaftReplica<?>> open) {
+    return open.flatMap(RaftReplica::flaw).stream()
         .map(
             detail ->
                 "Its stored history is damaged (%s). It goes on working, and will copy a peer whose files are sound. Check the disk. If every replica says this, see docs/operating/backup.md."
-                    .formatted(detail))
-        .toList();
+                    .formatted(detail));
   }
 
   /** The marker goes only once the new log is durable, so a crash between them loses neither. */

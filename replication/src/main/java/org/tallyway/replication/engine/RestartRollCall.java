@@ -1,7 +1,11 @@
 package org.tallyway.replication.engine;
 
+import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.SortedSet;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.tallyway.replication.log.GroupLog;
 import org.tallyway.replication.model.Anchor;
@@ -10,6 +14,7 @@ import org.tallyway.replication.model.Payload;
 import org.tallyway.replication.model.Position;
 import org.tallyway.replication.restart.MarkPage;
 import org.tallyway.replication.restart.SafeRestart;
+import org.tallyway.replication.restart.Silences;
 import org.tallyway.replication.restart.Witness;
 import org.tallyway.replication.wire.Message;
 import org.tallyway.replication.wire.Outbox;
@@ -30,6 +35,11 @@ final class RestartRollCall {
   private final Outbox outbox;
   private final SafeRestart rule;
   private final Resumption resumption;
+  private final Duration tick;
+  private final Silences<String> silences = new Silences<>();
+
+  /** Each peer's last answer, of whichever round. */
+  private final Map<String, Message.Report> lastReports = new TreeMap<>();
 
   private int forcedTerm;
 
@@ -37,6 +47,7 @@ final class RestartRollCall {
     this.seat = seat;
     this.log = log;
     this.outbox = outbox;
+    tick = world.tuning().tick();
     var page =
         new MarkPage(world.disk().lastingMemory(seat.name(), seat.dataDir(), MarkPage.BYTES));
     rule =
@@ -64,7 +75,8 @@ final class RestartRollCall {
 
   boolean mayVoteFor(Message.AskVote ask) {
     // A pre-vote promises nothing, and refusing one for a spent term would stall its sender.
-    return rule.mayVoteFor(ask.trial() ? Integer.MAX_VALUE : ask.term(), ask.last());
+    return rule.mayVoteFor(ask.trial() ? Integer.MAX_VALUE : ask.term(), ask.last())
+        && !isOfOtherHistory(ask);
   }
 
   /** The term that this node must be in, at least, before it acts. */
@@ -79,7 +91,11 @@ final class RestartRollCall {
 
   void tick() {
     resumption.tick();
-    if (!caughtUp()) {
+    if (caughtUp()) {
+      silences.reset();
+      lastReports.clear();
+    } else {
+      silences.pass(tick);
       closeRound();
       callRoll();
     }
@@ -90,8 +106,10 @@ final class RestartRollCall {
   }
 
   void hear(String from, Message.Report report) {
+    silences.heard(from);
+    lastReports.put(from, report);
     rule.hear(from, report);
-    if (closeRound() && !admitted()) {
+    if (closeRound() && !admitted() && rule.disputing().isEmpty()) {
       callRoll();
     }
   }
@@ -113,14 +131,29 @@ final class RestartRollCall {
     }
   }
 
-  /** The voters that have not answered the roll call. */
-  SortedSet<String> absent() {
-    return rule.missing(report(0));
+  /** The voters that have left the roll call unanswered for seconds. */
+  List<String> absent() {
+    return silences.absent(otherVoters());
+  }
+
+  /** Whether it is too early to say which voters are {@link #absent}. */
+  boolean isUnsureWhoIsAbsent() {
+    return silences.isUnsureOf(otherVoters());
+  }
+
+  /** Says which voters' disks are of different histories, while that keeps this node out. */
+  Optional<String> dispute() {
+    return Optional.of(rule.disputing())
+        .filter(nodes -> !nodes.isEmpty())
+        .map(
+            nodes ->
+                "The disks of %s are not all of one history, as after a restore, and no majority of the voters has this node's. Move aside the data directories of the history to give up, and start those nodes empty: see docs/operating/backup.md."
+                    .formatted(String.join(", ", nodes)));
   }
 
   /** All voters, as far as this node and those that answered know. */
   List<String> voters() {
-    return Stream.concat(rule.roster(report(0)).stream(), Stream.of(seat.name())).sorted().toList();
+    return Stream.concat(otherVoters().stream(), Stream.of(seat.name())).sorted().toList();
   }
 
   /** Stops waiting for the absent voters. */
@@ -136,10 +169,24 @@ final class RestartRollCall {
       return seat.name()
           + " has no log, and waits for a leader to send one. Only init starts a new group.";
     }
+    if (dispute().isPresent()) {
+      return dispute().get();
+    }
     return admitted()
         ? seat.name() + " waits for the newest log of its group."
         : "%s waits for a leader, or for a roll call that %s must answer. If those are lost for good, see `tallyway recover`."
             .formatted(seat.name(), String.join(", ", absent()));
+  }
+
+  /** Whether a candidate's log passes for newer, though it lacks what is committed here. */
+  private boolean isOfOtherHistory(Message.AskVote ask) {
+    long end = ask.last().index();
+    return ask.last().reaches(log.last())
+        && (end < log.commitIndex() || !log.agreesWith(ask.eras(), end));
+  }
+
+  private SortedSet<String> otherVoters() {
+    return rule.roster(report(0), lastReports.values());
   }
 
   private void see(Entry entry, boolean committed) {
@@ -150,7 +197,15 @@ final class RestartRollCall {
 
   /** A blank node has nothing to vote with, so it waits for a leader however many have answered. */
   private boolean closeRound() {
-    return !log.blank() && rule.closeRound(report(0));
+    return !log.blank() && hasHeardListedNodes() && rule.closeRound(report(0));
+  }
+
+  /**
+   * All the voters that this disk knows may have been replaced since, and only a node that it does
+   * not know can say so. One that is not running holds nothing up for long.
+   */
+  private boolean hasHeardListedNodes() {
+    return seat.others().stream().allMatch(node -> rule.hasAnswered(node) || silences.isSlow(node));
   }
 
   private void callRoll() {
@@ -170,6 +225,14 @@ final class RestartRollCall {
             .toList();
     // A lone voter's disk may date from before the group grew, so it must hear whoever is listed.
     List<String> toHear = roster.size() == 1 ? seat.directory().get() : roster;
-    return new Message.Report(nonce, boot(), term, log.last(), committed.membersIndex(), toHear);
+    return new Message.Report(
+        nonce,
+        boot(),
+        term,
+        log.last(),
+        committed.membersIndex(),
+        toHear,
+        log.outline().erasThrough(log.last().index()),
+        log.commitIndex());
   }
 }

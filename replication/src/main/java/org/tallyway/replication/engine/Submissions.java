@@ -17,7 +17,7 @@ final class Submissions<R> {
   private final GroupLog log;
   private final Histogram commitTime;
   private final ArrayDeque<Waiting<R>> waiting = new ArrayDeque<>();
-  private int term;
+  private Position newest = Position.START;
 
   Submissions(World world, GroupLog log) {
     this.log = log;
@@ -31,7 +31,7 @@ final class Submissions<R> {
 
   CompletableFuture<Outcome<R>> add(long index) {
     var outcome = new CompletableFuture<Outcome<R>>();
-    term = log.ballot().term();
+    newest = log.last();
     waiting.add(new Waiting<>(index, loop.nanoTime(), outcome));
     return outcome;
   }
@@ -40,7 +40,7 @@ final class Submissions<R> {
     if (waiting.isEmpty() || waiting.getFirst().index() != index) {
       return;
     }
-    if (!log.outline().holds(new Position(term, index))) {
+    if (!log.outline().holds(new Position(newest.term(), index, newest.era()))) {
       abandon();
     } else {
       Waiting<R> first = waiting.remove();

@@ -69,6 +69,13 @@ final class Voter {
     start();
   }
 
+  /** Gives up entries that MicroRaft would take for the leader's, since it compares only terms. */
+  void cutAfter(long index) {
+    stop();
+    log.cutAfter(index);
+    start();
+  }
+
   void stop() {
     if (consensus != null) {
       consensus.stop();
@@ -162,7 +169,8 @@ final class Voter {
     }
     Message.Election sent =
         message instanceof Message.AskVote ask
-            ? ask.showing(log.outline().lastJoinOf(node))
+            ? ask.showing(
+                log.outline().lastJoinOf(node), log.outline().erasThrough(ask.last().index()))
             : message;
     log.afterSync(() -> outbox.send(node, sent));
   }

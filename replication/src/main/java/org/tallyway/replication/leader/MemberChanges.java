@@ -11,6 +11,8 @@ import org.tallyway.replication.world.Seat;
  * asks again until the change is done, so a change outlives any failover.
  */
 public final class MemberChanges {
+  private static final int FEWEST_VOTERS = 3;
+
   private final Seat seat;
   private final Leadership leadership;
   private final Members members;
@@ -55,8 +57,10 @@ public final class MemberChanges {
           : Progress.refused("This group has no node called " + node + ". " + voters());
     }
     Members rest = members.without(node);
-    if (rest.voters().isEmpty()) {
-      return Progress.refused(node + " is the only voter.");
+    if (members.voters().contains(node) && rest.voters().size() < FEWEST_VOTERS) {
+      return Progress.refused(
+          "A group of fewer than %d voters cannot lose a disk. Add a node before you remove %s. %s"
+              .formatted(FEWEST_VOTERS, node, voters()));
     }
     List<String> unfit =
         rest.voters().stream().filter(voter -> !leadership.healthy(voter)).toList();

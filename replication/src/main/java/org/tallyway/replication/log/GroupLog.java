@@ -8,10 +8,12 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.replication.model.Anchor;
 import org.tallyway.replication.model.Ballot;
 import org.tallyway.replication.model.Entry;
+import org.tallyway.replication.model.Eras;
 import org.tallyway.replication.model.Position;
 import org.tallyway.replication.wal.Frame;
 import org.tallyway.replication.wal.WriteAheadLog;
@@ -19,6 +21,7 @@ import org.tallyway.replication.world.Seat;
 import org.tallyway.replication.world.Tuning;
 import org.tallyway.replication.world.World;
 import org.tallyway.runtime.Halt;
+import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.metrics.Counter;
 import org.tallyway.runtime.store.DamagedException;
 
@@ -33,13 +36,16 @@ public final class GroupLog {
   private final WriteAheadLog wal;
   private final Tuning tuning;
   private final Counter damage;
+  private final boolean namesEras;
   private final RecentEntries recent = new RecentEntries();
   private volatile @Nullable Outline outline;
+  private LongConsumer onCut = _ -> {};
   private long commit;
   private Position durableEnd = Position.START;
 
-  private GroupLog(WriteAheadLog wal, World world) {
+  private GroupLog(WriteAheadLog wal, Seat seat, World world) {
     this.wal = wal;
+    namesEras = seat.role() != Role.BOARD;
     tuning = world.tuning();
     damage = world.metrics().counter("tallyway_raft_damage_total", "Damage found", "in", "log");
   }
@@ -48,7 +54,7 @@ public final class GroupLog {
   public static GroupLog recover(Seat seat, World world) throws IOException {
     Path directory = Files.createDirectories(seat.dataDir().resolve("raft"));
     world.disk().syncDirectory(seat.dataDir());
-    var log = new GroupLog(new WriteAheadLog(directory, world), world);
+    var log = new GroupLog(new WriteAheadLog(directory, world), seat, world);
     boolean intact = log.wal.recover(log::replay);
     if (log.outline != null && log.outline.base().index() > log.commit) {
       // Damage took the entries before an uncommitted one, so the rest cannot be trusted.
@@ -99,12 +105,8 @@ public final class GroupLog {
   public void onDurable(BiConsumer<Integer, Position> listener) {
     wal.onDurable(
         frame -> {
-          if (frame.entries().isEmpty()) {
-            frame.start().ifPresent(start -> durableEnd = start.position());
-          } else {
-            Entry last = frame.entries().getLast();
-            durableEnd = new Position(last.term(), last.index());
-          }
+          frame.start().ifPresent(start -> durableEnd = start.position());
+          frame.entries().forEach(entry -> durableEnd = durableEnd.then(entry));
           listener.accept(frame.ballot().term(), durableEnd);
         });
   }
@@ -112,6 +114,11 @@ public final class GroupLog {
   /** Sets what runs after every sync. */
   public void onSync(Runnable listener) {
     wal.onSync(listener);
+  }
+
+  /** Sets what is told the index after which entries were given up. */
+  public void onCut(LongConsumer listener) {
+    onCut = listener;
   }
 
   public boolean blank() {
@@ -133,10 +140,35 @@ public final class GroupLog {
     return outline == null ? Position.START : outline.last();
   }
 
-  /** Whether the log has an entry, or has gone on to a committed prefix that is at least as new. */
+  /** Whether the log has an entry, or has gone on to a committed prefix that holds it. */
   public boolean covers(Position position) {
     return outline != null
-        && (outline.holds(position) || outline.base().position().reaches(position));
+        && (outline.holds(position)
+            || (position.index() < outline.base().index() && !outline.contradicts(position)));
+  }
+
+  /**
+   * Whether the committed part of the log has another entry at a position's index. If that position
+   * is committed too, the group has had two histories.
+   */
+  public boolean isOtherHistory(Position position) {
+    return outline != null && position.index() <= commit && outline.contradicts(position);
+  }
+
+  /** Whether the committed part of the log and another committed prefix cannot both be true. */
+  public boolean isOtherHistory(Anchor prefix) {
+    return isOtherHistory(prefix.position()) || !agreesWith(prefix.eras(), prefix.index());
+  }
+
+  /** Whether a log with these eras may hold all that is committed here, as far as it goes. */
+  public boolean agreesWith(Eras eras, long lastIndex) {
+    long shared = Math.min(commit, lastIndex);
+    return outline == null || !outline.erasThrough(shared).differsFrom(eras, shared);
+  }
+
+  /** False for a board: its parties upgrade one at a time, and an older node cannot read a name. */
+  public boolean namesEras() {
+    return namesEras;
   }
 
   public Ballot ballot() {
@@ -186,6 +218,7 @@ public final class GroupLog {
     outline().cutAfter(index);
     recent.cutAfter(index);
     roll();
+    onCut.accept(index);
   }
 
   /** Gives up every entry, and goes on from a committed prefix that this node does not hold. */

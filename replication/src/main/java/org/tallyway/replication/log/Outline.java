@@ -1,12 +1,14 @@
 package org.tallyway.replication.log;
 
-import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import org.tallyway.replication.model.Anchor;
 import org.tallyway.replication.model.Entry;
+import org.tallyway.replication.model.Eras;
 import org.tallyway.replication.model.Members;
 import org.tallyway.replication.model.Payload;
 import org.tallyway.replication.model.Position;
@@ -19,8 +21,8 @@ import org.tallyway.runtime.Halt;
 public final class Outline {
   private final NavigableMap<Long, Entry> marks = new TreeMap<>();
 
-  /** Each node's last join before the base, which still tells an old copy that it is one. */
-  private final Map<String, Entry> forgottenJoins = new HashMap<>();
+  /** The eras by their first index: those of the base, and all since. */
+  private final NavigableMap<Long, Eras.Era> eras = new TreeMap<>();
 
   private Anchor base;
   private Position last;
@@ -30,6 +32,7 @@ public final class Outline {
     this.base = base;
     last = base.position();
     members = base.members();
+    base.eras().eras().forEach(era -> eras.put(era.first(), era));
   }
 
   /** The prefix whose entries are gone. It is committed. */
@@ -49,7 +52,30 @@ public final class Outline {
   /** The position of an index from the base to the end. */
   public Position at(long index) {
     Map.Entry<Long, Entry> mark = marks.floorEntry(index);
-    return new Position(mark == null ? base.position().term() : mark.getValue().term(), index);
+    Map.Entry<Long, Eras.Era> era = eras.floorEntry(index);
+    return new Position(
+        mark == null ? base.position().term() : mark.getValue().term(),
+        index,
+        era == null ? Eras.UNNAMED : era.getValue().name());
+  }
+
+  /** The eras through an index, which may lie before the base. */
+  public Eras erasThrough(long index) {
+    return new Eras(base.eras().knownFrom(), List.copyOf(eras.headMap(index, true).values()));
+  }
+
+  /** The first index of the era that an index is in, or 0 if that is unnamed. */
+  public long eraStart(long index) {
+    return Objects.requireNonNullElse(eras.floorKey(index), 0L);
+  }
+
+  /** Whether the log reaches a position's index, and is known to have had another entry there. */
+  public boolean contradicts(Position position) {
+    if (position.index() >= base.index()) {
+      return position.index() <= last.index() && !holds(position);
+    }
+    return position.term() > base.position().term()
+        || base.eras().at(position.index()).orElse(position.era()) != position.era();
   }
 
   public boolean holds(Position position) {
@@ -67,20 +93,34 @@ public final class Outline {
     long lastCommand = command > base.index() ? command : base.lastCommand();
     for (Entry mark : marks.headMap(index, true).reversed().values()) {
       if (mark.payload() instanceof Payload.Reconfigure(Members then)) {
-        return new Anchor(at(index), lastCommand, mark.index(), then);
+        return anchorAt(index, lastCommand, mark.index(), then);
       }
     }
-    return new Anchor(at(index), lastCommand, base.membersIndex(), base.members());
+    return anchorAt(index, lastCommand, base.membersIndex(), base.members());
+  }
+
+  private Anchor anchorAt(long index, long lastCommand, long membersIndex, Members then) {
+    List<Entry> joins =
+        then.all().stream().flatMap(node -> lastJoinOf(node, index).stream()).toList();
+    return new Anchor(at(index), lastCommand, membersIndex, then, erasThrough(index), joins);
   }
 
   /** The newest entry that admits any life of a node. */
   public Optional<Entry> lastJoinOf(String node) {
-    for (Entry mark : marks.reversed().values()) {
-      if (mark.payload() instanceof Payload.Join join && join.node().equals(node)) {
+    return lastJoinOf(node, last.index());
+  }
+
+  private Optional<Entry> lastJoinOf(String node, long through) {
+    for (Entry mark : marks.headMap(through, true).reversed().values()) {
+      if (isJoinOf(node, mark)) {
         return Optional.of(mark);
       }
     }
-    return Optional.ofNullable(forgottenJoins.get(node));
+    return base.joins().stream().filter(join -> isJoinOf(node, join)).findFirst();
+  }
+
+  private static boolean isJoinOf(String node, Entry entry) {
+    return entry.payload() instanceof Payload.Join join && join.node().equals(node);
   }
 
   void append(Entry entry) {
@@ -93,11 +133,15 @@ public final class Outline {
     if (entry.payload() instanceof Payload.Reconfigure(Members next)) {
       members = next;
     }
-    last = new Position(entry.term(), entry.index());
+    if (entry.payload() instanceof Payload.NewTerm(int era) && era != last.era()) {
+      eras.put(entry.index(), new Eras.Era(entry.index(), era));
+    }
+    last = last.then(entry);
   }
 
   void cutAfter(long index) {
     marks.tailMap(index, false).clear();
+    eras.tailMap(index, false).clear();
     last = at(index);
     members = anchorAt(index).members();
   }
@@ -105,11 +149,7 @@ public final class Outline {
   void forgetThrough(long index) {
     if (index > base.index()) {
       base = anchorAt(index);
-      for (Entry mark : marks.headMap(index, true).values()) {
-        if (mark.payload() instanceof Payload.Join join) {
-          forgottenJoins.put(join.node(), mark);
-        }
-      }
+      eras.headMap(base.eras().knownFrom(), false).clear();
       marks.headMap(index, true).clear();
     }
   }

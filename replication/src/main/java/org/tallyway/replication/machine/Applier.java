@@ -11,6 +11,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.replication.StateMachine;
 import org.tallyway.replication.log.GroupLog;
+import org.tallyway.replication.model.Anchor;
 import org.tallyway.replication.model.Entry;
 import org.tallyway.replication.model.Payload;
 import org.tallyway.replication.world.World;
@@ -25,6 +26,8 @@ public final class Applier<R> {
   private static final System.Logger LOG = System.getLogger(Applier.class.getName());
   private static final long SLICE_NANOS = Duration.ofMillis(2).toNanos();
   private static final int SLICE_ENTRIES = 256;
+  private static final String OF_UNKNOWN_HISTORY =
+      "the log no longer shows that it is of this group's history";
 
   /** Takes the result of each command. */
   @FunctionalInterface
@@ -73,7 +76,7 @@ public final class Applier<R> {
         world.metrics().counter("tallyway_raft_damage_total", "Damage found", "in", "state");
   }
 
-  public void open() {
+  private void open() {
     damaged = false;
     flaw = Optional.empty();
     readAhead.clear();
@@ -85,6 +88,34 @@ public final class Applier<R> {
       persisted = 0;
     } catch (RuntimeException e) {
       failed("open", e);
+    }
+  }
+
+  /** Opens the machine that the node's last life left, which only the log can vouch for. */
+  public void start() {
+    open();
+    long found = applied;
+    if (found > 0 && log.blank()) {
+      reportDamage(OF_UNKNOWN_HISTORY);
+    }
+    StateMachine<R> first = machine;
+    log.onCut(
+        index -> {
+          if (index < found && Objects.equals(machine, first)) {
+            reportDamage(OF_UNKNOWN_HISTORY);
+          }
+        });
+  }
+
+  /** Gives up a machine that would pass for a prefix's own, unless the log shows that it is. */
+  public void beforeJumpTo(Anchor prefix) {
+    long shared = Math.min(applied, prefix.index());
+    if (!log.blank()
+        && applied > 0
+        && applied >= prefix.lastCommand()
+        && (shared > log.last().index()
+            || !log.outline().erasThrough(shared).agreesWith(prefix.eras(), shared))) {
+      reportDamage(OF_UNKNOWN_HISTORY);
     }
   }
 

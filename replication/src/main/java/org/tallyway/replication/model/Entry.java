@@ -13,6 +13,7 @@ public record Entry(long index, int term, Payload payload) implements Wire {
   private static final int NEW_TERM = 2;
   private static final int JOIN = 3;
   private static final int RECONFIGURE = 4;
+  private static final int NEW_ERA = 5;
 
   /** The most that {@link #encode} takes. */
   public int bytes() {
@@ -33,7 +34,8 @@ public record Entry(long index, int term, Payload payload) implements Wire {
     out.number(index).i32(term);
     switch (payload) {
       case Payload.Command(byte[] bytes) -> out.u8(COMMAND).bytes(bytes);
-      case Payload.NewTerm() -> out.u8(NEW_TERM);
+      case Payload.NewTerm(int era) when era == Eras.UNNAMED -> out.u8(NEW_TERM);
+      case Payload.NewTerm(int era) -> out.u8(NEW_ERA).i32(era);
       case Payload.Join(String node, long boot) -> out.u8(JOIN).text(node).i64(boot);
       case Payload.Reconfigure(Members members) -> out.u8(RECONFIGURE).put(members);
     }
@@ -47,6 +49,7 @@ public record Entry(long index, int term, Payload payload) implements Wire {
     return switch (in.u8()) {
       case COMMAND -> new Payload.Command(in.raw(in.number(Integer.MAX_VALUE)));
       case NEW_TERM -> new Payload.NewTerm();
+      case NEW_ERA -> new Payload.NewTerm(in.i32());
       case JOIN -> new Payload.Join(Members.decodeName(in), in.i64());
       case RECONFIGURE -> new Payload.Reconfigure(Members.decode(in));
       default -> throw new InvalidException("a kind of entry is unknown");

@@ -4,8 +4,12 @@ package org.tallyway.replication.model;
 public sealed interface Payload {
   record Command(byte[] bytes) implements Payload {}
 
-  /** A leader's first entry. No other entry changes the term. */
-  record NewTerm() implements Payload {}
+  /** A leader's first entry. No other entry changes the term, or the {@link Eras era}. */
+  record NewTerm(int era) implements Payload {
+    public NewTerm() {
+      this(Eras.UNNAMED);
+    }
+  }
 
   /** Admits one life of a node, once the others have committed it. */
   record Join(String node, long boot) implements Payload {}

@@ -31,12 +31,13 @@ public final class MarkPage {
       return Optional.empty();
     }
     memory.position(slot * SLOT_BYTES);
-    return Optional.of(
-        new Mark(
-            new Lineage(memory.getInt()),
-            memory.getInt(),
-            new Position(memory.getInt(), memory.getLong()),
-            memory.getLong()));
+    var lineage = new Lineage(memory.getInt());
+    int term = memory.getInt();
+    int lastTerm = memory.getInt();
+    long lastIndex = memory.getLong();
+    long admittedAt = memory.getLong();
+    var last = new Position(lastTerm, lastIndex, memory.getInt());
+    return Optional.of(new Mark(lineage, term, last, admittedAt));
   }
 
   void write(Mark mark) {
@@ -47,7 +48,8 @@ public final class MarkPage {
         .putInt(mark.term())
         .putInt(mark.last().term())
         .putLong(mark.last().index())
-        .putLong(mark.admittedAt());
+        .putLong(mark.admittedAt())
+        .putInt(mark.last().era());
     select(slot);
   }
 

@@ -1,5 +1,6 @@
 package org.tallyway.replication.restart;
 
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -33,7 +34,8 @@ public final class SafeRestart {
   private final RandomGenerator random;
   private final Map<String, Message.Report> reports = new TreeMap<>();
   private Map<String, Long> earlierBoots = Map.of();
-  private Set<String> excused = Set.of();
+  private final Set<String> excused = new TreeSet<>();
+  private Set<String> disputing = Set.of();
   private final Set<String> witnesses = new TreeSet<>();
   private final MarkPage page;
 
@@ -154,6 +156,7 @@ public final class SafeRestart {
 
   /** Takes in an answer to the roll call. Call {@link #closeRound} next. */
   public void hear(String from, Message.Report report) {
+    excused.remove(from);
     if (report.nonce() == nonce) {
       reports.put(from, report);
     }
@@ -170,17 +173,21 @@ public final class SafeRestart {
       return false;
     }
     Map<String, Long> boots = new TreeMap<>();
+    Map<String, Message.Report> answers = new TreeMap<>(Map.of(self, own));
     int term = own.term();
-    Position newest = Position.START;
-    for (String voter : roster(own)) {
+    SortedSet<String> roster = roster(own);
+    for (String voter : roster) {
       Message.Report report = reports.get(voter);
       if (report != null) {
         boots.put(voter, report.boot());
+        answers.put(voter, report);
         term = Math.max(term, report.term());
-        newest = newest.reaches(report.last()) ? newest : report.last();
       }
     }
-    if (boots.equals(earlierBoots)) {
+    var histories = new Histories(answers, roster.size() + 1);
+    disputing = histories.settleFor(own) ? Set.of() : histories.disputing();
+    if (disputing.isEmpty() && boots.equals(earlierBoots)) {
+      Position newest = histories.newest();
       admit(term, newest, Math.max(newest.index(), own.last().index()), newest);
     }
     earlierBoots = boots;
@@ -188,9 +195,24 @@ public final class SafeRestart {
     return true;
   }
 
+  /**
+   * The voters whose logs were of different histories in the last round, unless that was settled.
+   */
+  public Set<String> disputing() {
+    return disputing;
+  }
+
   /** The other voters, going by the newest change of members that anybody knows to be committed. */
   public SortedSet<String> roster(Message.Report own) {
-    List<Message.Report> all = Stream.concat(Stream.of(own), reports.values().stream()).toList();
+    return roster(own, reports.values());
+  }
+
+  /** The same, by answers that need not be of the current round. */
+  public SortedSet<String> roster(Message.Report own, Collection<Message.Report> answers) {
+    List<Message.Report> all =
+        Stream.concat(Stream.of(own), answers.stream())
+            .filter(report -> !Histories.fork(own, report))
+            .toList();
     long newest = all.stream().mapToLong(Message.Report::rosterIndex).max().orElseThrow();
     return all.stream()
         .filter(report -> report.rosterIndex() == newest)
@@ -206,13 +228,21 @@ public final class SafeRestart {
     return missing;
   }
 
-  /** The override: roll calls of this life stop waiting for these voters, whatever they held. */
-  public void excuse(Set<String> voters) {
-    excused = Set.copyOf(voters);
+  /** Whether a node has answered the current round. */
+  public boolean hasAnswered(String node) {
+    return reports.containsKey(node);
+  }
+
+  /**
+   * The override: roll calls stop waiting for these voters, whatever they held, until they answer.
+   */
+  public void excuse(Collection<String> voters) {
+    excused.addAll(voters);
   }
 
   private void admit(int term, Position newFloor, long index, Position newMarkFrom) {
     inherited = Optional.empty();
+    disputing = Set.of();
     markFrom = newMarkFrom;
     admitted = true;
     floor = newFloor;
@@ -236,7 +266,7 @@ public final class SafeRestart {
     boot = lineage.draw(random);
     admitted = false;
     earlierBoots = Map.of();
-    excused = Set.of();
+    excused.clear();
     beginRound();
   }
 

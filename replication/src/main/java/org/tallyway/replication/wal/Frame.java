@@ -23,7 +23,7 @@ public record Frame(
   /** Frames start on a sector, so that a torn write cannot spoil an earlier frame. */
   static final int SECTOR_BYTES = 512;
 
-  /** The most that a frame takes beyond its entries. */
+  /** The most that a frame takes beyond its entries, and the tail of its anchor. */
   static final int MAX_OVERHEAD_BYTES = Members.MAX_BYTES + 2 * SECTOR_BYTES;
 
   private static final int MAGIC = 0x5457_414c;
@@ -44,7 +44,7 @@ public record Frame(
 
   /** Writes the frame at the start of a cleared buffer. */
   void write(ByteBuffer out) {
-    byte[] body =
+    Encoder fields =
         new Encoder(Entry.totalBytes(entries) + SECTOR_BYTES)
             .u8(VERSION)
             .number(stamp.sequence())
@@ -52,8 +52,9 @@ public record Frame(
             .put(ballot)
             .number(commit)
             .optional(start)
-            .list(entries)
-            .toArray();
+            .list(entries);
+    start.ifPresent(anchor -> anchor.encodeTail(fields));
+    byte[] body = fields.toArray();
     out.putInt(MAGIC).putInt(0).putInt(HEADER_BYTES + body.length).put(body);
     out.putInt(CHECKSUM_AT, checksum(out, 0, out.position()));
   }
@@ -86,12 +87,12 @@ public record Frame(
           "The replication log has format %d, and this release reads format %d. Run the release that wrote it."
               .formatted(version, VERSION));
     }
-    return new Frame(
-        new Stamp(in.number(), in.i64()),
-        Ballot.decode(in),
-        in.number(),
-        in.optional(Anchor::decode),
-        in.list(Integer.MAX_VALUE, Entry::decode));
+    var stamp = new Stamp(in.number(), in.i64());
+    Ballot ballot = Ballot.decode(in);
+    long commit = in.number();
+    Optional<Anchor> start = in.optional(Anchor::decode);
+    List<Entry> entries = in.list(Integer.MAX_VALUE, Entry::decode);
+    return new Frame(stamp, ballot, commit, start.map(anchor -> anchor.withTail(in)), entries);
   }
 
   private static int checksum(ByteBuffer buffer, int at, int length) {

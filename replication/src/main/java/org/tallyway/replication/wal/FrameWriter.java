@@ -5,6 +5,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
+import org.tallyway.replication.model.Anchor;
 import org.tallyway.replication.model.Entry;
 import org.tallyway.replication.world.Disk;
 import org.tallyway.runtime.store.FileWork;
@@ -28,7 +29,11 @@ final class FrameWriter {
 
   /** Returns the offset for the next frame, once this one is durable. */
   int write(Path file, int offset, Frame frame) throws IOException {
-    int room = Entry.totalBytes(frame.entries()) + Frame.MAX_OVERHEAD_BYTES + PAGE_BYTES;
+    int room =
+        Entry.totalBytes(frame.entries())
+            + Frame.MAX_OVERHEAD_BYTES
+            + Anchor.MAX_TAIL_BYTES
+            + PAGE_BYTES;
     if (room > buffer.capacity()) {
       buffer = ByteBuffer.allocateDirect(2 * Integer.highestOneBit(room));
     }

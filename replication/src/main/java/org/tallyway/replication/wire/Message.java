@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Optional;
 import org.tallyway.replication.model.Anchor;
 import org.tallyway.replication.model.Entry;
+import org.tallyway.replication.model.Eras;
 import org.tallyway.replication.model.Position;
 
 /** A one-way message between two replicas. Answers go to the sender's listed address. */
@@ -57,15 +58,17 @@ public sealed interface Message {
    * @param trial a pre-vote, which changes nobody's term
    * @param sticky whether a node that still hears a leader should refuse
    * @param join the newest entry in the candidate's log that admits a life of the node asked
+   * @param eras those of the candidate's log
    */
-  record AskVote(int term, Position last, boolean trial, boolean sticky, Optional<Entry> join)
+  record AskVote(
+      int term, Position last, boolean trial, boolean sticky, Optional<Entry> join, Eras eras)
       implements Election {
     public AskVote(int term, Position last, boolean trial, boolean sticky) {
-      this(term, last, trial, sticky, Optional.empty());
+      this(term, last, trial, sticky, Optional.empty(), Eras.NONE);
     }
 
-    public AskVote showing(Optional<Entry> lastJoin) {
-      return new AskVote(term, last, trial, sticky, lastJoin);
+    public AskVote showing(Optional<Entry> lastJoin, Eras ownEras) {
+      return new AskVote(term, last, trial, sticky, lastJoin, ownEras);
     }
   }
 
@@ -81,10 +84,25 @@ public sealed interface Message {
    *
    * @param rosterIndex the index of the newest change of members known to be committed
    * @param roster the voters after that change, and after any later one in the log
+   * @param eras those of the whole log
+   * @param commit an index known to be committed
    */
   record Report(
-      long nonce, long boot, int term, Position last, long rosterIndex, List<String> roster)
-      implements Message {}
+      long nonce,
+      long boot,
+      int term,
+      Position last,
+      long rosterIndex,
+      List<String> roster,
+      Eras eras,
+      long commit)
+      implements Message {
+    /** The report of a node that can show nothing of its history. */
+    public Report(
+        long nonce, long boot, int term, Position last, long rosterIndex, List<String> roster) {
+      this(nonce, boot, term, last, rosterIndex, roster, Eras.NONE, 0);
+    }
+  }
 
   /** A message about lineages. It has a method of its own. */
   sealed interface Witnessing extends Message {}

@@ -1,14 +1,19 @@
 package org.tallyway.replication.wire;
 
+import java.util.List;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.Encoder;
 import org.tallyway.protocol.wire.InvalidException;
 import org.tallyway.replication.model.Anchor;
 import org.tallyway.replication.model.Entry;
+import org.tallyway.replication.model.Eras;
 import org.tallyway.replication.model.Members;
 import org.tallyway.replication.model.Position;
 
-/** Messages as bytes: a version, a kind, then the fields in order. */
+/**
+ * Messages as bytes: a version, a kind, then the fields in order. What concerns eras comes last,
+ * since a board's older nodes neither read nor write it.
+ */
 public final class MessageCodec {
   private static final int VERSION = 1;
   private static final int USUAL_BYTES = 64;
@@ -49,9 +54,10 @@ public final class MessageCodec {
               .number(append.commit())
               .number(append.heldByAll())
               .bool(append.urgent())
-              .list(append.entries());
+              .list(append.entries())
+              .i32(append.previous().era());
       case Message.Jump(int term, long serial, Anchor anchor) ->
-          out.choice(Kind.JUMP).i32(term).number(serial).put(anchor);
+          anchor.encodeTail(out.choice(Kind.JUMP).i32(term).number(serial).put(anchor));
       case Message.Ack ack ->
           out.choice(Kind.ACK)
               .i32(ack.term())
@@ -70,6 +76,7 @@ public final class MessageCodec {
             .bool(ask.sticky())
             .bool(ask.join().isPresent());
         ask.join().ifPresent(out::put);
+        out.put(ask.eras());
       }
       case Message.Vote(int term, boolean trial, boolean granted) ->
           out.choice(Kind.VOTE).i32(term).bool(trial).bool(granted);
@@ -83,7 +90,9 @@ public final class MessageCodec {
               .i32(report.term())
               .put(report.last())
               .i64(report.rosterIndex())
-              .list(report.roster(), Encoder::text);
+              .list(report.roster(), Encoder::text)
+              .put(report.eras())
+              .number(report.commit());
       case Message.AskCurrent(long nonce) -> out.choice(Kind.ASK_CURRENT).i64(nonce);
       case Message.Current(long nonce, long index) ->
           out.choice(Kind.CURRENT).i64(nonce).number(index);
@@ -111,28 +120,32 @@ public final class MessageCodec {
               .formatted(version, VERSION));
     }
     return switch (in.choice(KINDS)) {
-      case APPEND ->
-          new Message.Append(
-              in.i32(),
-              in.number(),
-              Position.decode(in),
-              in.number(),
-              in.number(),
-              in.bool(),
-              in.list(Integer.MAX_VALUE, Entry::decode));
-      case JUMP -> new Message.Jump(in.i32(), in.number(), Anchor.decode(in));
+      case APPEND -> decodeAppend(in);
+      case JUMP -> new Message.Jump(in.i32(), in.number(), Anchor.decode(in).withTail(in));
       case ACK ->
           new Message.Ack(in.i32(), in.number(), in.number(), in.i64(), in.bool(), in.bool());
       case REJECT -> new Message.Reject(in.i32(), in.number(), in.i64());
       case ASK_VOTE ->
           new Message.AskVote(
-              in.i32(), Position.decode(in), in.bool(), in.bool(), in.optional(Entry::decode));
+              in.i32(),
+              Position.decode(in),
+              in.bool(),
+              in.bool(),
+              in.optional(Entry::decode),
+              decodeEras(in));
       case VOTE -> new Message.Vote(in.i32(), in.bool(), in.bool());
       case TAKE_OVER -> new Message.TakeOver(in.i32(), Position.decode(in));
       case ROLL_CALL -> new Message.RollCall(in.i64());
       case REPORT ->
           new Message.Report(
-              in.i64(), in.i64(), in.i32(), Position.decode(in), in.i64(), Members.decodeNames(in));
+              in.i64(),
+              in.i64(),
+              in.i32(),
+              Position.decode(in),
+              in.i64(),
+              Members.decodeNames(in),
+              decodeEras(in),
+              in.remaining() == 0 ? 0 : in.number());
       case ASK_CURRENT -> new Message.AskCurrent(in.i64());
       case CURRENT -> new Message.Current(in.i64(), in.number());
       case ASK_LIFE -> new Message.AskLife(in.i64());
@@ -140,5 +153,22 @@ public final class MessageCodec {
       case ASK_UNREPLACED -> new Message.AskUnreplaced(in.i64());
       case UNREPLACED -> new Message.Unreplaced(in.i64(), in.number(), Members.decodeNames(in));
     };
+  }
+
+  private static Message.Append decodeAppend(Decoder in) {
+    int term = in.i32();
+    long serial = in.number();
+    Position place = Position.decode(in);
+    long commit = in.number();
+    long heldByAll = in.number();
+    boolean urgent = in.bool();
+    List<Entry> entries = in.list(Integer.MAX_VALUE, Entry::decode);
+    int era = in.remaining() == 0 ? Eras.UNNAMED : in.i32();
+    var previous = new Position(place.term(), place.index(), era);
+    return new Message.Append(term, serial, previous, commit, heldByAll, urgent, entries);
+  }
+
+  private static Eras decodeEras(Decoder in) {
+    return in.remaining() == 0 ? Eras.NONE : Eras.decode(in);
   }
 }

@@ -227,6 +227,50 @@ class LostDiskTest {
   }
 
   @Test
+  void aCandidateThatHasRestartedStillKnowsOfTheTwin() {
+    Rig rig = Rig.running(5, 15);
+    Life leader = rig.awaitLeader();
+    List<String> followers = rig.followers();
+    Life first = rig.life(followers.getFirst());
+    List<String> behind = followers.subList(1, 3);
+    Life twin = rig.startOn(first.name, rig.backUp(first.name));
+    rig.await("the twin serves", twin.replica::serving);
+    rig.commit(MANY);
+    rig.clock.runFor(Duration.ofSeconds(2));
+    for (String name : behind) {
+      rig.kill(name);
+      rig.start(name);
+      rig.await("it serves", rig.life(name).replica::serving);
+    }
+    rig.isolate(behind.toArray(String[]::new));
+    rig.commit(5);
+
+    List<String> holders = List.of(leader.name, followers.getLast());
+    holders.forEach(rig::kill);
+    twin.loop.crash();
+    rig.network.readdress(first.name, first.rpc);
+    rig.heal();
+    assertThat(rig.clock.runUntil(() -> !rig.leaders().isEmpty(), Duration.ofSeconds(5))).isFalse();
+
+    holders.forEach(rig::start);
+    rig.assertAllHoldEverything();
+  }
+
+  @Test
+  void aLogOnAnotherDiskIsFoundThroughItsLink() throws IOException {
+    Rig rig = Rig.running(3, 17);
+    rig.commit(20);
+    rig.listed.forEach(rig::kill);
+    for (String name : rig.listed) {
+      Path log = rig.dataDir(name).resolve("raft");
+      Files.createSymbolicLink(log, Files.move(log, rig.dataDir(name + "-fast")));
+    }
+    rig.listed.forEach(rig::start);
+
+    rig.assertAllHoldEverything();
+  }
+
+  @Test
   void aLeaderThatReportsDamageHandsOverAndIsRepaired() {
     Rig rig = Rig.running(3, 11);
     rig.commit(30);

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -50,13 +51,17 @@ class OperatorTest {
   }
 
   @Test
-  void aLoneNodeGrowsIntoAGroupAndShrinksBack() {
+  void aLoneNodeGrowsIntoAGroupThatNeverShrinksBelowThree() {
     Rig rig = Rig.running(1, 2);
     rig.commit(100);
     add(rig, "m0");
     add(rig, "m1");
+    add(rig, "m2");
     remove(rig, "n0");
-    remove(rig, "m0");
+
+    Progress refusal = rig.repeat("m1", (admin, done) -> admin.remove("m0", done));
+    assertThat(refusal.stage()).isEqualTo(Progress.Stage.REFUSED);
+    assertThat(rig.awaitLeader().replica.voters()).containsExactly("m0", "m1", "m2");
     rig.assertAllHoldEverything();
   }
 
@@ -76,13 +81,16 @@ class OperatorTest {
 
   @Test
   void aRemovalThatNeverCommitsDoesNotStrandTheNewestLogOnTheLeavingNode() {
-    Rig rig = Rig.running(3, 10);
+    Rig rig = Rig.running(4, 10);
     Life leader = rig.awaitLeader();
     String leaving = rig.followers().getFirst();
     rig.clock.runFor(Duration.ofMillis(100));
-    rig.isolate(rig.followers().getLast());
+    long before = leader.metric("last_index");
+    rig.isolate(leader.name, leaving);
     leader.loop.execute(() -> leader.replica.admin().remove(leaving, _ -> {}));
     rig.clock.runFor(Duration.ofMillis(20));
+    assertThat(leader.metric("commit_index")).isEqualTo(before);
+    assertThat(leader.metric("last_index")).isEqualTo(before + 1);
     rig.kill(leader.name);
     rig.heal();
     rig.assertAllHoldEverything();
@@ -90,7 +98,7 @@ class OperatorTest {
 
   @Test
   void aRemovedNodeStopsServingAndCanBeAddedAgain() {
-    Rig rig = Rig.running(3, 3);
+    Rig rig = Rig.running(4, 3);
     assertThat(rig.repeat("n0", (admin, done) -> admin.remove("n2", done)).stage())
         .isEqualTo(Progress.Stage.DONE);
     assertThat(rig.life("n2").replica.serving()).isFalse();
@@ -121,17 +129,20 @@ class OperatorTest {
 
   @Test
   void changesThatWouldCostTheQuorumOrNameAStrangerAreNotMade() {
-    Rig rig = Rig.running(3, 5);
+    Rig rig = Rig.running(4, 5);
     String leader = rig.awaitLeader().name;
     List<String> followers = rig.followers();
     rig.kill(followers.getFirst());
-    rig.clock.runFor(Duration.ofSeconds(1));
-    assertThat(
-            rig.repeat(leader, (admin, done) -> admin.remove(followers.getLast(), done)).detail())
-        .contains("no quorum");
+    rig.life(followers.get(1)).loop.pause();
+    rig.clock.runFor(Duration.ofMillis(200));
+    var answer = new CompletableFuture<Progress>();
+    Life life = rig.life(leader);
+    life.loop.execute(() -> life.replica.admin().remove(followers.getLast(), answer::complete));
+    assertThat(rig.clock.await(answer).detail()).contains("no quorum");
+    rig.life(followers.get(1)).loop.resume();
     assertThat(rig.repeat(leader, (admin, done) -> admin.add("stranger", done)).stage())
         .isEqualTo(Progress.Stage.REFUSED);
-    assertThat(rig.life(leader).replica.admin().members().all()).hasSize(3);
+    assertThat(rig.life(leader).replica.admin().members().all()).hasSize(4);
   }
 
   @Test
@@ -191,6 +202,86 @@ class OperatorTest {
     rig.start(leader);
     assertThatThrownBy(() -> rig.clock.runFor(Duration.ofSeconds(3)))
         .hasMessageContaining("commands that its group has lost");
+  }
+
+  @Test
+  void aSecondForceNamesAndExcusesNoNodeThatAnswers() {
+    Rig rig = Rig.running(3, 11);
+    String newest = rig.awaitLeader().name;
+    String lagging = rig.followers().getFirst();
+    String lost = rig.followers().getLast();
+    rig.kill(lagging);
+    rig.commit(20);
+    List.of(newest, lost).forEach(rig::kill);
+    List.of(newest, lagging).forEach(rig::start);
+
+    for (int time = 0; time < 20; time++) {
+      assertThat(recover(rig, lagging, true).detail())
+          .contains("no answer from " + lost + ".")
+          .doesNotContain("start empty nodes");
+      rig.clock.runFor(Duration.ofMillis(103));
+    }
+    rig.life(newest).loop.pause();
+    rig.clock.runFor(Duration.ofSeconds(1));
+    rig.life(newest).loop.resume();
+    recover(rig, newest, true);
+    rig.assertAllHoldEverything();
+  }
+
+  @Test
+  void forcingTheLaggingNodesTwiceLosesNothingThatARunningNodeHolds() {
+    Rig rig = Rig.running(5, 12);
+    String newest = rig.awaitLeader().name;
+    List<String> followers = rig.followers();
+    List<String> lagging = followers.subList(0, 3);
+    Path snapshot = rig.backUp(followers.get(2));
+    followers.subList(0, 2).forEach(rig::kill);
+    rig.commit(20);
+    List.of(newest, followers.get(2), followers.get(3)).forEach(rig::kill);
+    rig.restore(followers.get(2), snapshot);
+    lagging.forEach(rig::start);
+    rig.start(newest);
+
+    for (String name : lagging) {
+      for (int time = 0; time < 5; time++) {
+        recover(rig, name, true);
+        rig.clock.runFor(Duration.ofMillis(203));
+      }
+      rig.isolate(name);
+      rig.clock.runFor(Duration.ofSeconds(1));
+      rig.heal();
+      rig.clock.runFor(Duration.ofSeconds(3));
+    }
+    assertThat(rig.leaders()).isEmpty();
+    recover(rig, newest, true);
+    rig.assertAllHoldEverything();
+  }
+
+  @Test
+  void replicasThatMissedTheirRemovalFormNoGroupWithAnOldDisk() {
+    Rig rig = Rig.running(3, 13);
+    rig.commit(5);
+    Path backup = rig.backUp("n0");
+    for (String name : List.of("1", "2")) {
+      add(rig, "m" + name);
+      rig.kill("n" + name);
+      assertThat(rig.repeat("n0", (admin, done) -> admin.remove("n" + name, done)).stage())
+          .isEqualTo(Progress.Stage.DONE);
+      rig.restore("n" + name, backup);
+    }
+    rig.commit(5);
+    rig.kill("n0");
+    rig.restore("n0", backup);
+    List<String> old = List.of("n0", "n1", "n2");
+    rig.isolate("m1", "m2");
+    old.forEach(rig::start);
+    rig.clock.runFor(Duration.ofMillis(800));
+    assertThat(old).allMatch(name -> rig.life(name).metric("admitted") == 0);
+
+    rig.heal();
+    rig.clock.runFor(Duration.ofSeconds(3));
+    List.of("n1", "n2").forEach(rig::kill);
+    rig.assertAllHoldEverything();
   }
 
   private static Progress recover(Rig rig, String name, boolean force) {

@@ -112,15 +112,15 @@ class OwnDiskTest {
 
   @Test
   void aFormerMemberThatMissedItsRemovalIsNoWitness() {
-    Rig rig = running(3);
+    Rig rig = running(4);
     String leader = rig.awaitLeader().name;
     String former = rig.followers().getFirst();
     String restarted = rig.followers().getLast();
     rig.isolate(former);
     var _ = rig.repeat(leader, (admin, done) -> admin.remove(former, done));
-    assertThat(rig.life(restarted).metric("voters")).isEqualTo(2);
+    assertThat(rig.life(restarted).metric("voters")).isEqualTo(3);
     rig.killProcess(restarted);
-    rig.isolate(leader);
+    rig.isolate(former, restarted);
     rig.start(restarted);
     rig.clock.runFor(Duration.ofSeconds(5));
 

@@ -1,7 +1,10 @@
 package org.tallyway.runtime.store;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
@@ -12,17 +15,26 @@ public final class FileTrees {
 
   /** Deletes the tree, if there is one. Links are removed, never followed. */
   public static void delete(Path root) throws IOException {
-    if (Files.exists(root)) {
-      for (Path path : walk(root).reversed()) {
+    if (Files.exists(root, LinkOption.NOFOLLOW_LINKS)) {
+      for (Path path : list(root).reversed()) {
         Files.delete(path);
       }
     }
   }
 
-  /** A directory and everything below it, each parent before its children. */
+  /**
+   * A directory and everything below it, each parent before its children. Links are followed, and
+   * one that leads nowhere is listed as it is.
+   */
   public static List<Path> walk(Path root) throws IOException {
-    try (Stream<Path> paths = Files.walk(root)) {
+    return list(root, FileVisitOption.FOLLOW_LINKS);
+  }
+
+  private static List<Path> list(Path root, FileVisitOption... options) throws IOException {
+    try (Stream<Path> paths = Files.walk(root, options)) {
       return paths.sorted().toList();
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
     }
   }
 }

@@ -12,6 +12,7 @@ import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.tallyway.board.assembly.message.Stance;
 import org.tallyway.protocol.genesis.Genesis;
+import org.tallyway.replication.restart.Silences;
 
 /**
  * Decides when one life of a node may acknowledge and hold. A node cannot tell that its disk is
@@ -36,13 +37,15 @@ public final class Rejoining {
   private final RandomGenerator random;
   private final Map<Integer, Seen> seenBy = new HashMap<>();
   private final Set<Integer> sawAnotherCopy = new HashSet<>();
-  private Set<Integer> excused = Set.of();
+  private final Set<Integer> excused = new HashSet<>();
+  private final Silences<Integer> silences = new Silences<>();
   private OptionalLong termCalled = OptionalLong.empty();
   private long boot;
   private boolean rooted;
   private boolean admitted;
   private boolean forced;
   private long spentTerm = -1;
+  private long ownTerm;
   private int doubtTicks;
 
   /**
@@ -89,6 +92,7 @@ public final class Rejoining {
 
   public void tick() {
     doubtTicks = Math.max(0, doubtTicks - 1);
+    silences.pass(Watchdog.TICK);
   }
 
   public void hear(int party, Stance stance) {
@@ -103,6 +107,10 @@ public final class Rejoining {
         welcomedAt = OptionalLong.of(stance.decided().height());
       }
       seenBy.put(party, new Seen(stance.boot(), sighting.lives(), stance.term(), welcomedAt));
+      // One that stays in a term which the others have left holds the roll call up just the same.
+      if (!needsEndOf(stance.term()) || needsEndOf(ownTerm)) {
+        silences.heard(party);
+      }
     }
   }
 
@@ -111,7 +119,8 @@ public final class Rejoining {
     if (admitted) {
       return false;
     }
-    if (termCalled.isEmpty() && rooted && absent().isEmpty()) {
+    ownTerm = term;
+    if (termCalled.isEmpty() && rooted && awaited().isEmpty()) {
       termCalled = OptionalLong.of(term);
     }
     long welcomes =
@@ -120,7 +129,7 @@ public final class Rejoining {
             .count();
     admitted =
         (forced || decidedHeight > backsAbove)
-            && (welcomes >= Genesis.QUORUM || (termCalled.isPresent() && absent().isEmpty()));
+            && (welcomes >= Genesis.QUORUM || (termCalled.isPresent() && awaited().isEmpty()));
     if (admitted) {
       rooted = true;
       spentTerm = term;
@@ -128,23 +137,36 @@ public final class Rejoining {
     return admitted;
   }
 
-  /** The parties that the roll call waits for. */
+  /** The parties that have left the roll call unanswered for seconds. */
   public List<Integer> absent() {
+    return silences.absent(others());
+  }
+
+  /** Whether it is too early to say which parties are {@link #absent}. */
+  public boolean isUnsureWhoIsAbsent() {
+    return silences.isUnsureOf(others());
+  }
+
+  private List<Integer> others() {
+    return IntStream.range(0, Genesis.PARTIES).filter(party -> party != self).boxed().toList();
+  }
+
+  /** The parties that the roll call waits for. */
+  private List<Integer> awaited() {
     long after = termCalled.orElse(-1);
-    return IntStream.range(0, Genesis.PARTIES)
-        .filter(party -> party != self && !excused.contains(party))
+    return others().stream()
+        .filter(party -> !excused.contains(party))
         .filter(
             party ->
                 Optional.ofNullable(seenBy.get(party))
                     .filter(seen -> seen.term() > after)
                     .isEmpty())
-        .boxed()
         .toList();
   }
 
   /** The override: this life stops waiting for these parties, whatever they held. */
   public void excuse(Collection<Integer> parties) {
-    excused = Set.copyOf(parties);
+    excused.addAll(parties);
     forced = true;
     rooted = true;
   }
@@ -160,7 +182,8 @@ public final class Rejoining {
       admitted = false;
       seenBy.clear();
       sawAnotherCopy.clear();
-      excused = Set.of();
+      excused.clear();
+      silences.reset();
       forced = false;
       termCalled = OptionalLong.empty();
     }

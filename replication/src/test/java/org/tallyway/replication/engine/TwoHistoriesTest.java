@@ -1,0 +1,165 @@
+package org.tallyway.replication.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.tallyway.replication.rig.Life;
+import org.tallyway.replication.rig.Rig;
+import org.tallyway.runtime.store.FileTrees;
+
+/** A group goes back to Monday's disks and goes on. Then a disk of the lost Tuesday turns up. */
+class TwoHistoriesTest {
+  private static final String HALT = "commands that its group has lost";
+
+  private final Rig rig = Rig.running(3, 1);
+  private long mondaysEnd;
+
+  /** With many commands, the leader's log no longer reaches back to Tuesday's end. */
+  @ParameterizedTest
+  @ValueSource(ints = {30, 1000})
+  void aDiskOfTheLostHistoryNeverJoinsTheGroup(int commands) {
+    Map<String, Path> tuesday = loseTuesday(20);
+    rig.commit(commands);
+    String odd = rig.followers().getFirst();
+    rig.kill(odd);
+    rig.commit(commands);
+    rig.restore(odd, tuesday.get(odd));
+
+    Life back = rig.start(odd);
+
+    assertThatThrownBy(() -> rig.clock.runFor(Duration.ofSeconds(3))).hasMessageContaining(HALT);
+    assertThat(back.replica.serving()).isFalse();
+  }
+
+  @Test
+  void aStateOfTheLostHistoryIsReplacedIfItsLogIsGone() throws IOException {
+    Map<String, Path> tuesday = loseTuesday(40);
+    rig.commit(5);
+    String odd = rig.followers().getFirst();
+    rig.kill(odd);
+    rig.restore(odd, tuesday.get(odd));
+    FileTrees.delete(rig.dataDir(odd).resolve("raft"));
+
+    rig.start(odd);
+
+    rig.assertAllHoldEverything();
+  }
+
+  @Test
+  void twoDisksOfOneHistoryOutvoteALaterTermOfAnother() {
+    Map<String, Path> tuesday = loseTuesday(20);
+    rig.commit(1);
+    restartAll();
+    rig.listed.forEach(rig::kill);
+    List<String> found = List.of("n0", "n1");
+    found.forEach(name -> rig.restore(name, tuesday.get(name)));
+    rig.forgetAfter(mondaysEnd);
+    rig.listed.forEach(rig::start);
+
+    assertThatThrownBy(() -> rig.clock.runFor(Duration.ofSeconds(3))).hasMessageContaining(HALT);
+    assertThat(rig.life("n2").metric("admitted")).isZero();
+    rig.kill("n2");
+    rig.awaitAllServing();
+    assertThat(rig.awaitLeader().tape().numbers()).hasSize(25);
+  }
+
+  @Test
+  void aLaterTermThatConfirmedNothingGivesWayToTheCommittedHistory() {
+    Map<String, Path> tuesday = loseTuesday(20);
+    restartAll();
+    rig.listed.forEach(rig::kill);
+    List.of("n0", "n1").forEach(name -> rig.restore(name, tuesday.get(name)));
+    rig.listed.forEach(rig::start);
+
+    rig.awaitAllServing();
+    assertThat(rig.lives.values()).allMatch(life -> life.tape().numbers().size() == 25);
+  }
+
+  @Test
+  void withNoMajorityForEitherHistoryTheGroupWaitsAndSaysWhy() {
+    Map<String, Path> tuesday = loseTuesday(20);
+    rig.commit(5);
+    restartAll();
+    rig.listed.forEach(rig::kill);
+    rig.restore("n0", tuesday.get("n0"));
+    rig.wipe("n1");
+    rig.listed.forEach(rig::start);
+    rig.clock.runFor(Duration.ofSeconds(5));
+
+    assertThat(rig.lives.values()).allMatch(life -> life.metric("admitted") == 0);
+    assertThat(rig.repeat("n0", (admin, done) -> done.accept(admin.recover(true))).detail())
+        .contains("n0, n2 are not all of one history");
+  }
+
+  @Test
+  void anUnconfirmedEndOfTheLostHistoryIsDroppedThoughItsTermIsTheLeaders() {
+    Map<String, Path> monday = stopAndCopy();
+    rig.listed.forEach(rig::start);
+    rig.await("an election", () -> rig.lives.values().stream().anyMatch(TwoHistoriesTest::hasWon));
+    Life leader =
+        rig.lives.values().stream().filter(TwoHistoriesTest::hasWon).findAny().orElseThrow();
+    rig.isolate(leader.name);
+    rig.clock.runFor(Duration.ofMillis(20));
+    Path unconfirmed = rig.backUp(leader.name);
+    long term = leader.metric("term");
+    rig.heal();
+    goBackTo(monday);
+    assertThat(rig.awaitLeader().metric("term")).isEqualTo(term);
+    String odd = rig.followers().getFirst();
+    rig.commit(5);
+    rig.kill(odd);
+    rig.restore(odd, unconfirmed);
+
+    rig.start(odd);
+
+    rig.assertAllHoldEverything();
+  }
+
+  private static boolean hasWon(Life life) {
+    return life.metric("elections_won_total") > 0;
+  }
+
+  /** Returns Tuesday's disks, and leaves the group running on Monday's. */
+  private Map<String, Path> loseTuesday(int commands) {
+    rig.commit(5);
+    Map<String, Path> monday = stopAndCopy();
+    mondaysEnd = rig.confirmed.lastKey();
+    rig.listed.forEach(rig::start);
+    rig.awaitAllServing();
+    rig.commit(commands);
+    Map<String, Path> tuesday = stopAndCopy();
+    rig.listed.forEach(rig::start);
+    rig.forgetAfter(mondaysEnd);
+    goBackTo(monday);
+    return tuesday;
+  }
+
+  private void goBackTo(Map<String, Path> disks) {
+    rig.listed.forEach(rig::kill);
+    disks.forEach(rig::restore);
+    rig.listed.forEach(rig::start);
+    rig.awaitAllServing();
+  }
+
+  private Map<String, Path> stopAndCopy() {
+    rig.clock.runFor(Duration.ofSeconds(2));
+    rig.listed.forEach(rig::kill);
+    return rig.listed.stream().collect(Collectors.toMap(name -> name, rig::backUp));
+  }
+
+  private void restartAll() {
+    rig.clock.runFor(Duration.ofSeconds(1));
+    rig.listed.forEach(rig::kill);
+    rig.listed.forEach(rig::start);
+    rig.awaitAllServing();
+  }
+}

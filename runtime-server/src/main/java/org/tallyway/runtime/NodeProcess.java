@@ -20,6 +20,7 @@ public final class NodeProcess {
    */
   public static void run(NodeConfig config, Function<NodeContext, RunningNode> role) {
     System.getProperties().putIfAbsent("java.util.logging.SimpleFormatter.format", LOG_FORMAT);
+    LogRation.install();
     Halt.install();
     HeapBacking.fillIfAsked();
     try (var _ = NodeLock.acquire(config.files(), config.name())) {

@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.tallyway.runtime.flow.Shares;
+import org.tallyway.runtime.http.HeadLimit;
 import org.tallyway.runtime.http.NoUpgrade;
 import org.tallyway.runtime.http.Requester;
 
@@ -20,36 +21,54 @@ import org.tallyway.runtime.http.Requester;
  * The connections to a process's ports that have shown no token, pass or certificate. They count
  * from the moment they are accepted, before any handshake. Once there are too many, each new one
  * ends the oldest of the address that has most. So strangers never use up the file descriptors, and
- * never keep anyone from connecting.
+ * never keep anyone from connecting. Connections with a pass, or with another party's certificate,
+ * have places of their own under the same rule.
  */
 public final class AnonymousConnections {
   private static final int MOST = 16_384;
 
-  /** What one connection can make a node buffer, with room to spare. */
-  private static final int HEAP_BYTES_EACH = 64 << 10;
+  private static final int FEWEST = 512;
+
+  /**
+   * A connection can hold 64 KiB that no share pays for, and all may take an eighth of the heap.
+   */
+  private static final int HEAP_BYTES_EACH = 512 << 10;
 
   private static final AttributeKey<Shares.Holding> PLACE = AttributeKey.valueOf("stranger");
+  private static final AttributeKey<Shares> PLACES_FOR_NODES = AttributeKey.valueOf("nodes");
 
   private static final AttributeKey<Future<?>> DEADLINE = AttributeKey.valueOf("first words");
   private static final long FIRST_WORDS_SECONDS = 20;
 
   private final Shares places;
+  private final Shares placesForNodes;
 
   AnonymousConnections(long most) {
     places = new Shares(most, Duration.ZERO);
+    placesForNodes = new Shares(2 * most, Duration.ZERO);
   }
 
-  /** As many as leave this process half its file descriptors. */
+  /** So many that they and the nodes' leave this process a quarter of its file descriptors. */
   static long mostForThisProcess() {
     long descriptors =
         ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
             ? unix.getMaxFileDescriptorCount()
             : Long.MAX_VALUE;
     return Math.min(
-        MOST, Math.min(descriptors / 2, Runtime.getRuntime().maxMemory() / HEAP_BYTES_EACH));
+        descriptors / 4,
+        Math.clamp(Runtime.getRuntime().maxMemory() / HEAP_BYTES_EACH, FEWEST, MOST));
   }
 
-  /** The connection has shown who is calling, and is never ended to make room. */
+  /** The connection is a node's that need not be trusted. From now on it counts against that. */
+  public static void countAgainst(Requester node, Channel connection) {
+    Shares forNodes = connection.attr(PLACES_FOR_NODES).getAndSet(null);
+    if (forNodes != null && connection.isOpen()) {
+      recognise(connection);
+      takePlace(forNodes, node.name(), connection);
+    }
+  }
+
+  /** The connection is a token holder's or this party's own, and is never ended to make room. */
   public static void recognise(Channel connection) {
     takenUp(connection);
     Shares.Holding place = connection.attr(PLACE).getAndSet(null);
@@ -82,7 +101,7 @@ public final class AnonymousConnections {
                             .executor()
                             .schedule(
                                 () -> cut(connection), FIRST_WORDS_SECONDS, TimeUnit.SECONDS));
-                connection.pipeline().addFirst(new NoUpgrade());
+                connection.pipeline().addFirst(new NoUpgrade(), new HeadLimit());
                 context.fireChannelRead(connection);
               }
             });
@@ -94,12 +113,17 @@ public final class AnonymousConnections {
         connection.remoteAddress() instanceof InetSocketAddress remote
             ? Requester.at(remote.getAddress()).name()
             : "";
-    Shares.Holding place = places.open(caller, System::nanoTime, () -> cut(connection));
-    connection.attr(PLACE).set(place);
+    connection.attr(PLACES_FOR_NODES).set(placesForNodes);
     connection.closeFuture().addListener(_ -> recognise(connection));
+    takePlace(places, caller, connection);
+    return connection;
+  }
+
+  private static void takePlace(Shares among, String caller, Channel connection) {
+    Shares.Holding place = among.open(caller, System::nanoTime, () -> cut(connection));
+    connection.attr(PLACE).set(place);
     // With no patience, there is always one to end.
     var _ = place.resize(1);
-    return connection;
   }
 
   /** Ends a connection from any thread. A polite close would wait for a peer that may not read. */

@@ -25,6 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
+import org.tallyway.runtime.http.Requester;
 
 /** Only Linux answers at every loopback address. */
 @EnabledOnOs(OS.LINUX)
@@ -73,6 +74,22 @@ class AnonymousConnectionsTest {
 
     assertThat(crowd.subList(17, 20)).allMatch(Channel::isOpen);
     assertThat(List.of(gateway, worker)).allMatch(Channel::isOpen);
+  }
+
+  @Test
+  void aNodeWithAPassEndsItsOwnConnectionsAndNobodyElses() throws Exception {
+    Channel gateway = connect("127.0.1.1");
+    AnonymousConnections.countAgainst(new Requester("payments/gateway", true), gateway);
+    List<Channel> watch = new ArrayList<>();
+    for (int i = 0; i < 20; i++) {
+      watch.add(connect("127.0.1.1"));
+      AnonymousConnections.countAgainst(new Requester("union/watch", true), watch.getLast());
+    }
+
+    watch.subList(0, 13).forEach(old -> old.closeFuture().syncUninterruptibly());
+
+    assertThat(watch.subList(13, 20)).allMatch(Channel::isOpen);
+    assertThat(gateway.isOpen()).isTrue();
   }
 
   private Channel connect(String from) throws IOException, InterruptedException {

@@ -11,6 +11,7 @@ import io.vertx.core.http.HttpVersion;
 import io.vertx.core.net.impl.ConnectionBase;
 import java.net.InetAddress;
 import org.tallyway.runtime.AnonymousConnections;
+import org.tallyway.runtime.ConnectionCharge;
 
 /** One client's connection, on which nothing may stay too long in any {@link Phase}. */
 abstract sealed class Connection permits SerialConnection, MultiplexedConnection {
@@ -31,17 +32,24 @@ abstract sealed class Connection permits SerialConnection, MultiplexedConnection
   /** Or the system would take megabytes of each unread answer, where no share counts them. */
   private static final long MAX_UNSENT_BYTES = 64 << 10;
 
+  /** What a connection's place pays for: the request being decoded, and the one before. */
+  private static final int FREE_BYTES = 2 * HeadLimit.HEAP_BYTES;
+
   /** The library's own handler. */
   final ChannelHandlerContext context;
 
   private final InetAddress peer;
   private final Allowance allowance;
+  private final ConnectionCharge unpaid;
+
+  /** It has shown no token. A pass buys a share of its own, and lifts no limit. */
   private boolean stranger = true;
 
   Connection(HttpConnection socket, ServerLimits serverLimits) {
     context = ((ConnectionBase) socket).channelHandlerContext();
     peer = InetAddress.ofLiteral(socket.remoteAddress().hostAddress());
     allowance = serverLimits.allowance(peer);
+    unpaid = serverLimits.chargeConnection(peer, context.channel());
     AnonymousConnections.takenUp(context.channel());
     // One read brings 200 payouts, and the usual 16 would keep the loop from answering for so long
     // that clients would take the node for dead. What is not read waits in the sender's buffers.
@@ -83,10 +91,23 @@ abstract sealed class Connection permits SerialConnection, MultiplexedConnection
     return stranger;
   }
 
-  /** A token or a pass came over it, so the limits on strangers' connections no longer apply. */
+  /** Charges a stranger for this much that no request's share pays for, or cuts it off. */
+  final void chargeUnpaid(long bytes) {
+    var _ = unpaid.set(stranger ? Math.max(0, bytes - FREE_BYTES) : 0);
+  }
+
+  /** This node's pass came over it. */
+  final void countAgainst(Requester node) {
+    if (stranger) {
+      AnonymousConnections.countAgainst(node, context.channel());
+    }
+  }
+
+  /** A token came over it, so the limits on strangers' connections no longer apply. */
   final void recognise() {
     if (stranger && context.channel().isActive()) {
       stranger = false;
+      chargeUnpaid(0);
       AnonymousConnections.recognise(context.channel());
       recognised();
     }

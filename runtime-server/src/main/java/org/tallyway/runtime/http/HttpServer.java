@@ -36,7 +36,7 @@ public final class HttpServer {
 
   private static final String LOOPBACK = "127.0.0.1";
 
-  /** Strangers have half of these at most. */
+  /** Those without a token are bounded sooner, by {@code AnonymousConnections}. */
   private static final int MAX_CONNECTIONS_PER_LOOP = 32_768;
 
   /** Memory is bounded by what requests are charged, and some clients fail at a low limit. */

@@ -1,5 +1,7 @@
 package org.tallyway.runtime.http;
 
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.http2.Http2ConnectionHandler;
 import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.flush.FlushConsolidationHandler;
@@ -15,9 +17,6 @@ import java.util.concurrent.TimeUnit;
  * pays for, and only a few that nothing pays for, such as unread refusals.
  */
 final class MultiplexedConnection extends Connection {
-  /** A stream holds its headers, which can be far longer than the bytes that brought them. */
-  private static final int STRANGERS_OVERHEAD_BYTES = 16 << 10;
-
   private static final int MAX_UNPAID_STREAMS = 32;
 
   /** More are let be for a moment, in which a client that reads takes their answers. */
@@ -29,6 +28,9 @@ final class MultiplexedConnection extends Connection {
   private static final int MAX_UNREAD_ACKNOWLEDGEMENTS = 64;
 
   private static final int WRITES_IN_FLUSH = 256;
+
+  /** A short frame that waits to be sent takes this many times what the library counts for it. */
+  private static final int UNSENT_FRAME_WEIGHT = 4;
 
   private final Phase.Clock quiet = new Phase.Clock();
   private final Set<Stream> streams = new HashSet<>();
@@ -45,7 +47,18 @@ final class MultiplexedConnection extends Connection {
             context.name(),
             null,
             new FullConnectionNotice(
-                ((Http2ConnectionHandler) context.handler()).encoder().flowController()));
+                ((Http2ConnectionHandler) context.handler()).encoder().flowController()))
+        .addBefore(
+            context.name(),
+            null,
+            new ChannelInboundHandlerAdapter() {
+              /** The library answers some frames by itself, and tells nobody. */
+              @Override
+              public void channelReadComplete(ChannelHandlerContext reading) {
+                reading.fireChannelReadComplete();
+                charge();
+              }
+            });
     socket.pingHandler(_ -> acknowledged());
     socket.remoteSettingsHandler(_ -> acknowledged());
   }
@@ -64,12 +77,25 @@ final class MultiplexedConnection extends Connection {
               stream.closed();
             });
     limitUnpaid();
+    if (isStranger() && request.headers().entries().size() > HeadLimit.MAX_HEADERS) {
+      cut();
+    }
     return stream;
   }
 
+  /** A stream holds its headers, which can be far longer than the bytes that brought them. */
   @Override
   int strangersOverheadBytes() {
-    return STRANGERS_OVERHEAD_BYTES;
+    return HeadLimit.HEAP_BYTES;
+  }
+
+  /** Once a read, so that requests which are answered as they are read cost nothing. */
+  private void charge() {
+    if (isStranger() && context.channel().isActive()) {
+      chargeUnpaid(
+          (long) unpaid * HeadLimit.HEAP_BYTES
+              + UNSENT_FRAME_WEIGHT * context.channel().bytesBeforeWritable());
+    }
   }
 
   private void limitUnpaid() {
@@ -105,6 +131,7 @@ final class MultiplexedConnection extends Connection {
       acknowledgements = 0;
     }
     limitUnpaid();
+    charge();
     if (streams.isEmpty() && quiet.runsOut()) {
       cut();
     }

@@ -93,6 +93,7 @@ final class SerialConnection extends Connection implements Connection.Turn {
         overrun = true;
         cut();
       }
+      charge();
       if (overrun) {
         ReferenceCountUtil.release(part);
       } else {
@@ -104,6 +105,11 @@ final class SerialConnection extends Connection implements Connection.Turn {
       if (--unanswered <= 1) {
         pipelinedBytes = 0;
       }
+      charge();
+    }
+
+    private void charge() {
+      chargeUnpaid((long) unanswered * HeadLimit.HEAP_BYTES + pipelinedBytes);
     }
   }
 }

@@ -1,6 +1,7 @@
 package org.tallyway.runtime.http;
 
 import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http2.Http2Exception;
 import io.vertx.core.MultiMap;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpServerRequest;
@@ -58,7 +59,7 @@ final class ServerExchange implements Exchange {
 
   /** Throws the {@link Problem} that turns the request away, if there is one. */
   void start(RouteTable routes, ServerLimits serverLimits) {
-    request.exceptionHandler(_ -> abandoned());
+    request.exceptionHandler(this::failed);
     String path = request.path();
     RouteTable.Route found = routes.find(request.method().name(), path == null ? "" : path);
     route = found;
@@ -99,7 +100,7 @@ final class ServerExchange implements Exchange {
         pass == null ? sender : serverLimits.passes().recognise(pass, sender, loop).orElse(sender);
     requester = payer;
     if (payer.known()) {
-      connection.recognise();
+      connection.countAgainst(payer);
     } else if (!connection.allowance().tryRequest(loop.nanoTime())) {
       throw new Problem(429, "rate_limited", "Too many requests from this address; slow down.");
     }
@@ -140,6 +141,16 @@ final class ServerExchange implements Exchange {
 
   private int overheadBytes() {
     return connection.isStranger() ? connection.strangersOverheadBytes() : OVERHEAD_BYTES;
+  }
+
+  /**
+   * Each further frame that breaks the protocol would cost an exception, and no limit counts it.
+   */
+  private void failed(Throwable failure) {
+    abandoned();
+    if (failure instanceof Http2Exception && connection.isStranger()) {
+      connection.cut();
+    }
   }
 
   private void abandoned() {

@@ -1,5 +1,6 @@
 package org.tallyway.runtime.http;
 
+import io.netty.channel.Channel;
 import java.net.InetAddress;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -7,6 +8,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import org.tallyway.runtime.ConnectionCharge;
 import org.tallyway.runtime.flow.Shares;
 import org.tallyway.runtime.flow.Stage;
 
@@ -41,6 +43,7 @@ final class ServerLimits {
   private final Map<String, Stage> doors = new ConcurrentHashMap<>();
   private final Shares forPublic = new Shares(BUDGET_BYTES, PATIENCE);
   private final Shares forNodes = new Shares(BUDGET_BYTES, PATIENCE);
+  private final Shares forConnections = new Shares(BUDGET_BYTES / 2);
   private final AtomicLong heldByTokens = new AtomicLong();
   private final Passes.Recogniser passes;
   private final long publicRequestsPerSecond;
@@ -83,6 +86,11 @@ final class ServerLimits {
     Shares budget = requester.known() ? forNodes : forPublic;
     return new Charge.OfShare(
         budget.open(requester.name(), System::nanoTime, evicted), BUDGET_BYTES);
+  }
+
+  /** For what a connection holds that no request's charge covers. */
+  ConnectionCharge chargeConnection(InetAddress caller, Channel connection) {
+    return new ConnectionCharge(forConnections, Requester.at(caller).name(), connection);
   }
 
   Allowance allowance(InetAddress caller) {

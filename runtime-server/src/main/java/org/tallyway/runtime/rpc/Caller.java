@@ -47,7 +47,7 @@ final class Caller implements Link.Listener {
     } else if (!newEnough.test(identity)) {
       link.close("its release is older");
     } else {
-      link.recognise();
+      link.recognise(identity, tls.isOwnParty(identity));
       // In TLS 1.3 the caller finishes first, so this is how it learns that it was accepted.
       link.send(Frame.HEARTBEAT);
     }
@@ -60,15 +60,15 @@ final class Caller implements Link.Listener {
     }
     var request = new Request(loop, link, Objects.requireNonNull(identity), frame);
     TlsRpc.Service service = services.get(frame.method());
-    if (service == null) {
+    if (!link.hasRoom()) {
+      link.close("the caller does not read its replies");
+    } else if (service == null) {
       request.decline(RpcResult.NotDone.UNKNOWN_METHOD.why());
     } else if (!service.method().callers().contains(request.callerRole())) {
       request.decline(
           "a " + request.callerRole().label() + " node may not call " + service.method().name());
-    } else if (!link.hasRoom()) {
-      link.close("the caller does not read its replies");
     } else {
-      service.loop().dispatch(() -> request.serve(service));
+      link.handOver(frame, service.loop(), () -> request.serve(service));
     }
   }
 

@@ -221,9 +221,12 @@ final class DialledPeer implements RpcPeer, Link.Listener {
 
   @Override
   public void secured(Link secured, X509Certificate peer) {
-    if (tls.trust().identify(peer).filter(identity -> identity.name().equals(node)).isEmpty()) {
-      secured.close(peer.getSubjectX500Principal() + " answered in its place");
-    }
+    tls.trust()
+        .identify(peer)
+        .filter(identity -> identity.name().equals(node))
+        .ifPresentOrElse(
+            identity -> secured.recognise(identity, tls.isOwnParty(identity)),
+            () -> secured.close(peer.getSubjectX500Principal() + " answered in its place"));
   }
 
   @Override

@@ -14,8 +14,12 @@ import java.util.List;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.runtime.AnonymousConnections;
+import org.tallyway.runtime.ConnectionCharge;
 import org.tallyway.runtime.EventLoop;
 import org.tallyway.runtime.Loop;
+import org.tallyway.runtime.config.Identity;
+import org.tallyway.runtime.flow.Shares;
+import org.tallyway.runtime.http.Requester;
 
 /** Either end of one TLS connection: framing, one write a loop turn, and noticing a dead peer. */
 final class Link extends ByteToMessageDecoder {
@@ -29,6 +33,13 @@ final class Link extends ByteToMessageDecoder {
 
   private static final WriteBufferWaterMark BACKLOG =
       new WriteBufferWaterMark(Rpc.MAX_MESSAGE_BYTES, 2 * Rpc.MAX_MESSAGE_BYTES);
+
+  /** What the links with other parties' nodes may hold in all, in this process. */
+  private static final Shares OTHER_PARTIES = new Shares(Runtime.getRuntime().maxMemory() / 4);
+
+  /** What a frame takes besides its body, while it waits for its handler or its socket. */
+  private static final int FRAME_OVERHEAD_BYTES = 512;
+
   private static final Frame.Kind[] KINDS = Frame.Kind.values();
 
   /** What happens on a link, always on its loop. */
@@ -44,6 +55,9 @@ final class Link extends ByteToMessageDecoder {
   private final Listener listener;
   private final Runnable flush = this::flush;
   private @Nullable ByteBuf gathered;
+  private @Nullable ConnectionCharge charge;
+  private long unfinishedBytes;
+  private long heldBytes;
   private boolean flushQueued;
   private boolean wroteThisTick;
   private boolean secured;
@@ -56,9 +70,47 @@ final class Link extends ByteToMessageDecoder {
     this.listener = listener;
   }
 
-  /** The caller has shown its certificate. */
-  void recognise() {
-    AnonymousConnections.recognise(channel);
+  /** The peer has shown its certificate. Another party's node pays for what it makes this hold. */
+  void recognise(Identity peer, boolean ownParty) {
+    if (ownParty) {
+      AnonymousConnections.recognise(channel);
+    } else {
+      Requester node = Requester.of(peer);
+      AnonymousConnections.countAgainst(node, channel);
+      charge = new ConnectionCharge(OTHER_PARTIES, node.name(), channel);
+    }
+  }
+
+  /** Runs a frame's handler on its loop, and counts the frame as held until then. */
+  void handOver(Frame frame, Loop home, Runnable handler) {
+    if (charge == null || home.inLoop()) {
+      home.dispatch(handler);
+    } else {
+      long bytes = FRAME_OVERHEAD_BYTES + frame.body().length;
+      hold(bytes);
+      home.execute(
+          () -> {
+            handler.run();
+            loop.execute(() -> hold(-bytes));
+          });
+    }
+  }
+
+  private void hold(long moreBytes) {
+    heldBytes += moreBytes;
+    if (charge != null && !charge.set(heldBytes + unfinishedBytes)) {
+      close("its party has used up its share of this node's memory");
+    }
+  }
+
+  private void write(ByteBuf bytes) {
+    if (charge == null) {
+      channel.write(bytes);
+    } else {
+      long held = FRAME_OVERHEAD_BYTES + bytes.capacity();
+      hold(held);
+      channel.write(bytes).addListener(_ -> hold(-held));
+    }
   }
 
   /** Starts TLS and framing on a connected channel. */
@@ -84,7 +136,7 @@ final class Link extends ByteToMessageDecoder {
     out.writeInt(frame.call()).writeInt(frame.method());
     if (body.length >= GATHER_BYTES) {
       writeGathered();
-      channel.write(Unpooled.wrappedBuffer(body));
+      write(Unpooled.wrappedBuffer(body));
     } else if (out.writeBytes(body).readableBytes() >= GATHER_BYTES) {
       writeGathered();
     }
@@ -107,9 +159,10 @@ final class Link extends ByteToMessageDecoder {
   }
 
   private void writeGathered() {
-    if (gathered != null) {
-      channel.write(gathered);
-      gathered = null;
+    ByteBuf out = gathered;
+    gathered = null;
+    if (out != null) {
+      write(out);
     }
   }
 
@@ -142,6 +195,15 @@ final class Link extends ByteToMessageDecoder {
       secured = true;
       var session = channel.pipeline().get(SslHandler.class).engine().getSession();
       listener.secured(this, (X509Certificate) session.getPeerCertificates()[0]);
+    }
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object bytes) throws Exception {
+    super.channelRead(context, bytes);
+    if (charge != null) {
+      unfinishedBytes = internalBuffer().capacity();
+      hold(0);
     }
   }
 

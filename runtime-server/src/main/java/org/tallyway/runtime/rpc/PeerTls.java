@@ -9,6 +9,7 @@ import java.util.function.Supplier;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLException;
 import org.tallyway.runtime.config.Credentials;
+import org.tallyway.runtime.config.Identity;
 import org.tallyway.runtime.config.Trust;
 import org.tallyway.runtime.tls.Tls;
 
@@ -29,6 +30,10 @@ final class PeerTls {
 
   Trust trust() {
     return trust.get();
+  }
+
+  boolean isOwnParty(Identity peer) {
+    return credentials.get().holder().filter(own -> own.party().equals(peer.party())).isPresent();
   }
 
   SslHandler dialling(ByteBufAllocator buffers) {

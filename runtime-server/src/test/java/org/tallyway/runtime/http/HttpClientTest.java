@@ -10,6 +10,7 @@ import java.net.Socket;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
@@ -69,6 +70,44 @@ class HttpClientTest {
 
     assertThat(result.join()).isInstanceOf(HttpResult.Unknown.class);
     assertThat(arrived).isEmpty();
+  }
+
+  @Test
+  void oneServersUnfinishedAnswersAreBoundedAndKeepNoOtherOut() throws Exception {
+    var piece = new byte[1 << 20];
+    int pieces = 40;
+    long calls = Runtime.getRuntime().maxMemory() / 2 / pieces / piece.length;
+    HttpClient many = open(HttpClient.Settings.DEFAULT);
+    List<CompletableFuture<HttpResult>> results = new ArrayList<>();
+    List<Socket> held = new ArrayList<>();
+    try (var endless = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      var url = new Address("127.0.0.1", endless.getLocalPort()).url();
+      while (results.size() < calls) {
+        results.add(many.send(Request.get(url, "/", LONG)));
+        held.add(endless.accept());
+        try {
+          held.getLast().getInputStream().read();
+          var out = held.getLast().getOutputStream();
+          out.write("HTTP/1.1 200 OK\r\nContent-Length: 60000000\r\n\r\n".getBytes(UTF_8));
+          for (int i = 0; i < pieces; i++) {
+            out.write(piece);
+          }
+        } catch (IOException cutOff) {
+          assertThat(results.getLast().join().toString()).contains("Unknown", "too much memory");
+        }
+      }
+      assertThat(results).filteredOn(CompletableFuture::isDone).hasSizeGreaterThan((int) calls / 3);
+
+      serve(address, null);
+      CompletableFuture<HttpResult> other = many.send(transfer(1, LONG));
+      arrived.take().respond(Response.json(200, new byte[pieces * piece.length]));
+      assertThat(other.join()).isInstanceOf(HttpResult.Answered.class);
+    } finally {
+      for (Socket socket : held) {
+        socket.close();
+      }
+      results.forEach(CompletableFuture::join);
+    }
   }
 
   @Test

@@ -15,7 +15,9 @@ import java.net.SocketTimeoutException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.locks.LockSupport;
@@ -208,6 +210,95 @@ class PublicSharesTest {
                         reader.send(Request.get(node.url(), i % 2 == 0 ? "/who" : "/health", LONG)))
                 .toList())
         .allSatisfy(result -> assertThat(result.join()).isInstanceOf(HttpResult.Answered.class));
+  }
+
+  @Test
+  void aPassLiftsNoLimitOnAnswersThatAreLeftUnread() throws IOException {
+    NodeContext watch = deployment.start("watch-0");
+    String pass = pass(watch.config().credentials(), "board-0");
+    HttpClient plain = watch.relayClient(watch.loop());
+    Request asked = Request.get(node.url(), "/who", LONG).withHeader(Pass.HEADER, pass);
+    while (!Json.parse(((HttpResult.Answered) plain.send(asked).join()).response().body())
+        .text("who")
+        .endsWith("/watch")) {
+      LockSupport.parkNanos(1_000_000);
+    }
+    var holder = new RawHttp2(send(""));
+    holder.start("GET", "/who", List.of(Map.entry(Pass.HEADER, pass)));
+    assertThat(holder.isServed()).isTrue();
+
+    assertCutOff(
+        holder,
+        () -> {
+          for (int i = 0; i < 200; i++) {
+            holder.get("/health", "192.0.2.1");
+          }
+        });
+  }
+
+  /** Each connection keeps within its own limit. */
+  @Test
+  void unreadAnswersOnManyConnectionsShareOneBudget() throws IOException {
+    var modest = new RawHttp2(send(""));
+    modest.get("/health", "192.0.2.1");
+    List<RawHttp2> crowd = new ArrayList<>();
+    int unreadOnEach = 30;
+    while (crowd.size() * unreadOnEach < LARGEST_BUDGET / HeadLimit.HEAP_BYTES) {
+      var one = new RawHttp2(send(""));
+      try {
+        for (int i = 0; i < unreadOnEach; i++) {
+          one.get("/health", "192.0.2.1");
+        }
+        one.isServed();
+      } catch (SocketException cutOff) {
+        // It is counted below.
+      }
+      crowd.add(one);
+    }
+
+    int served = 0;
+    for (RawHttp2 one : crowd) {
+      served += one.isServed() ? 1 : 0;
+    }
+    assertThat(served).isBetween(1, crowd.size() * 2 / 3);
+    assertThat(modest.isServed()).isTrue();
+    assertThat(status(send(get("/health", "192.0.2.1")))).contains("200");
+  }
+
+  @Test
+  void overHttp2AStrangerIsCutOffForTooManyHeaders() throws IOException {
+    var stranger = new RawHttp2(send(""));
+    stranger.start("GET", "/health", Collections.nCopies(90, Map.entry("x", "y")));
+    assertThat(stranger.isServed()).isTrue();
+
+    assertCutOff(
+        stranger,
+        () -> stranger.start("GET", "/health", Collections.nCopies(300, Map.entry("x", "y"))));
+  }
+
+  @Test
+  void overHttp2AStrangerIsCutOffAtItsFirstBreachOfTheProtocol() throws IOException {
+    var stranger = new RawHttp2(send(""));
+    int stream = stranger.start("POST", "/hold", List.of(Map.entry("content-length", "1")));
+
+    assertCutOff(stranger, () -> stranger.data(stream, new byte[2]));
+  }
+
+  private interface Sending {
+    void run() throws IOException;
+  }
+
+  private void assertCutOff(RawHttp2 caller, Sending offence) {
+    assertThatIOException()
+        .isThrownBy(
+            () -> {
+              offence.run();
+              sockets.getLast().setSoTimeout(10_000);
+              while (true) {
+                caller.read();
+              }
+            })
+        .isNotInstanceOf(SocketTimeoutException.class);
   }
 
   @Test

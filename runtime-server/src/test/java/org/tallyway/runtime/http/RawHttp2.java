@@ -12,7 +12,10 @@ import io.netty.handler.codec.http2.Http2FrameTypes;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Map;
 
 /** A client that writes frames by hand, and opens no window for its answers. */
 final class RawHttp2 {
@@ -34,23 +37,42 @@ final class RawHttp2 {
 
   /** Returns the request's stream. */
   int get(String path, String caller) throws IOException {
+    return start("GET", path, List.of(Map.entry("x-forwarded-for", caller)));
+  }
+
+  /** Only a GET ends with its headers. */
+  int start(String method, String path, List<Map.Entry<String, String>> more) throws IOException {
+    var head = new DefaultHttp2Headers().method(method).scheme("http").authority("a").path(path);
+    more.forEach(each -> head.add(each.getKey(), each.getValue()));
     stream += 2;
     ByteBuf block = Unpooled.buffer();
     try {
-      headers.encodeHeaders(
-          stream,
-          new DefaultHttp2Headers()
-              .method("GET")
-              .scheme("http")
-              .authority("a")
-              .path(path)
-              .add("x-forwarded-for", caller),
-          block);
+      headers.encodeHeaders(stream, head, block);
     } catch (Http2Exception impossible) {
       throw new IOException(impossible);
     }
-    write(Http2FrameTypes.HEADERS, END_STREAM | END_HEADERS, stream, ByteBufUtil.getBytes(block));
+    int flags = method.equals("GET") ? END_STREAM | END_HEADERS : END_HEADERS;
+    write(Http2FrameTypes.HEADERS, flags, stream, ByteBufUtil.getBytes(block));
     return stream;
+  }
+
+  void data(int id, byte[] bytes) throws IOException {
+    write(Http2FrameTypes.DATA, 0, id, bytes);
+  }
+
+  /** Whether the server still answers a ping. */
+  boolean isServed() throws SocketTimeoutException {
+    try {
+      ping();
+      while (read().type() != Http2FrameTypes.PING) {
+        // Other frames say nothing of that.
+      }
+      return true;
+    } catch (SocketTimeoutException silent) {
+      throw silent;
+    } catch (IOException closed) {
+      return false;
+    }
   }
 
   void ping() throws IOException {

@@ -4,6 +4,7 @@ import java.nio.file.Path;
 import java.security.PrivateKey;
 import java.security.cert.X509Certificate;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Collectors;
 
 /**
@@ -23,6 +24,11 @@ public record Credentials(PrivateKey key, List<X509Certificate> chain) {
 
   public X509Certificate certificate() {
     return chain.getFirst();
+  }
+
+  /** Whom the certificate names. Nothing is checked. */
+  public Optional<Identity> holder() {
+    return Identity.claimedBy(certificate().getSubjectX500Principal());
   }
 
   public void write(Path file) {

@@ -52,6 +52,11 @@ public final class Shares {
     patienceNanos = patience.toNanos();
   }
 
+  /** Shares in which nothing makes way for its age alone. */
+  public Shares(long capacity) {
+    this(capacity, Duration.ofNanos(Long.MAX_VALUE));
+  }
+
   /**
    * An empty holding.
    *

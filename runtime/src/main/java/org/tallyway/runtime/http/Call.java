@@ -7,6 +7,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.runtime.Loop;
+import org.tallyway.runtime.flow.Shares;
 
 /** One request of a client, from waiting for a connection until its only result. */
 final class Call {
@@ -14,6 +15,17 @@ final class Call {
   static final String CLOSED_EARLY = "the connection closed before the answer";
   private static final byte[] NOTHING = {};
   private static final int FIRST_FINAL_STATUS = 200;
+
+  /**
+   * What all the answers that this process is receiving may hold. Once it is used up, an answer of
+   * the server that has sent most makes way, so no server can fill the heap or crowd out another.
+   */
+  private static final Shares ANSWERS = new Shares(Runtime.getRuntime().maxMemory() / 4);
+
+  /** The number of calls is bounded, and short answers are not worth a lock. */
+  private static final int FREE_BYTES = 4 << 10;
+
+  private static final String NO_ROOM = "its unfinished answers take too much memory";
 
   private final Loop loop;
   private Request request;
@@ -24,6 +36,7 @@ final class Call {
   private final Body body = new Body();
   private @Nullable Runnable abandon;
   private @Nullable Response head;
+  private Shares.@Nullable Holding holding;
   private long received;
   private boolean partScheduled;
   private boolean finished;
@@ -87,12 +100,27 @@ final class Call {
       fail("the answer is too large");
       return;
     }
+    if (finished || !hold(body.size() + bytes.readableBytes())) {
+      fail(NO_ROOM);
+      return;
+    }
     body.add(ByteBufUtil.getBytes(bytes));
     if (parts != null && head != null && head.isStreamed() && !partScheduled) {
       partScheduled = true;
       Response begun = head;
       loop.execute(() -> givePart(parts, begun));
     }
+  }
+
+  private boolean hold(int bytes) {
+    if (holding == null && bytes > FREE_BYTES) {
+      holding =
+          ANSWERS.open(
+              request.server().getRawAuthority(),
+              System::nanoTime,
+              () -> loop.execute(() -> fail(NO_ROOM)));
+    }
+    return holding == null || holding.resize(bytes);
   }
 
   private void givePart(Consumer<Response> listener, Response begun) {
@@ -134,6 +162,10 @@ final class Call {
     if (!finished) {
       finished = true;
       timeout.cancel();
+      body.discard();
+      if (holding != null) {
+        holding.release();
+      }
       loop.execute(() -> done.accept(result));
     }
   }

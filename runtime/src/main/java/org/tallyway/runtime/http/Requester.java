@@ -16,7 +16,7 @@ public record Requester(String name, boolean known) {
   private static final int IPV6_PREFIX_GROUPS = 4;
 
   /** A party can certify any number of nodes, so all that it has in one role share. */
-  static Requester of(Identity node) {
+  public static Requester of(Identity node) {
     return new Requester(node.party() + "/" + node.role().label(), true);
   }
 

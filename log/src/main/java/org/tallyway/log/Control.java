@@ -22,6 +22,7 @@ import org.tallyway.replication.Outcome;
 import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.json.Json;
+import org.tallyway.runtime.json.JsonValue;
 import org.tallyway.runtime.rpc.RpcMethod;
 import org.tallyway.runtime.rpc.RpcRequest;
 import org.tallyway.runtime.rpc.RpcResult;
@@ -41,6 +42,24 @@ public final class Control {
     @Override
     public void encode(Encoder out) {
       out.choice(this);
+    }
+  }
+
+  /**
+   * @param lanes how many the leader knows of, by its lane's log and by the board
+   */
+  private record Reply(LaneState state, int lanes) {
+    static Reply read(JsonValue json) {
+      return new Reply(LaneState.read(json.get("state")), json.count("lanes"));
+    }
+
+    byte[] toBytes() {
+      return Json.object(
+          out -> {
+            out.writeFieldName("state");
+            LaneState.write(out, state);
+            out.writeNumberField("lanes", lanes);
+          });
     }
   }
 
@@ -74,16 +93,28 @@ public final class Control {
 
   /** Empty if some lane has no leader; the others may have obeyed. Any thread. */
   public CompletableFuture<Optional<LogState>> give(Order order) {
-    int lanes = working.added();
-    List<CompletableFuture<Optional<LaneState>>> replies =
-        IntStream.range(0, lanes).mapToObj(number -> give(order, number)).toList();
-    return CompletableFuture.allOf(replies.toArray(CompletableFuture[]::new))
-        .thenApply(_ -> replies.stream().flatMap(reply -> reply.join().stream()).toList())
-        .thenApply(all -> all.size() == lanes ? Optional.of(new LogState(all)) : Optional.empty());
+    return giveToAll(order, working.added());
   }
 
-  private CompletableFuture<Optional<LaneState>> give(Order order, int number) {
-    var state = new CompletableFuture<Optional<LaneState>>();
+  /** This node may have missed an amendment, so it goes on until no leader knows of more lanes. */
+  private CompletableFuture<Optional<LogState>> giveToAll(Order order, int lanes) {
+    List<CompletableFuture<Optional<Reply>>> replies =
+        IntStream.range(0, lanes).mapToObj(number -> give(order, number)).toList();
+    return CompletableFuture.allOf(replies.toArray(CompletableFuture[]::new))
+        .thenCompose(
+            _ -> {
+              List<Reply> all = replies.stream().flatMap(reply -> reply.join().stream()).toList();
+              int known = all.stream().mapToInt(Reply::lanes).max().orElse(0);
+              return known > lanes
+                  ? giveToAll(order, known)
+                  : CompletableFuture.completedFuture(
+                      Optional.of(new LogState(all.stream().map(Reply::state).toList()))
+                          .filter(_ -> all.size() == lanes));
+            });
+  }
+
+  private CompletableFuture<Optional<Reply>> give(Order order, int number) {
+    var state = new CompletableFuture<Optional<Reply>>();
     leaders.call(
         number,
         ORDER,
@@ -91,7 +122,7 @@ public final class Control {
         (result, _) ->
             state.complete(
                 result instanceof RpcResult.Reply(byte[] body)
-                    ? Optional.of(LaneState.read(Json.parse(body)))
+                    ? Optional.of(Reply.read(Json.parse(body)))
                     : Optional.empty()));
     return state;
   }
@@ -129,7 +160,10 @@ public final class Control {
     boolean sealed =
         keeper.outlook().filter(seen -> schedule.drained(seen.status(), lane.number())).isPresent();
     String obstacle = keeper.obstacle(schedule).map(Obstacle::detail).orElse("");
-    return Json.write(
-        new LaneState(lane.number(), name, schedule.paused(), sealed, obstacle), LaneState::write);
+    int onBoard = keeper.outlook().map(seen -> seen.status().lanes().size()).orElse(0);
+    return new Reply(
+            new LaneState(lane.number(), name, schedule.paused(), sealed, obstacle),
+            Math.max(onBoard, lane.cession().below()))
+        .toBytes();
   }
 }

@@ -9,10 +9,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tallyway.client.log.DecisionResult;
 import org.tallyway.client.log.DecisionResult.Issued;
+import org.tallyway.client.log.LogState;
 import org.tallyway.client.payout.EventPage;
 import org.tallyway.client.payout.Payout;
 import org.tallyway.client.payout.PayoutEvent;
@@ -131,6 +135,56 @@ class AddedLanesTest {
     assertThat(page.events().stream().filter(event -> event.outcome() == PaymentOutcome.PAID))
         .extracting(PayoutEvent::id)
         .containsExactlyInAnyOrderElementsOf(all);
+  }
+
+  @Test
+  void aNodeThatMissedTheStepPausesAndResumesEveryLane() {
+    RigNode unaware = rig.node(2);
+    unaware.reachesBoard = false;
+    grow(3);
+
+    rig.order(unaware, Control.Order.PAUSE);
+    rig.run(5);
+    LogState paused = rig.order(unaware, Control.Order.PAUSE);
+
+    assertThat(paused.lanes()).hasSize(3).allMatch(LogState.LaneState::sealed);
+    assertThat(rig.clock.await(rig.send(rig.node(4), decisions("paused", 30))))
+        .allMatch(DecisionResult.Retry.class::isInstance);
+    assertThat(rig.order(unaware, Control.Order.RESUME).lanes())
+        .hasSize(3)
+        .noneMatch(LogState.LaneState::paused);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 20})
+  void aNodeThatMissedTheStepTakesAnotherNodesCursorForTheFeed(int payoutsSince) {
+    RigNode unaware = rig.node(2);
+    unaware.reachesBoard = false;
+    grow(2);
+    payOut(rig.node(4), decisions("new", payoutsSince));
+    rig.run(5);
+    String cursor = rig.clock.await(lookUps(rig.node(4)).events(Optional.empty())).next();
+    assertThat(cursor).contains(".");
+
+    assertThat(rig.clock.await(lookUps(unaware).events(Optional.of(cursor))).events()).isEmpty();
+    CompletableFuture<EventPage> invented = lookUps(unaware).events(Optional.of("0.0.1"));
+    rig.run(1);
+    assertThat(invented.exceptionNow()).hasMessageContaining("'after' must be");
+  }
+
+  @Test
+  void aNodeThatMissedTheStepTakesAnotherNodesCursorForAList() {
+    rig.gateway.bankDown = true;
+    RigNode unaware = rig.node(2);
+    unaware.reachesBoard = false;
+    grow(2);
+    payOut(rig.node(4), decisions("new", 20));
+    var filter = new PayoutFilter(Optional.of(PaymentOutcome.NOT_SENT), false, Duration.ZERO);
+    PayoutPage first = rig.clock.await(lookUps(rig.node(4)).list(filter, Optional.empty()));
+
+    PayoutPage second = rig.clock.await(lookUps(unaware).list(filter, first.next()));
+
+    assertThat(second.payouts()).isNotEmpty().hasSize(20 - first.payouts().size());
   }
 
   private List<String> unsent(RigNode node) {

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Deque;
@@ -69,12 +70,13 @@ public final class NodeContext implements AutoCloseable {
   private final List<Reloaded<?>> files = new CopyOnWriteArrayList<>();
   private final List<Consumer<Routes>> sharedRoutes = new CopyOnWriteArrayList<>();
   private final List<Supplier<List<String>>> concerns = new CopyOnWriteArrayList<>();
+  private final KnownReplicas replicas;
   private final Reloaded<View> listing;
   private final Executor reloader;
   private volatile Charter learnt;
   private final FreeDisk freeDisk;
   private volatile List<String> bankKeyChecks = List.of();
-  private @Nullable Reloaded<Credentials> credentials;
+  private volatile @Nullable Reloaded<Credentials> credentials;
   private @Nullable OwnPasses passes;
   private @Nullable Rpc rpc;
   private @Nullable HttpServer http;
@@ -85,15 +87,11 @@ public final class NodeContext implements AutoCloseable {
     this.config = config;
     loops = new EventLoops();
     main = loops.newLoop("main-loop");
-    var replicas = new KnownReplicas(config.files(), config.self());
+    replicas = new KnownReplicas(config.files(), config.self());
     learnt = config.trust().charter();
-    listing =
-        follow(
-            config.files().trust(),
-            () -> {
-              Trust listed = readTrust();
-              return new View(listed, replicas.complete(listed));
-            });
+    listing = follow(config.files().trust(), () -> viewOf(readTrust()));
+    reportConcerns(
+        () -> files.stream().flatMap(file -> file.problem().stream()).distinct().toList());
     ProcessMetrics.addTo(metrics);
     freeDisk = new FreeDisk(config.dataDir());
     metrics.gauge("tallyway_disk_free_bytes", "Room left for the data.", freeDisk::bytes);
@@ -126,7 +124,7 @@ public final class NodeContext implements AutoCloseable {
           if (charter.amendments().size() > learnt.amendments().size()) {
             SavedAmendments.save(config.files(), config.name(), charter);
             learnt = charter;
-            listing.reread();
+            listing.reread(this::amended);
           }
         });
   }
@@ -360,7 +358,7 @@ public final class NodeContext implements AutoCloseable {
   private Reloaded<Credentials> credentials() {
     if (credentials == null) {
       Reloaded<Credentials> followed =
-          follow(config.files().credentials(config.name()), config::credentials);
+          follow(config.files().credentials(config.name()), this::readCredentials);
       metrics.gauge(
           "tallyway_certificate_expiry_time_seconds",
           "When the TLS certificate in use expires.",
@@ -370,10 +368,36 @@ public final class NodeContext implements AutoCloseable {
     return credentials;
   }
 
+  /** An old file that is copied back must not replace a certificate that still works. */
+  private Credentials readCredentials() {
+    Credentials read = config.credentials();
+    if (credentials != null
+        && read.certificate().getNotAfter().toInstant().isBefore(Instant.now())) {
+      throw new ConfigException(
+          config.files().credentials(config.name()),
+          "its certificate has expired",
+          "Run `tallyway rotate certificates`.");
+    }
+    return read;
+  }
+
   private <T> Reloaded<T> follow(Path file, Supplier<T> reader) {
     var followed = new Reloaded<>(file, reader);
     files.add(followed);
     return followed;
+  }
+
+  private View viewOf(Trust listed) {
+    return new View(listed, replicas.complete(listed));
+  }
+
+  /** A damaged trust file must not keep an amendment, such as a bank's retirement, from a node. */
+  private View amended(View old) {
+    try {
+      return viewOf(old.listed().amendedBy(learnt.amendments()));
+    } catch (InvalidException conflict) {
+      return old;
+    }
   }
 
   private Trust readTrust() {
@@ -392,8 +416,10 @@ public final class NodeContext implements AutoCloseable {
           "its parties, their roles or their authorities are not those this node started with",
           "Put the old one back.");
     }
-    // Refused now, a damaged authority cannot fail a later handshake.
+    // Refused now, a damaged key cannot halt the node where it is used.
     var _ = read.authorities();
+    var _ = read.watchKeys();
+    var _ = read.signingKeys();
     return read;
   }
 

@@ -6,9 +6,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.tallyway.runtime.config.ConfigException;
 
 /** The content of a file, kept up to date. A change that cannot be read leaves the old in use. */
@@ -20,6 +22,7 @@ final class Reloaded<T> implements Supplier<T> {
   private final List<Consumer<T>> listeners = new CopyOnWriteArrayList<>();
   private String stamp;
   private volatile T value;
+  private volatile Optional<String> problem = Optional.empty();
 
   Reloaded(Path file, Supplier<T> reader) {
     this.file = file;
@@ -33,30 +36,63 @@ final class Reloaded<T> implements Supplier<T> {
     return value;
   }
 
+  /** Why the file as it is now is not in use. */
+  Optional<String> problem() {
+    return problem;
+  }
+
   void onChange(Consumer<T> listener) {
     listeners.add(listener);
   }
 
-  /** Reads the file again if it has changed. It touches the disk, so call it from no loop. */
+  /**
+   * Reads the file again if it has changed, or could not be used: what mends it, such as a new
+   * owner, need not show. It touches the disk, so call it from no loop.
+   */
   synchronized void refresh() {
     String now = stamp(file);
-    if (now.equals(stamp)) {
+    if (now.equals(stamp) && problem.isEmpty()) {
       return;
     }
     stamp = now;
     try {
-      value = reader.get();
+      value = read();
       listeners.forEach(listener -> listener.accept(value));
+      problem = Optional.empty();
       LOG.log(Level.INFO, "Reloaded " + file);
     } catch (ConfigException unusable) {
-      LOG.log(Level.WARNING, "Keeping what was loaded before. " + unusable.getMessage());
+      var why = Optional.of("Keeping what was loaded before. " + unusable.getMessage());
+      if (!why.equals(problem)) {
+        LOG.log(Level.WARNING, why.get());
+      }
+      problem = why;
     }
   }
 
-  /** Reads again at once, for a reader that depends on more than the file. */
-  synchronized void reread() {
+  /** Reading changes nothing, so no failure of it is a reason to halt. */
+  private T read() {
+    try {
+      return reader.get();
+    } catch (ConfigException explained) {
+      throw explained;
+    } catch (RuntimeException damaged) {
+      throw new ConfigException(
+          file, "it is damaged (" + damaged.getClass().getSimpleName() + ")", "Replace it.");
+    }
+  }
+
+  /**
+   * Reads again at once, for a reader that depends on more than the file.
+   *
+   * @param instead brings the old content up to date, should the file be unusable
+   */
+  synchronized void reread(UnaryOperator<T> instead) {
     stamp = "stale";
     refresh();
+    if (problem.isPresent()) {
+      value = instead.apply(value);
+      listeners.forEach(listener -> listener.accept(value));
+    }
   }
 
   private static String stamp(Path file) {

@@ -15,8 +15,8 @@ import org.tallyway.protocol.amendment.Change;
 import org.tallyway.protocol.amendment.Enacted;
 import org.tallyway.protocol.decision.BankKey;
 import org.tallyway.runtime.NodeContext;
-import org.tallyway.runtime.config.ConfigException;
 import org.tallyway.runtime.config.NodeConfig;
+import org.tallyway.runtime.config.OperatorKeys;
 import org.tallyway.runtime.config.Trust;
 
 /** Keeps the operator's keys, and each bank's standing, in step with its files and amendments. */
@@ -26,6 +26,7 @@ final class KeyReloader {
 
   private final NodeContext context;
   private final Operator operator;
+  private final OperatorKeys keys = new OperatorKeys();
   private volatile List<String> concerns = List.of();
 
   private KeyReloader(NodeContext context, Operator operator) {
@@ -44,26 +45,15 @@ final class KeyReloader {
 
   private void reload() {
     NodeConfig config = context.config().with(context.trust());
-    try {
-      Map<String, BankKey> bankKeys = config.bankKeys();
-      operator.updateBanks(banks(config.trust(), bankKeys));
-      operator.updateSigningKeys(config.signingKeys());
-      context.reportBankKeys(bankKeys.values());
-      concerns =
-          config.trust().bankNames().stream()
-              .filter(bank -> !bankKeys.containsKey(bank))
-              .map(
-                  bank ->
-                      "It lacks the key of "
-                          + bank
-                          + ". Copy it to "
-                          + config.files().bankKey(bank)
-                          + ".")
-              .toList();
-    } catch (ConfigException unreadable) {
-      LOG.log(
-          System.Logger.Level.WARNING, "Keeping the keys read before. " + unreadable.getMessage());
-    }
+    List<String> problems = keys.read(config);
+    Map<String, BankKey> bankKeys = keys.banks();
+    operator.updateBanks(banks(config.trust(), bankKeys));
+    operator.updateSigningKeys(keys.signing());
+    context.reportBankKeys(bankKeys.values());
+    problems.stream()
+        .filter(problem -> !concerns.contains(problem))
+        .forEach(problem -> LOG.log(System.Logger.Level.WARNING, problem));
+    concerns = problems;
   }
 
   private static Banks banks(Trust trust, Map<String, BankKey> keys) {

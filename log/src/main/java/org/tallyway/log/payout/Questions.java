@@ -24,6 +24,7 @@ import org.tallyway.log.lanes.Leaders;
 import org.tallyway.log.lanes.WorkingLanes;
 import org.tallyway.log.ref.RefRule;
 import org.tallyway.protocol.decision.PaymentOutcome;
+import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.wire.Wire;
 import org.tallyway.runtime.http.Problem;
 import org.tallyway.runtime.json.Json;
@@ -115,10 +116,33 @@ final class Questions {
   CompletableFuture<PayoutPage> list(
       PayoutFilter filter, Optional<String> cursor, BooleanSupplier abandoned) {
     Matcher at = LIST_CURSOR.matcher(cursor.orElse("0-0"));
-    if (!at.matches() || Integer.parseInt(at.group(1)) >= working.added()) {
+    if (!at.matches()) {
       throw badCursor();
     }
-    return list(filter, Integer.parseInt(at.group(1)), Long.parseLong(at.group(2)), abandoned);
+    int lane = Integer.parseInt(at.group(1));
+    long slot = Long.parseLong(at.group(2));
+    return lanesKnown(lane + 1)
+        .thenCompose(
+            lanes -> {
+              if (lane < lanes) {
+                return list(filter, lane, slot, abandoned);
+              }
+              if (lane > lanes || slot > 0) {
+                throw badCursor();
+              }
+              // Another node may know of a lane that has taken no id yet.
+              return CompletableFuture.completedFuture(new PayoutPage(List.of(), Optional.empty()));
+            });
+  }
+
+  /**
+   * How many lanes there are. Before a cursor is called false for naming more, the first lane is
+   * asked: this node may have missed an amendment, but no lane takes an id until that one cedes.
+   */
+  private CompletableFuture<Integer> lanesKnown(int named) {
+    return named <= working.added()
+        ? CompletableFuture.completedFuture(working.added())
+        : ask(0, LaneAnswers.EVENTS, out -> out.number(0)).thenApply(_ -> working.added());
   }
 
   private CompletableFuture<PayoutPage> list(
@@ -146,15 +170,24 @@ final class Questions {
   CompletableFuture<EventPage> events(
       Optional<String> cursor, Duration wait, BooleanSupplier abandoned) {
     String[] counts = cursor.filter(text -> !text.isEmpty()).orElse("0").split("\\.", -1);
-    if (counts.length > working.added()
+    if (counts.length > Genesis.MAX_LANES
         || !EVENT_CURSOR.matcher(String.join(".", counts)).matches()) {
       throw badCursor();
     }
     long[] seen = Stream.of(counts).mapToLong(Long::parseLong).toArray();
-    var page = new CompletableFuture<EventPage>();
     long deadline = leaders.loop().nanoTime() + wait.toNanos();
-    poll(seen, () -> leaders.loop().nanoTime() - deadline < 0 && !abandoned.getAsBoolean(), page);
-    return page;
+    BooleanSupplier mayWait =
+        () -> leaders.loop().nanoTime() - deadline < 0 && !abandoned.getAsBoolean();
+    return lanesKnown(seen.length)
+        .thenCompose(
+            lanes -> {
+              if (Arrays.stream(seen).skip(lanes).anyMatch(count -> count > 0)) {
+                throw badCursor();
+              }
+              var page = new CompletableFuture<EventPage>();
+              poll(Arrays.copyOf(seen, Math.min(seen.length, lanes)), mayWait, page);
+              return page;
+            });
   }
 
   private void poll(long[] cursor, BooleanSupplier mayWait, CompletableFuture<EventPage> page) {

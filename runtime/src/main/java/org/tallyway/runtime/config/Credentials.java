@@ -1,7 +1,9 @@
 package org.tallyway.runtime.config;
 
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
 import java.security.PrivateKey;
+import java.security.Signature;
 import java.security.cert.X509Certificate;
 import java.util.List;
 import java.util.Optional;
@@ -12,13 +14,47 @@ import java.util.stream.Collectors;
  * rotation replaces them together.
  */
 public record Credentials(PrivateKey key, List<X509Certificate> chain) {
+  private static final String FIX =
+      "Copy it from the party's directory, or run `tallyway rotate certificates` there.";
+
   public static Credentials read(Path file) {
-    String fix = "Copy it from the party's directory, or run `tallyway rotate certificates` there.";
-    String text = PrivateFiles.readSecret(file, fix);
+    String text = PrivateFiles.readSecret(file, FIX);
+    Credentials read;
     try {
-      return new Credentials(Pem.privateKey(text), Pem.certificates(text));
+      read = new Credentials(Pem.privateKey(text), Pem.certificates(text));
     } catch (IllegalArgumentException e) {
-      throw new ConfigException(file, String.valueOf(e.getMessage()), fix);
+      throw new ConfigException(file, String.valueOf(e.getMessage()), FIX);
+    }
+    if (!read.keyFits()) {
+      throw new ConfigException(file, "its key is damaged, or is not its certificate's", FIX);
+    }
+    return read;
+  }
+
+  /** Refuses any that the node's peers would not take for its own. */
+  static Credentials readOwn(Path file, Node self, Trust trust) {
+    Credentials read = read(file);
+    // An outside watch has no party in the trust file, and brings a certificate of its own.
+    Optional<X509Certificate> authority =
+        trust.party(self.party()).map(Party::authorityCertificate);
+    if (authority.isPresent()
+        && (trust.identify(read.certificate()).filter(it -> it.name().equals(self.name())).isEmpty()
+            || !read.chain.stream().skip(1).allMatch(authority.get()::equals))) {
+      throw new ConfigException(
+          file, "its certificate is damaged, or was not issued to " + self.name(), FIX);
+    }
+    return read;
+  }
+
+  private boolean keyFits() {
+    try {
+      var signature = Signature.getInstance("SHA256withECDSA");
+      signature.initSign(key);
+      byte[] ofNothing = signature.sign();
+      signature.initVerify(certificate().getPublicKey());
+      return signature.verify(ofNothing);
+    } catch (GeneralSecurityException unusable) {
+      return false;
     }
   }
 

@@ -73,11 +73,11 @@ public final class JsonFiles {
       throw explain(source, e);
     } catch (JsonProcessingException e) {
       throw new ConfigException(
-          source + ": line " + e.getLocation().getLineNr(),
+          e.getLocation() == null ? source : source + ": line " + e.getLocation().getLineNr(),
           "this is not JSON with each key given once",
           "Check the commas, quotes and keys there.");
     } catch (IOException e) {
-      throw new UncheckedIOException(e);
+      throw new ConfigException(source, "it is damaged, or is not text", fix);
     }
   }
 

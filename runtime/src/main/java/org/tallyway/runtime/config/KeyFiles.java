@@ -45,17 +45,17 @@ public final class KeyFiles {
   }
 
   public static List<SigningKey> signingKeys(PartyDirectory operator) {
+    return signingKeyFiles(operator).stream().map(KeyFiles::signingKey).toList();
+  }
+
+  public static List<Path> signingKeyFiles(PartyDirectory operator) {
     if (!Files.isDirectory(operator.signingKeys())) {
       throw new ConfigException(operator.signingKeys(), "there is no such directory", RESTORE);
     }
     try (Stream<Path> files = Files.list(operator.signingKeys())) {
-      return files
-          .filter(file -> file.toString().endsWith(".key"))
-          .sorted()
-          .map(KeyFiles::signingKey)
-          .toList();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+      return files.filter(file -> file.toString().endsWith(".key")).sorted().toList();
+    } catch (IOException | UncheckedIOException e) {
+      throw new ConfigException(operator.signingKeys(), "it cannot be listed", RESTORE);
     }
   }
 

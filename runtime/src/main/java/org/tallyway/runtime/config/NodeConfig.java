@@ -94,7 +94,7 @@ public record NodeConfig(Node self, Trust trust, NodeSettings settings, PartyDir
   }
 
   public Credentials credentials() {
-    return Credentials.read(files.credentials(name()));
+    return Credentials.readOwn(files.credentials(name()), self, trust);
   }
 
   public Tokens tokens(Token token) {

@@ -37,6 +37,7 @@ public final class AnonymousConnections {
   private static final AttributeKey<Shares.Holding> PLACE = AttributeKey.valueOf("stranger");
   private static final AttributeKey<Shares> PLACES_FOR_NODES = AttributeKey.valueOf("nodes");
 
+  private static final AttributeKey<Boolean> CUT = AttributeKey.valueOf("cut");
   private static final AttributeKey<Future<?>> DEADLINE = AttributeKey.valueOf("first words");
   private static final long FIRST_WORDS_SECONDS = 20;
 
@@ -126,8 +127,19 @@ public final class AnonymousConnections {
     var _ = place.resize(1);
   }
 
+  /** Whether the connection still takes a place, as a stranger's or as another party's. */
+  public static boolean isCounted(Channel connection) {
+    return connection.attr(PLACE).get() != null;
+  }
+
+  /** A connection closes only in a later task, and nothing more of it should be read meanwhile. */
+  public static boolean isCut(Channel connection) {
+    return connection.hasAttr(CUT);
+  }
+
   /** Ends a connection from any thread. A polite close would wait for a peer that may not read. */
   public static void cut(Channel connection) {
+    connection.attr(CUT).set(true);
     if (connection.isRegistered()) {
       connection.eventLoop().execute(() -> connection.unsafe().close(connection.voidPromise()));
     } else {

@@ -1,6 +1,8 @@
 package org.tallyway.runtime;
 
 import io.netty.channel.Channel;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
 import org.tallyway.runtime.flow.Shares;
 
 /**
@@ -11,21 +13,44 @@ import org.tallyway.runtime.flow.Shares;
 public final class ConnectionCharge {
   private final Channel connection;
   private final Shares.Holding holding;
-  private long charged;
+  private final LongConsumer ended;
+  private final AtomicLong charged = new AtomicLong();
 
-  public ConnectionCharge(Shares budget, String caller, Channel connection) {
+  /**
+   * @param ended is told, on any thread, of what has left the budget and is yet to be let go
+   */
+  public ConnectionCharge(Shares budget, String caller, Channel connection, LongConsumer ended) {
     this.connection = connection;
-    holding = budget.open(caller, System::nanoTime, () -> AnonymousConnections.cut(connection));
-    connection.closeFuture().addListener(_ -> holding.release());
+    this.ended = ended;
+    holding = budget.open(caller, System::nanoTime, this::end);
+    connection.closeFuture().addListener(_ -> end());
+  }
+
+  public long bytes() {
+    return charged.get();
   }
 
   /** Charges this much in all, or cuts the connection and returns false. */
   public boolean set(long bytes) {
-    if (bytes != charged && !holding.resize(bytes)) {
-      AnonymousConnections.cut(connection);
+    if (bytes == charged.get()) {
+      return true;
+    }
+    if (!holding.resize(bytes)) {
+      end();
       return false;
     }
-    charged = bytes;
+    charged.set(bytes);
     return true;
+  }
+
+  public void end() {
+    holding.release();
+    if (connection.isOpen()) {
+      AnonymousConnections.cut(connection);
+    }
+    long held = charged.getAndSet(0);
+    if (held > 0) {
+      ended.accept(held);
+    }
   }
 }

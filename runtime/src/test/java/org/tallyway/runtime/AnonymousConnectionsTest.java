@@ -86,7 +86,9 @@ class AnonymousConnectionsTest {
       AnonymousConnections.countAgainst(new Requester("union/watch", true), watch.getLast());
     }
 
-    watch.subList(0, 13).forEach(old -> old.closeFuture().syncUninterruptibly());
+    for (Channel old : watch.subList(0, 13)) {
+      old.closeFuture().sync();
+    }
 
     assertThat(watch.subList(13, 20)).allMatch(Channel::isOpen);
     assertThat(gateway.isOpen()).isTrue();

@@ -38,6 +38,7 @@ abstract sealed class Connection permits SerialConnection, MultiplexedConnection
   /** The library's own handler. */
   final ChannelHandlerContext context;
 
+  private final ServerLimits serverLimits;
   private final InetAddress peer;
   private final Allowance allowance;
   private final ConnectionCharge unpaid;
@@ -46,6 +47,7 @@ abstract sealed class Connection permits SerialConnection, MultiplexedConnection
   private boolean stranger = true;
 
   Connection(HttpConnection socket, ServerLimits serverLimits) {
+    this.serverLimits = serverLimits;
     context = ((ConnectionBase) socket).channelHandlerContext();
     peer = InetAddress.ofLiteral(socket.remoteAddress().hostAddress());
     allowance = serverLimits.allowance(peer);
@@ -93,7 +95,16 @@ abstract sealed class Connection permits SerialConnection, MultiplexedConnection
 
   /** Charges a stranger for this much that no request's share pays for, or cuts it off. */
   final void chargeUnpaid(long bytes) {
-    var _ = unpaid.set(stranger ? Math.max(0, bytes - FREE_BYTES) : 0);
+    long wanted = stranger ? Math.max(0, bytes - FREE_BYTES) : 0;
+    if (wanted > unpaid.bytes() && serverLimits.cutsAreBehind()) {
+      unpaid.end();
+    } else {
+      var _ = unpaid.set(wanted);
+    }
+  }
+
+  final boolean isCut() {
+    return AnonymousConnections.isCut(context.channel());
   }
 
   /** This node's pass came over it. */

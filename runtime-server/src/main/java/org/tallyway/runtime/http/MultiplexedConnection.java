@@ -77,6 +77,7 @@ final class MultiplexedConnection extends Connection {
               stream.closed();
             });
     limitUnpaid();
+    charge();
     if (isStranger() && request.headers().entries().size() > HeadLimit.MAX_HEADERS) {
       cut();
     }
@@ -89,7 +90,6 @@ final class MultiplexedConnection extends Connection {
     return HeadLimit.HEAP_BYTES;
   }
 
-  /** Once a read, so that requests which are answered as they are read cost nothing. */
   private void charge() {
     if (isStranger() && context.channel().isActive()) {
       chargeUnpaid(

@@ -79,7 +79,6 @@ final class SerialConnection extends Connection implements Connection.Turn {
   private final class Backlog extends ChannelInboundHandlerAdapter {
     private int unanswered;
     private long pipelinedBytes;
-    private boolean overrun;
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object part) {
@@ -89,12 +88,11 @@ final class SerialConnection extends Connection implements Connection.Turn {
       if (unanswered > 1 && part instanceof HttpContent content) {
         pipelinedBytes += content.content().readableBytes();
       }
-      if (!overrun && (unanswered > MAX_UNANSWERED || pipelinedBytes > MAX_PIPELINED_BODY_BYTES)) {
-        overrun = true;
+      if (!isCut() && (unanswered > MAX_UNANSWERED || pipelinedBytes > MAX_PIPELINED_BODY_BYTES)) {
         cut();
       }
       charge();
-      if (overrun) {
+      if (isCut()) {
         ReferenceCountUtil.release(part);
       } else {
         context.fireChannelRead(part);

@@ -1,5 +1,7 @@
 package org.tallyway.runtime.http;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.netty.channel.Channel;
 import java.net.InetAddress;
 import java.security.SecureRandom;
@@ -40,10 +42,14 @@ final class ServerLimits {
   /** So that three of the longest lists are handled side by side. */
   private static final int MOST_PLACES_FOR_REQUEST = 86;
 
+  /** A closed connection's requests may still wait this long for a {@link SharedAnswer}. */
+  private static final long LETTING_GO_MILLIS = 200;
+
   private final Map<String, Stage> doors = new ConcurrentHashMap<>();
   private final Shares forPublic = new Shares(BUDGET_BYTES, PATIENCE);
   private final Shares forNodes = new Shares(BUDGET_BYTES, PATIENCE);
   private final Shares forConnections = new Shares(BUDGET_BYTES / 2);
+  private final AtomicLong notYetLetGo = new AtomicLong();
   private final AtomicLong heldByTokens = new AtomicLong();
   private final Passes.Recogniser passes;
   private final long publicRequestsPerSecond;
@@ -90,7 +96,21 @@ final class ServerLimits {
 
   /** For what a connection holds that no request's charge covers. */
   ConnectionCharge chargeConnection(InetAddress caller, Channel connection) {
-    return new ConnectionCharge(forConnections, Requester.at(caller).name(), connection);
+    return new ConnectionCharge(
+        forConnections,
+        Requester.at(caller).name(),
+        connection,
+        bytes -> {
+          notYetLetGo.addAndGet(bytes);
+          connection
+              .eventLoop()
+              .schedule(() -> notYetLetGo.addAndGet(-bytes), LETTING_GO_MILLIS, MILLISECONDS);
+        });
+  }
+
+  /** Cutting frees nothing until the loop has read every other connection that is ready. */
+  boolean cutsAreBehind() {
+    return notYetLetGo.get() > BUDGET_BYTES / 2;
   }
 
   Allowance allowance(InetAddress caller) {

@@ -11,6 +11,9 @@ import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.runtime.AnonymousConnections;
@@ -53,11 +56,13 @@ final class Link extends ByteToMessageDecoder {
   private final Channel channel;
   private final Loop loop;
   private final Listener listener;
+  private final Map<Long, Runnable> waiting = new ConcurrentHashMap<>();
   private final Runnable flush = this::flush;
   private @Nullable ByteBuf gathered;
   private @Nullable ConnectionCharge charge;
   private long unfinishedBytes;
   private long heldBytes;
+  private long framesHandedOver;
   private boolean flushQueued;
   private boolean wroteThisTick;
   private boolean secured;
@@ -77,20 +82,25 @@ final class Link extends ByteToMessageDecoder {
     } else {
       Requester node = Requester.of(peer);
       AnonymousConnections.countAgainst(node, channel);
-      charge = new ConnectionCharge(OTHER_PARTIES, node.name(), channel);
+      charge = new ConnectionCharge(OTHER_PARTIES, node.name(), channel, _ -> waiting.clear());
     }
   }
 
-  /** Runs a frame's handler on its loop, and counts the frame as held until then. */
+  /**
+   * Runs a frame's handler on its loop, and counts the frame as held until then. Another party's
+   * frames end with their link, or it could leave as much behind again on each new one.
+   */
   void handOver(Frame frame, Loop home, Runnable handler) {
     if (charge == null || home.inLoop()) {
       home.dispatch(handler);
     } else {
       long bytes = FRAME_OVERHEAD_BYTES + frame.body().length;
+      long number = framesHandedOver++;
+      waiting.put(number, handler);
       hold(bytes);
       home.execute(
           () -> {
-            handler.run();
+            Optional.ofNullable(waiting.remove(number)).ifPresent(Runnable::run);
             loop.execute(() -> hold(-bytes));
           });
     }

@@ -19,6 +19,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
@@ -61,6 +62,7 @@ class PublicSharesTest {
         () -> new Health(true, false, ""),
         routes -> {
           routes.post("/hold", Routes.Access.PUBLIC, held::add);
+          routes.get("/keep", Routes.Access.PUBLIC, held::add);
           routes.get("/much", Routes.Access.PUBLIC, call -> call.respond(Response.json(200, MUCH)));
           routes.get(
               "/who",
@@ -263,6 +265,24 @@ class PublicSharesTest {
     assertThat(served).isBetween(1, crowd.size() * 2 / 3);
     assertThat(modest.isServed()).isTrue();
     assertThat(status(send(get("/health", "192.0.2.1")))).contains("200");
+  }
+
+  /** A loop reads all its connections before it closes any, so their reads would add up. */
+  @Test
+  void overHttp2NothingIsDecodedAfterWhatCutAStrangerOff() throws IOException {
+    Socket socket = send("");
+    var stranger = new RawHttp2(socket);
+    assertThat(stranger.isServed()).isTrue();
+    var sent = new CompletableFuture<Void>();
+    server.loop().execute(sent::join);
+    stranger.start("GET", "/health", Collections.nCopies(300, Map.entry("x", "y")));
+    for (int i = 0; i < 100; i++) {
+      stranger.get("/keep", "192.0.2.1");
+    }
+    sent.complete(null);
+
+    assertCutOff(stranger, () -> {});
+    assertThat(held).hasSizeLessThan(25);
   }
 
   @Test

@@ -5,6 +5,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelPipeline;
 import io.netty.handler.codec.http.HttpMessage;
 import io.netty.handler.codec.http.TooLongHttpHeaderException;
+import io.netty.handler.codec.http2.Http2ConnectionHandler;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.AsciiString;
 import io.vertx.core.http.Http1ServerConfig;
@@ -15,7 +16,8 @@ import io.vertx.core.http.impl.tcp.Http1xOrH2CHandler;
  * Limits the number of headers in an HTTP/1.1 request while they are decoded, for which the library
  * has no setting. An empty header takes thirty times its bytes of heap, and an unfinished request
  * is charged to nobody. This goes into a new connection's pipeline after {@link NoUpgrade}, changes
- * the decoder before it has read a line, and does nothing on any other kind of port.
+ * the decoder before it has read a line, or gives way to {@link SmallReads} for HTTP/2. It does
+ * nothing on any other kind of port.
  */
 public final class HeadLimit extends ChannelInboundHandlerAdapter {
   static final int MAX_HEADERS = 100;
@@ -30,8 +32,12 @@ public final class HeadLimit extends ChannelInboundHandlerAdapter {
     if (tls != null && pipeline.names().indexOf(tls.name()) > position(context)) {
       pipeline.remove(this).addAfter(tls.name(), null, new HeadLimit());
     } else if (pipeline.get(Http1xOrH2CHandler.class) == null) {
-      pipeline.remove(this);
-      limitDecoder(pipeline);
+      if (pipeline.get(Http2ConnectionHandler.class) == null) {
+        pipeline.remove(this);
+        limitDecoder(pipeline);
+      } else {
+        pipeline.replace(this, null, new SmallReads());
+      }
     } else {
       // This byte may be the one by which the library chooses its protocol.
       context.fireChannelRead(bytes);

@@ -3,7 +3,9 @@ package org.tallyway.cli.board;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.tallyway.cli.shell.Exit;
@@ -12,6 +14,8 @@ import org.tallyway.cli.shell.Network;
 import org.tallyway.cli.shell.Target;
 import org.tallyway.client.board.BoardApi;
 import org.tallyway.client.board.BoardClient;
+import org.tallyway.client.board.BoardUnreachableException;
+import org.tallyway.client.board.Canvass;
 import org.tallyway.client.board.Certified;
 import org.tallyway.client.board.Funds;
 import org.tallyway.client.board.Progress;
@@ -32,10 +36,13 @@ final class BoardSession implements AutoCloseable {
   private final Target target;
   private final Network network;
   private final BoardApi board;
+  private OptionalLong leastHeight;
 
   BoardSession(Target target) {
     this.target = target;
-    Trust trust = target.currentTrust();
+    Canvass found = target.canvass();
+    Trust trust = found.trust();
+    leastHeight = found.height();
     network = new Network(() -> trust);
     board = BoardClient.overHttp(trust, network.loop(), network.http());
   }
@@ -48,8 +55,18 @@ final class BoardSession implements AutoCloseable {
     return target.trust().genesis();
   }
 
+  /** One node could repeat old funds, so they must be as new as what two nodes have shown. */
   Certified<Funds> funds() throws InterruptedException {
-    return repeat(board::funds, _ -> true);
+    return repeat(
+        () -> {
+          if (leastHeight.isEmpty()) {
+            leastHeight = target.canvass().height();
+          }
+          return leastHeight.isEmpty()
+              ? CompletableFuture.failedFuture(new BoardUnreachableException("too few answered"))
+              : board.status(leastHeight.getAsLong(), false).thenCompose(_ -> board.funds());
+        },
+        _ -> true);
   }
 
   /** The operator's offline account key, once shown to be this deployment's. */
@@ -73,8 +90,13 @@ final class BoardSession implements AutoCloseable {
       throws InterruptedException {
     Signed<AccountOrder> order =
         Signed.sign(new AccountOrder(before.orders(), action), genesis(), accountKey());
-    if (repeat(() -> board.order(order), progress -> !progress.isPending()).value()
-        instanceof Progress.Refused(String why)) {
+    // One refusal proves nothing. The client asks another node after it, so two in a row do.
+    var refusals = new AtomicInteger();
+    Predicate<Progress> ended =
+        progress ->
+            refusals.updateAndGet(row -> progress instanceof Progress.Refused ? row + 1 : 0) == 2
+                || progress instanceof Progress.Confirmed;
+    if (repeat(() -> board.order(order), ended).value() instanceof Progress.Refused(String why)) {
       throw new Failure(Exit.REFUSED, "the board refused: " + why, ifRefused);
     }
     return funds();

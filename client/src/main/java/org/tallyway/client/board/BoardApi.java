@@ -56,7 +56,10 @@ public interface BoardApi {
     return CompletableFuture.failedFuture(new BoardUnreachableException("only a log may bid"));
   }
 
-  /** Gives an account order, and waits briefly for it to be confirmed. */
+  /**
+   * Gives an account order, and waits briefly for the certified funds to show it. A refusal is one
+   * node's word.
+   */
   CompletableFuture<Certified<Progress>> order(Signed<AccountOrder> order);
 
   /**

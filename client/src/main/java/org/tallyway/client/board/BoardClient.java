@@ -176,7 +176,18 @@ public final class BoardClient implements BoardApi {
 
   @Override
   public CompletableFuture<Certified<Progress>> order(Signed<AccountOrder> order) {
-    return call(BoardCalls.ORDER, 0, order, (_, _) -> {});
+    return call(BoardCalls.ORDER, 0, order, (_, progress) -> ReplyChecks.unproven(progress))
+        .thenCompose(
+            reply ->
+                reply.value() instanceof Progress.Confirmed
+                    ? funds().thenApply(funds -> progressOf(order.message(), funds))
+                    : CompletableFuture.completedFuture(reply));
+  }
+
+  private static Certified<Progress> progressOf(AccountOrder order, Certified<Funds> funds) {
+    boolean shown = funds.value().lastOrder().equals(Funds.hashOf(order));
+    return new Certified<>(
+        funds.certificate(), shown ? new Progress.Confirmed() : new Progress.Queued());
   }
 
   @Override
@@ -199,7 +210,7 @@ public final class BoardClient implements BoardApi {
         BoardCalls.ANSWER,
         0,
         limited(answers),
-        (_, results) -> ReplyChecks.each(answers, results, (_, _) -> {}));
+        (_, results) -> ReplyChecks.each(answers, results, (_, its) -> ReplyChecks.unsettled(its)));
   }
 
   @Override
@@ -227,7 +238,7 @@ public final class BoardClient implements BoardApi {
 
   /** Submits an amendment, and waits briefly. Only {@link #amendments} proves that it counts. */
   public CompletableFuture<Certified<Progress>> amend(SignedAmendment amendment) {
-    return call(BoardCalls.AMEND, 0, amendment, (_, _) -> {});
+    return call(BoardCalls.AMEND, 0, amendment, (_, progress) -> ReplyChecks.unproven(progress));
   }
 
   private <Q, R> CompletableFuture<Certified<R>> call(
@@ -256,7 +267,7 @@ public final class BoardClient implements BoardApi {
               nodes.answered(
                   turn,
                   order.subList(0, won.server() + 1),
-                  mayKeep && showsProgress(won.reply().value()));
+                  mayKeep && showsProgress(call, won.reply().value()));
               return won.reply();
             });
   }
@@ -272,11 +283,13 @@ public final class BoardClient implements BoardApi {
     return oldest ? call.name() + "/oldest" : call.name();
   }
 
-  /** False for a reply that rests on the node's word alone, which it could give for ever. */
-  private static boolean showsProgress(Object reply) {
+  /** False for a reply that is not proven and final, since a node could give that for ever. */
+  private static boolean showsProgress(BoardCall<?, ?> call, Object reply) {
     return switch (reply) {
-      case List<?> items -> items.stream().allMatch(BoardClient::showsProgress);
-      case Progress.Queued _, Progress.Overloaded _, Progress.Refused _, OpenDemands _ -> false;
+      case List<?> items -> items.stream().allMatch(item -> showsProgress(call, item));
+      case Progress.Confirmed _ -> call.equals(BoardCalls.WRITE);
+      case Progress.Queued _, Progress.Overloaded _, Progress.Refused _, Progress.Open _ -> false;
+      case OpenDemands _ -> false;
       default -> true;
     };
   }

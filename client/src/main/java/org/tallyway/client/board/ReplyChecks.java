@@ -9,6 +9,7 @@ import java.util.stream.Stream;
 import org.tallyway.client.board.wire.BoardCalls;
 import org.tallyway.protocol.board.Status;
 import org.tallyway.protocol.crypto.Hash;
+import org.tallyway.protocol.demand.Answer;
 import org.tallyway.protocol.demand.Demand;
 import org.tallyway.protocol.demand.OpenDemand;
 import org.tallyway.protocol.evidence.Conviction;
@@ -18,6 +19,7 @@ import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.merkle.Proven;
 import org.tallyway.protocol.merkle.TreeHead;
 import org.tallyway.protocol.receipt.PublicPart;
+import org.tallyway.protocol.statement.ProvenLeaves;
 import org.tallyway.protocol.wire.Wire;
 
 /**
@@ -59,6 +61,13 @@ public final class ReplyChecks {
         require(
             answer.answers(new OpenDemand(demand, 0, sealedWindows, 0, 0)),
             "the answer is for another demand");
+        // The block that takes any other leaf for an answer also convicts.
+        if (demand instanceof Demand.Inclusion(PublicPart part)
+            && answer instanceof Answer.Leaves leaves) {
+          require(
+              new ProvenLeaves(window, leaves.proof()).includes(part),
+              "the sealed leaf is not the receipt's");
+        }
       }
       case Progress.Convicted(var conviction) ->
           require(
@@ -90,7 +99,14 @@ public final class ReplyChecks {
             .anyMatch(conviction::covers);
   }
 
-  private static void unsettled(Progress progress) {
+  /** For a call whose confirmation has no proof in the reply. */
+  static void unproven(Progress progress) {
+    if (!(progress instanceof Progress.Confirmed)) {
+      unsettled(progress);
+    }
+  }
+
+  static void unsettled(Progress progress) {
     require(
         progress instanceof Progress.Queued
             || progress instanceof Progress.Overloaded

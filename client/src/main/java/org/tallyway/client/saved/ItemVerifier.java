@@ -23,7 +23,6 @@ import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.merkle.Proven;
 import org.tallyway.protocol.receipt.PublicPart;
 import org.tallyway.protocol.receipt.Receipt;
-import org.tallyway.protocol.statement.ProvenLeaves;
 import org.tallyway.protocol.window.WindowRecord;
 import org.tallyway.protocol.wire.InvalidException;
 
@@ -84,11 +83,8 @@ public final class ItemVerifier {
     Optional<Decision> decision = decision(item, part);
     return switch (progress) {
       case Progress.Open(var filed) -> new Verified.FiledDemand(part, filed.item());
-      case Progress.Answered(Answer.Leaves leaves, var window) -> {
+      case Progress.Answered(Answer.Leaves _, var window) -> {
         part.checkSignature(window.item().signingKey(), genesis);
-        require(
-            new ProvenLeaves(window, leaves.proof()).includes(part),
-            "the sealed leaf is not the receipt's");
         yield new Verified.SealedReceipt(part, decision, window.item());
       }
       default -> throw new InvalidException("the demand was never filed");

@@ -59,6 +59,11 @@ public final class Main {
           "tallyway: there is no command \"" + name + "\". Run `tallyway --help` for the list.");
       return Exit.USAGE.code();
     }
+    if (Arrays.stream(args).anyMatch(arg -> arg.indexOf('\uFFFD') >= 0)) {
+      err.println(
+          "tallyway: an argument could not be read as UTF-8, so nothing was done. Use a UTF-8 terminal, and set LC_ALL to a UTF-8 locale that `locale -a` lists.");
+      return Exit.USAGE.code();
+    }
     return new CommandLine(entry.get().type())
         .setCommandName("tallyway " + name)
         .setOut(out)

@@ -37,12 +37,10 @@ public final class Amounts {
           DecimalMark.POINT, form(DecimalMark.POINT), DecimalMark.COMMA, form(DecimalMark.COMMA));
 
   private final Optional<DecimalMark> given;
-  private final boolean commaSeparated;
   private final Set<DecimalMark> shown = EnumSet.noneOf(DecimalMark.class);
 
-  public Amounts(Optional<DecimalMark> given, boolean commaSeparated) {
+  public Amounts(Optional<DecimalMark> given) {
     this.given = given;
-    this.commaSeparated = commaSeparated;
   }
 
   /** Learns how the file writes decimals. Show it every amount before reading any. */
@@ -111,8 +109,7 @@ public final class Amounts {
     if (Set.copyOf(readings.values()).size() == 1) {
       return readings.values().iterator().next();
     }
-    Set<DecimalMark> marks = shown.isEmpty() && commaSeparated ? Set.of(DecimalMark.POINT) : shown;
-    BigDecimal usual = marks.size() == 1 ? readings.get(marks.iterator().next()) : null;
+    BigDecimal usual = shown.size() == 1 ? readings.get(shown.iterator().next()) : null;
     if (usual == null || usual.scale() == 0 || decimals < GROUP_DIGITS) {
       throw new InvalidException(
           named

@@ -1,5 +1,7 @@
 package org.tallyway.csv;
 
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.BufferedReader;
@@ -30,6 +32,7 @@ public final class CsvTable implements AutoCloseable {
   /** Keeps a quotation mark that is never closed from reading the whole file into one cell. */
   private static final int MAX_ROW_CHARS = 256 << 10;
 
+  private final Columns columns;
   private final Layout layout;
   private final CSVParser parser;
   private final Iterator<CSVRecord> records;
@@ -41,6 +44,7 @@ public final class CsvTable implements AutoCloseable {
   private long rowChars;
 
   private CsvTable(Reader in, Columns columns) throws IOException {
+    this.columns = columns;
     in.mark(Layout.HEAD_CHARS + 1);
     char[] head = new char[Layout.HEAD_CHARS];
     layout = Layout.find(new String(head, 0, Math.max(0, in.read(head))), columns);
@@ -49,6 +53,9 @@ public final class CsvTable implements AutoCloseable {
     parser = CSVParser.parse(new OneRowAtMost(in), layout.format());
     records = parser.iterator();
     headings = records.next().toList();
+    if (headings.stream().anyMatch(CsvTable::isGarbled)) {
+      throw new UnusableFileException("the header is not UTF-8 text", SAVE_AS_UTF_8);
+    }
     for (int i = 0; i < headings.size(); i++) {
       String heading = headings.get(i);
       Optional<String> column = columns.named(heading);
@@ -94,8 +101,45 @@ public final class CsvTable implements AutoCloseable {
     return unknown;
   }
 
-  public boolean isCommaSeparated() {
-    return layout.isCommaSeparated();
+  /** Whether the row is the header again, as where two exports of one kind were joined. */
+  public boolean repeatsHeader() {
+    return IntStream.range(0, Math.max(cells.size(), headings.size()))
+        .allMatch(place -> Columns.key(cellAt(place)).equals(Columns.key(headingAt(place))));
+  }
+
+  /** Whether the row names columns, so that this table's header may not hold below it. */
+  public boolean isHeader() {
+    return columns.isHeader(cells) || Layout.isHeader(String.join(separator(), cells), columns);
+  }
+
+  /**
+   * Refuses the file if the row's lines look like several rows. Two stray quotation marks make one
+   * cell of all that stands between them.
+   *
+   * @param fewestCells how many filled cells make a line a row, even if it is short of the header's
+   */
+  public void requireOneRow(int fewestCells) {
+    if (cells.stream().noneMatch(cell -> cell.indexOf('\n') >= 0 || cell.indexOf('\r') >= 0)) {
+      return;
+    }
+    long rows =
+        String.join(separator(), cells).lines().filter(text -> isRow(text, fewestCells)).count();
+    if (rows > (isAligned() || differsByLastSeparator() ? 1 : 0)) {
+      throw new UnusableFileException(
+          "the row at line " + line + " has a quoted cell that seems to hold other rows",
+          "Look for a stray quotation mark there. Put quotation marks around the whole cell, and double any inside it.");
+    }
+  }
+
+  private boolean isRow(String text, int fewestCells) {
+    List<String> parts = List.of(text.split(Pattern.quote(separator()), -1));
+    return text.chars().anyMatch(Character::isDigit)
+        && (parts.size() >= headings.size()
+            || parts.stream().filter(part -> !part.isBlank()).count() >= fewestCells);
+  }
+
+  private String separator() {
+    return layout.format().getDelimiterString();
   }
 
   /**
@@ -158,14 +202,23 @@ public final class CsvTable implements AutoCloseable {
   /** Refuses a row that could not be kept exactly: with a stray cell, or in another encoding. */
   public void requireWhole() {
     requireAligned();
+    requireUtf8();
     for (int i = 0; i < cells.size(); i++) {
-      if (cells.get(i).indexOf('\uFFFD') >= 0) {
-        throw new InvalidException("the row is not UTF-8; save the file as \"CSV UTF-8\"");
-      }
       if (headings.get(i).isBlank() && !cells.get(i).isBlank()) {
         throw new InvalidException("cell " + (i + 1) + " has no heading; name it or empty it");
       }
     }
+  }
+
+  /** Refuses a row in another encoding, whose accented letters are lost. */
+  public void requireUtf8() {
+    if (cells.stream().anyMatch(CsvTable::isGarbled)) {
+      throw new InvalidException("the row is not UTF-8; save the file as \"CSV UTF-8\"");
+    }
+  }
+
+  private static boolean isGarbled(String cell) {
+    return cell.indexOf('\uFFFD') >= 0;
   }
 
   @Override

@@ -114,8 +114,9 @@ record Layout(CSVFormat format, int offset, long line) {
                     .collect(Collectors.joining(", "))));
   }
 
-  boolean isCommaSeparated() {
-    return format.getDelimiterString().equals(",");
+  /** Whether a line would be taken for a header, with any separator. */
+  static boolean isHeader(String line, Columns columns) {
+    return headerFormat(line, columns).isPresent();
   }
 
   /** Spaces beside a cell are its text, unless the header shows that they pad the separator. */

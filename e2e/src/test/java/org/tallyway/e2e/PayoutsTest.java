@@ -216,6 +216,22 @@ class PayoutsTest {
   }
 
   @Test
+  void aPaidRowThatWasSavedWithOtherLineEndingsSaysThatItsIdWasPaid() throws Exception {
+    String table =
+        "id,worker,kind,amount,currency,bank,account,reason\nresaved,w,pay,1,EUR,bank-0,A1,\"a\nb\"\n";
+    Path file = Files.writeString(cluster.file("resaved.csv"), table);
+    JsonValue paid = cluster.run("payout", file.toString()).expect(0).json();
+    Files.writeString(file, table.replace("\n", "\r\n"));
+
+    JsonValue again = cluster.run("payout", file.toString()).expect(1).json();
+
+    assertThat(again.text("reason")).isEqualTo("id_conflict");
+    assertThat(again.text("outcome")).isEqualTo("paid");
+    assertThat(again.text("reference")).isEqualTo(paid.text("reference"));
+    assertThat(again.has("receipt")).isFalse();
+  }
+
+  @Test
   void aRejectionCarriesTheGatewaysRefusal() {
     JsonValue result = payOut("closed", "CLOSED1", "").getFirst();
     assertThat(result.text("reason")).isEqualTo("bank_rejected");

@@ -37,7 +37,7 @@ final class CamtFacts {
     }
 
     long minor() {
-      return new Amounts(Optional.of(DecimalMark.POINT), false).major(text, currency);
+      return new Amounts(Optional.of(DecimalMark.POINT)).major(text, currency);
     }
 
     /** In minor units, if it is in this currency and can be read. */

@@ -83,7 +83,7 @@ public final class StatementTable {
     if (!whole.has(CURRENCY) && headed.isEmpty() && terms.currency().isEmpty()) {
       throw new UnusableFileException("the header has no currency", "Give --currency.");
     }
-    amounts = new Amounts(terms.mark(), whole.isCommaSeparated());
+    amounts = new Amounts(terms.mark());
     accounts = new AccountColumn(whole);
     while (whole.advance()) {
       accounts.observe(whole);

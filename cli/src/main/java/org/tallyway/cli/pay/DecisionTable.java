@@ -67,8 +67,10 @@ final class DecisionTable implements Rows<Decision>, AutoCloseable {
   DecisionTable(Path file, Optional<DecimalMark> mark) throws IOException {
     try (CsvTable whole = CsvTable.open(file, COLUMNS)) {
       checkHeader(whole);
-      amounts = new Amounts(mark, whole.isCommaSeparated());
+      amounts = new Amounts(mark);
       while (whole.advance()) {
+        whole.requireOneRow(REQUIRED.size() + 1);
+        refuseOtherHeader(whole);
         amounts.observe(whole.cell(AMOUNT));
         accountsAreText |= TOO_LONG_FOR_NUMBER.matcher(whole.cell(ACCOUNT).strip()).matches();
       }
@@ -78,9 +80,11 @@ final class DecisionTable implements Rows<Decision>, AutoCloseable {
 
   @Override
   public Optional<Row<Decision>> next() {
-    if (!table.advance()) {
-      return Optional.empty();
-    }
+    do {
+      if (!table.advance()) {
+        return Optional.empty();
+      }
+    } while (table.repeatsHeader());
     try {
       Decision decision = read();
       return Optional.of(new Row.Send<>(table.line(), decision.id(), decision));
@@ -117,6 +121,25 @@ final class DecisionTable implements Rows<Decision>, AutoCloseable {
       throw new UnusableFileException(
           "the header lacks columns: " + String.join(", ", missing), "Add them.");
     }
+  }
+
+  /** The rows below another header would be paid by the first one's columns and units. */
+  private static void refuseOtherHeader(CsvTable row) {
+    if (hasDigit(row.cell(AMOUNT)) || hasDigit(row.cell(AMOUNT_MINOR)) || row.repeatsHeader()) {
+      return;
+    }
+    boolean onlyWords =
+        row.cells().stream().filter(cell -> !cell.isBlank()).count() > REQUIRED.size()
+            && row.cells().stream().noneMatch(DecisionTable::hasDigit);
+    if (onlyWords || row.isHeader()) {
+      throw new UnusableFileException(
+          "line " + row.line() + " looks like a second header, which differs from the first",
+          "Put each table in a file of its own.");
+    }
+  }
+
+  private static boolean hasDigit(String cell) {
+    return cell.chars().anyMatch(Character::isDigit);
   }
 
   private Decision read() {

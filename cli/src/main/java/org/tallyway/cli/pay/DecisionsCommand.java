@@ -1,5 +1,8 @@
 package org.tallyway.cli.pay;
 
+import org.tallyway.client.payout.Payout;
+import org.tallyway.client.payout.PayoutQueries;
+import org.tallyway.cli.shell.Network;
 import java.io.IOException;
 import java.io.InputStream;
 import java.time.Duration;
@@ -88,6 +91,9 @@ abstract class DecisionsCommand<R> extends StreamingCommand {
     private final Endpoints.Service log;
     private final Function<Duration, Optional<Trust>> trustSource;
     private volatile Optional<TallywayClient> client = Optional.empty();
+    private final Conflicts conflicts = new Conflicts(this::lookUp);
+    private @Nullable Network network;
+    private @Nullable PayoutQueries queries;
 
     Sending(Endpoints.Service log, Function<Duration, Optional<Trust>> trustSource) {
       this.log = log;
@@ -130,6 +136,9 @@ abstract class DecisionsCommand<R> extends StreamingCommand {
     @Override
     public void close() {
       client.ifPresent(TallywayClient::close);
+      if (network != null) {
+        network.close();
+      }
     }
 
     @Override
@@ -138,8 +147,22 @@ abstract class DecisionsCommand<R> extends StreamingCommand {
     }
 
     @Override
-    public @Nullable String follows(Decision decision) {
-      return decision.ref();
+    public Decision decisionIn(Decision decision) {
+      return decision;
+    }
+
+    @Override
+    public String printed(String line) {
+      return conflicts.explain(line);
+    }
+
+    /** Most files need no look-up, so the connection is made at the first. */
+    private Optional<Payout> lookUp(String id) {
+      if (queries == null) {
+        network = new Network(() -> trustSource.apply(Duration.ZERO).orElseGet(target::trust));
+        queries = new PayoutQueries(network.http(), target.urls(Role.LOG), target.token(Token.LOG));
+      }
+      return queries.find(id);
     }
 
     @Override

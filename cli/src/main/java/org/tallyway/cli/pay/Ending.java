@@ -19,6 +19,7 @@ enum Ending {
   REFUSED("refused", Exit.REFUSED),
   UNVERIFIED("not verified", Exit.REFUSED),
   PENDING("logged and pending", Exit.UNKNOWN),
+  NO_RECEIPT("not final, and only copied for lack of a receipt", Exit.UNKNOWN),
   UNSETTLED("not final", Exit.UNKNOWN);
 
   final String words;

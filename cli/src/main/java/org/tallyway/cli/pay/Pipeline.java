@@ -1,5 +1,8 @@
 package org.tallyway.cli.pay;
 
+import java.util.Map;
+import java.util.HashMap;
+import org.tallyway.protocol.decision.Decision;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -56,8 +59,8 @@ final class Pipeline<T, R> {
       return false;
     }
 
-    /** The id of an earlier row that this item must not overtake. */
-    default @Nullable String follows(T item) {
+    /** The decision that an item would log, which must not overtake its id's or its ref's row. */
+    default @Nullable Decision decisionIn(T item) {
       return null;
     }
   }
@@ -72,6 +75,8 @@ final class Pipeline<T, R> {
 
   /** The chunk that each id is out with. A repeat waits for it, so that the earlier line wins. */
   private final ConcurrentHashMap<String, Chunk> idsOut = new ConcurrentHashMap<>();
+
+  private final UnsettledLines unsettled = new UnsettledLines();
 
   private Chunk filling = new Chunk();
 
@@ -130,19 +135,38 @@ final class Pipeline<T, R> {
   }
 
   private void add(Row<T> row) {
-    if (row instanceof Row.Send<T> send) {
-      awaitUnlessFilling(send.id() == null ? null : idsOut.put(send.id(), filling));
-      String followed = job.follows(send.item());
-      awaitUnlessFilling(followed == null ? null : idsOut.get(followed));
-      filling.items.add(send.item());
-    }
-    filling.rows.add(row);
+    Row<T> placed = row instanceof Row.Send<T> send ? place(send) : row;
+    filling.rows.add(placed);
     if (filling.rows.size() == CHUNK_ROWS) {
       sendChunk();
     }
   }
 
-  private void awaitUnlessFilling(@Nullable Chunk earlier) {
+  /** Waits for the rows that this one must follow. Gives its result if it cannot be sent. */
+  private Row<T> place(Row.Send<T> send) {
+    Decision decision = job.decisionIn(send.item());
+    if (decision != null && filling.hasRivalOf(decision)) {
+      // The items of one chunk may be retried apart, and then arrive in any order.
+      sendChunk();
+    }
+    awaitUnlessFilling(send.id());
+    if (decision != null) {
+      awaitUnlessFilling(decision.ref());
+      Optional<String> why = unsettled.holdBack(decision);
+      if (why.isPresent()) {
+        return new Row.Settled<>(ResultLine.heldBack(send, why.get()));
+      }
+      filling.decisions.put(decision.id(), decision);
+    }
+    if (send.id() != null) {
+      idsOut.put(send.id(), filling);
+    }
+    filling.items.add(send.item());
+    return send;
+  }
+
+  private void awaitUnlessFilling(@Nullable String id) {
+    Chunk earlier = id == null ? null : idsOut.get(id);
     if (earlier != null && !earlier.equals(filling)) {
       earlier.results.join();
     }
@@ -165,6 +189,11 @@ final class Pipeline<T, R> {
     private final List<Row<T>> rows = new ArrayList<>();
     private final List<T> items = new ArrayList<>();
     private final CompletableFuture<List<ResultLine>> results = new CompletableFuture<>();
+    private final Map<String, Decision> decisions = new HashMap<>();
+
+    boolean hasRivalOf(Decision decision) {
+      return !decisions.getOrDefault(decision.id(), decision).equals(decision);
+    }
 
     void send() {
       if (!items.isEmpty()) {
@@ -187,6 +216,10 @@ final class Pipeline<T, R> {
           case Row.Settled<T>(ResultLine line) -> lines.add(line);
           case Row.Send<T> send -> {
             lines.add(ResultLine.of(send, outcomes.next(), result -> job.line(send, result)));
+            Decision decision = job.decisionIn(send.item());
+            if (decision != null && lines.getLast().ending() == Ending.UNSETTLED) {
+              unsettled.add(decision);
+            }
             if (send.id() != null) {
               idsOut.remove(send.id(), this);
             }
@@ -194,7 +227,7 @@ final class Pipeline<T, R> {
         }
       }
       stalled =
-          rows.size() == CHUNK_ROWS
+          (stalled || rows.size() == CHUNK_ROWS)
               && lines.stream().allMatch(line -> line.ending() == Ending.UNSETTLED);
       return lines;
     }

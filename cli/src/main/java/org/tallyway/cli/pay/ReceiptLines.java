@@ -39,18 +39,23 @@ final class ReceiptLines implements Rows<String> {
   }
 
   private Row<String> read(JsonValue json) {
+    boolean hasReceipt = json.peekText("receipt").isPresent();
     return switch (json.peekText("status").orElse(DecisionResultJson.ISSUED)) {
-      case Results.REFUSED, ResultLine.UNVERIFIED -> passedThrough(Ending.REFUSED);
-      case Results.RETRY, Results.UNKNOWN -> passedThrough(Ending.UNSETTLED);
-      default -> {
-        String receipt = json.text("receipt");
-        if (receipt.length() > Receipt.MAX_CHARS) {
-          throw new JsonException("The receipt is too long.");
-        }
-        long line = json.has("line") ? json.number("line") : lines.number();
-        yield new Row.Send<>(line, json.textOrNull("id"), receipt);
-      }
+      case ResultLine.UNVERIFIED -> passedThrough(Ending.REFUSED);
+      case Results.REFUSED -> hasReceipt ? toSend(json) : passedThrough(Ending.REFUSED);
+      case Results.RETRY, Results.UNKNOWN ->
+          hasReceipt ? toSend(json) : passedThrough(Ending.NO_RECEIPT);
+      default -> toSend(json);
     };
+  }
+
+  private Row<String> toSend(JsonValue json) {
+    String receipt = json.text("receipt");
+    if (receipt.length() > Receipt.MAX_CHARS) {
+      throw new JsonException("The receipt is too long.");
+    }
+    long line = json.has("line") ? json.number("line") : lines.number();
+    return new Row.Send<>(line, json.textOrNull("id"), receipt);
   }
 
   private Row<String> passedThrough(Ending ending) {

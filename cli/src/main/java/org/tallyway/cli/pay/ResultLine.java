@@ -91,6 +91,15 @@ record ResultLine(String json, Ending ending) {
     };
   }
 
+  /** For a row that was not sent, because it must not overtake an earlier one. */
+  static ResultLine heldBack(Row.Send<?> row, String detail) {
+    return of(
+        row.line(),
+        row.id(),
+        Ending.UNSETTLED,
+        out -> Results.retry(out, "earlier_line", detail, UNREACHABLE_RETRY_MILLIS));
+  }
+
   static ResultLine of(long line, @Nullable String id, Ending ending, Json.Fields result) {
     byte[] json =
         Json.object(

@@ -5,7 +5,7 @@ import org.tallyway.protocol.decision.Decision;
 
 /**
  * The ids met so far in a file, in 16 bytes each. Among 9 million ids, 64 bits of hash confuse two
- * once in 400,000 files, and then only in a report: the log compares ids in full.
+ * once in 400,000 files, and then only in a report or a delay: the log compares ids in full.
  */
 final class SeenIds {
   /** How a decision relates to those before it. */
@@ -21,9 +21,18 @@ final class SeenIds {
   private long[] contents = new long[ids.length];
   private int size;
 
+  boolean has(String id) {
+    return size > 0 && ids[slotOf(keyOf(id))] != FREE;
+  }
+
+  /** Whether its id was first met with other content. */
+  boolean conflictsWith(Decision decision) {
+    return has(decision.id()) && contents[slotOf(keyOf(decision.id()))] != contentOf(decision);
+  }
+
   Novelty add(Decision decision) {
-    long id = Decision.hashOfId(decision.id()).w0() | 1;
-    long content = Domain.ID.hash(decision.toBytes()).w0();
+    long id = keyOf(decision.id());
+    long content = contentOf(decision);
     int slot = slotOf(id);
     if (ids[slot] == id) {
       return contents[slot] == content ? Novelty.REPEAT : Novelty.CONFLICT;
@@ -34,6 +43,14 @@ final class SeenIds {
       grow();
     }
     return Novelty.NEW;
+  }
+
+  private static long keyOf(String id) {
+    return Decision.hashOfId(id).w0() | 1;
+  }
+
+  private static long contentOf(Decision decision) {
+    return Domain.ID.hash(decision.toBytes()).w0();
   }
 
   private int slotOf(long id) {

@@ -50,10 +50,17 @@ final class Tally {
     Exit exit = counts.keySet().stream().map(ending -> ending.exit).reduce(Exit.DONE, Exit::and);
     String next =
         switch (exit) {
-          case UNKNOWN -> " Run the same file again; nothing is done twice.";
+          case UNKNOWN -> 
+              counts.containsKey(Ending.UNSETTLED) || counts.containsKey(Ending.PENDING)
+                  ? " Run the same file again; nothing is done twice."
+                  : "";
           case REFUSED, USAGE -> " Each line of the output says what became of it.";
           case DONE -> "";
         };
+    if (counts.containsKey(Ending.NO_RECEIPT)) {
+      next +=
+          " No node was asked about the copied lines. Start again from the file that they came from; nothing is done twice.";
+    }
     if (counts.containsKey(Ending.NEEDS_PERSON)) {
       next += " No rerun pays what waits for a person: see `tallyway payout --needs-person`.";
     }

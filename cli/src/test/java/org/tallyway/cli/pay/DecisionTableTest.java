@@ -176,6 +176,53 @@ class DecisionTableTest {
     assertUnreadable((HEADER + "\"" + row.repeat(20_000) + "\"").getBytes(UTF_8), "line 2");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "id,worker,kind,amount_minor,currency,bank,account,reason",
+        "\uFEFFworker,id,kind,amount,currency,bank,account,reason",
+        "id;worker;kind;amount;currency;bank;account",
+        "Nr,Fahrer,Art,Cent,Devise,Institut,Konto,Grund"
+      })
+  void aSecondHeaderThatDiffersRefusesTheFile(String header) {
+    String joined = CLEAN + header + "\nb,w,pay,2050,EUR,bank-0,A1,\n";
+    assertUnreadable(joined.getBytes(UTF_8), "line 5 looks like a second header");
+  }
+
+  @Test
+  void theSameHeaderAgainIsPassedOver() throws IOException {
+    assertThat(decisions(CLEAN + "\uFEFF" + row("1", "EUR", "A1"))).hasSize(4);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "a,w,pay,1,EUR,bank-0,A1,\"Harbour\nb,w,pay,2,EUR,bank-0,A2,screen 55\"\n",
+        "a,w,pay,1,EUR,bank-0,A1,\"Harbour\rb,w,pay,2,EUR,bank-0,A2\"\r",
+        "a,\"w,pay,1,EUR,bank-0,A1,\nb,w\",pay,2,EUR,bank-0,A2,\n",
+        "a,w,pay,1,EUR,bank-0,A1,\"Harbour\nb,w\",pay,2,EUR,bank-0,A2,\n"
+      })
+  void twoStrayQuotationMarksHideNoRow(String rows) {
+    assertUnreadable((HEADER + rows).getBytes(UTF_8), "line 2 has a quoted cell");
+  }
+
+  @Test
+  void aRowKeepsTheBytesThatEarlierReleasesPaid() throws IOException {
+    Decision read =
+        decisions(HEADER + "=\"07\",w,pay,1,EUR,bank-0,A1,\"trips, tips\r\nand 2 tolls, net\"\r\n")
+            .getFirst();
+    assertThat(read.id()).isEqualTo("=\"07\"");
+    assertThat(read.reason()).isEqualTo("trips, tips\r\nand 2 tolls, net");
+  }
+
+  @Test
+  void commasBetweenCellsDoNotMakeAPointADecimalMark() throws IOException {
+    assertThat(refusals(row("250.000", "IQD", "A1") + "b,w,pay,750,IQD,bank-0,A2,\n"))
+        .singleElement()
+        .asString()
+        .contains("\"line\":2", "ambiguous");
+  }
+
   private void assertUnreadable(byte[] content, String cause) {
     assertThatThrownBy(() -> new DecisionTable(save(content), Optional.empty()).close())
         .isInstanceOf(UnusableFileException.class)

@@ -1,5 +1,7 @@
 package org.tallyway.cli.pay;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -49,13 +51,18 @@ class PipelineTest {
     }
 
     private Outcome<DecisionResult> decide(Decision decision) {
-      if (decision.id().equals("lost")) {
+      if (decision.id().equals("lost") && decision.amountMinor() == 1) {
         return new Outcome.Unknown<>("no answer");
       }
       return new Outcome.Answered<>(
           byId.computeIfAbsent(decision.id(), _ -> decision).equals(decision)
               ? new DecisionResult.Issued(decision.id(), 0, slots.getAndIncrement(), 0, "tw1.a.b")
               : new DecisionResult.Refused(decision.id(), DecisionResult.Refusal.ID_CONFLICT, ""));
+    }
+
+    @Override
+    public Decision decisionIn(Decision decision) {
+      return decision;
     }
 
     @Override
@@ -101,8 +108,41 @@ class PipelineTest {
     assertThat(rows.next())
         .contains(new Row.Settled<>(new ResultLine(decided.get(0), Ending.REFUSED)));
     assertThat(rows.next())
-        .contains(new Row.Settled<>(new ResultLine(decided.get(1), Ending.UNSETTLED)));
+        .contains(new Row.Settled<>(new ResultLine(decided.get(1), Ending.NO_RECEIPT)));
     assertThat(rows.next()).contains(new Row.Send<>(3, "good", "tw1.a.b"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 600})
+  void noLineOvertakesAnEarlierOneThatTimedOut(int between) throws InterruptedException {
+    String others =
+        IntStream.range(0, between).mapToObj(i -> line("d" + i, 1)).collect(Collectors.joining());
+    String follower = line("back", 1).replace("}", ",\"ref\":\"lost\"}").replace("pay", "clawback");
+
+    decide(line("lost", 1) + others + line("lost", 2) + follower + line("back", 2));
+
+    assertThat(results().subList(between + 1, between + 4))
+        .map(result -> result.peekText("reason").orElse("sent"))
+        .containsExactly("earlier_line", "earlier_line", "earlier_line");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"refused", "retry", "unknown"})
+  void aLineWithAReceiptIsSentWhateverBecameOfItEarlier(String status) throws IOException {
+    String line = "{\"id\":\"a\",\"status\":\"%s\",\"receipt\":\"tw1.a.b\"}\n";
+    var rows = new ReceiptLines(stream(line.formatted(status) + line.formatted("unverified")));
+
+    assertThat(rows.next()).contains(new Row.Send<>(1, "a", "tw1.a.b"));
+    assertThat(rows.next()).containsInstanceOf(Row.Settled.class);
+  }
+
+  @Test
+  void copiedLinesDoNotAdviseARerunThatCanDoNothing() {
+    var tally = new Tally(new PrintWriter(out));
+    tally.count(Ending.NO_RECEIPT);
+
+    assertThat(tally.finish()).isEqualTo(Exit.UNKNOWN);
+    assertThat(out.toString()).contains("came from").doesNotContain("same file");
   }
 
   @Test

@@ -25,6 +25,7 @@ public final class Slips {
   public static Optional<String> in(Decision decision, AccountForm form) {
     return invisibleIn(decision.id())
         .or(() -> decomposedIn(decision.id()))
+        .or(() -> wrapperIn(decision.id()))
         .or(() -> form.faultOf(decision.account()))
         .or(() -> Ibans.faultOf(decision.account()));
   }
@@ -52,6 +53,14 @@ public final class Slips {
         ? Optional.empty()
         : Optional.of(
             "id is not in Unicode's composed form (NFC), in which an accent is part of its letter; send the same id in that form");
+  }
+
+  /** A spreadsheet saves the cell without its wrapper, which would make it a second payment. */
+  private static Optional<String> wrapperIn(String id) {
+    return id.startsWith("'") || (id.startsWith("=") && id.contains("\""))
+        ? Optional.of(
+            "id is written as =\"...\" or with a leading ', which a spreadsheet drops when it saves; give the plain id")
+        : Optional.empty();
   }
 
   private static boolean isPlain(String id) {

@@ -25,6 +25,14 @@ class SlipsTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"=\"000101\"", "'000101", "=T(\"000101\")"})
+  void anIdThatASpreadsheetWouldUnwrapIsASlipAndKeepsItsBytes(String id) {
+    assertThat(slip(id, IBAN).orElseThrow()).contains("spreadsheet");
+    assertThat(decision(id, IBAN).id()).isEqualTo(id);
+    assertThat(slip("o'neil=\"1\"", IBAN)).isEmpty();
+  }
+
   @Test
   void aPlainSpaceIsInvisibleOnlyAtAnEnd() {
     assertThat(slip("a-1 ", IBAN)).isPresent();

@@ -209,6 +209,21 @@ class PayoutsTest {
     String findings =
         cluster.run("reconcile", "--bank", "bank-12", statement.toString()).expect(3).out();
 
+    assertThat(findings).contains(reference + " --part 500 --of 12550").doesNotContain("missing");
+    assertThat(cluster.run("payout", "--id", "part").expect(0).json().has("returned_minor"))
+        .isFalse();
+
+    Path coded =
+        Files.writeString(
+            cluster.file("statement.xml"),
+            """
+            <Document><BkToCstmrStmt><Stmt><Ntry><Amt Ccy="EUR">5.00</Amt><CdtDbtInd>CRDT</CdtDbtInd>
+            <NtryDtls><TxDtls><Refs><EndToEndId>#</EndToEndId></Refs><RtrInf><Rsn><Cd>AC04</Cd></Rsn></RtrInf>
+            </TxDtls></NtryDtls></Ntry></Stmt></BkToCstmrStmt></Document>
+            """
+                .replace("#", reference));
+    findings = cluster.run("reconcile", "--bank", "bank-12", coded.toString()).expect(1).out();
+
     assertThat(findings).contains("5.00 EUR of 125.50 EUR came back").doesNotContain("missing");
     JsonValue payout = cluster.run("payout", "--id", "part").expect(0).json();
     assertThat(payout.text("outcome")).isEqualTo("paid");

@@ -1,5 +1,6 @@
 package org.tallyway.e2e;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -14,6 +15,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.config.Token;
 import org.tallyway.runtime.config.Trust;
@@ -53,6 +56,18 @@ class ReleaseTest {
     try (var shell = new Shell(home().resolve("tallyway"), temporary)) {
       assertThat(shell.run("--version").expect(0).out()).isEqualTo(tallyway("--version"));
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"LANG=xx_XX.UTF-8", "LANG=C.UTF-8 LC_TIME=xx_XX.UTF-8"})
+  void anArgumentKeepsItsAccentUnderALocaleThatIsNotInstalled(String locale) throws Exception {
+    String script = "unset LC_ALL LC_CTYPE; " + locale + " \"$0\" $'m\\xc3\\xbcller'";
+    Process command =
+        new ProcessBuilder("bash", "-c", script, home().resolve("tallyway").toString())
+            .redirectErrorStream(true)
+            .start();
+
+    assertThat(command.getInputStream().readAllBytes()).asString(UTF_8).contains("m\u00fcller");
   }
 
   @Test

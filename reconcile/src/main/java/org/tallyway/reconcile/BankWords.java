@@ -56,6 +56,9 @@ public final class BankWords {
   private static final Pattern NAME_OF_BALANCE =
       Pattern.compile("(opening|closing|starting|ending|anfangs|end)?(balance|saldo)|totals?|sum");
 
+  /** No money, in a currency. */
+  private static final Pattern ZERO = Pattern.compile("[a-z]{3}000+|000+[a-z]{3}");
+
   private BankWords() {}
 
   static boolean meanPaid(String status) {
@@ -69,7 +72,7 @@ public final class BankWords {
   /** Whether a cell is empty, or says no or zero. */
   static boolean meanNothing(String cell) {
     String key = Columns.key(cell);
-    return key.chars().allMatch(c -> c == '0') || NO.contains(key);
+    return key.chars().allMatch(c -> c == '0') || NO.contains(key) || ZERO.matcher(key).matches();
   }
 
   static boolean sayNo(String cell) {

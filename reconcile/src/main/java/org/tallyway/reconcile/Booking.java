@@ -58,10 +58,15 @@ public record Booking(
 
   /** Which way the money went, by the statement's form and not by its words. */
   enum Flow {
+    /** Also a row of a list with no signs, if it holds nothing that could mark it otherwise. */
     OUT,
     IN,
     /** The amount has no minus, in a file where some have. */
     NO_MINUS,
+    /** In, and the bank's code calls it a returned transfer. */
+    RETURNED,
+    /** The same, with a reason that no transfer to that account could get past. */
+    UNDELIVERABLE,
     UNSURE
   }
 
@@ -72,6 +77,11 @@ public record Booking(
 
   boolean cameBack() {
     return movement == Movement.CREDIT || movement == Movement.RETURN;
+  }
+
+  /** Whether it can only be a transfer that left the account. */
+  boolean isClearDebit() {
+    return flow == Flow.OUT && movement.fits(Kind.PAY);
   }
 
   static Booking unreadable(long line, String text, InvalidException fault) {

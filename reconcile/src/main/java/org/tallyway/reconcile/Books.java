@@ -26,6 +26,9 @@ public interface Books {
   /** The ledger's record of the slot, if its receipt went to this bank. */
   Optional<HandOvers.Item> handOver(SlotId slot);
 
+  /** The ledger's record of the slot, if it is executed, whether or not it knows at which bank. */
+  Optional<HandOvers.Item> executedAtAnyBank(SlotId slot);
+
   /** The key to a slot's decision, locked with its bank's key, if the log gives one. */
   Optional<Hash> lockedKey(SlotId slot);
 

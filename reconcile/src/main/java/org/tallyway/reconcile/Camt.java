@@ -9,9 +9,11 @@ import java.io.InputStream;
 import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.BitSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -54,12 +56,24 @@ final class Camt {
   /** The charges that the entry's transfers state beside their amounts. */
   private BigInteger chargedApart = BigInteger.ZERO;
 
-  private Camt(Consumer<Booking> bookings) {
+  /** By their place in the file, the entries whose transfers do not add up. */
+  private final BitSet unsound;
+
+  private int entries;
+
+  private Camt(Consumer<Booking> bookings, BitSet unsound) {
     this.bookings = bookings;
+    this.unsound = unsound;
   }
 
+  /** It is read twice, since only an entry's end shows whether its transfers can be believed. */
   static Coverage read(Path file, Consumer<Booking> bookings) throws IOException {
-    var statement = new Camt(bookings);
+    var unsound = new BitSet();
+    walk(file, new Camt(_ -> {}, unsound));
+    return walk(file, new Camt(bookings, unsound));
+  }
+
+  private static Coverage walk(Path file, Camt statement) throws IOException {
     try (InputStream in = new BufferedInputStream(Files.newInputStream(file))) {
       XmlWalk.read(in, "", statement::take);
       require(statement.hasStatement, "it is another kind of document");
@@ -121,6 +135,7 @@ final class Camt {
     } else {
       bookRest();
     }
+    entries++;
     entry = new CamtFacts();
     first = null;
     status = BOOKED;
@@ -131,6 +146,7 @@ final class Camt {
 
   private void bookPart(CamtFacts part) {
     part.belongTo(entry);
+    part.inUnsoundEntry = unsound.get(entries);
     book(part);
     Optional<BigInteger> moved =
         signed(part.booked, part)
@@ -149,6 +165,7 @@ final class Camt {
             .flatMap(sum -> signed(entry.booked, entry).map(all -> all.subtract(sum)))
             .orElse(null);
     if (rest == null) {
+      unsound.set(entries);
       var fault = new InvalidException("the entry's transfers cannot be added up in its currency");
       accept(Booking.unreadable(entry.line, "", fault));
     } else if (rest.signum() != 0) {
@@ -160,8 +177,13 @@ final class Camt {
       facts.booked = Amount.of(rest.abs(), currency);
       facts.codedAsFee =
           rest.negate().equals(chargedApart) || rest.negate().equals(entry.charges(currency));
-      facts.belongTo(entry);
-      book(facts);
+      if (facts.codedAsFee) {
+        book(facts);
+      } else {
+        unsound.set(entries);
+        // Whichever way it went, it is no funding: a listed transfer may never have left.
+        book(facts, _ -> Movement.UNSTATED);
+      }
     }
   }
 
@@ -174,12 +196,16 @@ final class Camt {
   }
 
   private void book(CamtFacts facts) {
+    book(facts, CamtFacts::movement);
+  }
+
+  private void book(CamtFacts facts, Function<CamtFacts, Movement> reading) {
     String text = facts.words.toString().strip();
     try {
       require(
           status.equals(BOOKED),
           "the status \"" + status + "\" is not known to mean that it is booked");
-      Movement movement = facts.movement();
+      Movement movement = reading.apply(facts);
       Amount amount = facts.comparable();
       long fee = amount.equals(facts.booked) ? facts.feeWithin().longValue() : 0;
       String account = facts.otherAccount(ownAccount);

@@ -47,7 +47,7 @@ final class CamtDates {
   }
 
   Coverage coverage() {
-    return new Coverage(stated, dated, made);
+    return new Coverage(stated, dated, made, Optional.empty());
   }
 
   /** Banks write the last second that is covered, or the midnight after it, or one time twice. */

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.csv.Amounts;
@@ -28,6 +29,13 @@ final class CamtFacts {
   /** Bank transaction codes for returns and reversals. */
   private static final Set<String> RETURN_CODES =
       Set.of("RRTN", "RPCR", "RCDD", "UPDD", "PRDD", "ARET", "AREV", "XRTN");
+
+  /** Of those, the codes for a credit transfer that the other bank sent back. */
+  private static final Set<String> SENT_BACK_CODES = Set.of("RRTN", "ARET", "XRTN");
+
+  /** ISO 20022's groups of reasons that lie with the payee's account, name or bank. */
+  private static final Pattern UNDELIVERABLE =
+      Pattern.compile("(AC|AG|BE|RC|RR)[0-9]{2}|MD07|CNOR");
 
   private static final Set<String> FEE_CODES = Set.of("CHRG", "FEES", "COMM");
 
@@ -58,6 +66,9 @@ final class CamtFacts {
   String direction = "";
   boolean codedAsFee;
 
+  /** Whether its entry's transfers do not add up, so that any of them may not have moved. */
+  boolean inUnsoundEntry;
+
   /** Each amount that may be the transfer's without its charges. */
   private final List<Amount> stated = new ArrayList<>();
 
@@ -65,6 +76,12 @@ final class CamtFacts {
   private @Nullable Amount allCharges;
   private boolean chargesAreIncluded;
   private boolean codedAsReturn;
+  private boolean sentBack;
+  private boolean undeliverable;
+
+  /** A reversal corrects the bank's own books, and does not say that a payee lacks the money. */
+  private boolean reversal;
+
   private boolean undoesRepeat;
   private String creditor = "";
   private String debtor = "";
@@ -88,12 +105,23 @@ final class CamtFacts {
       case "Chrgs/TtlChrgsAndTaxAmt" -> allCharges = amount;
       case "Chrgs/Rcrd/ChrgInclInd" -> chargesAreIncluded |= TRUE.contains(text);
       case "CdtDbtInd" -> direction = text;
-      case "RtrInf" -> codedAsReturn = true;
-      case "RtrInf/Rsn/Cd", "RtrInf/Rsn/Prtry", "RtrInf/AddtlInf" ->
-          undoesRepeat |= BankWords.tellOfRepeat(text);
-      case "RvslInd" -> codedAsReturn |= TRUE.contains(text);
+      case "RtrInf" -> {
+        codedAsReturn = true;
+        sentBack = true;
+      }
+      case "RtrInf/Rsn/Cd" -> {
+        undoesRepeat |= BankWords.tellOfRepeat(text);
+        undeliverable = UNDELIVERABLE.matcher(text).matches();
+      }
+      case "RtrInf/Rsn/Prtry", "RtrInf/AddtlInf" -> undoesRepeat |= BankWords.tellOfRepeat(text);
+      case "RvslInd" -> {
+        codedAsReturn |= TRUE.contains(text);
+        reversal |= TRUE.contains(text);
+      }
       case "BkTxCd/Domn/Fmly/SubFmlyCd" -> {
         codedAsReturn |= RETURN_CODES.contains(text);
+        sentBack |= SENT_BACK_CODES.contains(text);
+        reversal |= RETURN_CODES.contains(text) && !SENT_BACK_CODES.contains(text);
         codedAsFee |= FEE_CODES.contains(text);
       }
       case "RltdPties/CdtrAcct/Id/IBAN", "RltdPties/CdtrAcct/Id/Othr/Id" -> creditor = text;
@@ -117,7 +145,7 @@ final class CamtFacts {
   /** Makes this one of an entry's several transfers. */
   void belongTo(CamtFacts entry) {
     direction = direction.isEmpty() ? entry.direction : direction;
-    codedAsReturn |= entry.codedAsReturn;
+    takeCodesOf(entry);
   }
 
   /** Makes this an entry's sole transfer. The entry moved the money, whatever its detail says. */
@@ -128,8 +156,8 @@ final class CamtFacts {
     stated.addAll(entry.stated);
     booked = entry.booked;
     instructed = instructed == null ? entry.instructed : instructed;
-    codedAsReturn |=
-        entry.codedAsReturn || !(direction.isEmpty() || direction.equals(entry.direction));
+    takeCodesOf(entry);
+    codedAsReturn |= !(direction.isEmpty() || direction.equals(entry.direction));
     codedAsFee |= entry.codedAsFee;
     direction = entry.direction;
     words.append(entry.words.isEmpty() ? "" : Booking.NEXT_FIELD + entry.words);
@@ -138,6 +166,12 @@ final class CamtFacts {
       allCharges = entry.allCharges;
       chargesAreIncluded = entry.chargesAreIncluded;
     }
+  }
+
+  private void takeCodesOf(CamtFacts entry) {
+    codedAsReturn |= entry.codedAsReturn;
+    sentBack |= entry.sentBack;
+    reversal |= entry.reversal;
   }
 
   Movement movement() {
@@ -153,15 +187,22 @@ final class CamtFacts {
 
   /** A fee or a repeat that is given back is no part of the payment. */
   Booking.Flow flow() {
+    if (inUnsoundEntry) {
+      return Booking.Flow.UNSURE;
+    }
     if (direction.equals(DEBIT)) {
       return Booking.Flow.OUT;
     }
-    return codedAsFee
-            || undoesRepeat
-            || BankWords.tellOfRepeat(words)
-            || (!codedAsReturn && BankWords.tellOfFee(words))
-        ? Booking.Flow.UNSURE
-        : Booking.Flow.IN;
+    if (codedAsFee
+        || undoesRepeat
+        || BankWords.tellOfRepeat(words)
+        || (!codedAsReturn && BankWords.tellOfFee(words))) {
+      return Booking.Flow.UNSURE;
+    }
+    if (!sentBack || reversal) {
+      return Booking.Flow.IN;
+    }
+    return undeliverable ? Booking.Flow.UNDELIVERABLE : Booking.Flow.RETURNED;
   }
 
   /** After an exchange, only the instructed amount can be compared with a decision. */

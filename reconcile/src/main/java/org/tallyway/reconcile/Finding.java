@@ -2,6 +2,7 @@ package org.tallyway.reconcile;
 
 import com.fasterxml.jackson.annotation.JsonValue;
 import org.jspecify.annotations.Nullable;
+import org.tallyway.ledgerapi.Return;
 import org.tallyway.runtime.json.Codes;
 import org.tallyway.runtime.text.Terminal;
 
@@ -31,10 +32,10 @@ public record Finding(
         Severity.MISMATCH, "Ask the bank. If it was booked on another day, set --from and --to."),
     REPEATED(
         Severity.MISMATCH,
-        "Ask the bank to recall each repeat. Reconcile the statement that has the recall with --check, or it passes for a return."),
+        "Ask the bank to recall each repeat. Do not record the recall as a return."),
     ALTERED(
         Severity.MISMATCH,
-        "Unless it is money that came back, take it up with the bank. `tallyway prove --reveal` shows what was decided."),
+        "Take it up with the bank. If it confirms that a payment came back, record that with `tallyway returned`. `tallyway prove --reveal` shows what was decided."),
     UNBACKED(Severity.MISMATCH, "Find out who ordered it. No gateway did."),
     RETURNED(
         Severity.MISMATCH,
@@ -45,6 +46,9 @@ public record Finding(
     OTHER_PERIOD(
         Severity.UNDECIDED,
         "Unless it was missing from its own period's statement, the bank has booked it twice."),
+    OTHER_STATEMENT(
+        Severity.UNDECIDED,
+        "Do not issue it anew. Look for it on the statements before and after this one, or reconcile them as one."),
     UNCONFIRMED_RETURN(
         Severity.UNDECIDED,
         "Do not pay it anew until a statement shows the money. If none does, run `tallyway returned --undo`."),
@@ -69,6 +73,15 @@ public record Finding(
     public String code() {
       return Codes.of(this);
     }
+  }
+
+  /** What a person runs to record that this much came back. */
+  public static String commandToRecord(String reference, Return.Extent extent) {
+    return "tallyway returned "
+        + reference
+        + (extent instanceof Return.Part part
+            ? " --part " + part.minor() + " --of " + part.paidMinor()
+            : "");
   }
 
   public String text() {

@@ -5,7 +5,7 @@ import java.util.OptionalLong;
 
 /**
  * The one rule by which a statement may change the ledger. A recorded return invites a second
- * payment, so it rests on amounts that were booked as coming in. Words never make one.
+ * payment, so it rests on the bank's code for one. Signs, columns and words never make one.
  */
 final class MoneyBack {
   private final long paidMinor;
@@ -17,6 +17,8 @@ final class MoneyBack {
   private BigInteger strayDebits = BigInteger.ZERO;
 
   private long debits;
+  private long credits;
+  private Booking.Flow lastCredit = Booking.Flow.UNSURE;
   private boolean unsure;
 
   /** Whether some credit is one only by its sign, which an export may have the other way round. */
@@ -43,11 +45,25 @@ final class MoneyBack {
   /** Takes a line that is, or calls itself, money coming back. */
   void addCredit(Booking line) {
     switch (line.flow()) {
-      case IN -> {}
+      case IN, RETURNED, UNDELIVERABLE -> {}
       case NO_MINUS -> onlyBySign |= line.movement() != Booking.Movement.RETURN;
       case OUT, UNSURE -> unsure = true;
     }
+    credits++;
+    lastCredit = line.flow();
     credited = credited.add(BigInteger.valueOf(line.amountMinor()));
+  }
+
+  /**
+   * Whether the bank itself says that this payment came back. Without its one debit in sight, the
+   * credit may undo a repeat from another statement, unless its reason would stop both transfers.
+   */
+  boolean isBanksWord() {
+    return credits == 1
+        && debits <= 1
+        && strayDebits.signum() == 0
+        && (lastCredit == Booking.Flow.UNDELIVERABLE
+            || (lastCredit == Booking.Flow.RETURNED && debits == 1));
   }
 
   /**

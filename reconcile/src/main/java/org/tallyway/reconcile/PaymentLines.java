@@ -30,6 +30,7 @@ final class PaymentLines {
   private final Consumer<Finding> findings;
 
   private final List<Booking> credits = new ArrayList<>();
+  private HandOvers.@Nullable Item claim;
   private @Nullable Decision decision;
   private @Nullable MoneyBack back;
   private @Nullable Instant sealedAt;
@@ -112,8 +113,7 @@ final class PaymentLines {
       return Optional.empty();
     }
     long paid = decision.amountMinor();
-    long recorded =
-        books.handOver(slot).map(item -> item.returned() ? paid : item.returnedMinor()).orElse(0L);
+    long recorded = claim().map(item -> item.returned() ? paid : item.returnedMinor()).orElse(0L);
     OptionalLong sure = incomplete ? OptionalLong.empty() : back.amountMinor(isOutsidePeriod());
     if (credits.isEmpty()) {
       if (recorded > 0 && firstTransferLine != null) {
@@ -124,7 +124,7 @@ final class PaymentLines {
           Finding.Type.ALTERED,
           "as money coming back, but its amount or direction does not show a return, so nothing is recorded");
     } else if (sure.isPresent()) {
-      return judge(decision, sure.getAsLong(), recorded);
+      return judge(decision, sure.getAsLong(), recorded, back.isBanksWord());
     } else {
       matched++;
     }
@@ -135,7 +135,8 @@ final class PaymentLines {
     return credits.size() == 1 && credits.getFirst().isFor(paid);
   }
 
-  private Optional<Return.Extent> judge(Decision payment, long shown, long recorded) {
+  private Optional<Return.Extent> judge(
+      Decision payment, long shown, long recorded, boolean banksWord) {
     long paid = payment.amountMinor();
     String part =
         "so %s of %s came back"
@@ -144,12 +145,19 @@ final class PaymentLines {
       reportCredits(
           Finding.Type.ALTERED, "as a credit that may only undo a repeat, so nothing is recorded");
     } else if (shown > recorded) {
-      reportCredits(Finding.Type.ALTERED, shown == paid ? "so the payment came back" : part);
       // Two statements may show the same credit, so their amounts are never added.
-      return Optional.of(
+      Return.Extent extent =
           shown == paid
               ? Return.WHOLE
-              : new Return.Part(Return.Source.STATEMENT, "total", shown, paid));
+              : new Return.Part(Return.Source.STATEMENT, "total", shown, paid);
+      if (banksWord) {
+        reportCredits(Finding.Type.ALTERED, shown == paid ? "so the payment came back" : part);
+        return Optional.of(extent);
+      }
+      reportCredits(
+          Finding.Type.ALTERED,
+          "as money coming back, but no code of the bank's shows that it is this payment, so nothing is recorded. If the bank confirms that it is, and is no repeat or correction, run `%s`"
+              .formatted(Finding.commandToRecord(reference, extent)));
     } else if (shown == paid) {
       matched += credits.size();
     } else if (recorded == paid) {
@@ -168,7 +176,9 @@ final class PaymentLines {
 
   /** The line's decision, or else a finding that says why it cannot be compared. */
   private Optional<Decision> open(Booking line) {
-    HandOvers.Item claim = line.fault().isEmpty() ? books.handOver(slot).orElse(null) : null;
+    if (claim == null && line.fault().isEmpty()) {
+      claim = books.handOver(slot).or(() -> ruledOn(line)).orElse(null);
+    }
     if (!line.fault().isEmpty()) {
       findings.accept(
           new Finding(Finding.Type.UNREADABLE, reference, line.line(), null, line.fault()));
@@ -189,6 +199,29 @@ final class PaymentLines {
       return open(line, entry.get());
     }
     return Optional.empty();
+  }
+
+  private Optional<HandOvers.Item> claim() {
+    return Optional.ofNullable(claim);
+  }
+
+  /**
+   * A ruling after a rollback leaves the ledger with no bank for the slot. The decision names it,
+   * since only its own bank's key opens it.
+   */
+  private Optional<HandOvers.Item> ruledOn(Booking line) {
+    return isForThisBank(line) ? books.executedAtAnyBank(slot) : Optional.empty();
+  }
+
+  private boolean isForThisBank(Booking line) {
+    return books.logged(slot) instanceof Books.Logged.Sealed(var entry, var _)
+        && entry
+            .flatMap(
+                found ->
+                    line.account().isEmpty()
+                        ? opener.byLoggedKey(slot, found)
+                        : opener.byAccount(line.account(), found))
+            .isPresent();
   }
 
   private Optional<Decision> open(Booking line, Entry entry) {
@@ -224,13 +257,21 @@ final class PaymentLines {
       report(Finding.Type.ALTERED, line, "but the decision is for " + amountOf(decided));
       return;
     }
+    if (line.movement() == Booking.Movement.UNSTATED && line.flow() != Booking.Flow.OUT) {
+      incomplete = true;
+      report(
+          Finding.Type.UNREADABLE,
+          line,
+          "but the file has no signs and no direction, so the row's other cells may mean that it came back; export it with signs, or add a column \"direction\" that says debit or credit");
+      return;
+    }
     if (line.amountMinor() != decided.amountMinor()) {
       report(
           Finding.Type.FEE,
           line,
           "of which " + Money.words(line.feeMinor(), line.currency()) + " is the bank's fee");
     }
-    if (books.handOver(slot).flatMap(HandOvers.Item::fate).isEmpty()) {
+    if (claim().flatMap(HandOvers.Item::fate).isEmpty()) {
       report(
           Finding.Type.IN_DOUBT,
           line,

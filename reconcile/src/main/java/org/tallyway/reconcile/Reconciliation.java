@@ -149,10 +149,17 @@ public final class Reconciliation {
 
   /** Looks for payments of a period that the statement lacks. Call it last. */
   public void checkLedger(Period period) {
+    checkLedger(period, period);
+  }
+
+  /**
+   * @param due the part of the period whose payments cannot be on another statement
+   */
+  public void checkLedger(Period period, Period due) {
     for (int lane = 0; lane < books.lanes(); lane++) {
       int ofLane = lane;
       books.forEachHandOver(
-          lane, period, item -> checkListed(new SlotId(ofLane, item.slot()), item));
+          lane, period, item -> checkListed(new SlotId(ofLane, item.slot()), item, due));
     }
   }
 
@@ -165,22 +172,27 @@ public final class Reconciliation {
     return matched;
   }
 
-  private void checkListed(SlotId slot, HandOvers.Item item) {
+  private void checkListed(SlotId slot, HandOvers.Item item, Period due) {
     if (item.fate().equals(Optional.of(Fate.REJECTED)) || bookings.has(slot)) {
       return;
     }
     boolean paid = item.fate().isPresent();
+    Books.Logged logged = books.logged(slot);
     Optional<Decision> decision =
-        books.logged(slot) instanceof Books.Logged.Sealed(var entry, var _)
+        logged instanceof Books.Logged.Sealed(var entry, var _)
             ? entry.flatMap(found -> opener.byLoggedKey(slot, found))
             : Optional.empty();
     // A hold moves no money, so a statement need not list it.
     if (paid && decision.filter(opened -> opened.kind() == Kind.HOLD).isPresent()) {
       return;
     }
+    Finding.Type lacking =
+        logged instanceof Books.Logged.Sealed(var _, var at) && !due.contains(at)
+            ? Finding.Type.OTHER_STATEMENT
+            : Finding.Type.MISSING;
     findings.accept(
         new Finding(
-            paid ? Finding.Type.MISSING : Finding.Type.IN_DOUBT,
+            paid ? lacking : Finding.Type.IN_DOUBT,
             slot.reference(genesis),
             null,
             decision.map(Decision::id).orElse(null),

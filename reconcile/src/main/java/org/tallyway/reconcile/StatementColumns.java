@@ -52,14 +52,15 @@ final class StatementColumns implements Columns {
   /** The columns that may hold the amount. The first that a table has wins. */
   static final List<String> AMOUNTS = List.of(AMOUNT, AMOUNT_MINOR, DEBIT, CREDIT, GROSS, NET);
 
+  static final String DATE = "date";
+
   private static final String TEXT = "text";
-  private static final String DATE = "date";
   private static final Set<String> REPEATABLE =
-      Set.of(FEE, STATUS, PARTY, ACCOUNT, RETURN, NAME, REASON, TEXT, DATE);
+      Set.of(CURRENCY, FEE, STATUS, PARTY, ACCOUNT, RETURN, NAME, REASON, TEXT, DATE);
   private static final Map<String, String> BY_KEY = headings();
   private static final Pattern OF_STATUS =
       Pattern.compile(
-          "(payment|payout|transfer|transaction|booking)?(status|state|sts|result|outcome|statut|[eé]tat|estado|stato|zustand|toestand)(code)?|.*status");
+          "(payment|payout|transfer|transaction|booking)?(status|state|sts|result|outcome|statut|[eé]tat|estado|stato|zustand|toestand)(code)?");
   private static final Pattern REFERENCE = Pattern.compile("(?i)TW[0-9A-F]{6}-");
 
   /**
@@ -84,7 +85,7 @@ final class StatementColumns implements Columns {
                         unit ->
                             BY_KEY.get(Columns.key(Cells.word(heading).replace(unit.group(), ""))))
                     .filter(column -> AMOUNTS.contains(column) || column.equals(FEE)))
-        .or(() -> Optional.of(STATUS).filter(_ -> OF_STATUS.matcher(key).matches()))
+        .or(() -> Optional.of(STATUS).filter(_ -> isOwnStatus(heading) || key.endsWith(STATUS)))
         .or(() -> Optional.of(RETURN).filter(_ -> BankWords.tellOfReturn(heading)))
         .or(() -> Optional.of(NAME).filter(_ -> key.endsWith(NAME)))
         .or(() -> Optional.of(DATE).filter(_ -> key.endsWith(DATE)));
@@ -128,6 +129,11 @@ final class StatementColumns implements Columns {
   @Override
   public String example() {
     return "reference,amount,currency,account";
+  }
+
+  /** Whether a heading names the transfer's own status, and not that of something else. */
+  static boolean isOwnStatus(String heading) {
+    return OF_STATUS.matcher(Columns.key(heading)).matches();
   }
 
   static boolean isCurrency(String cell) {

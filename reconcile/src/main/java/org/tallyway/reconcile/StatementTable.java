@@ -1,12 +1,15 @@
 package org.tallyway.reconcile;
 
 import static org.tallyway.protocol.wire.InvalidException.require;
+import static org.tallyway.reconcile.StatementColumns.ACCOUNT;
 import static org.tallyway.reconcile.StatementColumns.AMOUNT;
 import static org.tallyway.reconcile.StatementColumns.AMOUNTS;
 import static org.tallyway.reconcile.StatementColumns.AMOUNT_MINOR;
 import static org.tallyway.reconcile.StatementColumns.BANK;
+import static org.tallyway.reconcile.StatementColumns.COUNTERPARTY;
 import static org.tallyway.reconcile.StatementColumns.CREDIT;
 import static org.tallyway.reconcile.StatementColumns.CURRENCY;
+import static org.tallyway.reconcile.StatementColumns.DATE;
 import static org.tallyway.reconcile.StatementColumns.DEBIT;
 import static org.tallyway.reconcile.StatementColumns.DIRECTION;
 import static org.tallyway.reconcile.StatementColumns.FEE;
@@ -30,6 +33,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.tallyway.csv.Amounts;
@@ -46,6 +50,16 @@ import org.tallyway.protocol.wire.InvalidException;
 /** A bank's statement as CSV. Banks name their columns as they please, and others are ignored. */
 public final class StatementTable {
   private static final Columns COLUMNS = new StatementColumns();
+
+  /** ISO 4217's code for no currency. Rows that name none then give only their amounts' signs. */
+  static final String NO_CURRENCY = "XXX";
+
+  /** The columns whose cells say nothing of the direction, unless by a sign. */
+  private static final List<String> EXPLAINED =
+      Stream.concat(AMOUNTS.stream(), Stream.of(FEE, CURRENCY, ACCOUNT, COUNTERPARTY, BANK, DATE))
+          .toList();
+
+  private static final Pattern ONLY_REFERENCE = Pattern.compile("(?i)TW[0-9A-F]{6}-[0-9]+-[0-9]+");
 
   /**
    * What the command line says of the statement.
@@ -76,6 +90,9 @@ public final class StatementTable {
   /** The stated directions in which some amount has no minus. */
   private final Set<Booking.Movement> unsigned = EnumSet.noneOf(Booking.Movement.class);
 
+  /** From here on the header does not hold. */
+  private long otherHeaderLine = Long.MAX_VALUE;
+
   private StatementTable(CsvTable whole, Terms terms) {
     this.terms = terms;
     amountColumn = AMOUNTS.stream().filter(whole::has).findFirst().orElseThrow();
@@ -86,6 +103,14 @@ public final class StatementTable {
     amounts = new Amounts(terms.mark());
     accounts = new AccountColumn(whole);
     while (whole.advance()) {
+      whole.requireOneRow(Integer.MAX_VALUE);
+      if (whole.repeatsHeader()) {
+        continue;
+      }
+      if (isOtherHeader(whole)) {
+        otherHeaderLine = whole.line();
+        break;
+      }
       accounts.observe(whole);
       whole.placesOf(STATUS).stream()
           .filter(place -> !whole.cellAt(place).isBlank())
@@ -95,7 +120,8 @@ public final class StatementTable {
           .filter(place -> COLUMNS.named(whole.headingAt(place)).isEmpty())
           .forEach(statuses::add);
       Stream.of(AMOUNT, DEBIT, CREDIT, GROSS, NET).map(whole::cell).forEach(amounts::observe);
-      signed |= !isTwoSided() && Amounts.isNegative(whole.cell(amountColumn));
+      signed |=
+          !isTwoSided() && Amounts.isNegative(whole.cell(amountColumn)) && !namesBalance(whole);
       someRowIsAligned |=
           whole.isAligned() && whole.cells().stream().anyMatch(StatementColumns::holdsReference);
       directed(whole)
@@ -108,36 +134,87 @@ public final class StatementTable {
     }
   }
 
-  static void read(Path file, Terms terms, Consumer<Booking> bookings) throws IOException {
+  static Dating read(Path file, Terms terms, Consumer<Booking> bookings) throws IOException {
     try (CsvTable whole = CsvTable.open(file, COLUMNS);
         CsvTable rows = CsvTable.open(file, COLUMNS)) {
       var statement = new StatementTable(whole, terms);
+      var dates = new TableDates();
       while (rows.advance()) {
-        if (!terms.otherBanks().contains(Cells.word(rows.cell(BANK)).toLowerCase(Locale.ROOT))
-            && cells(rows, STATUS).noneMatch(BankWords::meanNotBooked)
-            && !statement.isBalance(rows)) {
+        if (rows.line() >= statement.otherHeaderLine) {
+          var fault =
+              new InvalidException(
+                  "line %s is a second header, which differs from the first; put each table in a file of its own"
+                      .formatted(statement.otherHeaderLine));
+          bookings.accept(Booking.unreadable(rows.line(), textOf(rows), fault));
+        } else if (statement.isBalance(rows)) {
+          dates.take(rows, true);
+        } else if (!statement.isPassedOver(rows)) {
+          dates.take(rows, false);
           bookings.accept(statement.booking(rows));
         }
       }
+      return dates;
     }
+  }
+
+  private static boolean isOtherHeader(CsvTable row) {
+    return row.cells().stream().flatMapToInt(String::chars).noneMatch(Character::isDigit)
+        && row.isHeader();
+  }
+
+  private boolean isPassedOver(CsvTable row) {
+    return terms.otherBanks().contains(Cells.word(row.cell(BANK)).toLowerCase(Locale.ROOT))
+        || row.repeatsHeader()
+        || isNotBooked(row);
+  }
+
+  /** The transfer's own status must say so, and no other may say anything else. */
+  private boolean isNotBooked(CsvTable row) {
+    return row.placesOf(STATUS).stream()
+            .anyMatch(
+                place ->
+                    BankWords.meanNotBooked(row.cellAt(place))
+                        && StatementColumns.isOwnStatus(row.headingAt(place)))
+        && statuses.stream()
+            .map(row::cellAt)
+            .allMatch(status -> status.isBlank() || BankWords.meanNotBooked(status));
   }
 
   /** A row that names no payment and no account, and calls itself a balance or a total. */
   private boolean isBalance(CsvTable row) {
     return accounts.cell(row).isBlank()
         && cells(row, PARTY).allMatch(String::isBlank)
-        && row.cells().stream().anyMatch(BankWords::nameBalance)
+        && namesBalance(row);
+  }
+
+  private static boolean namesBalance(CsvTable row) {
+    return row.cells().stream().anyMatch(BankWords::nameBalance)
         && row.cells().stream().noneMatch(StatementColumns::holdsReference);
   }
 
+  private static String textOf(CsvTable row) {
+    return Cells.word(String.join(Booking.NEXT_FIELD, row.cells()));
+  }
+
+  private String currency(CsvTable row) {
+    List<String> stated =
+        Stream.concat(headed.stream(), cells(row, CURRENCY))
+            .map(cell -> Cells.word(cell).toUpperCase(Locale.ROOT))
+            .filter(code -> headed.isEmpty() ? !code.isEmpty() : StatementColumns.isCurrency(code))
+            .distinct()
+            .toList();
+    require(stated.size() <= 1, "the row's currencies disagree: " + String.join(" and ", stated));
+    return stated.isEmpty() ? terms.currency().toUpperCase(Locale.ROOT) : stated.getFirst();
+  }
+
   private Booking booking(CsvTable row) {
-    String text = Cells.word(String.join(Booking.NEXT_FIELD, row.cells()));
+    String text = textOf(row);
     try {
+      row.requireUtf8();
       if (someRowIsAligned || !row.differsByLastSeparator()) {
         row.requireAligned();
       }
-      String stated = headed.orElseGet(() -> Cells.word(row.cell(CURRENCY)));
-      String currency = (stated.isEmpty() ? terms.currency() : stated).toUpperCase(Locale.ROOT);
+      String currency = currency(row);
       long amount = amount(row, currency);
       statuses.stream().map(row::cellAt).forEach(StatementTable::requirePaid);
       banksOwnPlaces(row)
@@ -146,7 +223,7 @@ public final class StatementTable {
       List<String> named =
           banksOwnWords(row).filter(StatementColumns::isCurrency).map(Cells::word).toList();
       require(
-          named.isEmpty() || named.contains(currency),
+          named.isEmpty() || named.contains(currency) || currency.equals(NO_CURRENCY),
           "the amount is read as "
               + currency
               + ", and the row names "
@@ -218,12 +295,14 @@ public final class StatementTable {
 
   /** Negative for a debit, where the statement shows that. */
   private long amount(CsvTable row, String currency) {
-    Decision.decimalsOf(currency);
+    if (!currency.equals(NO_CURRENCY) || !terms.currency().equals(NO_CURRENCY)) {
+      Decision.decimalsOf(currency);
+    }
     if (amountColumn.equals(AMOUNT_MINOR)) {
       return amounts.minor(row.cell(AMOUNT_MINOR));
     }
     if (!isTwoSided()) {
-      return amounts.major(row.cell(amountColumn), currency);
+      return major(row.cell(amountColumn), currency);
     }
     long debit = side(row.cell(DEBIT), currency);
     long credit = side(row.cell(CREDIT), currency);
@@ -232,7 +311,20 @@ public final class StatementTable {
   }
 
   private long side(String cell, String currency) {
-    return cell.isBlank() ? 0 : Math.abs(amounts.major(cell, currency));
+    return cell.isBlank() ? 0 : Math.abs(major(cell, currency));
+  }
+
+  /** With no currency only the sign can be read. */
+  private long major(String cell, String currency) {
+    if (!currency.equals(NO_CURRENCY)) {
+      return amounts.major(cell, currency);
+    }
+    require(cell.chars().anyMatch(Character::isDigit), "the amount is not a number");
+    return isZero(cell) ? 0 : Amounts.isNegative(cell) ? -1 : 1;
+  }
+
+  private static boolean isZero(String amount) {
+    return amount.chars().noneMatch(c -> c >= '1' && c <= '9');
   }
 
   /** A fee only ever explains a difference, so one that cannot be read explains none. */
@@ -258,7 +350,33 @@ public final class StatementTable {
     if (stated == Booking.Movement.CREDIT || isTwoSided()) {
       return Booking.Flow.IN;
     }
-    return signed ? Booking.Flow.NO_MINUS : Booking.Flow.UNSURE;
+    if (signed) {
+      return Booking.Flow.NO_MINUS;
+    }
+    return !row.cell(KIND).isBlank() || saysDebit(row) || isBare(row)
+        ? Booking.Flow.OUT
+        : Booking.Flow.UNSURE;
+  }
+
+  /** Single letters stand for too many other things. */
+  private static boolean saysDebit(CsvTable row) {
+    return banksOwnWords(row)
+        .anyMatch(
+            cell -> cell.strip().length() > 2 && BankWords.direction(cell) == Booking.Movement.PAY);
+  }
+
+  /** Whether the row has no cell in which a bank could have marked it, in whatever words. */
+  private boolean isBare(CsvTable row) {
+    return banksOwnPlaces(row)
+        .filter(place -> !statuses.contains(place))
+        .filter(place -> EXPLAINED.stream().noneMatch(known -> row.placesOf(known).contains(place)))
+        .mapToObj(row::cellAt)
+        .allMatch(
+            cell ->
+                Columns.key(ONLY_REFERENCE.matcher(cell).replaceAll("")).isEmpty()
+                    || BankWords.meanNothing(cell)
+                    || StatementColumns.isCurrency(cell)
+                    || TableDates.isDate(cell));
   }
 
   /** A row's kind never hides that its money went the other way, as a returned payment's does. */
@@ -267,9 +385,18 @@ public final class StatementTable {
     require(
         flow != Booking.Movement.UNSTATED || Columns.key(row.cell(DIRECTION)).isEmpty(),
         "the direction must be debit or credit");
-    if (cells(row, RETURN).anyMatch(cell -> !BankWords.meanNothing(cell))
-        || banksOwnWords(row).anyMatch(BankWords::tellOfReturn)) {
+    if (banksOwnWords(row).anyMatch(BankWords::tellOfReturn)) {
       return Booking.Movement.RETURN;
+    }
+    for (int place : row.placesOf(RETURN)) {
+      if (!BankWords.meanNothing(row.cellAt(place))) {
+        require(
+            flow == Booking.Movement.CREDIT || (flow == Booking.Movement.UNSTATED && amount > 0),
+            "it is a debit, but \"%s\" under \"%s\" may mean that it came back"
+                .formatted(
+                    Booking.shortened(row.cellAt(place)), Booking.shortened(row.headingAt(place))));
+        return Booking.Movement.RETURN;
+      }
     }
     if (flow == Booking.Movement.UNSTATED && (signed || isTwoSided() || hintsAtCredit(row))) {
       flow = amount < 0 ? Booking.Movement.PAY : Booking.Movement.CREDIT;
@@ -319,7 +446,7 @@ public final class StatementTable {
     } else if (direction(row) != Booking.Movement.UNSTATED) {
       cells.put(direction(row), row.cell(amountColumn));
     }
-    cells.values().removeIf(cell -> cell.chars().noneMatch(c -> c >= '1' && c <= '9'));
+    cells.values().removeIf(StatementTable::isZero);
     return cells;
   }
 

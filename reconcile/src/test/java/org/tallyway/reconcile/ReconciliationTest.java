@@ -19,6 +19,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -51,7 +52,17 @@ class ReconciliationTest {
 
   private static final Instant TUESDAY = Instant.EPOCH.plus(Duration.ofDays(1));
 
+  private static final StatementTable.Terms TERMS =
+      new StatementTable.Terms(Set.of("bank-1"), "", Optional.empty());
+  private static final Pattern COMMAND =
+      Pattern.compile("`tallyway returned \\S+-(\\d+)(?: --part (\\d+) --of \\d+)?`");
+
   private List<String> returns = List.of();
+
+  /** The returns that findings leave a person to record. */
+  private List<String> offered = List.of();
+
+  private final Set<Long> ruledExecuted = new HashSet<>();
   private final Map<Long, Long> cameBack = new TreeMap<>();
   private final Set<Long> holds = new HashSet<>();
   private final Set<Long> sealedOnTuesday = new HashSet<>();
@@ -155,19 +166,19 @@ class ReconciliationTest {
           amount            | 1          | 2.00+        | altered 3 @2
           amount,Type       | 1,Debit    | 2,Credit     | altered 3 @2
           amount,Code       | -1,SCT     | -2,Reversal  | altered 3 @2
-          amount,Text       | 1,Lohn     | 2,Rückgabe   | altered 3 @2
+          amount,Text,Type  | 1,Lohn,Debit | 2,Rückgabe, | altered 3 @2
           amount,Fase       | -1,Done    | -2,Declined  | unreadable 3 @2
-          amount,Text       | 1,Sent     | 2,SEPA received | altered 3 @2
-          amount,Refunded   | -1,false   | -2,true      | altered 3 @2
-          amount,return_code| -1,        | -2,AC04      | altered 3 @2
+          amount,Text,Type  | 1,Sent,Debit | 2,SEPA received, | altered 3 @2
+          amount,Refunded   | -1,false   | -2,true      | unreadable 3 @2
+          amount,return_code| -1,        | -2,AC04      | unreadable 3 @2
           amount,Stage      | -1,Done    | -2,Queued    | unreadable 3 @2
           amount,Stage      | -1,Done    | -2,Paid      |
           amount,Info       | -1,Umsatz gebucht | -2,Umsatz vorgemerkt | unreadable 3 @2
           amount,Details    | -1,        | -2,Payment cancelled | unreadable 3 @2
           amount,Details    | -1,        | -2,VOIDED    | unreadable 3 @2
-          amount,Causale    | 1,Bonifico | 2,Bonifico respinto | unreadable 3 @2
-          amount,Details    | 1,Payout   | 2,Sent back by the bank | altered 3 @2
-          amount,Soort      | 1,Loon     | 2,Teruggestort | altered 3 @2
+          amount,Causale,D/C | 1,Bonifico,D | 2,Bonifico respinto,D | unreadable 3 @2
+          amount,Details,Type | 1,Payout,Debit | 2,Sent back by the bank, | altered 3 @2
+          amount,Soort,Type | 1,Loon,Debit | 2,Teruggestort, | altered 3 @2
           amount,Paid       | -1,Yes     | -2,No        | unreadable 3 @2
           amount,Posted     | -1,5 Jan   | -2,6 Jan     |
           amount,Cancelled  | -1,false   | -2,true      | unreadable 3 @2
@@ -186,7 +197,18 @@ class ReconciliationTest {
           amount,id,Name    | 1,a,ERIN   | 2,x-ac04,NOOR |
           amount,reason,kind| 1,Week,pay | 2,Refund of fuel,pay |
           amount,Credit     | 1,         | 2,2          | altered 3 @2
-          amount,Type       | 1,Transfer out | 2,Transfer in | altered 3 @2
+          amount,Type,D/C   | 1,Transfer out,D | 2,Transfer in, | altered 3 @2
+          amount,Typ        | 1,         | 2,Visszautalás | unreadable 3 @2
+          amount,Code       | 1,         | 2,159        | unreadable 3 @2
+          amount,Booked on  | 1,2027-01-05 | 2,2027-01-05 |
+          amount,reversed   | -1,false   | -2,f         | unreadable 3 @2
+          amount,Amount refunded | -1,0.00 | -2,0.00 EUR |
+          amount,status,receipt status | -1,Booked,Complete | -2,Booked,Pending | unreadable 3 @2
+          amount,status,receipt status | -1,Booked,Complete | -2,Failed, | missing null @2
+          amount,receipt status | -1,Complete | -2,Pending | unreadable 3 @2
+          amount,Stage,status | -1,Done,Done | -2,Done,Pending | unreadable 3 @2
+          amount,Ccy        | -1,eur     | -2,          |
+          amount,Ccy        | -1,EUR     | -2,USD       | unreadable 3 @2
           amount,id,Name    | 1,a,Ann    | 2,refund-7,H |
           """)
   void moneyThatCameBackOrNeverLeftIsNotThePayment(
@@ -265,10 +287,197 @@ class ReconciliationTest {
           @1,-1,001 / Return AM05 @2,2,002        |
           @1,-1,001 / Return Duplessis @2,2,002   | 2 whole
           """)
-  void onlyAnAmountThatCameInIsRecorded(String rows, @Nullable String recorded) throws IOException {
+  void aTableRecordsNothingAndOffersOnlyAnAmountThatCameIn(String rows, @Nullable String offer)
+      throws IOException {
     execute(1, 2);
     assertThat(csv("Text,Amount (EUR),IBAN\n" + rows.replace(" / ", "\n"))).isNotEmpty();
+    assertThat(returns).isEmpty();
+    assertThat(offered).isEqualTo(offer == null ? List.of() : List.of(offer));
+  }
+
+  /**
+   * Each letter is an entry: a debit, a credit, a reversal, a return, or one for a closed account.
+   */
+  @ParameterizedTest
+  @CsvSource({
+    "DR, 2 whole",
+    "DA, 2 whole",
+    "A, 2 whole",
+    "R,",
+    "C,",
+    "DC,",
+    "V,",
+    "DV,",
+    "DDV,",
+    "DVD,",
+    "DDA,",
+    "DDRR,",
+    "AA,"
+  })
+  void onlyTheBanksCodeForThatVeryTransferRecordsAReturn(String entries, @Nullable String recorded)
+      throws IOException {
+    execute(2);
+    String debit = entry("2", "BOOK", detail(2, ""));
+    String credit = debit.replace("DBIT", "CRDT");
+    Map<Character, String> kinds =
+        Map.of(
+            'D', debit,
+            'C', credit,
+            'V', returned(credit, "AC04").replace("<Sts>", "<RvslInd>true</RvslInd><Sts>"),
+            'R', returned(credit, "MS03"),
+            'A', returned(credit, "AC04"));
+    camt(entries.chars().mapToObj(kind -> kinds.get((char) kind)).collect(Collectors.joining()));
     assertThat(returns).isEqualTo(recorded == null ? List.of() : List.of(recorded));
+  }
+
+  @Test
+  void aBatchThatFallsShortIsUnbackedAndChangesNoOutcome() throws IOException {
+    execute(1, 2);
+    String batch = entry("1", "BOOK", detail(1, "1") + detail(2, "2"));
+    assertThat(camt(batch)).containsExactly("unbacked 2 null");
+    assertThat(settled()).isEmpty();
+    assertThat(camt(returned(batch.replace("DBIT", "CRDT"), "AC04"))).contains("unbacked 2 null");
+    assertThat(returns).isEmpty();
+  }
+
+  @Test
+  void aNegativeBalanceDoesNotTurnAListOfPaymentsIntoCredits() throws IOException {
+    execute(1, 2);
+    assertThat(csv("Text,IBAN,Amount EUR\n@1,001,1\n@2,002,2\nClosing balance,,-3")).isEmpty();
+  }
+
+  @Test
+  void aRowInAnotherEncodingIsNotMatched() throws IOException {
+    execute(1, 2);
+    assertThat(csv("Text,IBAN,Amount EUR\n@1,001,-1\nR\uFFFDckgabe @2,002,-2"))
+        .containsExactly("unreadable 3 @2");
+    assertThatThrownBy(() -> csv("Text,IBAN,Amount EUR,R\uFFFDckgabe\n@1,001,-1,ja"))
+        .hasMessageContaining("UTF-8");
+  }
+
+  @Test
+  void noRowHidesInAQuotedCellOrIsReadByAnotherTablesHeader() throws IOException {
+    execute(1, 2);
+    String first = "IBAN,Amount EUR,Text\n001,-1,@1\n";
+    assertThat(csv(first + "IBAN,Amount EUR,Text\n002,-2,@2")).isEmpty();
+    assertThat(csv(first + "IBAN,Credit EUR,Text\n002,-2,@2")).contains("unreadable 4 @2");
+    assertThatThrownBy(() -> csv(first + "002,-2,\"@2\n666,-99,screen 55\""))
+        .hasMessageContaining("other rows");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          amount,status     | @1,-1,Completed / @2,-2,Abgelehnt            | 2
+          amount,status     | @1,-1,Completed / @2,-2,Rejected             |
+          amount,status     | @1,-1,booked / @2,-2,booked / @2,2,returned  | 2
+          amount,IBAN       | @1,-1,001 / @2,2,002                         | 2
+          amount,IBAN       | @1,-1,001 / @2,-2,002 / @2,-2,002            | 2
+          amount,IBAN       | @1,-1,001 / @2,-2,002 / Retoure,2,002        | 2
+          amount,IBAN       | @1,-1,001 / Fee for @2,-0.30,                | 2
+          amount,Ccy,Typ    | @1,1,EUR, / @2,2,EUR,Visszautalás            | 2
+          debit,credit      | @1,1, / @2,,2                                | 2
+          """)
+  void onlyASoleClearDebitSettlesAForgottenPayment(
+      String columns, String rows, @Nullable Long unclear) throws IOException {
+    Path file = save("reference," + columns + "\n" + rows.replace(" / ", "\n"));
+    assertThat(settled()).containsExactly(1L);
+    assertThat(BookedSlots.in(file, GENESIS).unclear().keySet())
+        .map(SlotId::slot)
+        .isEqualTo(unclear == null ? List.of() : List.of(unclear));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          Date          | 2027-01-05       | 2027-01-07       | 05 | 08
+          Created (UTC) | 2027-01-05 09:00 | 2027-01-07T17:00:00Z | 05 | 08
+          Buchungstag   | 05.01.27         | 07.01.27         | 05 | 08
+          Date          | 05/01/2027       | 07/01/2027       | 05 | 08
+          Date          | 1/5/2027         | 1/7/2027         | 05 | 08
+          Date          | 5 Jan 2027       | 07-JAN-2027      | 05 | 08
+          Date          | 2027-01-05       | 2027-01-04       | 05 | 06
+          Date          | 5 Jan            | 7 Jan            |    |
+          Date          | 2027-01-05       | 7 Jan 2027       |    |
+          """)
+  void aTablesDatesAndBalancesGiveItsDays(
+      String heading, String paid, String balance, @Nullable String from, @Nullable String to)
+      throws IOException {
+    Path file =
+        save("%s,Text,Amount EUR\n%s,@1,-1\n%s,Balance,9".formatted(heading, paid, balance));
+    Optional<Period> sealed = Optional.of(january("05", "06"));
+    Coverage coverage = BankStatement.read(file, TERMS, _ -> {}).given(sealed);
+    if (from == null || to == null) {
+      assertThat(coverage.unclear()).isPresent();
+    } else {
+      assertThat(coverage.unclear()).isEmpty();
+      assertThat(coverage.expected(sealed)).contains(january(from, to));
+    }
+  }
+
+  @Test
+  void aDateWithTwoReadingsAndNothingToChooseByIsUnclear() throws IOException {
+    Path file = save("Date,Text,Amount EUR\n05/01/2027,Top-up,9");
+    assertThat(BankStatement.read(file, TERMS, _ -> {}).given(Optional.empty()).unclear())
+        .isPresent();
+  }
+
+  @Test
+  void whatABankThatBooksADayLateHasNotBookedYetIsNotMissing() throws IOException {
+    execute(1, 2);
+    sealedOnTuesday.add(2L);
+    assertThat(dated("1970-01-02")).containsExactly(Finding.Type.OTHER_STATEMENT);
+    sealedOnTuesday.clear();
+    assertThat(dated("1970-01-01")).containsExactly(Finding.Type.MISSING);
+  }
+
+  private List<Finding.Type> dated(String day) throws IOException {
+    var found = new ArrayList<Finding.Type>();
+    var reconciliation =
+        new Reconciliation(
+            GENESIS, KEY, new PaperBooks(), new MemoryKeyValue(), it -> found.add(it.finding()));
+    Path file = save("Date,Text,Amount EUR,IBAN\n" + day + ",@1,-1,001");
+    Dating dating = BankStatement.read(file, TERMS, reconciliation::add);
+    Optional<Period> sealed = reconciliation.checkBookings(Period.ALWAYS);
+    Coverage coverage = dating.given(sealed);
+    reconciliation.checkLedger(coverage.expected(sealed).orElseThrow(), coverage.due(sealed));
+    return found;
+  }
+
+  @Test
+  void aPaymentThatWasRuledExecutedAfterARollbackIsBackedByItsDecision() throws IOException {
+    execute(1);
+    ruledExecuted.add(2L);
+    String first = "Text,Amount EUR,IBAN\n@1,-1,001\n";
+    assertThat(csv(first + "@2,-2,002")).isEmpty();
+    assertThat(csv(first + "@2,-3,002")).containsExactly("altered 3 @2");
+    assertThat(csv(first + "@2,-2,009")).containsExactly("unbacked 3 @2");
+  }
+
+  @Test
+  void aDocumentThatUpsetsTheParserIsRefusedLikeAnyOther() throws IOException {
+    Path file = save("<!DOCTYPE Document [<!-- \uD83C\uDFE6 -->]><Document/>");
+    assertThatThrownBy(() -> Camt.read(file, _ -> {})).isInstanceOf(UnusableFileException.class);
+  }
+
+  private static Period january(String from, String to) {
+    return new Period(Period.start("2027-01-" + from), Period.start("2027-01-" + to));
+  }
+
+  private static String returned(String credit, String reason) {
+    return credit.replace(
+        "</TxDtls>", "<RtrInf><Rsn><Cd>" + reason + "</Cd></Rsn></RtrInf></TxDtls>");
+  }
+
+  /** What the statement that was saved last settles. */
+  private List<Long> settled() throws IOException {
+    return BookedSlots.in(directory.resolve("statement"), GENESIS).paid().stream()
+        .map(SlotId::slot)
+        .toList();
   }
 
   /** The repeat was on an earlier statement, and the worker still has the payment. */
@@ -593,10 +802,7 @@ class ReconciliationTest {
 
   private List<String> csv(String content) throws IOException {
     var bookings = new ArrayList<Booking>();
-    StatementTable.read(
-        save(content),
-        new StatementTable.Terms(Set.of("bank-1"), "", Optional.empty()),
-        bookings::add);
+    StatementTable.read(save(content), TERMS, bookings::add);
     return findings(bookings);
   }
 
@@ -619,6 +825,12 @@ class ReconciliationTest {
                         + (back.extent() instanceof Return.Part part
                             ? " part " + part.minor()
                             : " whole"))
+            .toList();
+    offered =
+        findings.stream()
+            .flatMap(it -> COMMAND.matcher(it.detail()).results())
+            .map(it -> it.group(1) + (it.group(2) == null ? " whole" : " part " + it.group(2)))
+            .distinct()
             .toList();
     return findings.stream()
         .map(
@@ -654,6 +866,12 @@ class ReconciliationTest {
       boolean whole = back == 100 * n;
       return Optional.ofNullable(ledger.get(n))
           .map(fate -> new HandOvers.Item(n, fate, whole, whole ? 0 : back));
+    }
+
+    @Override
+    public Optional<HandOvers.Item> executedAtAnyBank(SlotId slot) {
+      return Optional.of(new HandOvers.Item(slot.slot(), Optional.of(Fate.EXECUTED)))
+          .filter(item -> ruledExecuted.contains(item.slot()));
     }
 
     @Override

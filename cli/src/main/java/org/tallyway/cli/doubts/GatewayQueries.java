@@ -4,15 +4,19 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Function;
+import org.tallyway.client.archive.SlotList;
 import org.tallyway.client.gateway.InTurn;
 import org.tallyway.client.gateway.PaymentState;
+import org.tallyway.client.gateway.ReportJson;
 import org.tallyway.client.gateway.ReturnState;
 import org.tallyway.gateway.doubt.DoubtPage;
 import org.tallyway.gateway.doubt.Ruling;
 import org.tallyway.ledgerapi.HandOvers;
 import org.tallyway.ledgerapi.Return;
+import org.tallyway.protocol.decision.PaymentReport;
 import org.tallyway.protocol.payment.SlotId;
 import org.tallyway.runtime.http.HttpClient;
+import org.tallyway.runtime.http.ListRequest;
 import org.tallyway.runtime.http.Problem;
 import org.tallyway.runtime.http.Request;
 import org.tallyway.runtime.json.Codes;
@@ -23,14 +27,28 @@ import org.tallyway.runtime.json.JsonValue;
  * Asks gateways about payments, trying each in turn. Calls block, so make them on no loop. Each
  * throws a {@link Problem} if a gateway refuses it, or the last one's if none can answer.
  */
-public record GatewayQueries(HttpClient http, List<URI> gateways, String token) {
+public final class GatewayQueries {
   /** Longer than a gateway waits for the ledger and then for a bank. */
   private static final Duration TIMEOUT = Duration.ofSeconds(15);
+
+  private final InTurn gateways;
+
+  public GatewayQueries(HttpClient http, List<URI> gateways, String token) {
+    this.gateways = new InTurn(http, gateways, token);
+  }
 
   /** A payment's state. Nothing is paid. */
   public PaymentState state(SlotId slot) {
     return PaymentState.read(
         ask(gateway -> Request.get(gateway, "/v1/payments" + path(slot), TIMEOUT)));
+  }
+
+  /** The ledger's outcome for a slot, with what came back of it. */
+  public PaymentReport report(SlotId slot) {
+    byte[] body = SlotList.json(List.of(slot));
+    return ask(gateway -> Request.post(gateway, "/v1/payments/outcomes", body, TIMEOUT))
+        .list(ListRequest.RESULTS, ReportJson::read)
+        .getFirst();
   }
 
   /** The next payments that went to a bank. */
@@ -85,7 +103,7 @@ public record GatewayQueries(HttpClient http, List<URI> gateways, String token) 
   }
 
   private JsonValue ask(Function<URI, Request> request) {
-    return new InTurn(http, gateways, token).ask(request, "No gateway answers.");
+    return gateways.ask(request, "No gateway answers.");
   }
 
   private static String path(SlotId slot) {

@@ -10,8 +10,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Gatherer;
@@ -28,11 +28,12 @@ import org.tallyway.client.gateway.PaymentState;
 import org.tallyway.gateway.doubt.Ruling;
 import org.tallyway.protocol.payment.SlotId;
 import org.tallyway.protocol.receipt.Reference;
-import org.tallyway.reconcile.BankStatement;
+import org.tallyway.reconcile.BookedSlots;
 import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.http.Problem;
 import org.tallyway.runtime.json.Codes;
 import org.tallyway.runtime.json.Json;
+import org.tallyway.runtime.text.Terminal;
 import org.tallyway.spend.AttemptNumber;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -78,7 +79,7 @@ public final class SettleCommand extends Subcommand {
       paramLabel = "FILE",
       order = 3,
       description =
-          "After a rollback, in place of all the above: a bank's statement, as `reconcile` takes it. Each forgotten payment that it books is recorded as executed.")
+          "After a rollback, in place of all the above: a bank's statement, as `reconcile` takes it. Each forgotten payment whose sole line is a clear debit is recorded as executed.")
   @Nullable String statement;
 
   @Option(
@@ -100,6 +101,9 @@ public final class SettleCommand extends Subcommand {
   boolean overruleBank;
 
   @Mixin Target target;
+
+  /** The payments on a statement that it does not settle, and why. */
+  private Map<SlotId, String> unclear = Map.of();
 
   private record Held(SlotId slot, String attempt) {}
 
@@ -139,7 +143,25 @@ public final class SettleCommand extends Subcommand {
     } catch (Problem problem) {
       throw Failure.of(problem);
     }
-    return exit;
+    return exit.and(nameUnclear());
+  }
+
+  private Exit nameUnclear() {
+    if (unclear.isEmpty()) {
+      return Exit.DONE;
+    }
+    unclear.forEach(
+        (slot, why) ->
+            err()
+                .println(
+                    slot.reference(target.trust().genesis())
+                        + ": not settled; "
+                        + Terminal.printable(why)
+                        + "."));
+    err()
+        .println(
+            "Ask the bank about each, and rule on it with --attempt 0000000000000000. If one was executed and came back, rule executed, and then run `tallyway returned`.");
+    return Exit.REFUSED;
   }
 
   /** A list is read whole first, so that a damaged one settles nothing. */
@@ -169,14 +191,15 @@ public final class SettleCommand extends Subcommand {
   private List<Held> booked(String file) throws IOException {
     String forgotten = HexFormat.of().toHexDigits(AttemptNumber.FORGOTTEN.bits());
     try (var input = new InputFile(file)) {
-      Set<SlotId> slots = BankStatement.bookedSlots(input.path(), target.trust().genesis());
-      if (slots.isEmpty()) {
+      BookedSlots slots = BookedSlots.in(input.path(), target.trust().genesis());
+      unclear = slots.unclear();
+      if (slots.paid().isEmpty() && unclear.isEmpty()) {
         throw new Failure(
             Exit.USAGE,
             input.name() + " books no payment of this deployment",
             "Check the file and --dir.");
       }
-      return slots.stream().map(slot -> new Held(slot, forgotten)).toList();
+      return slots.paid().stream().map(slot -> new Held(slot, forgotten)).toList();
     }
   }
 

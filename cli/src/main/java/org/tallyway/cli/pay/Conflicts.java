@@ -1,11 +1,11 @@
 package org.tallyway.cli.pay;
 
-import org.tallyway.client.log.DecisionResultJson;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Optional;
 import java.util.function.Function;
 import org.tallyway.client.log.DecisionResult;
+import org.tallyway.client.log.DecisionResultJson;
 import org.tallyway.client.payout.Payout;
 import org.tallyway.protocol.decision.PaymentOutcome;
 import org.tallyway.runtime.http.Problem;

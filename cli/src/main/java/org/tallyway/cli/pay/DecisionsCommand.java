@@ -1,8 +1,5 @@
 package org.tallyway.cli.pay;
 
-import org.tallyway.client.payout.Payout;
-import org.tallyway.client.payout.PayoutQueries;
-import org.tallyway.cli.shell.Network;
 import java.io.IOException;
 import java.io.InputStream;
 import java.time.Duration;
@@ -16,9 +13,12 @@ import org.jspecify.annotations.Nullable;
 import org.tallyway.cli.shell.DecimalMarkOption;
 import org.tallyway.cli.shell.Exit;
 import org.tallyway.cli.shell.InputFile;
+import org.tallyway.cli.shell.Network;
 import org.tallyway.client.engine.Endpoints;
 import org.tallyway.client.engine.Outcome;
 import org.tallyway.client.engine.TallywayClient;
+import org.tallyway.client.payout.Payout;
+import org.tallyway.client.payout.PayoutQueries;
 import org.tallyway.protocol.decision.AccountForm;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.runtime.config.Role;

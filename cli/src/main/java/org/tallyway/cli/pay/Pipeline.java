@@ -1,16 +1,15 @@
 package org.tallyway.cli.pay;
 
-import java.util.Map;
-import java.util.HashMap;
-import org.tallyway.protocol.decision.Decision;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
@@ -24,6 +23,7 @@ import org.tallyway.cli.shell.Exit;
 import org.tallyway.cli.shell.Failure;
 import org.tallyway.client.engine.Outcome;
 import org.tallyway.client.engine.TallywayClient;
+import org.tallyway.protocol.decision.Decision;
 import org.tallyway.runtime.http.Problem;
 
 /**

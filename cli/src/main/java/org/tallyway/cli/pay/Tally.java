@@ -50,7 +50,7 @@ final class Tally {
     Exit exit = counts.keySet().stream().map(ending -> ending.exit).reduce(Exit.DONE, Exit::and);
     String next =
         switch (exit) {
-          case UNKNOWN -> 
+          case UNKNOWN ->
               counts.containsKey(Ending.UNSETTLED) || counts.containsKey(Ending.PENDING)
                   ? " Run the same file again; nothing is done twice."
                   : "";

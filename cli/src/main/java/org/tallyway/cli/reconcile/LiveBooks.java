@@ -18,6 +18,8 @@ import org.tallyway.ledgerapi.HandOvers;
 import org.tallyway.protocol.archive.RawEntry;
 import org.tallyway.protocol.board.Status;
 import org.tallyway.protocol.crypto.Hash;
+import org.tallyway.protocol.decision.PaymentOutcome;
+import org.tallyway.protocol.decision.PaymentReport;
 import org.tallyway.protocol.merkle.Proven;
 import org.tallyway.protocol.payment.SlotId;
 import org.tallyway.protocol.window.WindowRecord;
@@ -101,6 +103,14 @@ final class LiveBooks implements Books {
           handOvers.items().stream().collect(Collectors.toMap(HandOvers.Item::slot, item -> item));
     }
     return Optional.ofNullable(handOversBySlot.get(slot.slot()));
+  }
+
+  @Override
+  public Optional<HandOvers.Item> executedAtAnyBank(SlotId slot) {
+    PaymentReport report = gateways.report(slot);
+    return report.outcome() == PaymentOutcome.PAID || report.outcome() == PaymentOutcome.RETURNED
+        ? Optional.of(HandOvers.Item.executed(slot.slot(), report))
+        : Optional.empty();
   }
 
   @Override

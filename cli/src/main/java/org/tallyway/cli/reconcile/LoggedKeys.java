@@ -1,8 +1,10 @@
 package org.tallyway.cli.reconcile;
 
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntFunction;
@@ -21,6 +23,7 @@ final class LoggedKeys {
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
   private final IntFunction<InTurn> nodesOfLane;
+  private final Map<Integer, InTurn> lanes = new HashMap<>();
   private final Set<Integer> silent = new HashSet<>();
   private SlotId first = SlotId.FIRST;
   private List<Hash> keys = List.of();
@@ -35,8 +38,8 @@ final class LoggedKeys {
       try {
         keys =
             LockedKeys.read(
-                    nodesOfLane
-                        .apply(slot.lane())
+                    lanes
+                        .computeIfAbsent(slot.lane(), nodesOfLane::apply)
                         .ask(node -> Request.get(node, path, TIMEOUT), "No log node answers."))
                 .keys();
         first = slot;

@@ -27,13 +27,16 @@ import org.tallyway.cli.shell.Target;
 import org.tallyway.client.archive.HttpArchive;
 import org.tallyway.client.board.BoardClient;
 import org.tallyway.client.gateway.InTurn;
+import org.tallyway.client.gateway.ReturnState;
 import org.tallyway.ledgerapi.Return;
 import org.tallyway.protocol.decision.BankKey;
+import org.tallyway.protocol.decision.PaymentOutcome;
 import org.tallyway.protocol.wire.InvalidException;
 import org.tallyway.reconcile.BankStatement;
 import org.tallyway.reconcile.Booking;
 import org.tallyway.reconcile.Books;
 import org.tallyway.reconcile.Coverage;
+import org.tallyway.reconcile.Dating;
 import org.tallyway.reconcile.Finding;
 import org.tallyway.reconcile.Period;
 import org.tallyway.reconcile.Reconciliation;
@@ -56,7 +59,7 @@ import picocli.CommandLine.Parameters;
     name = "reconcile",
     description = {
       "Match a bank's statement against the log and the ledger.",
-      "Names each payment that is missing, repeated, altered or backed by no receipt. It records the money that it shows coming back, as `tallyway returned` does. It needs the bank's key and the gateway and admin tokens, which the payment side's directory has."
+      "Names each payment that is missing, repeated, altered or backed by no receipt. It records the returns that a camt file codes as such, as `tallyway returned` does. It needs the bank's key and the gateway and admin tokens, which the payment side's directory has."
     },
     footer = {
       "  tallyway reconcile --bank bank-3 statement.csv",
@@ -82,7 +85,7 @@ public final class ReconcileCommand extends Subcommand {
       order = 1,
       paramLabel = "WHEN",
       description =
-          "Expect every payment sealed from this UTC date or time on. Default: the statement's own period, or else the days of its payments.")
+          "Expect every payment sealed from this UTC date or time on. Default: the statement's own period, or else the days of its entries and payments.")
   @Nullable String from;
 
   @Option(
@@ -121,10 +124,15 @@ public final class ReconcileCommand extends Subcommand {
       LoggedKeys keys = loggedKeys(network);
       var reconciliation =
           new Reconciliation(trust.genesis(), key, books(network, keys), store, this::print);
-      Coverage coverage = read(input.path(), reconciliation::add);
-      Period period =
-          period(coverage.expected(reconciliation.checkBookings(period(coverage.stated()))));
-      reconciliation.checkLedger(period);
+      Dating dating = read(input.path(), reconciliation::add);
+      Optional<Period> sealed = reconciliation.checkBookings(period(dating.stated()));
+      Coverage coverage = dating.given(sealed);
+      Period period = period(coverage.expected(sealed));
+      reconciliation.checkLedger(
+          period, from == null && to == null ? coverage.due(sealed) : Period.ALWAYS);
+      if (from == null || to == null) {
+        coverage.unclear().ifPresent(this::askForPeriod);
+      }
       summarise(reconciliation.matched(), period);
       if (keys.someLaneWasSilent()) {
         err()
@@ -142,6 +150,11 @@ public final class ReconcileCommand extends Subcommand {
     return counts.keySet().stream().map(ReconcileCommand::exitFor).reduce(Exit.DONE, Exit::and);
   }
 
+  private void askForPeriod(String why) {
+    String detail = "the statement's days are not known, since " + why + "; give --from and --to";
+    print(new Finding(Finding.Type.UNREADABLE, null, null, null, detail));
+  }
+
   private static Exit exitFor(Finding.Type type) {
     return switch (type.severity) {
       case NOTE -> Exit.DONE;
@@ -157,7 +170,7 @@ public final class ReconcileCommand extends Subcommand {
       String token = target.adminToken(target.trust().nodes(Role.GATEWAY).getFirst());
       var gateways = new GatewayQueries(network.http(), target.urls(Role.GATEWAY), token);
       for (Return back : returns) {
-        err().println(ReturnedCommand.describe(gateways.returned(back)) + ".");
+        err().println(describe(back, gateways.returned(back)));
       }
     } catch (Problem | Failure failure) {
       err()
@@ -166,6 +179,19 @@ public final class ReconcileCommand extends Subcommand {
                   + failure.getMessage()
                   + "). Run this again where the payment side's admin token is.");
     }
+  }
+
+  /** The ledger takes a return only for a payment that it knows to be executed. */
+  static String describe(Return back, ReturnState state) {
+    boolean recorded =
+        state.outcome() == PaymentOutcome.RETURNED
+            || (back.extent() instanceof Return.Part part
+                && state.report().returnedMinor() >= part.minor());
+    return ReturnedCommand.describe(state)
+        + (recorded
+            ? "."
+            : ", so the return is not recorded. Once the payment reads paid, run this again, or `%s`."
+                .formatted(Finding.commandToRecord(state.reference(), back.extent())));
   }
 
   private LoggedKeys loggedKeys(Network network) {
@@ -191,7 +217,7 @@ public final class ReconcileCommand extends Subcommand {
         keys);
   }
 
-  private Coverage read(Path statement, Consumer<Booking> bookings) throws IOException {
+  private Dating read(Path statement, Consumer<Booking> bookings) throws IOException {
     var otherBanks = new HashSet<>(target.trust().bankNames());
     otherBanks.remove(bank);
     return BankStatement.read(

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.tallyway.client.Patience;
 import org.tallyway.client.board.Certified;
 import org.tallyway.client.board.Progress;
 import org.tallyway.client.board.TrustFeed;
@@ -80,7 +81,7 @@ public final class AmendmentSubmitter {
 
   /** Tries until the amendment is in force or cannot be, or else gives the last try's result. */
   public Result submit(SignedAmendment amendment, Duration patience) throws InterruptedException {
-    long deadline = System.nanoTime() + patience.toNanos();
+    long deadline = Patience.deadline(System.nanoTime(), patience);
     while (true) {
       Result result = attempt(amendment);
       if (result instanceof Result.InForce

@@ -14,6 +14,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.tallyway.client.Patience;
 import org.tallyway.protocol.archive.CertifiedLeaves;
 import org.tallyway.protocol.archive.LeavesRequest;
 import org.tallyway.protocol.board.Certificate;
@@ -51,7 +52,7 @@ public final class ReceiptProver {
   /** One result for each receipt, in order. It waits up to {@code patience} for windows to seal. */
   public CompletableFuture<List<ProofResult>> prove(List<String> receipts, Duration patience) {
     require(receipts.size() <= WindowProof.MAX_LEAVES, "one call proves at most 16,384 receipts");
-    var call = new Call(receipts, loop.nanoTime() + patience.toNanos());
+    var call = new Call(receipts, Patience.deadline(loop.nanoTime(), patience));
     loop.execute(call::askNext);
     return call.done;
   }

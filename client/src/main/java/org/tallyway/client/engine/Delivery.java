@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.tallyway.client.Patience;
 import org.tallyway.client.payout.Priority;
 import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.http.Problem;
@@ -72,7 +73,7 @@ final class Delivery<T, R> {
     this.priority = priority;
     this.progress = progress;
     loop = outbox.loop();
-    deadline = loop.nanoTime() + patience.toNanos();
+    deadline = Patience.deadline(loop.nanoTime(), patience);
   }
 
   void start(List<T> values) {

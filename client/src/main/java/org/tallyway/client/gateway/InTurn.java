@@ -1,6 +1,9 @@
 package org.tallyway.client.gateway;
 
 import java.net.URI;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Function;
 import org.tallyway.runtime.http.HttpClient;
@@ -11,16 +14,44 @@ import org.tallyway.runtime.http.Response;
 import org.tallyway.runtime.json.Json;
 import org.tallyway.runtime.json.JsonValue;
 
-/** Asks the nodes of one role one after another, until one answers. It blocks. */
-public record InTurn(HttpClient http, List<URI> nodes, String token) {
+/**
+ * Asks the nodes of one role one after another, until one answers. It starts with the one that
+ * answered last. It blocks, and is thread-safe.
+ *
+ * <p>A node gets the request only once it has shown that it is awake. A request left with a frozen
+ * node could take effect when it wakes, after whatever the caller has done since.
+ */
+public final class InTurn {
+  private static final Duration SIGN_OF_LIFE = Duration.ofSeconds(1);
+
+  private final HttpClient http;
+  private final List<URI> nodes;
+  private final String token;
+  private volatile int first;
+
+  public InTurn(HttpClient http, List<URI> nodes, String token) {
+    this.http = http;
+    this.nodes = List.copyOf(nodes);
+    this.token = token;
+  }
+
   /**
    * Throws a {@link Problem} if a node refuses the request, or the last one's if none can answer.
    */
   public JsonValue ask(Function<URI, Request> request, String ifSilent) {
     Problem last = Problem.unavailable(ifSilent);
-    for (URI node : nodes) {
-      if (http.send(request.apply(node).withToken(token)).join()
+    var order = new ArrayList<>(nodes);
+    Collections.rotate(order, -first);
+    for (int turn = 0; turn < order.size(); turn++) {
+      URI node = order.get(turn);
+      if (nodes.size() > 1 && turn < nodes.size() && isSilent(node)) {
+        // It may only be slow, so it is asked if no other answers.
+        order.add(node);
+      } else if (http.send(request.apply(node).withToken(token)).join()
           instanceof HttpResult.Answered(Response response)) {
+        if (response.status() < 500) {
+          first = nodes.indexOf(node);
+        }
         if (response.status() == 200) {
           return Json.parse(response.body());
         }
@@ -31,5 +62,10 @@ public record InTurn(HttpClient http, List<URI> nodes, String token) {
       }
     }
     throw last;
+  }
+
+  private boolean isSilent(URI node) {
+    return !(http.send(Request.get(node, "/health", SIGN_OF_LIFE)).join()
+        instanceof HttpResult.Answered);
   }
 }

@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
+import org.tallyway.client.Patience;
 import org.tallyway.runtime.http.HttpClient;
 import org.tallyway.runtime.http.HttpResult;
 import org.tallyway.runtime.http.Problem;
@@ -52,7 +53,7 @@ public final class LogAdmin {
 
   private Optional<LogState> repeat(String path, Predicate<LogState> done, Duration patience)
       throws InterruptedException {
-    long deadline = System.nanoTime() + patience.toNanos();
+    long deadline = Patience.deadline(System.nanoTime(), patience);
     Optional<LogState> last = Optional.empty();
     int node = 0;
     while (true) {

@@ -22,12 +22,18 @@ import org.tallyway.runtime.json.JsonValue;
  * Asks the log about payouts, trying each node in turn. Calls block, so make them on no loop. Each
  * throws a {@link Problem} if a node refuses it, or the last one's if none can answer.
  */
-public record PayoutQueries(HttpClient http, List<URI> logs, String token) {
+public final class PayoutQueries {
   /** The reason of the 404 for an id with no slot. */
   public static final String NO_SUCH_ID = "no_such_id";
 
   /** Longer than the log waits for an event, or for a gateway. */
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
+
+  private final InTurn logs;
+
+  public PayoutQueries(HttpClient http, List<URI> logs, String token) {
+    this.logs = new InTurn(http, logs, token);
+  }
 
   /** Empty if the id has no slot. Nothing is issued or paid. */
   public Optional<Payout> find(String id) {
@@ -81,7 +87,7 @@ public record PayoutQueries(HttpClient http, List<URI> logs, String token) {
   }
 
   private JsonValue ask(Function<URI, Request> request) {
-    return new InTurn(http, logs, token).ask(request, "No log node answers.");
+    return logs.ask(request, "No log node answers.");
   }
 
   static String escaped(String text) {

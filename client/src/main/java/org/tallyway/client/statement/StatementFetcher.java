@@ -19,6 +19,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.tallyway.client.Patience;
 import org.tallyway.protocol.amendment.Charter;
 import org.tallyway.protocol.board.Certificate;
 import org.tallyway.protocol.board.Status;
@@ -125,7 +126,7 @@ public final class StatementFetcher {
 
   /** A count for each lane, and then for each further lane that those counts show. */
   private List<Counted> counts(Moment moment, Consumer<Integer> unanswered) {
-    long deadlineNanos = System.nanoTime() + patience.toNanos();
+    long deadlineNanos = Patience.deadline(System.nanoTime(), patience);
     Status board = moment.board().status();
     List<Counted> counts = new ArrayList<>();
     Set<Integer> asked = new HashSet<>();

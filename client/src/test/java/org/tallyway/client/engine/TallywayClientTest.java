@@ -1,5 +1,6 @@
 package org.tallyway.client.engine;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
@@ -8,6 +9,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.URI;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -36,6 +38,26 @@ class TallywayClientTest {
       assertThatIllegalStateException()
           .isThrownBy(() -> client.decide(List.of(), Duration.ZERO))
           .withMessageContaining("decideUnchecked");
+    }
+  }
+
+  @Test
+  void aCallWithAnEndlessLimitIsSent() throws IOException {
+    try (var server = new ServerSocket(0, 1000, InetAddress.getLoopbackAddress());
+        var client = clientOf(server)) {
+      var call = client.pay(List.of("r"), ChronoUnit.FOREVER.getDuration());
+
+      server.setSoTimeout(30_000);
+      boolean sent = false;
+      while (!sent) {
+        try (var connection = server.accept()) {
+          sent = connection.getInputStream().read() == 'P';
+          connection
+              .getOutputStream()
+              .write("HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\n{}".getBytes(US_ASCII));
+        }
+      }
+      assertThat(call).isNotCompletedExceptionally();
     }
   }
 

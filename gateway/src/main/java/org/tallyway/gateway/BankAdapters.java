@@ -1,5 +1,6 @@
 package org.tallyway.gateway;
 
+import java.util.OptionalLong;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
@@ -97,12 +98,25 @@ final class BankAdapters {
    */
   private static final String TEST_MODE = "test_mode";
 
+  /**
+   * Sends an {@code http} bank the header {@code Idempotency-Key}. It is off because some proxies
+   * then resend. Set it for a bank that acts once on each key.
+   */
+  private static final String IDEMPOTENCY_KEY = "idempotency_key";
+
+  /**
+   * Lets a 429 free a claim. It is off because that may answer a proxy's copy of a request that was
+   * paid. Set it for a bank in front of which nothing resends.
+   */
+  private static final String TRUST_429 = "trust_429";
+
   private static final String TIME_ZONE = "time_zone";
   private static final String RATE = "requests_per_second";
   private static final int LONGEST_KEY_LIFE_SECONDS = 365 * 24 * 3600;
 
   private final int loops;
   private final BankNews news;
+ private final Supplier<OptionalLong> boardUtcMillis;
   private final Map<String, IntSupplier> disputes = new HashMap<>();
   private final NodeContext context;
   private final Map<Path, Supplier<Tokens>> tokenFiles = new HashMap<>();
@@ -111,7 +125,9 @@ final class BankAdapters {
       NodeContext context,
       int loops,
       Supplier<Optional<Status>> board,
+      Supplier<OptionalLong> boardUtcMillis,
       RecentRejections rejections) {
+    this.boardUtcMillis = boardUtcMillis;
     this.loops = loops;
     this.context = context;
     news =
@@ -143,18 +159,20 @@ final class BankAdapters {
           overHttp(
               bank,
               new Provider.Terms("sandbox keys", EnumSet.allOf(Kind.class), keyLife(bank)),
-              loop -> sandboxClient(loop, url(bank)));
+              true,
+ loop -> sandboxClient(loop, url(bank)));
       case "http_keys" ->
           overHttp(
               bank,
               new Provider.Terms("keys " + rail(bank), kinds(bank), keyLife(bank)),
-              loop -> outside(bank, loop));
-      case "stripe" -> {
+              isSet(bank, TRUST_429),
+ loop -> outside(bank, loop));
+ case "stripe" -> {
         URI url = url(bank);
         String rail = "stripe " + rail(bank);
         Supplier<String> secret = token(bank);
         var keyed = new Keyed(bank);
-        boolean test = bank.options().containsKey(TEST_MODE) && flag(bank, TEST_MODE);
+        boolean test = isSet(bank, TEST_MODE);
         yield loop ->
             keyed.bank(loop, new StripeProvider(outside(bank, loop), url, rail, secret, test));
       }
@@ -176,7 +194,7 @@ final class BankAdapters {
                 .withMaxIdle(idle.orElse(HttpClient.Settings.DEFAULT.maxIdle()))
                 .withConnections(capacity.requests() + HttpBank.SPARE_CONNECTIONS);
         var settings =
-            (bank.options().containsKey(HTTP2) && flag(bank, HTTP2))
+            isSet(bank, HTTP2)
                 ? serial.multiplexed()
                 : serial;
         var requestPacer = new RequestPacer(rateShare(bank), context.loop().nanoTime());
@@ -239,12 +257,12 @@ final class BankAdapters {
   }
 
   private Factory overHttp(
-      BankSettings bank, Provider.Terms terms, Function<Loop, HttpClient> http) {
+      BankSettings bank, Provider.Terms terms, boolean trusts429, Function<Loop, HttpClient> http) {
     URI url = url(bank);
     Supplier<String> token = token(bank);
     var keyed = new Keyed(bank);
     return loop ->
-        keyed.bank(loop, new HttpProvider(http.apply(loop), url, bank.name(), token, terms));
+        keyed.bank(loop, new HttpProvider(http.apply(loop), url, bank.name(), token, terms, trusts429));
   }
 
   /** What the loops of one bank with keys share. */
@@ -253,8 +271,8 @@ final class BankAdapters {
     private final int requests;
 
     Keyed(BankSettings bank) {
-      standing = new Standing(bank.name(), news, rateShare(bank), context.loop().nanoTime());
-      requests = capacity(bank, DEFAULT_REQUESTS).requests();
+      standing = new Standing(bank.name(), news, rateShare(bank), boardUtcMillis, context.loop().nanoTime());
+ requests = capacity(bank, DEFAULT_REQUESTS).requests();
     }
 
     Bank bank(Loop loop, Provider provider) {
@@ -345,7 +363,7 @@ final class BankAdapters {
 
   private HttpBank.Terms httpTerms(
       BankSettings bank, String rail, Set<Kind> kinds, boolean fences) {
-    return new HttpBank.Terms(bank.name(), rail, url(bank), token(bank), kinds, fences);
+    return new HttpBank.Terms(bank.name(), rail, url(bank), token(bank), kinds, fences, isSet(bank, IDEMPOTENCY_KEY), isSet(bank, TRUST_429));
   }
 
   private Supplier<String> token(BankSettings bank) {
@@ -471,6 +489,10 @@ final class BankAdapters {
               "it must be true or false",
               "See docs/banks.md for what true promises.");
     };
+  }
+
+  private static boolean isSet(BankSettings bank, String key) {
+    return bank.options().containsKey(key) && flag(bank, key);
   }
 
   private static ConfigException wrong(BankSettings bank, String key, String problem, String fix) {

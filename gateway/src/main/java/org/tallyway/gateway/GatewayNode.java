@@ -1,5 +1,7 @@
 package org.tallyway.gateway;
 
+import java.util.OptionalLong;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.net.URI;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -72,7 +74,7 @@ public final class GatewayNode implements RunningNode {
   private final NodeContext context;
   private final AgreedPins pins;
   private final Map<Loop, Gateway> cores = new LinkedHashMap<>();
-  private final List<BoardFollower> lookouts = new ArrayList<>();
+  private final List<BoardFollower> lookouts = new CopyOnWriteArrayList<>();
 
   private GatewayNode(NodeContext context) {
     this.context = context;
@@ -105,6 +107,7 @@ public final class GatewayNode implements RunningNode {
             context,
             loops,
             () -> lookouts.stream().findFirst().flatMap(BoardFollower::status),
+ () -> lookouts.isEmpty() ? OptionalLong.empty() : lookouts.getFirst().utcMillis(),
             rejections);
     var banks = new ServedBanks(context, adapters);
     for (int i = 0; i < loops; i++) {

@@ -47,6 +47,11 @@ public interface Bank {
     return Capacity.MODEST;
   }
 
+  /** How many attempts one call of {@link #enquire} may name. */
+  default int longestEnquiry() {
+    return Capacity.LONGEST_LIST;
+  }
+
   /** Whether {@link #handOverEach} gives an answer without waiting for the rest of its list. */
   default boolean answersEach() {
     return false;

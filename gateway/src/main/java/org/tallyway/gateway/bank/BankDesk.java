@@ -37,7 +37,7 @@ public final class BankDesk {
     DOWN
   }
 
-  private record HandOver(Transfer transfer, long claimedAt, Consumer<BankAnswer> done) {}
+  private record HandOver(Transfer transfer, ClockReading claimedAt, Consumer<BankAnswer> done) {}
 
   private record Enquiry(Attempt attempt, Consumer<BankAnswer> done) {}
 
@@ -182,9 +182,9 @@ public final class BankDesk {
   /**
    * Sends a transfer, for which room is booked, at most once.
    *
-   * @param claimedAt the loop's time before its claim left for the ledger
+   * @param claimedAt a time before its claim left for the ledger
    */
-  public void handOver(Transfer transfer, long claimedAt, Consumer<BankAnswer> done) {
+  public void handOver(Transfer transfer, ClockReading claimedAt, Consumer<BankAnswer> done) {
     handOvers.add(transfer.priority(), new HandOver(transfer, claimedAt, done));
   }
 
@@ -213,11 +213,11 @@ public final class BankDesk {
   }
 
   private void sendTransfers(List<HandOver> batch, Runnable returned) {
-    long now = loop.nanoTime();
+    ClockReading now = ClockReading.on(loop);
     var transfers = new ArrayList<Transfer>(batch.size());
     var callers = new ArrayList<Consumer<BankAnswer>>(batch.size());
     for (HandOver handOver : batch) {
-      if (bankHealth.isDown() || !PayerRule.isFresh(now - handOver.claimedAt())) {
+      if (bankHealth.isDown() || !PayerRule.isFresh(now.nanosSince(handOver.claimedAt()))) {
         handOver.done().accept(BankAnswer.NOT_EXECUTED);
       } else {
         transfers.add(handOver.transfer());
@@ -246,7 +246,7 @@ public final class BankDesk {
   private Conveyor<Enquiry> enquiryConveyor(boolean fence) {
     return new Conveyor<>(
         loop,
-        Capacity.LONGEST_LIST,
+        bank.longestEnquiry(),
         ENQUIRIES_IN_FLIGHT,
         (batch, returned) -> {
           Runnable landed = bankHealth.asking(returned);

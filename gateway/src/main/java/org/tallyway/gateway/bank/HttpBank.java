@@ -47,9 +47,19 @@ public final class HttpBank implements Bank {
    * @param token the bearer token, asked for on each request so that it can rotate
    * @param kinds the kinds of decision that the bank carries
    * @param fences whether the bank honours {@code "fence": true}
+   * @param keyedRequests whether it acts once on each {@code Idempotency-Key}. If not, it gets no
+   *     such header, which some proxies take as leave to resend.
+   * @param trusts429 whether a 429 proves that no copy of the request was or will be acted on
    */
   public record Terms(
-      String name, String rail, URI url, Supplier<String> token, Set<Kind> kinds, boolean fences) {}
+      String name, String rail, URI url, Supplier<String> token, Set<Kind> kinds, boolean fences,
+      boolean keyedRequests, boolean trusts429) {
+    /** Of a bank that has promised neither. */
+    public Terms(
+        String name, String rail, URI url, Supplier<String> token, Set<Kind> kinds, boolean fences) {
+      this(name, rail, url, token, kinds, fences, false, false);
+    }
+  }
 
   private record Said(BankAnswer answer, String code, String words) {
     String text() {
@@ -118,6 +128,11 @@ public final class HttpBank implements Bank {
   }
 
   @Override
+  public int longestEnquiry() {
+    return capacity.transfersInRequest();
+  }
+
+  @Override
   public boolean awaitsFunds() {
     return refusals.pausesAll(http.loop().nanoTime());
   }
@@ -167,11 +182,12 @@ public final class HttpBank implements Bank {
   @Override
   public void handOverEach(List<Transfer> transfers, ObjIntConsumer<BankAnswer> each) {
     byte[] body = Json.list("transfers", transfers, HttpBank::writeTransfer);
-    // No attempt is ever sent twice, so the first one names the whole request.
-    Attempt first = transfers.getFirst().attempt();
-    Request request =
-        Request.post(terms.url(), path + "/transfers", body, PATIENCE)
-            .withHeader("idempotency-key", first.reference() + "." + first.numberInHex());
+    Request request = Request.post(terms.url(), path + "/transfers", body, PATIENCE);
+    if (terms.keyedRequests()) {
+      // No attempt is ever sent twice, so the first one names the whole request.
+      Attempt first = transfers.getFirst().attempt();
+      request = request.withHeader("idempotency-key", first.reference() + "." + first.numberInHex());
+    }
     int count = transfers.size();
     var answers =
         new ListAnswer<Said>(
@@ -235,7 +251,7 @@ public final class HttpBank implements Bank {
 
   private void send(
       Request request, Priority priority, Consumer<Response> parts, Consumer<HttpResult> done) {
-    long handedAt = http.loop().nanoTime();
+    ClockReading handedAt = ClockReading.on(http.loop());
     requestPacer.take(
         http.loop(),
         priority,
@@ -249,10 +265,10 @@ public final class HttpBank implements Bank {
   }
 
   private void sendInTime(
-      long handedAt, Request request, Consumer<Response> parts, Consumer<HttpResult> done) {
+      ClockReading handedAt, Request request, Consumer<Response> parts, Consumer<HttpResult> done) {
     http.send(
         request.withToken(terms.token().get()),
-        () -> PayerRule.mayLeave(http.loop().nanoTime() - handedAt),
+        () -> PayerRule.mayLeave(ClockReading.on(http.loop()).nanosSince(handedAt)),
         parts,
         result -> {
           if (result instanceof HttpResult.Answered(Response response)
@@ -278,13 +294,13 @@ public final class HttpBank implements Bank {
     };
   }
 
-  /** Where there are fences, one proves it a moment later, so a 429 is not taken on trust. */
+  /** A 429 may answer a proxy's copy of a request that was paid. A fence finds out in a moment. */
   private boolean neverTaken(HttpResult result) {
     return switch (result) {
       case HttpResult.NotSent _ -> true;
       case HttpResult.Unknown _ -> false;
       case HttpResult.Answered(Response response) ->
-          saysNotTaken(response) || (response.status() == TOO_MANY_REQUESTS && !terms.fences());
+          saysNotTaken(response) || (response.status() == TOO_MANY_REQUESTS && terms.trusts429());
     };
   }
 

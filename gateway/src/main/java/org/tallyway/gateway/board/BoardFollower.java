@@ -1,5 +1,6 @@
 package org.tallyway.gateway.board;
 
+import java.util.OptionalLong;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -80,6 +81,22 @@ public final class BoardFollower implements BoardView, AutoCloseable {
     return statusAge().compareTo(FRESH) < 0 && !vouches.boardHasForked();
   }
 
+  @Override
+  public boolean hasForked() {
+    return vouches.boardHasForked();
+  }
+
+  /**
+   * The calendar time by the median of the board's clocks, once its status has been seen to move.
+   * Any thread may ask.
+   */
+  public OptionalLong utcMillis() {
+    Duration age = statusAge();
+    return age.equals(StatusFeed.UNKNOWN_AGE)
+        ? OptionalLong.empty()
+        : OptionalLong.of(status().orElseThrow().utcMs() + age.toMillis());
+  }
+
   public Duration statusAge() {
     return statuses.age();
   }
@@ -118,7 +135,7 @@ public final class BoardFollower implements BoardView, AutoCloseable {
   @Override
   public void report(Evidence evidence) {
     Hash caseId = evidence.caseId();
-    if (unfiledCases.size() < UNFILED_LIMIT && unfiledCases.add(caseId)) {
+    if (!hasForked() && unfiledCases.size() < UNFILED_LIMIT && unfiledCases.add(caseId)) {
       reports
           .settle(() -> new Report(evidence, null))
           .thenAccept(end -> filed(caseId, end.value()));

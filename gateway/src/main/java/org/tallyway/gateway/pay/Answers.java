@@ -14,6 +14,8 @@ final class Answers {
   static final Retry WINDOW_NOT_SHOWN =
       new Retry(
           Delay.STALE_STATUS, "The board's status does not show this receipt's window yet.", 250);
+  static final Retry FORKED =
+      new Retry(Delay.STALE_STATUS, "A pinned watch has seen the board fork.", 500);
   static final Retry SUSPENDED =
       new Retry(
           Delay.SUSPENDED,

@@ -57,12 +57,17 @@ final class ClaimConditions {
     if (status == null) {
       return payment.statusReadAgain ? new Answer(Answers.STALE_STATUS) : new ReadStatusAgain();
     }
+    if (boardView.hasForked()) {
+      // The receipt may be true in the other history, and its slot another shard's there.
+      return new Answer(Answers.FORKED);
+    }
     PublicPart part = payment.part;
     if (part.lane() >= status.lanes().size()) {
       return laneNotShown(payment, status);
     }
     LaneStatus lane = status.lane(part.lane());
-    if (payment.sealedIn == null && part.window() >= lane.reservedWindows()) {
+    // Not even a seal will do: only a status that shows the window says which shard has it.
+    if (part.window() >= lane.reservedWindows()) {
       return windowNotShown(payment, status);
     }
     if (!isSigned(part, status)) {
@@ -73,7 +78,7 @@ final class ClaimConditions {
     }
     ServedBank bank = banks.get(payment.decision.bank());
     if (bank == null || !bank.desk().carries(payment.decision.kind())) {
-      return new Answer(bank == null ? Answers.UNSERVED_BANK : Answers.UNCARRIED_KIND);
+      return new AnswerIfUnspent(bank == null ? Answers.UNSERVED_BANK : Answers.UNCARRIED_KIND);
     }
     Optional<String> obstacle = bank.desk().obstacleTo(payment.decision);
     if (obstacle.isPresent()) {

@@ -26,7 +26,7 @@ final class ClaimHeartbeat {
 
     private Wait(Payment payment, BankDesk bank) {
       slot = new SlotId(payment.slot.lane(), payment.slot.slot());
-      presentedAt = payment.presentedAt;
+      presentedAt = Objects.requireNonNull(payment.presentedAt).nanos();
       this.bank = bank;
     }
 

@@ -182,7 +182,7 @@ final class Payer {
     ClaimHeartbeat.Wait wait = claimHeartbeat.begin(payment, bank);
     bank.handOver(
         new Transfer(attempt, payment.decision, payment.priority),
-        payment.presentedAt,
+        Objects.requireNonNull(payment.presentedAt),
         answer -> {
           wait.end();
           if (PayerRule.afterSending(answer.word()) == Step.FENCE) {
@@ -195,6 +195,10 @@ final class Payer {
 
   /** A cancellation that got no answer may have been recorded, so it is in doubt. */
   private void cancel(Payment payment) {
+    if (!world.ledger().isSureOf(payment.slot)) {
+      payment.finish(Answers.WINDOW_NOT_SHOWN);
+      return;
+    }
     presenter.present(
         payment,
         new Presentation.Cancel(),
@@ -205,6 +209,12 @@ final class Payer {
   }
 
   private void ask(Payment payment, ClaimConditions.AnswerIfUnspent verdict) {
+    if (!world.ledger().isSureOf(payment.slot)) {
+      // Either the verdict is to retry, or the slot lies outside the receipt's own window.
+      payment.finish(verdict.result());
+      verdict.evidence().ifPresent(world.outlook()::report);
+      return;
+    }
     presenter.present(
         payment,
         new Presentation.Ask(),

@@ -1,5 +1,6 @@
 package org.tallyway.gateway.pay;
 
+import org.tallyway.gateway.bank.ClockReading;
 import java.time.Duration;
 import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
@@ -56,8 +57,8 @@ final class Payment {
   /** Set if that comparison failed. */
   @Nullable Evidence contradiction;
 
-  /** The loop's time when it last left for the ledger. */
-  long presentedAt;
+  /** When it last left for the ledger. */
+ @Nullable ClockReading presentedAt;
 
   /** Whether it is better given back to its sender than kept in line for a bank. */
   boolean waitsBriefly;

@@ -1,5 +1,6 @@
 package org.tallyway.gateway.pay;
 
+import org.tallyway.gateway.bank.ClockReading;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -70,7 +71,7 @@ final class Presenter {
   }
 
   private void send(int shard, List<Waiting> batch, Runnable returned) {
-    long now = loop.nanoTime();
+    ClockReading now = ClockReading.on(loop);
     batch.forEach(waiting -> waiting.payment().presentedAt = now);
     var bundles = new ArrayList<Bundle>();
     int start = 0;

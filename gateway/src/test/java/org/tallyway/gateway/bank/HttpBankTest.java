@@ -33,6 +33,8 @@ class HttpBankTest {
           new Decision("d", "w", Kind.PAY, 5, "EUR", "bank", "A1", "trips", "Zoë \"Z\"", null));
 
   private final List<Request> sent = new ArrayList<>();
+ private boolean fences = true;
+ private boolean keyedRequests;
 
   @Test
   void onlyARequestThatProvablyDidNothingIsNotExecuted() {
@@ -58,7 +60,7 @@ class HttpBankTest {
   }
 
   @Test
-  void aRateLimitFreesTheTransfersOfABankWithNoFencesAndNothingGoesUntilItIsOver() {
+  void aRateLimitThatIsTrustedFreesTheTransfersAndNothingGoesUntilItIsOver() {
     var clock = new SimulatedClock();
     var limited =
         new HttpResult.Answered(new Response(429, Map.of("retry-after", "30"), new byte[0]));
@@ -70,7 +72,7 @@ class HttpBankTest {
         new HttpBank(
             http,
             new HttpBank.Terms(
-                "b", "r", URI.create("http://bank"), () -> "", Set.of(Kind.PAY), false));
+                "b", "r", URI.create("http://bank"), () -> "", Set.of(Kind.PAY), false, false, true));
     var transfer =
         new Transfer(
             new Attempt("TW-1", 1),
@@ -100,7 +102,16 @@ class HttpBankTest {
   }
 
   @Test
+  void aBankThatPromisedNothingIsSentNoLeaveToResendAndIts429FreesNothing() {
+    fences = false;
+
+    assertThat(handOver(answered(429, ""))).isEqualTo(BankAnswer.UNKNOWN);
+    assertThat(sent.getFirst().headers()).doesNotContainKey("idempotency-key");
+  }
+
+  @Test
   void aTransferCarriesItsAttemptAndAnIdempotencyKeyButNotTheReason() {
+    keyedRequests = true;
     assertThat(handOver(answered(200, "{'results':[{'status':'executed'}]}")))
         .isEqualTo(BankAnswer.EXECUTED);
     assertThat(sent.getFirst().headers()).containsEntry("idempotency-key", "TW-1.00000000000000ff");
@@ -144,7 +155,7 @@ class HttpBankTest {
     return new HttpBank(
         http,
         new HttpBank.Terms(
-            "bank", "rail", URI.create("http://127.0.0.1"), () -> "token", Set.of(Kind.PAY), true));
+            "bank", "rail", URI.create("http://127.0.0.1"), () -> "token", Set.of(Kind.PAY), fences, keyedRequests, false));
   }
 
   @Test

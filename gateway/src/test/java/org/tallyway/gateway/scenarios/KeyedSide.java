@@ -1,5 +1,8 @@
 package org.tallyway.gateway.scenarios;
 
+import java.util.OptionalLong;
+import java.util.Map;
+import org.tallyway.runtime.http.Response;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -50,6 +53,14 @@ final class KeyedSide {
   /** While set, transfers leave and never arrive. */
   boolean losesTransfers;
 
+  /** While set, transfers arrive, and are answered 429 as if a proxy's copy had met the limit. */
+  boolean limitsCopies;
+
+  /** For the gateways that start from now on. */
+  boolean trusts429 = true;
+
+  Duration boardAhead = Duration.ZERO;
+
   private final Books books = new Books(new MemoryAppendFile(), new MemoryKeyValue(), side.outside);
   private final SimulatedHttp http = new SimulatedHttp(side.network);
   private final BankNews news =
@@ -64,7 +75,7 @@ final class KeyedSide {
   }
 
   private KeyedSide(Duration keyLife, double perSecond, boolean oneProcess) {
-    var shared = new Standing(BANK, news, () -> perSecond, side.clock.nanoTime());
+    var shared = new Standing(BANK, news, () -> perSecond, this::boardUtcMillis, side.clock.nanoTime());
     new BankRoutes(List.of(BANK), books, new MemoryAppendFile(), side.outside)
         .addTo(http.listen("bank", side.outside));
     var terms = new Provider.Terms("keys", EnumSet.allOf(Kind.class), keyLife);
@@ -73,11 +84,11 @@ final class KeyedSide {
           var bank =
               new KeyedBank(
                   loop,
-                  new HttpProvider(line(loop), URL, BANK, () -> "", terms),
+                  new HttpProvider(line(loop), URL, BANK, () -> "", terms, trusts429),
                   oneProcess
                       ? shared
                       : new Standing(
-                          BANK, news, () -> perSecond / PaymentSide.GATEWAYS, loop.nanoTime()),
+                          BANK, news, () -> perSecond / PaymentSide.GATEWAYS, this::boardUtcMillis, loop.nanoTime()),
                   256);
           loop.execute(bank::followReturns);
           return bank;
@@ -112,6 +123,10 @@ final class KeyedSide {
     return Json.parse(answer.response().body());
   }
 
+  private OptionalLong boardUtcMillis() {
+    return OptionalLong.of(side.outside.utcMillis() + boardAhead.toMillis());
+  }
+
   long executions() {
     return books.executionCount();
   }
@@ -124,7 +139,7 @@ final class KeyedSide {
             URL,
             BANK,
             () -> "",
-            new Provider.Terms("", Set.of(), Duration.ZERO))
+            new Provider.Terms("", Set.of(), Duration.ZERO), true)
         .send(transfer, () -> true, word::complete);
     return side.clock.await(word);
   }
@@ -146,6 +161,9 @@ final class KeyedSide {
                 loop.execute(() -> done.accept(new HttpResult.NotSent("withdrawn")));
               } else if (transfer && losesTransfers) {
                 loop.execute(() -> done.accept(new HttpResult.Unknown("lost")));
+              } else if (transfer && limitsCopies) {
+                var limited = new HttpResult.Answered(new Response(429, Map.of(), new byte[0]));
+                real.send(request, _ -> done.accept(limited));
               } else {
                 real.send(request, done);
               }

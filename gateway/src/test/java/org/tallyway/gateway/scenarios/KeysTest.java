@@ -39,6 +39,7 @@ class KeysTest {
   }
 
   private void setClocksAhead(Duration time) {
+ keyed.boardAhead = time;
     IntStream.range(0, PaymentSide.GATEWAYS).forEach(i -> keyed.side.loopOf(i).skewUtc(time));
   }
 
@@ -320,4 +321,69 @@ class KeysTest {
     assertThat(keyed.side.pay(1, receipt)).isEqualTo("already_spent");
     assertThat(keyed.executions()).isOne();
   }
+
+
+  @Test
+  void aGatewayWhoseClockIsSlowSendsNoExpiredKey() {
+    keyed.setTerms(", 'look_up_lag_ms': 600000");
+    keyed.order("/v1/faults", ", 'mode': 'lose_replies'");
+    Receipt receipt = keyed.issue(1, "A1").getFirst();
+    assertThat(keyed.side.pay(0, receipt)).isEqualTo("in_doubt");
+    keyed.order("/v1/faults", ", 'mode': 'up'");
+    keyed.setTerms(", 'look_up_lag_ms': 600000, 'key_life_ms': 0");
+    keyed.boardAhead = DAY;
+    keyed.side.runFor(OVERDUE);
+
+    assertThat(keyed.side.pay(1, receipt)).isEqualTo("in_doubt");
+    assertThat(keyed.executions()).isOne();
+  }
+
+  @Test
+  void aGatewayWhoseClockIsFastDatesNoKeyIntoTheFuture() {
+    keyed.side.loopOf(0).skewUtc(DAY);
+    Receipt receipt = lostOnTheWay();
+    setClocksAhead(DAY);
+
+    assertThat(keyed.side.pay(1, receipt)).isEqualTo("in_doubt");
+    assertThat(keyed.executions()).isZero();
+  }
+
+  @Test
+  void aRulingAtAGatewayWhoseClockIsFastStillWaits() {
+    lostOnTheWay();
+    keyed.side.runFor(Duration.ofSeconds(15));
+    keyed.side.loopOf(2).skewUtc(DAY);
+
+    assertThat(rule(Settlement.Ending.RELEASED)).contains("may still reach bank-0");
+  }
+
+  @Test
+  void aLimitThatAnswersAProxysCopyFreesNothing() {
+    keyed.trusts429 = false;
+    IntStream.range(0, PaymentSide.GATEWAYS).forEach(keyed.side::startGateway);
+    keyed.side.runFor(OVERDUE);
+    List<Receipt> receipts = keyed.issue(1, "A1");
+    keyed.limitsCopies = true;
+    pay(0, receipts);
+    keyed.limitsCopies = false;
+    payAll(receipts, 30);
+
+    assertThat(keyed.executions()).isOne();
+    assertThat(outcome(receipts.getFirst())).isEqualTo(PaymentOutcome.PAID);
+  }
+
+  @Test
+  void aFirstTransferDoesNotLeaveAfterItsMachineHasSlept() {
+    List<Runnable> stalled = new ArrayList<>();
+    keyed.connecting = stalled;
+    keyed.side.send(0, keyed.issue(1, "A1"));
+    keyed.side.runFor(Duration.ofMillis(200));
+    // Only the calendar counts a sleep.
+    keyed.side.loopOf(0).skewUtc(Duration.ofMinutes(1));
+    stalled.removeFirst().run();
+    keyed.side.runFor(Duration.ofMillis(200));
+
+    assertThat(keyed.executions()).isZero();
+  }
+
 }

@@ -1,5 +1,6 @@
 package org.tallyway.gateway.scenarios;
 
+import java.util.OptionalLong;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -266,12 +267,12 @@ class WhoseFaultTest {
       return new HttpBank(http, new HttpBank.Terms(BANK, "rail", URL, () -> "", kinds, true));
     }
     var provider =
-        new HttpProvider(http, URL, BANK, () -> "", new Provider.Terms("keys", kinds, KEY_LIFE));
+        new HttpProvider(http, URL, BANK, () -> "", new Provider.Terms("keys", kinds, KEY_LIFE), true);
     var bank =
         new KeyedBank(
             loop,
             adapter == Adapter.BARE_REFUSALS ? new BareRefusals(provider, parts) : provider,
-            new Standing(BANK, news, () -> 100, loop.nanoTime()),
+            new Standing(BANK, news, () -> 100, () -> OptionalLong.of(loop.utcMillis()), loop.nanoTime()),
             256);
     loop.execute(bank::followReturns);
     loop.execute(bank::checkRights);

@@ -26,6 +26,9 @@ final class Page implements Wire {
   /** The time of news that format version 2 logged, which has none. */
   static final long UNDATED = 0;
 
+  /** Decisions that are logged within this long of a page's first share its time. */
+  private static final long SHARED_TIME_MS = 1000;
+
   /** Zero, which is {@code UNKNOWN}, marks a slot that the book does not have. */
   private static final int OUTCOME = 0x0f;
 
@@ -40,7 +43,7 @@ final class Page implements Wire {
   private final int[] bankOf = new int[SLOTS];
   private final List<String> banks = new ArrayList<>();
 
-  /** For the slots whose age does not count from when they were logged. */
+  /** For the slots whose age does not count from the page's time. */
   private final Map<Integer, Long> sinceUtcMs = new TreeMap<>();
 
   private final Map<Integer, Long> markedUtcMs = new TreeMap<>();
@@ -111,8 +114,14 @@ final class Page implements Wire {
 
   /** Does nothing to a slot that it has, so a command may be applied again. */
   void add(long slot, Handling handling, long utcMs) {
-    if (begin(index(slot), handling)) {
-      loggedUtcMs = Math.max(loggedUtcMs, utcMs);
+    if (!begin(index(slot), handling)) {
+      return;
+    }
+    // The page's time never moves, or a later decision would make the earlier ones young again.
+    if (loggedUtcMs == UNDATED) {
+      loggedUtcMs = utcMs;
+    } else if (Math.abs(utcMs - loggedUtcMs) > SHARED_TIME_MS) {
+      sinceUtcMs.put(index(slot), utcMs);
     }
   }
 

@@ -11,8 +11,8 @@ import org.tallyway.protocol.decision.PaymentOutcome;
  * @param remarks their reason is the one record of whether it needs a person
  * @param handedBack whether the node that first carried it has given up
  * @param stopped whether the log sends it no more
- * @param sinceUtcMs when it was resumed, or else asked for, or else logged. It may be late by a
- *     window's length.
+ * @param sinceUtcMs when it was resumed, or else asked for, or else logged. It may be off by a
+ * second.
  * @param markedUtcMs when it was stopped, or fell into doubt
  */
 public record Tracked(

@@ -225,4 +225,20 @@ class BookTest {
   private static Note note(long slot, PaymentOutcome outcome) {
     return new Note(slot, outcome, Note.Next.NO_CHANGE);
   }
+
+
+  @Test
+  void aLaterDecisionInAPageMakesNoEarlierOneYounger() {
+    book.add(0, List.of(ASKED), 1_000_000);
+    book.add(1, List.of(ASKED), 1_000_900);
+    reopen();
+    book.add(2, List.of(ASKED), 1_001_800);
+    book.add(3, List.of(ASKED), 90_000_000);
+    reopen();
+
+    assertThat(unfinished())
+        .extracting(Tracked::sinceUtcMs)
+        .containsExactly(1_000_000L, 1_000_000L, 1_001_800L, 90_000_000L);
+  }
+
 }

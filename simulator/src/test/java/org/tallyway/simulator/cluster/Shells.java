@@ -249,7 +249,7 @@ final class Shells {
               bank.equals(Deployment.PATIENT_BANK),
               new BankDesk(
                   life.loop,
-                  deployment.hasKeys(bank) ? keyedBank(life, http) : new HttpBank(http, terms))));
+                  deployment.hasKeys(bank) ? keyedBank(life, http, boardFollower) : new HttpBank(http, terms))));
     }
     var core =
         Gateway.of(
@@ -334,13 +334,13 @@ final class Shells {
                 life, routes, watch::boardNow, lane -> watch.lane(lane).map(LaneWatch::archive)));
   }
 
-  private static Bank keyedBank(Life life, HttpClient http) {
+  private static Bank keyedBank(Life life, HttpClient http, BoardFollower board) {
     String name = Deployment.USUAL_BANK;
     var terms = new Provider.Terms("sandbox keys", EnumSet.allOf(Kind.class), Duration.ofDays(1));
     return new KeyedBank(
         life.loop,
-        new HttpProvider(http, life.deployment.bankUrl(), name, () -> "", terms),
-        new Standing(name, BankNews.UNHEARD, () -> KEYED_REQUESTS_PER_SECOND, life.loop.nanoTime()),
+        new HttpProvider(http, life.deployment.bankUrl(), name, () -> "", terms, true),
+        new Standing(name, BankNews.UNHEARD, () -> KEYED_REQUESTS_PER_SECOND, board::utcMillis, life.loop.nanoTime()),
         KEYED_REQUESTS_PER_SECOND);
   }
 

@@ -32,8 +32,10 @@ public final class HttpProvider implements Provider {
   private final String path;
   private final Supplier<String> token;
   private final Terms terms;
+  private final boolean trusts429;
 
-  public HttpProvider(HttpClient http, URI url, String name, Supplier<String> token, Terms terms) {
+  public HttpProvider(HttpClient http, URI url, String name, Supplier<String> token, Terms terms, boolean trusts429) {
+    this.trusts429 = trusts429;
     this.http = http;
     this.url = url;
     this.token = token;
@@ -44,6 +46,11 @@ public final class HttpProvider implements Provider {
   @Override
   public Terms terms() {
     return terms;
+  }
+
+  @Override
+  public boolean limitsAreProof() {
+    return trusts429;
   }
 
   @Override

@@ -1,5 +1,6 @@
 package org.tallyway.gateway.bank.keyed;
 
+import org.tallyway.gateway.bank.ClockReading;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -30,13 +31,19 @@ import org.tallyway.spend.Deadlines;
 import org.tallyway.spend.KeyRule;
 import org.tallyway.spend.PayerRule;
 
-/** Makes a {@link Bank} of a {@link Provider}. The {@link KeyRule} keeps its payments single. */
+/**
+ * Makes a {@link Bank} of a {@link Provider}. The {@link KeyRule} keeps its payments single.
+ *
+ * <p>A key is dated by the board's calendar, which no one machine can set wrong. To be sent again or
+ * ruled on, its age must also pass by this machine's own, which counts a sleep.
+ */
 public final class KeyedBank implements Bank, Resends {
-  private static final Word NO_TURN = new Word.Limited(Duration.ZERO);
+  private static final Word NO_TURN = new Word.NotTaken("was given no turn");
   private static final Attempt NOBODYS = new Attempt("TW-PROBE", 0);
   private static final Duration BETWEEN_LISTS_OF_RETURNS = Duration.ofSeconds(10);
   private static final Duration BETWEEN_CHECKS_OF_RIGHTS = Duration.ofMinutes(1);
-  private static final String LIST_RETURNS = "list the money that came back";
+  private static final Duration WAIT_FOR_BOARD = Duration.ofMinutes(1);
+ private static final String LIST_RETURNS = "list the money that came back";
   private static final int ROTATION = 7919;
 
   private final Loop loop;
@@ -121,7 +128,7 @@ public final class KeyedBank implements Bank, Resends {
 
   @Override
   public boolean holdsBack(Decision decision) {
-    return refusals.holdsBack(decision, loop.nanoTime());
+    return standing.boardUtcMillis.get().isEmpty() || refusals.holdsBack(decision, loop.nanoTime());
   }
 
   @Override
@@ -137,17 +144,26 @@ public final class KeyedBank implements Bank, Resends {
   @Override
   public Attempt stamp(Attempt fresh) {
     return new Attempt(
-        fresh.reference(), new AttemptNumber(fresh.number()).bornAt(loop.utcMillis()).bits());
+        fresh.reference(), new AttemptNumber(fresh.number()).bornAt(boardUtcMillis()).bits());
   }
 
   @Override
   public boolean areOpenFor(Attempt attempt) {
-    return keys.mayResend(attempt.number(), loop.utcMillis());
+    return standing.boardUtcMillis.get().isPresent()
+        && keys.mayResend(attempt.number(), boardUtcMillis())
+        && keys.mayResend(attempt.number(), loop.utcMillis());
   }
 
   @Override
   public Duration untilLastArrival(Attempt attempt) {
-    return keys.untilLastArrival(attempt.number(), loop.utcMillis());
+    return standing.boardUtcMillis.get().isEmpty()
+        ? WAIT_FOR_BOARD
+        : keys.untilLastArrival(attempt.number(), Math.min(boardUtcMillis(), loop.utcMillis()));
+  }
+
+  /** No transfer leaves while it is not known, and once it is, it stays so. */
+  private long boardUtcMillis() {
+    return standing.boardUtcMillis.get().orElse(0);
   }
 
   @Override
@@ -171,7 +187,11 @@ public final class KeyedBank implements Bank, Resends {
     each(
         transfers,
         0,
-        (transfer, done) -> transmit(transfer, word -> done.accept(ofTransfer(transfer, word))),
+        (transfer, done) ->
+            transmit(
+                transfer,
+                () -> keys.mayLeave(transfer.attempt().number(), boardUtcMillis()),
+                word -> done.accept(ofTransfer(transfer, word))),
         answers);
   }
 
@@ -179,6 +199,7 @@ public final class KeyedBank implements Bank, Resends {
   public void send(Transfer transfer, Consumer<BankAnswer> done) {
     transmit(
         transfer,
+        () -> areOpenFor(transfer.attempt()),
         word -> {
           BankAnswer answer = forAllSenders(word, ofTransfer(transfer, word));
           if (answer == BankAnswer.UNKNOWN && !word.equals(NO_TURN)) {
@@ -220,18 +241,17 @@ public final class KeyedBank implements Bank, Resends {
         });
   }
 
-  private void transmit(Transfer transfer, Consumer<Word> done) {
+  private void transmit(Transfer transfer, BooleanSupplier keyIsYoung, Consumer<Word> done) {
     if (holdsBack(transfer.decision())) {
       loop.execute(() -> done.accept(NO_TURN));
       return;
     }
-    long handedAt = loop.nanoTime();
+    ClockReading handedAt = ClockReading.on(loop);
     var keyed =
         new Transfer(unshared(transfer.attempt()), transfer.decision(), transfer.priority());
     BooleanSupplier mayLeave =
         () ->
-            PayerRule.mayLeave(loop.nanoTime() - handedAt)
-                && keys.mayLeave(keyed.attempt().number(), loop.utcMillis());
+            PayerRule.mayLeave(ClockReading.on(loop).nanosSince(handedAt)) && keyIsYoung.getAsBoolean();
     request(
         keyed.attempt(),
         transfer.priority(),
@@ -264,6 +284,9 @@ public final class KeyedBank implements Bank, Resends {
   }
 
   private void heed(String reference, Word word) {
+    if (word.equals(NO_TURN)) {
+      return;
+    }
     troubled = word instanceof Word.NotTaken || word instanceof Word.Unknown;
     switch (word) {
       case Word.Executed _, Word.Pending _, Word.NotFound _ -> {}
@@ -278,6 +301,9 @@ public final class KeyedBank implements Bank, Resends {
 
   /** Holds only if nobody else has sent the key. If anybody may have, the ledger ignores it. */
   private BankAnswer ofTransfer(Transfer transfer, Word word) {
+    if (word instanceof Word.Limited && !provider.limitsAreProof()) {
+      return BankAnswer.UNKNOWN;
+    }
     Decision decision = transfer.decision();
     BankAnswer answer =
         answerTo(

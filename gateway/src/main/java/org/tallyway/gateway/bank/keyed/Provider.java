@@ -51,6 +51,14 @@ public interface Provider {
   }
 
   /**
+   * Whether {@link Word.Limited} proves that no copy of the request was acted on. It does not if a
+   * proxy may have sent it twice.
+   */
+  default boolean limitsAreProof() {
+    return true;
+  }
+
+  /**
    * Sends a transfer under {@link #keyOf} its attempt, with the same content every time.
    *
    * @param mayLeave must be asked once the connection is open, and just before the first byte is

@@ -1,5 +1,7 @@
 package org.tallyway.gateway.bank.keyed;
 
+import java.util.OptionalLong;
+import java.util.function.Supplier;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.Set;
@@ -24,6 +26,7 @@ public final class Standing {
   final RequestPacer requests;
   final RequestPacer lookUps;
   final Refusals refusals;
+  final Supplier<OptionalLong> boardUtcMillis;
 
   /** The attempts that look-ups have missed, and those that were sent again in vain. */
   final BackOffs<Attempt> missed = new BackOffs<>(FIRST_WAIT, LONGEST_WAIT);
@@ -39,8 +42,10 @@ public final class Standing {
 
   /**
    * @param perSecond this gateway's share of the provider's limit, which may be infinite
+   * @param boardUtcMillis the calendar time by the board's clocks, if it is known
    */
-  public Standing(String name, BankNews news, DoubleSupplier perSecond, long now) {
+  public Standing(String name, BankNews news, DoubleSupplier perSecond, Supplier<OptionalLong> boardUtcMillis, long now) {
+    this.boardUtcMillis = boardUtcMillis;
     this.name = name;
     this.news = news;
     requests = new RequestPacer(perSecond, now);

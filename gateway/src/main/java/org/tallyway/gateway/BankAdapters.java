@@ -1,6 +1,5 @@
 package org.tallyway.gateway;
 
-import java.util.OptionalLong;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
@@ -14,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.DoubleSupplier;
@@ -40,7 +40,9 @@ import org.tallyway.gateway.bank.keyed.HttpProvider;
 import org.tallyway.gateway.bank.keyed.KeyedBank;
 import org.tallyway.gateway.bank.keyed.Provider;
 import org.tallyway.gateway.bank.keyed.Standing;
+import org.tallyway.gateway.bank.stripe.StripeAccount;
 import org.tallyway.gateway.bank.stripe.StripeProvider;
+import org.tallyway.ledgerapi.LedgerApi;
 import org.tallyway.ledgerapi.LedgerClient;
 import org.tallyway.protocol.board.Status;
 import org.tallyway.protocol.decision.Kind;
@@ -115,8 +117,9 @@ final class BankAdapters {
   private static final int LONGEST_KEY_LIFE_SECONDS = 365 * 24 * 3600;
 
   private final int loops;
-  private final BankNews news;
- private final Supplier<OptionalLong> boardUtcMillis;
+  private final LedgerApi ledger;
+  private final RecentRejections rejections;
+  private final Supplier<OptionalLong> boardUtcMillis;
   private final Map<String, IntSupplier> disputes = new HashMap<>();
   private final NodeContext context;
   private final Map<Path, Supplier<Tokens>> tokenFiles = new HashMap<>();
@@ -130,12 +133,8 @@ final class BankAdapters {
     this.boardUtcMillis = boardUtcMillis;
     this.loops = loops;
     this.context = context;
-    news =
-        new NewsToLedger(
-            context.loop(),
-            LedgerClient.connect(context.rpc(), context.loop(), context::trust, board),
-            context.trust().genesis(),
-            rejections);
+    this.rejections = rejections;
+    ledger = LedgerClient.connect(context.rpc(), context.loop(), context::trust, board);
   }
 
   /** Reads a bank's settings, or throws the {@link ConfigException} that says what is wrong. */
@@ -153,28 +152,42 @@ final class BankAdapters {
     return factory;
   }
 
+  private BankNews newsOf(BankSettings bank) {
+    return new NewsToLedger(
+        bank.name(), context.loop(), ledger, context.trust().genesis(), rejections);
+  }
+
   private Factory factoryOf(BankSettings bank) {
+    BankNews news = newsOf(bank);
     return switch (bank.adapter()) {
       case "sandbox_keys" ->
           overHttp(
               bank,
               new Provider.Terms("sandbox keys", EnumSet.allOf(Kind.class), keyLife(bank)),
               true,
- loop -> sandboxClient(loop, url(bank)));
+              loop -> sandboxClient(loop, url(bank)));
       case "http_keys" ->
           overHttp(
               bank,
               new Provider.Terms("keys " + rail(bank), kinds(bank), keyLife(bank)),
               isSet(bank, TRUST_429),
- loop -> outside(bank, loop));
- case "stripe" -> {
+              loop -> outside(bank, loop));
+      case "stripe" -> {
         URI url = url(bank);
-        String rail = "stripe " + rail(bank);
-        Supplier<String> secret = token(bank);
+
         var keyed = new Keyed(bank);
         boolean test = isSet(bank, TEST_MODE);
+        var account =
+            new StripeAccount(
+                outside(bank, context.loop()),
+                url,
+                bank.name(),
+                "stripe " + rail(bank),
+                token(bank));
         yield loop ->
-            keyed.bank(loop, new StripeProvider(outside(bank, loop), url, rail, secret, test));
+            keyed.bank(
+                loop,
+                new StripeProvider(outside(bank, loop), url, account::rail, account::key, test));
       }
       case "sandbox" -> {
         HttpBank.Terms terms = httpTerms(bank, "sandbox", EnumSet.allOf(Kind.class), true);
@@ -193,10 +206,7 @@ final class BankAdapters {
             HttpClient.Settings.DEFAULT
                 .withMaxIdle(idle.orElse(HttpClient.Settings.DEFAULT.maxIdle()))
                 .withConnections(capacity.requests() + HttpBank.SPARE_CONNECTIONS);
-        var settings =
-            isSet(bank, HTTP2)
-                ? serial.multiplexed()
-                : serial;
+        var settings = isSet(bank, HTTP2) ? serial.multiplexed() : serial;
         var requestPacer = new RequestPacer(rateShare(bank), context.loop().nanoTime());
         var refusals = new Refusals(bank.name());
         yield loop -> {
@@ -262,7 +272,8 @@ final class BankAdapters {
     Supplier<String> token = token(bank);
     var keyed = new Keyed(bank);
     return loop ->
-        keyed.bank(loop, new HttpProvider(http.apply(loop), url, bank.name(), token, terms, trusts429));
+        keyed.bank(
+            loop, new HttpProvider(http.apply(loop), url, bank.name(), token, terms, trusts429));
   }
 
   /** What the loops of one bank with keys share. */
@@ -271,8 +282,14 @@ final class BankAdapters {
     private final int requests;
 
     Keyed(BankSettings bank) {
-      standing = new Standing(bank.name(), news, rateShare(bank), boardUtcMillis, context.loop().nanoTime());
- requests = capacity(bank, DEFAULT_REQUESTS).requests();
+      standing =
+          new Standing(
+              bank.name(),
+              newsOf(bank),
+              rateShare(bank),
+              boardUtcMillis,
+              context.loop().nanoTime());
+      requests = capacity(bank, DEFAULT_REQUESTS).requests();
     }
 
     Bank bank(Loop loop, Provider provider) {
@@ -363,7 +380,15 @@ final class BankAdapters {
 
   private HttpBank.Terms httpTerms(
       BankSettings bank, String rail, Set<Kind> kinds, boolean fences) {
-    return new HttpBank.Terms(bank.name(), rail, url(bank), token(bank), kinds, fences, isSet(bank, IDEMPOTENCY_KEY), isSet(bank, TRUST_429));
+    return new HttpBank.Terms(
+        bank.name(),
+        rail,
+        url(bank),
+        token(bank),
+        kinds,
+        fences,
+        isSet(bank, IDEMPOTENCY_KEY),
+        isSet(bank, TRUST_429));
   }
 
   private Supplier<String> token(BankSettings bank) {

@@ -1,17 +1,16 @@
 package org.tallyway.gateway;
 
-import java.util.OptionalLong;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.net.URI;
 import java.security.SecureRandom;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.tallyway.client.archive.HttpArchive;
@@ -107,7 +106,7 @@ public final class GatewayNode implements RunningNode {
             context,
             loops,
             () -> lookouts.stream().findFirst().flatMap(BoardFollower::status),
- () -> lookouts.isEmpty() ? OptionalLong.empty() : lookouts.getFirst().utcMillis(),
+            () -> lookouts.isEmpty() ? OptionalLong.empty() : lookouts.getFirst().utcMillis(),
             rejections);
     var banks = new ServedBanks(context, adapters);
     for (int i = 0; i < loops; i++) {
@@ -183,7 +182,8 @@ public final class GatewayNode implements RunningNode {
         boardFollower,
         archive,
         LedgerClient.connect(context.rpc(), loop, context::trust, boardFollower::status),
-        banks.on(loop));
+        banks.on(loop),
+        () -> context.trust().nodes(Role.GATEWAY).stream().map(Node::name).toList());
   }
 
   /** Follows the watch if its party moves it. */

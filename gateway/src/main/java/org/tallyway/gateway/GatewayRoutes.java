@@ -23,7 +23,7 @@ import org.tallyway.client.gateway.ReportJson;
 import org.tallyway.client.gateway.ReturnChanges;
 import org.tallyway.client.gateway.ReturnState;
 import org.tallyway.client.payout.Priority;
-import org.tallyway.gateway.board.BoardView;
+import org.tallyway.gateway.doubt.CurrentStatus;
 import org.tallyway.gateway.doubt.DoubtPage;
 import org.tallyway.gateway.doubt.Inquiries;
 import org.tallyway.gateway.doubt.Issuance;
@@ -33,6 +33,7 @@ import org.tallyway.gateway.doubt.Ruling;
 import org.tallyway.gateway.pay.Payments;
 import org.tallyway.gateway.pay.ServedBank;
 import org.tallyway.gateway.pay.WarmUp;
+import org.tallyway.gateway.pay.World;
 import org.tallyway.ledgerapi.DoubtQuery;
 import org.tallyway.ledgerapi.HandOvers;
 import org.tallyway.ledgerapi.LedgerApi;
@@ -140,7 +141,7 @@ public final class GatewayRoutes {
         "/v1/cancellations",
         Access.TOKEN,
         call -> serveList(call, cancellationForm, payments -> payments::cancel));
-    routes.get("/v1/payments/{lane}/{slot}", Access.TOKEN, this::state);
+    routes.get("/v1/payments/{lane}/{slot}", Access.TOKEN, call -> atSlot(call, this::state));
     routes.post("/v1/payments/outcomes", Access.TOKEN, this::outcomes);
     routes.post(GuessJson.PATH, Access.TOKEN, this::guesses);
     routes.get("/v1/banks", Access.TOKEN, this::banks);
@@ -149,8 +150,9 @@ public final class GatewayRoutes {
     routes.get(ReturnChanges.PATH, Access.TOKEN, this::returnChanges);
     routes.get("/v1/doubts", Access.TOKEN, this::doubts);
     // The operator's engine holds the gateway token, and a false ruling is a second payment.
-    routes.post("/v1/doubts/{lane}/{slot}", Access.ADMIN, this::rule);
-    routes.post(ReturnState.PATH + "/{lane}/{slot}", Access.ADMIN, this::returned);
+    routes.post("/v1/doubts/{lane}/{slot}", Access.ADMIN, call -> atSlot(call, this::rule));
+    routes.post(
+        ReturnState.PATH + "/{lane}/{slot}", Access.ADMIN, call -> atSlot(call, this::returned));
   }
 
   private void serveList(
@@ -199,18 +201,18 @@ public final class GatewayRoutes {
         });
   }
 
-  private void state(Exchange call) {
-    boolean sureOfShard = core(call).world().ledger().isSureOf(slot(call));
+  private void state(Exchange call, SlotId slot) {
+    boolean sureOfShard = core(call).world().ledger().isSureOf(slot);
     core(call)
         .inquiries()
         .state(
-            slot(call),
+            slot,
             state -> {
               if (state.isPresent() && state.get().status() == PaymentState.Status.UNCLAIMED) {
                 Issuance.find(
-                    core(call).world(), slot(call), found -> unclaimed(call, state.get(), found));
+                    core(call).world(), slot, found -> unclaimed(call, state.get(), found));
               } else if (state.isEmpty() && !sureOfShard) {
-                Issuance.find(core(call).world(), slot(call), found -> beyondStatus(call, found));
+                Issuance.find(core(call).world(), slot, found -> beyondStatus(call, slot, found));
               } else {
                 answer(call, state.map(known -> known::writeFields));
               }
@@ -218,11 +220,11 @@ public final class GatewayRoutes {
   }
 
   /** The slot lay beyond the status that this gateway had, so no shard could speak for it. */
-  private void beyondStatus(Exchange call, Issuance.Finding found) {
+  private void beyondStatus(Exchange call, SlotId slot, Issuance.Finding found) {
     if (found == Issuance.Finding.NEVER_ISSUED) {
       call.respond(neverIssued());
-    } else if (core(call).world().ledger().isSureOf(slot(call))) {
-      state(call);
+    } else if (core(call).world().ledger().isSureOf(slot)) {
+      state(call, slot);
     } else {
       answer(call, Optional.empty());
     }
@@ -251,11 +253,14 @@ public final class GatewayRoutes {
   }
 
   private void banks(Exchange call) {
-    Collection<ServedBank> banks = core(call).world().banks().values();
-    call.respond(Response.json(200, Json.list("banks", banks, GatewayRoutes::writeBank)));
+    World world = core(call).world();
+    Collection<ServedBank> banks = world.banks().values();
+    call.respond(
+        Response.json(200, Json.list("banks", banks, (out, bank) -> writeBank(out, bank, world))));
   }
 
-  private static void writeBank(JsonGenerator out, ServedBank bank) throws IOException {
+  private static void writeBank(JsonGenerator out, ServedBank bank, World world)
+      throws IOException {
     out.writeStartObject();
     out.writeStringField("bank", bank.name());
     out.writeStringField("condition", Codes.of(bank.desk().condition()));
@@ -263,7 +268,7 @@ public final class GatewayRoutes {
         Arrays.stream(Kind.values()).filter(bank.desk()::carries).map(Kind::code).toList();
     Json.writeList(out, "kinds", kinds, JsonGenerator::writeString);
     out.writeBooleanField("can_fence", bank.desk().canFence());
-    out.writeBooleanField("waits_for_seal", bank.waitForSeal());
+    out.writeBooleanField("waits_for_seal", world.enrolments().waitsForSeal(bank, 0));
     out.writeEndObject();
   }
 
@@ -273,37 +278,58 @@ public final class GatewayRoutes {
       query =
           new HandOvers.Query(
               String.valueOf(call.parameter("bank")),
-              new SlotId(lane(call, call.number("lane", 0)), call.number("slot", 0)),
+              new SlotId(lane(call.number("lane", 0)), call.number("slot", 0)),
               call.number("end", Decoder.MAX_NUMBER));
     } catch (InvalidException outOfRange) {
       throw Problem.badRequest("The query is not valid: " + outOfRange.getMessage() + ".");
     }
-    core(call)
-        .inquiries()
-        .handOvers(query, page -> answer(call, page.map(known -> known::writeFields)));
+    whenCurrent(
+        call,
+        query.from().lane(),
+        () ->
+            core(call)
+                .inquiries()
+                .handOvers(query, page -> answer(call, page.map(known -> known::writeFields))));
   }
 
   private void doubts(Exchange call) {
     Genesis genesis = core(call).world().genesis();
-    var from = new SlotId(lane(call, call.number("lane", 0)), call.number("slot", 0));
+    var from = new SlotId(lane(call.number("lane", 0)), call.number("slot", 0));
     Inquiries inquiries = core(call).inquiries();
     BiConsumer<DoubtQuery, Consumer<Optional<List<OpenClaim>>>> listing =
         call.number("at_bank", 0) == 0 ? inquiries::list : inquiries::listAtBank;
-    listing.accept(
-        new DoubtQuery(List.of(), from, DOUBTS_IN_PAGE),
-        page ->
-            answer(
-                call,
-                page.map(doubts -> DoubtPage.of(doubts, DOUBTS_IN_PAGE, genesis)::writeFields)));
+    whenCurrent(
+        call,
+        from.lane(),
+        () ->
+            listing.accept(
+                new DoubtQuery(List.of(), from, DOUBTS_IN_PAGE),
+                page ->
+                    answer(
+                        call,
+                        page.map(
+                            doubts ->
+                                DoubtPage.of(doubts, DOUBTS_IN_PAGE, genesis)::writeFields))));
   }
 
   private void returns(Exchange call) {
-    var from = new SlotId(lane(call, call.number("lane", 0)), call.number("slot", 0));
-    core(call).inquiries().returns(from, page -> answer(call, page.map(its -> its::writeFields)));
+    var from = new SlotId(lane(call.number("lane", 0)), call.number("slot", 0));
+    whenCurrent(
+        call,
+        from.lane(),
+        () ->
+            core(call)
+                .inquiries()
+                .returns(from, page -> answer(call, page.map(its -> its::writeFields))));
   }
 
   private void returnChanges(Exchange call) {
-    int lane = lane(call, call.number("lane", 0));
+    int lane = lane(call.number("lane", 0));
+    inLane(call, lane, () -> returnChanges(call, lane));
+  }
+
+  /** Its cursor keeps a place in each shard, so one that this gateway has missed is only late. */
+  private void returnChanges(Exchange call, int lane) {
     String after = Objects.requireNonNullElse(call.parameter("after"), ReturnChanges.START);
     try {
       ReturnFeed.read(
@@ -316,12 +342,12 @@ public final class GatewayRoutes {
     }
   }
 
-  private void rule(Exchange call) {
+  private void rule(Exchange call, SlotId slot) {
     JsonValue body = call.json().only(Set.of("attempt", "outcome", Ruling.OVERRULE_BANK));
 
     var ruling =
         new Settlement(
-            slot(call),
+            slot,
             PaymentReply.requiredAttempt(body),
             Codes.read(body, "outcome", Ruling.values()).ending());
     core(call)
@@ -333,8 +359,8 @@ public final class GatewayRoutes {
             why -> call.respond(Problem.unavailable(why).response()));
   }
 
-  private void returned(Exchange call) {
-    Return word = Return.read(slot(call), call.json());
+  private void returned(Exchange call, SlotId slot) {
+    Return word = Return.read(slot, call.json());
     String reference = word.slot().reference(core(call).world().genesis());
     core(call)
         .world()
@@ -355,22 +381,56 @@ public final class GatewayRoutes {
                         .response()));
   }
 
-  private SlotId slot(Exchange call) {
-    return new SlotId(lane(call, call.number("lane")), call.number("slot"));
+  private void atSlot(Exchange call, BiConsumer<Exchange, SlotId> handler) {
+    var slot = new SlotId(lane(call.number("lane")), call.number("slot"));
+    inLane(call, slot.lane(), () -> handler.accept(call, slot));
   }
 
-  private int lane(Exchange call, long lane) {
-    BoardView outlook = core(call).world().outlook();
-    // Only a fresh status shows that no lane has been added.
-    if (lane
-        >= outlook
-            .status()
-            .filter(_ -> outlook.isFresh())
-            .map(status -> status.lanes().size())
-            .orElse(Genesis.MAX_LANES)) {
-      throw Problem.notFound("There is no such lane.");
+  private static int lane(long lane) {
+    if (lane >= Genesis.MAX_LANES) {
+      throw noSuchLane();
     }
     return (int) lane;
+  }
+
+  private static Problem noSuchLane() {
+    return Problem.notFound("There is no such lane.");
+  }
+
+  private void inLane(Exchange call, int lane, Runnable handler) {
+    if (hasLane(call, lane)) {
+      handler.run();
+    } else {
+      whenCurrent(call, lane, handler);
+    }
+  }
+
+  /** For an answer that is wrong if this gateway has missed the adding of a lane or shard. */
+  private void whenCurrent(Exchange call, int lane, Runnable handler) {
+    CurrentStatus.await(
+        core(call).world().outlook(),
+        current -> {
+          if (!current) {
+            call.respond(
+                Problem.unavailable(
+                        "This gateway has no current status from the board, so it may not know all lanes and shards.")
+                    .response());
+          } else if (hasLane(call, lane)) {
+            call.guard(handler);
+          } else {
+            call.respond(noSuchLane().response());
+          }
+        });
+  }
+
+  private boolean hasLane(Exchange call, int lane) {
+    World world = core(call).world();
+    return lane
+        < world
+            .outlook()
+            .status()
+            .map(status -> status.lanes().size())
+            .orElse(world.genesis().lanes());
   }
 
   private Gateway core(Exchange call) {

@@ -13,6 +13,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.tallyway.gateway.bank.BankDesk;
 import org.tallyway.gateway.pay.ServedBank;
+import org.tallyway.gateway.pay.World;
 import org.tallyway.protocol.decision.BankKey;
 import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.NodeContext;
@@ -31,10 +32,11 @@ final class ServedBanks {
   private static final System.Logger LOG = System.getLogger(ServedBanks.class.getName());
   private static final Duration REVIEW = Duration.ofMillis(500);
 
-  private record Prepared(BankSettings settings, BankKey key, BankAdapters.Factory adapter) {}
+  private record Prepared(BankSettings settings, BankAdapters.Factory adapter) {}
 
   private final NodeContext context;
   private final BankAdapters adapters;
+  private final BankKeys keys;
   private final Map<String, Prepared> prepared = new LinkedHashMap<>();
 
   /** Each bank once for each loop. */
@@ -46,6 +48,10 @@ final class ServedBanks {
   ServedBanks(NodeContext context, BankAdapters adapters) {
     this.context = context;
     this.adapters = adapters;
+    keys =
+        new BankKeys(
+            bank -> context.config().with(context.trust()).bankKey(bank),
+            bank -> context.trust().bank(bank).isPresent());
     context.config().banks().forEach(this::prepare);
     reportKeys();
   }
@@ -61,6 +67,7 @@ final class ServedBanks {
   void follow(List<Gateway> cores) {
     cores.getFirst().world().banks().values().forEach(this::addGauge);
     context.reportConcerns(this::concerns);
+    context.reportConcerns(cores.getFirst().world().enrolments()::concerns);
     NodeConfig config = context.config();
     Path file = config.files().settings(config.name());
     Supplier<NodeSettings> settings =
@@ -75,6 +82,8 @@ final class ServedBanks {
       try {
         if (!prepared.containsKey(bank.name())) {
           serve(prepare(bank), cores);
+        } else if (keys.confirmed(bank.name()).isEmpty()) {
+          keys.read(bank.name()).ifPresent(key -> giveKey(bank.name(), key, cores));
         }
       } catch (RuntimeException unusable) {
         // An adapter may fail in any way on bad settings, and the other banks must still be paid.
@@ -85,11 +94,12 @@ final class ServedBanks {
         .filter(each -> !complaints.contains(each))
         .forEach(each -> LOG.log(System.Logger.Level.WARNING, each));
     complaints = List.copyOf(found);
+    reportKeys();
   }
 
   private Prepared prepare(BankSettings settings) {
-    BankKey key = context.config().with(context.trust()).bankKey(settings.name());
-    var bank = new Prepared(settings, key, adapters.of(settings));
+    var _ = keys.read(settings.name());
+    var bank = new Prepared(settings, adapters.of(settings));
     prepared.put(settings.name(), bank);
     return bank;
   }
@@ -109,15 +119,23 @@ final class ServedBanks {
               core.world().loop())
           .join();
     }
-    reportKeys();
     LOG.log(System.Logger.Level.INFO, "Now serving " + bank.settings().name());
+  }
+
+  private static void giveKey(String bank, BankKey key, List<Gateway> cores) {
+    for (Gateway core : cores) {
+      World world = core.world();
+      world
+          .loop()
+          .execute(() -> world.banks().computeIfPresent(bank, (_, served) -> served.withKey(key)));
+    }
   }
 
   private ServedBank open(Prepared bank, Loop loop) {
     var served =
         new ServedBank(
             bank.settings().name(),
-            bank.key(),
+            keys.confirmed(bank.settings().name()).orElse(null),
             bank.settings().waitForSeal(),
             new BankDesk(loop, bank.adapter().on(loop)));
     onAllLoops.add(served);
@@ -125,7 +143,7 @@ final class ServedBanks {
   }
 
   private void reportKeys() {
-    context.reportBankKeys(prepared.values().stream().map(Prepared::key).toList());
+    context.reportBankKeys(keys.of(prepared.keySet()));
   }
 
   private void addGauge(ServedBank bank) {

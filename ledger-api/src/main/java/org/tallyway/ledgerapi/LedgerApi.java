@@ -99,6 +99,9 @@ public interface LedgerApi extends OutcomeReader {
    */
   void executeLate(LateExecution word, Consumer<Boolean> done);
 
+  /** Records how this gateway serves its banks, and gives an answer for each, in order. */
+  void enrol(int shard, List<Enrolment> banks, Consumer<Optional<List<Enrolment.Answer>>> done);
+
   /** Why a bank rejected a payment. The text is empty if it gave no reason. */
   void grounds(SlotId slot, Consumer<Optional<Grounds>> done);
 

@@ -248,6 +248,17 @@ public final class LedgerClient implements LedgerApi, AutoCloseable {
   }
 
   @Override
+  public void enrol(
+      int shard, List<Enrolment> banks, Consumer<Optional<List<Enrolment.Answer>>> done) {
+    call(
+        shard,
+        LedgerMethods.ENROL,
+        LedgerWire.ENROLMENTS.encode(banks),
+        LedgerWire.ENROLMENT_ANSWERS,
+        done);
+  }
+
+  @Override
   public void grounds(SlotId slot, Consumer<Optional<Grounds>> done) {
     call(
         shardOf(slot),

@@ -99,6 +99,10 @@ public final class LedgerWire {
           .list();
   public static final Format<LateExecution> LATE_EXECUTION =
       new Format<>(LateExecution::encode, LateExecution::decode);
+  public static final Format<List<Enrolment>> ENROLMENTS =
+      new Format<>(Enrolment::encode, Enrolment::decode).list();
+  public static final Format<List<Enrolment.Answer>> ENROLMENT_ANSWERS =
+      new Format<>(Enrolment.Answer::encode, Enrolment.Answer::decode).list();
   public static final Format<Boolean> YES_OR_NO =
       new Format<>((yes, out) -> out.bool(yes), Decoder::bool);
   public static final Format<Grounds> GROUNDS = new Format<>(Grounds::encode, Grounds::decode);

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.util.Set;
 import org.tallyway.client.gateway.ReportJson;
 import org.tallyway.protocol.decision.PaymentReport;
+import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.payment.SlotId;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.Encoder;
@@ -22,8 +23,10 @@ import org.tallyway.runtime.json.JsonValue;
  * receipt, and saying the same again changes nothing.
  *
  * @param bankCode the bank's own code for the return, or empty
+ * @param bank the bank that says so, whose word counts only for what went to it; or empty for a
+ *     person's word
  */
-public record Return(SlotId slot, Extent extent, String bankCode) implements Wire {
+public record Return(SlotId slot, Extent extent, String bankCode, String bank) implements Wire {
   public static final Extent WHOLE = new Whole();
   public static final Extent UNDO = new Undo();
 
@@ -88,6 +91,11 @@ public record Return(SlotId slot, Extent extent, String bankCode) implements Wir
     bankCode = Grounds.codeOf(bankCode);
   }
 
+  /** A person's word. */
+  public Return(SlotId slot, Extent extent, String bankCode) {
+    this(slot, extent, bankCode, "");
+  }
+
   /** A whole return with no code, or an undo. */
   public Return(SlotId slot, boolean stands) {
     this(slot, stands ? WHOLE : UNDO, "");
@@ -101,7 +109,7 @@ public record Return(SlotId slot, Extent extent, String bankCode) implements Wir
       case Whole _ -> out.choice(Tag.WHOLE);
       case Part part -> out.choice(Tag.PART).put(part);
     }
-    out.text(bankCode);
+    out.text(bankCode).text(bank);
   }
 
   static Return decode(Decoder in) {
@@ -112,7 +120,8 @@ public record Return(SlotId slot, Extent extent, String bankCode) implements Wir
           case WHOLE -> WHOLE;
           case PART -> Part.decode(in);
         },
-        in.text(PaymentReport.MAX_CODE_BYTES));
+        in.text(PaymentReport.MAX_CODE_BYTES),
+        in.text(Genesis.MAX_NAME_BYTES));
   }
 
   /** The body of {@code POST /v1/returns/LANE/SLOT}. */

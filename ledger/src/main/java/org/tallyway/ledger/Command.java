@@ -34,7 +34,8 @@ record Command(Type type, byte[] body) implements Wire {
     /** The leader's own, once, on a shard that release 0.2.0 recorded returns in. */
     NUMBER_RETURNS,
     DEPART,
-    EXECUTE_LATE
+    EXECUTE_LATE,
+    ENROL
   }
 
   static Command beginEra(RandomGenerator random) {

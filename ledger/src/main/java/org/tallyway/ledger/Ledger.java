@@ -15,6 +15,7 @@ import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.tallyway.ledger.store.BankRegister;
 import org.tallyway.ledger.store.ClaimStore;
 import org.tallyway.ledger.store.Origin.Rank;
 import org.tallyway.ledgerapi.EarlyClient;
@@ -164,6 +165,7 @@ public final class Ledger implements AutoCloseable {
         LedgerMethods.EXECUTE_LATE,
         request -> submit(Command.Type.EXECUTE_LATE, request, request::reply));
     serve(LedgerMethods.GROUNDS, this::grounds);
+    serve(LedgerMethods.ENROL, this::enrol);
     serve(LedgerMethods.HAND_OVERS, this::handOvers);
     serve(LedgerMethods.DOUBTS, this::doubts);
     serve(LedgerMethods.BEGIN_CHECK, this::beginCheck);
@@ -413,6 +415,30 @@ public final class Ledger implements AutoCloseable {
         LedgerWire.DOUBT_QUERY,
         LedgerWire.DOUBTS,
         (state, query) -> state.openClaims().atBank(query));
+  }
+
+  /** Gateways say the same again and again, and only a change goes through the log. */
+  private void enrol(RpcRequest request) {
+    BankRegister.Entry entry;
+    try {
+      entry =
+          new BankRegister.Entry(request.caller(), LedgerWire.ENROLMENTS.decode(request.body()));
+    } catch (InvalidException malformed) {
+      request.decline(malformed.getMessage());
+      return;
+    }
+    Runnable answer =
+        () ->
+            read(
+                request,
+                LedgerWire.ENROLMENTS,
+                LedgerWire.ENROLMENT_ANSWERS,
+                (state, banks) -> banks.stream().map(state.store().banks()::answer).toList());
+    if (machine != null && machine.store().banks().has(entry)) {
+      answer.run();
+    } else {
+      submit(new Command(Command.Type.ENROL, entry.toBytes()), request, _ -> answer.run());
+    }
   }
 
   private void grounds(RpcRequest request) {

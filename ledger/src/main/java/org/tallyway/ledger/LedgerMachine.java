@@ -15,6 +15,7 @@ import org.tallyway.ledger.rules.Earmarking;
 import org.tallyway.ledger.rules.OpenClaims;
 import org.tallyway.ledger.rules.Reporting;
 import org.tallyway.ledger.rules.Spending;
+import org.tallyway.ledger.store.BankRegister;
 import org.tallyway.ledger.store.ClaimStore;
 import org.tallyway.ledger.store.Origin;
 import org.tallyway.ledger.store.Resumption;
@@ -143,6 +144,8 @@ final class LedgerMachine implements StateMachine<List<Optional<byte[]>>> {
             case SHARE -> share(LedgerWire.ATTEMPT.decode(body));
             case DEPART -> depart(LedgerWire.DEPARTURES.decode(body));
             case EXECUTE_LATE -> executeLate(LedgerWire.LATE_EXECUTION.decode(body));
+            case ENROL ->
+                done(store.banks()::record, Decoder.parse(body, BankRegister.Entry::decode));
             case FOLLOW_MAP -> done(store::follow, Decoder.parse(body, ShardMap::decode));
             case EXPLAIN ->
                 done(store.rejections()::keep, Decoder.parse(body, Grounds::decodeStored));

@@ -175,4 +175,12 @@ class ReturnsTest {
   private LedgerMachine open() {
     return new LedgerMachine(new Ledger.Shard(0, 1), files, loop, Runnable::run, _ -> true);
   }
+
+  @Test
+  void aBanksWordCountsOnlyForWhatWentToIt() {
+    end(SLOT, Settlement.Ending.EXECUTED);
+
+    assertThat(record(new Return(SLOT, Return.WHOLE, "", "bank-1")).outcome()).isEqualTo(PAID);
+    assertThat(record(new Return(SLOT, Return.WHOLE, "", "bank-0")).outcome()).isEqualTo(RETURNED);
+  }
 }

@@ -206,4 +206,15 @@ class FeedTest {
     assertThat(rig.gateway.presented + rig.gateway.askedAbout).isZero();
     assertThat(rig.node(0).core.lane().machine().orElseThrow().bookEntries()).isEqualTo(entries);
   }
+
+  @Test
+  void withoutTheLedgerNoPayoutReadsReturnedSinceThatMayHaveBeenUndone() {
+    long slot = engine.pay(decision).issued().slot();
+    rig.gateway.recordReturn(slot, PaymentReport.of(PaymentOutcome.RETURNED));
+    rig.run(3);
+    assertThat(engine.lookUp("x").outcome()).isEqualTo(PaymentOutcome.RETURNED);
+    rig.gateway.ledgerDown = true;
+
+    assertThat(engine.lookUp("x").outcome()).isEqualTo(PaymentOutcome.UNKNOWN);
+  }
 }

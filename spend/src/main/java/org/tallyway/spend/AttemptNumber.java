@@ -32,6 +32,11 @@ public record AttemptNumber(long bits) {
     return Sha256.of(name.getBytes(UTF_8)).w0();
   }
 
+  /** Whether two rails' attempts look alike, so that one bank must never be given both. */
+  public static boolean shareAMark(long rail, long other) {
+    return mark(rail, "") == mark(other, "");
+  }
+
   public static AttemptNumber draw(long rail, String reference, RandomGenerator random) {
     return new AttemptNumber(
         (mark(rail, reference) << RAIL_SHIFT) | random.nextLong(1L << RAIL_SHIFT));

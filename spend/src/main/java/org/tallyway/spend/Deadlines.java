@@ -11,7 +11,7 @@ import org.tallyway.runtime.Halt;
  *     unused
  * @param leaving from then until the transfer is written to the bank's connection, or withdrawn
  * @param rulingAge how long the ledger must have held a claim before a person may rule on it
- * @param clockSkew how far the gateways' calendar clocks may differ
+ * @param clockSkew how far the gateways' readings of the board's calendar may differ
  * @param transit how long after a gateway has checked a key's age the bank may still act on it
  * @param shortestKeyLife a key that lives less long is never sent again
  */

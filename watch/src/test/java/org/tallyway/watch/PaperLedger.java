@@ -15,6 +15,7 @@ import org.tallyway.ledgerapi.ClaimPage;
 import org.tallyway.ledgerapi.Departure;
 import org.tallyway.ledgerapi.DoubtQuery;
 import org.tallyway.ledgerapi.EarlyApi;
+import org.tallyway.ledgerapi.Enrolment;
 import org.tallyway.ledgerapi.Grounds;
 import org.tallyway.ledgerapi.HandOvers;
 import org.tallyway.ledgerapi.HeldAttempt;
@@ -193,6 +194,12 @@ final class PaperLedger implements LedgerApi {
   @Override
   public void executeLate(LateExecution word, Consumer<Boolean> done) {
     throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public void enrol(
+      int shard, List<Enrolment> banks, Consumer<Optional<List<Enrolment.Answer>>> done) {
+    throw new AssertionError("a watch serves no bank");
   }
 
   @Override

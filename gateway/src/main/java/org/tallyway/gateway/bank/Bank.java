@@ -19,7 +19,8 @@ public interface Bank {
 
   /**
    * Names the records that this adapter's answers come from. Two adapters may share a name only if
-   * a fence set through one stops a transfer sent through the other.
+   * a fence set through one stops a transfer sent through the other. The name may change, and is
+   * empty while it is not known. The adapter is then sent no transfer.
    */
   String rail();
 

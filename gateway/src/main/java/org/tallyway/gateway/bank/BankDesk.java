@@ -43,7 +43,8 @@ public final class BankDesk {
 
   private final Loop loop;
   private final Bank bank;
-  private final long rail;
+  private String railName = "";
+  private long rail;
   private final BankHealth bankHealth;
   private final Outbound<HandOver> handOvers;
   private final Conveyor<Enquiry> enquiries;
@@ -52,11 +53,26 @@ public final class BankDesk {
   public BankDesk(Loop loop, Bank bank) {
     this.loop = loop;
     this.bank = bank;
-    rail = AttemptNumber.railOf(bank.rail());
+
     handOvers = new Outbound<>(loop, new KnownTerms(), this::sendTransfers);
     bankHealth = new BankHealth(loop, bank, this::conditionChanged);
     enquiries = enquiryConveyor(false);
     fences = enquiryConveyor(true);
+  }
+
+  /** See {@link Bank#rail}. */
+  public boolean knowsRail() {
+    return !bank.rail().isEmpty();
+  }
+
+  /** What stands for the rail that the bank has now. */
+  public long rail() {
+    String name = bank.rail();
+    if (!name.equals(railName)) {
+      railName = name;
+      rail = AttemptNumber.railOf(name);
+    }
+    return rail;
   }
 
   public boolean carries(Kind kind) {
@@ -114,7 +130,7 @@ public final class BankDesk {
 
   /** A new try at a payment, to be claimed and then handed over here. */
   public Attempt newAttempt(String reference, RandomGenerator random) {
-    Attempt fresh = new Attempt(reference, AttemptNumber.draw(rail, reference, random).bits());
+    Attempt fresh = new Attempt(reference, AttemptNumber.draw(rail(), reference, random).bits());
     return bank.resends().map(resends -> resends.stamp(fresh)).orElse(fresh);
   }
 
@@ -138,7 +154,7 @@ public final class BankDesk {
 
   /** Whether an attempt was made for the rail that this desk uses, by any gateway. */
   public boolean isOwn(Attempt attempt) {
-    return new AttemptNumber(attempt.number()).isFor(rail, attempt.reference());
+    return new AttemptNumber(attempt.number()).isFor(rail(), attempt.reference());
   }
 
   /**
@@ -193,16 +209,15 @@ public final class BankDesk {
    * may have been paid whatever this one says, so no answer that could free it is passed on.
    */
   public void enquire(Attempt attempt, boolean fence, Consumer<BankAnswer> done) {
-    if (isOwn(attempt)) {
-      (fence && canFence() ? fences : enquiries).add(new Enquiry(attempt, done));
-    } else {
-      enquiries.add(
-          new Enquiry(
-              attempt,
-              answer ->
-                  done.accept(
-                      PayerRule.believes(answer.word(), false) ? answer : BankAnswer.UNKNOWN)));
-    }
+    boolean own = isOwn(attempt);
+    long asked = rail();
+    Consumer<BankAnswer> believed =
+        answer ->
+            done.accept(
+                PayerRule.believes(answer.word(), own && rail() == asked)
+                    ? answer
+                    : BankAnswer.UNKNOWN);
+    (own && fence && canFence() ? fences : enquiries).add(new Enquiry(attempt, believed));
   }
 
   private void conditionChanged() {

@@ -4,8 +4,9 @@ import java.util.concurrent.TimeUnit;
 import org.tallyway.runtime.Loop;
 
 /**
- * A time by both of a machine's clocks. The monotonic one stands still while the machine sleeps, and
- * the calendar can be set back, so a deadline that guards money goes by whichever has run further.
+ * A time by both of a machine's clocks. The monotonic one stands still while the machine sleeps,
+ * and the calendar can be set back, so a deadline that guards money goes by whichever has run
+ * further.
  */
 public record ClockReading(long nanos, long utcMillis) {
   public static ClockReading on(Loop loop) {

@@ -52,11 +52,22 @@ public final class HttpBank implements Bank {
    * @param trusts429 whether a 429 proves that no copy of the request was or will be acted on
    */
   public record Terms(
-      String name, String rail, URI url, Supplier<String> token, Set<Kind> kinds, boolean fences,
-      boolean keyedRequests, boolean trusts429) {
+      String name,
+      String rail,
+      URI url,
+      Supplier<String> token,
+      Set<Kind> kinds,
+      boolean fences,
+      boolean keyedRequests,
+      boolean trusts429) {
     /** Of a bank that has promised neither. */
     public Terms(
-        String name, String rail, URI url, Supplier<String> token, Set<Kind> kinds, boolean fences) {
+        String name,
+        String rail,
+        URI url,
+        Supplier<String> token,
+        Set<Kind> kinds,
+        boolean fences) {
       this(name, rail, url, token, kinds, fences, false, false);
     }
   }
@@ -186,7 +197,8 @@ public final class HttpBank implements Bank {
     if (terms.keyedRequests()) {
       // No attempt is ever sent twice, so the first one names the whole request.
       Attempt first = transfers.getFirst().attempt();
-      request = request.withHeader("idempotency-key", first.reference() + "." + first.numberInHex());
+      request =
+          request.withHeader("idempotency-key", first.reference() + "." + first.numberInHex());
     }
     int count = transfers.size();
     var answers =

@@ -14,7 +14,8 @@ import org.tallyway.runtime.Loop;
 
 /** Has the ledger record a bank's news. That of a rejection goes with its settlement. */
 public record NewsToLedger(
-    Loop loop, LedgerApi ledger, Genesis genesis, RecentRejections rejections) implements BankNews {
+    String bank, Loop loop, LedgerApi ledger, Genesis genesis, RecentRejections rejections)
+    implements BankNews {
   /** The settlement that a return undoes may still be on its way. */
   private static final Set<PaymentOutcome> TOO_EARLY =
       Set.of(PaymentOutcome.AT_BANK, PaymentOutcome.IN_DOUBT, PaymentOutcome.UNKNOWN);
@@ -28,7 +29,8 @@ public record NewsToLedger(
   public void returned(String reference, Return.Extent extent, String code, Runnable heard) {
     slotOf(reference)
         .ifPresentOrElse(
-            slot -> loop.dispatch(() -> record(new Return(slot, extent, code), heard)), heard);
+            slot -> loop.dispatch(() -> record(new Return(slot, extent, code, bank), heard)),
+            heard);
   }
 
   private void record(Return word, Runnable heard) {
@@ -38,9 +40,13 @@ public record NewsToLedger(
             report.filter(its -> !TOO_EARLY.contains(its.outcome())).ifPresent(_ -> heard.run()));
   }
 
-  /** The bank's account may also serve others, whose references are not this deployment's. */
+  /**
+   * The bank's account may also serve others, whose references are not this deployment's, or only
+   * contain one that is.
+   */
   private Optional<SlotId> slotOf(String reference) {
     return Reference.findIn(reference, genesis)
+        .filter(named -> named.format(genesis).equalsIgnoreCase(reference.strip()))
         .filter(named -> named.lane() < Genesis.MAX_LANES && named.slot() <= Decoder.MAX_NUMBER)
         .map(named -> new SlotId(named.lane(), named.slot()));
   }

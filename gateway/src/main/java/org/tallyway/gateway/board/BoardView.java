@@ -15,7 +15,9 @@ public interface BoardView {
   /** Whether the status is under 15 s old. */
   boolean isFresh();
 
-  /** Whether a pinned watch has seen two histories of the board, so that no status proves a thing. */
+  /**
+   * Whether a pinned watch has seen two histories of the board, so that no status proves a thing.
+   */
   boolean hasForked();
 
   /** Reads the status again, and soon says whether a newer one came. */

@@ -171,7 +171,7 @@ public final class Inquiries {
   }
 
   private RulingRule.Reach reachOf(OpenClaim held) {
-    ServedBank bank = world.banks().get(held.bank());
+    ServedBank bank = world.bankFor(held.bank(), held.slot());
     if (bank == null) {
       return RulingRule.Reach.NONE;
     }
@@ -181,7 +181,7 @@ public final class Inquiries {
   }
 
   private Duration untilLastArrival(OpenClaim held) {
-    ServedBank bank = world.banks().get(held.bank());
+    ServedBank bank = world.bankFor(held.bank(), held.slot());
     return bank == null ? Duration.ZERO : bank.desk().untilLastArrival(attemptOf(held));
   }
 
@@ -225,7 +225,7 @@ public final class Inquiries {
   }
 
   private void askBank(OpenClaim doubt, boolean fence, Consumer<BankAnswer> done) {
-    ServedBank bank = world.banks().get(doubt.bank());
+    ServedBank bank = world.bankFor(doubt.bank(), doubt.slot());
     if (bank == null) {
       done.accept(BankAnswer.UNKNOWN);
     } else {

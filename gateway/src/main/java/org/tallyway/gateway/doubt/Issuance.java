@@ -1,16 +1,20 @@
 package org.tallyway.gateway.doubt;
 
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.tallyway.gateway.board.BoardView;
 import org.tallyway.gateway.pay.World;
 import org.tallyway.protocol.archive.LeavesRequest;
+import org.tallyway.protocol.board.Status;
 import org.tallyway.protocol.payment.SlotId;
 import org.tallyway.protocol.window.Windows;
+import org.tallyway.runtime.Loop;
 
 /** Finds out from the seal whether a slot holds a decision, which the ledger cannot know. */
 public final class Issuance {
   /** A window is sealed within about three seconds of its reservation. */
-  private static final int TRIES = 20;
+  private static final Duration PATIENCE = Duration.ofSeconds(5);
 
   private static final Duration PAUSE = Duration.ofMillis(250);
 
@@ -26,29 +30,37 @@ public final class Issuance {
 
   /** Waits a few seconds for the slot's window to be sealed. Use it on the world's loop. */
   public static void find(World world, SlotId slot, Consumer<Finding> done) {
+    var found = new CompletableFuture<Finding>();
+    Loop.Timer deadline = world.loop().schedule(PATIENCE, () -> found.complete(Finding.NOT_KNOWN));
+    found.thenAcceptAsync(
+        finding -> {
+          deadline.cancel();
+          done.accept(finding);
+        },
+        world.loop());
     world
         .outlook()
         .refresh(
             rose -> {
-              long reserved =
-                  world
-                      .outlook()
-                      .status()
-                      .map(
-                          status ->
-                              slot.lane() < status.lanes().size()
-                                  ? status.lane(slot.lane()).reservedWindows()
-                                  : 0)
-                      .orElse(Long.MAX_VALUE);
-              if (rose && Windows.windowOf(slot.slot()) >= reserved) {
-                done.accept(Finding.NEVER_ISSUED);
+              if (rose && isBeyondReserved(world.outlook(), slot)) {
+                found.complete(Finding.NEVER_ISSUED);
               } else {
-                prove(world, slot, TRIES, done);
+                prove(world, slot, found);
               }
             });
   }
 
-  private static void prove(World world, SlotId slot, int triesLeft, Consumer<Finding> done) {
+  private static boolean isBeyondReserved(BoardView board, SlotId slot) {
+    Status status = board.status().orElseThrow();
+    return !board.hasForked()
+        && (slot.lane() >= status.lanes().size()
+            || Windows.windowOf(slot.slot()) >= status.lane(slot.lane()).reservedWindows());
+  }
+
+  private static void prove(World world, SlotId slot, CompletableFuture<Finding> found) {
+    if (found.isDone()) {
+      return;
+    }
     world
         .archive()
         .leaves(LeavesRequest.of(slot.lane(), slot.slot()))
@@ -56,11 +68,9 @@ public final class Issuance {
             proof -> {
               if (proof.isPresent()) {
                 boolean used = Windows.indexOf(slot.slot()) < proof.get().window().used();
-                done.accept(used ? Finding.ISSUED : Finding.NEVER_ISSUED);
-              } else if (triesLeft > 1) {
-                world.loop().schedule(PAUSE, () -> prove(world, slot, triesLeft - 1, done));
+                found.complete(used ? Finding.ISSUED : Finding.NEVER_ISSUED);
               } else {
-                done.accept(Finding.NOT_KNOWN);
+                world.loop().schedule(PAUSE, () -> prove(world, slot, found));
               }
             },
             world.loop());

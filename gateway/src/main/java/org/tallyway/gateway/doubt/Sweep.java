@@ -166,7 +166,8 @@ public final class Sweep {
             });
   }
 
-  private static boolean isUp(ServedBank bank) {
-    return bank.desk().condition() != BankDesk.Condition.DOWN;
+  private boolean isUp(ServedBank bank) {
+    return bank.desk().condition() != BankDesk.Condition.DOWN
+        && world.enrolments().mayUse(bank, shard);
   }
 }

@@ -48,6 +48,11 @@ final class Answers {
       new Retry(Delay.LEDGER_UNREACHABLE, "This gateway cannot reach the ledger's quorum.", 100);
   static final Retry BANK_DOWN =
       new Retry(Delay.BANK_DOWN, "The bank is not taking transfers.", 500);
+  static final Retry RAIL_REFUSED =
+      new Retry(Delay.BANK_DOWN, "The ledger has refused this gateway's rail to the bank.", 1000);
+  static final Retry KEY_UNCONFIRMED =
+      new Retry(
+          Delay.BANK_DOWN, "This gateway has no key for the bank that its trust file names.", 500);
   static final Retry BANK_BACKED_UP =
       new Retry(Delay.OVERLOADED, "More transfers are waiting than the bank has room for.", 500);
   static final Retry NOT_TAKEN =

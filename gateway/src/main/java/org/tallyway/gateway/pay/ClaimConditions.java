@@ -5,6 +5,7 @@ import java.util.Optional;
 import org.tallyway.client.gateway.PaymentResult;
 import org.tallyway.gateway.board.BoardView;
 import org.tallyway.gateway.board.BoardView.Audit;
+import org.tallyway.ledgerapi.LedgerApi;
 import org.tallyway.protocol.board.LaneStatus;
 import org.tallyway.protocol.board.Standing;
 import org.tallyway.protocol.board.Status;
@@ -28,6 +29,9 @@ final class ClaimConditions {
 
   record CompareWithSeal() implements Verdict {}
 
+  /** Tell the slot's shard how its bank is served. */
+  record Enrol() implements Verdict {}
+
   /** Answer at once: the ledger can know nothing of this receipt that would matter. */
   record Answer(PaymentResult result) implements Verdict {}
 
@@ -45,11 +49,15 @@ final class ClaimConditions {
   private final BoardView boardView;
   private final Genesis genesis;
   private final Map<String, ServedBank> banks;
+  private final Enrolments enrolments;
+  private final LedgerApi ledger;
 
-  ClaimConditions(Genesis genesis, BoardView boardView, Map<String, ServedBank> banks) {
-    this.boardView = boardView;
-    this.banks = banks;
-    this.genesis = genesis;
+  ClaimConditions(World world) {
+    boardView = world.outlook();
+    banks = world.banks();
+    genesis = world.genesis();
+    enrolments = world.enrolments();
+    ledger = world.ledger();
   }
 
   Verdict judge(Payment payment) {
@@ -83,6 +91,9 @@ final class ClaimConditions {
     Optional<String> obstacle = bank.desk().obstacleTo(payment.decision);
     if (obstacle.isPresent()) {
       return new AnswerIfUnspent(Answers.uncarried(obstacle.get()));
+    }
+    if (!payment.isCheckedReadable) {
+      return new AnswerIfUnspent(Answers.KEY_UNCONFIRMED);
     }
     if (payment.sealedIn != null) {
       return compared(payment, payment.sealedIn, bank);
@@ -143,7 +154,7 @@ final class ClaimConditions {
     if (payment.decision.kind() != Kind.PAY) {
       return new Answer(Answers.AWAITING_SEAL_AND_VOUCH);
     }
-    if (bank.waitForSeal()) {
+    if (enrolments.waitsForSeal(bank, ledger.shardOf(payment.slot))) {
       return new Answer(Answers.AWAITING_SEAL);
     }
     return audit == Audit.EXPECTED ? spendAt(bank, payment) : awaitAudit(audit);
@@ -195,7 +206,14 @@ final class ClaimConditions {
         Answers.OUTSIDE_WINDOW, Optional.of(new Evidence.ReceiptOutsideWindow(payment.part)));
   }
 
-  private static Verdict spendAt(ServedBank bank, Payment payment) {
-    return bank.desk().holdsBack(payment.decision) ? new AnswerIfUnspent(Answers.BANK_DOWN) : SPEND;
+  private Verdict spendAt(ServedBank bank, Payment payment) {
+    if (!bank.desk().knowsRail() || bank.desk().holdsBack(payment.decision)) {
+      return new AnswerIfUnspent(Answers.BANK_DOWN);
+    }
+    int shard = ledger.shardOf(payment.slot);
+    if (!enrolments.isAnswered(bank, shard)) {
+      return new Enrol();
+    }
+    return enrolments.mayUse(bank, shard) ? SPEND : new AnswerIfUnspent(Answers.RAIL_REFUSED);
   }
 }

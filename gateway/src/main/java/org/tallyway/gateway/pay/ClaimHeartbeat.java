@@ -3,6 +3,7 @@ package org.tallyway.gateway.pay;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.tallyway.gateway.bank.BankDesk;
 import org.tallyway.ledgerapi.LedgerApi;

@@ -34,7 +34,7 @@ public final class Guesses {
     for (Guess guess : guesses) {
       int shard = world.ledger().shardOf(guess.slot());
       Optional<BankDesk> desk =
-          deskFor(guess.bank()).filter(_ -> inHand < IN_HAND_LIMIT && isOpen(guess.slot()));
+          deskFor(guess, shard).filter(_ -> inHand < IN_HAND_LIMIT && isOpen(guess.slot()));
       passed.add(desk.isPresent());
       if (desk.isPresent()) {
         inHand++;
@@ -60,9 +60,9 @@ public final class Guesses {
     return !bank.desk().holdsClaimsLong() && !bank.waitForSeal();
   }
 
-  private Optional<BankDesk> deskFor(String bank) {
-    return Optional.ofNullable(world.banks().get(bank))
-        .filter(Guesses::suit)
+  private Optional<BankDesk> deskFor(Guess guess, int shard) {
+    return Optional.ofNullable(world.bankFor(guess.bank(), guess.slot()))
+        .filter(bank -> suit(bank) && !world.enrolments().waitsForSeal(bank, shard))
         .map(ServedBank::desk)
         .filter(desk -> !desk.takesNothing());
   }

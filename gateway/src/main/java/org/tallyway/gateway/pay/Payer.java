@@ -48,7 +48,7 @@ final class Payer {
     this.world = world;
     this.settler = settler;
     notes = new PendingNotes(world.loop(), world.ledger());
-    claimConditions = new ClaimConditions(world.genesis(), world.outlook(), world.banks());
+    claimConditions = new ClaimConditions(world);
     prover = new Prover(world.loop(), world.archive());
     presenter = new Presenter(world.loop(), world.ledger()::shardOf, world.ledger()::present);
     claimer = new Claimer(world, presenter);
@@ -65,11 +65,26 @@ final class Payer {
     switch (verdict) {
       case ClaimConditions.Answer(PaymentResult result) -> payment.finish(result);
       case ClaimConditions.AnswerIfUnspent ifUnspent -> ask(payment, ifUnspent);
+      case ClaimConditions.Enrol _ -> enrol(payment);
       case ClaimConditions.ReadStatusAgain _ -> readStatusAgain(payment);
       case ClaimConditions.CompareWithSeal _ -> compareWithSeal(payment, Answers.NO_PROOF);
       case ClaimConditions.Spend _ when payment.goal == Payment.Goal.CANCEL -> cancel(payment);
       case ClaimConditions.Spend _ -> claim(payment);
     }
+  }
+
+  private void enrol(Payment payment) {
+    world
+        .enrolments()
+        .renew(
+            world.ledger().shardOf(payment.slot),
+            answered -> {
+              if (answered) {
+                advance(payment);
+              } else {
+                payment.finish(Answers.LEDGER_UNREACHABLE);
+              }
+            });
   }
 
   private void readStatusAgain(Payment payment) {
@@ -300,7 +315,7 @@ final class Payer {
    * is left unfenced and waited for.
    */
   private void askBank(Payment payment, OpenClaim rival, boolean atBank) {
-    ServedBank served = world.banks().get(rival.bank());
+    ServedBank served = world.bankFor(rival.bank(), payment.slot);
     if (served == null || served.desk().isDown() || (atBank && !served.desk().enquiriesAreFree())) {
       payment.finishUnsettled(atBank);
       return;

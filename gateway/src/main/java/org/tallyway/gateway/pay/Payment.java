@@ -1,6 +1,5 @@
 package org.tallyway.gateway.pay;
 
-import org.tallyway.gateway.bank.ClockReading;
 import java.time.Duration;
 import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
@@ -11,6 +10,7 @@ import org.tallyway.client.gateway.PaymentReply;
 import org.tallyway.client.gateway.PaymentResult;
 import org.tallyway.client.payout.Priority;
 import org.tallyway.gateway.bank.BankDesk;
+import org.tallyway.gateway.bank.ClockReading;
 import org.tallyway.ledgerapi.Grounds;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.decision.BankKey;
@@ -58,12 +58,15 @@ final class Payment {
   @Nullable Evidence contradiction;
 
   /** When it last left for the ledger. */
- @Nullable ClockReading presentedAt;
+  @Nullable ClockReading presentedAt;
 
   /** Whether it is better given back to its sender than kept in line for a bank. */
   boolean waitsBriefly;
 
   boolean statusReadAgain;
+
+  /** Whether its bank's key was at hand, to show that the worker can read it. */
+  boolean isCheckedReadable;
 
   /** Whether its latest verdict was that it may be paid now. */
   boolean payable;
@@ -112,10 +115,12 @@ final class Payment {
 
     Decision decision = receipt.open();
     BankKey key = bankKeys.apply(decision.bank());
+    var payment = new Payment(goal, receipt.publicPart(), decision, genesis, done);
     if (goal == Goal.PAY && key != null) {
       receipt.checkReadableBy(key.passbook(decision.account()));
+      payment.isCheckedReadable = true;
     }
-    return new Payment(goal, receipt.publicPart(), decision, genesis, done);
+    return payment;
   }
 
   Presentation presentation(Presentation.Intent intent) {

@@ -1,11 +1,11 @@
 package org.tallyway.gateway.pay;
 
-import org.tallyway.gateway.bank.ClockReading;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.ToIntFunction;
 import org.tallyway.client.payout.Priority;
+import org.tallyway.gateway.bank.ClockReading;
 import org.tallyway.ledgerapi.Bundle;
 import org.tallyway.ledgerapi.LedgerApi;
 import org.tallyway.ledgerapi.PackedReceipts;

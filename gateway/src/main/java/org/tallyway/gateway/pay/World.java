@@ -1,11 +1,15 @@
 package org.tallyway.gateway.pay;
 
+import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 import org.tallyway.client.archive.ArchiveApi;
 import org.tallyway.gateway.board.BoardView;
 import org.tallyway.ledgerapi.LedgerApi;
 import org.tallyway.protocol.genesis.Genesis;
+import org.tallyway.protocol.payment.SlotId;
 import org.tallyway.runtime.Loop;
 
 /**
@@ -21,8 +25,38 @@ public record World(
     BoardView outlook,
     ArchiveApi archive,
     LedgerApi ledger,
-    Map<String, ServedBank> banks) {
+    Map<String, ServedBank> banks,
+    Enrolments enrolments) {
+  /**
+   * @param gateways the names of all that the trust file lists
+   */
+  public World(
+      Genesis genesis,
+      Loop loop,
+      RandomGenerator random,
+      BoardView outlook,
+      ArchiveApi archive,
+      LedgerApi ledger,
+      Map<String, ServedBank> banks,
+      Supplier<List<String>> gateways) {
+    this(
+        genesis,
+        loop,
+        random,
+        outlook,
+        archive,
+        ledger,
+        banks,
+        new Enrolments(loop, ledger, banks, gateways));
+  }
+
   public World withBanks(Map<String, ServedBank> others) {
-    return new World(genesis, loop, random, outlook, archive, ledger, others);
+    return new World(genesis, loop, random, outlook, archive, ledger, others, enrolments);
+  }
+
+  /** The bank, if this gateway serves it by a rail that the slot's shard has accepted. */
+  public @Nullable ServedBank bankFor(String name, SlotId slot) {
+    ServedBank bank = banks.get(name);
+    return bank != null && enrolments.mayUse(bank, ledger.shardOf(slot)) ? bank : null;
   }
 }

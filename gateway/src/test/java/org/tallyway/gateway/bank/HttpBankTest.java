@@ -33,8 +33,8 @@ class HttpBankTest {
           new Decision("d", "w", Kind.PAY, 5, "EUR", "bank", "A1", "trips", "Zoë \"Z\"", null));
 
   private final List<Request> sent = new ArrayList<>();
- private boolean fences = true;
- private boolean keyedRequests;
+  private boolean fences = true;
+  private boolean keyedRequests;
 
   @Test
   void onlyARequestThatProvablyDidNothingIsNotExecuted() {
@@ -72,7 +72,14 @@ class HttpBankTest {
         new HttpBank(
             http,
             new HttpBank.Terms(
-                "b", "r", URI.create("http://bank"), () -> "", Set.of(Kind.PAY), false, false, true));
+                "b",
+                "r",
+                URI.create("http://bank"),
+                () -> "",
+                Set.of(Kind.PAY),
+                false,
+                false,
+                true));
     var transfer =
         new Transfer(
             new Attempt("TW-1", 1),
@@ -155,7 +162,14 @@ class HttpBankTest {
     return new HttpBank(
         http,
         new HttpBank.Terms(
-            "bank", "rail", URI.create("http://127.0.0.1"), () -> "token", Set.of(Kind.PAY), fences, keyedRequests, false));
+            "bank",
+            "rail",
+            URI.create("http://127.0.0.1"),
+            () -> "token",
+            Set.of(Kind.PAY),
+            fences,
+            keyedRequests,
+            false));
   }
 
   @Test

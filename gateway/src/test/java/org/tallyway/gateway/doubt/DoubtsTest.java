@@ -33,6 +33,7 @@ import org.tallyway.gateway.pay.ServedBank;
 import org.tallyway.gateway.pay.Settler;
 import org.tallyway.gateway.pay.World;
 import org.tallyway.ledgerapi.DoubtQuery;
+import org.tallyway.ledgerapi.Enrolment;
 import org.tallyway.ledgerapi.LedgerApi;
 import org.tallyway.ledgerapi.Settlements;
 import org.tallyway.protocol.decision.BankKey;
@@ -198,14 +199,18 @@ class DoubtsTest {
         (_, method, _) -> {
           throw new AssertionError(method);
         };
-    return new World(
-        GENESIS,
-        loop,
-        new SplittableRandom(1),
-        stub(BoardView.class, unused),
-        stub(ArchiveApi.class, unused),
-        ledger,
-        banks);
+    var world =
+        new World(
+            GENESIS,
+            loop,
+            new SplittableRandom(1),
+            stub(BoardView.class, unused),
+            stub(ArchiveApi.class, unused),
+            ledger,
+            banks,
+            List::of);
+    clock.runFor(Duration.ofMillis(1));
+    return world;
   }
 
   @SuppressWarnings("unchecked")
@@ -223,6 +228,10 @@ class DoubtsTest {
               switch (method.getName()) {
                 case "doubts" -> Optional.of(page((DoubtQuery) given[1]));
                 case "look" -> Optional.of(new SlotState.Held(held.getFirst()));
+                case "enrol" ->
+                    Optional.of(
+                        Collections.nCopies(
+                            ((List<?>) given[1]).size(), new Enrolment.Answer(true, List.of())));
                 case "pending" -> notedPending.addAll((List<?>) given[1]);
                 case "settle" -> settled.addAll(((Settlements) given[1]).all());
                 default -> throw new AssertionError(method);

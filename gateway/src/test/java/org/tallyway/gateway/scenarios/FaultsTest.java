@@ -20,6 +20,9 @@ import org.tallyway.client.gateway.PaymentState;
 import org.tallyway.client.gateway.Presented;
 import org.tallyway.client.payout.Priority;
 import org.tallyway.gateway.bank.BankAnswer;
+import org.tallyway.gateway.bank.BankDesk;
+import org.tallyway.gateway.bank.ClockReading;
+import org.tallyway.gateway.bank.Transfer;
 import org.tallyway.gateway.doubt.Ruling;
 import org.tallyway.ledgerapi.Bundle;
 import org.tallyway.ledgerapi.Check;
@@ -367,5 +370,22 @@ class FaultsTest {
     CompletableFuture<Optional<PaymentState>> after =
         side.on(1, (core, done) -> core.inquiries().rule(ruling, false, done, Assertions::fail));
     return side.clock.await(after).orElseThrow().status();
+  }
+
+  @Test
+  void aGrantIsNotUsedAfterItsMachineHasSlept() {
+    var desk = new BankDesk(side.loopOf(0), bank.adapterOn(side.loopOf(0)));
+    ClockReading claimed = ClockReading.on(side.loopOf(0));
+    // Only the calendar counts a sleep.
+    side.loopOf(0).skewUtc(Duration.ofMinutes(1));
+    var answer = new CompletableFuture<BankAnswer>();
+    assertThat(desk.book(Priority.INSTANT)).isTrue();
+    desk.handOver(
+        new Transfer(desk.newAttempt("TW-1", side.random), receipt.open()),
+        claimed,
+        answer::complete);
+
+    assertThat(side.clock.await(answer)).isEqualTo(BankAnswer.NOT_EXECUTED);
+    assertThat(side.executed()).isEmpty();
   }
 }

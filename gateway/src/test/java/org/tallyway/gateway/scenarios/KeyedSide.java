@@ -1,8 +1,5 @@
 package org.tallyway.gateway.scenarios;
 
-import java.util.OptionalLong;
-import java.util.Map;
-import org.tallyway.runtime.http.Response;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,6 +7,8 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -17,6 +16,7 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.tallyway.gateway.bank.Attempt;
 import org.tallyway.gateway.bank.BankNews;
 import org.tallyway.gateway.bank.NewsToLedger;
 import org.tallyway.gateway.bank.Transfer;
@@ -32,6 +32,7 @@ import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.http.HttpClient;
 import org.tallyway.runtime.http.HttpResult;
 import org.tallyway.runtime.http.Request;
+import org.tallyway.runtime.http.Response;
 import org.tallyway.runtime.json.Json;
 import org.tallyway.runtime.json.JsonValue;
 import org.tallyway.sandbox.bank.BankRoutes;
@@ -61,11 +62,17 @@ final class KeyedSide {
 
   Duration boardAhead = Duration.ZERO;
 
+  String rail = "keys";
+
   private final Books books = new Books(new MemoryAppendFile(), new MemoryKeyValue(), side.outside);
   private final SimulatedHttp http = new SimulatedHttp(side.network);
-  private final BankNews news =
+  final BankNews news =
       new NewsToLedger(
-          side.outside, side.ledgerAs("news", Role.GATEWAY), side.stage.genesis, side.rejections);
+          BANK,
+          side.outside,
+          side.ledgerAs("news", Role.GATEWAY),
+          side.stage.genesis,
+          side.rejections);
 
   /**
    * @param perSecond the limit that the gateways are told of, between them
@@ -75,7 +82,8 @@ final class KeyedSide {
   }
 
   private KeyedSide(Duration keyLife, double perSecond, boolean oneProcess) {
-    var shared = new Standing(BANK, news, () -> perSecond, this::boardUtcMillis, side.clock.nanoTime());
+    var shared =
+        new Standing(BANK, news, () -> perSecond, this::boardUtcMillis, side.clock.nanoTime());
     new BankRoutes(List.of(BANK), books, new MemoryAppendFile(), side.outside)
         .addTo(http.listen("bank", side.outside));
     var terms = new Provider.Terms("keys", EnumSet.allOf(Kind.class), keyLife);
@@ -84,11 +92,15 @@ final class KeyedSide {
           var bank =
               new KeyedBank(
                   loop,
-                  new HttpProvider(line(loop), URL, BANK, () -> "", terms, trusts429),
+                  onRail(new HttpProvider(line(loop), URL, BANK, () -> "", terms, trusts429)),
                   oneProcess
                       ? shared
                       : new Standing(
-                          BANK, news, () -> perSecond / PaymentSide.GATEWAYS, this::boardUtcMillis, loop.nanoTime()),
+                          BANK,
+                          news,
+                          () -> perSecond / PaymentSide.GATEWAYS,
+                          this::boardUtcMillis,
+                          loop.nanoTime()),
                   256);
           loop.execute(bank::followReturns);
           return bank;
@@ -123,6 +135,35 @@ final class KeyedSide {
     return Json.parse(answer.response().body());
   }
 
+  private Provider onRail(Provider real) {
+    return new Provider() {
+      @Override
+      public Terms terms() {
+        return new Terms(rail, real.terms().kinds(), real.terms().keyLife());
+      }
+
+      @Override
+      public boolean limitsAreProof() {
+        return real.limitsAreProof();
+      }
+
+      @Override
+      public void send(Transfer transfer, BooleanSupplier mayLeave, Consumer<Word> done) {
+        real.send(transfer, mayLeave, done);
+      }
+
+      @Override
+      public void lookUp(Attempt attempt, Consumer<Word> done) {
+        real.lookUp(attempt, done);
+      }
+
+      @Override
+      public void returns(String cursor, Consumer<Returns> done, Consumer<Word> failed) {
+        real.returns(cursor, done, failed);
+      }
+    };
+  }
+
   private OptionalLong boardUtcMillis() {
     return OptionalLong.of(side.outside.utcMillis() + boardAhead.toMillis());
   }
@@ -139,7 +180,8 @@ final class KeyedSide {
             URL,
             BANK,
             () -> "",
-            new Provider.Terms("", Set.of(), Duration.ZERO), true)
+            new Provider.Terms("", Set.of(), Duration.ZERO),
+            true)
         .send(transfer, () -> true, word::complete);
     return side.clock.await(word);
   }

@@ -15,6 +15,7 @@ import org.tallyway.gateway.bank.Attempt;
 import org.tallyway.gateway.bank.Transfer;
 import org.tallyway.gateway.bank.keyed.Word;
 import org.tallyway.gateway.doubt.LedgerOutcomes;
+import org.tallyway.protocol.decision.Kind;
 import org.tallyway.protocol.decision.PaymentOutcome;
 import org.tallyway.protocol.decision.PaymentReport;
 import org.tallyway.protocol.payment.SlotId;
@@ -39,7 +40,7 @@ class KeysTest {
   }
 
   private void setClocksAhead(Duration time) {
- keyed.boardAhead = time;
+    keyed.boardAhead = time;
     IntStream.range(0, PaymentSide.GATEWAYS).forEach(i -> keyed.side.loopOf(i).skewUtc(time));
   }
 
@@ -322,7 +323,6 @@ class KeysTest {
     assertThat(keyed.executions()).isOne();
   }
 
-
   @Test
   void aGatewayWhoseClockIsSlowSendsNoExpiredKey() {
     keyed.setTerms(", 'look_up_lag_ms': 600000");
@@ -386,4 +386,40 @@ class KeysTest {
     assertThat(keyed.executions()).isZero();
   }
 
+  @Test
+  void whatIsInDoubtIsNotSentToARailThatCameWhileTheGatewayRan() {
+    Receipt receipt = lostOnTheWay();
+    List<Runnable> stalled = new ArrayList<>();
+    keyed.connecting = stalled;
+    var resend = keyed.side.send(1, List.of(receipt));
+    keyed.side.runFor(Duration.ofMillis(200));
+    keyed.connecting = null;
+    keyed.rail = "another account";
+    stalled.removeFirst().run();
+    keyed.side.clock.await(resend);
+    payAll(List.of(receipt), 10);
+
+    assertThat(keyed.executions()).isZero();
+    assertThat(keyed.side.pay(0, keyed.issue(1, "A1").getFirst())).isEqualTo("executed");
+  }
+
+  @Test
+  void aBanksReturnCountsOnlyForItsOwnPaymentByItsExactReference() {
+    Receipt own = keyed.issue(1, "A1").getFirst();
+    Receipt others = keyed.side.issue(Kind.PAY, "bank-1");
+    assertThat(pay(0, List.of(own, others))).map(PaymentSide::describe).containsOnly("executed");
+    keyed.side.runFor(OVERDUE);
+    var heard = new ArrayList<String>();
+    for (String said : List.of(reference(others), reference(own) + "-top-up")) {
+      keyed.news.returned(said, () -> heard.add(said));
+    }
+    keyed.side.runFor(OVERDUE);
+
+    assertThat(List.of(outcome(own), outcome(others))).containsOnly(PaymentOutcome.PAID);
+    assertThat(heard).hasSize(2);
+  }
+
+  private String reference(Receipt receipt) {
+    return SlotId.of(receipt.publicPart()).reference(keyed.side.stage.genesis);
+  }
 }

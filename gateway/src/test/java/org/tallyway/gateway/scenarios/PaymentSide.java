@@ -90,6 +90,12 @@ final class PaymentSide {
   final Map<String, BankLine> lines = new TreeMap<>();
   final List<MemoryGroup> groups = new ArrayList<>();
   final Set<String> cutOff = new HashSet<>();
+  final List<String> listedGateways =
+      new ArrayList<>(
+          IntStream.range(0, GATEWAYS).mapToObj(number -> "gateway-" + number).toList());
+
+  /** For the gateways that start from now on. */
+  final Set<String> patientBanks = new HashSet<>(Set.of(PATIENT_BANK));
 
   /** What the watch's checks found in the ledger and not in the seal. */
   final List<PublicPart> contradicted = new ArrayList<>();
@@ -148,7 +154,7 @@ final class PaymentSide {
                 new ServedBank(
                     name,
                     stage.bankKey,
-                    name.equals(PATIENT_BANK),
+                    patientBanks.contains(name),
                     new BankDesk(loop, line.adapterOn(loop)))));
     var boardFollower =
         new BoardFollower(
@@ -167,7 +173,8 @@ final class PaymentSide {
                 boardFollower,
                 stage,
                 ledger,
-                banks),
+                banks,
+                () -> listedGateways),
             new PaymentsUnderWay(inHandLimit),
             rejections);
     loop.execute(() -> gateway.sweepDoubts(1));
@@ -188,8 +195,12 @@ final class PaymentSide {
 
   /** Gateways that start from now on reach the bank by a rail with records of its own. */
   Books moveToNewRail(String bank) {
+    return moveToNewRail(bank, "second");
+  }
+
+  Books moveToNewRail(String bank, String rail) {
     var own = new Books(new MemoryAppendFile(), new MemoryKeyValue(), outside);
-    lines.put(bank, new BankLine("second", outside, own, random));
+    lines.put(bank, new BankLine(rail, outside, own, random));
     return own;
   }
 

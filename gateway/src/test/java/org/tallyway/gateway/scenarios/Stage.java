@@ -3,9 +3,11 @@ package org.tallyway.gateway.scenarios;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -18,6 +20,7 @@ import org.tallyway.client.board.OpenDemands;
 import org.tallyway.client.board.Progress;
 import org.tallyway.client.board.Report;
 import org.tallyway.client.board.WindowWrite;
+import org.tallyway.client.watch.ForkReported;
 import org.tallyway.client.watch.WatchApi;
 import org.tallyway.protocol.archive.CertifiedLeaves;
 import org.tallyway.protocol.archive.EntryPage;
@@ -26,6 +29,7 @@ import org.tallyway.protocol.board.AccountOrder;
 import org.tallyway.protocol.board.Certificate;
 import org.tallyway.protocol.board.KeySchedule;
 import org.tallyway.protocol.board.LaneStatus;
+import org.tallyway.protocol.board.PartySignature;
 import org.tallyway.protocol.board.Standing;
 import org.tallyway.protocol.board.Status;
 import org.tallyway.protocol.crypto.Hash;
@@ -76,6 +80,10 @@ final class Stage implements BoardApi, ArchiveApi, WatchApi {
   boolean boardUp = true;
   boolean proofsUp = true;
   boolean convicts;
+  boolean forked;
+  boolean proofsHang;
+  int lanes = 1;
+  private final List<SigningKey> partyKeys = new ArrayList<>();
 
   private final SimulatedLoop loop;
   private final RandomGenerator random;
@@ -93,11 +101,11 @@ final class Stage implements BoardApi, ArchiveApi, WatchApi {
     bankKey = new BankKey(Hash.random(random));
     operator = SigningKey.generate(random);
     watch = SigningKey.generate(random);
+    IntStream.range(0, Genesis.PARTIES).forEach(_ -> partyKeys.add(SigningKey.generate(random)));
     genesis =
         new Genesis(
             IntStream.range(0, Genesis.PARTIES)
-                .mapToObj(
-                    i -> new Genesis.Party("party-" + i, SigningKey.generate(random).publicKey()))
+                .mapToObj(i -> new Genesis.Party("party-" + i, partyKeys.get(i).publicKey()))
                 .toList(),
             List.of(new Genesis.Account("operator", operator.publicKey(), 100)),
             new Genesis.Operator("operator", operator.publicKey(), 100),
@@ -226,11 +234,29 @@ final class Stage implements BoardApi, ArchiveApi, WatchApi {
 
   @Override
   public CompletableFuture<List<Signed<Vouch>>> vouches(long knownWindows) {
+    if (forked) {
+      Certificate one = signed(status(1, Standing.ACTIVE));
+      Certificate other = signed(status(1, Standing.SUSPENDED));
+      return CompletableFuture.failedFuture(
+          new CompletionException(new ForkReported(List.of(one, other))));
+    }
     return CompletableFuture.completedFuture(vouches);
+  }
+
+  private Certificate signed(Status status) {
+    return new Certificate(
+        status,
+        IntStream.range(0, Genesis.QUORUM)
+            .mapToObj(
+                i -> new PartySignature(i, partyKeys.get(i).sign(status.signedBytes(genesis))))
+            .toList());
   }
 
   @Override
   public CompletableFuture<Optional<CertifiedLeaves>> leaves(LeavesRequest request) {
+    if (proofsHang) {
+      return new CompletableFuture<>();
+    }
     int window = (int) request.window();
     if (!proofsUp || window >= sealed.size()) {
       return CompletableFuture.completedFuture(Optional.empty());
@@ -290,6 +316,10 @@ final class Stage implements BoardApi, ArchiveApi, WatchApi {
   }
 
   private Certificate certificate() {
+    return new Certificate(status(++height, standing), List.of());
+  }
+
+  private Status status(long at, Standing operators) {
     var lane =
         new LaneStatus(
             List.of(reserved.getLast()),
@@ -297,22 +327,20 @@ final class Stage implements BoardApi, ArchiveApi, WatchApi {
             Hash.ZERO,
             Hash.ZERO,
             0);
-    return new Certificate(
-        new Status(
-            ++height,
-            Hash.ZERO,
-            boardTime(),
-            0,
-            standing,
-            1,
-            100,
-            Hash.ZERO,
-            KeySchedule.initial(genesis),
-            List.of(lane),
-            TreeHead.EMPTY,
-            TreeHead.EMPTY,
-            0),
-        List.of());
+    return new Status(
+        at,
+        Hash.ZERO,
+        boardTime(),
+        0,
+        operators,
+        1,
+        100,
+        Hash.ZERO,
+        KeySchedule.initial(genesis),
+        Collections.nCopies(lanes, lane),
+        TreeHead.EMPTY,
+        TreeHead.EMPTY,
+        0);
   }
 
   private Proven<WindowRecord> record(int window) {

@@ -1,6 +1,5 @@
 package org.tallyway.gateway.scenarios;
 
-import java.util.OptionalLong;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -69,7 +69,11 @@ class WhoseFaultTest {
   private final PaymentSide side = new PaymentSide(1);
   private final BankNews news =
       new NewsToLedger(
-          side.outside, side.ledgerAs("news", Role.GATEWAY), side.stage.genesis, side.rejections);
+          BANK,
+          side.outside,
+          side.ledgerAs("news", Role.GATEWAY),
+          side.stage.genesis,
+          side.rejections);
   private final List<Request> requests = new ArrayList<>();
   private final List<String> executed = new ArrayList<>();
 
@@ -267,12 +271,14 @@ class WhoseFaultTest {
       return new HttpBank(http, new HttpBank.Terms(BANK, "rail", URL, () -> "", kinds, true));
     }
     var provider =
-        new HttpProvider(http, URL, BANK, () -> "", new Provider.Terms("keys", kinds, KEY_LIFE), true);
+        new HttpProvider(
+            http, URL, BANK, () -> "", new Provider.Terms("keys", kinds, KEY_LIFE), true);
     var bank =
         new KeyedBank(
             loop,
             adapter == Adapter.BARE_REFUSALS ? new BareRefusals(provider, parts) : provider,
-            new Standing(BANK, news, () -> 100, () -> OptionalLong.of(loop.utcMillis()), loop.nanoTime()),
+            new Standing(
+                BANK, news, () -> 100, () -> OptionalLong.of(loop.utcMillis()), loop.nanoTime()),
             256);
     loop.execute(bank::followReturns);
     loop.execute(bank::checkRights);

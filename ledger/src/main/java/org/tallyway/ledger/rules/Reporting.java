@@ -40,7 +40,7 @@ public final class Reporting {
 
   /** Records a return, if the payment was executed, and says how it stands afterwards. */
   public PaymentReport record(Return word) {
-    if (isExecuted(word.slot())) {
+    if (isExecuted(word.slot()) && isOfItsBank(word)) {
       store.returns().record(word);
     }
     return report(new OutcomeQuery(word.slot(), Optional.empty()), store.returns().reader());
@@ -80,6 +80,14 @@ public final class Reporting {
             : Math.min(query.endSlot(), (pages.getLast().run().number() + 1) * Run.SLOTS);
     listed.removeIf(item -> item.slot() < query.from().slot() || item.slot() >= next);
     return new HandOvers(listed, next);
+  }
+
+  /** A claim that the first release shrank has no bank. */
+  private boolean isOfItsBank(Return word) {
+    Page page = store.page(word.slot().run());
+    WholeClaim claim = page.whole(word.slot().offset());
+    String paidAt = claim == null ? page.shrunkBank(word.slot().offset()) : claim.bank();
+    return word.bank().isEmpty() || paidAt.isEmpty() || paidAt.equals(word.bank());
   }
 
   private boolean isExecuted(SlotId slot) {

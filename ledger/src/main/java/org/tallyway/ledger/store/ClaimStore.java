@@ -50,6 +50,7 @@ public final class ClaimStore {
   private final Returns returns;
   private final Earmarks earmarks;
   private final Rejections rejections;
+  private final BankRegister banks;
   private final Departures departures;
   private final LinkedHashMap<Run, Page> cache = new LinkedHashMap<>(16, 0.75f, true);
   private final NavigableMap<Run, Page> changed = new TreeMap<>();
@@ -85,6 +86,7 @@ public final class ClaimStore {
     returns = new Returns(store, history);
     earmarks = new Earmarks(store);
     rejections = new Rejections(store);
+    banks = new BankRegister(store);
     departures = new Departures(store);
   }
 
@@ -126,6 +128,10 @@ public final class ClaimStore {
 
   public Departures departures() {
     return departures;
+  }
+
+  public BankRegister banks() {
+    return banks;
   }
 
   public Rejections rejections() {
@@ -289,6 +295,7 @@ public final class ClaimStore {
     returns.writeTo(batch);
     earmarks.writeTo(batch);
     rejections.writeTo(batch);
+    banks.writeTo(batch);
     departures.writeTo(batch);
     var position = new Encoder().u8(Wire.VERSION).number(appliedIndex);
     for (int lane = 0; lane < Genesis.MAX_LANES; lane++) {

@@ -24,6 +24,8 @@ enum Keys {
   HISTORY('h'),
   /** How many windows of each lane the {@link Bar} covers. */
   BAR('k'),
+  /** The {@link BankRegister}. */
+  BANKS('l'),
   /** The shard map, once the ledger has grown. */
   MAP('m'),
   /** A note on a page that is unchecked or has held claims, so that no start reads every page. */

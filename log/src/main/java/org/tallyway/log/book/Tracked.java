@@ -12,7 +12,7 @@ import org.tallyway.protocol.decision.PaymentOutcome;
  * @param handedBack whether the node that first carried it has given up
  * @param stopped whether the log sends it no more
  * @param sinceUtcMs when it was resumed, or else asked for, or else logged. It may be off by a
- * second.
+ *     second.
  * @param markedUtcMs when it was stopped, or fell into doubt
  */
 public record Tracked(

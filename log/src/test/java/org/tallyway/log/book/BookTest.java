@@ -226,7 +226,6 @@ class BookTest {
     return new Note(slot, outcome, Note.Next.NO_CHANGE);
   }
 
-
   @Test
   void aLaterDecisionInAPageMakesNoEarlierOneYounger() {
     book.add(0, List.of(ASKED), 1_000_000);
@@ -240,5 +239,4 @@ class BookTest {
         .extracting(Tracked::sinceUtcMs)
         .containsExactly(1_000_000L, 1_000_000L, 1_001_800L, 90_000_000L);
   }
-
 }

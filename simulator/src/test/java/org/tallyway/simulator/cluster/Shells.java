@@ -249,7 +249,9 @@ final class Shells {
               bank.equals(Deployment.PATIENT_BANK),
               new BankDesk(
                   life.loop,
-                  deployment.hasKeys(bank) ? keyedBank(life, http, boardFollower) : new HttpBank(http, terms))));
+                  deployment.hasKeys(bank)
+                      ? keyedBank(life, http, boardFollower)
+                      : new HttpBank(http, terms))));
     }
     var core =
         Gateway.of(
@@ -260,7 +262,8 @@ final class Shells {
                 outlook,
                 new HttpArchive(http, deployment.genesis(), deployment::archives),
                 LedgerClient.connect(life.rpc, life.loop, life.host::heard, outlook::status),
-                banks),
+                banks,
+                () -> life.host.heard().nodes(Role.GATEWAY).stream().map(Node::name).toList()),
             new PaymentsUnderWay(PAYMENTS_IN_HAND),
             new RecentRejections());
     core.sweepDoubts(1);
@@ -340,7 +343,12 @@ final class Shells {
     return new KeyedBank(
         life.loop,
         new HttpProvider(http, life.deployment.bankUrl(), name, () -> "", terms, true),
-        new Standing(name, BankNews.UNHEARD, () -> KEYED_REQUESTS_PER_SECOND, board::utcMillis, life.loop.nanoTime()),
+        new Standing(
+            name,
+            BankNews.UNHEARD,
+            () -> KEYED_REQUESTS_PER_SECOND,
+            board::utcMillis,
+            life.loop.nanoTime()),
         KEYED_REQUESTS_PER_SECOND);
   }
 

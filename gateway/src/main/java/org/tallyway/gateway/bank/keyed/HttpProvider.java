@@ -34,7 +34,13 @@ public final class HttpProvider implements Provider {
   private final Terms terms;
   private final boolean trusts429;
 
-  public HttpProvider(HttpClient http, URI url, String name, Supplier<String> token, Terms terms, boolean trusts429) {
+  public HttpProvider(
+      HttpClient http,
+      URI url,
+      String name,
+      Supplier<String> token,
+      Terms terms,
+      boolean trusts429) {
     this.trusts429 = trusts429;
     this.http = http;
     this.url = url;

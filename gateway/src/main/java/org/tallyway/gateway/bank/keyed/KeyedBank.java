@@ -1,6 +1,5 @@
 package org.tallyway.gateway.bank.keyed;
 
-import org.tallyway.gateway.bank.ClockReading;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -15,6 +14,7 @@ import org.tallyway.gateway.bank.BackOffs;
 import org.tallyway.gateway.bank.Bank;
 import org.tallyway.gateway.bank.BankAnswer;
 import org.tallyway.gateway.bank.Capacity;
+import org.tallyway.gateway.bank.ClockReading;
 import org.tallyway.gateway.bank.Fault;
 import org.tallyway.gateway.bank.Refusals;
 import org.tallyway.gateway.bank.RequestPacer;
@@ -34,8 +34,8 @@ import org.tallyway.spend.PayerRule;
 /**
  * Makes a {@link Bank} of a {@link Provider}. The {@link KeyRule} keeps its payments single.
  *
- * <p>A key is dated by the board's calendar, which no one machine can set wrong. To be sent again or
- * ruled on, its age must also pass by this machine's own, which counts a sleep.
+ * <p>A key is dated by the board's calendar, which no one machine can set wrong. To be sent again
+ * or ruled on, its age must also pass by this machine's own, which counts a sleep.
  */
 public final class KeyedBank implements Bank, Resends {
   private static final Word NO_TURN = new Word.NotTaken("was given no turn");
@@ -43,7 +43,7 @@ public final class KeyedBank implements Bank, Resends {
   private static final Duration BETWEEN_LISTS_OF_RETURNS = Duration.ofSeconds(10);
   private static final Duration BETWEEN_CHECKS_OF_RIGHTS = Duration.ofMinutes(1);
   private static final Duration WAIT_FOR_BOARD = Duration.ofMinutes(1);
- private static final String LIST_RETURNS = "list the money that came back";
+  private static final String LIST_RETURNS = "list the money that came back";
   private static final int ROTATION = 7919;
 
   private final Loop loop;
@@ -251,7 +251,9 @@ public final class KeyedBank implements Bank, Resends {
         new Transfer(unshared(transfer.attempt()), transfer.decision(), transfer.priority());
     BooleanSupplier mayLeave =
         () ->
-            PayerRule.mayLeave(ClockReading.on(loop).nanosSince(handedAt)) && keyIsYoung.getAsBoolean();
+            PayerRule.mayLeave(ClockReading.on(loop).nanosSince(handedAt))
+                && keyIsYoung.getAsBoolean()
+                && isOfRail(transfer.attempt());
     request(
         keyed.attempt(),
         transfer.priority(),
@@ -263,6 +265,12 @@ public final class KeyedBank implements Bank, Resends {
           }
         },
         done);
+  }
+
+  /** The rail can change while a transfer waits, and the new one would not know its key. */
+  private boolean isOfRail(Attempt attempt) {
+    return new AttemptNumber(attempt.number())
+        .isFor(AttemptNumber.railOf(rail()), attempt.reference());
   }
 
   private void request(

@@ -1,12 +1,12 @@
 package org.tallyway.gateway.bank.keyed;
 
-import java.util.OptionalLong;
-import java.util.function.Supplier;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.DoubleSupplier;
+import java.util.function.Supplier;
 import org.tallyway.gateway.bank.Attempt;
 import org.tallyway.gateway.bank.BackOffs;
 import org.tallyway.gateway.bank.BankNews;
@@ -44,7 +44,12 @@ public final class Standing {
    * @param perSecond this gateway's share of the provider's limit, which may be infinite
    * @param boardUtcMillis the calendar time by the board's clocks, if it is known
    */
-  public Standing(String name, BankNews news, DoubleSupplier perSecond, Supplier<OptionalLong> boardUtcMillis, long now) {
+  public Standing(
+      String name,
+      BankNews news,
+      DoubleSupplier perSecond,
+      Supplier<OptionalLong> boardUtcMillis,
+      long now) {
     this.boardUtcMillis = boardUtcMillis;
     this.name = name;
     this.news = news;

@@ -83,7 +83,7 @@ public final class StripeProvider implements Provider {
 
   private final HttpClient http;
   private final URI url;
-  private final String rail;
+  private final Supplier<String> rail;
   private final Supplier<String> secretKey;
 
   private final boolean testMode;
@@ -92,10 +92,15 @@ public final class StripeProvider implements Provider {
   private volatile String testKey = "";
 
   /**
+   * @param rail see {@link StripeAccount}
    * @param testMode whether a transfer in Stripe's test mode, which moves no money, counts as paid
    */
   public StripeProvider(
-      HttpClient http, URI url, String rail, Supplier<String> secretKey, boolean testMode) {
+      HttpClient http,
+      URI url,
+      Supplier<String> rail,
+      Supplier<String> secretKey,
+      boolean testMode) {
     this.testMode = testMode;
     this.http = http;
     this.url = URI.create(url.toString().replaceAll("/$", ""));
@@ -105,7 +110,7 @@ public final class StripeProvider implements Provider {
 
   @Override
   public Terms terms() {
-    return new Terms(rail, Set.of(Kind.PAY), KEY_LIFE);
+    return new Terms(rail.get(), Set.of(Kind.PAY), KEY_LIFE);
   }
 
   @Override

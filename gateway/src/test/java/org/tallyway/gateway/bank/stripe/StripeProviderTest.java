@@ -27,7 +27,8 @@ class StripeProviderTest {
   private final HttpClient http =
       HttpClient.open(loops.newLoop("stripe"), HttpClient.Settings.DEFAULT);
   private volatile String secret = StripeStandIn.SECRET;
-  private Provider provider = new StripeProvider(http, stripe.url(), "stripe", () -> secret, false);
+  private Provider provider =
+      new StripeProvider(http, stripe.url(), () -> "stripe", () -> secret, false);
 
   @AfterEach
   void stop() {
@@ -133,13 +134,13 @@ class StripeProviderTest {
     assertThat(stripe.requests).hasValue(1);
     assertThat(lookUp()).isInstanceOf(Word.Denied.class);
 
-    provider = new StripeProvider(http, stripe.url(), "stripe", () -> secret, true);
+    provider = new StripeProvider(http, stripe.url(), () -> "stripe", () -> secret, true);
     assertThat(List.of(send(), lookUp())).containsOnly(new Word.Executed());
   }
 
   @Test
   void aLiveKeyIsNotUsedInTestMode() {
-    provider = new StripeProvider(http, stripe.url(), "stripe", () -> "rk_live_madeup", true);
+    provider = new StripeProvider(http, stripe.url(), () -> "stripe", () -> "rk_live_madeup", true);
     assertThat(send()).isInstanceOf(Word.Denied.class);
     assertThat(stripe.requests).hasValue(0);
   }

@@ -1,0 +1,149 @@
+package org.tallyway.gateway.pay;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.tallyway.ledgerapi.Enrolment;
+import org.tallyway.ledgerapi.LedgerApi;
+import org.tallyway.ledgerapi.PerShard;
+import org.tallyway.runtime.Loop;
+
+/**
+ * Tells each shard how this gateway serves its banks, and keeps the answers. A bank is sent nothing
+ * and asked nothing about a shard's slots until that shard has accepted its rail. Used on one loop.
+ */
+public final class Enrolments {
+  /** How soon one gateway follows another's {@code wait_for_seal}. More of them ask less often. */
+  private static final Duration SHORTEST_PERIOD = Duration.ofSeconds(1);
+
+  private static final int CALLS_PER_SHORTEST_PERIOD = 10;
+
+  /** What a shard says of one rail. */
+  private record Said(long rail, boolean mayUseRail, List<String> waitingForSeal) {}
+
+  private static final class Shard {
+    final Map<String, Said> banks = new HashMap<>();
+    final List<Consumer<Boolean>> waiting = new ArrayList<>();
+  }
+
+  private final Loop loop;
+  private final LedgerApi ledger;
+  private final Map<String, ServedBank> banks;
+  private final Supplier<List<String>> gateways;
+  private final PerShard<Shard> shards = new PerShard<>(_ -> new Shard());
+  private volatile List<String> concerns = List.of();
+
+  /**
+   * @param gateways those that the trust file lists. What any other once said counts no more.
+   */
+  public Enrolments(
+      Loop loop, LedgerApi ledger, Map<String, ServedBank> banks, Supplier<List<String>> gateways) {
+    this.loop = loop;
+    this.ledger = ledger;
+    this.banks = banks;
+    this.gateways = gateways;
+    loop.execute(this::renewAll);
+  }
+
+  /** Whether the shard has answered about the rail that the bank has now. */
+  boolean isAnswered(ServedBank bank, int shard) {
+    return said(bank, shard) != null;
+  }
+
+  public boolean mayUse(ServedBank bank, int shard) {
+    Said said = said(bank, shard);
+    return said != null && said.mayUseRail();
+  }
+
+  /** Whether this gateway or any other has the bank wait for the seal. */
+  public boolean waitsForSeal(ServedBank bank, int shard) {
+    Said said = said(bank, shard);
+    return bank.waitForSeal() || (said != null && !said.waitingForSeal().isEmpty());
+  }
+
+  /** What a person should mend. Any thread may ask. */
+  public List<String> concerns() {
+    return concerns;
+  }
+
+  /** Enrols now, and says whether the shard answered. Callers share a call that is under way. */
+  void renew(int number, Consumer<Boolean> done) {
+    Shard shard = shards.get(number);
+    shard.waiting.add(done);
+    if (shard.waiting.size() > 1) {
+      return;
+    }
+    List<Enrolment> own =
+        banks.values().stream()
+            .filter(bank -> bank.desk().knowsRail())
+            .map(bank -> new Enrolment(bank.name(), bank.desk().rail(), bank.waitForSeal()))
+            .toList();
+    ledger.enrol(
+        number,
+        own,
+        reply -> {
+          reply.ifPresent(answers -> keep(shard, own, answers));
+          List<Consumer<Boolean>> callers = List.copyOf(shard.waiting);
+          shard.waiting.clear();
+          callers.forEach(caller -> caller.accept(reply.isPresent()));
+        });
+  }
+
+  private void renewAll() {
+    for (int shard = 0; shard < ledger.shards(); shard++) {
+      renew(shard, _ -> {});
+    }
+    int periods = Math.max(1, Math.ceilDiv(gateways.get().size(), CALLS_PER_SHORTEST_PERIOD));
+    loop.schedule(SHORTEST_PERIOD.multipliedBy(periods), this::renewAll);
+  }
+
+  private void keep(Shard shard, List<Enrolment> own, List<Enrolment.Answer> answers) {
+    Set<String> listed = Set.copyOf(gateways.get());
+    for (int i = 0; i < own.size(); i++) {
+      Enrolment.Answer answer = answers.get(i);
+      shard.banks.put(
+          own.get(i).bank(),
+          new Said(
+              own.get(i).rail(),
+              answer.mayUseRail(),
+              answer.waitingForSeal().stream().filter(listed::contains).toList()));
+    }
+    concerns =
+        banks.values().stream()
+            .flatMap(
+                bank ->
+                    IntStream.range(0, ledger.shards())
+                        .mapToObj(number -> concern(bank, said(bank, number))))
+            .flatMap(Optional::stream)
+            .distinct()
+            .toList();
+  }
+
+  private static Optional<String> concern(ServedBank bank, @Nullable Said said) {
+    if (said != null && !said.mayUseRail()) {
+      return Optional.of(
+          bank.name()
+              + "'s payments wait, since its rail cannot be told from one that it had before. Give it another name as the option rail.");
+    }
+    return said == null || bank.waitForSeal() || said.waitingForSeal().isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            said.waitingForSeal().getFirst()
+                + " has wait_for_seal for "
+                + bank.name()
+                + ", so this gateway waits too. Give every gateway the same setting.");
+  }
+
+  private @Nullable Said said(ServedBank bank, int shard) {
+    Said said = shards.get(shard).banks.get(bank.name());
+    return said != null && said.rail() == bank.desk().rail() ? said : null;
+  }
+}

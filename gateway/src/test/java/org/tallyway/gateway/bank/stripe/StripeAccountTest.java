@@ -1,0 +1,68 @@
+package org.tallyway.gateway.bank.stripe;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.net.URI;
+import java.time.Duration;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.tallyway.runtime.http.HttpResult;
+import org.tallyway.runtime.http.Response;
+import org.tallyway.runtime.json.Json;
+import org.tallyway.testkit.ScriptedHttp;
+import org.tallyway.testkit.SimulatedClock;
+
+class StripeAccountTest {
+  private final SimulatedClock clock = new SimulatedClock();
+  private String key = "one";
+  private int status = 200;
+  private String id = "acct_Old";
+  private final StripeAccount account =
+      new StripeAccount(
+          new ScriptedHttp(
+              clock.newLoop(),
+              _ ->
+                  Optional.of(
+                      new HttpResult.Answered(
+                          Response.json(
+                              status, Json.object(out -> out.writeStringField("id", id)))))),
+          URI.create("http://stripe"),
+          "bank",
+          "stripe",
+          () -> key);
+
+  @Test
+  void theRailChangesWithTheAccountAndNotWithTheKey() {
+    assertThat(account.rail()).isEmpty();
+    String old = railWith("one");
+    assertThat(railWith("two")).isEqualTo(old);
+    assertThat(account.key()).isEqualTo("two");
+
+    id = "acct_New";
+    assertThat(railWith("three")).isNotEmpty().isNotEqualTo(old);
+  }
+
+  @Test
+  void aNewKeyIsNotUsedUntilStripeHasAnsweredAboutIt() {
+    String old = railWith("one");
+    status = 503;
+
+    assertThat(railWith("two")).isEqualTo(old);
+    assertThat(account.key()).isEqualTo("one");
+  }
+
+  @Test
+  void eachKeyThatMayNotReadItsAccountIsARailOfItsOwn() {
+    status = 403;
+    String first = railWith("one");
+
+    assertThat(railWith("two")).isNotEmpty().isNotEqualTo(first);
+    assertThat(railWith("one")).isEqualTo(first);
+  }
+
+  private String railWith(String newKey) {
+    key = newKey;
+    clock.runFor(Duration.ofSeconds(2));
+    return account.rail();
+  }
+}

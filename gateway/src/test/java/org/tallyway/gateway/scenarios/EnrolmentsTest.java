@@ -1,0 +1,97 @@
+package org.tallyway.gateway.scenarios;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.tallyway.gateway.pay.ServedBank;
+import org.tallyway.protocol.decision.Kind;
+import org.tallyway.protocol.receipt.Receipt;
+import org.tallyway.sandbox.bank.Books;
+import org.tallyway.spend.AttemptNumber;
+
+/** Gateways whose settings for one bank differ, from each other's or from what they were. */
+class EnrolmentsTest {
+  private final PaymentSide side = new PaymentSide(1);
+
+  @Test
+  void aRailThatLooksLikeAnEarlierOneFreesAndPaysNothing() {
+    long first = AttemptNumber.railOf("first");
+    String twin =
+        IntStream.iterate(0, n -> n + 1)
+            .mapToObj(n -> "rail-" + n)
+            .filter(name -> AttemptNumber.shareAMark(first, AttemptNumber.railOf(name)))
+            .findFirst()
+            .orElseThrow();
+    Receipt receipt = side.issue(Kind.PAY, "bank-0");
+    side.line("bank-0").replyLoss = 1;
+    assertThat(side.pay(0, receipt)).isEqualTo("in_doubt");
+    Books newRail = side.moveToNewRail("bank-0", twin);
+    IntStream.range(0, PaymentSide.GATEWAYS).forEach(side::startGateway);
+    side.runFor(Duration.ofSeconds(15));
+
+    assertThat(side.pay(0, receipt)).isEqualTo("in_doubt");
+    assertThat(side.pay(0, side.issue(Kind.PAY, "bank-0"))).isEqualTo("retry bank_down");
+    assertThat(newRail.executions(0, 10)).isEmpty();
+    assertThat(concerns(0)).singleElement().asString().contains("bank-0", "option rail");
+    assertThat(side.pay(0, side.issue(Kind.PAY, "bank-1"))).isEqualTo("executed");
+  }
+
+  @Test
+  void aBankWaitsForTheSealWhileAnyListedGatewaySaysSo() {
+    side.patientBanks.add("bank-0");
+    side.startGateway(0);
+    side.patientBanks.remove("bank-0");
+    side.runFor(Duration.ofSeconds(2));
+    side.loopOf(0).crash();
+    side.startGateway(2);
+    Receipt receipt = side.issue(Kind.PAY, "bank-0");
+
+    assertThat(List.of(side.pay(2, receipt), side.pay(1, receipt)))
+        .containsOnly("retry awaiting_audit");
+    assertThat(concerns(1)).singleElement().asString().contains("gateway-0", "wait_for_seal");
+
+    side.listedGateways.remove("gateway-0");
+    side.runFor(Duration.ofSeconds(2));
+    assertThat(side.pay(1, receipt)).isEqualTo("executed");
+    assertThat(concerns(1)).isEmpty();
+  }
+
+  @Test
+  void aBankWaitsNoMoreOnceEveryGatewayHasTheSettingOff() {
+    side.patientBanks.clear();
+    IntStream.range(0, PaymentSide.GATEWAYS).forEach(side::startGateway);
+    side.runFor(Duration.ofSeconds(2));
+
+    assertThat(side.pay(0, side.issue(Kind.PAY, PaymentSide.PATIENT_BANK))).isEqualTo("executed");
+  }
+
+  @Test
+  void aBankWhoseKeyIsNotConfirmedIsNeitherPaidNorRefused() {
+    side.gateway(0)
+        .world()
+        .banks()
+        .computeIfPresent("bank-0", (name, bank) -> new ServedBank(name, null, false, bank.desk()));
+
+    assertThat(side.pay(0, side.issue(Kind.PAY, "bank-0"))).isEqualTo("retry bank_down");
+  }
+
+  @Test
+  void anExecutedReceiptStaysSpentAtAGatewayThatCouldNotCarryIt() {
+    Receipt hold = side.issue(Kind.HOLD, "bank-0");
+    side.sealAndAudit();
+    assertThat(side.pay(0, hold)).isEqualTo("executed");
+    side.runFor(Duration.ofSeconds(1));
+    side.line("bank-0").kinds = EnumSet.of(Kind.PAY);
+    side.gateway(2).world().banks().remove("bank-0");
+
+    assertThat(List.of(side.pay(1, hold), side.pay(2, hold))).containsOnly("already_spent");
+  }
+
+  private List<String> concerns(int gateway) {
+    return side.gateway(gateway).world().enrolments().concerns();
+  }
+}

@@ -15,7 +15,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.tallyway.gateway.bank.iso.FileExchange;
+import org.tallyway.gateway.bank.iso.Share;
 import org.tallyway.runtime.config.BankSettings;
 import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.config.Token;
@@ -36,7 +36,7 @@ class PayrollTest {
   static void up() throws Exception {
     cluster = Cluster.up("--gateways", "2", "--shards", "2", "--replicas", "1");
     for (String bank : FILE_BANKS) {
-      for (String folder : FileExchange.FOLDERS) {
+      for (String folder : Share.FOLDERS) {
         Files.createDirectories(cluster.file(bank).resolve(folder));
       }
     }
@@ -218,7 +218,7 @@ class PayrollTest {
   }
 
   @Test
-  void emptiedRecordsPayNobodyTwiceAndOnlyAPersonFreesWhatNoFileHolds() throws Exception {
+  void emptiedRecordsPayNobodyTwiceAndOnlyAPersonClosesWhatCanNoLongerLeave() throws Exception {
     save(
         "wiped.csv",
         """
@@ -249,7 +249,14 @@ class PayrollTest {
         .flatMap(file -> Iso20022.texts(file, "EndToEndId"))
         .containsExactlyInAnyOrderElementsOf(references);
 
-    cluster.run(free).expect(0);
+    String[] reject = {
+      "doubts", "settle", "--list", "rows.txt", "--outcome", "rejected", "--overrule-bank"
+    };
+    assertThat(cluster.run(reject).err()).contains("has not left for the bank");
+    FileTrees.delete(cluster.file("bank-8/outbox"));
+    Files.createDirectory(cluster.file("bank-8/outbox"));
+    assertThat(cluster.run(free).err()).contains("went in the file");
+    cluster.run(reject).expect(0);
     cluster.run("cancel", "wiped.jsonl").expect(0);
   }
 

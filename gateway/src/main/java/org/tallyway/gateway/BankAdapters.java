@@ -35,7 +35,10 @@ import org.tallyway.gateway.bank.RequestPacer;
 import org.tallyway.gateway.bank.iso.Debtor;
 import org.tallyway.gateway.bank.iso.FileBank;
 import org.tallyway.gateway.bank.iso.FileExchange;
+import org.tallyway.gateway.bank.iso.LedgerRegister;
 import org.tallyway.gateway.bank.iso.PostalAddress;
+import org.tallyway.gateway.bank.iso.Share;
+import org.tallyway.gateway.bank.iso.ShareClock;
 import org.tallyway.gateway.bank.keyed.HttpProvider;
 import org.tallyway.gateway.bank.keyed.KeyedBank;
 import org.tallyway.gateway.bank.keyed.Provider;
@@ -46,6 +49,7 @@ import org.tallyway.ledgerapi.LedgerApi;
 import org.tallyway.ledgerapi.LedgerClient;
 import org.tallyway.protocol.board.Status;
 import org.tallyway.protocol.decision.Kind;
+import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.wire.InvalidException;
 import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.NodeContext;
@@ -227,7 +231,7 @@ final class BankAdapters {
         exchange.tellRejectionsTo(news);
         context.loop().execute(() -> keeper.startTellingOfReturns(news));
         disputes.put(bank.name(), exchange::openDisputes);
-        context.reportConcerns(() -> concerns(bank, exchange));
+        context.reportConcerns(() -> exchange.concerns(bank.name()));
         yield loop -> new FileBank(bank.name(), loop, worker, exchange);
       }
       default -> {
@@ -448,15 +452,14 @@ final class BankAdapters {
       throw wrong(bank, "options", invalid.getMessage(), "Give them as the bank does.");
     }
     Path directory = context.config().resolve(bank.option("directory"));
-    var exchange = new FileExchange(directory, debtor, gatherPeriod(bank), new SecureRandom());
-    if (!exchange.isUsable()) {
-      throw wrong(
-          bank,
-          "options.directory",
-          directory + " must hold the writable folders " + String.join(", ", FileExchange.FOLDERS),
-          "Mount it, or create them if this bank is new.");
-    }
-    return exchange;
+    Genesis genesis = context.trust().genesis();
+    String owner = bank.name() + " of the deployment " + genesis.fingerprint().hex();
+    return new FileExchange(
+        new Share(directory, owner, new ShareClock(directory)),
+        debtor,
+        gatherPeriod(bank),
+        new LedgerRegister(context.loop(), ledger, genesis, bank.name()),
+        new SecureRandom());
   }
 
   private static @Nullable PostalAddress debtorsAddress(BankSettings bank) {
@@ -467,14 +470,6 @@ final class BankAdapters {
     return parts.stream().allMatch(String::isEmpty)
         ? null
         : new PostalAddress(parts.get(0), parts.get(1), parts.get(2), parts.get(3));
-  }
-
-  private static List<String> concerns(BankSettings bank, FileExchange exchange) {
-    return exchange.openDisputes() == 0
-        ? List.of()
-        : List.of(
-            bank.name()
-                + " has reported transfers both as settled and as rejected. Read the notes in its attention folder.");
   }
 
   private static ZoneId zone(BankSettings bank) {

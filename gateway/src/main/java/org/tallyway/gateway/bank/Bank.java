@@ -99,6 +99,14 @@ public interface Bank {
     return Optional.empty();
   }
 
+  /**
+   * Has the last say on a ruling, and gives the reason if it is not to be recorded. That is for a
+   * rail that may still have the transfer in hand. It may answer inside the call.
+   */
+  default void admit(RulingOn ruling, Consumer<Optional<String>> obstacle) {
+    obstacle.accept(Optional.empty());
+  }
+
   /** Finds out whether the bank is taking transfers, without sending any. */
   void probe(Consumer<Boolean> up);
 

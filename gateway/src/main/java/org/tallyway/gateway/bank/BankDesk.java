@@ -220,6 +220,11 @@ public final class BankDesk {
     (own && fence && canFence() ? fences : enquiries).add(new Enquiry(attempt, believed));
   }
 
+  /** See {@link Bank#admit}. */
+  public void admit(RulingOn ruling, Consumer<Optional<String>> obstacle) {
+    bank.admit(ruling, obstacle);
+  }
+
   private void conditionChanged() {
     if (bankHealth.isDown()) {
       handOvers.takeQueued().forEach(unsent -> unsent.done().accept(BankAnswer.NOT_EXECUTED));

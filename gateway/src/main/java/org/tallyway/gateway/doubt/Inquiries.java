@@ -1,5 +1,7 @@
 package org.tallyway.gateway.doubt;
 
+import static java.util.Objects.requireNonNull;
+
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -12,12 +14,15 @@ import org.tallyway.client.gateway.PaymentState.Status;
 import org.tallyway.client.gateway.ReturnPage;
 import org.tallyway.gateway.bank.Attempt;
 import org.tallyway.gateway.bank.BankAnswer;
+import org.tallyway.gateway.bank.RulingOn;
 import org.tallyway.gateway.pay.ServedBank;
 import org.tallyway.gateway.pay.Settler;
 import org.tallyway.gateway.pay.WitnessWait;
 import org.tallyway.gateway.pay.World;
+import org.tallyway.ledgerapi.Departure;
 import org.tallyway.ledgerapi.DoubtQuery;
 import org.tallyway.ledgerapi.HandOvers;
+import org.tallyway.ledgerapi.HeldAttempt;
 import org.tallyway.ledgerapi.LedgerApi;
 import org.tallyway.protocol.payment.Fate;
 import org.tallyway.protocol.payment.SlotId;
@@ -139,7 +144,7 @@ public final class Inquiries {
   /**
    * Records what a person has found out from the bank, if it names the attempt that is held and the
    * {@link RulingRule} allows, and gives the slot's state afterwards. On a forgotten attempt no
-   * bank can be asked, so the person's word stands.
+   * bank can be asked, so the person's word stands, unless a rail still knows of the transfer.
    *
    * @param declined told why, in place of {@code done}, if it needs another gateway or a long wait
    */
@@ -155,15 +160,24 @@ public final class Inquiries {
             ruling.slot(),
             reply -> {
               if (reply.isPresent() && AttemptNumber.isForgotten(ruling.attempt())) {
-                settler.now(
-                    Settlement.ofForgotten(ruling.slot(), ruling.ending()), _ -> answer.run());
+                Runnable record =
+                    () ->
+                        settler.now(
+                            Settlement.ofForgotten(ruling.slot(), ruling.ending()),
+                            _ -> answer.run());
+                if (reply.get() instanceof SlotState.Forgotten) {
+                  admit(
+                      List.copyOf(world.banks().values()), ruling, overruleBank, record, declined);
+                } else {
+                  record.run();
+                }
               } else if (reply.orElse(null) instanceof SlotState.Held(OpenClaim held)
                   && held.attempt() == ruling.attempt()) {
                 Duration wait = untilLastArrival(held);
                 RulingRule.beforeAsking(ruling.ending(), held, reachOf(held), wait)
                     .ifPresentOrElse(
                         obstacle -> inWords(obstacle, held, wait).ifPresentOrElse(declined, answer),
-                        () -> apply(ruling.ending(), overruleBank, held, done));
+                        () -> apply(ruling.ending(), overruleBank, held, done, declined));
               } else {
                 answer.run();
               }
@@ -207,21 +221,84 @@ public final class Inquiries {
   }
 
   private void apply(
-      Ending ruled, boolean overruleBank, OpenClaim held, Consumer<Optional<PaymentState>> done) {
+      Ending ruled,
+      boolean overruleBank,
+      OpenClaim held,
+      Consumer<Optional<PaymentState>> done,
+      Consumer<String> declined) {
     askBank(
         held,
         true,
         answer -> {
           Ending proved = answer.word().ending();
-          if (proved == null
-              && RulingRule.afterAsking(ruled, answer.word(), overruleBank).isPresent()) {
+          var settlement =
+              new Settlement(held.slot(), held.attempt(), proved == null ? ruled : proved);
+          Runnable record = () -> settler.now(settlement, _ -> state(held.slot(), done));
+          if (proved != null) {
+            record.run();
+          } else if (RulingRule.afterAsking(ruled, answer.word(), overruleBank).isPresent()) {
             done.accept(Optional.of(stateOf(held, answer)));
+          } else if (reachOf(held) == RulingRule.Reach.OWN_RAIL) {
+            ServedBank bank = requireNonNull(world.banks().get(held.bank()));
+            admit(List.of(bank), settlement, overruleBank, record, declined);
+          } else if (overruleBank) {
+            record.run();
           } else {
-            settler.now(
-                new Settlement(held.slot(), held.attempt(), proved == null ? ruled : proved),
-                _ -> state(held.slot(), done));
+            unlessInAFile(held, record, declined);
           }
         });
+  }
+
+  /** Goes on only if none of these banks' rails objects. */
+  private void admit(
+      List<ServedBank> banks,
+      Settlement ruling,
+      boolean overruleBank,
+      Runnable record,
+      Consumer<String> declined) {
+    var attempt = new Attempt(ruling.slot().reference(world.genesis()), ruling.attempt());
+    var obstacles = new ArrayList<String>();
+    Runnable answered =
+        Countdown.of(
+            banks.size() + 1,
+            () -> obstacles.stream().findFirst().ifPresentOrElse(declined, record));
+    for (ServedBank bank : banks) {
+      bank.desk()
+          .admit(
+              new RulingOn(attempt, ruling.ending(), overruleBank),
+              obstacle -> {
+                obstacle.ifPresent(obstacles::add);
+                answered.run();
+              });
+    }
+    answered.run();
+  }
+
+  /** Only a gateway with the bank's directory can keep a ruling for later reports to contradict. */
+  private void unlessInAFile(OpenClaim held, Runnable record, Consumer<String> declined) {
+    var question =
+        new Departure(
+            new HeldAttempt(held.slot(), held.attempt()),
+            held.bank(),
+            Departure.UNNAMED,
+            Departure.UNNAMED);
+    world
+        .ledger()
+        .depart(
+            world.ledger().shardOf(held.slot()),
+            List.of(question),
+            reply -> {
+              if (reply.isEmpty()) {
+                declined.accept("This gateway cannot reach the ledger's quorum.");
+              } else if (List.of(Departure.UNNAMED, Departure.NEVER).containsAll(reply.get())) {
+                record.run();
+              } else {
+                declined.accept(
+                    "That transfer went in a file, and this gateway does not have "
+                        + held.bank()
+                        + "'s directory. If no gateway has it any more, overrule the bank.");
+              }
+            });
   }
 
   private void askBank(OpenClaim doubt, boolean fence, Consumer<BankAnswer> done) {

@@ -27,11 +27,13 @@ import org.tallyway.gateway.bank.Bank;
 import org.tallyway.gateway.bank.BankAnswer;
 import org.tallyway.gateway.bank.BankDesk;
 import org.tallyway.gateway.bank.RecentRejections;
+import org.tallyway.gateway.bank.RulingOn;
 import org.tallyway.gateway.bank.Transfer;
 import org.tallyway.gateway.board.BoardView;
 import org.tallyway.gateway.pay.ServedBank;
 import org.tallyway.gateway.pay.Settler;
 import org.tallyway.gateway.pay.World;
+import org.tallyway.ledgerapi.Departure;
 import org.tallyway.ledgerapi.DoubtQuery;
 import org.tallyway.ledgerapi.Enrolment;
 import org.tallyway.ledgerapi.LedgerApi;
@@ -62,6 +64,8 @@ class DoubtsTest {
   private final Set<Attempt> askedAbout = new HashSet<>();
   private final LedgerApi ledger = ledger();
   private final Settler settler = new Settler(loop, ledger, new RecentRejections());
+  private String file = Departure.UNNAMED;
+  private Optional<String> objection = Optional.empty();
   private boolean fences;
   private boolean overruleBank;
 
@@ -139,6 +143,38 @@ class DoubtsTest {
     rule(serving(BankAnswer.NOT_SEEN, "east"), ruling);
     assertSettledAs(recorded);
     assertThat(declined).hasSize(recorded == null ? 1 : 0).allMatch(why -> why.contains("rail"));
+  }
+
+  @ParameterizedTest
+  @EnumSource(Settlement.Ending.class)
+  void aRailThatStillHasTheTransferStopsEvenARulingThatOverrulesItsBank(Settlement.Ending ruling) {
+    overruleBank = true;
+    objection = Optional.of("It has not left.");
+    hold(RAIL, 1);
+    rule(serving(BankAnswer.NOT_SEEN, "east"), ruling);
+    assertSettledAs(null);
+    assertThat(declined).containsExactly("It has not left.");
+  }
+
+  @Test
+  void everyRailIsAskedBeforeARulingOnAForgottenAttempt() {
+    var slot = new SlotId(0, 1);
+    held.add(new OpenClaim(slot, "", 0, 0, OpenClaim.Attention.OVERDUE));
+    objection = Optional.of("It has not left.");
+    rule(serving(BankAnswer.NOT_SEEN, "east", "west"), Settlement.Ending.RELEASED);
+    assertThat(settled).isEmpty();
+    objection = Optional.empty();
+    rule(serving(BankAnswer.NOT_SEEN, "east", "west"), Settlement.Ending.RELEASED);
+    assertThat(settled).containsExactly(Settlement.ofForgotten(slot, Settlement.Ending.RELEASED));
+  }
+
+  @Test
+  void aGatewayWithoutTheBanksDirectoryLeavesARulingOnAFileToAnother() {
+    file = "TW20270105-0123456789ABCDEF";
+    hold(RAIL, 1);
+    rule(serving(BankAnswer.UNKNOWN, "west"), Settlement.Ending.EXECUTED);
+    assertSettledAs(null);
+    assertThat(declined).singleElement().asString().contains("directory");
   }
 
   @Test
@@ -227,7 +263,12 @@ class DoubtsTest {
           Object reply =
               switch (method.getName()) {
                 case "doubts" -> Optional.of(page((DoubtQuery) given[1]));
-                case "look" -> Optional.of(new SlotState.Held(held.getFirst()));
+                case "look" ->
+                    Optional.of(
+                        held.getFirst().isForgotten()
+                            ? new SlotState.Forgotten()
+                            : new SlotState.Held(held.getFirst()));
+                case "depart" -> Optional.of(List.of(file));
                 case "enrol" ->
                     Optional.of(
                         Collections.nCopies(
@@ -275,6 +316,11 @@ class DoubtsTest {
     @Override
     public boolean canFence() {
       return fences;
+    }
+
+    @Override
+    public void admit(RulingOn ruling, Consumer<Optional<String>> obstacle) {
+      obstacle.accept(objection);
     }
 
     @Override

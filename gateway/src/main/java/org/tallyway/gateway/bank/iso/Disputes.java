@@ -2,115 +2,146 @@ package org.tallyway.gateway.bank.iso;
 
 import java.io.IOException;
 import java.lang.System.Logger.Level;
-import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
+import java.util.Optional;
+import java.util.stream.Collectors;
 import org.tallyway.gateway.bank.Attempt;
+import org.tallyway.spend.Settlement.Ending;
 
 /**
- * Notes in {@code attention} on transfers that the bank has called both settled and rejected. The
- * ledger keeps the first outcome, so nothing else would show the second. A note stays until a
- * person deletes it. Calls block.
+ * What follows when a report contradicts another, or a person's ruling. The ledger is told of money
+ * that came back or was paid after all, and a note stays in {@code attention} until a person
+ * deletes it. Calls block.
  */
 final class Disputes {
   private static final System.Logger LOG = System.getLogger(Disputes.class.getName());
-  private static final int RETURNS_AT_ONCE = 200;
+  private static final String DAMAGED = "-damaged.txt";
 
   private final Path folder;
-  private final Path returns;
   private final Records records;
+  private final Backlog returns;
+  private final Backlog lateExecutions;
 
   Disputes(Path directory, Records records) {
     folder = directory.resolve("attention");
-    returns = directory.resolve("records/returns");
     this.records = records;
+    returns = new Backlog(directory.resolve("records/returns"));
+    lateExecutions = new Backlog(directory.resolve("records/late-executions"));
   }
 
-  /** Writes a note if the newest report on a file takes part in a contradiction. */
-  void look(StatusReport newest, List<StatusReport> others) throws IOException {
-    if (others.isEmpty()) {
-      return;
+  /** The codes of payments that came back, by reference. */
+  Backlog returns() {
+    return returns;
+  }
+
+  /** The attempts that were settled after a rejection or a ruling, by {@link Records#nameOf}. */
+  Backlog lateExecutions() {
+    return lateExecutions;
+  }
+
+  /**
+   * Acts on each contradiction that the newest report on a file brings.
+   *
+   * @param all includes the newest
+   */
+  void look(StatusReport newest, FileReports before, FileReports all) throws IOException {
+    var disputed = new ArrayList<String>();
+    boolean isNews = false;
+    for (Attempt attempt : all.transfers()) {
+      TransferReports said = all.on(attempt);
+      boolean listed = !all.contents().isEmpty();
+      Optional<Ending> ruled =
+          listed && (said.hasSettlement() || said.hasRejection())
+              ? records.rulingOn(attempt)
+              : Optional.empty();
+      if (said.isContradictory() || ruled.filter(ruling -> contradicts(said, ruling)).isPresent()) {
+        disputed.add(attempt.reference());
+        TransferReports latest = all.in(newest, attempt);
+        if (latest.addsTo(before.on(attempt))) {
+          isNews = true;
+          if (listed) {
+            keepForLedger(attempt, newest.codeOf(attempt), latest, said, ruled);
+          }
+        }
+      }
     }
-    String messageId = newest.messageId();
-    List<StatusReport> all = Stream.concat(others.stream(), Stream.of(newest)).toList();
-    List<String> disputed =
-        records.transfersOf(messageId, all).stream()
-            .filter(attempt -> TransferReports.of(all, attempt).isContradictory())
-            .map(Attempt::reference)
-            .toList();
-    if (disputed.isEmpty()) {
-      return;
+    if (isNews) {
+      note(all.messageId(), disputed);
     }
-    Path note = Files.createDirectories(folder).resolve(messageId + ".txt");
+  }
+
+  /** A report that cannot be read may have contradicted the others. */
+  void noteDamage(FileReports file) throws IOException {
+    String name = file.messageId() + DAMAGED;
+    if (!file.damaged().isEmpty() && !Folders.has(folder.resolve(name))) {
+      String text =
+          """
+          These reports on %s can no longer be read, so its open payments stay in doubt.
+          Put all of the bank's reports on that file in the inbox again. Then delete these, and this note.
+
+          %s
+          """
+              .formatted(
+                  file.messageId(),
+                  file.damaged().stream().map(Path::toString).collect(Collectors.joining("\n")));
+      LOG.log(
+          Level.WARNING,
+          "A kept report is damaged. Read " + Folders.write(folder, name, text) + ".");
+    }
+  }
+
+  /** The notes that no person has dealt with. */
+  List<String> notes() throws IOException {
+    return Folders.names(folder, "TW*.txt");
+  }
+
+  static boolean isOfDamage(String note) {
+    return note.endsWith(DAMAGED);
+  }
+
+  private static boolean contradicts(TransferReports said, Ending ruling) {
+    return ruling == Ending.EXECUTED ? said.hasRejection() : said.hasSettlement();
+  }
+
+  private void keepForLedger(
+      Attempt attempt,
+      String code,
+      TransferReports latest,
+      TransferReports said,
+      Optional<Ending> ruled)
+      throws IOException {
+    // Once an attempt is released, it may be another that the ledger has as executed.
+    if (latest.isSentBack() && !ruled.equals(Optional.of(Ending.RELEASED))) {
+      returns.add(attempt.reference(), code);
+    }
+    boolean calledUnpaid =
+        said.hasFault() || ruled.filter(ruling -> ruling != Ending.EXECUTED).isPresent();
+    if (calledUnpaid && said.isSettled() && latest.hasSettlement() && !latest.hasRejection()) {
+      lateExecutions.add(Records.nameOf(attempt), "");
+    }
+  }
+
+  private void note(String messageId, List<String> disputed) throws IOException {
     String text =
         """
-        The bank has reported these transfers both as settled and as rejected. Its reports are in
-        %s
-        Ask the bank where the money is. Issue none of them anew until it says. Then delete this note.
+        These transfers have been called both settled and rejected, by the bank or in a person's ruling.
+        The bank's reports are in %s
+        Ask the bank where the money is, and issue none of them anew until it says.
+        If one has been issued or sent anew, its worker may have been paid twice. Then delete this note.
 
         %s
         """
             .formatted(records.folderOf(messageId), String.join("\n", disputed));
-    Files.writeString(
-        note,
-        text,
-        StandardOpenOption.CREATE,
-        StandardOpenOption.TRUNCATE_EXISTING,
-        StandardOpenOption.SYNC);
-    Marks.sync(folder);
-    keepReturns(
-        newest,
-        records.contentsOf(messageId).stream()
-            .filter(
-                attempt ->
-                    TransferReports.of(others, attempt)
-                        .isUndoneBy(TransferReports.of(List.of(newest), attempt)))
-            .toList());
+    String name = messageId + ".txt";
+    if (Folders.read(folder.resolve(name)).equals(Optional.of(text))) {
+      return;
+    }
+    Path note = Folders.write(folder, name, text);
     LOG.log(
         Level.WARNING,
-        "The bank has both settled and rejected %s of the transfers in %s, first %s. Read %s."
+        "%s of the transfers in %s have been called both settled and rejected, first %s. Read %s."
             .formatted(disputed.size(), messageId, disputed.getFirst(), note));
-  }
-
-  /** How many notes no person has dealt with. */
-  int count() throws IOException {
-    try (Stream<Path> notes = Files.list(folder)) {
-      return (int) notes.count();
-    } catch (NoSuchFileException neverUsed) {
-      return 0;
-    }
-  }
-
-  /** The references of payments that came back, until the ledger has heard of them. */
-  List<String> returns() throws IOException {
-    try (Stream<Path> files = Files.list(returns)) {
-      return files.limit(RETURNS_AT_ONCE).map(file -> String.valueOf(file.getFileName())).toList();
-    } catch (NoSuchFileException neverUsed) {
-      return List.of();
-    }
-  }
-
-  void forgetReturn(String reference) throws IOException {
-    Files.deleteIfExists(returns.resolve(reference));
-  }
-
-  /** The bank's code for a return that is kept, or nothing. */
-  String codeOfReturn(String reference) throws IOException {
-    try {
-      return Files.readString(returns.resolve(reference));
-    } catch (NoSuchFileException toldByAnother) {
-      return "";
-    }
-  }
-
-  private void keepReturns(StatusReport report, List<Attempt> undone) throws IOException {
-    Files.createDirectories(returns);
-    for (Attempt attempt : undone) {
-      Files.writeString(returns.resolve(attempt.reference()), report.codeOf(attempt));
-    }
-    Marks.sync(returns);
   }
 }

@@ -16,11 +16,13 @@ import org.tallyway.gateway.bank.Attempt;
 import org.tallyway.gateway.bank.Bank;
 import org.tallyway.gateway.bank.BankAnswer;
 import org.tallyway.gateway.bank.BankNews;
+import org.tallyway.gateway.bank.RulingOn;
 import org.tallyway.gateway.bank.Transfer;
 import org.tallyway.ledgerapi.Return;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.decision.Kind;
 import org.tallyway.runtime.Loop;
+import org.tallyway.runtime.flow.Conveyor;
 
 /** Puts a {@link FileExchange} on a worker of its own, so that a hung disk holds up no loop. */
 public final class FileBank implements Bank {
@@ -33,14 +35,23 @@ public final class FileBank implements Bank {
 
   private static final Duration RETURNS_PAUSE = Duration.ofSeconds(1);
 
+  /** How long a round may keep the worker at joining parts. */
+  private static final long SLICE_NANOS = Duration.ofMillis(500).toNanos();
+
+  /** As many as {@code doubts settle} has under way. */
+  private static final int RULINGS_AT_ONCE = 32;
+
   /** Twice what a desk has in flight. Only a hung disk leaves more behind. */
   private static final int MAX_QUEUED_TASKS = 32;
+
+  private record Asked(RulingOn ruling, Consumer<Optional<String>> done) {}
 
   private final String name;
   private final Loop loop;
   private final Executor worker;
   private final FileExchange exchange;
   private final List<String> heardReturns = new ArrayList<>();
+  private final Conveyor<Asked> rulings;
   private int queued;
   private long collectedAt;
 
@@ -52,6 +63,7 @@ public final class FileBank implements Bank {
     this.loop = loop;
     this.worker = worker;
     this.exchange = exchange;
+    rulings = new Conveyor<>(loop, RULINGS_AT_ONCE, 1, this::admitAll);
     collectedAt = loop.nanoTime() - COLLECTION_PERIOD_NANOS;
   }
 
@@ -64,8 +76,11 @@ public final class FileBank implements Bank {
         ROUND_PAUSE,
         () ->
             offLoop(
-                inTime -> {
-                  exchange.sendWhatIsDue(Instant.ofEpochMilli(loop.utcMillis()), inTime);
+                _ -> {
+                  long began = loop.nanoTime();
+                  exchange.sendWhatIsDue(
+                      Instant.ofEpochMilli(loop.utcMillis()),
+                      () -> loop.nanoTime() - began < SLICE_NANOS);
                   exchange.collectReports();
                   return true;
                 },
@@ -74,8 +89,8 @@ public final class FileBank implements Bank {
   }
 
   /**
-   * From now on tells of each payment that the bank rejected after it had settled it, again and
-   * again until that is heard. Call it for one of an exchange's adapters.
+   * From now on tells of each payment that the bank rejected after it had settled it, or the other
+   * way round, again and again until that is heard. Call it for one of an exchange's adapters.
    *
    * @param listener must say on the loop that it needs no more telling
    */
@@ -86,7 +101,10 @@ public final class FileBank implements Bank {
           List<String> heard = List.copyOf(heardReturns);
           heardReturns.clear();
           offLoop(
-              _ -> exchange.returnsBut(heard),
+              _ -> {
+                exchange.tellOfLateExecutions();
+                return exchange.returnsBut(heard);
+              },
               Map.<String, String>of(),
               codes -> {
                 codes.forEach(
@@ -135,6 +153,11 @@ public final class FileBank implements Bank {
   }
 
   @Override
+  public boolean holdsBack(Decision decision) {
+    return awaitsFunds() || !exchange.wasUsable();
+  }
+
+  @Override
   public List<String> payerFaults() {
     return awaitsFunds()
         ? List.of(
@@ -177,6 +200,30 @@ public final class FileBank implements Bank {
         },
         Collections.nCopies(attempts.size(), BankAnswer.UNKNOWN),
         answers);
+  }
+
+  @Override
+  public void admit(RulingOn ruling, Consumer<Optional<String>> obstacle) {
+    rulings.add(new Asked(ruling, obstacle));
+  }
+
+  private void admitAll(List<Asked> batch, Runnable returned) {
+    offLoop(
+        inTime ->
+            inTime.getAsBoolean()
+                ? exchange.admit(batch.stream().map(Asked::ruling).toList())
+                : late(batch),
+        late(batch),
+        obstacles -> {
+          returned.run();
+          for (int i = 0; i < batch.size(); i++) {
+            batch.get(i).done().accept(obstacles.get(i));
+          }
+        });
+  }
+
+  private List<Optional<String>> late(List<Asked> batch) {
+    return Collections.nCopies(batch.size(), Optional.of(name + "'s directory does not answer."));
   }
 
   private <T> void offLoop(Function<BooleanSupplier, T> work, T ifLate, Consumer<T> done) {

@@ -5,9 +5,6 @@ import static java.util.Objects.requireNonNull;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.System.Logger.Level;
-import java.nio.file.DirectoryIteratorException;
-import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -15,7 +12,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -23,12 +19,15 @@ import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import org.tallyway.gateway.bank.Attempt;
 import org.tallyway.gateway.bank.BankAnswer;
 import org.tallyway.gateway.bank.BankNews;
+import org.tallyway.gateway.bank.RulingOn;
 import org.tallyway.gateway.bank.Transfer;
+import org.tallyway.ledgerapi.Departure;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.wire.InvalidException;
 
@@ -41,27 +40,27 @@ import org.tallyway.protocol.wire.InvalidException;
  * left. Any other can only keep it from leaving later.
  */
 public final class FileExchange {
-  public static final List<String> FOLDERS = List.of("outbox", "inbox", "records");
-
   private static final System.Logger LOG = System.getLogger(FileExchange.class.getName());
   private static final int WARNINGS_REMEMBERED = 1000;
 
   /** More than can be waiting behind a hung disk, whose callers have stopped listening. */
   private static final int HELD_BACK_REMEMBERED = 50_000;
 
-  /** How far a drafted file has come, with the reports on it. */
-  private record Progress(BankAnswer unlessReported, List<StatusReport> reports) {}
-
-  private final Path directory;
+  private final Share share;
   private final Debtor debtor;
+  private final Register register;
   private final Records records;
   private final Inbox inbox;
+  private final Outbox outbox;
   private final Disputes disputes;
   private final Shortages shortages;
+  private final StuckFiles stuck;
   private final Gathering gathering;
   private final Set<String> warnings = new HashSet<>();
   private final SequencedSet<Attempt> heldBack = new LinkedHashSet<>();
-  private volatile int openDisputes;
+  private volatile Optional<String> obstacle = Optional.empty();
+  private volatile List<String> notes = List.of();
+  private volatile List<Path> stuckFiles = List.of();
   private volatile boolean awaitsFunds;
   private volatile BankNews news = BankNews.UNHEARD;
 
@@ -69,14 +68,33 @@ public final class FileExchange {
    * @param gatherPeriod how long transfers may wait to share a file; zero sends each lot at once
    */
   public FileExchange(
-      Path directory, Debtor debtor, Duration gatherPeriod, RandomGenerator random) {
-    this.directory = directory;
+      Share share,
+      Debtor debtor,
+      Duration gatherPeriod,
+      Register register,
+      RandomGenerator random) {
+    this(share, debtor, gatherPeriod, register, random, Inbox::read);
+  }
+
+  FileExchange(
+      Share share,
+      Debtor debtor,
+      Duration gatherPeriod,
+      Register register,
+      RandomGenerator random,
+      Inbox.Reader reader) {
+    this.share = share;
     this.debtor = debtor;
-    records = new Records(directory.resolve("records"), random);
-    disputes = new Disputes(directory, records);
-    shortages = new Shortages(directory, records);
-    inbox = new Inbox(directory.resolve("inbox"), records, disputes, shortages);
-    gathering = new Gathering(directory, gatherPeriod, debtor, records, this::warn);
+    this.register = register;
+    records = new Records(share.resolve("records"), random);
+    disputes = new Disputes(share.directory(), records);
+    shortages = new Shortages(share.directory(), records);
+    stuck = new StuckFiles(share.directory(), this::warn);
+    inbox = new Inbox(share.resolve("inbox"), records, disputes, shortages, reader, this::warn);
+    outbox = new Outbox(share.resolve("outbox"), records, register);
+    gathering =
+        new Gathering(
+            share, gatherPeriod, new Joining.Tools(debtor, share.clock(), records, outbox, stuck));
   }
 
   /** From now on passes on the bank's reasons for rejections. */
@@ -84,15 +102,21 @@ public final class FileExchange {
     news = listener;
   }
 
-  public boolean isUsable() {
-    return FOLDERS.stream()
-        .map(directory::resolve)
-        .allMatch(folder -> Files.isDirectory(folder) && Files.isWritable(folder));
+  boolean isUsable() {
+    Optional<String> found = share.obstacle(records);
+    found.ifPresent(this::warn);
+    obstacle = found;
+    return found.isEmpty();
+  }
+
+  /** Whether it could be used when it was last tried. Any thread may ask. */
+  boolean wasUsable() {
+    return obstacle.isEmpty();
   }
 
   /** The notes that wait for a person, as of the last collection. Any thread may ask. */
   public int openDisputes() {
-    return openDisputes;
+    return notes.size();
   }
 
   /** Whether a shortage is noted, as of the last collection. Any thread may ask. */
@@ -100,17 +124,42 @@ public final class FileExchange {
     return awaitsFunds;
   }
 
+  /** What a person must see to, in sentences that name the bank. Any thread may ask. */
+  public List<String> concerns(String bank) {
+    var concerns = new ArrayList<String>();
+    obstacle.ifPresent(why -> concerns.add(bank + "'s payments wait. " + why));
+    if (!notes.stream().allMatch(Disputes::isOfDamage)) {
+      concerns.add(
+          bank
+              + " has transfers that were reported or ruled both as settled and as rejected. Read the notes in its attention folder.");
+    }
+    if (notes.stream().anyMatch(Disputes::isOfDamage)) {
+      concerns.add(bank + " has damaged reports. Read the notes in its attention folder.");
+    }
+    stuckFiles.stream()
+        .findFirst()
+        .ifPresent(
+            first ->
+                concerns.add(
+                    "%s has files that no gateway will send, first %s. The gateways' logs say what to do."
+                        .formatted(bank, first)));
+    return concerns;
+  }
+
   /** Why a payment cannot go in a file, if it cannot. Any thread may ask. */
   Optional<String> obstacleTo(Decision payment) {
     return debtor.sepa() ? Sepa.obstacleTo(payment) : Optional.empty();
   }
 
-  void sendWhatIsDue(Instant now, BooleanSupplier stillWanted) {
+  /**
+   * @param inTime false once the rest must be left to the next call
+   */
+  void sendWhatIsDue(Instant now, BooleanSupplier inTime) {
     try {
       if (isUsable()) {
-        gathering.sendWhatIsDue(now, stillWanted);
+        gathering.sendWhatIsDue(now, inTime);
       }
-    } catch (IOException | DirectoryIteratorException failure) {
+    } catch (IOException | UncheckedIOException failure) {
       warnOf(failure);
     }
   }
@@ -132,145 +181,151 @@ public final class FileExchange {
 
   void collectReports() {
     try {
-      inbox.collect();
-      openDisputes = disputes.count();
-      awaitsFunds = shortages.areNoted();
-    } catch (IOException | UncheckedIOException | DirectoryIteratorException failure) {
+      if (isUsable()) {
+        inbox.collect();
+        notes = disputes.notes();
+        awaitsFunds = shortages.areNoted();
+        stuckFiles = stuck.review();
+      }
+    } catch (IOException | UncheckedIOException failure) {
       warnOf(failure);
     }
   }
 
-  /** Forgets the returns that the ledger has heard of, and gives the others' codes by reference. */
+  /** Forgets the returns that the ledger has heard of, and gives others' codes by reference. */
   Map<String, String> returnsBut(List<String> heard) {
     try {
-      for (String reference : heard) {
-        disputes.forgetReturn(reference);
+      if (isUsable()) {
+        for (String reference : heard) {
+          disputes.returns().remove(reference);
+        }
+        return disputes.returns().next();
       }
-      var codes = new LinkedHashMap<String, String>();
-      for (String reference : disputes.returns()) {
-        codes.put(reference, disputes.codeOfReturn(reference));
-      }
-      return codes;
-    } catch (IOException | UncheckedIOException failure) {
+    } catch (IOException failure) {
       warnOf(failure);
-      return Map.of();
+    }
+    return Map.of();
+  }
+
+  /** Tells the ledger of some transfers that the bank has paid after all. */
+  void tellOfLateExecutions() {
+    try {
+      List<Attempt> untold =
+          isUsable()
+              ? Records.attemptsIn(String.join("\n", disputes.lateExecutions().next().keySet()))
+              : List.of();
+      if (!untold.isEmpty()) {
+        for (Attempt heard : register.executeLate(untold)) {
+          disputes.lateExecutions().remove(Records.nameOf(heard));
+        }
+      }
+    } catch (IOException failure) {
+      warnOf(failure);
     }
   }
 
   List<BankAnswer> enquire(List<Attempt> attempts, boolean fence) {
+    boolean readable = isUsable() && (!fence || fenced(attempts));
+    Tracing tracing = tracing();
+    return attempts.stream()
+        .map(
+            attempt -> {
+              if (heldBack.contains(attempt)) {
+                return BankAnswer.NOT_EXECUTED;
+              }
+              return readable ? answer(attempt, fence, tracing) : BankAnswer.UNKNOWN;
+            })
+        .toList();
+  }
+
+  /** Gives for each ruling why it is not to be recorded, or nothing. */
+  List<Optional<String>> admit(List<RulingOn> rulings) {
     try {
-      if (fence) {
-        records.bind(attempts, Records.NO_FILE);
-      }
-    } catch (IOException failure) {
-      warnOf(failure);
-      return Collections.nCopies(attempts.size(), BankAnswer.UNKNOWN);
+      return isUsable()
+          ? new Rulings(share, records, register, disputes.lateExecutions(), this::tracing)
+              .admit(rulings)
+          : Collections.nCopies(rulings.size(), obstacle);
+    } catch (IOException | UncheckedIOException failure) {
+      return Collections.nCopies(rulings.size(), Optional.of(share.troubleWith(failure)));
     }
-    var files = new HashMap<String, Progress>();
-    return attempts.stream().map(attempt -> answer(attempt, fence, files)).toList();
   }
 
   private BankAnswer send(List<Transfer> batch, Instant now, BooleanSupplier stillWanted) {
     List<Credit> credits = batch.stream().map(Credit::of).toList();
+    List<Attempt> attempts = batch.stream().map(Transfer::attempt).toList();
+    boolean waits = gathering.takes(credits);
     String messageId;
-    boolean bound;
+    boolean ready;
     try {
-      if (!isUsable()) {
-        throw new NoSuchFileException(String.join(", ", FOLDERS));
-      }
-      if (shortages.areNoted()) {
-        return holdBack(batch);
+      if (!isUsable() || shortages.areNoted()) {
+        return holdBack(attempts);
       }
       messageId = records.draft(now, debtor, credits);
-      bound = records.bind(batch.stream().map(Transfer::attempt).toList(), messageId);
-    } catch (IOException | InvalidException failure) {
+      records.touch(messageId, share.clock().instant());
+      ready =
+          records.bind(attempts, messageId) && (waits || outbox.book(messageId, unnamed(attempts)));
+    } catch (IOException | UncheckedIOException | InvalidException failure) {
       warnOf(failure);
-      return holdBack(batch);
+      return holdBack(attempts);
     }
     try {
-      if (!records.release(messageId, bound && stillWanted.getAsBoolean())) {
-        return holdBack(batch);
+      if (!records.release(messageId, ready && stillWanted.getAsBoolean())) {
+        return holdBack(attempts);
       }
-      gathering.dispatch(messageId, credits, now);
+      if (waits) {
+        gathering.add(messageId, credits);
+      } else {
+        outbox.put(messageId);
+      }
       return BankAnswer.PENDING;
-    } catch (IOException failure) {
+    } catch (IOException | UncheckedIOException failure) {
       warnOf(failure);
       return BankAnswer.UNKNOWN;
     }
   }
 
-  private BankAnswer holdBack(List<Transfer> batch) {
-    batch.forEach(transfer -> heldBack.add(transfer.attempt()));
+  private static Map<Attempt, String> unnamed(List<Attempt> attempts) {
+    return attempts.stream().collect(Collectors.toMap(Function.identity(), _ -> Departure.UNNAMED));
+  }
+
+  private BankAnswer holdBack(List<Attempt> attempts) {
+    heldBack.addAll(attempts);
     while (heldBack.size() > HELD_BACK_REMEMBERED) {
       heldBack.removeFirst();
     }
     return BankAnswer.NOT_EXECUTED;
   }
 
-  private BankAnswer answer(Attempt attempt, boolean fence, Map<String, Progress> files) {
-    if (heldBack.contains(attempt)) {
-      return BankAnswer.NOT_EXECUTED;
-    }
+  private boolean fenced(List<Attempt> attempts) {
     try {
-      String messageId = records.fileOf(attempt).orElse(null);
-      if (messageId == null || messageId.equals(Records.NO_FILE)) {
-        return BankAnswer.NOT_SEEN;
+      records.bind(attempts, Records.NO_FILE);
+      return true;
+    } catch (IOException failure) {
+      warnOf(failure);
+      return false;
+    }
+  }
+
+  private BankAnswer answer(Attempt attempt, boolean fence, Tracing tracing) {
+    try {
+      Tracing.Trace trace = tracing.of(attempt, fence);
+      BankAnswer answer = trace.answer();
+      if (answer == BankAnswer.REJECTED) {
+        trace.fault().ifPresent(why -> news.rejected(attempt.reference(), why.code(), why.words()));
       }
-      Progress progress = files.get(messageId);
-      if (progress == null) {
-        progress = progressOf(messageId, fence);
-        files.put(messageId, progress);
-      }
-      TransferReports said = TransferReports.of(progress.reports(), attempt);
-      if (said.outcome().equals(Optional.of(BankAnswer.REJECTED))) {
-        explain(attempt, progress.reports());
-      }
-      if (said.isUnfunded()) {
-        return BankAnswer.UNFUNDED;
-      }
-      return said.outcome()
-          .orElse(said.hasRejection() ? BankAnswer.DISPUTED : progress.unlessReported());
-    } catch (IOException | DirectoryIteratorException failure) {
+      return answer;
+    } catch (IOException | UncheckedIOException failure) {
       warnOf(failure);
       return BankAnswer.UNKNOWN;
     }
   }
 
-  private void explain(Attempt rejected, List<StatusReport> reports) {
-    reports.stream()
-        .flatMap(report -> report.faultOf(rejected).stream())
-        .findFirst()
-        .ifPresent(why -> news.rejected(rejected.reference(), why.code(), why.words()));
-  }
-
-  private Progress progressOf(String messageId, boolean fence) throws IOException {
-    boolean released =
-        records.isReleased(messageId) || (fence && records.release(messageId, false));
-    var reports = new ArrayList<>(inbox.reportsOn(messageId));
-    if (released) {
-      warnIfStranded(messageId);
-    }
-    Optional<String> joined = records.joinedInto(messageId);
-    if (joined.isPresent() && records.isReleased(joined.get())) {
-      warnIfStranded(joined.get());
-      reports.addAll(inbox.reportsOn(joined.get()));
-    }
-    return new Progress(released ? BankAnswer.PENDING : BankAnswer.NOT_SEEN, reports);
-  }
-
-  /**
-   * No other gateway finishes the move: a power cut can undo one that the bank has already seen.
-   */
-  private void warnIfStranded(String released) {
-    if (Files.exists(records.draftOf(released))) {
-      warn(
-          records.draftOf(released)
-              + " was released and has not reached the outbox. If it stays, and the bank has none of its transfers, move it there.");
-    }
+  private Tracing tracing() {
+    return new Tracing(share, records, inbox, disputes, stuck);
   }
 
   private void warnOf(Exception failure) {
-    warn(directory + " cannot be used (" + failure + "). Check its mount, mode and free space.");
+    warn(share.troubleWith(failure));
   }
 
   private void warn(String message) {

@@ -1,238 +1,207 @@
 package org.tallyway.gateway.bank.iso;
 
-import static java.util.Comparator.comparing;
-
 import java.io.IOException;
-import java.nio.file.DirectoryStream;
-import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.tallyway.gateway.bank.iso.Waiting.Part;
 
 /**
- * Joins released files that wait in {@code waiting} into fewer, and sends those. Any gateway may do
- * it for all, so one that dies strands nothing.
- *
- * <p>A waiting file is a <em>part</em>. It is bound to one joined file at a time, and to another
- * only once that is withdrawn. It leaves {@code waiting} before its joined file reaches the outbox,
- * so records that were put back cannot send it again. Calls block.
+ * Decides when the released files in {@code waiting} are joined into fewer, and which. Any gateway
+ * may do it for all, so one that dies strands nothing. Ages go by the share's clock. Calls block.
  */
 final class Gathering {
   static final String FOLDER = "waiting";
+
+  /** A draft that nobody has touched for this long was left by a gateway that died or is paused. */
+  static final Duration ABANDONED = Duration.ofSeconds(5);
 
   private static final int MAX_TRANSFERS = 1000;
 
   /** Long enough for the parts of one request to arrive. */
   private static final Duration SHORTEST_WAIT = Duration.ofMillis(500);
 
-  /** A joined file that has no fate by this age was left by a gateway that died or is paused. */
-  private static final Duration ABANDONED = Duration.ofSeconds(5);
-
-  /** A part that is this overdue may have come back from a backup, so a person must send it. */
+  /** Someone may have paid by hand what was this overdue when a gateway first saw it. */
   private static final Duration STALE = Duration.ofMinutes(10);
 
-  private static final Pattern NAME =
-      Pattern.compile("([0-9]{1,15})-([A-Z0-9]{3})-([0-9]{1,6})-(TW[0-9A-F-]+)\\.xml");
+  /** Leaves the worker to other tasks while the ledger is silent. */
+  private static final Duration RETRY = Duration.ofSeconds(3);
 
-  private record Part(Path file, Instant made, String currency, int count, String messageId) {}
-
-  private final Path folder;
-  private final Path outbox;
+  private final Share share;
+  private final Waiting waiting;
   private final Duration period;
-  private final Debtor debtor;
   private final Records records;
-  private final Consumer<String> warnings;
+  private final StuckFiles stuck;
+  private final Joining.Tools tools;
+  private final Set<String> seenInTime = new HashSet<>();
+  private final ArrayDeque<List<Part>> planned = new ArrayDeque<>();
+  private @Nullable Joining joining;
+  private @Nullable Instant failedAt;
 
-  Gathering(
-      Path directory, Duration period, Debtor debtor, Records records, Consumer<String> warnings) {
-    folder = directory.resolve(FOLDER);
-    outbox = directory.resolve("outbox");
+  Gathering(Share share, Duration period, Joining.Tools tools) {
+    this.share = share;
+    waiting = new Waiting(share.resolve(FOLDER));
     this.period = period;
-    this.debtor = debtor;
-    this.records = records;
-    this.warnings = warnings;
+    records = tools.records();
+    stuck = tools.stuck();
+    this.tools = tools;
   }
 
-  /** Sends a released draft on its way: to wait for others, or else straight to the outbox. */
-  void dispatch(String messageId, List<Credit> credits, Instant now) throws IOException {
-    if (period.isZero() || credits.size() >= MAX_TRANSFERS) {
-      move(messageId, outbox.resolve(messageId + ".xml"));
-      return;
-    }
-    try {
-      Files.createDirectory(folder);
-      Marks.sync(folder.resolve(".."));
-    } catch (FileAlreadyExistsException madeEarlier) {
-      // It is made once.
-    }
-    String name =
-        "%s-%s-%s-%s.xml"
-            .formatted(
-                now.toEpochMilli(), credits.getFirst().currency(), credits.size(), messageId);
-    move(messageId, folder.resolve(name));
+  /** Whether a lot waits for others. If not, it goes straight to the outbox. */
+  boolean takes(List<Credit> credits) {
+    return !period.isZero() && credits.size() < MAX_TRANSFERS;
+  }
+
+  void add(String released, List<Credit> credits) throws IOException {
+    records.moveDraft(released, waiting.placeFor(released, credits, share.clock().instant()));
   }
 
   /**
    * Sends all that waits if a period has passed since that was last done, and else only full files.
    *
-   * @param stillWanted asked at the last moment at which a file can be withdrawn
+   * @param now by this gateway's clock, which dates a file
+   * @param inTime false once the rest must be left to the next call
    */
-  void sendWhatIsDue(Instant now, BooleanSupplier stillWanted) throws IOException {
-    List<Part> parts = waiting();
+  void sendWhatIsDue(Instant now, BooleanSupplier inTime) throws IOException {
+    if (joining == null && planned.isEmpty()) {
+      plan();
+    }
+    while (joining != null || !planned.isEmpty()) {
+      Joining current =
+          joining == null ? new Joining(tools, planned.removeFirst(), this::isStale) : joining;
+      joining = null;
+      switch (current.advance(now, inTime)) {
+        case UNFINISHED -> {
+          joining = current;
+          return;
+        }
+        case DONE -> {}
+        case FAILED -> {
+          planned.clear();
+          failedAt = share.clock().instant();
+        }
+      }
+    }
+  }
+
+  private void plan() throws IOException {
+    List<Part> parts = waiting.parts();
+    seenInTime.retainAll(parts.stream().map(Part::messageId).collect(Collectors.toSet()));
     if (parts.isEmpty()) {
+      failedAt = null;
       return;
     }
-    boolean due = isDue(parts.getFirst(), now);
+    Instant now = share.clock().instant();
+    parts.stream()
+        .filter(part -> part.made().plus(period).plus(STALE).isAfter(now))
+        .forEach(part -> seenInTime.add(part.messageId()));
+    if (failedAt != null && !hasPassed(RETRY, failedAt, now)) {
+      return;
+    }
+    boolean due = failedAt != null || isDue(parts.getFirst(), now);
     if (!due && parts.stream().mapToInt(Part::count).sum() <= MAX_TRANSFERS) {
       return;
     }
     var free = new ArrayList<Part>();
     for (Part part : parts) {
-      if (isFree(part, now)) {
-        free.add(part);
+      switch (standingOf(part, now)) {
+        case BEING_JOINED -> {
+          return;
+        }
+        case FREE -> {
+          if (due || !stuck.has(part.messageId())) {
+            free.add(part);
+          }
+        }
+        case OUT -> {}
       }
     }
+    failedAt = null;
     if (due && !free.isEmpty()) {
       Files.setLastModifiedTime(Files.write(lastSent(), new byte[0]), FileTime.from(now));
     }
-    for (List<Part> ofCurrency :
-        free.stream()
-            .collect(Collectors.groupingBy(Part::currency, TreeMap::new, Collectors.toList()))
-            .values()) {
-      sendInFiles(ofCurrency, due, now, stillWanted);
-    }
+    free.stream()
+        .collect(Collectors.groupingBy(Part::currency, TreeMap::new, Collectors.toList()))
+        .values()
+        .forEach(ofCurrency -> planFiles(ofCurrency, due));
   }
 
-  private void sendInFiles(List<Part> parts, boolean all, Instant now, BooleanSupplier stillWanted)
-      throws IOException {
+  private void planFiles(List<Part> parts, boolean all) {
     int first = 0;
     int count = 0;
     for (int i = 0; i < parts.size(); i++) {
       count += parts.get(i).count();
       if (count > MAX_TRANSFERS && i > first) {
-        if (!send(parts.subList(first, i), now, stillWanted)) {
-          return;
-        }
+        planned.add(parts.subList(first, i));
         first = i;
         count = parts.get(i).count();
       }
     }
     if (all) {
-      send(parts.subList(first, parts.size()), now, stillWanted);
+      planned.add(parts.subList(first, parts.size()));
     }
   }
 
-  /** False if another gateway is at the same work, or time is up. */
-  private boolean send(List<Part> parts, Instant now, BooleanSupplier stillWanted)
-      throws IOException {
-    var credits = new ArrayList<Credit>();
-    var sound = new ArrayList<Part>();
-    for (Part part : parts) {
-      try {
-        byte[] xml = Files.readAllBytes(part.file());
-        if (records.isWhole(part.messageId(), xml)) {
-          credits.addAll(TransferFile.read(xml));
-          sound.add(part);
-        } else {
-          warnings.accept(part.file() + " is damaged, and is not sent. Check the disk.");
-        }
-      } catch (NoSuchFileException takenByAnother) {
-        return false;
+  private enum Standing {
+    FREE,
+    /** Another gateway is at the same work, and two would only get in each other's way. */
+    BEING_JOINED,
+    OUT
+  }
+
+  /** It clears up after a gateway that stopped halfway. */
+  private Standing standingOf(Part part, Instant now) throws IOException {
+    try {
+      String joined = records.joinedInto(part.messageId()).orElse(null);
+      if (joined == null) {
+        return Standing.FREE;
       }
-    }
-    if (sound.isEmpty()) {
-      return true;
-    }
-    String joined = records.draft(now, debtor, credits);
-    boolean bound = true;
-    for (int i = 0; bound && i < sound.size(); i++) {
-      bound = records.join(sound.get(i).messageId(), joined);
-    }
-    if (!records.release(joined, bound && stillWanted.getAsBoolean())) {
-      return false;
-    }
-    for (Part part : sound) {
+      if (!joined.equals(Records.NO_FILE)) {
+        if (!records.isReleased(joined) && !hasPassed(ABANDONED, records.touchedAt(joined), now)) {
+          return Standing.BEING_JOINED;
+        }
+        if (!records.release(joined, false)) {
+          return Standing.FREE;
+        }
+      }
       Files.deleteIfExists(part.file());
+    } catch (IOException unreadable) {
+      stuck.add(part.messageId(), part.file(), Joining.unreadable(unreadable));
     }
-    Marks.sync(folder);
-    move(joined, outbox.resolve(joined + ".xml"));
-    return true;
+    return Standing.OUT;
   }
 
-  /** Whether a part may be joined now. It clears up after a gateway that stopped halfway. */
-  private boolean isFree(Part part, Instant now) throws IOException {
-    Optional<String> joined = records.joinedInto(part.messageId());
-    if (joined.isPresent()) {
-      if (!records.isReleased(joined.get())
-          && records.draftedAt(joined.get()).plus(ABANDONED).isAfter(now)) {
-        return false;
-      }
-      if (records.release(joined.get(), false)) {
-        Files.deleteIfExists(part.file());
-        return false;
-      }
-    }
-    if (records.isReleased(part.messageId()) && part.made().plus(period).plus(STALE).isAfter(now)) {
-      return true;
-    }
-    warnings.accept(
-        part.file()
-            + " is too old to be sent unasked, or its records are lost. If the bank has none of its transfers, move it to the outbox.");
-    return false;
+  private boolean isStale(Part part) {
+    return !seenInTime.contains(part.messageId());
   }
 
-  /** Gateways' clocks differ, so a time that lies far ahead holds nothing up. */
   private boolean isDue(Part oldest, Instant now) throws IOException {
-    Instant last =
+    Optional<Instant> last =
         Files.exists(lastSent())
-            ? Files.getLastModifiedTime(lastSent()).toInstant()
-            : Instant.EPOCH;
-    return Duration.between(oldest.made(), now).abs().compareTo(SHORTEST_WAIT) >= 0
-        && Duration.between(last, now).abs().compareTo(period) >= 0;
+            ? Optional.of(Files.getLastModifiedTime(lastSent()).toInstant())
+            : Optional.empty();
+    return hasPassed(SHORTEST_WAIT, oldest.made(), now)
+        && last.map(sent -> hasPassed(period, sent, now)).orElse(true);
   }
 
-  /** Oldest first, so that of two gateways one wins them all. */
-  private List<Part> waiting() throws IOException {
-    var parts = new ArrayList<Part>();
-    try (DirectoryStream<Path> files = Files.newDirectoryStream(folder)) {
-      for (Path file : files) {
-        Matcher name = NAME.matcher(String.valueOf(file.getFileName()));
-        if (name.matches()) {
-          parts.add(
-              new Part(
-                  file,
-                  Instant.ofEpochMilli(Long.parseLong(name.group(1))),
-                  name.group(2),
-                  Integer.parseInt(name.group(3)),
-                  name.group(4)));
-        }
-      }
-    } catch (NoSuchFileException neverUsed) {
-      return List.of();
-    }
-    parts.sort(comparing(Part::made).thenComparing(Part::messageId));
-    return parts;
+  /** Even a share's clock can be set back, so a time that lies far ahead holds nothing up. */
+  static boolean hasPassed(Duration time, Instant since, Instant now) {
+    return Duration.between(since, now).abs().compareTo(time) >= 0;
   }
 
   private Path lastSent() {
-    return folder.resolve(".last-sent");
-  }
-
-  private void move(String messageId, Path target) throws IOException {
-    Files.move(records.draftOf(messageId), target, StandardCopyOption.ATOMIC_MOVE);
-    Marks.sync(target.resolveSibling("."));
+    return waiting.folder().resolve(".last-sent");
   }
 }

@@ -5,8 +5,6 @@ import static org.tallyway.protocol.wire.InvalidException.require;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.System.Logger.Level;
-import java.nio.file.AccessDeniedException;
-import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -15,14 +13,23 @@ import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import org.tallyway.protocol.wire.InvalidException;
 
 /** Takes the bank's status reports in, and keeps each with the file that it is about. */
 final class Inbox {
+  /** Reads a report, or throws an {@link InvalidException}. */
+  interface Reader {
+    StatusReport read(Path file) throws IOException;
+  }
+
   private static final System.Logger LOG = System.getLogger(Inbox.class.getName());
   private static final String REPORT = "report-";
+
+  /** A name that a gateway has given, and that no transport will use again. */
+  private static final Pattern TAKEN = Pattern.compile("tallyway-[0-9A-F]{16}\\.xml");
 
   /** A report on a full file, with every detail echoed, is about 2 MB. */
   private static final int MAX_REPORT_BYTES = 8 << 20;
@@ -36,83 +43,133 @@ final class Inbox {
   private final Records records;
   private final Disputes disputes;
   private final Shortages shortages;
+  private final Reader reader;
+  private final Consumer<String> warnings;
 
   /** Files left where they are until they change: they may be half written, or not ours. */
   private Set<Version> passedOver = Set.of();
 
-  Inbox(Path directory, Records records, Disputes disputes, Shortages shortages) {
+  Inbox(
+      Path directory,
+      Records records,
+      Disputes disputes,
+      Shortages shortages,
+      Reader reader,
+      Consumer<String> warnings) {
     this.shortages = shortages;
     this.disputes = disputes;
     this.directory = directory;
     this.records = records;
+    this.reader = reader;
+    this.warnings = warnings;
+  }
+
+  static StatusReport read(Path file) throws IOException {
+    try (InputStream in = Files.newInputStream(file)) {
+      byte[] xml = in.readNBytes(MAX_REPORT_BYTES + 1);
+      require(xml.length <= MAX_REPORT_BYTES, "it is over 8 MiB");
+      return StatusReport.read(xml);
+    }
   }
 
   /** Moves new reports to their files' folders. Other gateways may be doing the same. */
   void collect() throws IOException {
     var left = new HashSet<Version>();
-    int tried = 0;
-    try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, "[!.]*")) {
-      for (Path file : files) {
-        try {
-          var found = Files.readAttributes(file, BasicFileAttributes.class);
-          var version = new Version(file, found.size(), found.lastModifiedTime());
-          if (passedOver.contains(version)
-              || (found.isRegularFile() && ++tried <= REPORTS_IN_COLLECTION && !take(file))) {
+    int read = 0;
+    for (String name : Folders.names(directory, "[!.]*")) {
+      Path file = directory.resolve(name);
+      try {
+        var found = Files.readAttributes(file, BasicFileAttributes.class);
+        var version = new Version(file, found.size(), found.lastModifiedTime());
+        if (passedOver.contains(version)) {
+          left.add(version);
+        } else if (found.isRegularFile() && read < REPORTS_IN_COLLECTION) {
+          if (!take(file)) {
             left.add(version);
           }
-        } catch (NoSuchFileException takenByAnother) {
-          // It is in its folder now.
+          read++;
         }
+      } catch (NoSuchFileException takenByAnother) {
+        // It is in its folder now.
+      } catch (IOException failure) {
+        warnings.accept(file + " cannot be taken in for now (" + failure + ").");
       }
     }
     passedOver = left;
   }
 
-  List<StatusReport> reportsOn(String messageId) throws IOException {
+  FileReports reportsOn(String messageId) throws IOException {
     var reports = new ArrayList<StatusReport>();
-    try (DirectoryStream<Path> files =
-        Files.newDirectoryStream(records.folderOf(messageId), REPORT + "*")) {
-      for (Path file : files) {
-        try {
-          reports.add(read(file));
-        } catch (InvalidException damaged) {
-          throw new IOException(file + ": " + damaged.getMessage(), damaged);
+    var damaged = new ArrayList<Path>();
+    Path folder = records.folderOf(messageId);
+    for (String name : Folders.names(folder, REPORT + "*")) {
+      Path file = folder.resolve(name);
+      try {
+        StatusReport report = reader.read(file);
+        if (report.messageId().equals(messageId)) {
+          reports.add(report);
+        } else {
+          // Release 0.2.0 could misfile one.
+          var _ = claim(file);
         }
+      } catch (InvalidException unreadable) {
+        damaged.add(file);
       }
     }
-    return reports;
+    return new FileReports(messageId, records.contentsOf(messageId), reports, damaged);
   }
 
-  private boolean take(Path file) throws IOException {
+  /**
+   * A transport may put the next report under the same name at any moment. So one that is whole
+   * gets a name of its own, and only what is read under that is filed.
+   */
+  private boolean take(Path offered) throws IOException {
+    Path file = offered;
     try {
-      StatusReport report = read(file);
-      String messageId = report.messageId();
-      require(records.knows(messageId), "it is about no file that was sent from here");
-      Path kept = records.folderOf(messageId).resolve(REPORT + records.uniqueName() + ".xml");
-      // Before the move, so that a crash loses no dispute; and after it, if another report came.
-      List<StatusReport> earlier = reportsOn(messageId);
-      disputes.look(report, earlier);
-      shortages.look(report, earlier);
-      Files.move(file, kept, StandardCopyOption.ATOMIC_MOVE);
-      List<StatusReport> all = reportsOn(messageId);
-      if (all.size() > earlier.size() + 1) {
-        disputes.look(report, all);
-        shortages.look(report, all);
+      if (!TAKEN.matcher(String.valueOf(file.getFileName())).matches()) {
+        var _ = readOwn(file);
+        file = claim(file);
       }
+      keep(file, readOwn(file));
       return true;
-    } catch (InvalidException | AccessDeniedException unusable) {
-      String why =
-          unusable instanceof InvalidException ? unusable.getMessage() : "access is denied";
-      LOG.log(Level.WARNING, file + " is left unread until it changes: " + why + ".");
+    } catch (InvalidException unusable) {
+      LOG.log(
+          Level.WARNING, file + " is left unread until it changes: " + unusable.getMessage() + ".");
       return false;
     }
   }
 
-  private static StatusReport read(Path file) throws IOException {
-    try (InputStream in = Files.newInputStream(file)) {
-      byte[] xml = in.readNBytes(MAX_REPORT_BYTES + 1);
-      require(xml.length <= MAX_REPORT_BYTES, "it is over 8 MiB");
-      return StatusReport.read(xml);
+  private StatusReport readOwn(Path file) throws IOException {
+    StatusReport report = reader.read(file);
+    require(records.knows(report.messageId()), "it is about no file that was sent from here");
+    return report;
+  }
+
+  private Path claim(Path file) throws IOException {
+    Path taken = directory.resolve("tallyway-" + records.uniqueName() + ".xml");
+    return Files.move(file, taken, StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  /**
+   * Looks before the move, so that a crash loses no dispute; and after it, since another report or
+   * a ruling may have come meanwhile.
+   */
+  private void keep(Path file, StatusReport report) throws IOException {
+    Path folder = records.folderOf(report.messageId());
+    FileReports before = reportsOn(report.messageId());
+    FileReports with = before.with(report);
+    disputes.look(report, before, with);
+    shortages.look(report, before, with);
+    Marks.sync(file);
+    Files.move(
+        file,
+        folder.resolve(REPORT + records.uniqueName() + ".xml"),
+        StandardCopyOption.ATOMIC_MOVE);
+    Marks.sync(folder);
+    FileReports all = reportsOn(report.messageId());
+    disputes.look(report, before, all);
+    if (all.reports().size() > with.reports().size()) {
+      shortages.look(report, before, all);
     }
   }
 }

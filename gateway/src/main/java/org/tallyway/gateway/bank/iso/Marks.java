@@ -22,7 +22,7 @@ import org.tallyway.protocol.wire.Wire;
  * atomic and fails if the name exists, so of several gateways exactly one sets it.
  */
 final class Marks {
-  private static final int MAX_TEXT_BYTES = 64;
+  private static final int MAX_TEXT_BYTES = 256;
 
   private Marks() {}
 
@@ -57,9 +57,9 @@ final class Marks {
     }
   }
 
-  static void sync(Path directory) throws IOException {
-    try (FileChannel entries = FileChannel.open(directory)) {
-      entries.force(true);
+  static void sync(Path file) throws IOException {
+    try (FileChannel channel = FileChannel.open(file)) {
+      channel.force(true);
     }
   }
 

@@ -8,6 +8,7 @@ import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.FileTime;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -16,13 +17,16 @@ import java.time.format.DateTimeFormatter;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.tallyway.gateway.bank.Attempt;
 import org.tallyway.protocol.crypto.Sha256;
+import org.tallyway.spend.AttemptNumber;
+import org.tallyway.spend.Settlement.Ending;
 
 /**
  * The gateways' shared memory of which attempt is in which file, and which files were released.
@@ -38,7 +42,7 @@ final class Records {
     WITHDRAWN
   }
 
-  /** What a fenced attempt is bound to. */
+  /** What a fenced attempt is bound to, and a part of which nothing was left to send. */
   static final String NO_FILE = "";
 
   private static final Pattern MESSAGE_ID = Pattern.compile("TW([0-9]{8})-[0-9A-F]{16}");
@@ -46,6 +50,8 @@ final class Records {
   private static final String FATE = "fate";
   private static final String CONTENTS = "contents";
   private static final String CHECKSUM = "checksum";
+  private static final String DISOWNED = "disowned";
+  private static final String RULINGS = "rulings";
 
   /** Attempts share a folder if their slots differ only in this many last digits. */
   private static final int SLOT_DIGITS_IN_FOLDER = 7;
@@ -66,21 +72,33 @@ final class Records {
     Files.createDirectory(created(requireNonNull(folder.getParent())).resolve(messageId));
     byte[] xml = TransferFile.write(messageId, now, debtor, credits);
     Marks.prepare(folder.resolve(CHECKSUM), Sha256.of(xml).hex());
-    Path contents = folder.resolve(CONTENTS);
     Marks.write(
-        contents,
+        folder.resolve(CONTENTS),
         credits.stream()
             .map(credit -> nameOf(credit.attempt()))
             .collect(Collectors.joining("\n"))
             .getBytes(UTF_8));
-    Files.setLastModifiedTime(contents, FileTime.from(now));
     Marks.write(draftOf(messageId), xml);
     Marks.sync(folder.getParent());
     return messageId;
   }
 
-  Instant draftedAt(String messageId) throws IOException {
-    return Files.getLastModifiedTime(folderOf(messageId).resolve(CONTENTS)).toInstant();
+  /** Shows that a draft's gateway is still at work on it. */
+  void touch(String messageId, Instant now) throws IOException {
+    Files.setLastModifiedTime(folderOf(messageId).resolve(CONTENTS), FileTime.from(now));
+  }
+
+  Instant touchedAt(String messageId) throws IOException {
+    try {
+      return Files.getLastModifiedTime(folderOf(messageId).resolve(CONTENTS)).toInstant();
+    } catch (NoSuchFileException ofOlderRelease) {
+      return Instant.EPOCH;
+    }
+  }
+
+  void moveDraft(String messageId, Path target) throws IOException {
+    Files.move(draftOf(messageId), target, StandardCopyOption.ATOMIC_MOVE);
+    Marks.sync(target.resolveSibling("."));
   }
 
   /** Whether these are the bytes that were drafted. */
@@ -91,24 +109,32 @@ final class Records {
 
   /** A file's attempts. None are known of a file that an older release drafted. */
   List<Attempt> contentsOf(String messageId) throws IOException {
-    Path contents = folderOf(messageId).resolve(CONTENTS);
-    return ATTEMPT
-        .matcher(Files.exists(contents) ? new String(Files.readAllBytes(contents), UTF_8) : "")
-        .results()
-        .map(name -> new Attempt(name.group(1), HexFormat.fromHexDigitsToLong(name.group(2))))
+    return attemptsIn(Folders.read(folderOf(messageId).resolve(CONTENTS)).orElse(""));
+  }
+
+  /**
+   * Every attempt at one payment that has a mark.
+   *
+   * @param listings keeps what was listed for the next call, since a folder can hold millions
+   */
+  List<Attempt> attemptsAt(String reference, Map<Path, List<String>> listings) throws IOException {
+    Path folder = requireNonNull(markOf(new Attempt(reference, 0)).getParent());
+    if (!listings.containsKey(folder)) {
+      listings.put(folder, Folders.names(folder, "*"));
+    }
+    return requireNonNull(listings.get(folder)).stream()
+        .filter(name -> name.startsWith(reference + "."))
+        .flatMap(name -> attemptsIn(name).stream())
         .toList();
   }
 
-  /** Without a list of the file's transfers: those that reports name, and the file for the rest. */
-  List<Attempt> transfersOf(String messageId, List<StatusReport> reports) throws IOException {
-    List<Attempt> listed = contentsOf(messageId);
-    return listed.isEmpty()
-        ? Stream.concat(
-                Stream.of(messageId), reports.stream().flatMap(report -> report.names().stream()))
-            .distinct()
-            .map(name -> new Attempt(name, 0))
-            .toList()
-        : listed;
+  /** Reads what {@link #nameOf} wrote, one on a line. */
+  static List<Attempt> attemptsIn(String names) {
+    return ATTEMPT
+        .matcher(names)
+        .results()
+        .map(name -> new Attempt(name.group(1), HexFormat.fromHexDigitsToLong(name.group(2))))
+        .toList();
   }
 
   /** Durably binds a part to a joined file, unless it is bound to one that is not withdrawn. */
@@ -170,6 +196,61 @@ final class Records {
     return fate == Fate.RELEASED;
   }
 
+  /**
+   * Withdraws a file, and notes its own gateway's word that it never left. A withdrawal by any
+   * other rests on records that may be an old copy.
+   */
+  void disown(String messageId) throws IOException {
+    if (!release(messageId, false)) {
+      var _ = setOnce(folderOf(messageId).resolve(DISOWNED), () -> DISOWNED);
+    }
+  }
+
+  boolean isDisowned(String messageId) throws IOException {
+    return knows(messageId) && Marks.read(folderOf(messageId).resolve(DISOWNED)).isPresent();
+  }
+
+  boolean isWithdrawn(String messageId) throws IOException {
+    return knows(messageId) && fateOf(messageId).equals(Optional.of(Fate.WITHDRAWN));
+  }
+
+  /** Keeps a person's ruling, in place of any earlier one. */
+  void keepRuling(Attempt attempt, Ending ending) throws IOException {
+    Path folder = Folders.made(root.resolve(RULINGS));
+    Files.move(
+        prepare(ending.name()), folder.resolve(nameOf(attempt)), StandardCopyOption.ATOMIC_MOVE);
+    Marks.sync(folder);
+  }
+
+  void forgetRuling(Attempt attempt) throws IOException {
+    Files.deleteIfExists(root.resolve(RULINGS).resolve(nameOf(attempt)));
+  }
+
+  /** The ruling on an attempt, or else on whichever a rollback made the ledger forget. */
+  Optional<Ending> rulingOn(Attempt attempt) throws IOException {
+    Path folder = root.resolve(RULINGS);
+    Optional<String> own = Marks.read(folder.resolve(nameOf(attempt)));
+    var forgotten = new Attempt(attempt.reference(), AttemptNumber.FORGOTTEN.bits());
+    return (own.isPresent() ? own : Marks.read(folder.resolve(nameOf(forgotten))))
+        .map(Ending::valueOf);
+  }
+
+  /** Durably sets a mark on this file system unless it is set, and gives its text. */
+  String setOnce(Path mark, Supplier<String> text) throws IOException {
+    Optional<String> had = Marks.read(mark);
+    if (had.isPresent()) {
+      return had.get();
+    }
+    Path prepared = prepare(text.get());
+    try {
+      Marks.set(mark, prepared);
+      Marks.sync(mark.resolveSibling("."));
+    } finally {
+      Files.delete(prepared);
+    }
+    return Marks.read(mark).orElseThrow(() -> new NoSuchFileException(mark.toString()));
+  }
+
   boolean isReleased(String messageId) throws IOException {
     return fateOf(messageId).equals(Optional.of(Fate.RELEASED));
   }
@@ -205,13 +286,13 @@ final class Records {
     for (int turn = 0; ; turn++) {
       Path mark = folderOf(part).resolve("joined-" + turn);
       Optional<String> joined = Marks.read(mark);
-      if (joined.isEmpty() || !fateOf(joined.get()).equals(Optional.of(Fate.WITHDRAWN))) {
+      if (joined.isEmpty() || !isWithdrawn(joined.get())) {
         return mark;
       }
     }
   }
 
-  private static String nameOf(Attempt attempt) {
+  static String nameOf(Attempt attempt) {
     return attempt.reference() + "." + attempt.numberInHex();
   }
 

@@ -1,18 +1,15 @@
 package org.tallyway.gateway.bank.iso;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.io.IOException;
 import java.lang.System.Logger.Level;
-import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
-import java.util.List;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.tallyway.gateway.bank.Attempt;
+import org.tallyway.gateway.bank.iso.StatusReport.Word;
 
 /**
  * Notes in {@code unfunded} on the transfers that were refused for a fault of the payer, in the
@@ -22,52 +19,84 @@ import org.tallyway.gateway.bank.Attempt;
 final class Shortages {
   private static final System.Logger LOG = System.getLogger(Shortages.class.getName());
 
+  /** Each of these serves for a limit on one payment, and for a limit on the account. */
+  private static final Set<String> LIMITS = Set.of("AM14", "AM21", "AM23");
+
   private final Path folder;
+  private final Path overLimit;
   private final Records records;
 
   Shortages(Path directory, Records records) {
     folder = directory.resolve("unfunded");
+    overLimit = directory.resolve("records/over-limit");
     this.records = records;
   }
 
-  /** Writes the file's note afresh if its newest report refuses a transfer for such a fault. */
-  void look(StatusReport newest, List<StatusReport> others) throws IOException {
-    String messageId = newest.messageId();
-    List<StatusReport> all = Stream.concat(others.stream(), Stream.of(newest)).toList();
-    Optional<Attempt> refused =
-        records.transfersOf(messageId, all).stream()
-            .filter(attempt -> newest.on(attempt).contains(StatusReport.Word.UNFUNDED))
-            .findFirst();
-    if (refused.isEmpty()) {
+  /**
+   * Adds to the file's note the transfers that its newest report is the first to refuse, and takes
+   * out those that can no longer be freed.
+   *
+   * @param all includes the newest
+   */
+  void look(StatusReport newest, FileReports before, FileReports all) throws IOException {
+    var refused = new ArrayList<Attempt>();
+    for (Attempt attempt : all.transfers()) {
+      if (all.in(newest, attempt).words().contains(Word.UNFUNDED)
+          && !before.on(attempt).words().contains(Word.UNFUNDED)
+          && (all.contents().isEmpty() || !isOverLimitAgain(attempt, newest.codeOf(attempt)))) {
+        refused.add(attempt);
+      }
+    }
+    String name = all.messageId() + ".txt";
+    Optional<String> noted = Folders.read(folder.resolve(name));
+    if (refused.isEmpty() && noted.isEmpty()) {
       return;
     }
-    LOG.log(
-        Level.WARNING,
-        "The bank has refused transfers in %s for a fault of the payer (%s), so its payments wait. Its reports are in %s."
-            .formatted(messageId, newest.codeOf(refused.get()), records.folderOf(messageId)));
+    var wanted = new HashSet<>(noted.orElse("").lines().toList());
+    refused.forEach(attempt -> wanted.add(rowOf(attempt)));
     String rows =
-        records.contentsOf(messageId).stream()
-            .filter(attempt -> TransferReports.of(all, attempt).isUnfunded())
-            .map(Shortages::rowOf)
+        all.contents().stream()
+            .filter(attempt -> wanted.contains(rowOf(attempt)) && all.on(attempt).isUnfunded())
+            .map(attempt -> rowOf(attempt) + "\n")
             .collect(Collectors.joining());
-    Files.write(
-        Files.createDirectories(folder).resolve(messageId + ".txt"),
-        rows.getBytes(UTF_8),
-        StandardOpenOption.CREATE,
-        StandardOpenOption.TRUNCATE_EXISTING,
-        StandardOpenOption.SYNC);
-    Marks.sync(folder);
+    if (!noted.equals(Optional.of(rows))) {
+      Folders.write(folder, name, rows);
+    }
+    if (!refused.isEmpty()) {
+      LOG.log(
+          Level.WARNING,
+          "The bank has refused transfers in %s for a fault of the payer (%s), so its payments wait. Its reports are in %s."
+              .formatted(
+                  all.messageId(),
+                  newest.codeOf(refused.getFirst()),
+                  records.folderOf(all.messageId())));
+    }
   }
 
   boolean areNoted() throws IOException {
-    try (Stream<Path> notes = Files.list(folder)) {
-      return notes.findAny().isPresent();
-    } catch (NoSuchFileException neverUsed) {
+    return !Folders.names(folder, "TW*.txt").isEmpty();
+  }
+
+  /**
+   * A payment that meets a limit again, after a person has seen to the account, is itself too
+   * large. If the account is still at its limit, the next payment shows that.
+   */
+  private boolean isOverLimitAgain(Attempt attempt, String code) throws IOException {
+    if (!LIMITS.contains(code)) {
       return false;
     }
+    Path first = Folders.made(overLimit).resolve(attempt.reference());
+    boolean again = !records.setOnce(first, attempt::numberInHex).equals(attempt.numberInHex());
+    if (again) {
+      LOG.log(
+          Level.WARNING,
+          "The bank has twice refused %s as over a limit (%s). It stays in doubt, and other payments go on."
+              .formatted(attempt.reference(), code));
+    }
+    return again;
   }
 
   private static String rowOf(Attempt attempt) {
-    return attempt.reference() + " " + attempt.numberInHex() + "\n";
+    return attempt.reference() + " " + attempt.numberInHex();
   }
 }

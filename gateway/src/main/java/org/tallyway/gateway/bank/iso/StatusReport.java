@@ -6,6 +6,7 @@ import java.io.ByteArrayInputStream;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -25,6 +26,10 @@ final class StatusReport {
   /** What a report says of one transfer. */
   enum Word {
     SETTLED,
+    /** Settled with its file or batch. */
+    SETTLED_WITH_ALL,
+    /** Neither accepted nor pending, unlike the rest, so its file may be settled without it. */
+    SINGLED_OUT,
     /** Past the bank's checks of form, and not settled yet. */
     ACCEPTED,
     /** Rejected by itself, for a fault. */
@@ -51,14 +56,26 @@ final class StatusReport {
   private static final Set<String> ACCEPTED =
       Set.of("ACCP", "ACFC", "ACIS", "ACPD", "ACSP", "ACWC", "ACWP", PARTLY_ACCEPTED);
 
+  private static final Set<String> PENDING = Set.of("ACTC", "PATC", "PDNG", "RCVD");
+
   /** What is said of one transfer. */
   private static final class Item {
     private final List<String> names = new ArrayList<>();
     private final Reasons reasons = new Reasons(Fault::of);
     private String status = "";
+
+    /** Tells it from the items about other transfers. */
+    Object subject() {
+      return names.isEmpty() ? this : names.getFirst();
+    }
   }
 
   private final Map<String, List<Item>> itemsByName = new HashMap<>();
+  private final List<Item> allItems = new ArrayList<>();
+  private final Map<String, Set<Object>> subjectsByStatus = new HashMap<>();
+  private final Set<Object> rejectedAsCopies = new HashSet<>();
+  private final StatusCounts groupCounts = new StatusCounts();
+  private final StatusCounts batchCounts = new StatusCounts();
   private final Reasons ofWhole = new Reasons(Fault::ofWhole);
   private Item item = new Item();
   private String messageId = "";
@@ -71,10 +88,7 @@ final class StatusReport {
   private boolean someItemIsNameless;
   private boolean someItemIsNotRejected;
   private boolean countIsZero;
-  private boolean countsRejections;
-  private boolean someItemIsRejected;
   private int batches;
-  private int items;
   private int itemsOfEitherAccount;
 
   private StatusReport() {}
@@ -97,14 +111,21 @@ final class StatusReport {
     return itemsByName.keySet();
   }
 
-  /** All that it says of a transfer, which may be nothing, or contradict itself. */
-  Set<Word> on(Attempt attempt) {
+  /**
+   * All that it says of a transfer, which may be nothing, or contradict itself.
+   *
+   * @param transfers how many the file has, or zero if that is not known
+   */
+  Set<Word> on(Attempt attempt, int transfers) {
     var words = EnumSet.noneOf(Word.class);
     List<Item> own = itemsOf(attempt).toList();
     for (Item said : own.isEmpty() ? List.of(new Item()) : own) {
-      String status = said.status.isEmpty() ? inheritedBy(said) : said.status;
+      String status = said.status.isEmpty() ? inheritedBy(said, transfers) : said.status;
+      if (isRefusal(said) && !rejectsAll(transfers)) {
+        words.add(Word.SINGLED_OUT);
+      }
       if (SETTLED.contains(status)) {
-        words.add(Word.SETTLED);
+        words.add(said.status.isEmpty() ? Word.SETTLED_WITH_ALL : Word.SETTLED);
       } else if (ACCEPTED.contains(status)) {
         words.add(Word.ACCEPTED);
       } else if (status.equals(REJECTED) && !isCopy(said)) {
@@ -112,6 +133,16 @@ final class StatusReport {
       }
     }
     return words;
+  }
+
+  /** How many single transfers it says were refused, whether or not it names them. */
+  int refusals(int transfers) {
+    if (rejectsAll(transfers)) {
+      return 0;
+    }
+    int told =
+        (int) allItems.stream().filter(this::isRefusal).map(Item::subject).distinct().count();
+    return Math.max(told, Math.max(groupCounts.of(REJECTED), batchCounts.of(REJECTED)));
   }
 
   /** The fault that it finds with a transfer, or else with the whole. */
@@ -133,6 +164,49 @@ final class StatusReport {
   private Stream<Item> itemsOf(Attempt attempt) {
     return Stream.of(attempt.reference(), attempt.numberInHex().toUpperCase(Locale.ROOT))
         .flatMap(name -> itemsByName.getOrDefault(name, List.of()).stream());
+  }
+
+  private boolean isRefusal(Item said) {
+    if (said.status.isEmpty()) {
+      return said.reasons.areGiven()
+          && (statusOfWhole().equals(PARTLY_ACCEPTED) || !isUnderWay(statusOfWhole()));
+    }
+    return !SETTLED.contains(said.status) && !isUnderWay(said.status);
+  }
+
+  private static boolean isUnderWay(String status) {
+    return ACCEPTED.contains(status) || PENDING.contains(status);
+  }
+
+  /** If so, it may be about a second copy of the file, and says nothing of the original's parts. */
+  private boolean rejectsAll(int transfers) {
+    return statusOfWhole().equals(REJECTED)
+        ? !someItemIsNotRejected && countsAllow(REJECTED, transfers)
+        : transfers > 0 && rejectedAsCopies.size() >= transfers;
+  }
+
+  private String statusOfWhole() {
+    return batchStatus.isEmpty() ? groupStatus : batchStatus;
+  }
+
+  private boolean countsAllow(String status, int transfers) {
+    String kind = kindOf(status);
+    int namedOtherwise =
+        subjectsByStatus.keySet().stream()
+            .filter(other -> !other.equals(kind))
+            .mapToInt(this::namedAs)
+            .sum();
+    return groupCounts.allow(kind, transfers, namedOtherwise, this::namedAs)
+        && batchCounts.allow(kind, transfers, namedOtherwise, this::namedAs);
+  }
+
+  private int namedAs(String kind) {
+    return subjectsByStatus.getOrDefault(kind, Set.of()).size();
+  }
+
+  /** The two statuses of settlement count as one. */
+  private static String kindOf(String status) {
+    return SETTLED.contains(status) ? "ACSC" : status;
   }
 
   /** That a copy was rejected says nothing of the original. */
@@ -162,7 +236,7 @@ final class StatusReport {
 
   /** A bank may repeat for each transfer that "the account" is blocked, and mean the payer's. */
   private boolean blamesThePayer(Item said, boolean whole) {
-    if (whole && items > 1 && itemsOfEitherAccount == items) {
+    if (whole && allItems.size() > 1 && itemsOfEitherAccount == allItems.size()) {
       return true;
     }
     if (said.reasons.areGiven()) {
@@ -173,34 +247,36 @@ final class StatusReport {
   }
 
   /** What is said of the whole holds for a transfer only if no detail casts doubt on that. */
-  private String inheritedBy(Item said) {
-    String status = batchStatus.isEmpty() ? groupStatus : batchStatus;
+  private String inheritedBy(Item said, int transfers) {
+    String status = statusOfWhole();
+    boolean isFinal = status.equals(REJECTED) || SETTLED.contains(status);
     boolean doubtful =
         status.equals(REJECTED)
             ? someItemIsDuplicate
                 || someItemIsNotRejected
                 || groupStatus.equals(PARTLY_ACCEPTED)
                 || SETTLED.contains(groupStatus)
-            : said.reasons.areGiven()
-                || someItemIsNameless
-                || (countsRejections && !someItemIsRejected)
-                || groupStatus.equals(REJECTED);
-    return doubtful || batches > 1 ? "" : status;
+            : said.reasons.areGiven() || someItemIsNameless || groupStatus.equals(REJECTED);
+    return doubtful || batches > 1 || (isFinal && !countsAllow(status, transfers)) ? "" : status;
   }
 
   private void take(XmlWalk.Element element) {
     String text = element.text().toUpperCase(Locale.ROOT);
     (element.below(ITEM).isPresent() ? item.reasons : ofWhole).take(element.path(), element.text());
+    StatusCounts counts = element.below(BATCH).isPresent() ? batchCounts : groupCounts;
     switch (element.path()) {
       case GROUP + "/OrgnlMsgId" -> messageId = text;
       case GROUP + "/GrpSts" -> groupStatus = text;
       case BATCH + "/PmtInfSts" -> batchStatus = text;
       case BATCH -> batches++;
-      case GROUP + "/NbOfTxsPerSts/DtldNbOfTxs", BATCH + "/NbOfTxsPerSts/DtldNbOfTxs" ->
-          countIsZero = text.matches("0+");
+      case GROUP + "/OrgnlNbOfTxs", BATCH + "/OrgnlNbOfTxs" -> counts.takeOriginal(text);
+      case GROUP + "/NbOfTxsPerSts/DtldNbOfTxs", BATCH + "/NbOfTxsPerSts/DtldNbOfTxs" -> {
+        countIsZero = text.matches("0+");
+        counts.takeNumber(text);
+      }
       case GROUP + "/NbOfTxsPerSts/DtldSts", BATCH + "/NbOfTxsPerSts/DtldSts" -> {
         someItemIsNotRejected |= !countIsZero && !text.equals(REJECTED);
-        countsRejections |= !countIsZero && text.equals(REJECTED);
+        counts.takeStatus(kindOf(text));
       }
       case ITEM + "/OrgnlEndToEndId", ITEM + "/OrgnlInstrId" -> item.names.add(text);
       case ITEM + "/TxSts" -> item.status = text;
@@ -217,9 +293,16 @@ final class StatusReport {
     someItemIsFaulty |= item.reasons.nameFault();
     someItemIsUnfunded |= item.reasons.nameThePayer();
     someItemIsLate |= item.reasons.hintAtCopy() && !item.reasons.hintAtDuplicate();
-    items++;
+    allItems.add(item);
+    if (!item.status.isEmpty()) {
+      subjectsByStatus
+          .computeIfAbsent(kindOf(item.status), _ -> new HashSet<>())
+          .add(item.subject());
+    }
+    if (item.status.equals(REJECTED) && item.reasons.hintAtCopy()) {
+      rejectedAsCopies.add(item.subject());
+    }
     itemsOfEitherAccount += item.reasons.nameEitherAccount() ? 1 : 0;
-    someItemIsRejected |= item.status.equals(REJECTED);
     someItemIsNotRejected |= !item.status.isEmpty() && !item.status.equals(REJECTED);
     item = new Item();
   }

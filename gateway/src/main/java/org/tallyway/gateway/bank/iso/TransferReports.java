@@ -1,36 +1,54 @@
 package org.tallyway.gateway.bank.iso;
 
+import java.util.Collections;
 import java.util.EnumSet;
-import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import org.tallyway.gateway.bank.Attempt;
 import org.tallyway.gateway.bank.BankAnswer;
 import org.tallyway.gateway.bank.iso.StatusReport.Word;
 
 /** All that a bank's reports say of one transfer. Their order does not matter. */
 record TransferReports(Set<Word> words) {
-  static TransferReports of(List<StatusReport> reports, Attempt attempt) {
-    var words = EnumSet.noneOf(Word.class);
-    reports.forEach(report -> words.addAll(report.on(attempt)));
-    return new TransferReports(words);
+  private static final Set<Word> SETTLEMENTS = EnumSet.of(Word.SETTLED, Word.SETTLED_WITH_ALL);
+  private static final Set<Word> FAULTS =
+      EnumSet.of(Word.REJECTED, Word.SENT_BACK, Word.REJECTED_WITH_ALL);
+  private static final Set<Word> ASIDES = EnumSet.of(Word.ACCEPTED, Word.SINGLED_OUT);
+
+  TransferReports and(TransferReports more) {
+    var all = EnumSet.noneOf(Word.class);
+    all.addAll(words);
+    all.addAll(more.words);
+    return new TransferReports(all);
   }
 
   /** A file that was accepted and also rejected whole may have reached the bank twice. */
   Optional<BankAnswer> outcome() {
-    boolean withAll = words.contains(Word.REJECTED_WITH_ALL);
-    boolean byName = words.contains(Word.REJECTED) || words.contains(Word.SENT_BACK);
-    if (words.contains(Word.SETTLED)) {
-      return byName || withAll ? Optional.empty() : Optional.of(BankAnswer.EXECUTED);
+    if (hasSettlement()) {
+      return Optional.of(BankAnswer.EXECUTED).filter(_ -> isSettled() && !hasFault());
     }
-    return byName || (withAll && !words.contains(Word.ACCEPTED))
-        ? Optional.of(BankAnswer.REJECTED)
-        : Optional.empty();
+    boolean byName = words.contains(Word.REJECTED) || words.contains(Word.SENT_BACK);
+    return Optional.of(BankAnswer.REJECTED)
+        .filter(_ -> byName || (hasFault() && !words.contains(Word.ACCEPTED)));
+  }
+
+  /** Whether some report settles it or its file. */
+  boolean hasSettlement() {
+    return !Collections.disjoint(words, SETTLEMENTS);
+  }
+
+  /** Whether that is certainly meant for this transfer, and not only for the rest of its file. */
+  boolean isSettled() {
+    return words.contains(Word.SETTLED) || (hasSettlement() && !words.contains(Word.SINGLED_OUT));
+  }
+
+  /** Whether some report rejects it in a way that can be final. */
+  boolean hasFault() {
+    return !Collections.disjoint(words, FAULTS);
   }
 
   /** Whether some report rejects it. Where that gives no {@link #outcome}, waiting gives none. */
   boolean hasRejection() {
-    return words.stream().anyMatch(word -> word != Word.SETTLED && word != Word.ACCEPTED);
+    return words.stream().anyMatch(word -> !SETTLEMENTS.contains(word) && !ASIDES.contains(word));
   }
 
   /**
@@ -38,17 +56,25 @@ record TransferReports(Set<Word> words) {
    * reason.
    */
   boolean isUnfunded() {
-    return words.contains(Word.UNFUNDED)
-        && EnumSet.of(Word.UNFUNDED, Word.ACCEPTED).containsAll(words);
+    return isOnly(Word.UNFUNDED);
+  }
+
+  boolean isSentBack() {
+    return isOnly(Word.SENT_BACK);
   }
 
   /** Whether it was settled, and also rejected other than as a duplicate. */
   boolean isContradictory() {
-    return words.contains(Word.SETTLED) && hasRejection();
+    return hasSettlement() && hasRejection();
   }
 
-  /** Whether a further report says that money which was settled has come back. */
-  boolean isUndoneBy(TransferReports later) {
-    return words.contains(Word.SETTLED) && later.words.equals(Set.of(Word.SENT_BACK));
+  /** Whether it settles or rejects in a way that was not said before. */
+  boolean addsTo(TransferReports earlier) {
+    return words.stream().anyMatch(word -> !ASIDES.contains(word) && !earlier.words.contains(word));
+  }
+
+  private boolean isOnly(Word wanted) {
+    return words.contains(wanted)
+        && words.stream().allMatch(word -> word == wanted || ASIDES.contains(word));
   }
 }

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,16 +24,17 @@ class FileBankTest {
   @Test
   void aHungDiskGetsOneAnswerInTimeAndItsFileNeverLeavesLate(@TempDir Path directory)
       throws IOException {
-    for (String folder : FileExchange.FOLDERS) {
+    for (String folder : Share.FOLDERS) {
       Files.createDirectory(directory.resolve(folder));
     }
     var clock = new SimulatedClock();
     var hung = new ArrayList<Runnable>();
     var exchange =
         new FileExchange(
-            directory,
+            new Share(directory, "bank", InstantSource.system()),
             new Debtor("Acme", null, "1", "DEUTDEFF", ZoneOffset.UTC, true, false),
             Duration.ZERO,
+            new PaperRegister(),
             new SplittableRandom(1));
     var bank = new FileBank("bank", clock.newLoop(), hung::add, exchange);
     var attempt = new Attempt("TW3FA91C-0-1", 1);

@@ -17,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.InstantSource;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
@@ -51,12 +52,13 @@ class FileExchangeTest {
   private static final List<Transfer> BOTH = List.of(FIRST, SECOND);
 
   @TempDir Path directory;
+  private final PaperRegister register = new PaperRegister();
   private FileExchange sender;
   private FileExchange other;
 
   @BeforeEach
   void open() throws IOException {
-    for (String folder : FileExchange.FOLDERS) {
+    for (String folder : Share.FOLDERS) {
       Files.createDirectory(directory.resolve(folder));
     }
     sender = gateway(false);
@@ -104,7 +106,7 @@ class FileExchangeTest {
     }
     StatusReport sample = StatusReport.read(Files.readAllBytes(Iso20022.sample("pain.002.001.10")));
     assertThat(sample.messageId()).isEqualTo("2025-11-02T18:33:03:0287");
-    assertThat(TransferReports.of(List.of(sample), FIRST.attempt()).outcome()).isEmpty();
+    assertThat(new TransferReports(sample.on(FIRST.attempt(), 0)).outcome()).isEmpty();
   }
 
   @ParameterizedTest
@@ -240,7 +242,7 @@ class FileExchangeTest {
     deliver("a.xml", Iso20022.report(file, "ACSC"));
     other.collectReports();
     deliver("b.xml", Iso20022.report(file, "PART", "TW3FA91C-0-1 RJCT AM04"));
-    assertThat(ask(other, true)).containsOnly(EXECUTED);
+    assertThat(ask(other, true)).containsExactly(DISPUTED, EXECUTED);
     assertThat(other.returnsBut(List.of())).isEmpty();
     assertThat(other.openDisputes()).isOne();
   }
@@ -514,9 +516,10 @@ class FileExchangeTest {
 
   private FileExchange gateway(boolean sepa) {
     return new FileExchange(
-        directory,
+        new Share(directory, "bank", InstantSource.fixed(NOW)),
         new Debtor("Acme", null, IBAN, "DEUTDEFF", ZoneOffset.UTC, sepa, false),
         Duration.ZERO,
+        register,
         new SplittableRandom());
   }
 

@@ -34,13 +34,18 @@ import org.tallyway.testkit.Iso20022;
 class GatheringTest {
   private static final String IBAN = "DE89370400440532013000";
 
+  /** The time of each thread's latest call. */
+  private static final ThreadLocal<Instant> SHARE_TIME =
+      ThreadLocal.withInitial(() -> Instant.EPOCH);
+
   @TempDir Path directory;
+  private final PaperRegister register = new PaperRegister();
   private FileExchange first;
   private FileExchange second;
 
   @BeforeEach
   void open() throws IOException {
-    for (String folder : FileExchange.FOLDERS) {
+    for (String folder : Share.FOLDERS) {
       Files.createDirectory(directory.resolve(folder));
     }
     first = gateway();
@@ -163,9 +168,10 @@ class GatheringTest {
 
   private FileExchange gateway() {
     return new FileExchange(
-        directory,
+        new Share(directory, "bank", SHARE_TIME::get),
         new Debtor("Acme", null, IBAN, "DEUTDEFF", ZoneOffset.UTC, true, true),
         Duration.ofSeconds(10),
+        register,
         new SplittableRandom());
   }
 
@@ -188,7 +194,9 @@ class GatheringTest {
   }
 
   private static Instant at(double seconds) {
-    return Instant.parse("2027-01-05T09:00:00Z").plusMillis((long) (seconds * 1000));
+    Instant time = Instant.parse("2027-01-05T09:00:00Z").plusMillis((long) (seconds * 1000));
+    SHARE_TIME.set(time);
+    return time;
   }
 
   private List<String> outbox() throws IOException {

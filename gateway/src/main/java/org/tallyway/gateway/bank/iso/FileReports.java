@@ -1,0 +1,97 @@
+package org.tallyway.gateway.bank.iso;
+
+import java.nio.file.Path;
+import java.util.EnumSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.tallyway.gateway.bank.Attempt;
+import org.tallyway.gateway.bank.iso.StatusReport.Word;
+
+/** The reports on one file, read together. Their order does not matter. */
+final class FileReports {
+  private final String messageId;
+  private final List<Attempt> contents;
+  private final Set<Attempt> members;
+  private final List<StatusReport> reports;
+  private final List<Path> damaged;
+  private final boolean refusesUnnamed;
+
+  /**
+   * @param contents empty for a file that an older release drafted
+   * @param damaged the kept reports that can no longer be read
+   */
+  FileReports(
+      String messageId, List<Attempt> contents, List<StatusReport> reports, List<Path> damaged) {
+    this.messageId = messageId;
+    this.contents = contents;
+    members = new HashSet<>(contents);
+    this.reports = reports;
+    this.damaged = damaged;
+    int refused =
+        reports.stream().mapToInt(report -> report.refusals(contents.size())).max().orElse(0);
+    refusesUnnamed =
+        refused > 0
+            && refused
+                > transfers().stream()
+                    .filter(attempt -> wordsOn(attempt).contains(Word.SINGLED_OUT))
+                    .count();
+  }
+
+  String messageId() {
+    return messageId;
+  }
+
+  List<Attempt> contents() {
+    return contents;
+  }
+
+  boolean mayHold(Attempt attempt) {
+    return contents.isEmpty() || members.contains(attempt);
+  }
+
+  /** Without a list of the file's transfers: those that reports name, and the file for the rest. */
+  List<Attempt> transfers() {
+    return contents.isEmpty()
+        ? Stream.concat(
+                Stream.of(messageId), reports.stream().flatMap(report -> report.names().stream()))
+            .distinct()
+            .map(name -> new Attempt(name, 0))
+            .toList()
+        : contents;
+  }
+
+  List<StatusReport> reports() {
+    return reports;
+  }
+
+  List<Path> damaged() {
+    return damaged;
+  }
+
+  FileReports with(StatusReport further) {
+    return new FileReports(
+        messageId, contents, Stream.concat(reports.stream(), Stream.of(further)).toList(), damaged);
+  }
+
+  /** If the bank has refused transfers without naming them, any may be one of those. */
+  TransferReports on(Attempt attempt) {
+    Set<Word> words = wordsOn(attempt);
+    if (refusesUnnamed) {
+      words.add(Word.SINGLED_OUT);
+    }
+    return new TransferReports(words);
+  }
+
+  /** What one report on this file says by itself. */
+  TransferReports in(StatusReport report, Attempt attempt) {
+    return new TransferReports(report.on(attempt, contents.size()));
+  }
+
+  private Set<Word> wordsOn(Attempt attempt) {
+    var words = EnumSet.noneOf(Word.class);
+    reports.forEach(report -> words.addAll(report.on(attempt, contents.size())));
+    return words;
+  }
+}

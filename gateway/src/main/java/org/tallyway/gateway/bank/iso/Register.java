@@ -1,0 +1,36 @@
+package org.tallyway.gateway.bank.iso;
+
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.tallyway.gateway.bank.Attempt;
+import org.tallyway.ledgerapi.Departure;
+
+/**
+ * What the ledger keeps for one bank's files, since a directory can be restored, copied or mistaken
+ * for another. Calls block for a few seconds at most.
+ */
+public interface Register {
+  /**
+   * Makes a {@link Departure} in this file for each attempt, and gives the names that they have
+   * afterwards. It leaves out those that the ledger gave no answer for.
+   *
+   * @param expected the name that each must have for that
+   */
+  Map<Attempt, String> name(Map<Attempt, String> expected, String file);
+
+  /** Says that the bank has paid these after all, and gives those that need no more telling. */
+  Set<Attempt> executeLate(List<Attempt> attempts);
+
+  /** Names a file for those that have none yet. */
+  default Map<Attempt, String> nameFirst(Collection<Attempt> attempts, String file) {
+    return name(
+        attempts.stream()
+            .distinct()
+            .collect(Collectors.toMap(Function.identity(), _ -> Departure.UNNAMED)),
+        file);
+  }
+}

@@ -1,0 +1,217 @@
+package org.tallyway.gateway.bank.iso;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.tallyway.gateway.bank.Attempt;
+import org.tallyway.gateway.bank.BankAnswer;
+import org.tallyway.gateway.bank.RulingOn;
+import org.tallyway.gateway.bank.iso.Tracing.Trace;
+import org.tallyway.ledgerapi.Departure;
+import org.tallyway.spend.AttemptNumber;
+import org.tallyway.spend.RulingRule;
+import org.tallyway.spend.Settlement.Ending;
+
+/**
+ * Admits a person's ruling only if its transfer can no longer leave, and keeps it so that a later
+ * report can contradict it. One serves one list of rulings. Calls block.
+ */
+final class Rulings {
+  private final Share share;
+  private final Records records;
+  private final Register register;
+  private final Backlog lateExecutions;
+  private final Supplier<Tracing> tracings;
+  private final Tracing tracing;
+  private final Map<Path, List<String>> listedAttempts = new HashMap<>();
+  private @Nullable Map<Path, String> unrecordedFiles;
+
+  Rulings(
+      Share share,
+      Records records,
+      Register register,
+      Backlog lateExecutions,
+      Supplier<Tracing> tracings) {
+    this.share = share;
+    this.records = records;
+    this.register = register;
+    this.lateExecutions = lateExecutions;
+    this.tracings = tracings;
+    tracing = tracings.get();
+  }
+
+  /** Gives for each ruling why it is not to be recorded, or nothing. */
+  List<Optional<String>> admit(List<RulingOn> rulings) throws IOException {
+    var obstacles = new ArrayList<Optional<String>>();
+    var marked = new ArrayList<List<Trace>>();
+    for (RulingOn ruling : rulings) {
+      List<Trace> traces = tracesOf(ruling);
+      Optional<String> obstacle = obstacleTo(ruling, traces);
+      obstacles.add(obstacle);
+      marked.add(obstacle.isEmpty() ? traces : List.of());
+      if (obstacle.isEmpty()) {
+        keep(ruling, traces);
+      }
+    }
+    // A report that was filed before the mark has not been compared with it.
+    Tracing afterwards = tracings.get();
+    for (int i = 0; i < rulings.size(); i++) {
+      for (Trace trace : marked.get(i)) {
+        if (contradicts(afterwards.of(trace.attempt(), false).answer(), rulings.get(i))) {
+          records.forgetRuling(trace.attempt());
+          obstacles.set(i, Optional.of(hasReported(trace.attempt())));
+        }
+      }
+    }
+    return obstacles;
+  }
+
+  /** A forgotten attempt may be any that the records have for its reference. */
+  private List<Trace> tracesOf(RulingOn ruling) throws IOException {
+    if (!isForgotten(ruling)) {
+      return List.of(tracing.of(ruling.attempt(), true));
+    }
+    var traces = new ArrayList<Trace>();
+    if (ruling.ending() != Ending.EXECUTED) {
+      for (Attempt attempt : records.attemptsAt(ruling.attempt().reference(), listedAttempts)) {
+        traces.add(tracing.of(attempt, true));
+      }
+    }
+    return traces;
+  }
+
+  private Optional<String> obstacleTo(RulingOn ruling, List<Trace> traces) throws IOException {
+    Optional<Path> here = fileThatMayLeave(ruling, traces);
+    if (here.isPresent()) {
+      return Optional.of(
+          "%s has not left for the bank. It is in %s. Wait until that is sent, or delete it if it is stuck."
+              .formatted(ruling.attempt().reference(), here.get()));
+    }
+    for (Trace trace : traces) {
+      BankAnswer answer = trace.answer();
+      if (contradicts(answer, ruling)) {
+        return Optional.of(hasReported(trace.attempt()));
+      }
+      if (answer.word().ending() == null
+          && RulingRule.afterAsking(ruling.ending(), answer.word(), ruling.overruleBank())
+              .isPresent()) {
+        return Optional.of(wentInAFile(trace.attempt(), trace.files().getLast().messageId()));
+      }
+    }
+    return isForgotten(ruling) || ruling.ending() == Ending.EXECUTED
+        ? Optional.empty()
+        : barInLedger(ruling, traces.getFirst());
+  }
+
+  /** This directory may be an old copy, or not the one that the transfer went through. */
+  private Optional<String> barInLedger(RulingOn ruling, Trace trace) throws IOException {
+    Attempt attempt = ruling.attempt();
+    String file = register.nameFirst(List.of(attempt), Departure.NEVER).get(attempt);
+    if (file == null) {
+      return Optional.of("This gateway cannot reach the ledger's quorum.");
+    }
+    boolean accountedFor =
+        file.equals(Departure.NEVER)
+            || records.isWithdrawn(file)
+            || trace.files().stream().anyMatch(known -> known.messageId().equals(file));
+    return accountedFor || (ruling.ending() == Ending.REJECTED && ruling.overruleBank())
+        ? Optional.empty()
+        : Optional.of(
+            wentInAFile(attempt, file)
+                + " This gateway's directory has no record of that, so check its mount first.");
+  }
+
+  /** Looks in the order in which files travel, so that none slips past. */
+  private Optional<Path> fileThatMayLeave(RulingOn ruling, List<Trace> traces) throws IOException {
+    boolean executed = ruling.ending() == Ending.EXECUTED;
+    for (Trace trace : traces) {
+      if (trace.unlessReported() != BankAnswer.NOT_SEEN
+          && trace.files().stream().allMatch(file -> file.reports().isEmpty())) {
+        Optional<Path> found = placeOf(trace.files().getFirst().messageId(), !executed);
+        if (found.isPresent()) {
+          return found;
+        }
+      }
+    }
+    String named = ">" + ruling.attempt().reference() + "<";
+    return executed
+        ? Optional.empty()
+        : unrecordedFiles().entrySet().stream()
+            .filter(file -> file.getValue().contains(named))
+            .map(Map.Entry::getKey)
+            .findFirst();
+  }
+
+  private Optional<Path> placeOf(String drafted, boolean outboxToo) throws IOException {
+    if (Folders.has(records.draftOf(drafted))) {
+      return Optional.of(records.draftOf(drafted));
+    }
+    Optional<Path> waits = find(Gathering.FOLDER, drafted);
+    if (waits.isPresent()) {
+      return waits;
+    }
+    String joined =
+        records.joinedInto(drafted).filter(file -> !file.equals(Records.NO_FILE)).orElse(drafted);
+    if (Folders.has(records.draftOf(joined))) {
+      return Optional.of(records.draftOf(joined));
+    }
+    return outboxToo ? find("outbox", "{" + drafted + "," + joined + "}") : Optional.empty();
+  }
+
+  private Optional<Path> find(String folder, String messageIds) throws IOException {
+    Path within = share.resolve(folder);
+    return Folders.names(within, "*" + messageIds + "*").stream().findFirst().map(within::resolve);
+  }
+
+  /** The texts of the files on their way whose records are lost. */
+  private Map<Path, String> unrecordedFiles() throws IOException {
+    if (unrecordedFiles == null) {
+      var texts = new HashMap<Path, String>();
+      for (Path folder : List.of(share.resolve(Gathering.FOLDER), share.resolve("outbox"))) {
+        for (String name : Folders.names(folder, "*TW*.xml")) {
+          if (!records.knows(name.substring(name.indexOf("TW"), name.lastIndexOf('.')))) {
+            Path file = folder.resolve(name);
+            Folders.read(file).ifPresent(text -> texts.put(file, text));
+          }
+        }
+      }
+      unrecordedFiles = texts;
+    }
+    return unrecordedFiles;
+  }
+
+  private void keep(RulingOn ruling, List<Trace> traces) throws IOException {
+    if (isForgotten(ruling) && ruling.ending() == Ending.EXECUTED) {
+      records.keepRuling(ruling.attempt(), ruling.ending());
+    }
+    for (Trace trace : traces) {
+      records.keepRuling(trace.attempt(), ruling.ending());
+      // The person has had the bank's word since that report.
+      lateExecutions.remove(Records.nameOf(trace.attempt()));
+    }
+  }
+
+  private static boolean isForgotten(RulingOn ruling) {
+    return AttemptNumber.isForgotten(ruling.attempt().number());
+  }
+
+  private static boolean contradicts(BankAnswer answer, RulingOn ruling) {
+    Ending proved = answer.word().ending();
+    return proved != null && proved != ruling.ending();
+  }
+
+  private static String hasReported(Attempt attempt) {
+    return "The bank's reports give " + attempt.reference() + " another outcome.";
+  }
+
+  private static String wentInAFile(Attempt attempt, String messageId) {
+    return "%s went in the file %s. If the bank confirms that it is lost for good, say rejected, overruling the bank, and issue the payment anew."
+        .formatted(attempt.reference(), messageId);
+  }
+}

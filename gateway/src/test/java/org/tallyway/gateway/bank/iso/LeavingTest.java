@@ -1,0 +1,241 @@
+package org.tallyway.gateway.bank.iso;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.tallyway.gateway.bank.BankAnswer.DISPUTED;
+import static org.tallyway.gateway.bank.BankAnswer.EXECUTED;
+import static org.tallyway.gateway.bank.BankAnswer.NOT_EXECUTED;
+import static org.tallyway.gateway.bank.BankAnswer.NOT_SEEN;
+import static org.tallyway.gateway.bank.BankAnswer.PENDING;
+import static org.tallyway.gateway.bank.BankAnswer.UNKNOWN;
+import static org.tallyway.gateway.bank.iso.BankSite.ask;
+import static org.tallyway.gateway.bank.iso.BankSite.attempt;
+import static org.tallyway.gateway.bank.iso.BankSite.referencesIn;
+import static org.tallyway.gateway.bank.iso.BankSite.rule;
+import static org.tallyway.gateway.bank.iso.BankSite.transfer;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.tallyway.gateway.bank.Attempt;
+import org.tallyway.runtime.store.FileTrees;
+import org.tallyway.spend.Settlement.Ending;
+
+/** A transfer leaves once at most, and never after it was called unsent. */
+@SuppressWarnings("NullAway.Init")
+class LeavingTest {
+  private static final Attempt FORGOTTEN = new Attempt(attempt(1).reference(), 0);
+
+  @TempDir Path home;
+  private final PaperRegister ledger = new PaperRegister();
+  private BankSite site;
+  private FileExchange gateway;
+
+  @BeforeEach
+  void open() throws IOException {
+    site = new BankSite(home.resolve("share"), ledger);
+    gateway = site.gateway(10);
+  }
+
+  @Test
+  void noRulingRejectsATransferUntilTheTransportHasTakenIt() throws IOException {
+    site.handOver(gateway, 1);
+    assertThat(rule(gateway, attempt(1), Ending.REJECTED, true).orElse("")).contains("waiting");
+    assertThat(rule(gateway, attempt(1), Ending.EXECUTED, true).orElse("")).contains("waiting");
+    site.roundAfter(1, gateway);
+    assertThat(rule(gateway, attempt(1), Ending.REJECTED, true).orElse("")).contains("outbox");
+    FileTrees.delete(site.directory.resolve("records"));
+    assertThat(rule(gateway, attempt(1), Ending.REJECTED, true).orElse("")).contains("Mount it");
+    Files.createDirectory(site.directory.resolve("records"));
+    assertThat(rule(gateway, attempt(1), Ending.REJECTED, true).orElse("")).contains("outbox");
+    site.fetch();
+    assertThat(rule(gateway, attempt(1), Ending.REJECTED, true)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, RELEASED", "0, REJECTED", "10, RELEASED"})
+  void anotherDirectoryFreesNothingThatHasLeft(int gatherSeconds, Ending ruling)
+      throws IOException {
+    gateway = site.gateway(gatherSeconds);
+    site.handOver(gateway, 1);
+    site.roundAfter(1, gateway);
+    FileExchange astray = new BankSite(home.resolve("other"), ledger).gateway(0);
+    assertThat(ask(astray, 1)).containsOnly(NOT_SEEN);
+    assertThat(rule(astray, attempt(1), ruling, false).orElse("")).contains("went in the file");
+  }
+
+  @Test
+  void whatAnotherDirectoryHasFreedLeavesNeitherAloneNorWithOthers() throws IOException {
+    site.handOver(gateway, 1, 2);
+    FileExchange astray = new BankSite(home.resolve("other"), ledger).gateway(0);
+    assertThat(rule(astray, attempt(1), Ending.RELEASED, false)).isEmpty();
+    assertThat(rule(astray, attempt(3), Ending.RELEASED, false)).isEmpty();
+    assertThat(site.gateway(0).handOver(List.of(transfer(attempt(3))), site.now, () -> true))
+        .containsOnly(NOT_EXECUTED);
+    site.roundAfter(1, gateway);
+    List<String> sent = site.fetch();
+    assertThat(referencesIn(sent)).containsExactly(attempt(2).reference());
+    site.report(gateway, sent.getFirst(), "ACSC");
+    assertThat(ask(gateway, 1, 2)).containsExactly(NOT_SEEN, EXECUTED);
+  }
+
+  @Test
+  void aSecondBankIsRefusedTheDirectoryAndTouchesNothingInIt() throws IOException {
+    site.handOver(gateway, 1);
+    FileExchange west = site.gateway("west", 10);
+    assertThat(west.handOver(List.of(transfer(attempt(2))), site.now, () -> true))
+        .containsOnly(NOT_EXECUTED);
+    site.roundAfter(1, west);
+    assertThat(site.fetch()).isEmpty();
+    assertThat(ask(west, 1)).containsOnly(UNKNOWN);
+    assertThat(west.concerns("west")).singleElement().asString().contains("belongs to east");
+  }
+
+  @Test
+  void aTransferThatTheLedgerHasForgottenIsNotSentAndCanThenBeFreed() throws IOException {
+    site.handOver(gateway, 1);
+    ledger.end(attempt(1));
+    assertThat(rule(gateway, FORGOTTEN, Ending.RELEASED, false).orElse("")).contains("waiting");
+    site.roundAfter(1, gateway);
+    assertThat(site.fetch()).isEmpty();
+    assertThat(rule(gateway, FORGOTTEN, Ending.RELEASED, false)).isEmpty();
+  }
+
+  @Test
+  void aForgottenTransferThatWentInAFileIsNotFreed() throws IOException {
+    String file = site.send(site.gateway(0), 1);
+    assertThat(rule(gateway, FORGOTTEN, Ending.RELEASED, true).orElse("")).contains("went in");
+    site.report(gateway, file, "ACSC");
+    assertThat(rule(gateway, FORGOTTEN, Ending.REJECTED, true)).isPresent();
+    assertThat(rule(gateway, FORGOTTEN, Ending.EXECUTED, false)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRestoredShareSendsNothingAgainWhetherOrNotItIsSettled(boolean settled) throws IOException {
+    site.handOver(gateway, 1);
+    site.copyTo(home.resolve("backup"));
+    site.roundAfter(1, gateway);
+    assertThat(site.fetch()).hasSize(1);
+    if (settled) {
+      ledger.end(attempt(1));
+    }
+    site.restoreFrom(home.resolve("backup"));
+    site.roundAfter(20, site.gateway(10));
+    assertThat(site.fetch()).isEmpty();
+    assertThat(site.list("waiting")).isEmpty();
+    assertThat(ask(gateway, 1)).containsOnly(NOT_SEEN);
+  }
+
+  @Test
+  void aShareRestoredToTheMiddleOfAJoinSendsNothingAgain() throws IOException {
+    site.handOver(gateway, 1);
+    site.now = site.now.plusSeconds(1);
+    gateway.sendWhatIsDue(site.now, () -> false);
+    site.copyTo(home.resolve("backup"));
+    site.roundAfter(1, gateway);
+    assertThat(site.fetch()).hasSize(1);
+    site.restoreFrom(home.resolve("backup"));
+    site.roundAfter(20, site.gateway(10));
+    assertThat(site.fetch()).isEmpty();
+    assertThat(ask(gateway, 1)).containsOnly(DISPUTED);
+  }
+
+  @Test
+  void whatWaitsOutALongSilenceOfTheLedgerLeavesAfterIt() throws IOException {
+    site.handOver(gateway, 1);
+    ledger.silent = true;
+    site.roundAfter(1, gateway);
+    site.roundAfter(3600, gateway);
+    assertThat(site.fetch()).isEmpty();
+    ledger.silent = false;
+    site.roundAfter(3, gateway);
+    assertThat(site.fetch()).hasSize(1);
+  }
+
+  @Test
+  void aGatewayPausedOnceTheLedgerHasItsFileHoldsItUpOnlyUntilItWakes() throws IOException {
+    site.handOver(gateway, 1);
+    FileExchange other = site.gateway(10);
+    ledger.onceNamed = () -> site.roundAfter(10, other);
+    site.roundAfter(1, gateway);
+    assertThat(site.fetch()).isEmpty();
+    site.roundAfter(10, other);
+    assertThat(site.fetch()).hasSize(1);
+    assertThat(ask(other, 1)).containsOnly(PENDING);
+  }
+
+  @Test
+  void aFileThatMissedTheOutboxIsInDoubtUntilAPersonHasMovedIt() throws IOException {
+    Path outbox = site.directory.resolve("outbox");
+    site.gateway(0).handOver(List.of(transfer(attempt(1))), site.now, outbox.toFile()::delete);
+    Files.createDirectory(outbox);
+    site.now = site.now.plusSeconds(10);
+    assertThat(ask(gateway, 1)).containsOnly(DISPUTED);
+    assertThat(rule(gateway, attempt(1), Ending.REJECTED, true)).isPresent();
+    gateway.collectReports();
+    Path folder = site.list("records/files-20270105").getFirst();
+    Path draft = folder.resolve(folder.getFileName() + ".xml");
+    assertThat(gateway.concerns("east")).singleElement().asString().contains(draft.toString());
+
+    Files.move(draft, outbox.resolve("by-hand.xml"));
+    assertThat(ask(gateway, 1)).containsOnly(PENDING);
+    assertThat(gateway.concerns("east")).isEmpty();
+  }
+
+  @Test
+  void anOverduePartIsInDoubtAtEveryGateway() throws IOException {
+    site.handOver(gateway, 1);
+    site.roundAfter(900, site.gateway(10));
+    assertThat(site.fetch()).isEmpty();
+    assertThat(ask(gateway, 1)).containsOnly(DISPUTED);
+    assertThat(gateway.concerns("east")).singleElement().asString().contains("waiting");
+  }
+
+  @Test
+  void aSlowJoinGoesOnInSlicesAndAFastClockDoesNotWithdrawIt() throws IOException {
+    IntStream.range(0, 5).forEach(slot -> site.handOver(gateway, slot));
+    FileExchange fast = site.gateway(1);
+    for (int slice = 0; slice <= 5; slice++) {
+      assertThat(site.list("outbox")).isEmpty();
+      site.now = site.now.plusSeconds(3);
+      gateway.sendWhatIsDue(site.now, () -> false);
+      site.now = site.now.plusSeconds(1);
+      fast.sendWhatIsDue(site.now.plus(Duration.ofHours(2)), () -> true);
+    }
+    assertThat(site.fetch())
+        .singleElement()
+        .matches(file -> referencesIn(List.of(file)).size() == 5);
+    assertThat(site.list("records/files-20270105")).as("five parts and one file").hasSize(6);
+  }
+
+  @Test
+  void aDamagedMarkHoldsUpOnlyItsOwnPart() throws IOException {
+    site.handOver(gateway, 1);
+    Files.writeString(site.list("records/files-20270105").getFirst().resolve("joined-0"), "?");
+    site.handOver(gateway, 2);
+    site.roundAfter(1, gateway);
+    assertThat(referencesIn(site.fetch())).containsExactly(attempt(2).reference());
+  }
+
+  @Test
+  void aShareThatIsMountedLateIsNamedUntilThenAndNothingIsMadeInItsPlace() throws IOException {
+    Files.move(site.directory, home.resolve("away"));
+    Files.createDirectory(site.directory);
+    gateway = site.gateway(0);
+    site.roundAfter(1, gateway);
+    assertThat(gateway.concerns("east")).singleElement().asString().contains("east", "Mount it");
+    assertThat(site.directory).isEmptyDirectory();
+    site.restoreFrom(home.resolve("away"));
+    site.send(gateway, 1);
+    assertThat(gateway.concerns("east")).isEmpty();
+  }
+}

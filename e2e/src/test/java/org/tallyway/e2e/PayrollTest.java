@@ -297,6 +297,18 @@ class PayrollTest {
     assertThat(outbox("bank-7")).flatMap(file -> Iso20022.texts(file, "EndToEndId")).hasSize(3);
   }
 
+  @Test
+  void aMissingShareKeepsNoGatewayFromStarting() throws Exception {
+    Files.move(cluster.file("bank-9"), cluster.file("away"));
+    try {
+      crashGateways();
+      Web.until("status names the share", () -> prints("bank-9's payments wait", "status"));
+    } finally {
+      Files.move(cluster.file("away"), cluster.file("bank-9"));
+    }
+    Web.until("the bank is back", () -> !prints("bank-9's payments wait", "status"));
+  }
+
   /** What the sandbox banks have executed, as rows of a statement. */
   private static List<String> booked() throws Exception {
     return Web.get(cluster.node("bank").node().url(), "/v1/transfers", cluster.token(Token.SANDBOX))

@@ -107,6 +107,11 @@ public interface Bank {
     obstacle.accept(Optional.empty());
   }
 
+  /** Whether {@link #admit} itself decides when a pending transfer may be ruled rejected. */
+  default boolean weighsRulings() {
+    return false;
+  }
+
   /** Finds out whether the bank is taking transfers, without sending any. */
   void probe(Consumer<Boolean> up);
 

@@ -220,6 +220,10 @@ public final class BankDesk {
     (own && fence && canFence() ? fences : enquiries).add(new Enquiry(attempt, believed));
   }
 
+  public boolean weighsRulings() {
+    return bank.weighsRulings();
+  }
+
   /** See {@link Bank#admit}. */
   public void admit(RulingOn ruling, Consumer<Optional<String>> obstacle) {
     bank.admit(ruling, obstacle);

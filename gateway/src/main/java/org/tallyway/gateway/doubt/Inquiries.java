@@ -236,10 +236,11 @@ public final class Inquiries {
           Runnable record = () -> settler.now(settlement, _ -> state(held.slot(), done));
           if (proved != null) {
             record.run();
-          } else if (RulingRule.afterAsking(ruled, answer.word(), overruleBank).isPresent()) {
+          } else if (RulingRule.afterAsking(ruled, answer.word(), overruleBank).isPresent()
+              && !isLeftToRail(ruled, held, answer)) {
             done.accept(Optional.of(stateOf(held, answer)));
           } else if (reachOf(held) == RulingRule.Reach.OWN_RAIL) {
-            ServedBank bank = requireNonNull(world.banks().get(held.bank()));
+            ServedBank bank = requireNonNull(world.bankFor(held.bank(), held.slot()));
             admit(List.of(bank), settlement, overruleBank, record, declined);
           } else if (overruleBank) {
             record.run();
@@ -247,6 +248,15 @@ public final class Inquiries {
             unlessInAFile(held, record, declined);
           }
         });
+  }
+
+  /** A file is pending from the moment it is released, though its bank may never have had it. */
+  private boolean isLeftToRail(Ending ruled, OpenClaim held, BankAnswer answer) {
+    ServedBank bank = world.bankFor(held.bank(), held.slot());
+    return ruled == Ending.REJECTED
+        && answer == BankAnswer.PENDING
+        && bank != null
+        && bank.desk().weighsRulings();
   }
 
   /** Goes on only if none of these banks' rails objects. */

@@ -203,6 +203,11 @@ public final class FileBank implements Bank {
   }
 
   @Override
+  public boolean weighsRulings() {
+    return true;
+  }
+
+  @Override
   public void admit(RulingOn ruling, Consumer<Optional<String>> obstacle) {
     rulings.add(new Asked(ruling, obstacle));
   }

@@ -55,6 +55,7 @@ public final class FileExchange {
   private final Disputes disputes;
   private final Shortages shortages;
   private final StuckFiles stuck;
+  private final ForgottenAttempts forgotten;
   private final Gathering gathering;
   private final Set<String> warnings = new HashSet<>();
   private final SequencedSet<Attempt> heldBack = new LinkedHashSet<>();
@@ -91,6 +92,7 @@ public final class FileExchange {
     shortages = new Shortages(share.directory(), records);
     stuck = new StuckFiles(share.directory(), this::warn);
     inbox = new Inbox(share.resolve("inbox"), records, disputes, shortages, reader, this::warn);
+    forgotten = new ForgottenAttempts(records, share.clock());
     outbox = new Outbox(share.resolve("outbox"), records, register);
     gathering =
         new Gathering(
@@ -186,6 +188,7 @@ public final class FileExchange {
         notes = disputes.notes();
         awaitsFunds = shortages.areNoted();
         stuckFiles = stuck.review();
+        forgotten.expire();
       }
     } catch (IOException | UncheckedIOException failure) {
       warnOf(failure);
@@ -242,7 +245,7 @@ public final class FileExchange {
   List<Optional<String>> admit(List<RulingOn> rulings) {
     try {
       return isUsable()
-          ? new Rulings(share, records, register, disputes.lateExecutions(), this::tracing)
+          ? new Rulings(share, records, register, disputes.lateExecutions(), forgotten, this::tracing)
               .admit(rulings)
           : Collections.nCopies(rulings.size(), obstacle);
     } catch (IOException | UncheckedIOException failure) {

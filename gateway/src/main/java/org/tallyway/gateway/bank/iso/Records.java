@@ -112,20 +112,9 @@ final class Records {
     return attemptsIn(Folders.read(folderOf(messageId).resolve(CONTENTS)).orElse(""));
   }
 
-  /**
-   * Every attempt at one payment that has a mark.
-   *
-   * @param listings keeps what was listed for the next call, since a folder can hold millions
-   */
-  List<Attempt> attemptsAt(String reference, Map<Path, List<String>> listings) throws IOException {
-    Path folder = requireNonNull(markOf(new Attempt(reference, 0)).getParent());
-    if (!listings.containsKey(folder)) {
-      listings.put(folder, Folders.names(folder, "*"));
-    }
-    return requireNonNull(listings.get(folder)).stream()
-        .filter(name -> name.startsWith(reference + "."))
-        .flatMap(name -> attemptsIn(name).stream())
-        .toList();
+  /** Holds the mark of every attempt at one payment, among those of many others. */
+  Path attemptsFolderOf(String reference) {
+    return requireNonNull(markOf(new Attempt(reference, 0)).getParent());
   }
 
   /** Reads what {@link #nameOf} wrote, one on a line. */

@@ -29,7 +29,7 @@ final class Rulings {
   private final Backlog lateExecutions;
   private final Supplier<Tracing> tracings;
   private final Tracing tracing;
-  private final Map<Path, List<String>> listedAttempts = new HashMap<>();
+  private final ForgottenAttempts forgotten;
   private @Nullable Map<Path, String> unrecordedFiles;
 
   Rulings(
@@ -37,11 +37,13 @@ final class Rulings {
       Records records,
       Register register,
       Backlog lateExecutions,
+      ForgottenAttempts forgotten,
       Supplier<Tracing> tracings) {
     this.share = share;
     this.records = records;
     this.register = register;
     this.lateExecutions = lateExecutions;
+    this.forgotten = forgotten;
     this.tracings = tracings;
     tracing = tracings.get();
   }
@@ -78,10 +80,8 @@ final class Rulings {
       return List.of(tracing.of(ruling.attempt(), true));
     }
     var traces = new ArrayList<Trace>();
-    if (ruling.ending() != Ending.EXECUTED) {
-      for (Attempt attempt : records.attemptsAt(ruling.attempt().reference(), listedAttempts)) {
-        traces.add(tracing.of(attempt, true));
-      }
+    for (Attempt attempt : forgotten.at(ruling.attempt().reference())) {
+      traces.add(tracing.of(attempt, true));
     }
     return traces;
   }
@@ -90,7 +90,7 @@ final class Rulings {
     Optional<Path> here = fileThatMayLeave(ruling, traces);
     if (here.isPresent()) {
       return Optional.of(
-          "%s has not left for the bank. It is in %s. Wait until that is sent, or delete it if it is stuck."
+          "%s has not left for the bank. It is in %s. Wait until that has gone, or delete it if it is stuck."
               .formatted(ruling.attempt().reference(), here.get()));
     }
     for (Trace trace : traces) {
@@ -98,15 +98,29 @@ final class Rulings {
       if (contradicts(answer, ruling)) {
         return Optional.of(hasReported(trace.attempt()));
       }
+      boolean lost = ruling.ending() == Ending.REJECTED && trace.isUnheardOf();
       if (answer.word().ending() == null
+          && !lost
           && RulingRule.afterAsking(ruling.ending(), answer.word(), ruling.overruleBank())
               .isPresent()) {
         return Optional.of(wentInAFile(trace.attempt(), trace.files().getLast().messageId()));
       }
     }
-    return isForgotten(ruling) || ruling.ending() == Ending.EXECUTED
+    if (isForgotten(ruling)) {
+      return ruling.ending() == Ending.EXECUTED && !ruling.overruleBank() && neverLeft(traces)
+          ? Optional.of(
+              ruling.attempt().reference()
+                  + " never left for the bank, and no gateway will send it now. Say not_executed, or overrule the bank if it has booked it.")
+          : Optional.empty();
+    }
+    return ruling.ending() == Ending.EXECUTED
         ? Optional.empty()
         : barInLedger(ruling, traces.getFirst());
+  }
+
+  private static boolean neverLeft(List<Trace> traces) {
+    return traces.stream().anyMatch(trace -> !trace.files().isEmpty())
+        && traces.stream().allMatch(trace -> trace.answer() == BankAnswer.NOT_SEEN);
   }
 
   /** This directory may be an old copy, or not the one that the transfer went through. */
@@ -131,8 +145,7 @@ final class Rulings {
   private Optional<Path> fileThatMayLeave(RulingOn ruling, List<Trace> traces) throws IOException {
     boolean executed = ruling.ending() == Ending.EXECUTED;
     for (Trace trace : traces) {
-      if (trace.unlessReported() != BankAnswer.NOT_SEEN
-          && trace.files().stream().allMatch(file -> file.reports().isEmpty())) {
+      if (trace.isUnheardOf()) {
         Optional<Path> found = placeOf(trace.files().getFirst().messageId(), !executed);
         if (found.isPresent()) {
           return found;
@@ -188,7 +201,9 @@ final class Rulings {
 
   private void keep(RulingOn ruling, List<Trace> traces) throws IOException {
     if (isForgotten(ruling) && ruling.ending() == Ending.EXECUTED) {
+      // It does not say which of the attempts was executed.
       records.keepRuling(ruling.attempt(), ruling.ending());
+      return;
     }
     for (Trace trace : traces) {
       records.keepRuling(trace.attempt(), ruling.ending());

@@ -39,6 +39,12 @@ final class Tracing {
               said.hasRejection() || said.hasSettlement() ? BankAnswer.DISPUTED : unlessReported);
     }
 
+    /** Whether it went in a file of which the bank has said nothing at all. */
+    boolean isUnheardOf() {
+      return unlessReported != BankAnswer.NOT_SEEN
+          && files.stream().allMatch(file -> file.reports().isEmpty());
+    }
+
     Optional<Reasons> fault() {
       return files.stream()
           .flatMap(file -> file.reports().stream())

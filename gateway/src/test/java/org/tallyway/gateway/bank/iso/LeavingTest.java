@@ -88,6 +88,15 @@ class LeavingTest {
   }
 
   @Test
+  void rejectingAFileThatHasLeftOverrulesTheBankOnlyIfItHasReportedOnIt() throws IOException {
+    site.send(site.gateway(0), 1);
+    site.report(gateway, site.send(site.gateway(0), 2), "ACSP");
+    assertThat(rule(gateway, attempt(1), Ending.REJECTED, false)).isEmpty();
+    assertThat(rule(gateway, attempt(2), Ending.REJECTED, false)).isPresent();
+    assertThat(rule(gateway, attempt(2), Ending.REJECTED, true)).isEmpty();
+  }
+
+  @Test
   void aSecondBankIsRefusedTheDirectoryAndTouchesNothingInIt() throws IOException {
     site.handOver(gateway, 1);
     FileExchange west = site.gateway("west", 10);
@@ -106,6 +115,7 @@ class LeavingTest {
     assertThat(rule(gateway, FORGOTTEN, Ending.RELEASED, false).orElse("")).contains("waiting");
     site.roundAfter(1, gateway);
     assertThat(site.fetch()).isEmpty();
+    assertThat(rule(gateway, FORGOTTEN, Ending.EXECUTED, false).orElse("")).contains("never left");
     assertThat(rule(gateway, FORGOTTEN, Ending.RELEASED, false)).isEmpty();
   }
 

@@ -245,7 +245,8 @@ public final class FileExchange {
   List<Optional<String>> admit(List<RulingOn> rulings) {
     try {
       return isUsable()
-          ? new Rulings(share, records, register, disputes.lateExecutions(), forgotten, this::tracing)
+          ? new Rulings(
+                  share, records, register, disputes.lateExecutions(), forgotten, this::tracing)
               .admit(rulings)
           : Collections.nCopies(rulings.size(), obstacle);
     } catch (IOException | UncheckedIOException failure) {

@@ -13,8 +13,8 @@ import org.tallyway.gateway.bank.Attempt;
 
 /**
  * Finds the attempts at payments that a rollback has barred. Rulings on those come by the thousand,
- * and a folder can hold millions, so its listing is kept for a moment. No attempt that it misses can
- * leave, since the ledger holds none. Calls block.
+ * and a folder can hold millions, so its listing is kept for a moment. No attempt that it misses
+ * can leave, since the ledger holds none. Calls block.
  */
 final class ForgottenAttempts {
   private static final Duration KEPT = Duration.ofSeconds(15);

@@ -129,7 +129,7 @@ final class StatusReport {
       } else if (ACCEPTED.contains(status)) {
         words.add(Word.ACCEPTED);
       } else if (status.equals(REJECTED) && !isCopy(said)) {
-        words.add(rejectionOf(said));
+        words.add(rejectionOf(said, transfers));
       }
     }
     return words;
@@ -214,9 +214,9 @@ final class StatusReport {
     return ofWhole.codeDuplicate() || said.reasons.codeDuplicate();
   }
 
-  private Word rejectionOf(Item said) {
+  private Word rejectionOf(Item said, int transfers) {
     boolean whole = groupStatus.equals(REJECTED) || batchStatus.equals(REJECTED);
-    if (!ofWhole.hintAtDuplicate() && blamesThePayer(said, whole)) {
+    if (!ofWhole.hintAtDuplicate() && blamesThePayer(said, whole, transfers)) {
       return Word.UNFUNDED;
     }
     if (ofWhole.hintAtCopy() || (whole && someItemIsLate)) {
@@ -226,7 +226,10 @@ final class StatusReport {
       if (someItemIsLate || someItemIsDuplicate) {
         return Word.REJECTED_WITH_ALL;
       }
-      return said.reasons.mayFollowSettlement() ? Word.SENT_BACK : Word.REJECTED;
+      // A payer's blocked account would draw the same for a second copy of a settled file.
+      boolean mayBeThePayers =
+          said.reasons.nameEitherAccount() && (itemsOfEitherAccount > 1 || transfers == 1);
+      return said.reasons.mayFollowSettlement() && !mayBeThePayers ? Word.SENT_BACK : Word.REJECTED;
     }
     Reasons given = said.reasons.areGiven() ? said.reasons : ofWhole;
     return whole && (given.areGiven() ? given.nameFault() : someItemIsFaulty)
@@ -235,8 +238,14 @@ final class StatusReport {
   }
 
   /** A bank may repeat for each transfer that "the account" is blocked, and mean the payer's. */
-  private boolean blamesThePayer(Item said, boolean whole) {
+  private boolean blamesThePayer(Item said, boolean whole, int transfers) {
     if (whole && allItems.size() > 1 && itemsOfEitherAccount == allItems.size()) {
+      return true;
+    }
+    // The statuses of the file and the batch are optional.
+    if (itemsOfEitherAccount > 1
+        && said.reasons.nameEitherAccount()
+        && namedAs(REJECTED) >= transfers) {
       return true;
     }
     if (said.reasons.areGiven()) {

@@ -185,6 +185,26 @@ class ReportsTest {
     assertThat(ledger.executedLate).isEmpty();
   }
 
+  @ParameterizedTest
+  @CsvSource({"3 RJCT AC06, UNFUNDED", "3 RJCT AC04, UNFUNDED", "3 ACSP, REJECTED"})
+  void aBlockedAccountIsThePayersIfNoTransferOfTheFileGetsThrough(String third, BankAnswer answer)
+      throws IOException {
+    site.report(gateway, site.send(gateway, 1, 2, 3), "", "1 RJCT AC06", "2 RJCT AG01", third);
+    assertThat(ask(gateway, 1, 2)).containsOnly(answer);
+    assertThat(gateway.awaitsFunds()).isEqualTo(answer == UNFUNDED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, '', 0", "2, 2 RJCT AC06, 0", "3, 2 RJCT AC06, 0", "2, '', 1"})
+  void aBlockedAccountThatMayBeThePayersUndoesNoSettlement(int size, String second, int returns)
+      throws IOException {
+    String file = site.send(gateway, IntStream.rangeClosed(1, size).toArray());
+    site.report(gateway, file, "ACSC");
+    site.report(gateway, file, "", "1 RJCT AC06", second);
+    assertThat(gateway.returnsBut(List.of())).hasSize(returns);
+    assertThat(gateway.openDisputes()).isOne();
+  }
+
   @Test
   void returnsThatTheLedgerCannotTakeYetHideNoOthers() throws IOException {
     int[] slots = IntStream.range(0, 230).toArray();

@@ -139,8 +139,7 @@ class AddedLanesTest {
 
   @Test
   void aNodeThatMissedTheStepPausesAndResumesEveryLane() {
-    RigNode unaware = rig.node(2);
-    unaware.reachesBoard = false;
+    RigNode unaware = cutOffFromTheBoard();
     grow(3);
 
     rig.order(unaware, Control.Order.PAUSE);
@@ -158,8 +157,7 @@ class AddedLanesTest {
   @ParameterizedTest
   @ValueSource(ints = {0, 20})
   void aNodeThatMissedTheStepTakesAnotherNodesCursorForTheFeed(int payoutsSince) {
-    RigNode unaware = rig.node(2);
-    unaware.reachesBoard = false;
+    RigNode unaware = cutOffFromTheBoard();
     grow(2);
     payOut(rig.node(4), decisions("new", payoutsSince));
     rig.run(5);
@@ -175,8 +173,7 @@ class AddedLanesTest {
   @Test
   void aNodeThatMissedTheStepTakesAnotherNodesCursorForAList() {
     rig.gateway.bankDown = true;
-    RigNode unaware = rig.node(2);
-    unaware.reachesBoard = false;
+    RigNode unaware = cutOffFromTheBoard();
     grow(2);
     payOut(rig.node(4), decisions("new", 20));
     var filter = new PayoutFilter(Optional.of(PaymentOutcome.NOT_SENT), false, Duration.ZERO);
@@ -185,6 +182,13 @@ class AddedLanesTest {
     PayoutPage second = rig.clock.await(lookUps(unaware).list(filter, first.next()));
 
     assertThat(second.payouts()).isNotEmpty().hasSize(20 - first.payouts().size());
+  }
+
+  /** The wait ends the status call that it had under way. */
+  private RigNode cutOffFromTheBoard() {
+    rig.node(2).reachesBoard = false;
+    rig.run(5);
+    return rig.node(2);
   }
 
   private List<String> unsent(RigNode node) {

@@ -3,6 +3,7 @@ package org.tallyway.log;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -126,6 +127,38 @@ class FollowingRefsTest {
     rig.run(6);
     assertThat(executed).containsExactly("pay");
     assertThat(engine().lookUp("claw").outcome()).isEqualTo(PaymentOutcome.CANCELLED);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"AWAITING_AUDIT", "OVERLOADED", "LEDGER_UNREACHABLE"})
+  void aReturnStopsAClawBackThatItsFirstTripIsStillTrying(PaymentResult.Delay delay) {
+    long slot = engine().pay(PAYMENT).issued().slot();
+    var usual = rig.gateway.script;
+    rig.gateway.script =
+        _ -> Optional.of(new PaymentReply(new PaymentResult.Retry(delay, "", 100)));
+    engine().pay(CLAW_BACK);
+    rig.run(1);
+    rig.gateway.recordReturn(slot, PaymentReport.of(PaymentOutcome.RETURNED));
+    rig.run(0.5);
+    rig.gateway.script = usual;
+    rig.run(10);
+
+    assertThat(executed).containsExactly("pay");
+    assertThat(engine().lookUp("claw").outcome()).isEqualTo(PaymentOutcome.CANCELLED);
+  }
+
+  @Test
+  void aClawBackThatWaitsForTheAuditIsStillExecutedWithinItsCall() {
+    engine().pay(PAYMENT);
+    var usual = rig.gateway.script;
+    var wait =
+        new PaymentReply(new PaymentResult.Retry(PaymentResult.Delay.AWAITING_AUDIT, "", 100));
+    var waits = new ArrayDeque<>(List.of(wait, wait));
+    rig.gateway.script =
+        receipt -> Optional.ofNullable(waits.poll()).or(() -> usual.apply(receipt));
+
+    assertThat(engine().pay(CLAW_BACK).isExecuted()).isTrue();
+    assertThat(waits).isEmpty();
   }
 
   /** A gateway that finds that the bank never had an attempt makes another. */

@@ -4,11 +4,16 @@ import java.lang.System.Logger.Level;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntUnaryOperator;
 import org.tallyway.client.engine.Collector;
 import org.tallyway.client.engine.Outcome;
 import org.tallyway.client.engine.Progress;
@@ -16,6 +21,8 @@ import org.tallyway.client.gateway.PaymentReply;
 import org.tallyway.client.gateway.PaymentResult;
 import org.tallyway.client.payout.Priority;
 import org.tallyway.log.book.Note;
+import org.tallyway.log.ref.RefVerdict;
+import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.decision.PaymentOutcome;
 import org.tallyway.protocol.payment.SlotId;
 import org.tallyway.runtime.Loop;
@@ -34,8 +41,22 @@ final class Courier {
 
   private static final Duration CANCEL_PATIENCE = Duration.ofSeconds(10);
 
-  /** A receipt, and where it is from. */
-  record Load(SlotId slot, String receipt) {}
+  private static final Duration PAUSE_FOR_FOLLOWER = Duration.ofMillis(250);
+
+  /**
+   * A receipt, and where it is from.
+   *
+   * @param follower its decision, if that has a ref. Its first presentation must have been judged.
+   */
+  record Load(SlotId slot, String receipt, Optional<Decision> follower) {
+    Load(SlotId slot, String receipt) {
+      this(slot, receipt, Optional.empty());
+    }
+
+    Load of(Decision decision) {
+      return new Load(slot, receipt, Optional.of(decision).filter(its -> its.ref() != null));
+    }
+  }
 
   /** Whom a trip is for, which decides how long it goes on and how much room it may take. */
   enum Urgency {
@@ -62,12 +83,14 @@ final class Courier {
 
   private final Gateways gateways;
   private final Notes notes;
+  private final RefLookUp refs;
   private final Duration patience;
   private final int inHandLimit;
   private final AtomicInteger inHand = new AtomicInteger();
   private volatile boolean refused;
 
-  Courier(Gateways gateways, Notes notes, Duration patience, int inHandLimit) {
+  Courier(Gateways gateways, Notes notes, RefLookUp refs, Duration patience, int inHandLimit) {
+    this.refs = refs;
     this.patience = patience;
     this.gateways = gateways;
     this.notes = notes;
@@ -80,14 +103,16 @@ final class Courier {
    * @param timeLeft until the first load reaches its age limit, after which nothing is sent
    */
   void carry(Loop loop, List<Load> loads, Urgency urgency, Duration timeLeft, Listener listener) {
-    var trip = new Trip(loads, urgency, listener);
+    Duration time = timeLeft.compareTo(patience) < 0 ? timeLeft : patience;
+    var trip = new Trip(loop, loads, urgency, time, listener);
     int room = urgency == Urgency.INSTANT ? inHandLimit : inHandLimit - inHandLimit / 4;
     if (inHand.getAndAdd(loads.size()) >= room || !gateways.areKnown() || !timeLeft.isPositive()) {
-      trip.endAll(new Outcome.NotSent<>("no room"));
+      for (int i = 0; i < loads.size(); i++) {
+        trip.end(i, new Outcome.NotSent<>("no room"));
+      }
+      trip.sendNotes();
     } else {
-      Priority priority = urgency == Urgency.INSTANT ? Priority.INSTANT : Priority.BULK;
-      Duration time = timeLeft.compareTo(patience) < 0 ? timeLeft : patience;
-      gateways.from(loop).handOver(receipts(loads), priority, time, trip);
+      trip.handOver(loads, time, index -> index);
     }
   }
 
@@ -112,71 +137,169 @@ final class Courier {
     return loads.stream().map(Load::receipt).toList();
   }
 
-  private final class Trip implements Progress<PaymentReply> {
+  /** One call's loads, until each has ended. */
+  private final class Trip {
+    private final Loop loop;
     private final List<SlotId> slots;
     private final Urgency urgency;
+    private final long deadline;
     private final Listener listener;
-    private final BitSet ended = new BitSet();
     private final Map<Integer, List<Note>> unsent = new TreeMap<>();
 
-    Trip(List<Load> loads, Urgency urgency, Listener listener) {
-      slots = loads.stream().map(Load::slot).toList();
+    /** Those with a ref, which may be presented again, but only on a new verdict. */
+    private final Map<Integer, Load> followers = new HashMap<>();
+
+    private final Map<Integer, Outcome<PaymentReply>> doubts = new HashMap<>();
+    private Map<Integer, Outcome<PaymentReply>> toJudge = new TreeMap<>();
+
+    Trip(Loop loop, List<Load> loads, Urgency urgency, Duration time, Listener listener) {
+      this.loop = loop;
       this.urgency = urgency;
       this.listener = listener;
+      slots = loads.stream().map(Load::slot).toList();
+      deadline = loop.nanoTime() + time.toNanos();
+      for (int i = 0; i < loads.size(); i++) {
+        if (loads.get(i).follower().isPresent()) {
+          followers.put(i, loads.get(i));
+        }
+      }
     }
 
-    @Override
-    public void ended(int index, Outcome<PaymentReply> outcome) {
-      ended.set(index);
+    private Duration timeLeft() {
+      return Duration.ofNanos(deadline - loop.nanoTime());
+    }
+
+    private Load follower(int index) {
+      return Objects.requireNonNull(followers.get(index));
+    }
+
+    private void handOver(List<Load> loads, Duration time, IntUnaryOperator indexOf) {
+      Priority priority = urgency == Urgency.INSTANT ? Priority.INSTANT : Priority.BULK;
+      gateways.from(loop).handOver(receipts(loads), priority, time, new Leg(loads.size(), indexOf));
+    }
+
+    private void end(int index, Outcome<PaymentReply> outcome) {
       inHand.decrementAndGet();
-      if (refused && outcome instanceof Outcome.Answered) {
-        refused = false;
-      }
       Delivered delivered = Delivered.of(outcome);
+      // "Not sent" speaks for one presentation, so it never replaces an earlier doubt.
+      if (!delivered.isTaken() && doubts.containsKey(index)) {
+        delivered = Delivered.of(doubts.get(index));
+      }
       SlotId slot = slots.get(index);
       unsent.computeIfAbsent(slot.lane(), _ -> new ArrayList<>()).add(delivered.note(slot.slot()));
       listener.ended(index, delivered);
     }
 
-    @Override
-    public boolean keepsTrying(int index, String reason) {
-      return urgency != Urgency.REMINDER
-          && !reason.equals(BANK_DOWN)
-          && !(urgency == Urgency.BULK && reason.equals(OVERLOADED))
-          && !(urgency == Urgency.BACKLOG && reason.equals(AWAITING_AUDIT));
-    }
-
-    @Override
-    public void delayed(int index, String reason, boolean mayHaveHappened) {
-      listener.delayed(index, mayHaveHappened ? PaymentOutcome.IN_DOUBT : PaymentOutcome.NOT_SENT);
-    }
-
-    @Override
-    public void taken() {
-      listener.taken();
-    }
-
-    @Override
-    public void caughtUp() {
+    private void sendNotes() {
       unsent.forEach(notes::send);
       unsent.clear();
     }
 
-    @Override
-    public void rejected(Problem problem) {
-      refused = problem.status() == 401;
-      if (urgency == Urgency.BACKLOG) {
-        LOG.log(
-            Level.WARNING, "Payouts wait, since a gateway refuses this node: " + problem.detail());
+    private void judgeSoon(int index, Outcome<PaymentReply> outcome) {
+      if (Delivered.of(outcome).outcome() != PaymentOutcome.NOT_SENT) {
+        doubts.put(index, outcome);
       }
-      endAll(new Outcome.Unknown<>(problem.detail()));
+      listener.delayed(
+          index, doubts.containsKey(index) ? PaymentOutcome.IN_DOUBT : PaymentOutcome.NOT_SENT);
+      if (toJudge.isEmpty()) {
+        loop.schedule(PAUSE_FOR_FOLLOWER, this::judge);
+      }
+      toJudge.put(index, outcome);
     }
 
-    void endAll(Outcome<PaymentReply> outcome) {
-      for (int i = ended.nextClearBit(0); i < slots.size(); i = ended.nextClearBit(i)) {
-        ended(i, outcome);
+    private void judge() {
+      Map<Integer, Outcome<PaymentReply>> due = toJudge;
+      toJudge = new TreeMap<>();
+      List<Decision> decisions =
+          due.keySet().stream().map(index -> follower(index).follower().orElseThrow()).toList();
+      Duration left = timeLeft().isPositive() ? timeLeft() : Duration.ZERO;
+      refs.within(left, decisions, refs.judge(decisions, List.of()))
+          .thenAcceptAsync(verdicts -> judged(due, verdicts.each().iterator()), loop);
+    }
+
+    private void judged(Map<Integer, Outcome<PaymentReply>> due, Iterator<RefVerdict> verdicts) {
+      Duration left = timeLeft();
+      List<Integer> going = new ArrayList<>();
+      due.forEach(
+          (index, outcome) -> {
+            if (verdicts.next() instanceof RefVerdict.Go && left.isPositive()) {
+              going.add(index);
+            } else {
+              end(index, outcome);
+            }
+          });
+      sendNotes();
+      if (!going.isEmpty()) {
+        handOver(going.stream().map(this::follower).toList(), left, going::get);
       }
-      caughtUp();
+    }
+
+    /** One hand-over of some of the loads. */
+    private final class Leg implements Progress<PaymentReply> {
+      private final int size;
+      private final IntUnaryOperator indexOf;
+      private final BitSet ended = new BitSet();
+      private final BitSet wantsVerdict = new BitSet();
+
+      Leg(int size, IntUnaryOperator indexOf) {
+        this.size = size;
+        this.indexOf = indexOf;
+      }
+
+      @Override
+      public void ended(int place, Outcome<PaymentReply> outcome) {
+        ended.set(place);
+        if (refused && outcome instanceof Outcome.Answered) {
+          refused = false;
+        }
+        if (wantsVerdict.get(place)) {
+          judgeSoon(indexOf.applyAsInt(place), outcome);
+        } else {
+          end(indexOf.applyAsInt(place), outcome);
+        }
+      }
+
+      @Override
+      public boolean keepsTrying(int place, String reason) {
+        boolean again =
+            urgency != Urgency.REMINDER
+                && !reason.equals(BANK_DOWN)
+                && !(urgency == Urgency.BULK && reason.equals(OVERLOADED))
+                && !(urgency == Urgency.BACKLOG && reason.equals(AWAITING_AUDIT));
+        wantsVerdict.set(place, again && followers.containsKey(indexOf.applyAsInt(place)));
+        return again && !wantsVerdict.get(place);
+      }
+
+      @Override
+      public void delayed(int place, String reason, boolean mayHaveHappened) {
+        listener.delayed(
+            indexOf.applyAsInt(place),
+            mayHaveHappened ? PaymentOutcome.IN_DOUBT : PaymentOutcome.NOT_SENT);
+      }
+
+      @Override
+      public void taken() {
+        listener.taken();
+      }
+
+      @Override
+      public void caughtUp() {
+        sendNotes();
+      }
+
+      @Override
+      public void rejected(Problem problem) {
+        refused = problem.status() == 401;
+        if (urgency == Urgency.BACKLOG) {
+          LOG.log(
+              Level.WARNING,
+              "Payouts wait, since a gateway refuses this node: " + problem.detail());
+        }
+        for (int i = ended.nextClearBit(0); i < size; i = ended.nextClearBit(i)) {
+          ended(i, new Outcome.Unknown<>(problem.detail()));
+        }
+        sendNotes();
+      }
     }
   }
 }

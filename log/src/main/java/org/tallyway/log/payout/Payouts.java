@@ -75,15 +75,15 @@ public final class Payouts {
     bulk = new Stage(world.loop()::nanoTime, BULK_PATIENCE, room, room);
     genesis = world.operator().genesis();
     var notes = new Notes(lane, replicaLoop, leaders, world.rules().clock());
-    courier = new Courier(world.gateways(), notes, world.rules().firstTry(), world.inHandLimit());
     questions = new Questions(working, leaders);
+    var refs = new RefLookUp(questions, world.operator(), leaders.loop());
+    courier =
+        new Courier(world.gateways(), notes, refs, world.rules().firstTry(), world.inHandLimit());
     var answers = new LaneAnswers(world, lane, earlier, holdsWholeHistory, replicaLoop);
     answers.serveOn(leaders);
     resuming = new Resuming(world, notes, questions, working);
     resuming.serveOn(leaders, answers);
-    following =
-        new Followers.Helpers(
-            world, new RefLookUp(questions, world.operator(), leaders.loop()), notes);
+    following = new Followers.Helpers(world, refs, notes);
     var reconciler = new Reconciler(world, lane, courier, notes, following.refs());
     attention = new Attention(lane.number(), reconciler::sizes, metrics);
     metrics.gauge(
@@ -171,7 +171,8 @@ public final class Payouts {
             (followers, ready) -> {
               var order = new PayoutOrder(genesis, followers);
               List<Courier.Load> loads = new ArrayList<>();
-              ready.forEach((index, issued) -> loads.add(order.add(index, issued)));
+              ready.forEach(
+                  (index, issued) -> loads.add(order.add(index, issued).of(decisions.get(index))));
               carry(plain, order, loads, world.rules().maxAge());
             }));
   }

@@ -29,7 +29,7 @@ final class Sending implements Errand {
 
   record Due(Tracked payout, Receipt receipt, Decision decision) {
     Courier.Load load(int lane) {
-      return new Courier.Load(new SlotId(lane, payout.slot()), receipt.format());
+      return new Courier.Load(new SlotId(lane, payout.slot()), receipt.format()).of(decision);
     }
   }
 

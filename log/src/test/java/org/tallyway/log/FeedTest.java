@@ -16,9 +16,11 @@ import org.tallyway.client.gateway.PaymentResult;
 import org.tallyway.client.log.DecisionResult;
 import org.tallyway.client.payout.EventPage;
 import org.tallyway.client.payout.PayoutEvent;
+import org.tallyway.client.payout.PayoutFilter;
 import org.tallyway.client.payout.PayoutResult;
 import org.tallyway.client.payout.Priority;
 import org.tallyway.client.payout.Remarks;
+import org.tallyway.log.state.Banks;
 import org.tallyway.log.state.Command;
 import org.tallyway.log.state.LaneMachine;
 import org.tallyway.protocol.decision.Decision;
@@ -32,6 +34,28 @@ class FeedTest {
   private final Rig rig = new Rig(1, 1);
   private final RigEngine engine = new RigEngine(rig, rig.node(2));
   private final Decision decision = Rig.decision("x");
+
+  @Test
+  void aLeaderThatLacksABanksKeyGivesNoEventOrRowWithoutItsId() {
+    engine.pay(Rig.decision("paid"));
+    rig.gateway.bankDown = true;
+    engine.pay(Rig.decision("waiting"));
+    rig.run(1);
+    Banks whole = rig.node(0).operator.banksNow();
+    rig.nodes.forEach(node -> node.operator.updateBanks(new Banks(Map.of(), Map.of())));
+
+    var unsent = new PayoutFilter(Optional.of(PaymentOutcome.NOT_SENT), false, Duration.ZERO);
+    List<CompletableFuture<?>> asked =
+        List.of(
+            engine.lookUps().events(Optional.empty()),
+            engine.lookUps().list(unsent, Optional.empty()));
+    rig.run(1);
+
+    assertThat(asked)
+        .allSatisfy(each -> assertThat(each.exceptionNow()).hasMessageContaining("lacks a bank"));
+    rig.nodes.forEach(node -> node.operator.updateBanks(whole));
+    assertThat(engine.events()).extracting(PayoutEvent::id).contains("paid");
+  }
 
   @Test
   void aPayoutsOutcomeIsReplicatedOnce() {

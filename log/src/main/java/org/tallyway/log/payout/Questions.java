@@ -154,6 +154,7 @@ final class Questions {
                 throw Problem.unavailable("No gateway could say what became of these payments.");
               }
               List<Payout> payouts = page.list("payouts", json -> forEngine(Payout.read(json)));
+              requireNamed(payouts.stream().map(Payout::id));
               int nextLane = page.has("next") ? lane : lane + 1;
               long nextSlot = page.has("next") ? page.number("next") : 0;
               boolean ended = nextLane >= working.count();
@@ -196,6 +197,7 @@ final class Questions {
     List<CompletableFuture<JsonValue>> replies =
         IntStream.range(0, seen.length)
             .mapToObj(lane -> ask(lane, LaneAnswers.EVENTS, out -> out.number(seen[lane])))
+            .map(reply -> reply.thenApply(Questions::withNamedEvents))
             .toList();
     all(replies)
         .whenComplete(
@@ -224,6 +226,20 @@ final class Questions {
                             .collect(Collectors.joining("."))));
               }
             });
+  }
+
+  private static JsonValue withNamedEvents(JsonValue page) {
+    if (!page.has(BEYOND_END)) {
+      requireNamed(page.list("events", event -> event.text("id")).stream());
+    }
+    return page;
+  }
+
+  /** A leader cannot read an id without its bank's key, and no cursor may pass over one unread. */
+  private static void requireNamed(Stream<String> ids) {
+    if (ids.anyMatch(String::isEmpty)) {
+      throw Problem.unavailable("A lane's leader lacks a bank's key. See `tallyway status`.");
+    }
   }
 
   CompletableFuture<JsonValue> ask(int lane, RpcMethod method, Wire question) {

@@ -183,4 +183,20 @@ class ReturnsTest {
     assertThat(record(new Return(SLOT, Return.WHOLE, "", "bank-1")).outcome()).isEqualTo(PAID);
     assertThat(record(new Return(SLOT, Return.WHOLE, "", "bank-0")).outcome()).isEqualTo(RETURNED);
   }
+
+  @Test
+  void aBanksWordThatAPersonTookBackCountsNoMoreButANewOneDoes() {
+    end(SLOT, Settlement.Ending.EXECUTED);
+    var part = new Return(SLOT, new Return.Part(BANK, "total", 500, AMOUNT), "", "bank-0");
+    var whole = new Return(SLOT, Return.WHOLE, "", "bank-0");
+    record(part);
+    record(new Return(SLOT, false));
+    reopen();
+    assertThat(record(part)).isEqualTo(PaymentReport.of(PAID));
+
+    assertThat(record(whole).outcome()).isEqualTo(RETURNED);
+    record(new Return(SLOT, false));
+    assertThat(List.of(record(whole), record(part))).containsOnly(PaymentReport.of(PAID));
+    assertThat(record(new Return(SLOT, true)).outcome()).isEqualTo(RETURNED);
+  }
 }

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tallyway.client.gateway.PaymentReply;
@@ -62,6 +63,23 @@ class BackedUpBankTest {
     rig.run(4);
     assertThat(rig.gateway.paidSlots).hasSameSizeAs(file);
     assertThat(rig.gateway.presented).as("no storm of retries").isLessThan(5 * file.size());
+  }
+
+  @Test
+  void payoutsThatAwaitTheirAuditDoNotKeepTheBacklogFromThoseBehindThem() {
+    List<Decision> file = RigEngine.decisions(Rig.BANK, 2000);
+    rig.gateway.bankDown = true;
+    new RigEngine(rig, rig.node(2)).send(file);
+    rig.gateway.script =
+        receipt ->
+            Optional.of(
+                    new PaymentReply(
+                        new PaymentResult.Retry(PaymentResult.Delay.AWAITING_AUDIT, "", 150)))
+                .filter(_ -> !receipt.open().id().equals(file.getLast().id()));
+    rig.gateway.bankDown = false;
+    rig.run(5);
+
+    assertThat(rig.gateway.paidSlots).hasSize(1);
   }
 
   /** As at a gateway, the line holds a second's work. */

@@ -240,5 +240,22 @@ class FeedTest {
     rig.gateway.ledgerDown = true;
 
     assertThat(engine.lookUp("x").outcome()).isEqualTo(PaymentOutcome.UNKNOWN);
+    assertThat(engine.pay(decision).isReturned()).as("a repeat, within its wait").isFalse();
+  }
+
+  @Test
+  void anUndoThatTheLedgerListsNoChangeForIsFoundAndGetsItsEvent() {
+    long slot = engine.pay(decision).issued().slot();
+    rig.gateway.recordReturn(slot, PaymentReport.of(PaymentOutcome.RETURNED));
+    rig.run(3);
+    rig.gateway.reports.put(slot, PaymentReport.of(PaymentOutcome.PAID));
+    // This replica has never led, and so has compared none of its returns.
+    rig.node(0).crash();
+    rig.node(1).lead();
+    rig.run(3);
+
+    assertThat(engine.events())
+        .extracting(PayoutEvent::outcome)
+        .containsExactly(PaymentOutcome.PAID, PaymentOutcome.RETURNED, PaymentOutcome.PAID);
   }
 }

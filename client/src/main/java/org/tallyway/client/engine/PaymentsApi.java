@@ -2,26 +2,19 @@ package org.tallyway.client.engine;
 
 import java.net.URI;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import org.tallyway.client.gateway.PaymentJson;
 import org.tallyway.client.gateway.PaymentReply;
 import org.tallyway.client.gateway.PaymentResult;
 import org.tallyway.client.gateway.Presented;
-import org.tallyway.protocol.receipt.Receipt;
-import org.tallyway.protocol.wire.InvalidException;
 import org.tallyway.runtime.http.Request;
 import org.tallyway.runtime.json.Codes;
 import org.tallyway.runtime.json.Json;
 import org.tallyway.runtime.json.JsonValue;
 
-/**
- * Spreads receipts over the gateways. Once some gateway turns out not to serve some bank, receipts
- * are sorted by bank, and each bank's route keeps the gateways that have not refused it.
- */
+/** Spreads receipts over the gateways, and takes one that a gateway cannot carry to the others. */
 final class PaymentsApi implements ListApi<Presented, PaymentResult> {
   private static final long IN_DOUBT_PAUSE_MILLIS = 50;
 
@@ -29,13 +22,14 @@ final class PaymentsApi implements ListApi<Presented, PaymentResult> {
   private final List<Server> servers;
   private final String token;
   private final Route anyGateway;
-  private final Map<String, Route> byBank = new HashMap<>();
+  private final Detours detours;
 
   PaymentsApi(String path, List<Server> servers, String token, int firstTurn) {
     this.path = path;
     this.servers = servers;
     this.token = token;
     anyGateway = new Route(servers, firstTurn);
+    detours = new Detours(servers);
   }
 
   boolean hasGateways() {
@@ -44,7 +38,7 @@ final class PaymentsApi implements ListApi<Presented, PaymentResult> {
 
   @Override
   public Route routeOf(Presented receipt) {
-    return byBank.isEmpty() ? anyGateway : byBank.getOrDefault(bankOf(receipt), anyGateway);
+    return detours.routeOf(receipt.receipt()).orElse(anyGateway);
   }
 
   @Override
@@ -77,9 +71,10 @@ final class PaymentsApi implements ListApi<Presented, PaymentResult> {
     }
     if (result instanceof PaymentResult.Refused refused
         && refused.reason() == PaymentResult.Refusal.WRONG_BANK
-        && byBank.computeIfAbsent(bankOf(receipt), _ -> new Route(servers, 0)).drop(from)) {
+        && detours.refused(receipt.receipt(), from)) {
       return Optional.of(new Again(Codes.of(refused.reason()), 0, false));
     }
+    detours.forget(receipt.receipt());
     return result.isFinal()
         ? Optional.empty()
         : Optional.of(new Again("in_doubt", IN_DOUBT_PAUSE_MILLIS, true));
@@ -90,13 +85,5 @@ final class PaymentsApi implements ListApi<Presented, PaymentResult> {
   public Presented again(Presented receipt, JsonValue result) {
     OptionalLong own = PaymentReply.attemptIn(result);
     return own.isPresent() ? new Presented(receipt.receipt(), own) : receipt;
-  }
-
-  private static String bankOf(Presented receipt) {
-    try {
-      return Receipt.parse(receipt.receipt()).open().bank();
-    } catch (InvalidException forAGatewayToRefuse) {
-      return "";
-    }
   }
 }

@@ -57,15 +57,6 @@ final class Route {
     leader = newLeader;
   }
 
-  /** Stops using a node, and returns false if that cannot be done because it is the last. */
-  boolean drop(Server server) {
-    if (servers.equals(List.of(server))) {
-      return false;
-    }
-    servers.remove(server);
-    return true;
-  }
-
   /** The first node after this turn's that is wanted, which may be this turn's own. */
   private Server following(Predicate<Server> wanted) {
     int at = turn;

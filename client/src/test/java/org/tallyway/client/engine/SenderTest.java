@@ -356,6 +356,21 @@ class SenderTest {
     assertThat(pay(sender, "receipt")).containsExactly(new Outcome.Answered<>(wrongBank));
   }
 
+  @Test
+  void aPaymentThatNoGatewayCanCarryLeavesThemAllInUse() {
+    var wrongBank = new PaymentResult.Refused(PaymentResult.Refusal.WRONG_BANK, "", true);
+    serve(A, () -> results(wrongBank));
+    serve(B, () -> results(wrongBank));
+    Sender sender = sender(A, B);
+    assertThat(pay(sender, "uncarried")).containsExactly(new Outcome.Answered<>(wrongBank));
+
+    for (URI able : List.of(A, B)) {
+      serve(A, () -> results(able.equals(A) ? PAID : wrongBank));
+      serve(B, () -> results(able.equals(B) ? PAID : wrongBank));
+      assertThat(pay(sender, "sound")).containsExactly(new Outcome.Answered<>(PAID));
+    }
+  }
+
   private void serve(URI gateway, Supplier<Optional<HttpResult>> payments) {
     nodes.put(gateway, request -> request.path().equals("/health") ? HEALTHY : payments.get());
   }

@@ -84,6 +84,7 @@ public final class HttpBank implements Bank {
   private final String path;
   private final TroubleLog troubles;
   private boolean streams;
+  private boolean silentByChoice;
   private final RequestPacer requestPacer;
   private final BankNews news;
   private final Refusals refusals;
@@ -170,6 +171,10 @@ public final class HttpBank implements Bank {
 
   @Override
   public void probe(Consumer<Boolean> up) {
+    if (silentByChoice) {
+      http.loop().execute(() -> up.accept(true));
+      return;
+    }
     send(
         Request.get(terms.url(), path, PROBE_TIMEOUT),
         result ->
@@ -233,14 +238,41 @@ public final class HttpBank implements Bank {
           BankAnswer rest = neverTaken(result) ? BankAnswer.NOT_EXECUTED : BankAnswer.UNKNOWN;
           for (int i = 0; i < count; i++) {
             if (!answers.hasHeard(i)) {
+              if (rest == BankAnswer.UNKNOWN) {
+                refusals.sent(transfers.get(i), false, http.loop().nanoTime());
+              }
               each.accept(rest, i);
             }
           }
         });
   }
 
+  /** Enquiries get half of the turns at most, or one lasting doubt could leave transfers none. */
   @Override
   public void enquire(List<Attempt> attempts, boolean fence, Consumer<List<BankAnswer>> answers) {
+    requestPacer
+        .half()
+        .take(
+            http.loop(),
+            Priority.INSTANT,
+            turn -> {
+              if (turn) {
+                enquireNow(attempts, fence, answers);
+              } else {
+                http.loop().execute(() -> withoutTurn(attempts, answers));
+              }
+            });
+  }
+
+  /** The silence is this gateway's own, so the probe that follows it must not use up a turn. */
+  private void withoutTurn(List<Attempt> attempts, Consumer<List<BankAnswer>> answers) {
+    silentByChoice = true;
+    answers.accept(Collections.nCopies(attempts.size(), BankAnswer.UNKNOWN));
+    silentByChoice = false;
+  }
+
+  private void enquireNow(
+      List<Attempt> attempts, boolean fence, Consumer<List<BankAnswer>> answers) {
     byte[] body =
         Json.object(
             out -> {
@@ -357,18 +389,24 @@ public final class HttpBank implements Bank {
           said,
           refusals.ofTransfer(transfer.decision(), fault, said.text(), now));
     }
-    if (said.answer() == BankAnswer.EXECUTED || said.answer() == BankAnswer.PENDING) {
+    if (said.answer() == BankAnswer.EXECUTED) {
       refusals.accepted(transfer.decision(), now);
+    } else if (said.answer() == BankAnswer.PENDING) {
+      refusals.sent(transfer, true, now);
     }
     return said.answer();
   }
 
   private BankAnswer heed(Attempt attempt, Said said) {
+    if (said.answer() == BankAnswer.EXECUTED) {
+      refusals.executed(attempt, http.loop().nanoTime());
+    }
     if (said.answer() != BankAnswer.REJECTED) {
       return said.answer();
     }
     Fault fault = Fault.ofRejection(said.code());
-    return explained(attempt, said, refusals.ofAttempt(fault, said.text(), http.loop().nanoTime()));
+    return explained(
+        attempt, said, refusals.ofAttempt(attempt, fault, said.text(), http.loop().nanoTime()));
   }
 
   private BankAnswer explained(Attempt attempt, Said said, BankAnswer answer) {

@@ -3,6 +3,7 @@ package org.tallyway.gateway.bank;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -27,6 +28,7 @@ public final class Refusals {
   /** Each time that so many more are refused for no clear reason, the bank is paused. */
   private static final int PAYEES_TO_PAUSE = 10;
 
+  private static final int MOST_ATTEMPTS_REMEMBERED = 20_000;
   private static final String ALL = "";
 
   /** A hold or claw-back draws on other money than a payment does. */
@@ -44,12 +46,24 @@ public final class Refusals {
     }
   }
 
+  /** A transfer that the bank has not decided on. */
+  private record Sent(Decision decision, long at) {}
+
   private final String bank;
   private final TroubleLog troubles;
   private final BackOffs<String> whole = new BackOffs<>(FIRST_WAIT, LONGEST_WAIT_OF_MANY);
   private final BackOffs<Purse> purses = new BackOffs<>(FIRST_WAIT, LONGEST_WAIT_OF_MANY);
   private final BackOffs<String> payments = new BackOffs<>(FIRST_WAIT, LONGEST_WAIT_OF_ONE);
   private final Map<Purse, Long> leastUnfunded = new HashMap<>();
+
+  /** By reference, the payments that were refused for funds and whose currency is not known. */
+  private final BackOffs<String> unfunded = new BackOffs<>(FIRST_WAIT, FIRST_WAIT);
+
+  private final LinkedHashMap<Attempt, Sent> undecided = new LinkedHashMap<>();
+
+  /** Several enquiries may find one refusal, which must count once. */
+  private final LinkedHashMap<Attempt, BankAnswer> judged = new LinkedHashMap<>();
+
   private final Set<String> deniedRights = new TreeSet<>();
 
   /** Since the bank last accepted a transfer. */
@@ -73,11 +87,11 @@ public final class Refusals {
    * @return what is known of the attempt, if the refusal is the bank's last word on it
    */
   public synchronized BankAnswer ofTransfer(Decision refused, Fault fault, String said, long now) {
-    if (fault == Fault.PAYEE || fault == Fault.PAYMENT || fault == Fault.COPY) {
+    if (isOfThePayment(fault)) {
       payments.forget(refused.id());
-      return ofAttempt(fault, said, now);
+      return ofThePayment(fault);
     }
-    if (fault == Fault.EITHER_ACCOUNT && isThePayees(refused, now)) {
+    if (fault == Fault.EITHER_ACCOUNT && isThePayees(refused.id(), now)) {
       payments.forget(refused.id());
       return BankAnswer.REJECTED;
     }
@@ -86,25 +100,82 @@ public final class Refusals {
     if (fault == Fault.FUNDS) {
       waitForFunds(refused, now);
     } else {
-      waitForRepair(refused, fault, now);
+      waitForRepair(refused.id(), refused.account(), refused.kind(), fault, now);
     }
     return BankAnswer.NOT_EXECUTED;
   }
 
-  /** Takes a refusal that an enquiry has found, which says nothing of its payee or amount. */
-  public synchronized BankAnswer ofAttempt(Fault fault, String said, long now) {
-    if (fault.isThePayers()) {
-      calm = false;
-      troubles.note("refused a transfer (" + said + "), so its payments wait");
-      whole.failed(ALL, now);
+  /**
+   * Notes a transfer whose outcome an enquiry will have to find. It may yet be refused, so it does
+   * not show that the payer is in order.
+   *
+   * @param pending whether the bank has it, which is enough to end a pause
+   */
+  public synchronized void sent(Transfer transfer, boolean pending, long now) {
+    remember(undecided, transfer.attempt(), new Sent(transfer.decision(), now));
+    if (pending) {
+      endPause(now);
     }
-    if (fault == Fault.COPY) {
-      return BankAnswer.DISPUTED;
-    }
-    return fault.mayReject() ? BankAnswer.REJECTED : BankAnswer.NOT_EXECUTED;
   }
 
-  /** The bank has taken a transfer, so the payer is in order. */
+  /** Takes a refusal that an enquiry has found. The same rule holds as if it had come at once. */
+  public synchronized BankAnswer ofAttempt(Attempt attempt, Fault fault, String said, long now) {
+    BankAnswer answer = judged.get(attempt);
+    if (answer == null) {
+      Sent sent = undecided.remove(attempt);
+      answer =
+          sent == null
+              ? ofReference(attempt.reference(), fault, said, now)
+              : ofTransfer(sent.decision(), fault, said, now);
+      remember(judged, attempt, answer);
+    }
+    return answer;
+  }
+
+  /**
+   * Takes an execution that an enquiry has found. One from before a suspicion does not clear it.
+   */
+  public synchronized void executed(Attempt attempt, long now) {
+    Sent sent = undecided.remove(attempt);
+    if (sent != null && suspicion.filter(held -> sent.at() - held.since() <= 0).isEmpty()) {
+      accepted(sent.decision(), now);
+    }
+  }
+
+  /**
+   * Another gateway sent it, so its reference must stand for its payee, and nothing for its amount.
+   */
+  private BankAnswer ofReference(String reference, Fault fault, String said, long now) {
+    if (isOfThePayment(fault) || (fault == Fault.EITHER_ACCOUNT && isThePayees(reference, now))) {
+      payments.forget(reference);
+      return ofThePayment(fault);
+    }
+    troubles.note("refused a transfer (" + said + "), which waits");
+    if (fault == Fault.FUNDS) {
+      unfunded.failed(reference, now);
+    } else {
+      calm = false;
+      waitForRepair(reference, reference, Kind.PAY, fault, now);
+    }
+    return BankAnswer.NOT_EXECUTED;
+  }
+
+  private static boolean isOfThePayment(Fault fault) {
+    return fault == Fault.PAYEE || fault == Fault.PAYMENT || fault == Fault.COPY;
+  }
+
+  private static BankAnswer ofThePayment(Fault fault) {
+    return fault == Fault.COPY ? BankAnswer.DISPUTED : BankAnswer.REJECTED;
+  }
+
+  private static <T> void remember(LinkedHashMap<Attempt, T> all, Attempt attempt, T value) {
+    all.put(attempt, value);
+    if (all.size() > MOST_ATTEMPTS_REMEMBERED) {
+      all.pollFirstEntry();
+    }
+  }
+
+  /** The bank has executed a transfer, so the payer is in order. */
   public void accepted(Decision decision, long now) {
     if (!calm) {
       mended(decision, now);
@@ -150,6 +221,10 @@ public final class Refusals {
       faults.add(
           "has refused transfers and named no fault of theirs, so they wait. The gateways' logs have its words. Mend the cause, or cancel them.");
     }
+    if (purses.failing(now).isEmpty() && !unfunded.failing(now).isEmpty()) {
+      faults.add(
+          "says that the funding account is short, so the payments that it cannot cover wait. Put money in.");
+    }
     purses.failing(now).stream()
         .map(Purse::currency)
         .distinct()
@@ -164,10 +239,10 @@ public final class Refusals {
   }
 
   /** The wait since its first refusal has shown whether others are refused too. */
-  private boolean isThePayees(Decision refused, long now) {
+  private boolean isThePayees(String payment, long now) {
     return suspicion.isEmpty()
-        && payments.remembers(refused.id(), now)
-        && !payments.isWaiting(refused.id(), now);
+        && payments.remembers(payment, now)
+        && !payments.isWaiting(payment, now);
   }
 
   private void waitForFunds(Decision refused, long now) {
@@ -180,17 +255,16 @@ public final class Refusals {
   }
 
   /** A payment that is refused again while others are taken never pauses those. */
-  private void waitForRepair(Decision refused, Fault fault, long now) {
-    boolean another =
-        !payments.remembers(refused.id(), now) && !refused.account().equals(lastPayee);
+  private void waitForRepair(String payment, String payee, Kind kind, Fault fault, long now) {
+    boolean another = !payments.remembers(payment, now) && !payee.equals(lastPayee);
     if (another) {
-      lastPayee = refused.account();
+      lastPayee = payee;
       payeesRefused++;
       if (payeesRefused == PAYEES_TO_DOUBT) {
-        suspicion = Optional.of(new Suspicion(refused.kind(), now));
+        suspicion = Optional.of(new Suspicion(kind, now));
       }
     }
-    payments.failed(refused.id(), now);
+    payments.failed(payment, now);
     if (fault == Fault.PAYER
         ? payeesRefused > 0
         : another && payeesRefused % PAYEES_TO_PAUSE == 0) {
@@ -206,11 +280,15 @@ public final class Refusals {
     return decision.amountMinor() >= leastUnfunded.getOrDefault(Purse.of(decision), 0L);
   }
 
-  private synchronized void mended(Decision accepted, long now) {
+  private void endPause(long now) {
     if (whole.remembers(ALL, now)) {
       whole.forget(ALL);
       payments.endWaits(now);
     }
+  }
+
+  private synchronized void mended(Decision accepted, long now) {
+    endPause(now);
     payments.forget(accepted.id());
     if (reachesShortage(accepted)) {
       purses.forget(Purse.of(accepted));

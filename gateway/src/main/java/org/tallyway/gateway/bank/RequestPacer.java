@@ -29,6 +29,7 @@ public final class RequestPacer {
   private static final long SIGHT_NANOS = Duration.ofMillis(500).toNanos();
 
   private static final int INSTANT_TURNS_IN_A_ROW = 3;
+  private static final int PATIENT_TURNS = 2;
 
   /** Requests bunch on the way, so they leave a little further apart than the limit asks. */
   private static final double HEADROOM = 0.95;
@@ -38,20 +39,23 @@ public final class RequestPacer {
   /** A mistaken header must not stop a bank for days. */
   private static final Duration LONGEST_PAUSE = Duration.ofHours(1);
 
-  private record Waiting(Loop loop, long since, Consumer<Boolean> mayLeave) {}
+  private record Waiting(Loop loop, long overdueAt, Consumer<Boolean> mayLeave) {}
 
   private final DoubleSupplier perSecond;
+  private final long began;
   private final ArrayDeque<Waiting> instant = new ArrayDeque<>();
   private final ArrayDeque<Waiting> bulk = new ArrayDeque<>();
   private int instantSinceBulk;
   private long nextAt;
   private long pausedUntil;
+  private @Nullable RequestPacer half;
 
   /**
    * @param perSecond this gateway's share of the limit, which may be infinite
    */
   public RequestPacer(DoubleSupplier perSecond, long now) {
     this.perSecond = perSecond;
+    began = now;
     nextAt = now;
     pausedUntil = now;
   }
@@ -70,15 +74,43 @@ public final class RequestPacer {
 
   /** Tells the loop when a request may leave, or that it may not. It may do so inside the call. */
   public void take(Loop loop, Priority priority, Consumer<Boolean> mayLeave) {
+    take(loop, priority, 0, mayLeave);
+  }
+
+  /**
+   * The same for a request with no deadline, which also waits out a few turns however long they
+   * are.
+   */
+  public void takePatiently(Loop loop, Priority priority, Consumer<Boolean> mayLeave) {
+    take(loop, priority, PATIENT_TURNS * gapNanos(), mayLeave);
+  }
+
+  /**
+   * Spaces a kind of request that is to have half of the turns at most. Each needs a turn here too.
+   */
+  synchronized RequestPacer half() {
+    if (half == null) {
+      half = new RequestPacer(() -> perSecond.getAsDouble() / 2, began);
+    }
+    return half;
+  }
+
+  /** The time between turns. */
+  public Duration gap() {
+    return Duration.ofNanos(gapNanos());
+  }
+
+  private void take(Loop loop, Priority priority, long extraNanos, Consumer<Boolean> mayLeave) {
     long now = loop.nanoTime();
     boolean inTime;
     synchronized (this) {
-      inTime = expectedWait(priority, now) <= LONGEST_WAIT_NANOS;
+      inTime = expectedWait(priority, now) <= LONGEST_WAIT_NANOS + extraNanos;
       if (inTime) {
         long untilTurn = Math.max(0, nextAt - now);
         nextAt = now + untilTurn + gapNanos();
         if (untilTurn > 0 || !instant.isEmpty() || !bulk.isEmpty()) {
-          (priority == Priority.INSTANT ? instant : bulk).add(new Waiting(loop, now, mayLeave));
+          (priority == Priority.INSTANT ? instant : bulk)
+              .add(new Waiting(loop, now + OVERDUE_NANOS + extraNanos, mayLeave));
           loop.schedule(Duration.ofNanos(untilTurn), this::giveTurn);
           return;
         }
@@ -135,7 +167,7 @@ public final class RequestPacer {
     loop.dispatch(
         () -> {
           long now = loop.nanoTime();
-          next.mayLeave().accept(!isPaused(now) && now - next.since() < OVERDUE_NANOS);
+          next.mayLeave().accept(!isPaused(now) && now - next.overdueAt() < 0);
         });
   }
 

@@ -13,6 +13,8 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.logging.Logger;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.decision.Kind;
 import org.tallyway.runtime.Loop;
@@ -172,12 +174,13 @@ class HttpBankTest {
             false));
   }
 
-  @Test
-  void aStreamThatEndsEarlyLeavesOnlyTheRestUnknown() {
+  @ParameterizedTest
+  @ValueSource(strings = {"application/x-ndjson", "application/x-ndjson; charset=utf-8"})
+  void aStreamThatEndsEarlyLeavesOnlyTheRestUnknown(String type) {
     var stream =
         new Response(
             200,
-            Map.of("content-type", "application/x-ndjson"),
+            Map.of("content-type", type),
             "{\"index\": 1, \"result\": {\"status\": \"executed\"}}\n".getBytes(UTF_8));
     Bank bank = bankAnswering(new HttpResult.Answered(stream));
     var answers = new ArrayList<String>();

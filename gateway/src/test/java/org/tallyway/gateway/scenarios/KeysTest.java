@@ -422,4 +422,18 @@ class KeysTest {
   private String reference(Receipt receipt) {
     return SlotId.of(receipt.publicPart()).reference(keyed.side.stage.genesis);
   }
+
+  @Test
+  void aLostTransferIsSentAgainThoughItsLookUpTookTheOnlyTurnInSight() {
+    keyed = new KeyedSide(DAY, 1);
+    keyed.side.runFor(Duration.ofSeconds(30));
+    List<Receipt> receipts = keyed.issue(1, "A1");
+    keyed.losesTransfers = true;
+    payAll(receipts, 15);
+    assertThat(keyed.side.doubts()).hasSize(1);
+    keyed.losesTransfers = false;
+    payAll(receipts, 120);
+
+    assertThat(keyed.executions()).isOne();
+  }
 }

@@ -83,6 +83,51 @@ class WhoseFaultTest {
   private Function<JsonValue, String> rule = _ -> EXECUTED;
   private final List<Provider.Part> parts = new ArrayList<>();
   private int issued;
+  private boolean answersLater;
+  private final Map<String, String> fates = new HashMap<>();
+
+  @ParameterizedTest
+  @CsvSource({"HTTP, AC06", "HTTP, TM01", "HTTP_KEYS, AC06", "HTTP_KEYS, TM01"})
+  void aFaultOfThePayerThatFollowsPendingRejectsNothingAndIsNamed(Adapter adapter, String code) {
+    start(adapter);
+    answersLater = true;
+    rule = _ -> rejection(code);
+    List<Receipt> payday = issue(12);
+
+    assertThat(keepPresenting(payday, 40)).doesNotContain(REJECTED);
+    assertThat(payerFaults()).isNotEmpty();
+
+    rule = _ -> EXECUTED;
+    keepPresenting(payday, 60);
+    assertThat(executed).hasSize(12).doesNotHaveDuplicates();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"HTTP", "HTTP_KEYS"})
+  void oneBlockedPayeeIsRejectedThoughPendingCameFirst(Adapter adapter) {
+    start(adapter);
+    answersLater = true;
+    rule = _ -> rejection("AC06");
+
+    assertThat(keepPresenting(issue(1), 60)).containsExactly(REJECTED);
+  }
+
+  @Test
+  void aShortageThatFollowsPendingPausesNoGatewaysWholeBank() {
+    start(Adapter.HTTP);
+    answersLater = true;
+    rule = _ -> rejection("AM04");
+    keepPresenting(List.of(issue(1000, "USD")), 10);
+
+    for (int gateway = 0; gateway < PaymentSide.GATEWAYS; gateway++) {
+      assertThat(
+              Objects.requireNonNull(side.gateway(gateway).world().banks().get(BANK))
+                  .desk()
+                  .payerFaults())
+          .allMatch(fault -> fault.contains("short"));
+    }
+    assertThat(payerFaults()).isNotEmpty();
+  }
 
   @ParameterizedTest
   @CsvSource({
@@ -297,6 +342,12 @@ class WhoseFaultTest {
               case "POST /transfers" ->
                   Json.parse(request.body()).list("transfers", this::take).stream()
                       .collect(Collectors.joining(",", "{'results': [", "]}"));
+              case "POST /enquiries" ->
+                  Json.parse(request.body())
+                      .list("attempts", each -> fateOf(each.text("attempt")))
+                      .stream()
+                      .collect(Collectors.joining(",", "{'results': [", "]}"));
+              case "GET /orders" -> fateOf(request.path().replaceAll(".*attempt=", ""));
               case "GET /returns" -> "{'references': [], 'next': '0'}";
               default -> "{'status': 'not_seen'}";
             };
@@ -309,7 +360,12 @@ class WhoseFaultTest {
     if (result.equals(EXECUTED)) {
       executed.add(transfer.text("reference"));
     }
-    return result;
+    fates.put(transfer.text("attempt"), result);
+    return answersLater ? "{'status': 'pending'}" : result;
+  }
+
+  private String fateOf(String attempt) {
+    return fates.getOrDefault(attempt, "{'status': 'not_seen'}");
   }
 
   private static String rejection(String code) {

@@ -13,27 +13,48 @@ import org.tallyway.protocol.wire.Wire;
  * What came back of one executed payment.
  *
  * @param whole whether somebody has said that all of it did
+ * @param told what the bank itself has said. It outlasts an undo, since gateways go on repeating
+ *     it.
  */
-record MoneyBack(boolean whole, List<Return.Part> parts, String bankCode) implements Wire {
-  static final MoneyBack NONE = new MoneyBack(false, List.of(), "");
-  static final MoneyBack ALL = new MoneyBack(true, List.of(), "");
+record MoneyBack(boolean whole, List<Return.Part> parts, String bankCode, Told told)
+    implements Wire {
+  /** The most that a bank has said came back. */
+  record Told(boolean whole, List<Return.Part> parts) {
+    static final Told NOTHING = new Told(false, List.of());
+
+    Told after(Return.Extent word) {
+      return switch (word) {
+        case Return.Undo _ -> this;
+        case Return.Whole _ -> new Told(true, List.of());
+        case Return.Part part -> whole ? this : new Told(false, with(parts, part));
+      };
+    }
+  }
+
+  static final MoneyBack NONE = new MoneyBack(false, List.of(), "", Told.NOTHING);
+  static final MoneyBack ALL = new MoneyBack(true, List.of(), "", Told.NOTHING);
 
   /** The first code stands until more money comes back, so that two tellers do not take turns. */
   MoneyBack after(Return word) {
+    Told heard = word.bank().isEmpty() ? told : told.after(word.extent());
+    if (!word.bank().isEmpty() && heard.equals(told)) {
+      return this;
+    }
     MoneyBack next =
         switch (word.extent()) {
-          case Return.Undo _ -> NONE;
-          case Return.Whole _ -> new MoneyBack(true, List.of(), bankCode);
-          case Return.Part part -> whole ? this : new MoneyBack(false, with(part), bankCode);
+          case Return.Undo _ -> new MoneyBack(false, List.of(), "", heard);
+          case Return.Whole _ -> new MoneyBack(true, List.of(), bankCode, heard);
+          case Return.Part part ->
+              new MoneyBack(whole, whole ? parts : with(parts, part), bankCode, heard);
         };
     boolean takesCode =
         !word.bankCode().isEmpty() && (bankCode.isEmpty() || !next.report().equals(report()));
-    return takesCode && !next.equals(NONE)
-        ? new MoneyBack(next.whole, next.parts, word.bankCode())
+    return takesCode && !(word.extent() instanceof Return.Undo)
+        ? new MoneyBack(next.whole, next.parts, word.bankCode(), heard)
         : next;
   }
 
-  private List<Return.Part> with(Return.Part told) {
+  private static List<Return.Part> with(List<Return.Part> parts, Return.Part told) {
     var all = new ArrayList<>(parts);
     all.removeIf(part -> isSame(part, told) && part.minor() < told.minor());
     if (all.stream().noneMatch(part -> isSame(part, told))) {
@@ -62,13 +83,14 @@ record MoneyBack(boolean whole, List<Return.Part> parts, String bankCode) implem
 
   @Override
   public void encode(Encoder out) {
-    out.bool(whole).list(parts).text(bankCode);
+    out.bool(whole).list(parts).text(bankCode).bool(told.whole()).list(told.parts());
   }
 
   static MoneyBack decode(Decoder in) {
     return new MoneyBack(
         in.bool(),
         in.list(in.remaining(), Return.Part::decode),
-        in.text(PaymentReport.MAX_CODE_BYTES));
+        in.text(PaymentReport.MAX_CODE_BYTES),
+        new Told(in.bool(), in.list(in.remaining(), Return.Part::decode)));
   }
 }

@@ -38,6 +38,7 @@ public final class Book {
   private long writtenIndex;
   private long events;
   private String returns;
+  private long uncheckedFrom;
 
   public Book(KeyValue store) {
     this.store = store;
@@ -48,6 +49,7 @@ public final class Book {
     writtenIndex = appliedIndex;
     events = position.events();
     returns = position.returns();
+    uncheckedFrom = position.uncheckedFrom();
     if (!position.grouped()) {
       groupAll();
     }
@@ -85,6 +87,7 @@ public final class Book {
     if (!isNew(index)) {
       return;
     }
+    List<Change> changes = new ArrayList<>();
     for (Ask ask : asks) {
       long slot = ask.placement().slot();
       Page page = toChange(slot);
@@ -93,8 +96,9 @@ public final class Book {
             unwritten, new StoredHandlings.Span(ask.placement(), List.of(ask.handling())));
       }
       page.ask(slot, ask.handling(), utcMs);
+      page.takeEarly(slot).ifPresent(change -> takeReturn(change, changes));
     }
-    limitMemory();
+    publish(changes);
   }
 
   public void take(long index, List<Note> notes, long utcMs) {
@@ -117,6 +121,7 @@ public final class Book {
         boolean cameBack =
             note.outcome() == PaymentOutcome.RETURNED
                 && outcomeOf(note.slot()) == PaymentOutcome.PAID;
+        uncheckedFrom = cameBack ? 0 : uncheckedFrom;
         Optional<Change> change =
             cameBack
                 ? page.finish(new Change(note.slot(), note.outcome()))
@@ -135,21 +140,43 @@ public final class Book {
     if (isNew(index) && from.equals(returns)) {
       returns = to;
       List<Change> changes = new ArrayList<>();
-      for (Change change : news) {
-        Page page = toChange(change.slot());
-        // Only a payment that was executed can come back, and the feed says so first.
-        page.take(new Note(change.slot(), PaymentOutcome.PAID, Note.Next.NO_CHANGE), Page.UNDATED)
-            .ifPresent(changes::add);
-        PaymentOutcome outcome = outcomeOf(change.slot());
-        // A bank may also have paid what was rejected or cancelled.
-        if (outcome == PaymentOutcome.PAID
-            || outcome == PaymentOutcome.RETURNED
-            || (Tracked.isFinal(outcome) && change.outcome() == PaymentOutcome.PAID)) {
-          page.finish(change).ifPresent(changes::add);
-        }
-      }
+      news.forEach(change -> takeReturn(change, changes));
       publish(changes);
     }
+  }
+
+  private void takeReturn(Change change, List<Change> changes) {
+    Page page = toChange(change.slot());
+    if (page.get(change.slot()).isEmpty()) {
+      // Release 0.1.0 logged it, and it may yet be asked for.
+      page.keepEarly(change);
+      return;
+    }
+    // Only a payment that was executed can come back, and the feed says so first.
+    page.take(new Note(change.slot(), PaymentOutcome.PAID, Note.Next.NO_CHANGE), Page.UNDATED)
+        .ifPresent(changes::add);
+    PaymentOutcome outcome = outcomeOf(change.slot());
+    // A bank may also have paid what was rejected or cancelled.
+    if (outcome == PaymentOutcome.PAID
+        || outcome == PaymentOutcome.RETURNED
+        || (Tracked.isFinal(outcome) && change.outcome() == PaymentOutcome.PAID)) {
+      page.finish(change).ifPresent(changes::add);
+    }
+  }
+
+  /** The first slot whose return the leader has yet to compare with the ledger. */
+  public long uncheckedFrom() {
+    return uncheckedFrom;
+  }
+
+  /**
+   * Format version 2 took no news of an undo, so its returns are compared with the ledger once.
+   * This only saves doing that again, so it is not replicated.
+   */
+  public void checkedBelow(long slot) {
+    uncheckedFrom = slot;
+    writeOut();
+    write();
   }
 
   /** Gives the store all that has changed, in one write. It still has to flush it. */
@@ -229,7 +256,7 @@ public final class Book {
   }
 
   private void write() {
-    var position = new Position(appliedIndex, events, returns, true);
+    var position = new Position(appliedIndex, events, returns, uncheckedFrom, true);
     store.write(unwritten.put(Keys.POSITION.of(0), position.toBytes()));
     unwritten = new Batch();
     writtenIndex = appliedIndex;

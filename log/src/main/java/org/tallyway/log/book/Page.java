@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.tallyway.client.payout.Remarks;
 import org.tallyway.client.payout.WaitReason;
@@ -48,6 +49,10 @@ final class Page implements Wire {
 
   private final Map<Integer, Long> markedUtcMs = new TreeMap<>();
   private final Map<Integer, Remarks> remarks = new TreeMap<>();
+
+  /** How payments that the book does not have yet stand, if some of their money came back. */
+  private final Map<Integer, Change> early = new TreeMap<>();
+
   private int used;
   private long loggedUtcMs;
 
@@ -77,6 +82,9 @@ final class Page implements Wire {
       for (int left = in.number(SLOTS); left > 0; left--) {
         page.remarks.put(in.number(SLOTS - 1), Remarks.decode(in));
       }
+      if (in.remaining() > 0) {
+        Change.decodeAll(in).forEach(page::keepEarly);
+      }
     }
     return page;
   }
@@ -102,6 +110,9 @@ final class Page implements Wire {
     }
     out.number(remarks.size());
     remarks.forEach((at, given) -> out.number(at).put(given));
+    if (!early.isEmpty()) {
+      Change.encodeAll(out, List.copyOf(early.values()));
+    }
   }
 
   long number() {
@@ -189,6 +200,20 @@ final class Page implements Wire {
     return has(at, ASKED)
         && reason.outcome() == outcome(at)
         && (outcome(at) != PaymentOutcome.NOT_SENT || has(at, STOPPED));
+  }
+
+  void keepEarly(Change change) {
+    early.put(index(change.slot()), change);
+  }
+
+  Optional<Change> takeEarly(long slot) {
+    return Optional.ofNullable(early.remove(index(slot)));
+  }
+
+  LongStream returned() {
+    return IntStream.range(0, used)
+        .filter(at -> outcome(at) == PaymentOutcome.RETURNED)
+        .mapToLong(at -> number * SLOTS + at);
   }
 
   /** Sets a final outcome, and gives the event if that is a change. */

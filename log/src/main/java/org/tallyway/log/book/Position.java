@@ -9,20 +9,27 @@ import org.tallyway.protocol.wire.Wire;
  *
  * @param appliedIndex that of the last command with news
  * @param returns the cursor after the last of the ledger's changes to returns that it has
+ * @param uncheckedFrom see {@link Book#uncheckedFrom}
  * @param grouped false if format version 2 wrote it, which kept no {@link Groups}
  */
-record Position(long appliedIndex, long events, String returns, boolean grouped) implements Wire {
-  static final Position START = new Position(0, 0, "", true);
+record Position(long appliedIndex, long events, String returns, long uncheckedFrom, boolean grouped)
+    implements Wire {
+  static final Position START = new Position(0, 0, "", 0, true);
 
   static Position decode(Decoder in) {
     long appliedIndex = in.number();
     long events = in.number();
     boolean grouped = in.remaining() > 0;
-    return new Position(appliedIndex, events, grouped ? in.text(Integer.MAX_VALUE) : "", grouped);
+    return new Position(
+        appliedIndex,
+        events,
+        grouped ? in.text(Integer.MAX_VALUE) : "",
+        grouped ? in.i64() : 0,
+        grouped);
   }
 
   @Override
   public void encode(Encoder out) {
-    out.number(appliedIndex).number(events).text(returns);
+    out.number(appliedIndex).number(events).text(returns).i64(uncheckedFrom);
   }
 }

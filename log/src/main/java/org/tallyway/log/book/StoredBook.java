@@ -47,6 +47,23 @@ public final class StoredBook {
     return search(pages, page -> page.unfinished(fromSlot).filter(wanted), limit);
   }
 
+  /** Up to {@code limit} decisions that came back, from a slot on. */
+  public Found returned(long fromSlot, int limit) {
+    List<Long> pages = new ArrayList<>();
+    Keys.PAGE.scan(
+        store,
+        Page.numberOf(fromSlot),
+        (key, _) -> pages.add(Keys.numberIn(key)) && pages.size() <= PAGES_IN_SEARCH);
+    return search(
+        pages,
+        page ->
+            page.returned()
+                .filter(slot -> slot >= fromSlot)
+                .mapToObj(page::get)
+                .flatMap(Optional::stream),
+        limit);
+  }
+
   /** Up to {@code limit} events, after the first {@code seen}. Empty if there are not so many. */
   public Optional<List<Change>> changes(long seen, int limit) {
     if (seen > position().events()) {

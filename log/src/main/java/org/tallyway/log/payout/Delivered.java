@@ -15,12 +15,17 @@ import org.tallyway.protocol.decision.PaymentOutcome;
  * @param outcome {@code UNKNOWN} if none answered
  * @param remarks a receipt that is refused and unspent needs a person
  * @param refusal a gateway's refusal, if that is how it ended
+ * @param awaitsAudit whether it was put off for its own window's sake, and not its bank's
  */
-record Delivered(PaymentOutcome outcome, Remarks remarks, Optional<PaymentResult.Refused> refusal) {
+record Delivered(
+    PaymentOutcome outcome,
+    Remarks remarks,
+    Optional<PaymentResult.Refused> refusal,
+    boolean awaitsAudit) {
   static final Delivered NOT_SENT = new Delivered(PaymentOutcome.NOT_SENT);
 
   Delivered(PaymentOutcome outcome) {
-    this(outcome, Remarks.NONE, Optional.empty());
+    this(outcome, Remarks.NONE, Optional.empty(), false);
   }
 
   static Delivered of(Outcome<PaymentReply> ending) {
@@ -33,6 +38,8 @@ record Delivered(PaymentOutcome outcome, Remarks remarks, Optional<PaymentResult
       case PaymentResult.InDoubt _ ->
           new Delivered(reply.atBank() ? PaymentOutcome.AT_BANK : PaymentOutcome.IN_DOUBT);
       case PaymentResult.Cancelled _ -> new Delivered(PaymentOutcome.CANCELLED);
+      case PaymentResult.Retry retry when retry.reason() == PaymentResult.Delay.AWAITING_AUDIT ->
+          new Delivered(PaymentOutcome.NOT_SENT, Remarks.NONE, Optional.empty(), true);
       case PaymentResult.Retry _, PaymentResult.Barred _ -> NOT_SENT;
       case PaymentResult.Refused refused ->
           new Delivered(
@@ -40,7 +47,8 @@ record Delivered(PaymentOutcome outcome, Remarks remarks, Optional<PaymentResult
               refused.spendable()
                   ? Remarks.waiting(WaitReason.of(refused.reason()))
                   : Remarks.ofBank(reply.bankCode(), 0),
-              Optional.of(refused));
+              Optional.of(refused),
+              false);
     };
   }
 

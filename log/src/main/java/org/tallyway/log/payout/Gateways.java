@@ -18,7 +18,7 @@ import org.tallyway.runtime.Loop;
 
 /** The way to the gateways from each of a log node's loops. It follows changes to their list. */
 public final class Gateways {
-  private static final Duration QUERY_PATIENCE = Duration.ofSeconds(3);
+  static final Duration QUERY_PATIENCE = Duration.ofSeconds(3);
 
   private static final Duration REVIEW = Duration.ofSeconds(1);
 
@@ -66,27 +66,35 @@ public final class Gateways {
 
   /** The ledger's word on each slot, or {@code UNKNOWN}. It calls back on the loop. */
   void reports(Loop loop, List<SlotId> slots, Consumer<List<PaymentReport>> done) {
+    reports(loop, slots, QUERY_PATIENCE, done);
+  }
+
+  void reports(
+      Loop loop, List<SlotId> slots, Duration patience, Consumer<List<PaymentReport>> done) {
     List<PaymentReport> unknown = Collections.nCopies(slots.size(), PaymentReport.UNKNOWN);
     if (slots.isEmpty() || !areKnown()) {
       done.accept(unknown);
       return;
     }
     var collector = new Collector<PaymentReport>(slots.size(), () -> {});
-    from(loop).outcomes(slots, QUERY_PATIENCE, collector);
-    collector
-        .all()
-        .whenCompleteAsync(
-            (answers, _) ->
-                done.accept(
-                    answers == null
-                        ? unknown
-                        : answers.stream()
-                            .map(
-                                answer ->
-                                    answer instanceof Outcome.Answered<PaymentReport>(var outcome)
-                                        ? outcome
-                                        : PaymentReport.UNKNOWN)
-                            .toList()),
-            loop);
+    from(loop).outcomes(slots, patience, collector);
+    var all = collector.all();
+    if (patience.compareTo(QUERY_PATIENCE) < 0) {
+      // The sender gives even a last attempt a second.
+      loop.schedule(patience, () -> all.cancel(false));
+    }
+    all.whenCompleteAsync(
+        (answers, _) ->
+            done.accept(
+                answers == null
+                    ? unknown
+                    : answers.stream()
+                        .map(
+                            answer ->
+                                answer instanceof Outcome.Answered<PaymentReport>(var outcome)
+                                    ? outcome
+                                    : PaymentReport.UNKNOWN)
+                        .toList()),
+        loop);
   }
 }

@@ -30,8 +30,11 @@ record IdSearch(Questions questions, WorkingLanes working) {
 
   /** Each id as it is written, or else in its other Unicode forms. */
   CompletableFuture<FoundIds> inAnyForm(List<String> ids) {
-    return exactly(ids)
-        .thenCompose(found -> askOfRest(found, ids, LaneAnswers.FIND, IdForms::others));
+    return inAnyForm(LaneAnswers.FIND, ids);
+  }
+
+  CompletableFuture<FoundIds> inAnyForm(RpcMethod method, List<String> ids) {
+    return ask(method, ids).thenCompose(found -> askOfRest(found, ids, method, IdForms::others));
   }
 
   /** The same, but bars each id that is free, in the one form that could still get a slot. */

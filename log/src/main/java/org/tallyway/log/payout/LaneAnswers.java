@@ -1,6 +1,7 @@
 package org.tallyway.log.payout;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -53,11 +54,16 @@ import org.tallyway.runtime.rpc.RpcRequest;
  */
 final class LaneAnswers {
   static final RpcMethod FIND = RpcMethod.of("log.payouts.find", Role.LOG);
+
+  /** For a caller that would rather have the book's word than wait long for the ledger's. */
+  static final RpcMethod FIND_SOON = RpcMethod.of("log.payouts.findSoon", Role.LOG);
+
   static final RpcMethod BAR = RpcMethod.of("log.payouts.bar", Role.LOG);
   static final RpcMethod LIST = RpcMethod.of("log.payouts.list", Role.LOG);
   static final RpcMethod EVENTS = RpcMethod.of("log.payouts.events", Role.LOG);
 
   private static final int IN_PAGE = 1000;
+  private static final Duration BRIEF_PATIENCE = Duration.ofMillis(500);
   private static final String PARTIAL = "this lane may lack some of its history";
   private static final String UNREADABLE = "this replica cannot read its files";
 
@@ -88,14 +94,15 @@ final class LaneAnswers {
 
   void serveOn(Leaders leaders) {
     Loop loop = leaders.loop();
-    leaders.serve(FIND, BoundedReads.ofList(loop, ids -> find(ids, false)));
-    leaders.serve(BAR, BoundedReads.ofList(loop, ids -> find(ids, true)));
+    leaders.serve(FIND, BoundedReads.ofList(loop, ids -> find(ids, FIND)));
+    leaders.serve(FIND_SOON, BoundedReads.ofList(loop, ids -> find(ids, FIND_SOON)));
+    leaders.serve(BAR, BoundedReads.ofList(loop, ids -> find(ids, BAR)));
     leaders.serve(LIST, new BoundedReads(loop, _ -> IN_PAGE, this::list));
     leaders.serve(EVENTS, new BoundedReads(loop, _ -> IN_PAGE, this::events));
   }
 
-  /** Looks ids up. With {@code barFree}, it first bars those that are free and this lane's. */
-  private void find(RpcRequest request, boolean barFree) {
+  /** Looks ids up. For {@link #BAR}, it first bars those that are free and this lane's. */
+  private void find(RpcRequest request, RpcMethod method) {
     List<String> ids =
         Decoder.parse(
             request.body(),
@@ -104,10 +111,15 @@ final class LaneAnswers {
     List<IdKey> keys = hashes.stream().map(IdKey::of).toList();
     Consumer<List<OptionalInt>> claimed =
         claims -> {
-          if (barFree) {
+          if (method.equals(BAR)) {
             world.readers().execute(() -> bar(request, ids, keys, claims));
           } else {
-            find(request, ids, keys, claims);
+            find(
+                request,
+                ids,
+                keys,
+                claims,
+                method.equals(FIND_SOON) ? BRIEF_PATIENCE : Gateways.QUERY_PATIENCE);
           }
         };
     world
@@ -130,11 +142,15 @@ final class LaneAnswers {
             .toList();
     new Barring(lane, holdsWholeHistory, replicaLoop)
         .attempt(own)
-        .thenRun(() -> find(request, ids, keys, claims));
+        .thenRun(() -> find(request, ids, keys, claims, Gateways.QUERY_PATIENCE));
   }
 
   private void find(
-      RpcRequest request, List<String> ids, List<IdKey> keys, List<OptionalInt> claims) {
+      RpcRequest request,
+      List<String> ids,
+      List<IdKey> keys,
+      List<OptionalInt> claims,
+      Duration patience) {
     whenCurrent(
         request,
         _ -> true,
@@ -154,6 +170,7 @@ final class LaneAnswers {
               stored ->
                   withOutcomes(
                       stored,
+                      patience,
                       payouts ->
                           reply(
                               request,
@@ -243,6 +260,7 @@ final class LaneAnswers {
           }
           withOutcomes(
               listed.stored(),
+              Gateways.QUERY_PATIENCE,
               payouts -> {
                 if (!filter.needsPerson()
                     && payouts.stream()
@@ -311,7 +329,7 @@ final class LaneAnswers {
     return receipts.body(slot).map(body -> body.decrypt().id()).orElse("");
   }
 
-  private void withOutcomes(List<Stored> stored, Consumer<List<Payout>> done) {
+  private void withOutcomes(List<Stored> stored, Duration patience, Consumer<List<Payout>> done) {
     List<SlotId> slots =
         stored.stream().map(each -> new SlotId(lane.number(), each.slot())).toList();
     world
@@ -319,6 +337,7 @@ final class LaneAnswers {
         .reports(
             world.loop(),
             slots,
+            patience,
             outcomes ->
                 done.accept(
                     IntStream.range(0, stored.size())

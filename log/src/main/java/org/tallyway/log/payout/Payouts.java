@@ -197,8 +197,14 @@ public final class Payouts {
     }
     carry(request, order, loads, world.rules().maxAge());
     if (!repeats.isEmpty()) {
+      boolean hurried =
+          request.deadline() - request.loop().nanoTime() < Gateways.QUERY_PATIENCE.toNanos();
       questions
-          .find(repeats.values().stream().map(DecisionResult.Unknown::id).toList())
+          .search()
+          .inAnyForm(
+              hurried ? LaneAnswers.FIND_SOON : LaneAnswers.FIND,
+              repeats.values().stream().map(DecisionResult.Unknown::id).toList())
+          .thenApply(FoundIds::payouts)
           .exceptionally(_ -> Map.of())
           .thenAcceptAsync(found -> repeated(request, repeats, found), request.loop());
     }

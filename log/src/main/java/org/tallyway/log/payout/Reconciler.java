@@ -105,6 +105,7 @@ final class Reconciler {
                 if (inheritedBelow < 0) {
                   inheritedBelow = found.get().getKey();
                   run(new Try(beat, new Returns(world, lane, notes), 0, term));
+                  run(new Try(beat, new OldReturns(world, lane, notes), 0, term));
                 }
                 follow(found.get().getValue());
               }

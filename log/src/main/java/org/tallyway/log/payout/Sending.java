@@ -47,6 +47,9 @@ final class Sending implements Errand {
   private long nextSlot;
   private boolean failed;
 
+  /** That rests only the next round, since the payouts further on may need no audit. */
+  private boolean awaitsAudit;
+
   Sending(PayoutWorld world, Lane lane, Courier courier, RefSifting sifting, Group group) {
     this.sifting = sifting;
     this.world = world;
@@ -112,7 +115,10 @@ final class Sending implements Errand {
     CompletableFuture<Step> step =
         roomMade.thenApply(
             _ -> {
-              var went = new Step(!failed && !read.stuck() && (more || !due.isEmpty()), more);
+              var went =
+                  new Step(
+                      !failed && !read.stuck() && (more || (!due.isEmpty() && !awaitsAudit)), more);
+              awaitsAudit &= more;
               failed = false;
               return went;
             });
@@ -149,7 +155,8 @@ final class Sending implements Errand {
     onTheWay.remove(slot);
     boolean moved = delivered.isTaken() && delivered.outcome() != PaymentOutcome.IN_DOUBT;
     allowed = Math.clamp(allowed + (moved ? 1 : -1), LEAST_ON_THE_WAY, MOST_ON_THE_WAY);
-    failed |= !moved;
+    failed |= !moved && !delivered.awaitsAudit();
+    awaitsAudit |= delivered.awaitsAudit();
     noticeRoom();
   }
 

@@ -239,4 +239,16 @@ class BookTest {
         .extracting(Tracked::sinceUtcMs)
         .containsExactly(1_000_000L, 1_000_000L, 1_001_800L, 90_000_000L);
   }
+
+  @Test
+  void whatCameBackOfAPaymentThatTheBookLacksIsToldOnceItIsAskedFor() {
+    var back = new Change(7, PaymentOutcome.RETURNED, Remarks.ofBank("AC04", 0));
+    book.takeReturns(1, "", "1", List.of(back));
+    reopen();
+    assertThat(feed()).isEmpty();
+
+    book.ask(2, List.of(new Ask(new Placement(7, 1, 0), ASKED)), 900);
+
+    assertThat(feed()).containsExactly(new Change(7, PaymentOutcome.PAID), back);
+  }
 }

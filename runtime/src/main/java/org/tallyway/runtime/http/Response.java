@@ -39,7 +39,10 @@ public record Response(int status, Map<String, String> headers, byte[] body) {
 
   /** Whether it is a list's results, a line for each. See {@link ListAnswer}. */
   public boolean isStreamed() {
-    return status == 200 && ResultStream.TYPE.equals(header("content-type"));
+    String type = header("content-type");
+    return status == 200
+        && type != null
+        && ResultStream.TYPE.equalsIgnoreCase(type.split(";", 2)[0].strip());
   }
 
   public @Nullable String header(String lowerCaseName) {

@@ -2,6 +2,7 @@ package org.tallyway.gateway.bank.keyed;
 
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiConsumer;
@@ -44,7 +45,16 @@ public final class KeyedBank implements Bank, Resends {
   private static final Duration BETWEEN_CHECKS_OF_RIGHTS = Duration.ofMinutes(1);
   private static final Duration WAIT_FOR_BOARD = Duration.ofMinutes(1);
   private static final String LIST_RETURNS = "list the money that came back";
+
+  /** A gateway with a small share of the limit would otherwise use all of it on those lists. */
+  private static final int TURNS_BETWEEN_LISTS = 4;
+
   private static final int ROTATION = 7919;
+
+  /** One of the pacer's ways to wait for a turn. */
+  private interface Line {
+    void take(Loop loop, Priority priority, Consumer<Boolean> mayLeave);
+  }
 
   private final Loop loop;
   private final Provider provider;
@@ -184,21 +194,27 @@ public final class KeyedBank implements Bank, Resends {
 
   @Override
   public void handOver(List<Transfer> transfers, Consumer<List<BankAnswer>> answers) {
+    ClockReading handedAt = ClockReading.on(loop);
     each(
         transfers,
         0,
         (transfer, done) ->
             transmit(
                 transfer,
-                () -> keys.mayLeave(transfer.attempt().number(), boardUtcMillis()),
+                standing.requests::take,
+                () ->
+                    PayerRule.mayLeave(ClockReading.on(loop).nanosSince(handedAt))
+                        && keys.mayLeave(transfer.attempt().number(), boardUtcMillis()),
                 word -> done.accept(ofTransfer(transfer, word))),
         answers);
   }
 
+  /** It uses no grant, so only its key's age limits how long it may wait for a turn. */
   @Override
   public void send(Transfer transfer, Consumer<BankAnswer> done) {
     transmit(
         transfer,
+        standing.requests::takePatiently,
         () -> areOpenFor(transfer.attempt()),
         word -> {
           BankAnswer answer = forAllSenders(word, ofTransfer(transfer, word));
@@ -230,6 +246,7 @@ public final class KeyedBank implements Bank, Resends {
 
   private void ask(Attempt attempt, Consumer<Word> done) {
     request(
+        standing.requests::take,
         attempt,
         Priority.INSTANT,
         told -> provider.lookUp(attempt, told),
@@ -241,20 +258,16 @@ public final class KeyedBank implements Bank, Resends {
         });
   }
 
-  private void transmit(Transfer transfer, BooleanSupplier keyIsYoung, Consumer<Word> done) {
+  private void transmit(Transfer transfer, Line line, BooleanSupplier inTime, Consumer<Word> done) {
     if (holdsBack(transfer.decision())) {
       loop.execute(() -> done.accept(NO_TURN));
       return;
     }
-    ClockReading handedAt = ClockReading.on(loop);
     var keyed =
         new Transfer(unshared(transfer.attempt()), transfer.decision(), transfer.priority());
-    BooleanSupplier mayLeave =
-        () ->
-            PayerRule.mayLeave(ClockReading.on(loop).nanosSince(handedAt))
-                && keyIsYoung.getAsBoolean()
-                && isOfRail(transfer.attempt());
+    BooleanSupplier mayLeave = () -> inTime.getAsBoolean() && isOfRail(transfer.attempt());
     request(
+        line,
         keyed.attempt(),
         transfer.priority(),
         told -> {
@@ -274,8 +287,12 @@ public final class KeyedBank implements Bank, Resends {
   }
 
   private void request(
-      Attempt about, Priority priority, Consumer<Consumer<Word>> call, Consumer<Word> done) {
-    standing.requests.take(
+      Line line,
+      Attempt about,
+      Priority priority,
+      Consumer<Consumer<Word>> call,
+      Consumer<Word> done) {
+    line.take(
         loop,
         priority,
         turn -> {
@@ -318,8 +335,13 @@ public final class KeyedBank implements Bank, Resends {
             transfer.attempt(),
             word,
             (fault, said) -> refusals.ofTransfer(decision, fault, said, loop.nanoTime()));
-    if (answer == BankAnswer.EXECUTED || answer == BankAnswer.PENDING) {
+    if (answer == BankAnswer.EXECUTED) {
       refusals.accepted(decision, loop.nanoTime());
+    } else if (answer == BankAnswer.PENDING || answer == BankAnswer.UNKNOWN) {
+      refusals.sent(
+          new Transfer(unshared(transfer.attempt()), decision),
+          answer == BankAnswer.PENDING,
+          loop.nanoTime());
     }
     return answer;
   }
@@ -331,9 +353,15 @@ public final class KeyedBank implements Bank, Resends {
     if (word instanceof Word.Denied) {
       return BankAnswer.UNKNOWN;
     }
+    if (word instanceof Word.Executed) {
+      refusals.executed(unshared(attempt), loop.nanoTime());
+    }
     return forAllSenders(
         word,
-        answerTo(attempt, word, (fault, said) -> refusals.ofAttempt(fault, said, loop.nanoTime())));
+        answerTo(
+            attempt,
+            word,
+            (fault, said) -> refusals.ofAttempt(unshared(attempt), fault, said, loop.nanoTime())));
   }
 
   private BankAnswer answerTo(
@@ -408,12 +436,13 @@ public final class KeyedBank implements Bank, Resends {
           refusals.noteRight(LIST_RETURNS, false);
           page.references().forEach(this::tellOfReturn);
           page.parts().forEach(this::tellOfPart);
-          listReturns(page.next(), page.more() ? Duration.ZERO : BETWEEN_LISTS_OF_RETURNS);
+          listReturns(page.next(), page.more() ? Duration.ZERO : betweenLists());
         };
     loop.schedule(
         pause,
         () ->
             request(
+                standing.requests::takePatiently,
                 NOBODYS,
                 Priority.INSTANT,
                 failed -> provider.returns(cursor, next, failed),
@@ -421,8 +450,14 @@ public final class KeyedBank implements Bank, Resends {
                   if (word instanceof Word.Denied) {
                     refusals.noteRight(LIST_RETURNS, true);
                   }
-                  listReturns(cursor, BETWEEN_LISTS_OF_RETURNS);
+                  listReturns(cursor, betweenLists());
                 }));
+  }
+
+  private Duration betweenLists() {
+    return Collections.max(
+        List.of(
+            BETWEEN_LISTS_OF_RETURNS, standing.requests.gap().multipliedBy(TURNS_BETWEEN_LISTS)));
   }
 
   private void tellOfPart(Provider.Part part) {

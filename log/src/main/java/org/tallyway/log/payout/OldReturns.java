@@ -1,0 +1,78 @@
+package org.tallyway.log.payout;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.tallyway.client.payout.Remarks;
+import org.tallyway.log.book.Book;
+import org.tallyway.log.book.Change;
+import org.tallyway.log.book.StoredBook;
+import org.tallyway.log.state.Command;
+import org.tallyway.log.state.Lane;
+import org.tallyway.protocol.decision.PaymentOutcome;
+import org.tallyway.protocol.decision.PaymentReport;
+import org.tallyway.protocol.payment.SlotId;
+
+/**
+ * Goes once through the book's returns, and corrects those that the ledger does not have. Release
+ * 0.2.0 told the book of no undo, and the ledger lists no change for one.
+ */
+record OldReturns(PayoutWorld world, Lane lane, Notes notes) implements Errand {
+  private static final int AT_ONCE = 2048;
+  private static final long ALL_CHECKED = Long.MAX_VALUE;
+
+  private record Read(String cursor, StoredBook.Found found) {}
+
+  @Override
+  public CompletableFuture<Step> step() {
+    return lane.consult(OldReturns::read, (_, read) -> read, world.loop())
+        .thenComposeAsync(
+            read -> read.flatMap(some -> some).map(this::check).orElse(NOTHING), world.loop());
+  }
+
+  private static Optional<Read> read(Book book) {
+    return book.uncheckedFrom() == ALL_CHECKED
+        ? Optional.empty()
+        : Optional.of(
+            new Read(book.returnsCursor(), book.written().returned(book.uncheckedFrom(), AT_ONCE)));
+  }
+
+  private CompletableFuture<Step> check(Read read) {
+    List<SlotId> slots =
+        read.found().items().stream().map(each -> new SlotId(lane.number(), each.slot())).toList();
+    var heard = new CompletableFuture<List<PaymentReport>>();
+    world.gateways().reports(world.loop(), slots, heard::complete);
+    return heard.thenCompose(
+        words -> {
+          List<Change> undone =
+              IntStream.range(0, slots.size())
+                  .filter(i -> words.get(i).outcome() == PaymentOutcome.PAID)
+                  .mapToObj(
+                      i ->
+                          new Change(
+                              slots.get(i).slot(), PaymentOutcome.PAID, Remarks.of(words.get(i))))
+                  .toList();
+          if (!undone.isEmpty()) {
+            // The book passes these over if it has taken any change since it was read.
+            return notes
+                .submit(new Command.TakeReturns(read.cursor(), read.cursor(), undone))
+                .thenApply(_ -> new Step(false, true));
+          }
+          return words.contains(PaymentReport.UNKNOWN)
+              ? NOTHING
+              : goOn(read.found().next().orElse(ALL_CHECKED));
+        });
+  }
+
+  private CompletableFuture<Step> goOn(long slot) {
+    Function<Book, Step> advance =
+        book -> {
+          book.checkedBelow(slot);
+          return new Step(false, slot != ALL_CHECKED);
+        };
+    return lane.consult(advance, (_, step) -> step, world.loop())
+        .thenApply(step -> step.orElse(new Step(false, false)));
+  }
+}

@@ -60,15 +60,22 @@ public final class IdIndex {
     }
     long remembered = generations.getFirst().firstSlot();
     // A forgotten bar may be at that very slot.
-    if (absentBelow <= remembered
-        && stored.statesOf(List.of(id), remembered).getFirst() != IdState.Unplaced.FREE) {
-      return false;
+    IdState state =
+        absentBelow <= remembered
+            ? stored.statesOf(List.of(id), remembered).getFirst()
+            : IdState.Unplaced.FREE;
+    // After a crash the store may have a bar already. Later commands look for it only in memory.
+    if (state == IdState.Unplaced.FREE || state == IdState.Unplaced.BARRED) {
+      remember(id, slot);
     }
+    return state == IdState.Unplaced.FREE;
+  }
+
+  private void remember(IdKey id, long slot) {
     if (generations.getLast().ids().full()) {
       generations.add(new Generation(slot, bars, emptyTable()));
     }
     generations.getLast().ids().add(id, slot);
-    return true;
   }
 
   /**

@@ -85,6 +85,20 @@ class IdIndexTest {
   }
 
   @Test
+  void aBarThatTheStoreHasAheadOfTheLaneHoldsWhenItsCommandsAreAppliedAgain() {
+    var store = new MemoryKeyValue();
+    var id = new IdKey(1, 1);
+    new StoredIds(store, 0).bar(1, List.of(id));
+    var replaying = new IdIndex(new StoredIds(store, 0), 8);
+
+    assertThat(replaying.claim(new IdKey(2, 2), 0, 0)).isTrue();
+    var _ = replaying.bar(id, 1, 0);
+
+    // This decision was looked up after the first slot was given, and before the bar.
+    assertThat(replaying.claim(id, 1, 1)).isFalse();
+  }
+
+  @Test
   void aPlacementIsTheSameBeforeAndAfterTheStoreHasIt() {
     var random = new SplittableRandom(1);
     var store = new MemoryKeyValue();

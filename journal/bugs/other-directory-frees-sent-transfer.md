@@ -20,6 +20,9 @@ directory does not know, the ruling is declined, unless it is `rejected` and ove
 directory can no longer send the transfer. See
 [restored-share-sends-paid-transfer-again](restored-share-sends-paid-transfer-again.md).
 
+Such settings are also refused. Each directory gets a random id, which its gateways give the ledger when they enrol, together with
+the paying account. While two running gateways differ, neither claims that bank's payments (`Setups`).
+
 ## What was not done, and why
 
 The proposed fix put a random id of the directory in the rail's name. A stale copy keeps that id, directories already in use would
@@ -32,4 +35,5 @@ anew. Files that left before the upgrade have no name in the ledger.
 
 ## Test
 
-`LeavingTest.anotherDirectoryFreesNothingThatHasLeft`, `whatAnotherDirectoryHasFreedLeavesNeitherAloneNorWithOthers`.
+`LeavingTest.anotherDirectoryFreesNothingThatHasLeft`, `whatAnotherDirectoryHasFreedLeavesNeitherAloneNorWithOthers`,
+`EnrolmentsTest.gatewaysThatHaveABankSetUpDifferentlyPayNothingThereUntilOneIsGone`.

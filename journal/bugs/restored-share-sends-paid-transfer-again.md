@@ -27,8 +27,10 @@ withdrawal is not enough, since a share that is restored to the middle of a join
 Asking the ledger only whether the attempt is still held would pass the first case, but a transfer is held for hours after it has
 left.
 
-A restored `outbox` is still sent again. The transport reads it with no gateway in between, so no change here can stop that. Such
-a file keeps its message id, which a bank's check for repeats can catch.
+A restored `outbox` can still be sent again, since the transport reads it with no gateway in between. A gateway takes a file back if
+the ledger has an outcome for one of its transfers that no report or ruling here accounts for (`OutboxCheck`). But the transport may
+be quicker, and a file that is not settled yet looks like one that has never left. Such a file keeps its message id, which a bank's
+check for repeats can catch.
 
 ## Cost
 

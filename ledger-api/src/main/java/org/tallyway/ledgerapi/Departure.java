@@ -18,7 +18,15 @@ public record Departure(HeldAttempt held, String bank, String expected, String f
   /** Bars an attempt from every file. It is also the answer for one that is not held. */
   public static final String NEVER = "never";
 
+  /** The answer in its place if the payment has been executed or rejected. */
+  public static final String SPENT = "spent";
+
   public static final int MAX_FILE_BYTES = 64;
+
+  /** Whether one of the ledger's answers is a file's name. */
+  public static boolean isFile(String name) {
+    return !name.equals(UNNAMED) && !name.equals(NEVER) && !name.equals(SPENT);
+  }
 
   @Override
   public void encode(Encoder out) {

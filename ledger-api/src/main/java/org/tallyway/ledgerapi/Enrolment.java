@@ -11,32 +11,52 @@ import org.tallyway.protocol.wire.Wire;
  * that gateways which never meet still agree.
  *
  * @param rail see {@link org.tallyway.spend.AttemptNumber#railOf}
+ * @param setup a hash of what all of the bank's gateways must have alike
  */
-public record Enrolment(String bank, long rail, boolean waitsForSeal) implements Wire {
+public record Enrolment(String bank, long rail, boolean waitsForSeal, long setup) implements Wire {
+  /** For a bank with nothing to agree on, or whose setup is not known yet. */
+  public static final long ANY_SETUP = 0;
+
+  public Enrolment(String bank, long rail, boolean waitsForSeal) {
+    this(bank, rail, waitsForSeal, ANY_SETUP);
+  }
+
   /**
    * A shard's answer.
    *
    * @param mayUseRail false if another of the bank's rails had this one's mark first
    * @param waitingForSeal the gateways that last said that the bank waits for the seal
+   * @param differing the running gateways that have another setup for the bank
    */
-  public record Answer(boolean mayUseRail, List<String> waitingForSeal) implements Wire {
+  public record Answer(boolean mayUseRail, List<String> waitingForSeal, List<String> differing)
+      implements Wire {
+    public Answer(boolean mayUseRail, List<String> waitingForSeal) {
+      this(mayUseRail, waitingForSeal, List.of());
+    }
+
+    public Answer with(List<String> others) {
+      return new Answer(mayUseRail, waitingForSeal, others);
+    }
+
     @Override
     public void encode(Encoder out) {
-      out.bool(mayUseRail).list(waitingForSeal, Encoder::text);
+      out.bool(mayUseRail).list(waitingForSeal, Encoder::text).list(differing, Encoder::text);
     }
 
     static Answer decode(Decoder in) {
       return new Answer(
-          in.bool(), in.list(LedgerWire.MAX_ITEMS, from -> from.text(from.remaining())));
+          in.bool(),
+          in.list(LedgerWire.MAX_ITEMS, from -> from.text(from.remaining())),
+          in.list(LedgerWire.MAX_ITEMS, from -> from.text(from.remaining())));
     }
   }
 
   @Override
   public void encode(Encoder out) {
-    out.text(bank).i64(rail).bool(waitsForSeal);
+    out.text(bank).i64(rail).bool(waitsForSeal).i64(setup);
   }
 
   public static Enrolment decode(Decoder in) {
-    return new Enrolment(in.text(Genesis.MAX_NAME_BYTES), in.i64(), in.bool());
+    return new Enrolment(in.text(Genesis.MAX_NAME_BYTES), in.i64(), in.bool(), in.i64());
   }
 }

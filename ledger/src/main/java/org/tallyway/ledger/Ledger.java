@@ -15,6 +15,7 @@ import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.tallyway.ledger.rules.Setups;
 import org.tallyway.ledger.store.BankRegister;
 import org.tallyway.ledger.store.ClaimStore;
 import org.tallyway.ledger.store.Origin.Rank;
@@ -110,6 +111,7 @@ public final class Ledger implements AutoCloseable {
   private final RollbackGuard guard;
   private final Reach reach;
   private final EarlyDesk early;
+  private final Setups setups = new Setups();
   private @Nullable LedgerMachine machine;
   private boolean toldOfLead;
   private boolean recordingMap;
@@ -427,13 +429,19 @@ public final class Ledger implements AutoCloseable {
       request.decline(malformed.getMessage());
       return;
     }
+    setups.hear(entry.gateway(), entry.banks(), world.loop().nanoTime());
     Runnable answer =
         () ->
             read(
                 request,
                 LedgerWire.ENROLMENTS,
                 LedgerWire.ENROLMENT_ANSWERS,
-                (state, banks) -> banks.stream().map(state.store().banks()::answer).toList());
+                (state, banks) ->
+                    banks.stream()
+                        .map(
+                            bank ->
+                                state.store().banks().answer(bank).with(setups.differingFrom(bank)))
+                        .toList());
     if (machine != null && machine.store().banks().has(entry)) {
       answer.run();
     } else {

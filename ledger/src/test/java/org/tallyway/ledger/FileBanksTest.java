@@ -95,7 +95,7 @@ class FileBanksTest {
     reopen();
     assertThat(executeLate(BANK)).isTrue();
     assertThat(machine.spending().look(SLOT)).isEqualTo(EXECUTED);
-    assertThat(depart(3, BANK, UNNAMED, "a")).isEqualTo(NEVER);
+    assertThat(depart(3, BANK, UNNAMED, "a")).isEqualTo(Departure.SPENT);
     assertThat(machine.store().returns().changes(new ChangeQuery(0, 0), 10))
         .containsExactly(new Change(1, SLOT.slot(), PaymentReport.of(PaymentOutcome.PAID)));
   }

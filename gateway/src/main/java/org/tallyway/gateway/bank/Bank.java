@@ -24,6 +24,13 @@ public interface Bank {
    */
   String rail();
 
+  /**
+   * What every gateway of this bank must have alike, or nothing. Where two differ, neither pays.
+   */
+  default String setup() {
+    return "";
+  }
+
   /** Whether the rail can carry this kind of decision. Asked before anything is claimed. */
   boolean carries(Kind kind);
 

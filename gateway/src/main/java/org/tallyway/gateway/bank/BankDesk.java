@@ -1,5 +1,7 @@
 package org.tallyway.gateway.bank;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -7,6 +9,8 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.tallyway.client.payout.Priority;
+import org.tallyway.ledgerapi.Enrolment;
+import org.tallyway.protocol.crypto.Sha256;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.decision.Kind;
 import org.tallyway.runtime.Halt;
@@ -73,6 +77,12 @@ public final class BankDesk {
       rail = AttemptNumber.railOf(name);
     }
     return rail;
+  }
+
+  /** What stands for {@link Bank#setup}. */
+  public long setup() {
+    String text = bank.setup();
+    return text.isEmpty() ? Enrolment.ANY_SETUP : Sha256.of(text.getBytes(UTF_8)).w0();
   }
 
   public boolean carries(Kind kind) {

@@ -300,7 +300,7 @@ public final class Inquiries {
             reply -> {
               if (reply.isEmpty()) {
                 declined.accept("This gateway cannot reach the ledger's quorum.");
-              } else if (List.of(Departure.UNNAMED, Departure.NEVER).containsAll(reply.get())) {
+              } else if (reply.get().stream().noneMatch(Departure::isFile)) {
                 record.run();
               } else {
                 declined.accept(

@@ -50,6 +50,8 @@ final class Answers {
       new Retry(Delay.BANK_DOWN, "The bank is not taking transfers.", 500);
   static final Retry RAIL_REFUSED =
       new Retry(Delay.BANK_DOWN, "The ledger has refused this gateway's rail to the bank.", 1000);
+  static final Retry SETUPS_DIFFER =
+      new Retry(Delay.BANK_DOWN, "The gateways have different settings for the bank.", 1000);
   static final Retry KEY_UNCONFIRMED =
       new Retry(
           Delay.BANK_DOWN, "This gateway has no key for the bank that its trust file names.", 500);

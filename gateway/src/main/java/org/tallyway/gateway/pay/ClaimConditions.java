@@ -214,6 +214,9 @@ final class ClaimConditions {
     if (!enrolments.isAnswered(bank, shard)) {
       return new Enrol();
     }
+    if (enrolments.isDisagreedOn(bank, shard)) {
+      return new AnswerIfUnspent(Answers.SETUPS_DIFFER);
+    }
     return enrolments.mayUse(bank, shard) ? SPEND : new AnswerIfUnspent(Answers.RAIL_REFUSED);
   }
 }

@@ -27,7 +27,8 @@ public final class Enrolments {
   private static final int CALLS_PER_SHORTEST_PERIOD = 10;
 
   /** What a shard says of one rail. */
-  private record Said(long rail, boolean mayUseRail, List<String> waitingForSeal) {}
+  private record Said(
+      long rail, boolean mayUseRail, List<String> waitingForSeal, List<String> differing) {}
 
   private static final class Shard {
     final Map<String, Said> banks = new HashMap<>();
@@ -69,6 +70,12 @@ public final class Enrolments {
     return bank.waitForSeal() || (said != null && !said.waitingForSeal().isEmpty());
   }
 
+  /** Whether another gateway has the bank set up otherwise, so that neither claims anything. */
+  boolean isDisagreedOn(ServedBank bank, int shard) {
+    Said said = said(bank, shard);
+    return said != null && !said.differing().isEmpty();
+  }
+
   /** What a person should mend. Any thread may ask. */
   public List<String> concerns() {
     return concerns;
@@ -84,7 +91,10 @@ public final class Enrolments {
     List<Enrolment> own =
         banks.values().stream()
             .filter(bank -> bank.desk().knowsRail())
-            .map(bank -> new Enrolment(bank.name(), bank.desk().rail(), bank.waitForSeal()))
+            .map(
+                bank ->
+                    new Enrolment(
+                        bank.name(), bank.desk().rail(), bank.waitForSeal(), bank.desk().setup()))
             .toList();
     ledger.enrol(
         number,
@@ -114,7 +124,8 @@ public final class Enrolments {
           new Said(
               own.get(i).rail(),
               answer.mayUseRail(),
-              answer.waitingForSeal().stream().filter(listed::contains).toList()));
+              answer.waitingForSeal().stream().filter(listed::contains).toList(),
+              answer.differing().stream().filter(listed::contains).toList()));
     }
     concerns =
         banks.values().stream()
@@ -132,6 +143,13 @@ public final class Enrolments {
       return Optional.of(
           bank.name()
               + "'s payments wait, since its rail cannot be told from one that it had before. Give it another name as the option rail.");
+    }
+    if (said != null && !said.differing().isEmpty()) {
+      return Optional.of(
+          bank.name()
+              + "'s payments wait, since "
+              + said.differing().getFirst()
+              + " has another directory, paying account or SEPA setting for it. Give every gateway the same.");
     }
     return said == null || bank.waitForSeal() || said.waitingForSeal().isEmpty()
         ? Optional.empty()

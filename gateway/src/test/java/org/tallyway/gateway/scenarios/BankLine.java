@@ -63,6 +63,9 @@ final class BankLine {
   /** Makes the adapters of gateways that start from now on, in place of this line. */
   @Nullable Function<Loop, Bank> substitute;
 
+  /** For the gateways that start from now on. */
+  String setup = "";
+
   private final String rail;
   private final Loop wire;
   private final Books books;
@@ -79,10 +82,16 @@ final class BankLine {
     if (substitute != null) {
       return substitute.apply(loop);
     }
+    String setupAtStart = setup;
     return new Bank() {
       @Override
       public String rail() {
         return rail;
+      }
+
+      @Override
+      public String setup() {
+        return setupAtStart;
       }
 
       @Override

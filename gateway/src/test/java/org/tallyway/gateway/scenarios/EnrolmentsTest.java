@@ -70,6 +70,24 @@ class EnrolmentsTest {
   }
 
   @Test
+  void gatewaysThatHaveABankSetUpDifferentlyPayNothingThereUntilOneIsGone() {
+    side.line("bank-0").setup = "one directory";
+    side.startGateway(0);
+    side.line("bank-0").setup = "another";
+    side.startGateway(1);
+    side.runFor(Duration.ofSeconds(3));
+    Receipt receipt = side.issue(Kind.PAY, "bank-0");
+
+    assertThat(List.of(side.pay(0, receipt), side.pay(1, receipt))).containsOnly("retry bank_down");
+    assertThat(concerns(0)).singleElement().asString().contains("gateway-1", "directory");
+    assertThat(side.pay(0, side.issue(Kind.PAY, "bank-1"))).isEqualTo("executed");
+
+    side.loopOf(1).crash();
+    side.runFor(Duration.ofSeconds(50));
+    assertThat(side.pay(0, side.issue(Kind.PAY, "bank-0"))).isEqualTo("executed");
+  }
+
+  @Test
   void aBankWhoseKeyIsNotConfirmedIsNeitherPaidNorRefused() {
     side.gateway(0)
         .world()

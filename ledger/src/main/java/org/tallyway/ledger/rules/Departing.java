@@ -4,10 +4,12 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.ledger.store.ClaimStore;
 import org.tallyway.ledger.store.Departures;
+import org.tallyway.ledger.store.StoredSlot;
 import org.tallyway.ledger.store.WholeClaim;
 import org.tallyway.ledgerapi.Departure;
 import org.tallyway.ledgerapi.Settlements;
 import org.tallyway.protocol.payment.SlotId;
+import org.tallyway.spend.ClaimState;
 import org.tallyway.spend.Settlement;
 
 /** Lets each held attempt leave for its bank in one file only. */
@@ -37,9 +39,12 @@ public final class Departing {
   private String record(Departure departure) {
     SlotId slot = departure.held().slot();
     WholeClaim claim = heldIn(slot);
-    if (claim == null
-        || claim.attempt() != departure.held().attempt()
-        || !claim.bank().equals(departure.bank())) {
+    if (claim == null) {
+      ClaimState state = new StoredSlot(store, slot, 0).state();
+      boolean spent = state == ClaimState.EXECUTED || state == ClaimState.REJECTED;
+      return spent ? Departure.SPENT : Departure.NEVER;
+    }
+    if (claim.attempt() != departure.held().attempt() || !claim.bank().equals(departure.bank())) {
       return Departure.NEVER;
     }
     String named = departures.of(slot);

@@ -121,6 +121,11 @@ public final class FileBank implements Bank {
     return "iso20022";
   }
 
+  @Override
+  public String setup() {
+    return exchange.setup();
+  }
+
   /** A credit transfer can neither freeze money nor take it back. */
   @Override
   public boolean carries(Kind kind) {

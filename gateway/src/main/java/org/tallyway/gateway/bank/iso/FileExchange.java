@@ -52,6 +52,7 @@ public final class FileExchange {
   private final Records records;
   private final Inbox inbox;
   private final Outbox outbox;
+  private final OutboxCheck outboxCheck;
   private final Disputes disputes;
   private final Shortages shortages;
   private final StuckFiles stuck;
@@ -62,6 +63,7 @@ public final class FileExchange {
   private volatile Optional<String> obstacle = Optional.empty();
   private volatile List<String> notes = List.of();
   private volatile List<Path> stuckFiles = List.of();
+  private volatile String setup = "";
   private volatile boolean awaitsFunds;
   private volatile BankNews news = BankNews.UNHEARD;
 
@@ -94,6 +96,7 @@ public final class FileExchange {
     inbox = new Inbox(share.resolve("inbox"), records, disputes, shortages, reader, this::warn);
     forgotten = new ForgottenAttempts(records, share.clock());
     outbox = new Outbox(share.resolve("outbox"), records, register);
+    outboxCheck = new OutboxCheck(outbox, inbox, stuck);
     gathering =
         new Gathering(
             share, gatherPeriod, new Joining.Tools(debtor, share.clock(), records, outbox, stuck));
@@ -114,6 +117,13 @@ public final class FileExchange {
   /** Whether it could be used when it was last tried. Any thread may ask. */
   boolean wasUsable() {
     return obstacle.isEmpty();
+  }
+
+  /**
+   * See {@link org.tallyway.gateway.bank.Bank#setup}. As of the last collection, for any thread.
+   */
+  String setup() {
+    return wasUsable() ? setup : "";
   }
 
   /** The notes that wait for a person, as of the last collection. Any thread may ask. */
@@ -160,6 +170,7 @@ public final class FileExchange {
     try {
       if (isUsable()) {
         gathering.sendWhatIsDue(now, inTime);
+        outboxCheck.lookAtNewFiles();
       }
     } catch (IOException | UncheckedIOException failure) {
       warnOf(failure);
@@ -184,6 +195,14 @@ public final class FileExchange {
   void collectReports() {
     try {
       if (isUsable()) {
+        setup =
+            List.of(
+                    share.id(records),
+                    debtor.account(),
+                    debtor.bic(),
+                    debtor.sepa(),
+                    debtor.sepaCharacters())
+                .toString();
         inbox.collect();
         notes = disputes.notes();
         awaitsFunds = shortages.areNoted();

@@ -131,7 +131,7 @@ final class Rulings {
       return Optional.of("This gateway cannot reach the ledger's quorum.");
     }
     boolean accountedFor =
-        file.equals(Departure.NEVER)
+        !Departure.isFile(file)
             || records.isWithdrawn(file)
             || trace.files().stream().anyMatch(known -> known.messageId().equals(file));
     return accountedFor || (ruling.ending() == Ending.REJECTED && ruling.overruleBank())

@@ -21,6 +21,8 @@ public record Share(Path directory, String owner, InstantSource clock) {
   /** Not in {@code records}, which may be emptied. */
   private static final String OWNER = ".bank";
 
+  private static final String ID = ".id";
+
   Path resolve(String folder) {
     return directory.resolve(folder);
   }
@@ -44,6 +46,11 @@ public record Share(Path directory, String owner, InstantSource clock) {
     } catch (IOException failure) {
       return Optional.of(troubleWith(failure));
     }
+  }
+
+  /** Tells it from any other directory but a copy, whatever path it is mounted under. */
+  String id(Records records) throws IOException {
+    return records.setOnce(resolve(ID), records::uniqueName);
   }
 
   String troubleWith(Exception failure) {

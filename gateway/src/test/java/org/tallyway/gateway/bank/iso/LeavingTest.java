@@ -136,13 +136,34 @@ class LeavingTest {
     site.roundAfter(1, gateway);
     assertThat(site.fetch()).hasSize(1);
     if (settled) {
-      ledger.end(attempt(1));
+      ledger.spend(attempt(1));
     }
     site.restoreFrom(home.resolve("backup"));
     site.roundAfter(20, site.gateway(10));
     assertThat(site.fetch()).isEmpty();
     assertThat(site.list("waiting")).isEmpty();
     assertThat(ask(gateway, 1)).containsOnly(NOT_SEEN);
+  }
+
+  @Test
+  void aSettledFileThatARestoreHasPutBackIsTakenOutOfTheOutbox() throws IOException {
+    IntStream.rangeClosed(1, 3).forEach(slot -> site.handOver(site.gateway(0), slot));
+    ledger.spend(attempt(1));
+    assertThat(rule(gateway, attempt(2), Ending.EXECUTED, false)).isEmpty();
+    ledger.spend(attempt(2));
+    site.roundAfter(1, gateway);
+    site.roundAfter(1, gateway);
+    assertThat(referencesIn(site.fetch()))
+        .containsExactlyInAnyOrder(attempt(2).reference(), attempt(3).reference());
+    assertThat(gateway.concerns("east")).hasSize(1);
+  }
+
+  @Test
+  void gatewaysHaveOneSetupOnlyIfTheyShareADirectory() throws IOException {
+    FileExchange same = site.gateway(0);
+    FileExchange astray = new BankSite(home.resolve("other"), ledger).gateway(10);
+    List.of(gateway, same, astray).forEach(FileExchange::collectReports);
+    assertThat(gateway.setup()).isEqualTo(same.setup()).isNotEqualTo(astray.setup());
   }
 
   @Test

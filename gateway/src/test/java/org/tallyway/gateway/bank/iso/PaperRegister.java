@@ -21,6 +21,10 @@ final class PaperRegister implements Register {
     names.put(attempt, Departure.NEVER);
   }
 
+  synchronized void spend(Attempt attempt) {
+    names.put(attempt, Departure.SPENT);
+  }
+
   @Override
   public synchronized Map<Attempt, String> name(Map<Attempt, String> expected, String file) {
     if (silent) {

@@ -1,0 +1,42 @@
+package org.tallyway.ledger.rules;
+
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import org.tallyway.ledgerapi.Enrolment;
+
+/**
+ * How each running gateway has its banks set up. No claim's safety rests on this, so it is neither
+ * replicated nor stored, and a gateway that is gone soon holds up no other.
+ */
+public final class Setups {
+  /** Longer than even 300 gateways take between two enrolments. */
+  private static final long REMEMBERED_NANOS = TimeUnit.SECONDS.toNanos(45);
+
+  private record Heard(Map<String, Long> byBank, long at) {}
+
+  private final Map<String, Heard> gateways = new TreeMap<>();
+
+  public void hear(String gateway, List<Enrolment> banks, long now) {
+    gateways.values().removeIf(heard -> now - heard.at() > REMEMBERED_NANOS);
+    Map<String, Long> byBank =
+        banks.stream()
+            .filter(bank -> bank.setup() != Enrolment.ANY_SETUP)
+            .collect(Collectors.toMap(Enrolment::bank, Enrolment::setup, (first, _) -> first));
+    gateways.put(gateway, new Heard(byBank, now));
+  }
+
+  /** The gateways that have this bank set up otherwise. */
+  public List<String> differingFrom(Enrolment own) {
+    if (own.setup() == Enrolment.ANY_SETUP) {
+      return List.of();
+    }
+    return gateways.entrySet().stream()
+        .filter(
+            each -> each.getValue().byBank().getOrDefault(own.bank(), own.setup()) != own.setup())
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+}

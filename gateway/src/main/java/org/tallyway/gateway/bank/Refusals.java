@@ -6,7 +6,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
 import org.tallyway.protocol.decision.Decision;
@@ -31,19 +31,29 @@ public final class Refusals {
   private static final int MOST_ATTEMPTS_REMEMBERED = 20_000;
   private static final String ALL = "";
 
-  /** A hold or claw-back draws on other money than a payment does. */
+  /**
+   * Each currency has an account of its own, and a hold or claw-back draws on other money again.
+   */
   private record Purse(Kind kind, String currency) {
+    /** Of a transfer that another gateway sent. */
+    static final Purse UNKNOWN = new Purse(Kind.PAY, "");
+
+    boolean mayBe(Purse other) {
+      return equals(other) || equals(UNKNOWN) || other.equals(UNKNOWN);
+    }
+
     static Purse of(Decision decision) {
       return new Purse(decision.kind(), decision.currency());
     }
   }
 
-  /** That the payer's own account is blocked, since so many payees were refused in a row. */
-  private record Suspicion(Kind kind, long since) {
-    /** A transfer that is answered any sooner may have been taken before the block. */
-    boolean isClearedBy(Decision accepted, long now) {
-      return accepted.kind() == kind && now - since > Bank.PATIENCE.toNanos();
-    }
+  /** The payees that were refused since the bank last executed a transfer from one purse. */
+  private static final class Streak {
+    int payees;
+    String lastPayee = "";
+
+    /** Since when the payer's own account has seemed to be blocked. */
+    OptionalLong suspectedSince = OptionalLong.empty();
   }
 
   /** A transfer that the bank has not decided on. */
@@ -66,11 +76,7 @@ public final class Refusals {
 
   private final Set<String> deniedRights = new TreeSet<>();
 
-  /** Since the bank last accepted a transfer. */
-  private int payeesRefused;
-
-  private String lastPayee = "";
-  private Optional<Suspicion> suspicion = Optional.empty();
+  private final Map<Purse, Streak> streaks = new HashMap<>();
 
   /** Keeps an ordinary payment off the lock. */
   private volatile boolean calm = true;
@@ -91,7 +97,7 @@ public final class Refusals {
       payments.forget(refused.id());
       return ofThePayment(fault);
     }
-    if (fault == Fault.EITHER_ACCOUNT && isThePayees(refused.id(), now)) {
+    if (fault == Fault.EITHER_ACCOUNT && isThePayees(refused.id(), Purse.of(refused), now)) {
       payments.forget(refused.id());
       return BankAnswer.REJECTED;
     }
@@ -100,7 +106,7 @@ public final class Refusals {
     if (fault == Fault.FUNDS) {
       waitForFunds(refused, now);
     } else {
-      waitForRepair(refused.id(), refused.account(), refused.kind(), fault, now);
+      waitForRepair(refused.id(), refused.account(), Purse.of(refused), fault, now);
     }
     return BankAnswer.NOT_EXECUTED;
   }
@@ -137,7 +143,11 @@ public final class Refusals {
    */
   public synchronized void executed(Attempt attempt, long now) {
     Sent sent = undecided.remove(attempt);
-    if (sent != null && suspicion.filter(held -> sent.at() - held.since() <= 0).isEmpty()) {
+    if (sent == null) {
+      return;
+    }
+    Streak streak = streaks.get(Purse.of(sent.decision()));
+    if (streak == null || sent.at() - streak.suspectedSince.orElse(sent.at()) >= 0) {
       accepted(sent.decision(), now);
     }
   }
@@ -146,7 +156,8 @@ public final class Refusals {
    * Another gateway sent it, so its reference must stand for its payee, and nothing for its amount.
    */
   private BankAnswer ofReference(String reference, Fault fault, String said, long now) {
-    if (isOfThePayment(fault) || (fault == Fault.EITHER_ACCOUNT && isThePayees(reference, now))) {
+    if (isOfThePayment(fault)
+        || (fault == Fault.EITHER_ACCOUNT && isThePayees(reference, Purse.UNKNOWN, now))) {
       payments.forget(reference);
       return ofThePayment(fault);
     }
@@ -155,7 +166,7 @@ public final class Refusals {
       unfunded.failed(reference, now);
     } else {
       calm = false;
-      waitForRepair(reference, reference, Kind.PAY, fault, now);
+      waitForRepair(reference, reference, Purse.UNKNOWN, fault, now);
     }
     return BankAnswer.NOT_EXECUTED;
   }
@@ -239,10 +250,12 @@ public final class Refusals {
   }
 
   /** The wait since its first refusal has shown whether others are refused too. */
-  private boolean isThePayees(String payment, long now) {
-    return suspicion.isEmpty()
-        && payments.remembers(payment, now)
-        && !payments.isWaiting(payment, now);
+  private boolean isThePayees(String payment, Purse purse, long now) {
+    boolean suspected =
+        streaks.entrySet().stream()
+            .anyMatch(
+                each -> each.getKey().mayBe(purse) && each.getValue().suspectedSince.isPresent());
+    return !suspected && payments.remembers(payment, now) && !payments.isWaiting(payment, now);
   }
 
   private void waitForFunds(Decision refused, long now) {
@@ -255,19 +268,22 @@ public final class Refusals {
   }
 
   /** A payment that is refused again while others are taken never pauses those. */
-  private void waitForRepair(String payment, String payee, Kind kind, Fault fault, long now) {
-    boolean another = !payments.remembers(payment, now) && !payee.equals(lastPayee);
+  private void waitForRepair(String payment, String payee, Purse purse, Fault fault, long now) {
+    if (payments.isEmpty(now)) {
+      streaks.clear();
+    }
+    Streak streak = streaks.computeIfAbsent(purse, _ -> new Streak());
+    boolean another = !payments.remembers(payment, now) && !payee.equals(streak.lastPayee);
     if (another) {
-      lastPayee = payee;
-      payeesRefused++;
-      if (payeesRefused == PAYEES_TO_DOUBT) {
-        suspicion = Optional.of(new Suspicion(kind, now));
+      streak.lastPayee = payee;
+      if (++streak.payees == PAYEES_TO_DOUBT) {
+        streak.suspectedSince = OptionalLong.of(now);
       }
     }
     payments.failed(payment, now);
     if (fault == Fault.PAYER
-        ? payeesRefused > 0
-        : another && payeesRefused % PAYEES_TO_PAUSE == 0) {
+        ? streak.payees > 0
+        : another && streak.payees % PAYEES_TO_PAUSE == 0) {
       whole.failed(ALL, now);
     }
   }
@@ -293,10 +309,15 @@ public final class Refusals {
     if (reachesShortage(accepted)) {
       purses.forget(Purse.of(accepted));
     }
-    payeesRefused = 0;
-    lastPayee = "";
-    suspicion =
-        suspicion.filter(held -> !held.isClearedBy(accepted, now) && !payments.isEmpty(now));
+    Streak streak = streaks.get(Purse.of(accepted));
+    if (streak != null) {
+      streak.payees = 0;
+      streak.lastPayee = "";
+      // A transfer that is answered any sooner may have been taken before the block.
+      if (now - streak.suspectedSince.orElse(now) > Bank.PATIENCE.toNanos()) {
+        streak.suspectedSince = OptionalLong.empty();
+      }
+    }
     calm = payments.isEmpty(now) && purses.isEmpty(now);
   }
 }

@@ -39,6 +39,18 @@ class BlockedAccountTest {
     assertThat(refuseAllAt(41)).containsOnly(BankAnswer.REJECTED);
   }
 
+  @Test
+  void paymentsInAnotherCurrencySayNothingOfThisOnesAccount() {
+    var dollars = new Decision("usd", "w", Kind.PAY, 1000, "USD", "bank-0", "A1", null, null, null);
+    for (Decision each : payday) {
+      refusals.ofTransfer(each, Fault.of("AC06"), "AC06", nanos(0));
+      refusals.accepted(dollars, nanos(0));
+    }
+    refusals.accepted(dollars, nanos(40));
+
+    assertThat(refuseAllAt(41)).containsOnly(BankAnswer.NOT_EXECUTED);
+  }
+
   private List<BankAnswer> refuseAllAt(int second) {
     return payday.stream()
         .map(each -> refusals.ofTransfer(each, Fault.of("AC06"), "AC06", nanos(second)))

@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.stream.IntStream;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.crypto.Sha256;
@@ -85,7 +86,7 @@ final class Detours {
     return Optional.of(route);
   }
 
-  private static void limit(LinkedHashMap<?, ?> all, int most) {
+  private static void limit(SequencedMap<?, ?> all, int most) {
     if (all.size() > most) {
       all.pollFirstEntry();
     }

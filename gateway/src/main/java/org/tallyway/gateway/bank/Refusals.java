@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeSet;
 import org.tallyway.protocol.decision.Decision;
@@ -179,7 +180,7 @@ public final class Refusals {
     return fault == Fault.COPY ? BankAnswer.DISPUTED : BankAnswer.REJECTED;
   }
 
-  private static <T> void remember(LinkedHashMap<Attempt, T> all, Attempt attempt, T value) {
+  private static <T> void remember(SequencedMap<Attempt, T> all, Attempt attempt, T value) {
     all.put(attempt, value);
     if (all.size() > MOST_ATTEMPTS_REMEMBERED) {
       all.pollFirstEntry();

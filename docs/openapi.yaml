@@ -1048,6 +1048,7 @@ components:
         leader: {type: boolean}
         detail: {type: string}
         concerns: {type: array, items: {type: string}, description: "What needs a person's attention, whether or not the node is ready."}
+        voters: {type: array, items: {type: string}, description: "From a log or ledger replica that has a log: the voters of its group."}
     Decision:
       type: object
       additionalProperties: false

@@ -232,7 +232,7 @@ public final class Joining {
   }
 
   private static String dataDir(Node node) {
-    return "data/" + node.name();
+    return PartyDirectory.usualDataDir(node.name());
   }
 
   private static List<String> pinnedKeys(Trust trust, Card card, List<String> pins) {

@@ -3,6 +3,7 @@ package org.tallyway.ceremony;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
@@ -44,11 +45,15 @@ public final class Packing {
       }
     }
     PrivateFiles.publish(to.trust(), JsonFiles.text(node.trust()));
-    Path dataDir = to.root().resolve(node.settings().dataDir());
-    Path marker = markerIn.apply(node.dataDir());
-    if (Files.exists(marker) && !dataDir.equals(node.dataDir())) {
-      PrivateFiles.createDirectory(dataDir);
-      Files.move(marker, markerIn.apply(dataDir));
+    // The node's own data directory may be on a disk that only its machine has.
+    String usual = PartyDirectory.usualDataDir(node.name());
+    Path packed = to.root().resolve(usual);
+    for (Path dataDir : List.of(from.resolve(usual), node.dataDir())) {
+      Path marker = markerIn.apply(dataDir);
+      if (Files.exists(marker) && !dataDir.equals(packed)) {
+        PrivateFiles.createDirectory(packed);
+        Files.move(marker, markerIn.apply(packed), StandardCopyOption.REPLACE_EXISTING);
+      }
     }
   }
 

@@ -14,8 +14,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.tallyway.replication.GroupMarker;
 import org.tallyway.runtime.config.JsonFiles;
 import org.tallyway.runtime.config.Node;
+import org.tallyway.runtime.config.NodeConfig;
+import org.tallyway.runtime.config.PartyDirectory;
 import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.config.Trust;
 import picocli.CommandLine;
@@ -105,6 +108,26 @@ class MainTest {
     assertThat(temporary.resolve("first/data/log-0-0")).isNotEmptyDirectory();
     assertThat(temporary.resolve("second/data/log-0-0")).doesNotExist();
     assertThat(names(backup.resolve("data"))).containsExactlyInAnyOrder("raft", "state");
+  }
+
+  @Test
+  void aFounderWithADiskOfItsOwnGetsItsMarkerOnce(@TempDir Path temporary) throws IOException {
+    String dir = "--dir=" + temporary.resolve("all");
+    run(0, "init", "sandbox", "--hosts", "a.invalid", dir);
+    Path disk = temporary.resolve("disk");
+    Path settings = temporary.resolve("all/parties/operator/nodes/log-0-0/node.json");
+    Files.writeString(
+        settings, Files.readString(settings).replace("data/log-0-0", disk.toString()));
+    var pack = new PartyDirectory(temporary.resolve("first"));
+    run(0, "init", "pack", "log-0-0", "--out=" + pack.root(), dir);
+    run(0, "init", "pack", "log-0-0", "--out=" + temporary.resolve("second"), dir);
+    assertThat(GroupMarker.in(pack.root().resolve("data/log-0-0"))).exists();
+    assertThat(temporary.resolve("second/data/log-0-0")).doesNotExist();
+
+    GroupMarker.fetch(NodeConfig.load(pack, "log-0-0"));
+    Files.delete(GroupMarker.in(disk));
+    GroupMarker.fetch(NodeConfig.load(pack, "log-0-0"));
+    assertThat(disk).isEmptyDirectory();
   }
 
   @Test

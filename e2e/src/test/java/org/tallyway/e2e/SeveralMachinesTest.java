@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -11,6 +12,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.config.Trust;
 import org.tallyway.runtime.json.JsonValue;
+import org.tallyway.runtime.store.FileTrees;
 import org.tallyway.sandbox.cluster.LocalCluster;
 import org.tallyway.sandbox.cluster.Shell;
 import org.tallyway.sandbox.cluster.Shutdown;
@@ -56,6 +58,48 @@ class SeveralMachinesTest {
         for (String host : List.of(LOG, REST)) {
           Shutdown.kill(new LocalCluster(dir, Cluster.LAUNCHER, false, host));
         }
+      }
+    }
+  }
+
+  @Test
+  void listedNodesWithNoVoteStopNeitherTheSealNorARestore(@TempDir Path scratch) throws Exception {
+    try (var shell = new Shell(Cluster.LAUNCHER, scratch)) {
+      int port = Throwaway.freePorts();
+      String found =
+          "init sandbox --hosts %s --replicas 3 --gateways 1 --port %d".formatted(REST, port);
+      shell.run(found.split(" ", -1)).expect(0);
+      Path dir = scratch.resolve(".tallyway");
+      var cluster = new LocalCluster(dir, Cluster.LAUNCHER, false, REST);
+      try {
+        shell.run("up", "--host", REST).expect(0);
+        Path operator = dir.resolve("parties/operator");
+        for (int i = 0; i < 3; i++) {
+          String seat = "log-0-new%d=%s:%d/%d".formatted(i, LOG, port + 150 + i, port + 250 + i);
+          shell.run("init", "node", seat, "--dir", operator.toString()).expect(0);
+        }
+        Files.copy(
+            operator.resolve("trust.json"),
+            dir.resolve("trust.json"),
+            StandardCopyOption.REPLACE_EXISTING);
+
+        ProcessHandle replica =
+            cluster.nodes().stream()
+                .filter(local -> local.node().name().equals("log-0-1"))
+                .findAny()
+                .orElseThrow()
+                .process()
+                .orElseThrow();
+        replica.destroy();
+        replica.onExit().join();
+        shell.run("backup", "log-0-1", "--to", "backup").expect(0);
+        FileTrees.delete(operator.resolve("data/log-0-1"));
+        shell.run("restore", "log-0-1", "--from", "backup").expect(0);
+
+        assertThat(shell.run("down", "--host", REST, "--json").expect(0).json().bool("sealed"))
+            .isTrue();
+      } finally {
+        Shutdown.kill(cluster);
       }
     }
   }

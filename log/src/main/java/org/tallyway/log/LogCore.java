@@ -16,6 +16,7 @@ import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.tallyway.client.board.BoardApi;
 import org.tallyway.client.board.StatusFeed;
 import org.tallyway.client.payout.Priority;
@@ -75,7 +76,7 @@ public final class LogCore {
       Executor publisher) {}
 
   /**
-   * @param nodesOfLane the names of a lane's replicas
+   * @param nodesOfLane the replicas that the trust file lists for a lane
    * @param stores opens the lane's files in a directory
    * @param recentIds how many of the newest ids to keep in memory; a power of two
    * @param accountLimit how many accounts this node's heap is sure to hold
@@ -132,13 +133,17 @@ public final class LogCore {
                 world.board(),
                 feed,
                 () -> peers(world),
+                () -> world.nodesOfLane().apply(world.lane()).contains(world.name()),
                 world.diskLow(),
                 world.accountLimit(),
                 world.random()));
     safeStop = new SafeStop(world.name(), lane, keeper, loop, world.rpc(), () -> peers(world));
     var leaders =
         new Leaders(
-            threads.forwarding(), world.rpc(), world.nodesOfLane(), lane.replica()::leading);
+            threads.forwarding(),
+            world.rpc(),
+            number -> nodesOf(world, number),
+            lane.replica()::leading);
     var working = new WorkingLanes(operator.genesis());
     leaders.connect(working.count());
     feed.onRise(
@@ -279,9 +284,18 @@ public final class LogCore {
     return payouts.loggedAmong(ids);
   }
 
-  private static List<String> peers(World world) {
-    return world.nodesOfLane().apply(world.lane()).stream()
-        .filter(name -> !name.equals(world.name()))
-        .toList();
+  /** The lane's other voters. A replica that has not caught up cannot be sure who they are. */
+  private List<String> peers(World world) {
+    List<String> voters =
+        lane.replica().serving() ? lane.replica().voters() : nodesOf(world, world.lane());
+    return voters.stream().filter(name -> !name.equals(world.name())).toList();
+  }
+
+  /** The nodes that may lead a lane: for this node's own, also voters that are not listed. */
+  private List<String> nodesOf(World world, int number) {
+    List<String> listed = world.nodesOfLane().apply(number);
+    return number == world.lane()
+        ? Stream.concat(listed.stream(), lane.replica().voters().stream()).distinct().toList()
+        : listed;
   }
 }

@@ -11,6 +11,7 @@ import java.util.NavigableMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.tallyway.client.log.DecisionResult;
@@ -46,6 +47,10 @@ final class Rig {
   final SimulatedNetwork network;
   final StandInGateway gateway = new StandInGateway();
   final StandInBoard board;
+
+  /** What the trust file lists for a lane. */
+  IntFunction<List<String>> listed = Rig::names;
+
   final List<RigNode> nodes = new ArrayList<>();
   UnaryOperator<byte[]> commands = UnaryOperator.identity();
   UnaryOperator<Batch> indexWrites = UnaryOperator.identity();

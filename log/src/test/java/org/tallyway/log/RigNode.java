@@ -140,7 +140,7 @@ final class RigNode {
             operator,
             new LogCore.Threads(loop, loop, loop, loop, loop, loop),
             network.attach(name, Role.LOG),
-            Rig::names,
+            number -> rig.listed.apply(number),
             seat(),
             _ ->
                 new LaneStore(

@@ -71,6 +71,18 @@ class StoppingTest {
   }
 
   @Test
+  void aStoppingReplicaThatFreezesDoesNotLetWindowsOpenAgain() {
+    rig.node(2).crash();
+    assertThat(rig.clock.await(rig.node(1).core.awaitLeave())).isTrue();
+    int reserved = windows.reserved.size();
+
+    rig.node(1).loop.pause();
+    rig.run(5);
+
+    assertThat(windows.reserved).hasSize(reserved);
+  }
+
+  @Test
   void aLeaderThatIsElectedMeanwhileReservesNothing() {
     rig.node(2).crash();
     assertThat(rig.clock.await(rig.node(0).core.awaitLeave())).isTrue();

@@ -4,6 +4,10 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import org.tallyway.runtime.config.NodeConfig;
+import org.tallyway.runtime.config.PartyDirectory;
+import org.tallyway.runtime.config.PrivateFiles;
 
 /**
  * The file by which {@code init} lets a node begin a brand-new group's log. Without it, an empty
@@ -20,6 +24,16 @@ public final class GroupMarker {
       Files.write(Files.createDirectories(dataDir).resolve(FILE), new byte[0]);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Moves a founder's marker from where init and packs put it to the data directory in use. */
+  public static void fetch(NodeConfig node) throws IOException {
+    Path usual = in(node.resolve(PartyDirectory.usualDataDir(node.name())));
+    if (Files.exists(usual)) {
+      PrivateFiles.createDirectory(node.dataDir());
+      // Moving a file onto itself does nothing.
+      Files.move(usual, in(node.dataDir()), StandardCopyOption.REPLACE_EXISTING);
     }
   }
 

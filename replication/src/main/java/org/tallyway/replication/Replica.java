@@ -109,6 +109,14 @@ public interface Replica<R> extends AutoCloseable {
     return false;
   }
 
+  /**
+   * Says why this node could not do a leader's work, or that it could again. While it cannot, it is
+   * not handed the lead, and passes it to any voter that can.
+   *
+   * @param why a sentence for the operator, who sees it in {@code status}
+   */
+  default void setUnfit(Optional<String> why) {}
+
   /** Begins {@link #close} from any thread, and completes when it is done. */
   default CompletableFuture<Void> stop() {
     close();

@@ -31,6 +31,7 @@ public final class Replications {
   /** For a machine that has other files than RocksDB's. */
   public static Replication checkingCopies(NodeContext context, Loop loop, CopyCheck check) {
     RaftReplication replication = seat(context, loop, check);
+    context.reportVoters(replication::voters);
     context.addRoutes(
         routes ->
             new AdminRoutes(() -> replication.admin().map(Administration.class::cast))

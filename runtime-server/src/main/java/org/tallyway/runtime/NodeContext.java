@@ -71,6 +71,7 @@ public final class NodeContext implements AutoCloseable {
   private final List<Consumer<Routes>> sharedRoutes = new CopyOnWriteArrayList<>();
   private final List<Supplier<List<String>>> concerns = new CopyOnWriteArrayList<>();
   private final KnownReplicas replicas;
+  private volatile Supplier<List<String>> voters = List::of;
   private final Reloaded<View> listing;
   private final Executor reloader;
   private volatile Charter learnt;
@@ -431,7 +432,13 @@ public final class NodeContext implements AutoCloseable {
     concerns.add(source);
   }
 
+  /** Has {@code GET /health} name the voters of this node's group. Asked on the main loop. */
+  public void reportVoters(Supplier<List<String>> source) {
+    voters = source;
+  }
+
   private Response report(Health health) {
+    List<String> voting = voters.get();
     List<String> all = new ArrayList<>(health.concerns());
     concerns.forEach(source -> all.addAll(source.get()));
     return Response.json(
@@ -445,6 +452,9 @@ public final class NodeContext implements AutoCloseable {
               }
               if (!all.isEmpty()) {
                 Json.writeList(out, "concerns", all, JsonGenerator::writeString);
+              }
+              if (!voting.isEmpty()) {
+                Json.writeList(out, "voters", voting, JsonGenerator::writeString);
               }
             }));
   }

@@ -29,6 +29,8 @@ import org.tallyway.runtime.http.Request;
 import org.tallyway.runtime.http.Response;
 import org.tallyway.runtime.json.Json;
 import org.tallyway.runtime.json.JsonValue;
+import org.tallyway.sandbox.cluster.GroupState;
+import org.tallyway.sandbox.cluster.Readiness;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -70,6 +72,7 @@ public final class KeyCommand extends Group {
         PartyDirectory operator = target.party(PartyDirectory::operatorKey);
         PublicKey key = unusedKey(operator, board.funds().status().keys());
         List<Node> lacking = awaitOnEveryLogNode(key, board.http());
+        requireEveryVoterListed(board.funds().status().lanes().size(), board.http());
         if (!lacking.isEmpty()) {
           throw new Failure(
               Exit.REFUSED,
@@ -106,6 +109,21 @@ public final class KeyCommand extends Group {
           .findFirst()
           .orElseGet(() -> KeyFiles.addSigningKey(operator))
           .publicKey();
+    }
+
+    /** A voter that cannot be asked may lack the key. */
+    private void requireEveryVoterListed(int lanes, HttpClient http) {
+      for (int lane = 0; lane < lanes; lane++) {
+        List<Node> listed = target.trust().group(Role.LOG, lane);
+        List<String> unlisted = GroupState.of(Readiness.ask(http, listed)).unlisted();
+        if (listed.isEmpty() || !unlisted.isEmpty()) {
+          throw new Failure(
+              Exit.REFUSED,
+              "nothing was rotated, because the trust file leaves out "
+                  + (listed.isEmpty() ? "lane " + lane : String.join(", ", unlisted)),
+              "Get the newest trust file, and repeat this command.");
+        }
+      }
     }
 
     /** Returns the nodes that still lack the key when the time is up. */

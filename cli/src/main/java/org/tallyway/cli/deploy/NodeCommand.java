@@ -1,8 +1,11 @@
 package org.tallyway.cli.deploy;
 
+import java.io.IOException;
 import org.tallyway.cli.shell.Exit;
 import org.tallyway.cli.shell.Subcommand;
+import org.tallyway.replication.GroupMarker;
 import org.tallyway.runtime.NodeProcess;
+import org.tallyway.runtime.config.NodeConfig;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
@@ -17,8 +20,10 @@ public final class NodeCommand extends Subcommand {
   @Mixin private OwnNode node = new OwnNode();
 
   @Override
-  protected Exit run() {
-    NodeProcess.run(node.config(), Roles::start);
+  protected Exit run() throws IOException {
+    NodeConfig config = node.config();
+    GroupMarker.fetch(config);
+    NodeProcess.run(config, Roles::start);
     return Exit.DONE;
   }
 }

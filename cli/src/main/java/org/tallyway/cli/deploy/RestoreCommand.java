@@ -8,9 +8,9 @@ import org.tallyway.cli.shell.Exit;
 import org.tallyway.cli.shell.Failure;
 import org.tallyway.cli.shell.Network;
 import org.tallyway.cli.shell.Subcommand;
-import org.tallyway.runtime.config.Node;
 import org.tallyway.runtime.config.NodeConfig;
 import org.tallyway.runtime.config.Role;
+import org.tallyway.sandbox.cluster.GroupState;
 import org.tallyway.sandbox.cluster.Readiness;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -75,15 +75,13 @@ public final class RestoreCommand extends Subcommand {
 
   /** A group whose majority was restored forgets what it confirmed since, and cannot tell. */
   private static void requireWorkingGroup(NodeConfig config) {
-    List<Node> others =
-        config.members().stream().filter(member -> !member.equals(config.self())).toList();
     try (var network = new Network(config::trust)) {
-      long ready = Readiness.ask(network.http(), others).stream().filter(Readiness::ready).count();
-      if (2 * ready <= config.members().size()) {
+      GroupState group = GroupState.of(Readiness.ask(network.http(), config.members()));
+      if (!group.works()) {
         throw new Failure(
             Exit.REFUSED,
-            "only %d of the group's %d members are ready, so nobody could fill in what the backup lacks"
-                .formatted(ready, config.members().size()),
+            "no majority of the group's voters (%s) is ready, so nobody could fill in what the backup lacks"
+                .formatted(String.join(", ", group.voters())),
             "Start the others first. If their disks are lost too, read docs/operating/backup.md.");
       }
     }

@@ -4,10 +4,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.tallyway.protocol.board.Standing;
 import org.tallyway.runtime.config.Role;
+import org.tallyway.sandbox.cluster.GroupState;
 
 /** What is wrong in a survey, each with what to do about it. */
 final class Advice {
@@ -18,22 +20,28 @@ final class Advice {
 
   static List<String> on(Survey survey) {
     List<String> advice = new ArrayList<>();
-    List<String> silent =
-        survey.nodes().stream()
-            .filter(node -> !node.reachable())
-            .map(Survey.NodeHealth::name)
-            .toList();
-    if (silent.size() == survey.nodes().size()) {
+    if (survey.nodes().stream().noneMatch(Survey.NodeHealth::reachable)) {
       return List.of(
           "No node answers. Start a local cluster with `tallyway up`, or check the network.");
     }
+    Map<String, GroupState> groups = groups(survey);
+    List<Survey.NodeHealth> expected =
+        survey.nodes().stream()
+            .filter(
+                node ->
+                    !node.role().replicated()
+                        || !Objects.requireNonNull(groups.get(groupName(node)))
+                            .isOutside(node.name()))
+            .toList();
+    List<String> silent =
+        expected.stream().filter(node -> !node.reachable()).map(Survey.NodeHealth::name).toList();
     if (!silent.isEmpty()) {
       advice.add(
           "No answer from "
               + some(silent)
               + ". Run `tallyway up`, or `tallyway node NAME` on each one's machine.");
     }
-    survey.nodes().stream()
+    expected.stream()
         .filter(node -> node.reachable() && !node.ready())
         .collect(
             Collectors.groupingBy(
@@ -49,7 +57,7 @@ final class Advice {
                         + detail
                         + "). If that lasts, read the node's log."));
     onConcerns(survey, advice);
-    onQuorums(survey, advice);
+    groups.forEach((name, group) -> onGroup(name, group, advice));
     Survey.Board board = survey.board();
     if (board == null) {
       advice.add(
@@ -77,19 +85,41 @@ final class Advice {
         (concern, names) -> advice.add(concern + " (Reported by " + some(names) + ".)"));
   }
 
-  private static void onQuorums(Survey survey, List<String> advice) {
-    Map<String, List<Survey.NodeHealth>> groups =
-        survey.nodes().stream()
-            .filter(node -> node.role().replicated())
-            .collect(Collectors.groupingBy(Advice::groupName, TreeMap::new, Collectors.toList()));
-    groups.forEach(
-        (group, members) -> {
-          if (2 * members.stream().filter(Survey.NodeHealth::ready).count() <= members.size()) {
-            advice.add(
-                group
-                    + " has no working majority. Start every one of its nodes, on the disk it has.");
-          }
-        });
+  private static Map<String, GroupState> groups(Survey survey) {
+    return survey.nodes().stream()
+        .filter(node -> node.role().replicated())
+        .collect(
+            Collectors.groupingBy(
+                Advice::groupName,
+                TreeMap::new,
+                Collectors.mapping(
+                    node ->
+                        new GroupState.Member(
+                            node.name(), node.ready(), node.leader(), node.voters()),
+                    Collectors.collectingAndThen(Collectors.toList(), GroupState::new))));
+  }
+
+  private static void onGroup(String name, GroupState group, List<String> advice) {
+    if (!group.works()) {
+      advice.add(
+          name + " has no working majority. Start every one of its nodes, on the disk it has.");
+    }
+    if (!group.unlisted().isEmpty()) {
+      boolean led = group.listed().stream().anyMatch(GroupState.Member::leader);
+      advice.add(
+          "%s has voters that this trust file leaves out: %s.%s Give every node and caller the newest trust file."
+              .formatted(
+                  name,
+                  some(group.unlisted()),
+                  led ? "" : " No listed node leads it, so its callers wait."));
+    }
+    List<String> outside =
+        group.listed().stream().map(GroupState.Member::name).filter(group::isOutside).toList();
+    if (!outside.isEmpty()) {
+      advice.add(
+          "%s gives no vote to %s: removed, or not yet added. Stop a removed node and drop it from the trust file, or run `tallyway member add`."
+              .formatted(name, some(outside)));
+    }
   }
 
   private static void onLane(Survey.Lane lane, boolean active, List<String> advice) {

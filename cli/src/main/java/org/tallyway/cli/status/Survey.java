@@ -53,7 +53,8 @@ record Survey(String fingerprint, @Nullable Board board, List<Lane> lanes, List<
       boolean ready,
       boolean leader,
       String detail,
-      List<String> concerns) {}
+      List<String> concerns,
+      List<String> voters) {}
 
   static Survey take(Trust trust, Network network) {
     BoardApi api = BoardClient.overHttp(trust, network.loop(), network.http());
@@ -144,7 +145,8 @@ record Survey(String fingerprint, @Nullable Board board, List<Lane> lanes, List<
         report.ready(),
         report.health().leader(),
         report.health().detail(),
-        report.health().concerns());
+        report.health().concerns(),
+        report.voters());
   }
 
   /** A node that does not answer shows up in the survey as missing facts, not as an error. */

@@ -27,12 +27,48 @@ class AdviceTest {
     assertThat(adviceOnWindowOpenFor(31_000)).singleElement().asString().contains("missed a seal");
   }
 
+  @Test
+  void nodesWithNoVoteAreNamedAsSuchAndCostNoMajority() {
+    var nodes =
+        List.of(
+            replica("a", true, true, "a", "b", "c"),
+            replica("b", true, false, "a", "b", "c"),
+            replica("c", true, false, "a", "b", "c"),
+            replica("d", false, false),
+            replica("e", false, false),
+            replica("f", false, false, "a", "b", "f"));
+
+    assertThat(Advice.on(new Survey("f", BOARD, List.of(), nodes)))
+        .singleElement()
+        .asString()
+        .startsWith("Ledger shard 0 gives no vote to d, e, f: removed");
+  }
+
+  @Test
+  void aLeaderThatTheTrustFileLeavesOutIsReported() {
+    var nodes =
+        List.of(
+            replica("a", true, false, "a", "b", "new"), replica("b", true, false, "a", "b", "new"));
+
+    assertThat(Advice.on(new Survey("f", BOARD, List.of(), nodes)))
+        .singleElement()
+        .asString()
+        .contains("Ledger shard 0", "leaves out: new", "No listed node leads");
+  }
+
+  private static Survey.NodeHealth replica(
+      String name, boolean ready, boolean leader, String... voters) {
+    return new Survey.NodeHealth(
+        name, Role.LEDGER, 0, true, ready, leader, "", List.of(), List.of(voters));
+  }
+
   private static List<String> adviceOnWindowOpenFor(long millis) {
     var lane = new Survey.Lane(0, 5, 5, 3, 30_000 - millis, millis, 5, 0);
     return Advice.on(new Survey("f", BOARD, List.of(lane), List.of(gateway("a"))));
   }
 
   private static Survey.NodeHealth gateway(String name, String... concerns) {
-    return new Survey.NodeHealth(name, Role.GATEWAY, 0, true, true, false, "", List.of(concerns));
+    return new Survey.NodeHealth(
+        name, Role.GATEWAY, 0, true, true, false, "", List.of(concerns), List.of());
   }
 }

@@ -22,7 +22,7 @@ import org.tallyway.runtime.rpc.RpcMethod;
 import org.tallyway.runtime.rpc.RpcPeer;
 import org.tallyway.runtime.rpc.RpcResult;
 
-/** What the lane's other replicas last reported. Used on the replica's loop. */
+/** What the lane's other voters last reported. Used on the replica's loop. */
 final class Peers {
   static final RpcMethod REPORT = RpcMethod.of("log.report", Role.LOG);
   static final RpcMethod BID = RpcMethod.of("log.bid", Role.LOG);
@@ -60,6 +60,7 @@ final class Peers {
 
   /** Asks each peer that does not owe an answer already. */
   void ask(Report.Ask ask) {
+    forgetFormerVoters();
     for (String name : names.get()) {
       Peer peer = peers.computeIfAbsent(name, _ -> new Peer(rpc.connect(name, loop)));
       if (!peer.asked) {
@@ -100,16 +101,40 @@ final class Peers {
       peer.askedAtNanos = askedAtNanos;
     }
     replicas = names.get().size() + 1;
+    List<Report> serving = reports().stream().filter(Report::serving).toList();
     List<Shortage> shortages =
-        reports().stream().map(Report::shortage).filter(each -> each != Shortage.NONE).toList();
+        serving.stream().map(Report::shortage).filter(each -> each != Shortage.NONE).toList();
     shortage = shortages.isEmpty() ? Shortage.NONE : shortages.getFirst();
-    withRoom = reports().size() - shortages.size();
+    withRoom = serving.size() - shortages.size();
     if (peer.report != null) {
       onReport.run();
     }
   }
 
-  /** Whether the lane has no second replica. */
+  private void forgetFormerVoters() {
+    List<String> voters = names.get();
+    for (String name : List.copyOf(peers.keySet())) {
+      if (!voters.contains(name)) {
+        peers.remove(name).link.close();
+      }
+    }
+  }
+
+  /** Whether a majority, of this replica and those asked since a time, runs and is not stopping. */
+  boolean quorumStays(boolean selfStays, long sinceNanos) {
+    long staying =
+        peers.values().stream()
+            .filter(
+                peer ->
+                    peer.report != null
+                        && peer.askedAtNanos - sinceNanos >= 0
+                        && peer.report.serving()
+                        && !peer.report.leaving())
+            .count();
+    return staying + (selfStays ? 1 : 0) > (names.get().size() + 1) / 2;
+  }
+
+  /** Whether the lane has no second voter. */
   boolean none() {
     return names.get().isEmpty();
   }

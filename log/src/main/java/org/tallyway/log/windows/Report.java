@@ -11,12 +11,19 @@ import org.tallyway.protocol.wire.Wire;
 /**
  * What one replica tells another of its lane.
  *
+ * @param serving whether it has caught up, and so can be part of a quorum
+ * @param leaving whether it has been told to stop
  * @param hasWorked whether it has seen its group at work since it started
  * @param seals those that it has computed, from the window asked about
  * @param outlook its view of the board, if that was asked for
  */
 record Report(
-    Shortage shortage, boolean hasWorked, List<Seal> seals, Optional<NewestCertificate> outlook)
+    Shortage shortage,
+    boolean serving,
+    boolean leaving,
+    boolean hasWorked,
+    List<Seal> seals,
+    Optional<NewestCertificate> outlook)
     implements Wire {
   /** The question that a report answers. */
   record Ask(long sealsFrom, boolean wantsOutlook) implements Wire {
@@ -34,12 +41,14 @@ record Report(
     return new Report(
         in.choice(Shortage.values()),
         in.bool(),
+        in.bool(),
+        in.bool(),
         in.list(LaneStatus.MAX_OPEN_WINDOWS, Seal::decode),
         in.optional(NewestCertificate::decode));
   }
 
   @Override
   public void encode(Encoder out) {
-    out.choice(shortage).bool(hasWorked).list(seals).optional(outlook);
+    out.choice(shortage).bool(serving).bool(leaving).bool(hasWorked).list(seals).optional(outlook);
   }
 }

@@ -89,7 +89,7 @@ public final class SafeStop implements AutoCloseable {
   private long beganAtNanos;
   private long dispensableAtNanos;
 
-  /** {@code peerNames} are the lane's other replicas. It answers them from now on. */
+  /** {@code peerNames} are the lane's other voters. It answers them from now on. */
   public SafeStop(
       String self,
       Lane lane,
@@ -114,6 +114,7 @@ public final class SafeStop implements AutoCloseable {
     var leave = new CompletableFuture<Boolean>();
     waiting.add(leave);
     if (rounds == null) {
+      keeper.leave();
       beganAtNanos = loop.nanoTime();
       dispensableAtNanos = beganAtNanos;
       rounds = loop.every(PERIOD, this::round);
@@ -161,7 +162,7 @@ public final class SafeStop implements AutoCloseable {
   private boolean atRest(Notice notice) {
     Answer own = heed(notice);
     List<Answer> leaders = new ArrayList<>(List.of(own));
-    peers.keySet().forEach(name -> answerOf(name).ifPresent(leaders::add));
+    peerNames.get().forEach(name -> answerOf(name).ifPresent(leaders::add));
     leaders.removeIf(answer -> !answer.leads());
     if (!leaders.isEmpty()) {
       return leaders.stream().allMatch(Answer::atRest);

@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.tallyway.client.board.BoardApi;
 import org.tallyway.client.board.Progress;
@@ -17,12 +18,14 @@ import org.tallyway.log.state.Lane;
 import org.tallyway.log.state.LaneMachine;
 import org.tallyway.log.state.Operator;
 import org.tallyway.log.state.Schedule;
+import org.tallyway.protocol.board.LaneStatus;
 import org.tallyway.protocol.board.Status;
 import org.tallyway.protocol.genesis.Signed;
 import org.tallyway.protocol.window.Seal;
 import org.tallyway.protocol.window.TenureBid;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.Level;
+import org.tallyway.replication.Outcome;
 import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.rpc.Rpc;
 import org.tallyway.runtime.rpc.RpcRequest;
@@ -37,7 +40,7 @@ public final class WindowKeeper implements AutoCloseable {
   private static final long WINDOW_NANOS = Duration.ofSeconds(1).toNanos();
   private static final long CENSUS_NANOS = Duration.ofMillis(400).toNanos();
 
-  /** A leaving replica asks for a wind-down every 25 ms, so this ends soon after it has gone. */
+  /** A leaving replica asks for a wind-down every 25 ms, so it has gone or frozen after this. */
   private static final long WIND_DOWN_NANOS = Duration.ofSeconds(2).toNanos();
 
   /** A deposed leader sees its successor as a rival, but has stepped down within this. */
@@ -46,10 +49,16 @@ public final class WindowKeeper implements AutoCloseable {
   /** A peer computes a seal at about the same moment, so it is worth asking again soon. */
   private static final Duration AGREEMENT_PAUSE = Duration.ofMillis(10);
 
+  private static final String LACKS_KEY =
+      "It lacks a signing key that the board names, so it leads only if no other replica can. Copy the operator's keys/signing to it.";
+  private static final String UNLISTED =
+      "Its trust file leaves it out, so callers may not find it, and it leads only if no other replica can. Give it the newest trust file.";
+
   /**
    * The keeper's world, besides its lane.
    *
-   * @param peers the names of the lane's other replicas
+   * @param peers the names of the lane's other voters
+   * @param listed whether this node's trust file lists it
    * @param diskLow whether this node's disk is nearly full
    * @param accountLimit how many accounts this node's heap is sure to hold
    */
@@ -59,6 +68,7 @@ public final class WindowKeeper implements AutoCloseable {
       BoardApi board,
       StatusFeed feed,
       Supplier<List<String>> peers,
+      BooleanSupplier listed,
       BooleanSupplier diskLow,
       long accountLimit,
       RandomGenerator random) {}
@@ -77,6 +87,8 @@ public final class WindowKeeper implements AutoCloseable {
   private long filling = -1;
   private long fillingSinceNanos;
   private long askedAtNanos;
+  private boolean leaving;
+  private boolean windingDown;
   private long windDownEndsAtNanos;
   private long rivalSinceNanos;
   private boolean rivalled;
@@ -152,11 +164,21 @@ public final class WindowKeeper implements AutoCloseable {
   /** Does whatever is due. */
   public void review() {
     outlook().ifPresent(seen -> tenureCheck.observe(seen.status()));
+    lane.replica().setUnfit(unfitness());
     lane.machine().ifPresent(this::review);
   }
 
-  /** Has this replica, whenever it leads, seal everything and reserve nothing for a short while. */
+  /** Notes that this replica has been told to stop. */
+  void leave() {
+    leaving = true;
+  }
+
+  /**
+   * Has this replica, whenever it leads, seal everything and reserve nothing, until nobody has
+   * asked for that for a while and a quorum is seen to stay.
+   */
   void windDown() {
+    windingDown = true;
     windDownEndsAtNanos = loop.nanoTime() + WIND_DOWN_NANOS;
   }
 
@@ -191,10 +213,16 @@ public final class WindowKeeper implements AutoCloseable {
         leading
             && (tenureCheck.isOusted(machine)
                 || policy(machine.schedule()).filter(WindowPolicy::overtaken).isPresent());
+    // A stopping replica that froze may wake, complete the quorum for a reservation, and go.
+    windingDown =
+        windingDown
+            && (loop.nanoTime() - windDownEndsAtNanos < 0
+                || !peers.quorumStays(!leaving, windDownEndsAtNanos - WIND_DOWN_NANOS));
     if (leading) {
       steer(machine);
     }
-    if (relay(machine) || (leading && loop.nanoTime() - askedAtNanos >= CENSUS_NANOS)) {
+    if (relay(machine)
+        || ((leading || windingDown) && loop.nanoTime() - askedAtNanos >= CENSUS_NANOS)) {
       askedAtNanos = loop.nanoTime();
       long sealed = outlook().map(seen -> firstUnsealed(seen.status())).orElse(0L);
       peers.ask(new Report.Ask(sealed, ownOutlook().filter(NewestCertificate::fresh).isEmpty()));
@@ -291,13 +319,30 @@ public final class WindowKeeper implements AutoCloseable {
   private void submit(Command command) {
     steering = true;
     closingBelow = command instanceof Command.Steer steer ? steer.closeBelow() : 0;
-    lane.replica().submit(command.toBytes()).thenRun(() -> loop.execute(this::steered));
+    lane.replica().submit(command.toBytes()).thenAcceptAsync(this::steered, loop);
   }
 
-  private void steered() {
+  /** A refusal comes at once, so trying again at once would keep the loop from all else. */
+  private void steered(Outcome<?> outcome) {
     steering = false;
     closingBelow = 0;
-    review();
+    if (outcome instanceof Outcome.Applied) {
+      review();
+    }
+  }
+
+  private Optional<String> unfitness() {
+    if (outlook().filter(seen -> !holdsKeys(seen.status())).isPresent()) {
+      return Optional.of(LACKS_KEY);
+    }
+    return around.listed().getAsBoolean() ? Optional.empty() : Optional.of(UNLISTED);
+  }
+
+  /** Whether this node can seal every open window, and reserve the next. */
+  private boolean holdsKeys(Status status) {
+    LaneStatus onBoard = status.lane(lane.number());
+    return LongStream.rangeClosed(onBoard.sealedWindows(), onBoard.reservedWindows())
+        .allMatch(window -> operator.holds(status.keys().keyFor(lane.number(), window)));
   }
 
   private void report(RpcRequest request) {
@@ -306,7 +351,9 @@ public final class WindowKeeper implements AutoCloseable {
         lane.machine().map(machine -> machine.store().seals(ask.sealsFrom())).orElse(List.of());
     Optional<NewestCertificate> outlook = ask.wantsOutlook() ? ownOutlook() : Optional.empty();
     boolean hasWorked = lane.machine().filter(tenureCheck::hasWorked).isPresent();
-    request.reply(new Report(shortage(), hasWorked, seals, outlook).toBytes());
+    request.reply(
+        new Report(shortage(), lane.machine().isPresent(), leaving, hasWorked, seals, outlook)
+            .toBytes());
   }
 
   private Optional<WindowPolicy> policy(Schedule schedule) {
@@ -315,7 +362,7 @@ public final class WindowKeeper implements AutoCloseable {
   }
 
   private Optional<Obstacle> trouble() {
-    if (loop.nanoTime() - windDownEndsAtNanos < 0) {
+    if (windingDown) {
       return Optional.of(Obstacle.STOPPING);
     }
     return switch (peers.shortageOfQuorum(shortage())) {

@@ -3,6 +3,7 @@ package org.tallyway.replication.engine;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +49,7 @@ public final class GroupAdmin implements Administration {
   private final Voter voter;
   private final Supplier<@Nullable Leadership> leadership;
   private final Runnable handOver;
+  private final BiPredicate<String, String> lists;
   private final RpcMethod changeMethod;
 
   GroupAdmin(
@@ -58,7 +60,8 @@ public final class GroupAdmin implements Administration {
       RestartRollCall restartRollCall,
       Voter voter,
       Supplier<@Nullable Leadership> leadership,
-      Runnable handOver) {
+      Runnable handOver,
+      BiPredicate<String, String> lists) {
     this.seat = seat;
     this.world = world;
     this.log = log;
@@ -67,6 +70,7 @@ public final class GroupAdmin implements Administration {
     this.voter = voter;
     this.leadership = leadership;
     this.handOver = handOver;
+    this.lists = lists;
     changeMethod = RpcMethod.of("raft.members", seat.role());
   }
 
@@ -179,6 +183,8 @@ public final class GroupAdmin implements Administration {
       return Progress.waiting(seat.name() + " knows of no leader.");
     }
     var changes = new MemberChanges(seat, leading, members());
-    return change.add() ? changes.add(change.node()) : changes.remove(change.node(), handOver);
+    return change.add()
+        ? changes.add(change.node(), lists)
+        : changes.remove(change.node(), handOver);
   }
 }

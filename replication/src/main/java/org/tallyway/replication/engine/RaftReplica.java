@@ -62,13 +62,14 @@ public final class RaftReplica<R> implements Replica<R> {
   private boolean stopped;
 
   RaftReplica(
-      Seat seat,
+      Seat listed,
       World world,
       GroupLog log,
       StateMachine.Factory<R> machines,
       CopyCheck check,
       Listener listener) {
-    this.seat = seat;
+    // Only a change of members ends a vote, whatever the trust file leaves out.
+    seat = listed.including(log::voters);
     this.world = world;
     this.log = log;
     var directories = new StateDirectories(seat.dataDir());
@@ -91,10 +92,18 @@ public final class RaftReplica<R> implements Replica<R> {
             this::settle);
     follower = new Follower(log, voter, restartRollCall, applier, links);
     readiness = new Readiness(seat.name(), log, applier, restartRollCall, voter, follower);
+    placement = new Placement(listed, world, log, links);
     admin =
         new GroupAdmin(
-            seat, world, log, links, restartRollCall, voter, () -> leadership, this::handOver);
-    placement = new Placement(seat, world, log, links);
+            seat,
+            world,
+            log,
+            links,
+            restartRollCall,
+            voter,
+            () -> leadership,
+            this::handOver,
+            placement::lists);
   }
 
   /** Runs on the loop, once. {@code release} runs when the replica has let go of its files. */
@@ -197,9 +206,14 @@ public final class RaftReplica<R> implements Replica<R> {
     return applier.flaw();
   }
 
-  /** Why the group's disks keep this replica from starting, if they do. */
-  Optional<String> dispute() {
-    return restartRollCall.dispute();
+  /** What keeps this replica from starting or from leading, if a person must see to it. */
+  Optional<String> hindrance() {
+    return restartRollCall.dispute().or(placement::unfitness);
+  }
+
+  @Override
+  public void setUnfit(Optional<String> why) {
+    placement.setUnfit(why);
   }
 
   @Override
@@ -226,7 +240,10 @@ public final class RaftReplica<R> implements Replica<R> {
   @Override
   public boolean handOverTo(String voter) {
     boolean begins =
-        handOver == null && leadership != null && leadership.promptSuccessors().contains(voter);
+        handOver == null
+            && leadership != null
+            && leadership.promptSuccessors().contains(voter)
+            && !placement.isUnfit(voter);
     if (begins) {
       handOver = HandOver.atOnce(voter);
       world.loop().execute(this::settle);

@@ -47,9 +47,7 @@ public final class RaftReplication implements Replication {
     }
     Path marker = GroupMarker.in(seat.dataDir());
     boolean marked = Files.exists(marker);
-    // Only a change of members ends a vote, whatever the trust file leaves out.
-    var opened =
-        new RaftReplica<>(seat.including(log::voters), world, log, machines, check, listener);
+    var opened = new RaftReplica<>(seat, world, log, machines, check, listener);
     world
         .loop()
         .execute(
@@ -69,10 +67,15 @@ public final class RaftReplication implements Replication {
     return Optional.ofNullable(replica).map(RaftReplica::admin);
   }
 
+  /** The voters by this node's log, or none if it has no log. */
+  public List<String> voters() {
+    return Optional.ofNullable(replica).map(RaftReplica::voters).orElse(List.of());
+  }
+
   /** What the operator should know although the replica works. Call it on the loop. */
   public List<String> concerns() {
     Optional<RaftReplica<?>> open = Optional.ofNullable(replica);
-    return Stream.concat(open.flatMap(RaftReplica::dispute).stream(), flaws(open)).toList();
+    return Stream.concat(open.flatMap(RaftReplica::hindrance).stream(), flaws(open)).toList();
   }
 
   private static Stream<String> flaws(Optional<RaftReplica<?>> open) {

@@ -1,6 +1,7 @@
 package org.tallyway.replication.leader;
 
 import java.util.List;
+import java.util.function.BiPredicate;
 import org.tallyway.replication.model.Members;
 import org.tallyway.replication.model.Payload;
 import org.tallyway.replication.model.Progress;
@@ -23,8 +24,13 @@ public final class MemberChanges {
     this.members = members;
   }
 
-  /** A new node is a learner until it has caught up, so it never weakens the quorum. */
-  public Progress add(String node) {
+  /**
+   * A new node is a learner until it has caught up, and the running voters can reach it, so it
+   * never weakens the quorum.
+   *
+   * @param lists whether another voter's trust file lists a node
+   */
+  public Progress add(String node, BiPredicate<String, String> lists) {
     if (!seat.lists(node)) {
       return Progress.refused(
           "The trust file of the leader, %s, does not list %s in this group. Give every member the new trust file."
@@ -40,6 +46,13 @@ public final class MemberChanges {
       return members.all().size() < Members.MAX_COUNT
           ? change(members.withLearner(node))
           : Progress.refused("A group has at most " + Members.MAX_COUNT + " members.");
+    }
+    List<String> uninformed =
+        leadership.successors().stream().filter(voter -> !lists.test(voter, node)).toList();
+    if (!uninformed.isEmpty()) {
+      return Progress.waiting(
+          "%s has no vote until the trust file of %s lists it. Give every member the new trust file."
+              .formatted(node, String.join(", ", uninformed)));
     }
     return leadership.keepsUp(node)
         ? change(members.withVoter(node))

@@ -67,6 +67,11 @@ final class LatencyProbes {
     return syncs.usual();
   }
 
+  /** For how long the disk has owed the sync that is being timed. */
+  Duration syncOwedFor() {
+    return Duration.ofNanos(syncing ? loop.nanoTime() - syncingSince : 0);
+  }
+
   /** The readings of the other voters that have answered lately. */
   Map<String, Reading> readings() {
     Map<String, Reading> readings = new TreeMap<>();

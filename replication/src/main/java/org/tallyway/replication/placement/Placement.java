@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.replication.log.GroupLog;
 import org.tallyway.replication.wire.Links;
@@ -30,7 +31,15 @@ public final class Placement {
   /** To a slow leader, its followers seem to come and go. */
   private static final long STILL_FIT_NANOS = Duration.ofSeconds(1).toNanos();
 
+  private static final Duration STALLED_AFTER = Duration.ofSeconds(2);
+  private static final String STALLED =
+      "Its disk has left a write unfinished for seconds, so it leads only if no other replica can. Check the disk.";
+
+  /** A hand-over that fails holds commands up, so the next try leaves them some time. */
+  private static final long RETRY_NANOS = Duration.ofSeconds(2).toNanos();
+
   private final String self;
+  private final Supplier<List<String>> listed;
   private final World world;
   private final GroupLog log;
   private final RpcMethod sounding;
@@ -40,13 +49,19 @@ public final class Placement {
   private final SlownessRule slowness;
   private final DistanceRule distance;
   private final Map<String, Long> fitAt = new TreeMap<>();
+  private Optional<String> roleUnfit = Optional.empty();
+  private long retryAt;
   private long reviewedAt;
   private long unreviewedBytes;
   private long load;
   private volatile Duration quorumDistance = Duration.ZERO;
 
+  /**
+   * @param seat as the trust file alone gives it
+   */
   public Placement(Seat seat, World world, GroupLog log, Links links) {
     self = seat.name();
+    listed = seat.directory();
     this.world = world;
     this.log = log;
     sounding = RpcMethod.of("raft.sounding", seat.role());
@@ -55,6 +70,7 @@ public final class Placement {
     callers = new Callers(self);
     distance = new DistanceRule(self);
     reviewedAt = world.loop().nanoTime();
+    retryAt = reviewedAt;
     slowness = new SlownessRule(reviewedAt);
   }
 
@@ -82,6 +98,29 @@ public final class Placement {
   /** As it was when this node last led. */
   public Duration quorumDistance() {
     return quorumDistance;
+  }
+
+  public void setUnfit(Optional<String> why) {
+    roleUnfit = why;
+  }
+
+  /** Why this node could not do a leader's work, if so. */
+  public Optional<String> unfitness() {
+    return latencyProbes.syncOwedFor().compareTo(STALLED_AFTER) > 0
+        ? Optional.of(STALLED)
+        : roleUnfit;
+  }
+
+  /** Whether another voter has lately said that it could not do a leader's work. */
+  public boolean isUnfit(String voter) {
+    Reading reading = latencyProbes.readings().get(voter);
+    return reading != null && !reading.fit();
+  }
+
+  /** Whether another voter has lately said that its trust file lists a node. */
+  public boolean lists(String voter, String node) {
+    Reading reading = latencyProbes.readings().get(voter);
+    return reading != null && reading.listed().contains(node);
   }
 
   public void noteCommand(int bytes) {
@@ -117,10 +156,15 @@ public final class Placement {
     fitAt.values().removeIf(at -> now - at > STILL_FIT_NANOS);
     // One long pause of this node's is not a long spell of slowness.
     long elapsed = Math.min(sinceLast, 3 * PERIOD.toNanos());
-    return best(survey, fitAt.keySet()).filter(best -> isBetter(survey, best, now, elapsed));
+    return best(survey, fitAt.keySet())
+        .filter(
+            best ->
+                unfitness().isPresent()
+                    ? mustYield(best, now)
+                    : isBetter(survey, best, now, elapsed));
   }
 
-  /** The best of these to lead next, if any has been measured. */
+  /** The best of these to lead next, if any has been measured and is fit. */
   public Optional<String> best(List<String> successors) {
     return best(survey(), successors);
   }
@@ -130,8 +174,19 @@ public final class Placement {
         Comparator.comparingLong(
             voter -> callers.distanceTo(voter, survey) + survey.usualCommit(voter));
     return successors.stream()
-        .filter(survey.readings()::containsKey)
+        .filter(voter -> survey.readings().containsKey(voter) && survey.of(voter).fit())
         .min(comparing((String voter) -> survey.of(voter).resting()).thenComparing(byWait));
+  }
+
+  private boolean mustYield(String best, long now) {
+    if (now - retryAt < 0) {
+      return false;
+    }
+    retryAt = now + RETRY_NANOS;
+    count("unfit");
+    LOG.log(
+        System.Logger.Level.WARNING, "Handing over to {0}. {1}", best, unfitness().orElseThrow());
+    return true;
   }
 
   private boolean isBetter(Survey survey, String best, long now, long elapsed) {
@@ -152,12 +207,16 @@ public final class Placement {
     return false;
   }
 
-  private void announce(String reason, Survey survey, String best) {
+  private void count(String reason) {
     world
         .metrics()
         .counter(
             "tallyway_raft_hand_overs_total", "Times this node gave up the lead", "reason", reason)
         .increment();
+  }
+
+  private void announce(String reason, Survey survey, String best) {
+    count(reason);
     LOG.log(
         System.Logger.Level.INFO,
         "Handing over to {0}, since this node is {1}. Callers and commits take {2} here, and {3} there.",
@@ -186,6 +245,8 @@ public final class Placement {
         latencyProbes.sync(),
         slowness.provenLoad(),
         slowness.gaveUpLately(world.loop().nanoTime()),
-        slowness.isResting(world.loop().nanoTime()));
+        slowness.isResting(world.loop().nanoTime()),
+        unfitness().isEmpty(),
+        listed.get());
   }
 }

@@ -14,8 +14,17 @@ import org.tallyway.replication.model.Members;
  * @param provenLoad the most bytes a second under which it has led without being slow
  * @param gaveUp whether it gave up the lead for being slow, not long ago
  * @param resting whether it should not be handed the lead yet
+ * @param fit whether it could do a leader's work at all
+ * @param listed the nodes of the group that its trust file lists
  */
-record Reading(List<Trip> trips, long sync, long provenLoad, boolean gaveUp, boolean resting)
+record Reading(
+    List<Trip> trips,
+    long sync,
+    long provenLoad,
+    boolean gaveUp,
+    boolean resting,
+    boolean fit,
+    List<String> listed)
     implements Wire {
   private static final int MAX_NAME_BYTES = 127;
 
@@ -33,7 +42,9 @@ record Reading(List<Trip> trips, long sync, long provenLoad, boolean gaveUp, boo
         in.number(),
         in.number(),
         in.bool(),
-        in.bool());
+        in.bool(),
+        in.bool(),
+        in.list(Integer.MAX_VALUE, from -> from.text(MAX_NAME_BYTES)));
   }
 
   Optional<Trip> to(String node) {
@@ -43,5 +54,6 @@ record Reading(List<Trip> trips, long sync, long provenLoad, boolean gaveUp, boo
   @Override
   public void encode(Encoder out) {
     out.list(trips).number(sync).number(provenLoad).bool(gaveUp).bool(resting);
+    out.bool(fit).list(listed, Encoder::text);
   }
 }

@@ -128,6 +128,22 @@ class OperatorTest {
   }
 
   @Test
+  void aNodeGetsNoVoteWhileARunningVoterDoesNotListIt() {
+    Rig rig = Rig.running(3, 14);
+    String uninformed = rig.followers().getFirst();
+    rig.listedAt.put(uninformed, List.copyOf(rig.listed));
+    rig.listed.add("m0");
+    rig.start("m0");
+    String via = rig.awaitLeader().name;
+
+    assertThat(rig.repeat(via, (admin, done) -> admin.add("m0", done)).detail())
+        .contains("no vote until the trust file of " + uninformed);
+    rig.listedAt.clear();
+    assertThat(rig.repeat(via, (admin, done) -> admin.add("m0", done)).detail())
+        .contains("m0 is a voter");
+  }
+
+  @Test
   void changesThatWouldCostTheQuorumOrNameAStrangerAreNotMade() {
     Rig rig = Rig.running(4, 5);
     String leader = rig.awaitLeader().name;

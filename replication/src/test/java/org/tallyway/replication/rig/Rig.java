@@ -45,6 +45,9 @@ public final class Rig {
   /** The nodes that the trust file lists. */
   public final List<String> listed = new ArrayList<>();
 
+  /** What some nodes' own trust files list instead. */
+  public final Map<String, List<String>> listedAt = new HashMap<>();
+
   /** The running nodes. */
   public final Map<String, Life> lives = new TreeMap<>();
 
@@ -105,7 +108,8 @@ public final class Rig {
 
   /** Starts a process that takes over a node's address, leaving any other running. */
   public Life startOn(String name, Path directory) {
-    var seat = new Seat(name, role, () -> List.copyOf(listed), directory);
+    var seat =
+        new Seat(name, role, () -> List.copyOf(listedAt.getOrDefault(name, listed)), directory);
     return new Life(
         seat,
         clock.newLoop(),

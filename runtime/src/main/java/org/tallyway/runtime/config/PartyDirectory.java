@@ -89,6 +89,11 @@ public record PartyDirectory(Path root) {
     return root.resolve("nodes").resolve(name);
   }
 
+  /** A node's data directory, unless its settings name another. */
+  public static String usualDataDir(String node) {
+    return "data/" + node;
+  }
+
   public Path settings(String node) {
     return node(node).resolve("node.json");
   }

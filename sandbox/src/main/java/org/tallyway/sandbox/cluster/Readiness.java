@@ -16,8 +16,9 @@ import org.tallyway.runtime.json.JsonValue;
  * What one node said about itself.
  *
  * @param reachable whether it answered at all; if not, the health's detail says why
+ * @param voters its group's, if it is a log or ledger node that has a log
  */
-public record Readiness(Node node, boolean reachable, Health health) {
+public record Readiness(Node node, boolean reachable, Health health, List<String> voters) {
   private static final Duration TIMEOUT = Duration.ofSeconds(3);
 
   /** Asks all the nodes at once, and waits for each to answer or time out. */
@@ -47,7 +48,10 @@ public record Readiness(Node node, boolean reachable, Health health) {
           List<String> concerns =
               body.has("concerns") ? body.list("concerns", JsonValue::text) : List.of();
           yield new Readiness(
-              node, true, new Health(body.bool("ready"), body.bool("leader"), detail, concerns));
+              node,
+              true,
+              new Health(body.bool("ready"), body.bool("leader"), detail, concerns),
+              body.has("voters") ? body.list("voters", JsonValue::text) : List.of());
         } catch (JsonException e) {
           yield unreachable(
               node, "its answer, HTTP " + response.status() + ", was no health report");
@@ -57,6 +61,6 @@ public record Readiness(Node node, boolean reachable, Health health) {
   }
 
   private static Readiness unreachable(Node node, String why) {
-    return new Readiness(node, false, new Health(false, false, why));
+    return new Readiness(node, false, new Health(false, false, why), List.of());
   }
 }

@@ -7,9 +7,11 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.tallyway.client.log.LogState;
 import org.tallyway.runtime.config.Node;
 import org.tallyway.runtime.config.Role;
+import org.tallyway.runtime.config.Trust;
 import org.tallyway.runtime.http.HttpClient;
 
 /** Seals what is open, and stops a cluster's nodes. Their data stays. */
@@ -72,12 +74,12 @@ public final class Shutdown {
   }
 
   /**
-   * Ends the pause that {@link #run} set, if every log and board node is back, and then says where
-   * the log stands. An operator's pause stays.
+   * Ends the pause that {@link #run} set, if every voter of the log and the board is back, and then
+   * says where the log stands. An operator's pause stays.
    */
   public static Optional<LogState> undo(LocalCluster cluster, HttpClient http)
       throws InterruptedException {
-    if (!windowNodes(cluster, http).stream().allMatch(Readiness::reachable)) {
+    if (!allAreBack(cluster, http)) {
       return Optional.empty();
     }
     return Optional.of(
@@ -91,26 +93,41 @@ public final class Shutdown {
                         "The nodes are left running. See `tallyway status`, then run this again.")));
   }
 
-  /** Whether the board and every lane have a majority. */
+  /** False only if the board, or a lane that is in force, is seen to have no majority. */
   private static boolean canSeal(LocalCluster cluster, HttpClient http) {
     Map<Node, Boolean> runningHere =
         cluster.nodes().stream().collect(Collectors.toMap(LocalNode::node, LocalNode::running));
-    return windowNodes(cluster, http).stream()
-        .collect(
-            Collectors.groupingBy(
-                each -> List.of(each.node().role(), each.node().group()),
-                Collectors.summingInt(
-                    each -> runningHere.getOrDefault(each.node(), each.reachable()) ? 1 : -1)))
+    List<Readiness> reports = windowNodes(cluster, http);
+    Set<String> up =
+        reports.stream()
+            .filter(each -> runningHere.getOrDefault(each.node(), each.reachable()))
+            .map(each -> each.node().name())
+            .collect(Collectors.toSet());
+    return groups(reports).allMatch(group -> group.mayHaveMajority(up::contains));
+  }
+
+  /** Whether every voter of the board and the log answers, as far as they are listed. */
+  private static boolean allAreBack(LocalCluster cluster, HttpClient http) {
+    List<Readiness> reports = windowNodes(cluster, http);
+    List<String> voters = groups(reports).flatMap(group -> group.voters().stream()).toList();
+    return reports.stream()
+        .allMatch(each -> each.reachable() || !voters.contains(each.node().name()));
+  }
+
+  private static Stream<GroupState> groups(List<Readiness> reports) {
+    return reports.stream()
+        .collect(Collectors.groupingBy(each -> List.of(each.node().role(), each.node().group())))
         .values()
         .stream()
-        .allMatch(lead -> lead > 0);
+        .map(GroupState::of);
   }
 
   private static List<Readiness> windowNodes(LocalCluster cluster, HttpClient http) {
+    Trust trust = cluster.trust();
     return Readiness.ask(
         http,
-        cluster.trust().nodes().stream()
-            .filter(node -> WINDOW_ROLES.contains(node.role()))
+        trust.nodes().stream()
+            .filter(node -> WINDOW_ROLES.contains(node.role()) && !trust.awaitsAmendment(node))
             .toList());
   }
 

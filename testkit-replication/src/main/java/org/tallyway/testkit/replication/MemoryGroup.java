@@ -28,6 +28,7 @@ public final class MemoryGroup {
   private final Map<String, Seat<?>> seats = new LinkedHashMap<>();
   private final Set<String> voters = new LinkedHashSet<>();
   private final Set<String> outsiders = new LinkedHashSet<>();
+  private final Map<String, Optional<String>> unfit = new LinkedHashMap<>();
   private volatile @Nullable String leader;
   private final List<Runnable> uncommitted = new ArrayList<>();
   private final List<Runnable> ifLost = new ArrayList<>();
@@ -63,6 +64,16 @@ public final class MemoryGroup {
   /** A seat opened under this name gets no log, like a node that is not yet a member. */
   public void keepOut(String name) {
     outsiders.add(name);
+  }
+
+  /** Ends a seat's vote, as a change of members does. It goes on running. */
+  public void removeVoter(String name) {
+    voters.remove(name);
+  }
+
+  /** Why a seat last said that it could not lead, if it did. The group does nothing about it. */
+  public Optional<String> unfitness(String name) {
+    return unfit.getOrDefault(name, Optional.empty());
   }
 
   /** Moves leadership to an open seat. Commands in flight are applied, but end as unknown. */
@@ -239,6 +250,11 @@ public final class MemoryGroup {
         elect(voter);
       }
       return begins;
+    }
+
+    @Override
+    public void setUnfit(Optional<String> why) {
+      unfit.put(name, why);
     }
 
     /** Stops like a crash: nothing is persisted, and nobody else is elected. */

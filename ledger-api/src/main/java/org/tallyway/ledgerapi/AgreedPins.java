@@ -1,5 +1,9 @@
 package org.tallyway.ledgerapi;
 
+import org.tallyway.protocol.wire.Wire;
+import org.tallyway.protocol.wire.Encoder;
+import org.tallyway.protocol.wire.Decoder;
+import java.util.stream.Stream;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
 import java.util.HashMap;
@@ -19,7 +23,7 @@ import org.tallyway.runtime.rpc.RpcPeer;
 import org.tallyway.runtime.rpc.RpcResult;
 
 /**
- * Which of a node's pinned watches count: those that half the replicas of some ledger shard pin
+ * Which of a node's pinned watches count: those that half the voters of some ledger shard pin
  * too, and that no shard's majority leaves out. So one node with an old or wrong list cannot keep a
  * watch trusted, nor take trust from one anywhere but on itself.
  */
@@ -29,6 +33,23 @@ public final class AgreedPins {
   private static final Duration PAUSE_WITHOUT_ANSWER = Duration.ofMillis(250);
   private static final byte[] NOTHING = {};
 
+  /**
+   * One replica's answer.
+   *
+   * @param voters its shard's, or none while it has no log
+   */
+  private record Word(List<PublicKey> pins, List<String> voters) implements Wire {
+    static Word decode(Decoder in) {
+      return new Word(LedgerWire.PINS.reader().apply(in), LedgerWire.NAMES.reader().apply(in));
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      LedgerWire.PINS.writer().accept(pins, out);
+      LedgerWire.NAMES.writer().accept(voters, out);
+    }
+  }
+
   private final Loop loop;
   private final Rpc rpc;
   private final Set<PublicKey> own;
@@ -36,10 +57,12 @@ public final class AgreedPins {
   private final Map<String, RpcPeer> peers = new HashMap<>();
 
   /** Each replica's last answer, which stands while it is out of reach. */
-  private final Map<String, Set<PublicKey>> lists = new HashMap<>();
+  private final Map<String, Word> lists = new HashMap<>();
 
   private final Set<PublicKey> overruled = new HashSet<>();
   private final String self;
+  private volatile Supplier<List<String>> ownVoters = List::of;
+  private List<List<String>> electorates = List.of();
   private volatile Set<PublicKey> agreed = Set.of();
 
   /**
@@ -52,7 +75,6 @@ public final class AgreedPins {
     this.self = self;
     this.own = own;
     this.shards = shards;
-    lists.put(self, own);
     loop.execute(this::followReplicas);
     loop.every(PERIOD, this::followReplicas);
   }
@@ -69,10 +91,15 @@ public final class AgreedPins {
                 .toList());
   }
 
-  /** Tells others this replica's list. */
-  public void serve() {
-    byte[] list = LedgerWire.PINS.encode(List.copyOf(own));
-    rpc.serve(LedgerMethods.PINS, loop, request -> request.reply(list));
+  /** Tells others this replica's list, and who votes in its shard. */
+  public void serve(Supplier<List<String>> voters) {
+    ownVoters = voters;
+    rpc.serve(LedgerMethods.PINS, loop, request -> request.reply(ownWord().toBytes()));
+  }
+
+  /** Whether most voters of some shard have said that they do not pin a watch. On the loop. */
+  public boolean isRuledOut(PublicKey watch) {
+    return electorates.stream().anyMatch(shard -> 2 * saying(false, watch, shard) > shard.size());
   }
 
   /** Any thread may ask this. */
@@ -106,16 +133,17 @@ public final class AgreedPins {
 
   private void heard(RpcPeer peer, RpcResult result) {
     if (result instanceof RpcResult.Reply(byte[] list)) {
-      lists.put(peer.node(), Set.copyOf(LedgerWire.PINS.decode(list)));
+      lists.put(peer.node(), Decoder.parse(list, Word::decode));
     }
     tally();
     loop.schedule(lists.containsKey(peer.node()) ? PERIOD : PAUSE_WITHOUT_ANSWER, () -> ask(peer));
   }
 
   private void tally() {
-    List<List<String>> all = shards.get();
+    lists.put(self, ownWord());
+    electorates = shards.get().stream().flatMap(this::electoratesOf).toList();
     for (PublicKey watch : own) {
-      if (all.stream().noneMatch(shard -> 2 * saying(false, watch, shard) > shard.size())) {
+      if (!isRuledOut(watch)) {
         overruled.remove(watch);
       } else if (overruled.add(watch)) {
         LOG.log(
@@ -128,8 +156,28 @@ public final class AgreedPins {
     agreed =
         own.stream()
             .filter(watch -> !overruled.contains(watch))
-            .filter(watch -> all.stream().anyMatch(shard -> confirms(shard, watch)))
+            .filter(watch -> electorates.stream().anyMatch(shard -> confirms(shard, watch)))
             .collect(Collectors.toUnmodifiableSet());
+  }
+
+  private Word ownWord() {
+    return new Word(List.copyOf(own), ownVoters.get());
+  }
+
+  /**
+   * The listed voters, by the word of each replica that knows any. A node may be listed long before
+   * it runs, and long after it was removed.
+   */
+  private Stream<List<String>> electoratesOf(List<String> listed) {
+    List<List<String>> known =
+        listed.stream()
+            .map(lists::get)
+            .filter(Objects::nonNull)
+            .map(word -> listed.stream().filter(word.voters()::contains).toList())
+            .filter(voters -> !voters.isEmpty())
+            .distinct()
+            .toList();
+    return known.isEmpty() ? Stream.of(listed) : known.stream();
   }
 
   private boolean confirms(List<String> shard, PublicKey watch) {
@@ -139,7 +187,7 @@ public final class AgreedPins {
   private long saying(boolean pinned, PublicKey watch, List<String> shard) {
     return shard.stream()
         .map(lists::get)
-        .filter(list -> list != null && list.contains(watch) == pinned)
+        .filter(list -> list != null && list.pins().contains(watch) == pinned)
         .count();
   }
 }

@@ -82,9 +82,24 @@ class AgreedPinsTest {
     assertThat(counted(gateway(old))).isEmpty();
   }
 
+  @Test
+  void replicasThatAreListedAndDoNotVoteNeitherHoldUpNorOverrule() {
+    shards.set(0, List.of("a", "b", "c", "new-1", "new-2", "new-3", "new-4", "new-5"));
+    AgreedPins first = replica("a", old);
+    List.of("b", "c").forEach(name -> replica(name, old));
+    AgreedPins gateway = gateway(old);
+    assertThat(counted(first)).containsExactly(old);
+    assertThat(counted(gateway)).containsExactly(old);
+
+    shards.getFirst().subList(3, 8).forEach(name -> replica(name, fresh));
+    assertThat(counted(gateway)).containsExactly(old);
+    assertThat(first.isRuledOut(old)).isFalse();
+    assertThat(first.isRuledOut(fresh)).isTrue();
+  }
+
   private AgreedPins replica(String name, PublicKey... pins) {
     AgreedPins replica = start(name, Role.LEDGER, pins);
-    replica.serve();
+    replica.serve(() -> shards.stream().filter(shard -> shard.contains(name)).flatMap(List::stream).filter(node -> !node.startsWith("new-")).toList());
     return replica;
   }
 

@@ -1,5 +1,6 @@
 package org.tallyway.ledger;
 
+import org.tallyway.ledgerapi.LedgerWire;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import org.tallyway.protocol.wire.Decoder;
@@ -17,6 +18,7 @@ record Command(Type type, byte[] body) implements Wire {
     FOUND,
 
     BEGIN_ERA,
+    /** Written by release 0.2.0 only. */
     NOTE_WITNESSED,
     JUDGE_MARK,
     RESUME,
@@ -35,11 +37,18 @@ record Command(Type type, byte[] body) implements Wire {
     NUMBER_RETURNS,
     DEPART,
     EXECUTE_LATE,
-    ENROL
+    ENROL,
+    /** The leader's own. */
+    ROSTER
   }
 
   static Command beginEra(RandomGenerator random) {
     return new Command(Type.BEGIN_ERA, new Encoder().u8(VERSION).i64(random.nextLong()).toArray());
+  }
+
+  /** A command that changes nothing, for something to wait behind. */
+  static Command barrier() {
+    return new Command(Type.WITHDRAW, LedgerWire.SLOTS.encode(List.of()));
   }
 
   static byte[] join(List<Command> commands) {

@@ -25,6 +25,9 @@ final class EarlyDesk implements EarlyGrants.Shard {
   interface Queue {
     /** Returns false if it is full. Otherwise gives the reply, or nothing if there is none. */
     boolean offer(Command command, Consumer<Optional<byte[]>> done);
+
+    /** Says whether the command has been applied, and a witness has seen it. */
+    void offerWitnessed(Command command, Consumer<Boolean> witnessed);
   }
 
   private static final byte[] DONE = LedgerWire.DONE.encode(true);
@@ -100,11 +103,6 @@ final class EarlyDesk implements EarlyGrants.Shard {
         : Optional.empty();
   }
 
-  /** A command that changes nothing, for a read to wait behind. */
-  static Command barrier() {
-    return new Command(Command.Type.WITHDRAW, LedgerWire.SLOTS.encode(List.of()));
-  }
-
   void earmark(RpcRequest request) {
     grants.earmark(EarlyClient.EARMARKS.decode(request.body()), () -> request.reply(DONE));
   }
@@ -133,16 +131,13 @@ final class EarlyDesk implements EarlyGrants.Shard {
   }
 
   @Override
-  public void earmark(List<Earmark> earmarks, Runnable ended) {
-    offer(new Command(Command.Type.EARMARK, EarlyClient.EARMARKS.encode(earmarks)), ended);
+  public void earmark(List<Earmark> earmarks, Consumer<Boolean> witnessed) {
+    queue.offerWitnessed(new Command(Command.Type.EARMARK, EarlyClient.EARMARKS.encode(earmarks)), witnessed);
   }
 
   @Override
   public void withdraw(List<SlotId> slots, Runnable ended) {
-    offer(new Command(Command.Type.WITHDRAW, LedgerWire.SLOTS.encode(slots)), ended);
-  }
-
-  private void offer(Command command, Runnable ended) {
+    var command = new Command(Command.Type.WITHDRAW, LedgerWire.SLOTS.encode(slots));
     if (!queue.offer(command, _ -> ended.run())) {
       ended.run();
     }
@@ -155,7 +150,7 @@ final class EarlyDesk implements EarlyGrants.Shard {
             method,
             world.loop(),
             request -> {
-              if (world.pinnedWatches().get().contains(request.caller())) {
+              if (world.pins().get().counts(request.caller())) {
                 handler.accept(request);
               } else {
                 request.decline("the payment side has not pinned this watch");

@@ -1,5 +1,6 @@
 package org.tallyway.ledger;
 
+import org.tallyway.spend.SlotState;
 import static java.util.Objects.requireNonNull;
 
 import java.nio.file.Path;
@@ -51,6 +52,7 @@ public final class Ledger implements AutoCloseable {
   public static final String EARLY_RECEIPTS = "early";
 
   private static final byte[] NOTHING = {};
+  private static final String NO_WITNESS = "no pinned watch witnesses this shard";
   private static final Duration TICK = Duration.ofMillis(50);
 
   /** A command of this size still fits an entry that is already nearly full. */
@@ -81,7 +83,6 @@ public final class Ledger implements AutoCloseable {
    * @param background runs flushes and exports
    * @param earlyReceipts holds the receipts that this replica has granted early
    * @param earlyWriter syncs those, one task at a time
-   * @param pinnedWatches the node names of the watches that the payment side has pinned
    * @param board the names of the board's nodes
    * @param random must never repeat another start's numbers
    */
@@ -94,7 +95,7 @@ public final class Ledger implements AutoCloseable {
       Executor background,
       Directory earlyReceipts,
       Executor earlyWriter,
-      Supplier<List<String>> pinnedWatches,
+      Supplier<Pins> pins,
       Supplier<List<String>> board,
       RandomGenerator random,
       Metrics metrics) {}
@@ -120,8 +121,8 @@ public final class Ledger implements AutoCloseable {
   public Ledger(Shard shard, World world) {
     this.shard = shard;
     this.world = world;
-    peers = new Peers(world.name(), world.loop(), world.rpc(), new OwnStanding());
     replica = world.replication().open(this::open, new Leadership());
+    peers = new Peers(world, replica, this::reviewGuard);
     founder =
         new Founder(
             shard.number(),
@@ -136,20 +137,20 @@ public final class Ledger implements AutoCloseable {
         new EarlyDesk(
             world,
             () -> Optional.ofNullable(machine).map(LedgerMachine::store),
-            () -> leadsFoundedShard() && guard.obstacle().isEmpty(),
-            this::offer);
+            this::isGranting,
+            new OwnCommands());
     world.loop().every(TICK, this::tick);
     batcher = new Batcher<>(world.loop(), replica, Batcher.Limits.DEFAULT, new Calls());
 
     serveWhileStopped(LedgerMethods.LEADS, this::leads);
     serveWhileStopped(Witness.METHOD, guard::hear);
     world.rpc().serve(LedgerMethods.ATTEND, world.loop(), this::attend);
-    serve(LedgerMethods.PRESENT, request -> submit(Command.Type.PRESENT, request, request::reply));
+    serve(LedgerMethods.PRESENT, this::present);
     serve(EarlyClient.EARMARK, early::earmark);
     serve(
         EarlyClient.CLAIM,
         request ->
-            early.claim(request, () -> submit(Command.Type.PRESENT, request, request::reply)));
+            early.claim(request, () -> present(request)));
     serve(LedgerMethods.SETTLE, request -> submit(Command.Type.SETTLE, request, request::reply));
     serve(LedgerMethods.LOOK, this::look);
     serve(LedgerMethods.REPORTS, request -> outcomes(request, LedgerWire.REPORTS));
@@ -159,13 +160,13 @@ public final class Ledger implements AutoCloseable {
     serve(LedgerMethods.RETURN_CHANGES, this::returnChanges);
     serve(LedgerMethods.NOT_PENDING, this::notPending);
     serve(LedgerMethods.AT_BANK, this::atBank);
-    serve(LedgerMethods.RETURN, request -> submit(Command.Type.RETURN, request, request::reply));
-    serve(LedgerMethods.SHARE, request -> submit(Command.Type.SHARE, request, request::reply));
+    serve(LedgerMethods.RETURN, request -> submitWitnessed(Command.Type.RETURN, request));
+    serve(LedgerMethods.SHARE, request -> submitWitnessed(Command.Type.SHARE, request));
 
-    serve(LedgerMethods.DEPART, request -> submit(Command.Type.DEPART, request, request::reply));
+    serve(LedgerMethods.DEPART, request -> submitWitnessed(Command.Type.DEPART, request));
     serve(
         LedgerMethods.EXECUTE_LATE,
-        request -> submit(Command.Type.EXECUTE_LATE, request, request::reply));
+        request -> submitWitnessed(Command.Type.EXECUTE_LATE, request));
     serve(LedgerMethods.GROUNDS, this::grounds);
     serve(LedgerMethods.ENROL, this::enrol);
     serve(LedgerMethods.HAND_OVERS, this::handOvers);
@@ -251,13 +252,25 @@ public final class Ledger implements AutoCloseable {
     if (replica.serving()) {
       peers.poll();
     }
+    reviewGuard();
     if (leadsFoundedShard()) {
-      guard.review();
       reach.review(guard.state() == ShardState.WAITING);
+    }
+    if (isGranting()) {
       recordMap(requireNonNull(machine));
       numberReturns(requireNonNull(machine));
     }
     early.review();
+  }
+
+  private void reviewGuard() {
+    if (leadsFoundedShard()) {
+      guard.review();
+    }
+  }
+
+  private boolean isGranting() {
+    return leadsFoundedShard() && guard.state() == ShardState.SERVING;
   }
 
   private void recordMap(LedgerMachine state) {
@@ -321,7 +334,7 @@ public final class Ledger implements AutoCloseable {
   private void admit(RpcRequest request, Consumer<RpcRequest> handler) {
     byte[] body = request.body();
     if (request.callerRole() == Role.WATCH
-        && !world.pinnedWatches().get().contains(request.caller())) {
+        && !world.pins().get().counts(request.caller())) {
       request.decline("the payment side has not pinned this watch");
       return;
     }
@@ -339,6 +352,46 @@ public final class Ledger implements AutoCloseable {
     }
   }
 
+  /** What is already spent is told without a witness. */
+  private void present(RpcRequest request) {
+    if (!guard.hasWitness() && wouldGrant(request)) {
+      request.decline(NO_WITNESS);
+      return;
+    }
+    submit(
+        Command.Type.PRESENT,
+        request,
+        reply -> {
+          if (LedgerWire.STATES.decode(reply).contains(new SlotState.Granted())) {
+            replyOnceWitnessed(request, reply);
+          } else {
+            request.reply(reply);
+          }
+        });
+  }
+
+  private boolean wouldGrant(RpcRequest request) {
+    try {
+      return requireNonNull(machine).spending().wouldGrant(LedgerWire.BUNDLES.decode(request.body()));
+    } catch (InvalidException | DamagedException unreadable) {
+      // Applying the command meets the same fault, and deals with it.
+      return false;
+    }
+  }
+
+  /** For a command whose reply lets money leave, or says whether it has. */
+  private void submitWitnessed(Command.Type type, RpcRequest request) {
+    if (guard.hasWitness()) {
+      submit(type, request, reply -> replyOnceWitnessed(request, reply));
+    } else {
+      request.decline(NO_WITNESS);
+    }
+  }
+
+  private void replyOnceWitnessed(RpcRequest request, byte[] reply) {
+    guard.whenWitnessed(witnessed -> request.reply(witnessed ? reply : NOTHING));
+  }
+
   private void submit(Command.Type type, RpcRequest request, Consumer<byte[]> applied) {
     submit(new Command(type, request.body()), request, applied);
   }
@@ -346,7 +399,18 @@ public final class Ledger implements AutoCloseable {
   private void submit(Command command, RpcRequest request, Consumer<byte[]> applied) {
     early.queued(command);
     Runnable malformed = () -> request.decline("the request is malformed");
-    if (!batcher.offer(new Call(command, applied, malformed, () -> request.reply(NOTHING)))) {
+    Runnable lost = () -> request.reply(NOTHING);
+    Consumer<byte[]> onceSure =
+        reply ->
+            guard.whenSure(
+                sure -> {
+                  if (sure) {
+                    applied.accept(reply);
+                  } else {
+                    lost.run();
+                  }
+                });
+    if (!batcher.offer(new Call(command, onceSure, malformed, lost))) {
       request.decline("the ledger is overloaded");
     }
   }
@@ -518,12 +582,12 @@ public final class Ledger implements AutoCloseable {
 
   private void whenCurrent(RpcRequest request, Runnable read) {
     Runnable decline = () -> request.decline("the shard has no quorum");
-    Runnable behindClaims = () -> submit(EarlyDesk.barrier(), request, _ -> read.run());
+    Runnable behindClaims = () -> submit(Command.barrier(), request, _ -> read.run());
     if (early.hasEarmarks()) {
       behindClaims.run();
       return;
     }
-    Runnable readIfWhole = () -> (early.hasEarmarks() ? behindClaims : read).run();
+    Runnable readIfWhole = () -> (early.hasEarmarks() || guard.hasStrangers() ? behindClaims : read).run();
     replica
         .awaitCurrent()
         .thenAccept(current -> world.loop().execute(current ? readIfWhole : decline));
@@ -560,8 +624,8 @@ public final class Ledger implements AutoCloseable {
       toldOfLead = true;
       reach.leadershipGained();
       guard.leadershipChanged();
-      founder.review();
       tick();
+      founder.review();
     }
 
     @Override
@@ -578,20 +642,19 @@ public final class Ledger implements AutoCloseable {
     }
   }
 
-  private final class OwnStanding implements Peers.Own {
+  private final class OwnCommands implements EarlyDesk.Queue {
     @Override
-    public List<String> voters() {
-      return replica.voters();
+    public boolean offer(Command command, Consumer<Optional<byte[]>> done) {
+      return Ledger.this.offer(command, done);
     }
 
     @Override
-    public boolean isCaughtUp() {
-      return replica.serving();
-    }
-
-    @Override
-    public boolean isGranting() {
-      return leadsFoundedShard() && guard.state() == ShardState.SERVING;
+    public void offerWitnessed(Command command, Consumer<Boolean> witnessed) {
+      Runnable failed = () -> witnessed.accept(false);
+      if (!guard.hasWitness()
+          || !batcher.offer(new Call(command, _ -> guard.whenWitnessed(witnessed), failed, failed))) {
+        failed.run();
+      }
     }
   }
 

@@ -1,5 +1,6 @@
 package org.tallyway.ledger;
 
+import org.tallyway.ledger.store.Roster;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -129,6 +130,7 @@ final class LedgerMachine implements StateMachine<List<Optional<byte[]>>> {
             case BEGIN_ERA -> done(store.history()::beginEra, Decoder.parse(body, Decoder::i64));
             case NOTE_WITNESSED ->
                 done(_ -> store.history().noteWitnessed(), LedgerWire.DONE.decode(body));
+            case ROSTER -> done(store.history()::relyOn, Decoder.parse(body, Roster::decode));
             case JUDGE_MARK -> done(store.history()::judge, Decoder.parse(body, Mark::decode));
             case RETURN -> returned(own(LedgerWire.RETURN.decode(body)));
             case UNNUMBERED_RETURN ->

@@ -1,5 +1,7 @@
 package org.tallyway.ledger;
 
+import org.tallyway.protocol.crypto.PublicKey;
+import java.util.Set;
 import java.security.SecureRandom;
 import org.tallyway.ledgerapi.AgreedPins;
 import org.tallyway.replication.Replications;
@@ -20,6 +22,7 @@ public final class LedgerNode {
   public static RunningNode start(NodeContext context) {
     NodeConfig config = context.config();
     var pins = AgreedPins.of(context);
+    Set<PublicKey> own = config.pinnedWatches();
     var ledger =
         new Ledger(
             Ledger.Shard.of(config.group(), context::trust),
@@ -32,15 +35,11 @@ public final class LedgerNode {
                 context.newWorker("ledger-store"),
                 new DiskDirectory(config.dataDir().resolve(Ledger.EARLY_RECEIPTS)),
                 context.newWorker("ledger-early"),
-                () ->
-                    context.trust().nodes(Role.WATCH).stream()
-                        .filter(watch -> pins.counts(watch.publicKey()))
-                        .map(Node::name)
-                        .toList(),
+                () -> Pins.of(context.trust().nodes(Role.WATCH), own, pins::counts, pins::isRuledOut),
                 () -> context.trust().nodes(Role.BOARD).stream().map(Node::name).toList(),
                 new SecureRandom(),
                 context.metrics()));
-    pins.serve();
+    pins.serve(ledger.replica()::voters);
     Pinner.serve(context, pins::counts);
     var warm =
         new WarmStart(

@@ -6,95 +6,94 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.Encoder;
 import org.tallyway.protocol.wire.Wire;
+import org.tallyway.replication.Replica;
+import org.tallyway.replication.Replica.Holding;
 import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.rpc.Rpc;
 import org.tallyway.runtime.rpc.RpcMethod;
 import org.tallyway.runtime.rpc.RpcPeer;
+import org.tallyway.runtime.rpc.RpcRequest;
 import org.tallyway.runtime.rpc.RpcResult;
 
 /**
- * Which of a shard's processes are warm: they have caught up, since they started, with a leader
- * that was granting. Only memory holds this, so no disk brings it back. While most voters are warm,
- * no rollback can have happened, and a new leader need not wait for the witnesses. On one loop.
+ * Which of a shard's processes are warm: a leader has found that they hold all that was granted
+ * before they started. Only memory holds this, so no disk brings it back, and it is said of one
+ * life of a node, so it never goes stale. {@link WarmQuorum} finds it, and this class spreads it.
+ * On one loop.
  */
 final class Peers {
-  private static final RpcMethod METHOD = RpcMethod.of("ledger.warmth", Role.LEDGER);
+  private static final RpcMethod METHOD = RpcMethod.of("ledger.warmLives", Role.LEDGER);
   private static final Duration PERIOD = Duration.ofMillis(500);
 
-  /** Longer than an election, and shorter than it takes to put old disks in and start on them. */
-  private static final Duration ANSWER_LIFE = Duration.ofSeconds(2);
-
-  /** What a process says of itself. Sent by position. */
-  private enum Warmth implements Wire {
-    COLD,
-    WARM,
-    GRANTING;
+  /** The last lives of the sender and of the receiver that the sender knows to be warm. */
+  private record WarmLives(Optional<Long> sender, Optional<Long> receiver) implements Wire {
+    static WarmLives decode(Decoder in) {
+      return new WarmLives(in.optional(Decoder::i64), in.optional(Decoder::i64));
+    }
 
     @Override
     public void encode(Encoder out) {
-      out.choice(this);
+      for (Optional<Long> life : List.of(sender, receiver)) {
+        out.bool(life.isPresent());
+        life.ifPresent(out::i64);
+      }
     }
-  }
-
-  /** What this class must know of its own replica. */
-  interface Own {
-    List<String> voters();
-
-    boolean isCaughtUp();
-
-    boolean isGranting();
   }
 
   private final String self;
   private final Loop loop;
   private final Rpc rpc;
-  private final Own own;
+  private final Replica<?> replica;
+  private final Runnable asked;
   private final Map<String, RpcPeer> links = new TreeMap<>();
   private final Set<String> beingAsked = new HashSet<>();
-  private final Map<String, Long> warmAt = new HashMap<>();
-  private boolean warm;
+  private final Map<String, Long> warmLives = new HashMap<>();
   private long askedAt;
 
-  Peers(String self, Loop loop, Rpc rpc, Own own) {
-    this.self = self;
-    this.loop = loop;
-    this.rpc = rpc;
-    this.own = own;
+  /**
+   * @param asked runs before a process that is not warm is answered
+   */
+  Peers(Ledger.World world, Replica<?> replica, Runnable asked) {
+    self = world.name();
+    loop = world.loop();
+    rpc = world.rpc();
+    this.replica = replica;
+    this.asked = asked;
     askedAt = loop.nanoTime();
-    rpc.serve(METHOD, loop, request -> request.reply(warmth().toBytes()));
+    rpc.serve(METHOD, loop, this::answer);
   }
 
   boolean isWarm() {
-    return warm;
+    return Objects.equals(warmLives.get(self), replica.life());
   }
 
-  /** Call when this replica begins to grant. */
-  void warmUp() {
-    warm = true;
+  boolean isWarm(Holding process) {
+    return Objects.equals(warmLives.get(process.node()), process.life());
   }
 
-  boolean mostAreWarm() {
-    List<String> voters = own.voters();
-    return 2 * voters.stream().filter(this::isWarm).count() > voters.size();
+  void warmUp(Holding process) {
+    warmLives.put(process.node(), process.life());
+    links.keySet().forEach(this::ask);
   }
 
-  /** Call it often. Once all is well, it asks only now and then. */
+  /** Call it often. Once this process is warm, it asks only now and then. */
   void poll() {
-    if (!warm || !mostAreWarm() || loop.nanoTime() - askedAt >= PERIOD.toNanos()) {
+    if (!isWarm() || loop.nanoTime() - askedAt >= PERIOD.toNanos()) {
       askAll();
     }
   }
 
   void askAll() {
     askedAt = loop.nanoTime();
-    List<String> voters = own.voters();
+    List<String> voters = replica.voters();
     for (String name : List.copyOf(links.keySet())) {
       if (!voters.contains(name)) {
         Objects.requireNonNull(links.remove(name)).close();
@@ -103,11 +102,8 @@ final class Peers {
     }
     for (String name : voters) {
       if (!name.equals(self) && beingAsked.add(name)) {
-        long sentAt = askedAt;
-        links
-            .computeIfAbsent(name, _ -> rpc.connect(name, loop))
-            .call(
-                METHOD, new byte[0], PERIOD.multipliedBy(2), result -> heard(name, sentAt, result));
+        links.computeIfAbsent(name, _ -> rpc.connect(name, loop));
+        ask(name);
       }
     }
   }
@@ -127,31 +123,41 @@ final class Peers {
                 }));
   }
 
-  private boolean isWarm(String voter) {
-    Long at = warmAt.get(voter);
-    return voter.equals(self) ? warm : at != null && loop.nanoTime() - at < ANSWER_LIFE.toNanos();
+  private void ask(String name) {
+    Objects.requireNonNull(links.get(name))
+        .call(
+            METHOD,
+            wordFor(name),
+            PERIOD.multipliedBy(2),
+            result -> {
+              beingAsked.remove(name);
+              if (result instanceof RpcResult.Reply(byte[] body)) {
+                note(name, Decoder.parse(body, WarmLives::decode));
+              }
+            });
   }
 
-  private Warmth warmth() {
-    if (!warm) {
-      return Warmth.COLD;
+  private void answer(RpcRequest request) {
+    WarmLives word = Decoder.parse(request.body(), WarmLives::decode);
+    note(request.caller(), word);
+    if (word.sender().isEmpty()) {
+      asked.run();
     }
-    return own.isGranting() ? Warmth.GRANTING : Warmth.WARM;
+    request.reply(wordFor(request.caller()));
   }
 
-  private void heard(String name, long sentAt, RpcResult result) {
-    beingAsked.remove(name);
-    if (result instanceof RpcResult.Reply(byte[] body)) {
-      note(name, sentAt, Decoder.parse(body, in -> in.choice(Warmth.values())));
-    }
+  private byte[] wordFor(String peer) {
+    return new WarmLives(
+            Optional.of(replica.life()).filter(_ -> isWarm()),
+            Optional.ofNullable(warmLives.get(peer)))
+        .toBytes();
   }
 
-  private void note(String name, long at, Warmth warmth) {
-    if (warmth == Warmth.COLD) {
-      warmAt.remove(name);
-    } else {
-      warmAt.put(name, at);
+  private void note(String peer, WarmLives word) {
+    word.sender().ifPresent(life -> warmLives.put(peer, life));
+    if (!isWarm() && word.receiver().equals(Optional.of(replica.life()))) {
+      // The others must know before the leader is lost, or its successor would start cold.
+      warmUp(new Holding(self, replica.life(), 0));
     }
-    warm |= warmth == Warmth.GRANTING && own.isCaughtUp();
   }
 }

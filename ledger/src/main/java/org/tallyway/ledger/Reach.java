@@ -1,5 +1,6 @@
 package org.tallyway.ledger;
 
+import java.util.Set;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
 import java.util.HashMap;
@@ -34,7 +35,7 @@ final class Reach {
   private final Loop loop;
   private final Replica<?> replica;
   private final Peers peers;
-  private final Supplier<List<String>> pinnedWatches;
+  private final Supplier<Pins> pins;
   private final Map<String, Long> calledAt = new HashMap<>();
   private long patience = PATIENCE_NANOS;
   private long nextReview;
@@ -42,7 +43,7 @@ final class Reach {
 
   Reach(Ledger.World world, Replica<?> replica, Peers peers) {
     loop = world.loop();
-    pinnedWatches = world.pinnedWatches();
+    pins = world.pins();
     this.replica = replica;
     this.peers = peers;
     nextReview = loop.nanoTime();
@@ -88,7 +89,7 @@ final class Reach {
 
   private Predicate<String> missed(boolean needsEveryWatch) {
     List<String> present = callers(PATIENCE_NANOS);
-    List<String> watches = pinnedWatches.get();
+    Set<String> watches = pins.get().counted().keySet();
     boolean hasWatch = present.stream().anyMatch(watches::contains);
     boolean hasGateway = !watches.containsAll(present);
     return caller ->

@@ -1,5 +1,8 @@
 package org.tallyway.ledger;
 
+import org.tallyway.replication.Replica.Holding;
+import org.tallyway.ledger.store.Roster;
+import java.util.function.LongConsumer;
 import java.lang.System.Logger;
 import java.time.Duration;
 import java.util.LinkedHashSet;
@@ -12,15 +15,16 @@ import org.tallyway.ledger.store.History;
 import org.tallyway.ledger.store.Resumption;
 import org.tallyway.ledgerapi.Mark;
 import org.tallyway.ledgerapi.ShardState;
-import org.tallyway.protocol.wire.Wire;
 import org.tallyway.replication.Outcome;
 import org.tallyway.replication.Replica;
 import org.tallyway.runtime.rpc.RpcRequest;
 
 /**
- * Keeps a shard whose disks are old from granting anything. A leader opens at once if most of its
- * {@link Peers} are warm. If not, it hears every witness, begins an era, and opens once they have
- * seen that. Whenever a witness shows a mark that the shard lacks, it stops. On the replica's loop.
+ * Keeps a shard from granting what a rollback could make it forget. A grant leaves only once a
+ * witness has synced a mark past it, and a mark is given only for what is {@linkplain WarmQuorum
+ * sure}. A leader without a warm majority hears every witness, begins an era, and opens once they
+ * have seen that. Whenever a witness shows a mark that the shard lacks, it stops. On the replica's
+ * loop.
  */
 final class RollbackGuard {
   private static final Logger LOG = System.getLogger(RollbackGuard.class.getName());
@@ -30,23 +34,44 @@ final class RollbackGuard {
    */
   private static final Duration PACE = Duration.ofMillis(80);
 
+  /** The same for a witness that must first wait for a quorum, which may be far away. */
+  private static final Duration NEWCOMERS_PACE = Duration.ofMillis(900);
+
   private static final Duration LONG_SILENCE = Duration.ofSeconds(10);
 
-  /** One spell of leadership. */
-  private static final class Spell {
+  /** One spell of leadership, or what is left of one after its warm majority was lost. */
+  private final class Spell {
     final WitnessReplies testimony = new WitnessReplies();
-    boolean witnessNoted;
+    final WarmQuorum quorum = new WarmQuorum(replica, peers);
+    final HeldReplies untilSure = new HeldReplies();
+    final HeldReplies untilWitnessed = new HeldReplies();
     final Set<Call> waiting = new LinkedHashSet<>();
     boolean eraProposed;
 
     /** Where its era began, once that is applied. No mark is given out before. */
     long eraIndex = Long.MAX_VALUE;
 
+    /** An entry by which the present roster held. */
+    long rosterIndex = Long.MAX_VALUE;
+
+    boolean revisingRoster;
+    boolean greetingStrangers;
     long wantedIndex;
     boolean open;
   }
 
-  private record Call(RpcRequest request, Optional<Mark> held) {}
+  private static final class Call {
+    final RpcRequest request;
+    final Optional<Mark> held;
+
+    /** An open leader gives it no mark before this. */
+    long leastIndex;
+
+    Call(RpcRequest request) {
+      this.request = request;
+      held = Mark.OR_NONE.decode(request.body());
+    }
+  }
 
   private final int shard;
   private final Ledger.World world;
@@ -54,7 +79,7 @@ final class RollbackGuard {
   private final Peers peers;
 
   private final Supplier<History> history;
-  private Spell spell = new Spell();
+  private Spell spell;
   private long witnessHeardAt;
 
   /**
@@ -67,14 +92,18 @@ final class RollbackGuard {
     this.replica = replica;
     this.peers = peers;
     this.history = history;
+    spell = new Spell();
   }
 
   /** Call when this replica gains or loses the lead. */
   void leadershipChanged() {
-    spell.waiting.forEach(call -> call.request().decline("this replica does not lead"));
-    spell.waiting.clear();
+    Spell former = spell;
     spell = new Spell();
     witnessHeardAt = world.loop().nanoTime();
+    former.waiting.forEach(call -> call.request.decline("this replica does not lead"));
+    former.waiting.clear();
+    former.untilSure.abandon();
+    former.untilWitnessed.abandon();
   }
 
   /** Only for a replica that is serving. */
@@ -109,161 +138,284 @@ final class RollbackGuard {
     return Optional.of(
             "No pinned watch witnesses ledger shard "
                 + shard
-                + ", so cancellations stay in doubt and a rollback could go unnoticed. Start one.")
+                + ", so it grants no payment, and cancellations stay in doubt. Start one that has"
+                + " witnessed it before. If those are all gone for good, unpin them.")
         .filter(_ -> silence().compareTo(LONG_SILENCE) > 0);
   }
 
-  /** For how long this leader has heard from no witness. */
+  /** For how long this leader has heard from no witness that it relies on. */
   Duration silence() {
     return Duration.ofNanos(replica.leading() ? world.loop().nanoTime() - witnessHeardAt : 0);
+  }
+
+  /** If not, a grant would only wait in vain. */
+  boolean hasWitness() {
+    return silence().toNanos() < WitnessReplies.PRESENT_NANOS;
+  }
+
+  /** While there are any, Raft's word that this replica still leads is not enough for a read. */
+  boolean hasStrangers() {
+    return !spell.quorum.strangers().isEmpty();
   }
 
   /** Call it often on a leader whose shard's founding is settled. */
   void review() {
     History own = history.get();
+    long now = world.loop().nanoTime();
     if (own.isRolledBack() || spell.testimony.objects()) {
+      spell.untilSure.abandon();
+      spell.untilWitnessed.abandon();
       return;
     }
-    boolean cleared =
-        spell.open
-            || peers.mostAreWarm()
-            || spell.testimony.clears(own, world.pinnedWatches().get());
-    if (cleared && !spell.eraProposed) {
-      Spell current = spell;
+    if (spell.open && spell.quorum.isLost(own.index(), now)) {
+      LOG.log(Logger.Level.INFO, "Too few replicas are warm, so this one must hear every watch.");
+      leadershipChanged();
+    }
+    Spell current = spell;
+    boolean warm = current.open || current.quorum.holds(own.index());
+    if (!current.eraProposed && (warm || isCleared())) {
       current.eraProposed = true;
-      commit(Command.beginEra(world.random()), begun -> eraBegun(current, begun));
+      List<Holding> running = replica.holdings();
+      commit(Command.beginEra(world.random()), begun -> eraBegun(current, running, begun));
     }
-    // A copy of a stopped shard's disks lacks the new era, so no grant can go unnoticed.
-    if (cleared && !spell.open && (peers.mostAreWarm() || allHaveSeenTheEra())) {
-      open();
+    // Were one to lack the era, a stale leader could still have a grant witnessed there.
+    if (!warm && isCleared() && behindTheEra().isEmpty()) {
+      current.quorum.assume(current.eraIndex);
+      warm = true;
     }
+    // Any other entry before the era's would pass for part of the era before.
+    current.open |= warm && current.eraProposed;
+    if (current.open) {
+      current.untilSure.release(sureIndex(), now);
+      current.untilWitnessed.release(current.testimony.seenByOne(own.roster()), now);
+      warmStrangers(current);
+      reviseRoster(current);
+    }
+    answerThoseAwaited();
   }
 
   /** Takes a witness's call to a leader whose shard's founding is settled. */
   void hear(RpcRequest request) {
-    var call = new Call(request, Mark.OR_NONE.decode(request.body()));
+    var call = new Call(request);
     History own = history.get();
     Spell current = spell;
-    witnessHeardAt = world.loop().nanoTime();
-    current.testimony.heard(request.caller(), call.held(), own, witnessHeardAt);
-    if (call.held().filter(own::isNews).isPresent()) {
-      // The log decides, since this replica may just have lost the lead to one that went on.
-      commit(new Command(Command.Type.JUDGE_MARK, call.held().get().toBytes()), _ -> warn());
-    } else if (call.held().isPresent() && givesMarks()) {
-      noteWitnessed();
+    long now = world.loop().nanoTime();
+    List<String> relied = own.roster().relied();
+    if (relied.isEmpty() || relied.contains(request.caller())) {
+      witnessHeardAt = now;
     }
-    review();
+    current.testimony.heard(request.caller(), call.held, own, now);
+    boolean newcomer = call.held.filter(held -> held.generation() >= own.generation()).isEmpty();
+    if (call.held.filter(own::isNews).isPresent()) {
+      // The log decides, since this replica may just have lost the lead to one that went on.
+      commit(new Command(Command.Type.JUDGE_MARK, call.held.get().toBytes()), _ -> warn());
+    } else if (newcomer) {
+      // It may have lost a later mark than any that was sure here before it called.
+      call.leastIndex = Long.MAX_VALUE;
+      if (current.open && !own.isRolledBack()) {
+        afterNewEntry(current, index -> call.leastIndex = index, () -> {});
+      }
+    }
     current.waiting.add(call);
-    world.loop().schedule(PACE, () -> answer(current, call));
-    answerThoseAwaited();
+    world
+        .loop()
+        .schedule(newcomer && current.open ? NEWCOMERS_PACE : PACE, () -> answer(current, call));
+    review();
   }
 
-  /** Whether the witnesses have seen an entry. If not, they are hurried. */
+  /** Says whether all that has been applied is sure, as soon as it is, or in a few seconds. */
+  void whenSure(Consumer<Boolean> sure) {
+    long index = history.get().index();
+    if (!isServing() || sureIndex() >= index) {
+      sure.accept(isServing());
+    } else {
+      spell.untilSure.add(index, world.loop().nanoTime(), sure);
+    }
+  }
+
+  /** The same for whether a witness has synced it, so that no rollback can forget it unnoticed. */
+  void whenWitnessed(Consumer<Boolean> witnessed) {
+    if (isServing()) {
+      long index = history.get().index();
+      spell.untilWitnessed.add(index, world.loop().nanoTime(), witnessed);
+      hurry(index);
+    } else {
+      witnessed.accept(false);
+    }
+  }
+
+  /** Whether all running witnesses have seen an entry. If not, they are hurried. */
   boolean isWitnessed(long index) {
-    if (!history.get().isWitnessed() || witnessedIndex() >= index) {
+    WitnessReplies testimony = spell.testimony;
+    if (testimony.seenByOne(history.get().roster()) >= index
+        && testimony.seenByAllRunning(world.loop().nanoTime()) >= index) {
       return true;
     }
-    if (index > spell.wantedIndex) {
-      spell.wantedIndex = index;
-      world.loop().execute(this::answerThoseAwaited);
-    }
+    hurry(index);
     return false;
   }
 
   /** Goes on from the present state, and bars these windows. Says whether that is now durable. */
   void resume(List<Long> reservedWindows, Consumer<Boolean> done) {
     Spell former = spell;
+    List<Holding> running = replica.holdings();
     var order = new Resumption(world.random().nextLong(), reservedWindows);
     commit(
         new Command(Command.Type.RESUME, order.toBytes()),
         applied -> {
-          if (applied && former.equals(spell)) {
+          if (applied && former.equals(spell) && replica.leading()) {
             leadershipChanged();
-            spell.eraProposed = true;
-            open();
-            eraBegun(spell, true);
+            spell.open = true;
+            spell.quorum.assume(history.get().index());
+            eraBegun(spell, running, true);
           }
           done.accept(applied);
         });
+  }
+
+  private boolean isServing() {
+    return replica.leading() && state() == ShardState.SERVING;
+  }
+
+  private boolean isCleared() {
+    return spell.testimony.clears(history.get(), world.pins().get());
+  }
+
+  private List<String> behindTheEra() {
+    return spell.testimony.behind(history.get(), world.pins().get(), spell.eraIndex);
+  }
+
+  private long sureIndex() {
+    return spell.quorum.sureIndex(history.get().index());
   }
 
   private String awaited() {
     if (!replica.leading()) {
       return "its leader has heard from the pinned watches.";
     }
-    List<String> pinned = world.pinnedWatches().get();
+    Pins pins = world.pins().get();
     List<String> absent =
-        givesMarks()
-            ? spell.testimony.behind(pinned, spell.eraIndex)
-            : spell.testimony.absent(pinned);
+        isCleared() ? behindTheEra() : spell.testimony.absent(history.get(), pins);
+    List<String> forgetful = spell.testimony.forgetful(history.get(), pins);
     String force = " run `tallyway doubts resume " + shard + " --force`.";
     if (!absent.isEmpty()) {
       return String.join(" and ", absent)
-          + " can tell it how far it had got. Start that watch. If it is gone for good,"
+          + " can tell it how far it had got. Start that watch, and see that this node's trust file"
+          + " lists it. If it is gone for good,"
           + force;
     }
-    return spell.testimony.isEmpty()
+    return forgetful.isEmpty()
         ? "a pinned watch has reached its peer port."
-        : "a watch remembers how far it had got. If they have all lost their disks," + force;
+        : "every watch remembers how far it had got, which "
+            + String.join(" and ", forgetful)
+            + " cannot. For watches that have lost their disks,"
+            + force;
   }
 
-  /** Were one to lack it, losing another's disk would hide a rollback to before this start. */
-  private boolean allHaveSeenTheEra() {
-    return witnessedIndex() >= spell.eraIndex
-        && spell.testimony.behind(world.pinnedWatches().get(), spell.eraIndex).isEmpty();
-  }
-
-  private void open() {
-    spell.open = true;
-    peers.warmUp();
-  }
-
-  private void eraBegun(Spell current, boolean begun) {
+  /**
+   * @param running the processes as they were before the era was proposed
+   */
+  private void eraBegun(Spell current, List<Holding> running, boolean begun) {
     current.eraProposed = begun;
-    if (begun && current.equals(spell)) {
-      current.eraIndex = history.get().mark().index();
+    if (begun && isCurrent(current)) {
+      current.eraIndex = history.get().index();
+      current.rosterIndex = current.eraIndex;
       current.wantedIndex = Math.max(current.wantedIndex, current.eraIndex);
-      answerThoseAwaited();
+      current.quorum.began(running, current.eraIndex);
+      review();
     }
   }
 
-  private void noteWitnessed() {
-    if (!history.get().isWitnessed() && !spell.witnessNoted) {
-      spell.witnessNoted = true;
-      commit(new Command(Command.Type.NOTE_WITNESSED, new byte[] {Wire.VERSION}), _ -> {});
+  private void warmStrangers(Spell current) {
+    current.quorum.warmStrangers();
+    if (!current.greetingStrangers && current.quorum.needsAnEntry()) {
+      current.greetingStrangers = true;
+      List<Holding> running = replica.holdings();
+      afterNewEntry(
+          current,
+          index -> current.quorum.began(running, index),
+          () -> current.greetingStrangers = false);
+    }
+  }
+
+  private void reviseRoster(Spell current) {
+    if (current.revisingRoster || sureIndex() < current.rosterIndex) {
+      return;
+    }
+    Roster roster = history.get().roster();
+    Roster revised = current.testimony.revised(roster, current.rosterIndex, world.pins().get());
+    if (!revised.equals(roster)) {
+      current.revisingRoster = true;
+      commit(
+          new Command(Command.Type.ROSTER, revised.toBytes()),
+          applied -> {
+            current.revisingRoster = false;
+            if (applied && isCurrent(current)) {
+              current.rosterIndex = history.get().index();
+              current.wantedIndex = current.rosterIndex;
+              review();
+            }
+          });
+    }
+  }
+
+  /** Commits an entry that changes nothing, and gives its index unless the spell is over. */
+  private void afterNewEntry(Spell current, LongConsumer applied, Runnable ended) {
+    commit(
+        Command.barrier(),
+        done -> {
+          ended.run();
+          if (done && isCurrent(current)) {
+            applied.accept(history.get().index());
+            review();
+          }
+        });
+  }
+
+  private boolean isCurrent(Spell some) {
+    return some.equals(spell) && replica.leading();
+  }
+
+  /** All the replies of one entry ask, and one mark serves them. */
+  private void hurry(long index) {
+    if (index > spell.wantedIndex) {
+      spell.wantedIndex = index;
+      world.loop().execute(this::answerThoseAwaited);
     }
   }
 
   private void answerThoseAwaited() {
-    if (givesMarks()) {
-      long generation = history.get().generation();
-      for (Call call : List.copyOf(spell.waiting)) {
-        if (call.held()
-            .filter(held -> held.generation() == generation && held.index() >= spell.wantedIndex)
-            .isEmpty()) {
-          answer(spell, call);
-        }
+    for (Call call : List.copyOf(spell.waiting)) {
+      boolean hasEnough =
+          call.leastIndex == 0 && call.held.orElseThrow().index() >= spell.wantedIndex;
+      if (!hasEnough && laterMarkFor(call).isPresent()) {
+        answer(spell, call);
       }
     }
   }
 
   private void answer(Spell current, Call call) {
     if (current.waiting.remove(call)) {
-      Optional<Mark> later =
-          givesMarks() && call.held().map(history.get()::covers).orElse(true)
-              ? Optional.of(history.get().mark())
-              : Optional.empty();
-      call.request()
-          .reply(Mark.OR_NONE.encode(later.equals(call.held()) ? Optional.empty() : later));
+      call.request.reply(Mark.OR_NONE.encode(laterMarkFor(call)));
     }
   }
 
-  private boolean givesMarks() {
-    return replica.leading() && spell.eraIndex < Long.MAX_VALUE && !history.get().isRolledBack();
-  }
-
-  private long witnessedIndex() {
-    return spell.testimony.witnessedIndex(world.loop().nanoTime());
+  private Optional<Mark> laterMarkFor(Call call) {
+    if (!replica.leading()) {
+      return Optional.empty();
+    }
+    History own = history.get();
+    if (own.isRolledBack() || spell.testimony.objects()) {
+      return Optional.empty();
+    }
+    long index = spell.open ? sureIndex() : spell.eraIndex;
+    boolean mayGive =
+        spell.open
+            ? index >= Math.max(spell.eraIndex, call.leastIndex)
+            : index < Long.MAX_VALUE && isCleared();
+    return mayGive && call.held.map(own::covers).orElse(true)
+        ? Optional.of(own.markAt(index)).filter(mark -> !call.held.equals(Optional.of(mark)))
+        : Optional.empty();
   }
 
   private void warn() {

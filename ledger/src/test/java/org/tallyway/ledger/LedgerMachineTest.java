@@ -283,9 +283,9 @@ class LedgerMachineTest {
         Command.Type.SETTLE,
         LedgerWire.SETTLEMENTS.encode(
             Settlements.of(Settlement.ofForgotten(freed, Ending.RELEASED))));
-    Mark mark = machine.store().history().mark();
+    Mark mark = machine.store().history().markAt(machine.appliedIndex());
     persistAndReopen();
-    assertThat(machine.store().history().mark()).isEqualTo(mark);
+    assertThat(machine.store().history().markAt(machine.appliedIndex())).isEqualTo(mark);
     assertThat(machine.spending().look(freed)).isEqualTo(new SlotState.Open());
     assertThat(machine.spending().look(barred)).isEqualTo(new SlotState.Forgotten());
 

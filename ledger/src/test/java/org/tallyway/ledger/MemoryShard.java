@@ -1,5 +1,12 @@
 package org.tallyway.ledger;
 
+import org.tallyway.protocol.crypto.SigningKey;
+import org.tallyway.protocol.crypto.PublicKey;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.SplittableRandom;
+import java.util.HashSet;
+import java.util.TreeMap;
+import java.util.Map;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Supplier;
@@ -20,6 +27,11 @@ public record MemoryShard(
     Supplier<List<String>> pinnedWatches,
     List<String> board,
     RandomGenerator random) {
+  /** Goes after the name of a pinned watch that the trust file leaves out. */
+  static final String UNLISTED = " (unlisted)";
+
+  private static final Map<String, PublicKey> KEYS = new ConcurrentHashMap<>();
+
   /** Joins a replica to the network and the group. */
   public Ledger.World worldOf(String name, Metrics metrics) {
     return new Ledger.World(
@@ -31,9 +43,28 @@ public record MemoryShard(
         loop,
         new MemoryDirectory(),
         loop,
-        pinnedWatches,
+        this::pins,
         () -> board,
         random,
         metrics);
+  }
+
+  private Pins pins() {
+    var counted = new TreeMap<String, PublicKey>();
+    var pinned = new HashSet<PublicKey>();
+    for (String watch : pinnedWatches.get()) {
+      String name = watch.replace(UNLISTED, "");
+      PublicKey key = keyOf(name.split("-part-", -1)[0]);
+      pinned.add(key);
+      if (name.equals(watch)) {
+        counted.put(name, key);
+      }
+    }
+    List<PublicKey> uncounted = pinned.stream().filter(key -> !counted.containsValue(key)).toList();
+    return new Pins(counted, uncounted, key -> !pinned.contains(key));
+  }
+
+  private static PublicKey keyOf(String watch) {
+    return KEYS.computeIfAbsent(watch, _ -> SigningKey.generate(new SplittableRandom(watch.hashCode())).publicKey());
   }
 }

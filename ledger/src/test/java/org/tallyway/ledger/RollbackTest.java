@@ -1,5 +1,7 @@
 package org.tallyway.ledger;
 
+import org.tallyway.ledgerapi.HeldAttempt;
+import org.tallyway.spend.Earmark;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -103,14 +105,10 @@ class RollbackTest {
   }
 
   @Test
-  void aCopyOfAStoppedShardIsKnownForOldThoughNoWatchSawTheGrant() {
+  void aCopyOfAStoppedShardIsKnownForOldAsSoonAsTheShardHasOpenedAgain() {
     MemoryGroup old = group.copy(outside);
     start(old);
-    while (leader().shardState().orElse(null) != ShardState.SERVING) {
-      clock.runFor(Duration.ofNanos(50_000));
-    }
-    down.addAll(pinned);
-    assertThat(claim(1)).isEqualTo(GRANTED);
+    cutTheWatchesOffAsItOpens();
     start(old);
     down.clear();
     assertRolledBack();
@@ -121,15 +119,165 @@ class RollbackTest {
     MemoryGroup old = group.copy(outside);
     start(old);
     group.refuseNext();
-    while (leader().shardState().orElse(null) != ShardState.SERVING) {
-      clock.runFor(Duration.ofNanos(50_000));
-    }
-    down.addAll(pinned);
-    assertThat(claim(1)).isEqualTo(GRANTED);
+    cutTheWatchesOffAsItOpens();
 
     start(old);
     down.clear();
     assertRolledBack();
+  }
+
+  @Test
+  void aCopyOfARunningShardThatNoWatchHearsHasForgottenNoGrant() {
+    MemoryGroup old = group.copy(outside);
+    down.addAll(pinned);
+    assertThat(claim(1)).isEmpty();
+    assertThat(claim(2)).isEmpty();
+    assertThat(look(2)).as("no claim is made in vain").contains(new SlotState.Open());
+
+    down.clear();
+    startColdOn(old);
+    assertThat(claim(1)).isEqualTo(GRANTED);
+  }
+
+  @Test
+  void aGrantIsOnAWatchesDiskBeforeItLeaves() {
+    MemoryGroup old = group.copy(outside);
+    assertThat(claim(1)).isEqualTo(GRANTED);
+    start(old);
+    pinned.forEach(watch -> startWatch(watch, disk(watch).afterCrash()));
+    assertRolledBack();
+  }
+
+  @Test
+  void aGrantThatIsHeldUpLeavesWhenAWatchReturns() {
+    down.addAll(pinned);
+    outside.schedule(Duration.ofMillis(500), () -> down.remove("west"));
+    assertThat(claim(1)).isEqualTo(GRANTED);
+    assertThat(down).containsExactly("east");
+  }
+
+  @Test
+  void neitherAResendNorAnEarlyGrantLeavesUnwitnessed() {
+    assertThat(claim(1)).isEqualTo(GRANTED);
+    long held = heldAttempt(1);
+    assertThat(claimEarly(2).orElseThrow()).isInstanceOf(SlotState.GrantedEarly.class);
+
+    down.addAll(pinned);
+    assertThat(claimEarly(3)).isEmpty();
+    down.clear();
+    pause();
+    down.addAll(pinned);
+    assertThat(share(1, held)).isFalse();
+    down.clear();
+    pause();
+    assertThat(share(1, held)).isTrue();
+  }
+
+  @Test
+  void aLeaderThatWakesAmongReplicasOnOldDisksHearsEveryWatchFirst() {
+    down.addAll(List.of("west", "ledger-a", "ledger-b", "ledger-c"));
+    goOnElsewhereWitnessedBy("east");
+    down.clear();
+    down.add("east");
+    restart("ledger-b");
+    restart("ledger-c");
+
+    assertThat(claim(1)).isEmpty();
+    assertWaitingFor("east");
+    down.clear();
+    assertRolledBack();
+  }
+
+  @Test
+  void aLeaderThatWakesGivesNoMarkToAWatchThatHasLostALaterOne() {
+    restart("ledger-b");
+    restart("ledger-c");
+    startWatch("east", new MemoryDirectory());
+    assertWaitingFor("east cannot");
+  }
+
+  @Test
+  void aWatchThatLostItsDiskMayHaveBeenTheOnlyOneToSeeAGrant() {
+    down.add("west");
+    MemoryGroup old = group.copy(outside);
+    assertThat(claim(1)).isEqualTo(GRANTED);
+    start(old);
+    startWatch("east", new MemoryDirectory());
+    down.clear();
+    assertWaitingFor("east cannot");
+    resume();
+    assertForgotten(1);
+  }
+
+  @Test
+  void aWatchThatLosesItsDiskBesideARunningShardIsGivenANewMark() {
+    startWatch("east", new MemoryDirectory());
+    pause();
+    startColdOn(group.copy(outside));
+    assertThat(claim(1)).isEqualTo(GRANTED);
+  }
+
+  @Test
+  void aWatchThatIsPinnedWhileTheShardIsDownNeedsNoMark() {
+    start(group.copy(outside));
+    pinned.add("north");
+    startWatch("north", new MemoryDirectory());
+    pause();
+    down.addAll(List.of("east", "west"));
+    assertThat(claim(1)).isEqualTo(GRANTED);
+  }
+
+  @Test
+  void aNewWatchIsReliedOnOnlyOnceAnOlderOneHasSeenItJoinOrAllOfThoseAreUnpinned() {
+    down.addAll(pinned);
+    pinned.add("north");
+    startWatch("north", new MemoryDirectory());
+    pause();
+    assertThat(claim(1)).isEmpty();
+
+    pinned.removeAll(down);
+    pause();
+    assertThat(claim(1)).isEqualTo(GRANTED);
+  }
+
+  @Test
+  void aColdShardWaitsForAWitnessThatItsTrustFileHasLost() {
+    pinned.add("east-part-1");
+    startWatch("east-part-1", new MemoryDirectory());
+    pause();
+    down.addAll(List.of("east", "west"));
+    MemoryGroup old = group.copy(outside);
+    assertThat(claim(1)).isEqualTo(GRANTED);
+
+    start(old);
+    pinned.remove("east-part-1");
+    down.clear();
+    assertWaitingFor("east-part-1");
+    pinned.add("east-part-1");
+    assertRolledBack();
+  }
+
+  @Test
+  void aColdShardWaitsForAPinnedKeyThatHasNoName() {
+    start(group.copy(outside));
+    pinned.add("north" + MemoryShard.UNLISTED);
+    assertWaitingFor("the watch with key");
+  }
+
+  @Test
+  void aMarkFromBeforeAResumptionClearsNoColdStartAfterIt() {
+    MemoryGroup newer = group.copy(outside);
+    down.addAll(pinned);
+    startColdOn(newer);
+    resume();
+    MemoryGroup resumed = group.copy(outside);
+    start(newer);
+    down.clear();
+    pause();
+    assertThat(claim(LATER_SLOT)).isEqualTo(GRANTED);
+
+    start(resumed);
+    assertWaitingFor("east and west cannot");
   }
 
   @Test
@@ -228,8 +376,8 @@ class RollbackTest {
   }
 
   @Test
-  void failoversAndRestartsOneAtATimeNeedNoWitnessAndTakeNoTime() {
-    down.addAll(pinned);
+  void failoversAndRestartsOneAtATimeNeedOneWitnessAndTakeNoTime() {
+    down.add("east");
     for (int turn = 0; turn < 6; turn++) {
       String restarted = REPLICAS.get(turn % 3);
       long before = clock.nanoTime();
@@ -237,18 +385,17 @@ class RollbackTest {
       assertThat(claim(turn)).isEqualTo(GRANTED);
       assertThat(Duration.ofNanos(clock.nanoTime() - before)).isLessThan(Duration.ofMillis(5));
 
-      Objects.requireNonNull(ledgers.get(restarted)).close();
-      startReplica(restarted);
+      restart(restarted);
       clock.runFor(Duration.ofMillis(5));
       assertThat(ledgers.values()).allMatch(ledger -> ledger.health().ready());
     }
   }
 
   @Test
-  void aReceiptIsCalledUnpayableOnlyOnceAWitnessHasSeenThatAndNoGrantWaits() {
-    down.addAll(pinned);
+  void aReceiptIsCalledUnpayableOnlyOnceAWitnessHasSeenThat() {
     assertThat(claim(2)).isEqualTo(GRANTED);
     assertThat(claim(3)).isEqualTo(GRANTED);
+    down.addAll(pinned);
     settle(new Settlement(slot(2), heldAttempt(2), Ending.REJECTED));
     var rival = new Presentation(slot(3), Hash.ZERO, SealCheck.NOT_MADE, new Presentation.Ask());
     assertThat(present(1, new Presentation.Cancel())).isEqualTo(UNWITNESSED);
@@ -257,7 +404,7 @@ class RollbackTest {
     assertThat(look(1)).isEqualTo(UNWITNESSED);
     assertThat(claim(2)).isEqualTo(UNWITNESSED);
     assertThat(present(rival)).isEqualTo(UNWITNESSED);
-    assertThat(claim(4)).isEqualTo(GRANTED);
+    assertThat(claim(4)).isEmpty();
 
     down.remove("west");
     pause();
@@ -344,6 +491,47 @@ class RollbackTest {
       pause();
       assertThat(leader().health().leader()).isTrue();
     }
+  }
+
+  private void cutTheWatchesOffAsItOpens() {
+    while (leader().shardState().orElse(null) != ShardState.SERVING) {
+      clock.runFor(Duration.ofNanos(50_000));
+    }
+    down.addAll(pinned);
+  }
+
+  /** A copy of the group gets further, as the others do while their leader is frozen. */
+  private void goOnElsewhereWitnessedBy(String watch) {
+    SimulatedLoop loop = clock.newLoop();
+    var shard = new MemoryShard(loop, network, group.copy(loop), () -> List.of(watch), BOARD, random);
+    var other = new Ledger(new Ledger.Shard(0, 1), shard.worldOf("ledger-d", new Metrics()));
+    listedByWatches.put(watch, List.of("ledger-d"));
+    pause();
+    assertThat(other.shardState()).contains(ShardState.SERVING);
+    loop.crash();
+    network.detach("ledger-d");
+    listedByWatches.clear();
+  }
+
+  private void restart(String replica) {
+    Objects.requireNonNull(ledgers.get(replica)).close();
+    startReplica(replica);
+  }
+
+  private boolean share(long slot, long attempt) {
+    var shared = new CompletableFuture<Boolean>();
+    gateway.share(new HeldAttempt(slot(slot), attempt), shared::complete);
+    return clock.await(shared);
+  }
+
+  private Optional<SlotState> claimEarly(long slot) {
+    var leaf = new Hash(1, slot, 0, 0);
+    gateway.early().earmark(0, List.of(new Earmark(slot(slot), leaf, "bank-0", 7)), () -> {});
+    clock.runFor(Duration.ofMillis(10));
+    var claim = new Presentation(slot(slot), leaf, SealCheck.NOT_MADE, new Presentation.Claim("bank-0", 8));
+    var states = new CompletableFuture<Optional<List<SlotState>>>();
+    gateway.early().claim(0, List.of(new Bundle(List.of(claim), new byte[20])), (reply, _) -> states.complete(reply));
+    return clock.await(states).map(List::getFirst).filter(state -> !(state instanceof SlotState.Open));
   }
 
   private void assertRolledBack() {

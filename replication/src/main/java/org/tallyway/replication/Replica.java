@@ -45,6 +45,16 @@ public interface Replica<R> extends AutoCloseable {
     return voters();
   }
 
+  /** A random number that names this start of this node, and no other. Zero if it keeps none. */
+  default long life() {
+    return 0;
+  }
+
+  /** Each member that has answered this leader, and the leader itself. Empty on a follower. */
+  default List<Holding> holdings() {
+    return List.of();
+  }
+
   /**
    * Whether the machine may be read: it is open, and has caught up with the group since this node
    * started. It may lag, and stays true on a node that is cut off later. Any thread.
@@ -126,6 +136,14 @@ public interface Replica<R> extends AutoCloseable {
   /** Hands over, persists and closes the machine, and stops. Blocks, so not on the loop. */
   @Override
   void close();
+
+  /**
+   * What a leader knows of one member.
+   *
+   * @param life see {@link #life}
+   * @param index how much of the leader's log that life has confirmed, if its word counts
+   */
+  record Holding(String node, long life, long index) {}
 
   /** Told of changes on the replica's loop, never from inside a call to the replica or machine. */
   interface Listener {

@@ -17,7 +17,9 @@ class BacklogTest {
 
   @Test
   void theWaitForASlowLedgerDoesNotAgeTheGrants() {
-    side.network.setConditions(Duration.ofMillis(600), Duration.ofMillis(601), 0);
+    side.network.setConditions(Duration.ZERO, Duration.ofMillis(1), 0);
+    side.network.setLinkDelay(
+        (from, to) -> Duration.ofMillis(from.equals("watch") || to.equals("watch") ? 0 : 600));
     var results = side.send(0, receipts);
     side.runFor(Duration.ofSeconds(5));
     assertThat(results).isNotDone();

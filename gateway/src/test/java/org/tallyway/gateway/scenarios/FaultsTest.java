@@ -299,9 +299,12 @@ class FaultsTest {
     assertThat(side.cancel(0, receipt)).isEqualTo("in_doubt");
     assertThat(side.pay(1, receipt)).isEqualTo("in_doubt");
     assertThat(side.state(receipt)).isEqualTo(PaymentState.Status.IN_DOUBT);
-    assertThat(side.pay(1, side.issue(Kind.PAY, "bank-0"))).isEqualTo("executed");
+    Receipt another = side.issue(Kind.PAY, "bank-0");
+    assertThat(side.pay(1, another)).isEqualTo("retry ledger_unreachable");
+    assertThat(side.executed()).isEmpty();
     side.cutOff.clear();
     side.runFor(Duration.ofSeconds(3));
+    assertThat(side.pay(1, another)).isEqualTo("executed");
     assertThat(side.pay(1, receipt)).isEqualTo("refused cancelled, never spendable");
   }
 

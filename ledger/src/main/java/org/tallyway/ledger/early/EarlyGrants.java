@@ -20,7 +20,7 @@ import org.tallyway.spend.Presentation;
 import org.tallyway.spend.SlotState;
 
 /**
- * A leader's side of {@link Earmarking}. It grants an earmark that a quorum has synced, once, to
+ * A leader's side of {@link Earmarking}. It grants an earmark that a quorum and a witness have synced, once, to
  * whichever gateway first shows the signed receipt, as soon as its own disk has that receipt.
  *
  * <p>That is safe only if nothing that could end the earmark is ahead of the claim in the log. So
@@ -39,16 +39,18 @@ public final class EarlyGrants {
     /** Queues claims, or returns false. Gives their states, or nothing if those are not known. */
     boolean present(List<Bundle> bundles, Consumer<Optional<List<SlotState>>> done);
 
-    void earmark(List<Earmark> earmarks, Runnable ended);
+    /** Says whether a witness has seen them, so that any copy of the shard that serves has them. */
+    void earmark(List<Earmark> earmarks, Consumer<Boolean> witnessed);
 
     void withdraw(List<SlotId> slots, Runnable ended);
   }
 
-  /** One command's way to the quorum. */
+  /** One command's way to the quorum and a witness. */
   private static final class Round {
     final long beganAt;
     final List<Runnable> waiting = new ArrayList<>();
     boolean ended;
+    boolean witnessed;
 
     Round(long beganAt) {
       this.beganAt = beganAt;
@@ -62,7 +64,8 @@ public final class EarlyGrants {
       }
     }
 
-    void end() {
+    void end(boolean seen) {
+      witnessed = seen;
       ended = true;
       waiting.forEach(Runnable::run);
       waiting.clear();
@@ -116,7 +119,7 @@ public final class EarlyGrants {
     }
     round.whenEnded(ended);
     if (earmarks.isEmpty()) {
-      round.end();
+      round.end(false);
     } else {
       shard.earmark(earmarks, round::end);
     }
@@ -221,8 +224,9 @@ public final class EarlyGrants {
     private void take(Bundle bundle, @Nullable Earmarks standing, boolean synced) {
       var claims = new ArrayList<Presentation>();
       for (Presentation presented : bundle.presentations()) {
+        Round round = roundFor(presented);
         Presentation.Claim claim =
-            standing == null || roundFor(presented) == null
+            standing == null || round == null || !round.witnessed
                 ? null
                 : offers.grant(presented, standing.at(presented.slot()), synced);
         if (claim == null) {

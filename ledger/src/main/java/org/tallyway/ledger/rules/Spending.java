@@ -58,6 +58,14 @@ public final class Spending {
     return states;
   }
 
+  /** Whether any of these claims is for a slot that is free now. It changes nothing. */
+  public boolean wouldGrant(List<Bundle> bundles) {
+    return bundles.stream()
+        .flatMap(bundle -> bundle.presentations().stream())
+        .filter(presented -> presented.intent() instanceof Presentation.Claim)
+        .anyMatch(presented -> LedgerRule.look(at(presented.slot())) == Verdict.FREE);
+  }
+
   private void present(Bundle bundle, List<SlotState> states) {
     StoredSlot slot = at(bundle.presentations().getFirst().slot());
     int lowestNew = Run.SLOTS;

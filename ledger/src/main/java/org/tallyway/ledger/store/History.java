@@ -20,6 +20,7 @@ public final class History {
 
   private final LongSupplier appliedIndex;
   private final List<Era> eras = new ArrayList<>();
+  private Roster roster = Roster.EMPTY;
   private boolean witnessed;
   private long generation;
   private long highestGenerationSeen;
@@ -31,6 +32,10 @@ public final class History {
     byte[] stored = store.get(Keys.HISTORY.first());
     if (stored != null) {
       var _ = Decoder.parse(stored, this::read);
+    }
+    byte[] named = store.get(Keys.ROSTER.first());
+    if (named != null) {
+      roster = Decoder.parse(named, Roster::decode);
     }
   }
 
@@ -47,9 +52,19 @@ public final class History {
     return witnessed;
   }
 
-  /** Only once an era has begun. */
-  public Mark mark() {
-    return new Mark(generation, eras.getLast().id(), appliedIndex.getAsLong());
+  /** Empty until the shard has been witnessed under a later release than 0.2.0. */
+  public Roster roster() {
+    return roster;
+  }
+
+  /** Of the last entry applied. */
+  public long index() {
+    return appliedIndex.getAsLong();
+  }
+
+  /** Only for an entry of the present era. */
+  public Mark markAt(long index) {
+    return new Mark(generation, eras.getLast().id(), index);
   }
 
   /** Whether all that had happened by the mark is known here, or is barred. */
@@ -93,6 +108,11 @@ public final class History {
     unwritten = true;
   }
 
+  public void relyOn(Roster revised) {
+    roster = revised;
+    noteWitnessed();
+  }
+
   void resume(long era) {
     generation = Math.max(generation, highestGenerationSeen) + 1;
     rolledBack = false;
@@ -107,6 +127,7 @@ public final class History {
       out.bool(witnessed);
       out.list(eras, (to, era) -> to.i64(era.id()).number(era.after()));
       batch.put(Keys.HISTORY.first(), out.toArray());
+      batch.put(Keys.ROSTER.first(), roster.toBytes());
     }
   }
 

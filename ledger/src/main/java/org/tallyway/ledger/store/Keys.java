@@ -33,6 +33,8 @@ enum Keys {
   PAGE('p'),
   /** See {@link UnnumberedReturns}. */
   UNNUMBERED_RETURNS('r'),
+  /** The {@link Roster} of witnesses. */
+  ROSTER('w'),
   /** What came back of a run's executed payments. */
   RETURNS('s'),
   /** A change to a lane's returns, under its number. */

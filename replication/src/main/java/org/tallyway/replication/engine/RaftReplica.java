@@ -168,6 +168,16 @@ public final class RaftReplica<R> implements Replica<R> {
   }
 
   @Override
+  public long life() {
+    return restartRollCall.boot();
+  }
+
+  @Override
+  public List<Holding> holdings() {
+    return leadership == null ? List.of() : leadership.holdings(life());
+  }
+
+  @Override
   public boolean serving() {
     return standing.serving();
   }

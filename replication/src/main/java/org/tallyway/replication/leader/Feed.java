@@ -45,6 +45,7 @@ final class Feed {
   private long answeredSerial;
   private long countedSerial;
   private long held;
+  private OptionalLong boot = OptionalLong.empty();
   private boolean counts;
   private int silentTicks = Tuning.TICKS_PER_TIMEOUT;
   private OptionalLong joining = OptionalLong.empty();
@@ -64,6 +65,11 @@ final class Feed {
   /** How far the follower counts towards a quorum. */
   long match() {
     return counts ? held : 0;
+  }
+
+  /** The life that gave the last acknowledgement. */
+  OptionalLong boot() {
+    return boot;
   }
 
   /** The newest message that the follower answered while it counted. */
@@ -120,6 +126,7 @@ final class Feed {
     answeredSerial = ack.serial();
     silentTicks = 0;
     held = ack.index();
+    boot = OptionalLong.of(ack.boot());
     counts = ack.counts();
     if (counts) {
       countedSerial = ack.serial();

@@ -1,5 +1,7 @@
 package org.tallyway.replication.leader;
 
+import org.tallyway.replication.Replica.Holding;
+import java.util.ArrayList;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -158,6 +160,14 @@ public final class Leadership {
       held = Math.min(held, feed.held());
     }
     return held;
+  }
+
+  public List<Holding> holdings(long ownBoot) {
+    var all = new ArrayList<>(List.of(new Holding(self, ownBoot, log.last().index())));
+    for (Feed feed : feeds.values()) {
+      feed.boot().ifPresent(boot -> all.add(new Holding(feed.node, boot, feed.match())));
+    }
+    return all;
   }
 
   /** Whether a member is admitted, has its state, and has answered lately. */

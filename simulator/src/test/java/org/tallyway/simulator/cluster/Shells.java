@@ -1,5 +1,7 @@
 package org.tallyway.simulator.cluster;
 
+import org.tallyway.ledger.Pins;
+import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import java.nio.file.Path;
@@ -210,7 +212,7 @@ final class Shells {
                 life.newWriter(),
                 life.disk.directory(life.dataDir.resolve(Ledger.EARLY_RECEIPTS)),
                 life.newWriter(),
-                () -> life.deployment.trust().nodes(Role.WATCH).stream().map(Node::name).toList(),
+                () -> Pins.of(life.deployment.trust().nodes(Role.WATCH), Set.of(), _ -> true, _ -> false),
                 () -> life.host.heard().nodes(Role.BOARD).stream().map(Node::name).toList(),
                 life.random,
                 life.metrics));

@@ -35,6 +35,7 @@ public final class MemoryGroup {
   private boolean stalled;
   private Duration distance = Duration.ZERO;
   private boolean refusing;
+  private long lives;
 
   public MemoryGroup(Executor loop) {
     this.loop = loop;
@@ -121,6 +122,7 @@ public final class MemoryGroup {
     private final StateMachine<R> machine;
     private final Listener listener;
     private final Map<Long, CompletableFuture<Outcome<R>>> waiting = new LinkedHashMap<>();
+    private final long life = ++lives;
     private long applied;
     private volatile boolean leading;
     private volatile boolean serving;
@@ -220,6 +222,19 @@ public final class MemoryGroup {
     @Override
     public List<String> voters() {
       return outsiders.contains(name) ? List.of() : List.copyOf(voters);
+    }
+
+    @Override
+    public long life() {
+      return life;
+    }
+
+    @Override
+    public List<Holding> holdings() {
+      return seats.values().stream()
+          .filter(_ -> leading)
+          .map(seat -> new Holding(seat.name, seat.life, log.size()))
+          .toList();
     }
 
     @Override

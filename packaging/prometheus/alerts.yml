@@ -98,7 +98,7 @@ groups:
         expr: tallyway_ledger_unwitnessed_seconds > 60
         labels: {severity: page}
         annotations:
-          summary: No pinned watch witnesses a ledger shard.
+          summary: No pinned watch witnesses a ledger shard, so it grants no payment.
           runbook: docs/operating/alerts.md#tallywayshardunwitnessed
       - alert: TallywayBankDown
         expr: tallyway_gateway_bank_up == 0

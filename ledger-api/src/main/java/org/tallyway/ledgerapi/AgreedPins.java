@@ -1,9 +1,5 @@
 package org.tallyway.ledgerapi;
 
-import org.tallyway.protocol.wire.Wire;
-import org.tallyway.protocol.wire.Encoder;
-import org.tallyway.protocol.wire.Decoder;
-import java.util.stream.Stream;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
 import java.util.HashMap;
@@ -15,7 +11,11 @@ import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.tallyway.protocol.crypto.PublicKey;
+import org.tallyway.protocol.wire.Decoder;
+import org.tallyway.protocol.wire.Encoder;
+import org.tallyway.protocol.wire.Wire;
 import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.NodeContext;
 import org.tallyway.runtime.rpc.Rpc;
@@ -23,8 +23,8 @@ import org.tallyway.runtime.rpc.RpcPeer;
 import org.tallyway.runtime.rpc.RpcResult;
 
 /**
- * Which of a node's pinned watches count: those that half the voters of some ledger shard pin
- * too, and that no shard's majority leaves out. So one node with an old or wrong list cannot keep a
+ * Which of a node's pinned watches count: those that half the voters of some ledger shard pin too,
+ * and that no shard's majority leaves out. So one node with an old or wrong list cannot keep a
  * watch trusted, nor take trust from one anywhere but on itself.
  */
 public final class AgreedPins {

@@ -12,7 +12,8 @@ public final class LedgerMethods {
   public static final RpcMethod LEADS = RpcMethod.of("ledger.leads", Role.GATEWAY, Role.WATCH);
 
   /** Answered by every replica, with the keys of the watches that it pins, and its voters. */
-  public static final RpcMethod PINS = RpcMethod.of("ledger.pinsAndVoters", Role.GATEWAY, Role.LEDGER);
+  public static final RpcMethod PINS =
+      RpcMethod.of("ledger.pinsAndVoters", Role.GATEWAY, Role.LEDGER);
 
   /** Answered by every replica that pins the caller, with a signed word that it does. */
   public static final RpcMethod PINNING = RpcMethod.of("ledger.pinning", Role.WATCH);

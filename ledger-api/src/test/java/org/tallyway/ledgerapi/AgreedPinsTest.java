@@ -99,7 +99,13 @@ class AgreedPinsTest {
 
   private AgreedPins replica(String name, PublicKey... pins) {
     AgreedPins replica = start(name, Role.LEDGER, pins);
-    replica.serve(() -> shards.stream().filter(shard -> shard.contains(name)).flatMap(List::stream).filter(node -> !node.startsWith("new-")).toList());
+    replica.serve(
+        () ->
+            shards.stream()
+                .filter(shard -> shard.contains(name))
+                .flatMap(List::stream)
+                .filter(node -> !node.startsWith("new-"))
+                .toList());
     return replica;
   }
 

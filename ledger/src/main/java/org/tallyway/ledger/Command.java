@@ -1,8 +1,8 @@
 package org.tallyway.ledger;
 
-import org.tallyway.ledgerapi.LedgerWire;
 import java.util.List;
 import java.util.random.RandomGenerator;
+import org.tallyway.ledgerapi.LedgerWire;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.Encoder;
 import org.tallyway.protocol.wire.Wire;
@@ -11,7 +11,8 @@ import org.tallyway.protocol.wire.Wire;
 record Command(Type type, byte[] body) implements Wire {
   enum Type {
     PRESENT,
-    SETTLE,
+    /** Written by release 0.2.0 only. */
+    SETTLE_DESPITE_BAR,
     BEGIN_CHECK,
     FINISH_CHECK,
     /** The leader's own: the group's origin. */
@@ -27,7 +28,8 @@ record Command(Type type, byte[] body) implements Wire {
     LINK,
     EARMARK,
     WITHDRAW,
-    SHARE,
+    /** Written by release 0.2.0 only. */
+    SHARE_DESPITE_BAR,
     /** Written by release 0.2.0 only. Grounds now come with their settlement. */
     EXPLAIN,
     /** The leader's own: the map after an amendment. */
@@ -39,7 +41,9 @@ record Command(Type type, byte[] body) implements Wire {
     EXECUTE_LATE,
     ENROL,
     /** The leader's own. */
-    ROSTER
+    ROSTER,
+    SETTLE,
+    SHARE
   }
 
   static Command beginEra(RandomGenerator random) {

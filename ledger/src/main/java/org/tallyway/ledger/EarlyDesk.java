@@ -132,7 +132,8 @@ final class EarlyDesk implements EarlyGrants.Shard {
 
   @Override
   public void earmark(List<Earmark> earmarks, Consumer<Boolean> witnessed) {
-    queue.offerWitnessed(new Command(Command.Type.EARMARK, EarlyClient.EARMARKS.encode(earmarks)), witnessed);
+    queue.offerWitnessed(
+        new Command(Command.Type.EARMARK, EarlyClient.EARMARKS.encode(earmarks)), witnessed);
   }
 
   @Override

@@ -1,6 +1,5 @@
 package org.tallyway.ledger;
 
-import org.tallyway.spend.SlotState;
 import static java.util.Objects.requireNonNull;
 
 import java.nio.file.Path;
@@ -45,6 +44,7 @@ import org.tallyway.runtime.rpc.RpcRequest;
 import org.tallyway.runtime.store.DamagedException;
 import org.tallyway.runtime.store.Directory;
 import org.tallyway.runtime.store.KeyValue;
+import org.tallyway.spend.SlotState;
 
 /** One replica of one shard: serves the ledger's calls, and puts their changes through Raft. */
 public final class Ledger implements AutoCloseable {
@@ -147,10 +147,7 @@ public final class Ledger implements AutoCloseable {
     world.rpc().serve(LedgerMethods.ATTEND, world.loop(), this::attend);
     serve(LedgerMethods.PRESENT, this::present);
     serve(EarlyClient.EARMARK, early::earmark);
-    serve(
-        EarlyClient.CLAIM,
-        request ->
-            early.claim(request, () -> present(request)));
+    serve(EarlyClient.CLAIM, request -> early.claim(request, () -> present(request)));
     serve(LedgerMethods.SETTLE, request -> submit(Command.Type.SETTLE, request, request::reply));
     serve(LedgerMethods.LOOK, this::look);
     serve(LedgerMethods.REPORTS, request -> outcomes(request, LedgerWire.REPORTS));
@@ -165,8 +162,7 @@ public final class Ledger implements AutoCloseable {
 
     serve(LedgerMethods.DEPART, request -> submitWitnessed(Command.Type.DEPART, request));
     serve(
-        LedgerMethods.EXECUTE_LATE,
-        request -> submitWitnessed(Command.Type.EXECUTE_LATE, request));
+        LedgerMethods.EXECUTE_LATE, request -> submitWitnessed(Command.Type.EXECUTE_LATE, request));
     serve(LedgerMethods.GROUNDS, this::grounds);
     serve(LedgerMethods.ENROL, this::enrol);
     serve(LedgerMethods.HAND_OVERS, this::handOvers);
@@ -333,8 +329,7 @@ public final class Ledger implements AutoCloseable {
 
   private void admit(RpcRequest request, Consumer<RpcRequest> handler) {
     byte[] body = request.body();
-    if (request.callerRole() == Role.WATCH
-        && !world.pins().get().counts(request.caller())) {
+    if (request.callerRole() == Role.WATCH && !world.pins().get().counts(request.caller())) {
       request.decline("the payment side has not pinned this watch");
       return;
     }
@@ -372,7 +367,9 @@ public final class Ledger implements AutoCloseable {
 
   private boolean wouldGrant(RpcRequest request) {
     try {
-      return requireNonNull(machine).spending().wouldGrant(LedgerWire.BUNDLES.decode(request.body()));
+      return requireNonNull(machine)
+          .spending()
+          .wouldGrant(LedgerWire.BUNDLES.decode(request.body()));
     } catch (InvalidException | DamagedException unreadable) {
       // Applying the command meets the same fault, and deals with it.
       return false;
@@ -587,7 +584,8 @@ public final class Ledger implements AutoCloseable {
       behindClaims.run();
       return;
     }
-    Runnable readIfWhole = () -> (early.hasEarmarks() || guard.hasStrangers() ? behindClaims : read).run();
+    Runnable readIfWhole =
+        () -> (early.hasEarmarks() || guard.hasStrangers() ? behindClaims : read).run();
     replica
         .awaitCurrent()
         .thenAccept(current -> world.loop().execute(current ? readIfWhole : decline));
@@ -652,7 +650,8 @@ public final class Ledger implements AutoCloseable {
     public void offerWitnessed(Command command, Consumer<Boolean> witnessed) {
       Runnable failed = () -> witnessed.accept(false);
       if (!guard.hasWitness()
-          || !batcher.offer(new Call(command, _ -> guard.whenWitnessed(witnessed), failed, failed))) {
+          || !batcher.offer(
+              new Call(command, _ -> guard.whenWitnessed(witnessed), failed, failed))) {
         failed.run();
       }
     }

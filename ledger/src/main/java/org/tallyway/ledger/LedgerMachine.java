@@ -1,6 +1,5 @@
 package org.tallyway.ledger;
 
-import org.tallyway.ledger.store.Roster;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -9,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.tallyway.ledger.rules.Checking;
 import org.tallyway.ledger.rules.Departing;
@@ -20,6 +20,7 @@ import org.tallyway.ledger.store.BankRegister;
 import org.tallyway.ledger.store.ClaimStore;
 import org.tallyway.ledger.store.Origin;
 import org.tallyway.ledger.store.Resumption;
+import org.tallyway.ledger.store.Roster;
 import org.tallyway.ledgerapi.Bundle;
 import org.tallyway.ledgerapi.Departure;
 import org.tallyway.ledgerapi.EarlyClient;
@@ -124,6 +125,8 @@ final class LedgerMachine implements StateMachine<List<Optional<byte[]>>> {
           switch (command.type()) {
             case PRESENT -> present(LedgerWire.BUNDLES.decode(body));
             case SETTLE -> done(this::settle, LedgerWire.SETTLEMENTS.decode(body));
+            case SETTLE_DESPITE_BAR ->
+                done(spending::settleDespiteBar, LedgerWire.SETTLEMENTS.decode(body));
             case BEGIN_CHECK -> done(checking::begin, LedgerWire.BEGIN_CHECK.decode(body));
             case FINISH_CHECK -> done(checking::finish, LedgerWire.FINISH_CHECK.decode(body));
             case FOUND -> done(store::found, Decoder.parse(body, Origin::decode));
@@ -143,7 +146,9 @@ final class LedgerMachine implements StateMachine<List<Optional<byte[]>>> {
             case LINK -> done(earmarking::follow, Decoder.parse(body, Earmarking.Link::decode));
             case EARMARK -> earmark(EarlyClient.EARMARKS.decode(body));
             case WITHDRAW -> done(earmarking::withdraw, LedgerWire.SLOTS.decode(body));
-            case SHARE -> share(LedgerWire.ATTEMPT.decode(body));
+            case SHARE -> share(spending::share, LedgerWire.ATTEMPT.decode(body));
+            case SHARE_DESPITE_BAR ->
+                share(spending::shareDespiteBar, LedgerWire.ATTEMPT.decode(body));
             case DEPART -> depart(LedgerWire.DEPARTURES.decode(body));
             case EXECUTE_LATE -> executeLate(LedgerWire.LATE_EXECUTION.decode(body));
             case ENROL ->
@@ -179,9 +184,9 @@ final class LedgerMachine implements StateMachine<List<Optional<byte[]>>> {
     store.resume(order);
   }
 
-  private Supplier<byte[]> share(HeldAttempt held) {
+  private Supplier<byte[]> share(Predicate<HeldAttempt> rule, HeldAttempt held) {
     InvalidException.require(!store.history().isRolledBack(), "the shard was rolled back");
-    return () -> LedgerWire.YES_OR_NO.encode(spending.share(held));
+    return () -> LedgerWire.YES_OR_NO.encode(rule.test(held));
   }
 
   private void settle(Settlements settlements) {

@@ -1,9 +1,9 @@
 package org.tallyway.ledger;
 
-import org.tallyway.protocol.crypto.PublicKey;
-import java.util.Set;
 import java.security.SecureRandom;
+import java.util.Set;
 import org.tallyway.ledgerapi.AgreedPins;
+import org.tallyway.protocol.crypto.PublicKey;
 import org.tallyway.replication.Replications;
 import org.tallyway.replication.practice.WarmStart;
 import org.tallyway.runtime.NodeContext;
@@ -35,7 +35,8 @@ public final class LedgerNode {
                 context.newWorker("ledger-store"),
                 new DiskDirectory(config.dataDir().resolve(Ledger.EARLY_RECEIPTS)),
                 context.newWorker("ledger-early"),
-                () -> Pins.of(context.trust().nodes(Role.WATCH), own, pins::counts, pins::isRuledOut),
+                () ->
+                    Pins.of(context.trust().nodes(Role.WATCH), own, pins::counts, pins::isRuledOut),
                 () -> context.trust().nodes(Role.BOARD).stream().map(Node::name).toList(),
                 new SecureRandom(),
                 context.metrics()));

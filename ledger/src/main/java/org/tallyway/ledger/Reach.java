@@ -1,11 +1,11 @@
 package org.tallyway.ledger;
 
-import java.util.Set;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.tallyway.ledgerapi.LedgerWire;

@@ -1,8 +1,5 @@
 package org.tallyway.ledger;
 
-import org.tallyway.replication.Replica.Holding;
-import org.tallyway.ledger.store.Roster;
-import java.util.function.LongConsumer;
 import java.lang.System.Logger;
 import java.time.Duration;
 import java.util.LinkedHashSet;
@@ -10,13 +7,16 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.tallyway.ledger.store.History;
 import org.tallyway.ledger.store.Resumption;
+import org.tallyway.ledger.store.Roster;
 import org.tallyway.ledgerapi.Mark;
 import org.tallyway.ledgerapi.ShardState;
 import org.tallyway.replication.Outcome;
 import org.tallyway.replication.Replica;
+import org.tallyway.replication.Replica.Holding;
 import org.tallyway.runtime.rpc.RpcRequest;
 
 /**

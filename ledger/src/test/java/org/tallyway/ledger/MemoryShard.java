@@ -1,16 +1,16 @@
 package org.tallyway.ledger;
 
-import org.tallyway.protocol.crypto.SigningKey;
-import org.tallyway.protocol.crypto.PublicKey;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.SplittableRandom;
-import java.util.HashSet;
-import java.util.TreeMap;
-import java.util.Map;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import org.tallyway.protocol.crypto.PublicKey;
+import org.tallyway.protocol.crypto.SigningKey;
 import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.metrics.Metrics;
@@ -65,6 +65,7 @@ public record MemoryShard(
   }
 
   private static PublicKey keyOf(String watch) {
-    return KEYS.computeIfAbsent(watch, _ -> SigningKey.generate(new SplittableRandom(watch.hashCode())).publicKey());
+    return KEYS.computeIfAbsent(
+        watch, _ -> SigningKey.generate(new SplittableRandom(watch.hashCode())).publicKey());
   }
 }

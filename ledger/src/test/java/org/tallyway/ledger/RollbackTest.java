@@ -1,7 +1,5 @@
 package org.tallyway.ledger;
 
-import org.tallyway.ledgerapi.HeldAttempt;
-import org.tallyway.spend.Earmark;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -17,7 +15,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.tallyway.ledgerapi.Bundle;
+import org.tallyway.ledgerapi.DoubtQuery;
 import org.tallyway.ledgerapi.FoundingCall;
+import org.tallyway.ledgerapi.HeldAttempt;
 import org.tallyway.ledgerapi.LedgerClient;
 import org.tallyway.ledgerapi.Settlements;
 import org.tallyway.ledgerapi.ShardState;
@@ -31,6 +31,8 @@ import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.metrics.Metrics;
 import org.tallyway.spend.AttemptNumber;
+import org.tallyway.spend.Earmark;
+import org.tallyway.spend.OpenClaim;
 import org.tallyway.spend.Presentation;
 import org.tallyway.spend.Presentation.SealCheck;
 import org.tallyway.spend.Settlement;
@@ -464,6 +466,34 @@ class RollbackTest {
   }
 
   @Test
+  void anAttemptThatWasHeldInTheCopyIsNeitherSentAgainNorCalledRejected() {
+    List.of(1, 2, 3).forEach(slot -> assertThat(claim(slot)).isEqualTo(GRANTED));
+    long first = heldAttempt(1);
+    assertThat(share(2, heldAttempt(2))).isTrue();
+    MemoryGroup old = group.copy(outside);
+    settle(new Settlement(slot(1), first, Ending.RELEASED));
+    assertThat(claim(1)).isEqualTo(GRANTED);
+    startColdOn(old);
+    resume();
+
+    assertThat(share(1, first)).isFalse();
+    assertThat(share(2, heldAttempt(2))).isFalse();
+    settle(new Settlement(slot(1), first, Ending.REJECTED));
+    assertForgotten(1);
+    var listed = new CompletableFuture<Optional<List<OpenClaim>>>();
+    gateway.doubts(0, new DoubtQuery(List.of(), slot(2), 10), listed::complete);
+    assertThat(clock.await(listed).orElseThrow()).hasSize(2).allMatch(OpenClaim::isForgotten);
+    settle(Settlement.ofForgotten(slot(2), Ending.RELEASED));
+    assertThat(share(2, heldAttempt(2))).isTrue();
+    settle(Settlement.ofForgotten(slot(3), Ending.EXECUTED));
+    assertThat(claim(3)).contains(new SlotState.Settled(Fate.EXECUTED));
+
+    settle(Settlement.ofForgotten(slot(1), Ending.RELEASED));
+    assertThat(claim(1)).isEqualTo(GRANTED);
+    assertThat(share(1, heldAttempt(1))).isTrue();
+  }
+
+  @Test
   void aColdLeaderThatOneWatchDoesNotListHandsOverToAReplicaThatItDoes() {
     listedByWatches.put("west", List.of("ledger-c"));
     startColdOn(group.copy(outside));
@@ -503,7 +533,8 @@ class RollbackTest {
   /** A copy of the group gets further, as the others do while their leader is frozen. */
   private void goOnElsewhereWitnessedBy(String watch) {
     SimulatedLoop loop = clock.newLoop();
-    var shard = new MemoryShard(loop, network, group.copy(loop), () -> List.of(watch), BOARD, random);
+    var shard =
+        new MemoryShard(loop, network, group.copy(loop), () -> List.of(watch), BOARD, random);
     var other = new Ledger(new Ledger.Shard(0, 1), shard.worldOf("ledger-d", new Metrics()));
     listedByWatches.put(watch, List.of("ledger-d"));
     pause();
@@ -528,10 +559,19 @@ class RollbackTest {
     var leaf = new Hash(1, slot, 0, 0);
     gateway.early().earmark(0, List.of(new Earmark(slot(slot), leaf, "bank-0", 7)), () -> {});
     clock.runFor(Duration.ofMillis(10));
-    var claim = new Presentation(slot(slot), leaf, SealCheck.NOT_MADE, new Presentation.Claim("bank-0", 8));
+    var claim =
+        new Presentation(slot(slot), leaf, SealCheck.NOT_MADE, new Presentation.Claim("bank-0", 8));
     var states = new CompletableFuture<Optional<List<SlotState>>>();
-    gateway.early().claim(0, List.of(new Bundle(List.of(claim), new byte[20])), (reply, _) -> states.complete(reply));
-    return clock.await(states).map(List::getFirst).filter(state -> !(state instanceof SlotState.Open));
+    gateway
+        .early()
+        .claim(
+            0,
+            List.of(new Bundle(List.of(claim), new byte[20])),
+            (reply, _) -> states.complete(reply));
+    return clock
+        .await(states)
+        .map(List::getFirst)
+        .filter(state -> !(state instanceof SlotState.Open));
   }
 
   private void assertRolledBack() {

@@ -90,6 +90,27 @@ public final class LedgerRule {
     return unlessForgotten(slot, verdictOf(slot.state()));
   }
 
+  /**
+   * Applies the bar to a settlement, and gives what is left to apply. An attempt that is held under
+   * the bar may have had a successor that was forgotten. So its rejection ends only that attempt. A
+   * person's word on the slot ends it too, or lifts the bar and leaves it to its bank.
+   */
+  public static Settlement underBar(Slot slot, Settlement given) {
+    if (!given.isOfForgotten()) {
+      return given.ending() == Ending.REJECTED && slot.isBarred()
+          ? new Settlement(given.slot(), given.attempt(), Ending.RELEASED)
+          : given;
+    }
+    if (slot.state() != HELD || !slot.isBarred()) {
+      return given;
+    }
+    if (given.ending() == Ending.RELEASED) {
+      slot.unbar();
+      return given;
+    }
+    return new Settlement(given.slot(), slot.attempt(), given.ending());
+  }
+
   /** Ends the held attempt, and says whether it did. A word on any other attempt comes too late. */
   public static boolean settle(Slot slot, long attempt, Ending ending) {
     ClaimState state = slot.state();
@@ -137,8 +158,16 @@ public final class LedgerRule {
     return true;
   }
 
-  /** Lets any gateway send the held attempt under its key, and says whether that is now so. */
+  /**
+   * Lets any gateway send the held attempt under its key, and says whether that is now so. Under
+   * the bar, the attempt may have been released and its receipt spent since.
+   */
   public static boolean share(Slot slot, long attempt) {
+    return !slot.isBarred() && shareDespiteBar(slot, attempt);
+  }
+
+  /** For replaying the logs of release 0.2.0. */
+  public static boolean shareDespiteBar(Slot slot, long attempt) {
     if (slot.state() != HELD || !AttemptNumber.isSameTry(slot.attempt(), attempt)) {
       return false;
     }

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.tallyway.runtime.store.Directory;
 import org.tallyway.runtime.store.FileWork;
 import org.tallyway.runtime.store.KeyValue;
@@ -26,6 +27,21 @@ public final class MemoryDisk {
   public static final class Contents {
     private final List<MemoryKeyValue> keyValues = new ArrayList<>();
     private final List<MemoryDirectory> directories = new ArrayList<>();
+
+    /** Makes a copy of a running node's tree name its stores as they are now, and not later. */
+    public void freeze(Path tree) {
+      try (Stream<Path> files = Files.walk(tree)) {
+        for (Path file : files.filter(Files::isRegularFile).sorted().toList()) {
+          if (file.endsWith(KEY_VALUE)) {
+            place(file, keyValues, find(file, keyValues).orElseThrow().afterCrash());
+          } else if (file.endsWith(DIRECTORY)) {
+            place(file, directories, find(file, directories).orElseThrow().afterCrash());
+          }
+        }
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
   }
 
   private final Contents contents;

@@ -45,7 +45,10 @@ final class Answers {
       new Retry(
           Delay.AWAITING_AUDIT, "No watch or log node gave a proof for this receipt's slot.", 250);
   static final Retry LEDGER_UNREACHABLE =
-      new Retry(Delay.LEDGER_UNREACHABLE, "This gateway cannot reach the ledger's quorum, or no pinned watch witnesses it.", 100);
+      new Retry(
+          Delay.LEDGER_UNREACHABLE,
+          "This gateway cannot reach the ledger's quorum, or no pinned watch witnesses it.",
+          100);
   static final Retry BANK_DOWN =
       new Retry(Delay.BANK_DOWN, "The bank is not taking transfers.", 500);
   static final Retry RAIL_REFUSED =

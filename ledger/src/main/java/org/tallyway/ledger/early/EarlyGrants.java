@@ -20,8 +20,9 @@ import org.tallyway.spend.Presentation;
 import org.tallyway.spend.SlotState;
 
 /**
- * A leader's side of {@link Earmarking}. It grants an earmark that a quorum and a witness have synced, once, to
- * whichever gateway first shows the signed receipt, as soon as its own disk has that receipt.
+ * A leader's side of {@link Earmarking}. It grants an earmark that a quorum and a witness have
+ * synced, once, to whichever gateway first shows the signed receipt, as soon as its own disk has
+ * that receipt.
  *
  * <p>That is safe only if nothing that could end the earmark is ahead of the claim in the log. So
  * its {@link Offers} must hear of every presentation, check and withdrawal as it is queued. Used on

@@ -10,11 +10,14 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BiPredicate;
 import java.util.function.LongSupplier;
 import org.tallyway.ledger.store.ClaimStore;
+import org.tallyway.ledger.store.StoredSlot;
 import org.tallyway.ledger.store.WholeClaim;
 import org.tallyway.ledgerapi.DoubtQuery;
 import org.tallyway.ledgerapi.HeldAttempt;
 import org.tallyway.protocol.payment.Run;
 import org.tallyway.protocol.payment.SlotId;
+import org.tallyway.spend.AttemptNumber;
+import org.tallyway.spend.ClaimState;
 import org.tallyway.spend.OpenClaim;
 import org.tallyway.spend.Settlement;
 
@@ -64,7 +67,10 @@ public final class OpenClaims {
     long now = nanoTime.getAsLong();
     forgetUnswept(now);
     if (query.banks().isEmpty()) {
-      return held(query, (slot, claim) -> isOverdue(slot, claim) && !isPending(slot, claim.bank()));
+      return held(query, (slot, claim) -> isOverdue(slot, claim) && !isPending(slot, claim.bank()))
+          .stream()
+          .map(this::forAPerson)
+          .toList();
     }
     // A sweep names its banks, and fences an orphan at once.
     query.banks().stream()
@@ -129,6 +135,21 @@ public final class OpenClaims {
     if (pending != null) {
       pending.remove(settlement.slot());
     }
+  }
+
+  /** Under the bar, the first question is what else became of the slot. */
+  private OpenClaim forAPerson(OpenClaim held) {
+    boolean barred =
+        store.bar().covers(held.slot())
+            && new StoredSlot(store, held.slot(), nanoTime.getAsLong()).state() == ClaimState.HELD;
+    return barred
+        ? new OpenClaim(
+            held.slot(),
+            held.bank(),
+            AttemptNumber.FORGOTTEN.bits(),
+            held.ageMillis(),
+            held.attention())
+        : held;
   }
 
   private boolean takeTurnToAsk(SlotId slot, String bank) {

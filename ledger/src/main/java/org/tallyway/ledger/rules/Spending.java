@@ -102,12 +102,22 @@ public final class Spending {
   }
 
   public void settle(Settlements settlements) {
+    settle(settlements, true);
+  }
+
+  /** Applies settlements that release 0.2.0 left in the Raft log. */
+  public void settleDespiteBar(Settlements settlements) {
+    settle(settlements, false);
+  }
+
+  private void settle(Settlements settlements, boolean heedsBar) {
     if (settlements.all().isEmpty()) {
       return;
     }
     StoredSlot slot = at(settlements.all().getFirst().slot());
-    for (Settlement settlement : settlements.all()) {
-      WholeClaim before = slot.moveTo(settlement.slot()).whole();
+    for (Settlement given : settlements.all()) {
+      WholeClaim before = slot.moveTo(given.slot()).whole();
+      Settlement settlement = heedsBar ? LedgerRule.underBar(slot, given) : given;
       boolean ended =
           settlement.isOfForgotten()
               ? LedgerRule.settleForgotten(slot, settlement.ending())
@@ -147,6 +157,11 @@ public final class Spending {
   /** Lets any gateway send a held attempt, and says whether that is now so. */
   public boolean share(HeldAttempt asked) {
     return LedgerRule.share(at(asked.slot()), asked.attempt());
+  }
+
+  /** The same as release 0.2.0 applied it. */
+  public boolean shareDespiteBar(HeldAttempt asked) {
+    return LedgerRule.shareDespiteBar(at(asked.slot()), asked.attempt());
   }
 
   /** A slot's state, whichever receipt it belongs to. */

@@ -1,15 +1,15 @@
 package org.tallyway.replication.leader;
 
-import org.tallyway.replication.Replica.Holding;
-import java.util.ArrayList;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.LongConsumer;
 import java.util.function.ToLongFunction;
+import org.tallyway.replication.Replica.Holding;
 import org.tallyway.replication.consensus.Consensus;
 import org.tallyway.replication.log.GroupLog;
 import org.tallyway.replication.model.Anchor;

@@ -26,7 +26,6 @@ import org.tallyway.sandbox.bank.AttemptId;
 import org.tallyway.sandbox.bank.Instruction;
 import org.tallyway.simulator.Journal;
 import org.tallyway.simulator.cluster.Deployment;
-import org.tallyway.spend.AttemptNumber;
 
 /** Compares what the bank executes with the receipts, the audit, and what gateways have said. */
 public final class Transfers {
@@ -37,9 +36,6 @@ public final class Transfers {
 
   /** The id of the decision that was executed under each reference. */
   private final Map<String, String> executed = new HashMap<>();
-
-  /** The number of the attempt that was executed under each reference. */
-  private final Map<String, Long> executedAttempts = new HashMap<>();
 
   /** The decisions of which a gateway has said that they never were nor will be executed. */
   private final Set<String> writtenOff = new HashSet<>();
@@ -53,6 +49,7 @@ public final class Transfers {
   private final Map<SlotId, RawEntry> audited = new HashMap<>();
 
   private final long[] vouchedWindows;
+  private boolean resumed;
 
   Transfers(Deployment deployment, BoardHistory board, Receipts receipts, Journal journal) {
     this.deployment = deployment;
@@ -90,10 +87,17 @@ public final class Transfers {
     return Ruling.NOT_EXECUTED;
   }
 
-  /** Whether the bank paid this reference under another attempt. Sharing one makes no other. */
-  public boolean wasPaidByAnother(String reference, long attempt) {
-    Long paid = executedAttempts.get(reference);
-    return paid != null && !AttemptNumber.isSameTry(paid, attempt);
+  public void noteResumption() {
+    resumed = true;
+  }
+
+  /**
+   * Of two receipts for a paid slot, a shard that has resumed can speak only for the sealed one.
+   */
+  public boolean isUnknowable(Receipt receipt) {
+    return resumed
+        && receipt.open().id().endsWith("-forged")
+        && executed.containsKey(receipts.reference(receipt));
   }
 
   public boolean wasRuledRejected(Receipt receipt) {
@@ -123,7 +127,6 @@ public final class Transfers {
 
   void executed(AttemptId attempt, Instruction instruction) {
     String reference = attempt.reference();
-    executedAttempts.put(reference, attempt.number());
     String id = instruction.id();
     journal.note("executed", id + " " + reference);
     journal.check(

@@ -126,6 +126,10 @@ public final class Engine {
               if (result != null && result.isFinal()) {
                 judge(receipt, result);
                 done.run();
+              } else if (result instanceof PaymentResult.InDoubt
+                  && referee.transfers.isUnknowable(receipt)) {
+                journal.note("forgery left in doubt", decision.id());
+                done.run();
               } else if (result instanceof PaymentResult.InDoubt(String reference)
                   && decision.bank().equals(Deployment.UNFENCED_BANK)) {
                 doubts.lists(

@@ -25,7 +25,6 @@ import org.tallyway.simulator.Journal;
 import org.tallyway.simulator.Promise;
 import org.tallyway.simulator.checks.Referee;
 import org.tallyway.simulator.cluster.Cluster;
-import org.tallyway.simulator.cluster.Deployment;
 import org.tallyway.simulator.cluster.Host;
 import org.tallyway.spend.AttemptNumber;
 
@@ -81,13 +80,14 @@ public final class Steward {
       resume(leader);
     } else if (state == ShardState.WAITING
         && loop.nanoTime() - startedAt > WAIT_BEFORE_FORCE.toNanos()
-        && hosts(Role.WATCH).stream().allMatch(Host::hasLostADisk)) {
+        && hosts(Role.WATCH).stream().anyMatch(Host::hasLostADisk)) {
       resume(leader);
     }
   }
 
   private void resume(Host leader) {
     journal.note("resumed a shard", leader);
+    referee.transfers.noteResumption();
     List<Long> reserved =
         referee.board.newest().lanes().stream().map(LaneStatus::reservedWindows).toList();
     byte[] order =
@@ -110,20 +110,10 @@ public final class Steward {
         Request.get(gateway.url(), "/v1/doubts", PERIOD),
         page -> {
           DoubtPage.read(page).doubts().stream()
-              .filter(listed -> listed.doubt().isForgotten() || isOvertaken(listed))
+              .filter(listed -> listed.doubt().isForgotten())
               .forEach(listed -> rule(gateway, listed));
           settleFromStatement(gateway);
         });
-  }
-
-  /**
-   * An old copy may hold an attempt that was later given up and followed by another. A bank without
-   * fences can never free it, and only the statement shows the payment. An attempt that was itself
-   * executed is left to the gateways, which must find that out by asking.
-   */
-  private boolean isOvertaken(DoubtPage.Listed listed) {
-    return listed.doubt().bank().equals(Deployment.UNFENCED_BANK)
-        && referee.transfers.wasPaidByAnother(listed.reference(), listed.doubt().attempt());
   }
 
   /**

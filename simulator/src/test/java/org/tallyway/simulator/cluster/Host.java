@@ -37,6 +37,7 @@ public final class Host {
   private int upsets;
   private boolean lostState;
   private boolean lostADisk;
+  private boolean restored;
   private boolean rolledBack;
 
   Host(Cluster cluster, Node node) {
@@ -219,18 +220,22 @@ public final class Host {
     lostADisk = true;
     FileWork.orHalt("empty a disk", () -> FileTrees.delete(dataDir));
     if (restore && Files.exists(backup)) {
+      restored = true;
       Worlds.copyTree(backup, dataDir);
     }
   }
 
   /**
-   * Copies the disk of a stopped node that has been started before. The result puts the copy back,
-   * once the node is stopped again.
+   * Copies the disk of a node that has been started before, at one moment. The result puts the copy
+   * back, once the node is stopped again.
    */
   public Runnable keepForRollback() {
     Path copy = cluster.root.resolve(name() + ".kept");
     boolean copyLacksState = lostState;
     Worlds.copyTree(dataDir, copy);
+    if (running()) {
+      cluster.contents.freeze(copy);
+    }
     return () -> {
       rolledBack = true;
       // No real connection outlives its process, and these would come from a future now undone.
@@ -249,6 +254,10 @@ public final class Host {
 
   public boolean hasLostADisk() {
     return lostADisk;
+  }
+
+  public boolean wasRestored() {
+    return restored;
   }
 
   boolean diskLow() {

@@ -1,7 +1,5 @@
 package org.tallyway.simulator.cluster;
 
-import org.tallyway.ledger.Pins;
-import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import java.nio.file.Path;
@@ -12,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
@@ -47,6 +46,7 @@ import org.tallyway.gateway.pay.PaymentsUnderWay;
 import org.tallyway.gateway.pay.ServedBank;
 import org.tallyway.gateway.pay.World;
 import org.tallyway.ledger.Ledger;
+import org.tallyway.ledger.Pins;
 import org.tallyway.ledger.ShardRoutes;
 import org.tallyway.ledgerapi.ClaimAudit;
 import org.tallyway.ledgerapi.LedgerClient;
@@ -212,7 +212,9 @@ final class Shells {
                 life.newWriter(),
                 life.disk.directory(life.dataDir.resolve(Ledger.EARLY_RECEIPTS)),
                 life.newWriter(),
-                () -> Pins.of(life.deployment.trust().nodes(Role.WATCH), Set.of(), _ -> true, _ -> false),
+                () ->
+                    Pins.of(
+                        life.deployment.trust().nodes(Role.WATCH), Set.of(), _ -> true, _ -> false),
                 () -> life.host.heard().nodes(Role.BOARD).stream().map(Node::name).toList(),
                 life.random,
                 life.metrics));

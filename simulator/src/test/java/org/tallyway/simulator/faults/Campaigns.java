@@ -90,30 +90,49 @@ record Campaigns(Cluster cluster, Dice dice, Timeline timeline, Blows blows) {
   }
 
   /**
-   * Stops a shard, copies its disks, lets it run, and puts the copies back. That may go unnoticed
-   * if a witness has lost its disk too, so then they stay where they are.
+   * Copies a shard's disks, lets it run, and puts the copies back. It may be running as they are
+   * taken, with some or all watches cut off from then on, and a watch may lose its disk at the end.
+   * A watch that has gone back to a backup can hide all that, so then the copies stay where they
+   * are.
    */
   void rollBack(List<Host> shard) {
     if (shard.stream().anyMatch(Host::lacksState)) {
       return;
     }
-    Runnable restart = blows.crash(shard, dice.oneIn(2));
+    List<Host> watches =
+        cluster.hosts().stream().filter(host -> host.node().role() == Role.WATCH).toList();
+    Duration time = dice.millis(500, 4000);
+    boolean running = dice.oneIn(2);
+    Runnable restart = running ? Blows::nothing : blows.crash(shard, dice.oneIn(2));
     Runnable putBack = Blows.all(shard.stream().map(Host::keepForRollback).toList());
     restart.run();
+    if (running) {
+      List<Host> deaf = dice.oneIn(2) ? watches : dice.someOf(watches);
+      timeline.hold(
+          "UNWITNESSED", deaf, time, () -> blows.partition(Blows.names(deaf), Blows.names(shard)));
+    }
     timeline.after(
-        dice.millis(500, 4000),
+        time,
         () -> {
-          if (cluster.hosts().stream()
-              .noneMatch(host -> host.node().role() == Role.WATCH && host.hasLostADisk())) {
+          if (watches.stream().anyMatch(Host::wasRestored)) {
+            return;
+          }
+          timeline.hold(
+              "ROLLBACK",
+              shard,
+              dice.millis(0, 300),
+              () -> {
+                Runnable start = blows.crash(shard, dice.oneIn(2));
+                putBack.run();
+                return start;
+              });
+          if (dice.oneIn(3)) {
+            Host watch = dice.oneOf(watches);
             timeline.hold(
-                "ROLLBACK",
-                shard,
-                dice.millis(0, 300),
-                () -> {
-                  Runnable start = blows.crash(shard, dice.oneIn(2));
-                  putBack.run();
-                  return start;
-                });
+                "ROLLBACK_BESIDE_LOST_MARKS",
+                watch,
+                dice.millis(0, 200),
+                () -> blows.replaceDisk(watch));
           }
         });
   }

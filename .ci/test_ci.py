@@ -32,6 +32,11 @@ class CiTest(unittest.TestCase):
             if any(f"  @{mark}" in file.read_text() for mark in ("Test\n", "ParameterizedTest", "Property")):
                 self.assertTrue(f".{file.stem} " in commands, file)
 
+    def test_the_readme_names_every_known_issue(self) -> None:
+        readme = (jobs.ROOT / "README.md").read_text()
+        for name in jobs.known_issues():
+            self.assertIn(f"(known-issues/{name}.py)", readme)
+
     def test_a_failure_stops_only_what_needs_it(self) -> None:
         passed, printed = self.run_all(
             Job("trial.build", "echo the cause; false"),

@@ -72,7 +72,8 @@ public final class Newcomer {
     Joining.installBoardNode(files, trust, node);
     var party = new Party(own.party().name(), List.of(Role.BOARD), own.party().authority());
     Path card = files.node(seat.name()).resolve("card.json");
-    PrivateFiles.publish(
+    // Whatever lies in a node's folder is packed as a secret.
+    PrivateFiles.write(
         card,
         JsonFiles.text(
             new Card(JsonFiles.VERSION, party, own.accountKey(), null, List.of(node), List.of())));

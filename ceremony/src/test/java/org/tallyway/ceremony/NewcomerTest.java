@@ -3,16 +3,20 @@ package org.tallyway.ceremony;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.tallyway.runtime.config.Node;
 import org.tallyway.runtime.config.Party;
 import org.tallyway.runtime.config.PartyDirectory;
+import org.tallyway.runtime.config.PrivateFiles;
 import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.config.Trust;
 
@@ -63,6 +67,19 @@ class NewcomerTest {
     assertThatThrownBy(() -> join(forged, Optional.of(later))).hasMessageContaining("differ");
     assertThat(files.trust()).doesNotExist();
     assertThat(join(later, Optional.of(later)).name()).isEqualTo("board-guild");
+  }
+
+  @Test
+  void aFurtherSeatsFolderHoldsNothingThatAPackWouldRefuse() throws IOException {
+    join(founded, Optional.empty());
+
+    Path card = Newcomer.addSeat(files, Seat.parse("board-guild-2=guild.example:7002"));
+
+    try (Stream<Path> packed = Files.list(files.node("board-guild-2"))) {
+      assertThat(packed.toList())
+          .contains(card)
+          .allSatisfy(file -> assertThat(PrivateFiles.readSecret(file, "")).isNotEmpty());
+    }
   }
 
   private Node join(Trust trust, Optional<Trust> secondCopy) {

@@ -364,6 +364,7 @@ public final class NodeContext implements AutoCloseable {
           "tallyway_certificate_expiry_time_seconds",
           "When the TLS certificate in use expires.",
           () -> (double) followed.get().certificate().getNotAfter().toInstant().getEpochSecond());
+      reportConcerns(() -> followed.get().concernAt(Instant.now()).stream().toList());
       credentials = followed;
     }
     return credentials;

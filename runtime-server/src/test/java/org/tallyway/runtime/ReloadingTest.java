@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -139,6 +141,16 @@ class ReloadingTest {
     Credentials rotated = deployment.issue(ledger.self().party(), ledger.name());
     rotated.write(file);
     assertThat(ledger.credentials().certificate()).isEqualTo(rotated.certificate());
+  }
+
+  @Test
+  void aNodeNamesItsCertificateFromAMonthBeforeItExpires() {
+    Credentials own = log.credentials();
+    Instant end = own.certificate().getNotAfter().toInstant();
+
+    assertThat(own.concernAt(end.minus(Duration.ofDays(31)))).isEmpty();
+    assertThat(own.concernAt(end.minus(Duration.ofDays(29))).orElseThrow()).contains("expires");
+    assertThat(own.concernAt(end.plusSeconds(1)).orElseThrow()).contains("expired");
   }
 
   @Test

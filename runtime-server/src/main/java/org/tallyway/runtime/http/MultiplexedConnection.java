@@ -52,7 +52,7 @@ final class MultiplexedConnection extends Connection {
             context.name(),
             null,
             new ChannelInboundHandlerAdapter() {
-              /** The library answers some frames by itself, and tells nobody. */
+              // The library answers some frames by itself, and tells nobody.
               @Override
               public void channelReadComplete(ChannelHandlerContext reading) {
                 reading.fireChannelReadComplete();

@@ -5,6 +5,8 @@ import java.security.GeneralSecurityException;
 import java.security.PrivateKey;
 import java.security.Signature;
 import java.security.cert.X509Certificate;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
@@ -14,6 +16,7 @@ import java.util.stream.Collectors;
  * rotation replaces them together.
  */
 public record Credentials(PrivateKey key, List<X509Certificate> chain) {
+  private static final Duration NOTICE = Duration.ofDays(30);
   private static final String FIX =
       "Copy it from the party's directory, or run `tallyway rotate certificates` there.";
 
@@ -60,6 +63,15 @@ public record Credentials(PrivateKey key, List<X509Certificate> chain) {
 
   public X509Certificate certificate() {
     return chain.getFirst();
+  }
+
+  /** Open connections outlive a certificate, so nothing else shows its end before a restart. */
+  public Optional<String> concernAt(Instant now) {
+    Instant end = certificate().getNotAfter().toInstant();
+    return Optional.of(
+            "Its certificate %s at %s. Run `tallyway rotate certificates` before any node restarts."
+                .formatted(end.isAfter(now) ? "expires" : "expired", end))
+        .filter(_ -> end.minus(NOTICE).isBefore(now));
   }
 
   /** Whom the certificate names. Nothing is checked. */

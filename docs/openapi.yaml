@@ -1657,6 +1657,7 @@ components:
         height: {$ref: "#/components/schemas/Count"}
         double_signers: {type: array, items: {type: string}}
         certificates: {type: array, items: {$ref: "#/components/schemas/Bytes"}}
+        records: {type: array, items: {$ref: "#/components/schemas/Bytes"}, description: "A window's proven record under the first certificate, and perhaps under the second, if the certificates alone do not show the fork."}
     Cleared:
       type: object
       required: [was_stopped]

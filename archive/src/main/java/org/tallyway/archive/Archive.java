@@ -99,14 +99,13 @@ public final class Archive implements AutoCloseable {
     byOrdinal = new OrdinalIndex(index, windows, counts);
     misnumbered = new MisnumberedIndex(index, windows);
     byTag = new TagLeaves(lane, windows, counts, byOrdinal, misnumbered);
-    var numbering = new Tally(counts);
-    ordinals = new Ordinals(numbering);
+    ordinals = new Ordinals(counts);
     writer =
         new WindowWriter(
             windows,
             new Tally(counts),
             manifest.windows(),
-            leaf -> numbering.set(leaf.tag(), leaf.ordinal(), 0));
+            leaf -> ordinals.taken(leaf.tag(), leaf.ordinal()));
   }
 
   /** Opens or creates an archive, which takes over the store and closes it. */

@@ -1,7 +1,10 @@
 package org.tallyway.archive;
 
 import java.util.List;
+import org.tallyway.archive.counts.BucketSizes;
+import org.tallyway.archive.counts.CountsMap;
 import org.tallyway.archive.counts.Tally;
+import org.tallyway.protocol.counts.CountsTree;
 import org.tallyway.protocol.crypto.Hash;
 
 /**
@@ -10,9 +13,11 @@ import org.tallyway.protocol.crypto.Hash;
  */
 public final class Ordinals {
   private final Tally tally;
+  private final BucketSizes sizes;
 
-  Ordinals(Tally tally) {
-    this.tally = tally;
+  Ordinals(CountsMap counts) {
+    tally = new Tally(counts);
+    sizes = new BucketSizes(counts);
   }
 
   /** Makes {@link #next} quicker for these tags, if it is called soon. */
@@ -31,8 +36,25 @@ public final class Ordinals {
    */
   public long next(long window, Hash tag) {
     tally.advanceTo(window);
-    long ordinal = tally.get(tag).count() + 1;
+    long last = last(tag);
+    set(tag, last, last + 1);
+    return last + 1;
+  }
+
+  /** How many tags of one bucket of the counts map have taken an ordinal. */
+  public int tagsIn(int bucket) {
+    return sizes.of(bucket);
+  }
+
+  /** Notes an ordinal that the open window already holds. */
+  void taken(Hash tag, long ordinal) {
+    set(tag, last(tag), ordinal);
+  }
+
+  private void set(Hash tag, long last, long ordinal) {
+    if (last == 0) {
+      sizes.addTo(CountsTree.bucketOf(tag));
+    }
     tally.set(tag, ordinal, 0);
-    return ordinal;
   }
 }

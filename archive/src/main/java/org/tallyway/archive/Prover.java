@@ -90,6 +90,11 @@ public final class Prover {
     return provableWindows;
   }
 
+  /** The board's record of a window that is under the certificate. */
+  public Proven<WindowRecord> record(long window) {
+    return provenRecords.apply(window);
+  }
+
   public Optional<SlotProof> slot(long slot) {
     long window = Windows.windowOf(slot);
     int index = Windows.indexOf(slot);

@@ -36,6 +36,7 @@ import org.tallyway.runtime.metrics.Metrics;
 import org.tallyway.runtime.store.AppendFile;
 import org.tallyway.watch.audit.ArchiveStore;
 import org.tallyway.watch.audit.AuditWorld;
+import org.tallyway.watch.audit.HistoryCheck;
 import org.tallyway.watch.audit.LaneWatch;
 import org.tallyway.watch.audit.SpentCheck;
 import org.tallyway.watch.board.BoardAccount;
@@ -89,6 +90,7 @@ public final class Watch {
   private final ForkAlarm alarm;
   private final DemandDesk desk;
   private final SortedMap<Integer, LaneWatch> lanes = new ConcurrentSkipListMap<>();
+  private final List<HistoryCheck> histories = new ArrayList<>();
   private final List<Runnable> listeners = new ArrayList<>();
 
   /** Opens the mirrors, which blocks, and starts. */
@@ -100,6 +102,7 @@ public final class Watch {
             world.genesis(), world.account(), world.board(), feed, world.loop(), world.metrics());
     desk = new DemandDesk(world.board(), feed, prosecutor, world.loop());
     alarm = new ForkAlarm(world.genesis(), world.alarmFile());
+    alarm.onRaise(this::tellListeners);
     world.loop().execute(this::start);
     openNewLanes();
     world.loop().execute(() -> feed.onRise(_ -> openNewLanes()));
@@ -144,12 +147,23 @@ public final class Watch {
     return alarm;
   }
 
+  /** Takes one board node's own certificate, on the loop. */
+  public void observe(Certificate certificate) {
+    alarm.observe(certificate);
+    // The feed waits for a greater height, so it hears nothing of a board that has gone back.
+    if (feed.current().isEmpty()) {
+      checkHistories(certificate);
+    }
+  }
+
   /** The newest vouch of each lane that has one. */
   public List<Signed<Vouch>> vouches() {
     return lanes.values().stream().flatMap(lane -> lane.report().vouch().stream()).toList();
   }
 
-  /** Tells {@code listener}, on the loop, whenever a lane's report has changed. */
+  /**
+   * Tells {@code listener}, on the loop, whenever a lane's report changes or the alarm is raised.
+   */
   public void onReport(Runnable listener) {
     world.loop().execute(() -> listeners.add(listener));
   }
@@ -193,13 +207,25 @@ public final class Watch {
             new Sources(lane.sources()),
             prosecutor,
             () -> !alarm.isRaised(),
-            () -> world.loop().execute(() -> listeners.forEach(Runnable::run)),
+            this::tellListeners,
             world.metrics());
     return new LaneWatch(auditWorld, lane.store());
   }
 
+  private void tellListeners() {
+    world.loop().execute(() -> listeners.forEach(Runnable::run));
+  }
+
+  private void checkHistories(Certificate certificate) {
+    histories.forEach(history -> history.check(certificate));
+  }
+
   private void start() {
-    feed.onRise(reading -> alarm.observe(reading.certificate()));
+    feed.onRise(
+        reading -> {
+          alarm.observe(reading.certificate());
+          checkHistories(reading.certificate());
+        });
     new Deadlines(world.board(), feed, prosecutor, world.loop()).start();
     var _ = new DemandResponder(world.board(), feed, world.loop(), world.readers(), this::answer);
     world
@@ -212,6 +238,7 @@ public final class Watch {
 
   private void start(int number, Loop ownLoop) {
     LaneWatch lane = lane(number).orElseThrow();
+    histories.add(new HistoryCheck(lane, ownLoop, world.board(), world.loop(), alarm));
     var _ =
         new RecordFollower(
             world.board(),

@@ -22,6 +22,7 @@ import org.tallyway.runtime.json.Json;
 import org.tallyway.runtime.json.JsonValue;
 import org.tallyway.testkit.SimulatedHttp;
 import org.tallyway.testkit.SimulatedNetwork;
+import org.tallyway.watch.board.DemandDesk;
 import org.tallyway.watch.node.DemandRoute;
 
 class DemandDeskTest {
@@ -113,5 +114,26 @@ class DemandDeskTest {
     assertInstanceOf(
         Progress.Refused.class, submit("anyone", List.of(new Demand.Range(0, 0, 1))).getFirst());
     assertEquals(List.of(), rig.board.demanded);
+  }
+
+  @Test
+  void aCrowdThatFillsTheDeskAndKeepsSendingLeavesAWorkerEveryTurn() {
+    rig.runHonestly(1);
+    DemandDesk desk = rig.watch.desk().orElseThrow();
+    int crowd = 4200;
+    Runnable burst =
+        () -> {
+          for (int caller = 0; caller < crowd; caller++) {
+            var _ = desk.submit("crowd-" + caller, List.of(anyDemand(), anyDemand()));
+          }
+        };
+    for (Demand own : List.of(anyDemand(), anyDemand())) {
+      for (int seconds = 0; !rig.board.demanded.contains(own); seconds += 5) {
+        assertTrue(seconds < 2 * crowd / 32, "the worker has had no turn");
+        burst.run();
+        submit("worker", List.of(own));
+        rig.run(5);
+      }
+    }
   }
 }

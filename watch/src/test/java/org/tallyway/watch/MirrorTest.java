@@ -142,7 +142,7 @@ class MirrorTest {
     rig.runHonestly(2);
     assertEquals(
         List.of("party-3"),
-        rig.watch.alarm().fork().orElseThrow().doubleSigners(rig.board.genesis));
+        rig.watch.alarm().fork().orElseThrow().doubleSignerNames(rig.board.genesis));
     assertFalse(rig.vouchesFor(2));
 
     rig.clock.await(rig.watch.clear());

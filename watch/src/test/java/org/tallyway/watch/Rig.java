@@ -76,6 +76,13 @@ final class Rig {
     watch = startWatch();
   }
 
+  /** Restarts the watch on the disk of another rig's. */
+  void restartWatchOn(Disk other) {
+    disk.files = other.files;
+    disk.index = other.index;
+    crashWatch();
+  }
+
   private Watch startWatch() {
     return new Watch(
         new Watch.World(

@@ -141,6 +141,11 @@ public final class CountsMap {
     return Latest.at(rows, Rows.find(rows, tag));
   }
 
+  /** How many rows a bucket has. A running seal may or may not be counted. */
+  int rowsIn(int bucket) {
+    return buckets.get(bucket).length / Rows.LONGS;
+  }
+
   /** Reads the memory that {@link #unlocked} begins with. The result means nothing. */
   long touch(Hash tag) {
     long[] rows = buckets.get(CountsTree.bucketOf(tag));

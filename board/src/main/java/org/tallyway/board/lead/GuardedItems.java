@@ -133,7 +133,7 @@ final class GuardedItems {
     }
     // One empty block may have been on its way.
     return emptyBlocks > emptyBlocksAtGrace + 1
-        || head.height() - starvedAtHeight > Block.MAX_PER_SECOND
+        || head.height() - starvedAtHeight > Shares.blocksPerTurn(kind)
         || starvedRounds > (kind == WriteKind.WINDOWS ? 2 : 8) * ROUNDS_OF_GRACE;
   }
 

@@ -1,11 +1,15 @@
 package org.tallyway.board.lead;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.EnumMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SequencedSet;
 import java.util.function.Predicate;
 import org.tallyway.board.block.Block;
 import org.tallyway.board.block.WriteKind;
@@ -21,7 +25,7 @@ final class Shares {
   /** A guaranteed part of every 20 writes. */
   enum Share {
     WINDOWS(4, WriteKind.WINDOWS),
-    /** Foundings and amendments are rare, and go first so that orders cannot hold one up. */
+    /** These take the turn in rotation, so that no sender's kind can keep another out. */
     EVIDENCE_AND_BONDS(
         1, WriteKind.FOUNDINGS, WriteKind.AMENDMENTS, WriteKind.ORDERS, WriteKind.EVIDENCE),
     ANSWERS(10, WriteKind.ANSWERS),
@@ -41,14 +45,29 @@ final class Shares {
   /** When each share's next turn falls, on a clock that advances as turns are taken. */
   private final long[] due = new long[Share.values().length];
 
+  /** Each share's kinds, the one that was served longest ago first. */
+  private final Map<Share, SequencedSet<WriteKind>> rotas = new EnumMap<>(Share.class);
+
   private long now;
+
+  Shares() {
+    for (Share share : Share.values()) {
+      rotas.put(share, new LinkedHashSet<>(share.kinds));
+    }
+  }
+
+  /** The most blocks that can pass before a kind has its turn. */
+  static int blocksPerTurn(WriteKind kind) {
+    List<WriteKind> sharing = Share.EVIDENCE_AND_BONDS.kinds;
+    return Block.MAX_PER_SECOND * (sharing.contains(kind) ? sharing.size() : 1);
+  }
 
   /** Takes the next turn among the kinds that want one. */
   Optional<WriteKind> take(Predicate<WriteKind> wants) {
     Map<Share, WriteKind> claims = new EnumMap<>(Share.class);
-    for (Share share : Share.values()) {
-      share.kinds.stream().filter(wants).findFirst().ifPresent(kind -> claims.put(share, kind));
-    }
+    rotas.forEach(
+        (share, rota) ->
+            rota.stream().filter(wants).findFirst().ifPresent(kind -> claims.put(share, kind)));
     if (claims.keySet().stream().allMatch(Share.WINDOWS::equals)) {
       // Nobody else waits, so windows owe nothing for this write, and meet a flood rested.
       now += Block.MAX_PER_SECOND;
@@ -58,7 +77,9 @@ final class Shares {
     long turn = turn(first);
     now = Math.max(now, turn);
     due[first.ordinal()] = turn + first.stride;
-    return Optional.ofNullable(claims.get(first));
+    WriteKind kind = requireNonNull(claims.get(first));
+    requireNonNull(rotas.get(first)).addLast(kind);
+    return Optional.of(kind);
   }
 
   private long turn(Share share) {

@@ -70,4 +70,15 @@ class TurnsTest {
   private static List<Ticket> take(WaitingRoom room, int count) {
     return Stream.generate(() -> room.takeIf(_ -> true).orElseThrow()).limit(count).toList();
   }
+
+  @Test
+  void kindsThatShareATurnTakeItInRotation() {
+    assertThat(turns(Set.of(WriteKind.ORDERS, WriteKind.EVIDENCE)))
+        .isEqualTo(Map.of(WriteKind.ORDERS, 30L, WriteKind.EVIDENCE, 30L));
+    Set<WriteKind> sharing =
+        Set.of(WriteKind.FOUNDINGS, WriteKind.AMENDMENTS, WriteKind.ORDERS, WriteKind.EVIDENCE);
+    assertThat(turns(sharing))
+        .containsOnlyKeys(sharing)
+        .allSatisfy((_, n) -> assertThat(n).isEqualTo(15));
+  }
 }

@@ -1,29 +1,21 @@
 package org.tallyway.client.watch;
 
-import java.util.List;
-import org.tallyway.protocol.board.Certificate;
+import org.tallyway.protocol.board.Fork;
 import org.tallyway.protocol.genesis.Genesis;
-import org.tallyway.protocol.wire.InvalidException;
 
-/** A watch's word that the board has certified two states at one height. */
+/** A watch's word that the board has certified two histories. */
 public final class ForkReported extends RuntimeException {
   private static final long serialVersionUID = 1;
 
-  private final transient List<Certificate> certificates;
+  private final transient Fork fork;
 
-  public ForkReported(List<Certificate> certificates) {
+  public ForkReported(Fork fork) {
     super("the watch reports that the board has forked", null, false, false);
-    this.certificates = List.copyOf(certificates);
+    this.fork = fork;
   }
 
   /** Whether the certificates bear the watch out, so that its word alone can stop nothing. */
   public boolean isProved(Genesis genesis) {
-    try {
-      certificates.forEach(certificate -> certificate.verify(genesis));
-      return certificates.size() == 2
-          && !certificates.getFirst().doubleSigners(certificates.getLast()).isEmpty();
-    } catch (InvalidException forged) {
-      return false;
-    }
+    return fork.isProved(genesis);
   }
 }

@@ -6,9 +6,12 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.tallyway.protocol.board.Certificate;
+import org.tallyway.protocol.board.Fork;
 import org.tallyway.protocol.genesis.Signed;
 import org.tallyway.protocol.window.Vouch;
+import org.tallyway.protocol.window.WindowRecord;
 import org.tallyway.protocol.wire.Decoder;
+import org.tallyway.protocol.wire.InvalidException;
 import org.tallyway.runtime.http.HttpClient;
 import org.tallyway.runtime.http.HttpResult;
 import org.tallyway.runtime.http.Problem;
@@ -68,10 +71,20 @@ public record HttpWatch(HttpClient http, URI url, int processes) implements Watc
 
   private static List<Signed<Vouch>> readVouches(JsonValue body) {
     if (body.has("fork")) {
-      throw new ForkReported(
-          body.get("fork")
-              .list("certificates", each -> Decoder.parse(each.bytes(), Certificate::decode)));
+      throw new ForkReported(readFork(body.get("fork")));
     }
     return body.get("lanes").list().stream().flatMap(lane -> vouchIn(lane).stream()).toList();
+  }
+
+  private static Fork readFork(JsonValue fork) {
+    List<Certificate> pair =
+        fork.list("certificates", each -> Decoder.parse(each.bytes(), Certificate::decode));
+    InvalidException.require(pair.size() == 2, "a fork has two certificates");
+    return new Fork(
+        pair.getFirst(),
+        pair.getLast(),
+        fork.has("records")
+            ? fork.list("records", each -> Decoder.parse(each.bytes(), WindowRecord::decodeProven))
+            : List.of());
   }
 }

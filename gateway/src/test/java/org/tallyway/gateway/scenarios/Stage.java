@@ -27,6 +27,7 @@ import org.tallyway.protocol.archive.EntryPage;
 import org.tallyway.protocol.archive.LeavesRequest;
 import org.tallyway.protocol.board.AccountOrder;
 import org.tallyway.protocol.board.Certificate;
+import org.tallyway.protocol.board.Fork;
 import org.tallyway.protocol.board.KeySchedule;
 import org.tallyway.protocol.board.LaneStatus;
 import org.tallyway.protocol.board.PartySignature;
@@ -238,7 +239,7 @@ final class Stage implements BoardApi, ArchiveApi, WatchApi {
       Certificate one = signed(status(1, Standing.ACTIVE));
       Certificate other = signed(status(1, Standing.SUSPENDED));
       return CompletableFuture.failedFuture(
-          new CompletionException(new ForkReported(List.of(one, other))));
+          new CompletionException(new ForkReported(new Fork(one, other))));
     }
     return CompletableFuture.completedFuture(vouches);
   }

@@ -3,6 +3,7 @@ package org.tallyway.log.issue;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -25,6 +26,7 @@ import org.tallyway.log.state.Terms;
 import org.tallyway.log.store.LaneStore;
 import org.tallyway.log.windows.Obstacle;
 import org.tallyway.log.windows.WindowKeeper;
+import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.replication.Batcher;
 import org.tallyway.replication.Outcome;
 import org.tallyway.runtime.Loop;
@@ -35,9 +37,22 @@ import org.tallyway.runtime.Loop;
  * applying a command returned, so no receipt leaves before a quorum has synced its decision.
  */
 public final class Issuer {
-  /** New decisions from one request, none of whose ids has a slot below {@code absentBelow}. */
+  /**
+   * New decisions from one request, none of whose ids has a slot below {@code absentBelow}.
+   *
+   * @param rows what it holds in {@link NewAccounts}
+   */
   private record Submission(
-      List<Ticket> tickets, Priority priority, int bytes, long absentBelow, Executor front) {}
+      List<Ticket> tickets,
+      Priority priority,
+      int bytes,
+      long absentBelow,
+      Executor front,
+      List<Hash> rows) {
+    Submission of(List<Ticket> some, List<Hash> held) {
+      return new Submission(some, priority, bytes, absentBelow, front, held);
+    }
+  }
 
   /**
    * One round at a time. A round costs the same however little it carries, and so does each call
@@ -53,6 +68,7 @@ public final class Issuer {
   private final PayoutRules rules;
   private final Repeats repeats;
   private final Guesser guesser;
+  private final NewAccounts newAccounts = new NewAccounts();
   private final Batcher<Submission, List<Fate>> instant;
   private final Batcher<Submission, List<Fate>> bulkBesideInstant;
   private final Batcher<Submission, List<Fate>> bulkAlone;
@@ -154,7 +170,7 @@ public final class Issuer {
       }
     }
     if (!fresh.isEmpty()) {
-      var submission = new Submission(fresh, priority, bytes, below, front);
+      var submission = new Submission(fresh, priority, bytes, below, front, List.of());
       loop.execute(() -> admit(submission));
     }
     if (!known.isEmpty()) {
@@ -168,9 +184,26 @@ public final class Issuer {
       finishLater(submission, NoReceiptResults::noLeader);
     } else if (keeper.obstacle(machine.get().schedule()).isPresent()) {
       passOver(submission.tickets());
-    } else if (machine.get().store().behind() || !batcherFor(submission).offer(submission)) {
+    } else if (machine.get().store().behind()) {
       finishLater(submission, NoReceiptResults::overloaded);
+    } else {
+      offer(submission, machine.get());
     }
+  }
+
+  private void offer(Submission whole, LaneMachine machine) {
+    var sorted = newAccounts.sort(whole.tickets(), machine.store().archive().ordinals());
+    Submission fit = whole.of(sorted.fit(), sorted.rows());
+    if (!fit.tickets().isEmpty() && !batcherFor(fit).offer(fit)) {
+      newAccounts.release(fit.rows());
+      finishLater(fit, NoReceiptResults::overloaded);
+    }
+    if (!sorted.contested().isEmpty()) {
+      finishLater(whole.of(sorted.contested(), List.of()), NoReceiptResults::overloaded);
+    }
+    Map<Ticket, DecisionResult> refusals = new LinkedHashMap<>();
+    sorted.shutOut().forEach(each -> refusals.put(each, NoReceiptResults.fullBucket(each.id())));
+    withhold(refusals, machine.terms());
   }
 
   /** One piece of a file to a command. */
@@ -291,6 +324,7 @@ public final class Issuer {
           outcome instanceof Outcome.Applied<List<Fate>>(var fates) ? fates : List.of());
       int first = 0;
       for (Submission submission : submissions) {
+        newAccounts.release(submission.rows());
         int end = first + submission.tickets().size();
         switch (outcome) {
           case Outcome.Applied<List<Fate>>(var fates) ->

@@ -39,6 +39,11 @@ final class NoReceiptResults {
     return againstTerms(id, "bank has been retired, and takes no new decisions");
   }
 
+  /** In a lane that is added later, the account could have room. */
+  static DecisionResult fullBucket(String id) {
+    return againstTerms(id, "account is new, and its bucket of the lane's counts map is full");
+  }
+
   /** The operator may change the terms, and then only a bar stops a repeat from being paid. */
   static DecisionResult againstTerms(String id, String why) {
     return invalid(id, why + "; before you pay under another id or by hand, cancel this id");

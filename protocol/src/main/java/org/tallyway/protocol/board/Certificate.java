@@ -22,15 +22,4 @@ public record Certificate(Status status, List<PartySignature> signatures) implem
     status.seats(genesis).checkQuorum(signatures, status.signedBytes(genesis));
     return status;
   }
-
-  /** The parties that signed both of two verified certificates that differ at one height. */
-  public List<Integer> doubleSigners(Certificate other) {
-    if (status.height() != other.status.height() || status.equals(other.status)) {
-      return List.of();
-    }
-    return signatures.stream()
-        .map(PartySignature::party)
-        .filter(party -> other.signatures.stream().anyMatch(each -> each.party() == party))
-        .toList();
-  }
 }

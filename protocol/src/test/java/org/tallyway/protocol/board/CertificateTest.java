@@ -44,12 +44,13 @@ class CertificateTest {
   @Test
   void twoCertificatesForOneHeightNameWhoSignedBoth() {
     Certificate first = model.certificate();
-    assertThat(first.doubleSigners(first)).isEmpty();
+    assertThat(new Fork(first, first).isProved(model.genesis)).isFalse();
     model.timeMs++;
-    assertThat(
-            first.doubleSigners(
-                new Certificate(model.status(), model.signatures(model.status(), 1, 3, 4, 5))))
-        .containsExactly(3);
+    var fork =
+        new Fork(
+            first, new Certificate(model.status(), model.signatures(model.status(), 1, 3, 4, 5)));
+    assertThat(fork.isProved(model.genesis)).isTrue();
+    assertThat(fork.doubleSigners()).containsExactly(3);
   }
 
   @Test

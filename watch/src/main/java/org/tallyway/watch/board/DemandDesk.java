@@ -5,11 +5,9 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Objects;
-import java.util.SequencedMap;
+import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
 import org.tallyway.client.board.BoardApi;
@@ -29,8 +27,6 @@ import org.tallyway.runtime.Loop;
  * hold up the audit's own demands. It runs on one loop.
  */
 public final class DemandDesk {
-  private static final int MAX_WAITING_PER_CALLER = 16;
-  private static final int MAX_CALLERS = 4096;
   private static final int MAX_AT_BOARD = 16;
 
   /** With {@link #MAX_AT_BOARD}, this caps the desk at 32 filings a second. */
@@ -44,9 +40,7 @@ public final class DemandDesk {
   private final Prosecutor prosecutor;
   private final Loop loop;
   private final BoardSubmitter<Filing> errands;
-
-  /** Each caller's waiting demands. The caller whose turn is next comes first. */
-  private final SequencedMap<String, SequencedSet<Demand>> waiting = new LinkedHashMap<>();
+  private final Callers waiting = new Callers();
 
   /** Demands that have had their turn, oldest first. Asking after one takes no new turn. */
   private final SequencedSet<Hash> sent = new LinkedHashSet<>();
@@ -97,29 +91,23 @@ public final class DemandDesk {
     if (demand instanceof Demand.Range) {
       return new Progress.Refused("a watch files only inclusion and entry demands for others");
     }
-    SequencedSet<Demand> own = waiting.getOrDefault(caller, new LinkedHashSet<>());
-    if (own.contains(demand)) {
+    if (waiting.holds(caller, demand)) {
       return new Progress.Queued();
     }
-    if (sent.contains(demand.id())
-        || own.size() >= MAX_WAITING_PER_CALLER
-        || (own.isEmpty() && waiting.size() >= MAX_CALLERS)) {
+    if (sent.contains(demand.id()) || !waiting.add(caller, demand)) {
       return new Progress.Overloaded();
     }
-    own.add(demand);
-    waiting.putIfAbsent(caller, own);
     giveTurns();
     return new Progress.Queued();
   }
 
   private void giveTurns() {
-    while (atBoard < MAX_AT_BOARD && !waiting.isEmpty()) {
-      var turn = Objects.requireNonNull(waiting.pollFirstEntry());
-      Demand demand = turn.getValue().removeFirst();
-      if (!turn.getValue().isEmpty()) {
-        waiting.put(turn.getKey(), turn.getValue());
+    while (atBoard < MAX_AT_BOARD) {
+      Optional<Demand> next = waiting.next();
+      if (next.isEmpty()) {
+        return;
       }
-      file(demand);
+      file(next.get());
     }
   }
 

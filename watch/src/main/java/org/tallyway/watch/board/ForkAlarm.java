@@ -2,23 +2,21 @@ package org.tallyway.watch.board;
 
 import java.lang.System.Logger;
 import java.lang.System.Logger.Level;
-import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.protocol.board.Certificate;
+import org.tallyway.protocol.board.Fork;
 import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.wire.Bytes;
 import org.tallyway.protocol.wire.Decoder;
-import org.tallyway.protocol.wire.Encoder;
 import org.tallyway.protocol.wire.InvalidException;
-import org.tallyway.protocol.wire.Wire;
 import org.tallyway.runtime.store.AppendFile;
 
 /**
  * Compares the certificates that different board nodes show. Two that differ at one height name a
- * party that signed both. The pair is kept on disk until a person clears the alarm.
+ * party that signed both. The proof of any fork is kept on disk until a person clears the alarm.
  */
 public final class ForkAlarm {
   private static final Logger LOG = System.getLogger(ForkAlarm.class.getName());
@@ -26,29 +24,12 @@ public final class ForkAlarm {
   /** Several minutes of blocks. */
   private static final int REMEMBERED_HEIGHTS = 4096;
 
-  /** Two verified certificates that differ at one height. */
-  public record Fork(Certificate first, Certificate second) implements Wire {
-    static Fork decode(Decoder in) {
-      return new Fork(Certificate.decode(in), Certificate.decode(in));
-    }
-
-    @Override
-    public void encode(Encoder out) {
-      out.put(first).put(second);
-    }
-
-    public List<String> doubleSigners(Genesis genesis) {
-      return first.doubleSigners(second).stream()
-          .map(party -> first.status().seats(genesis).parties().get(party).name())
-          .toList();
-    }
-  }
-
   private final Genesis genesis;
   private final AppendFile file;
   private final NavigableMap<Long, Certificate> seen = new TreeMap<>();
   private volatile @Nullable Fork fork;
   private volatile boolean raised;
+  private volatile Runnable onRaise = () -> {};
 
   public ForkAlarm(Genesis genesis, AppendFile file) {
     this.genesis = genesis;
@@ -58,6 +39,11 @@ public final class ForkAlarm {
     if (file.soundSize(0) > 0) {
       fork = Decoder.parse(file.read(0), Fork::decode);
     }
+  }
+
+  /** Names the one listener, which is told on the thread that raises the alarm. */
+  public void onRaise(Runnable listener) {
+    onRaise = listener;
   }
 
   /** Any thread may ask. */
@@ -82,30 +68,35 @@ public final class ForkAlarm {
       if (seen.size() > REMEMBERED_HEIGHTS) {
         seen.pollFirstEntry();
       }
-    } else if (!raised) {
+    } else {
       raise(new Fork(known, certificate));
     }
   }
 
   /** Lowers the alarm. The log keeps both certificates. */
-  public void clear() {
+  public synchronized void clear() {
     file.truncate(0);
     fork = null;
     raised = false;
   }
 
-  private void raise(Fork found) {
+  /** Raises the alarm if it is down and this proves a fork. Any thread may call. */
+  public synchronized void raise(Fork found) {
+    if (raised || !found.isProved(genesis)) {
+      return;
+    }
     fork = found;
     raised = true;
     LOG.log(
         Level.ERROR,
-        "The board has forked at height %s: %s signed both of these certificates: %s"
+        "The board has forked by height %s: %s signed both of these certificates: %s"
             .formatted(
                 found.first().status().height(),
-                found.doubleSigners(genesis),
+                found.doubleSignerNames(genesis),
                 Bytes.wrap(found.toBytes()).base64()));
     file.append(found.toBytes());
     file.sync();
+    onRaise.run();
   }
 
   private boolean isTrue(Certificate certificate) {

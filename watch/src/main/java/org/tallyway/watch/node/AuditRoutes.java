@@ -15,6 +15,7 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.tallyway.client.watch.HttpWatch;
+import org.tallyway.protocol.board.Fork;
 import org.tallyway.protocol.board.Status;
 import org.tallyway.protocol.crypto.PublicKey;
 import org.tallyway.protocol.genesis.Genesis;
@@ -30,7 +31,6 @@ import org.tallyway.runtime.json.Json;
 import org.tallyway.watch.Watch;
 import org.tallyway.watch.audit.LaneReport;
 import org.tallyway.watch.audit.LaneWatch;
-import org.tallyway.watch.board.ForkAlarm;
 
 /** The audit's progress and vouches, and the route by which a person clears a stop. */
 public final class AuditRoutes {
@@ -127,7 +127,7 @@ public final class AuditRoutes {
       long windows = LaneReport.windowsIn(reports().values());
       List<Exchange> due =
           waiting.entrySet().stream()
-              .filter(each -> each.getValue().knownWindows() != windows)
+              .filter(each -> each.getValue().knownWindows() != windows || watch.alarm().isRaised())
               .map(Map.Entry::getKey)
               .toList();
       if (!due.isEmpty()) {
@@ -169,7 +169,7 @@ public final class AuditRoutes {
             out.writeEndObject();
           }
           out.writeEndArray();
-          Optional<ForkAlarm.Fork> fork = watch.alarm().fork();
+          Optional<Fork> fork = watch.alarm().fork();
           if (fork.isPresent()) {
             writeFork(out, fork.get());
           }
@@ -208,15 +208,20 @@ public final class AuditRoutes {
     out.writeEndObject();
   }
 
-  private void writeFork(JsonGenerator out, ForkAlarm.Fork fork) throws IOException {
+  private void writeFork(JsonGenerator out, Fork fork) throws IOException {
     out.writeObjectFieldStart("fork");
     out.writeNumberField("height", fork.first().status().height());
-    Json.writeList(out, "double_signers", fork.doubleSigners(genesis), JsonGenerator::writeString);
+    Json.writeList(
+        out, "double_signers", fork.doubleSignerNames(genesis), JsonGenerator::writeString);
     Json.writeList(
         out,
         "certificates",
         List.of(fork.first(), fork.second()),
         (each, certificate) -> each.writeBinary(certificate.toBytes()));
+    if (!fork.records().isEmpty()) {
+      Json.writeList(
+          out, "records", fork.records(), (each, record) -> each.writeBinary(record.toBytes()));
+    }
     out.writeEndObject();
   }
 }

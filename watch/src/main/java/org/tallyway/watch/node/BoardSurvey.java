@@ -2,6 +2,7 @@ package org.tallyway.watch.node;
 
 import java.time.Duration;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.tallyway.client.board.wire.BoardCall;
 import org.tallyway.client.board.wire.BoardCalls;
 import org.tallyway.client.board.wire.BoardTransport;
@@ -10,7 +11,6 @@ import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.wire.InvalidException;
 import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.rpc.RpcResult;
-import org.tallyway.watch.board.ForkAlarm;
 
 /** Asks every board node for its own newest certificate, since a fork shows only between nodes. */
 final class BoardSurvey {
@@ -18,7 +18,7 @@ final class BoardSurvey {
 
   private BoardSurvey() {}
 
-  static void start(BoardTransport board, Loop loop, ForkAlarm alarm) {
+  static void start(BoardTransport board, Loop loop, Consumer<Certificate> observer) {
     byte[] request = BoardCalls.STATUS.asked().toBytes(new BoardCall.Asked<>(0, false));
     loop.every(
         PERIOD,
@@ -28,7 +28,7 @@ final class BoardSurvey {
                 node,
                 BoardCalls.STATUS,
                 request,
-                result -> certificateIn(result).ifPresent(alarm::observe));
+                result -> certificateIn(result).ifPresent(observer));
           }
         });
   }

@@ -91,7 +91,7 @@ public final class WatchNode {
                 lane -> WatchTeam.holds(config.self(), lane, node.trust()),
                 lanes,
                 node.metrics()));
-    BoardSurvey.start(BoardTransport.overHttp(node::trust, http), loop, watch.alarm());
+    BoardSurvey.start(BoardTransport.overHttp(node::trust, http), loop, watch::observe);
     Optional<ShardWitnesses> witnesses = witnesses(node);
     node.reportConcerns(() -> concerns(watch));
     serve(node, watch);

@@ -76,11 +76,13 @@ public final class Testimony {
   }
 
   /**
-   * Empty while the mirror cannot give it, or is catching up from far behind. A census that lags
-   * keeps a statement unconfirmed, so a new mirror would otherwise stop them all for hours.
+   * Empty during a fork alarm, and while the mirror cannot give it or is catching up from far
+   * behind. A census that lags keeps a statement unconfirmed, so a new mirror would otherwise stop
+   * them all for hours.
    */
   public Optional<CensusPage> census(Hash tag, CensusRequest asked) {
-    if (watch.lane(asked.lane()).filter(LaneWatch::isCatchingUp).isPresent()) {
+    if (watch.alarm().isRaised()
+        || watch.lane(asked.lane()).filter(LaneWatch::isCatchingUp).isPresent()) {
       return Optional.empty();
     }
     return prove(

@@ -1,0 +1,74 @@
+package org.tallyway.log.issue;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.tallyway.archive.Ordinals;
+import org.tallyway.protocol.counts.CountsTree;
+import org.tallyway.protocol.crypto.Hash;
+
+/**
+ * Keeps each bucket of the counts map within what a count's proof can hold. Beyond that, a demand
+ * about any of its accounts would have no answer, and cost the bond. Used on the replica's loop.
+ */
+final class NewAccounts {
+  /**
+   * Tickets, by what may become of them.
+   *
+   * @param rows the tags for which those that fit hold a row, until they are released
+   * @param contested their bucket is full only if the tickets on their way get their slots
+   * @param shutOut their bucket is full for good
+   */
+  record Sorted(List<Ticket> fit, List<Hash> rows, List<Ticket> contested, List<Ticket> shutOut) {}
+
+  /** How many tickets each new tag has on their way to the quorum. */
+  private final Map<Hash, Integer> tickets = new HashMap<>();
+
+  private final Map<Integer, Integer> tagsByBucket = new HashMap<>();
+
+  Sorted sort(List<Ticket> offered, Ordinals applied) {
+    var sorted =
+        new Sorted(
+            new ArrayList<>(offered.size()),
+            new ArrayList<>(),
+            new ArrayList<>(),
+            new ArrayList<>());
+    applied.expect(offered.stream().map(ticket -> ticket.draft().tag()).toList());
+    for (Ticket ticket : offered) {
+      Hash tag = ticket.draft().tag();
+      if (applied.last(tag) > 0) {
+        sorted.fit().add(ticket);
+        continue;
+      }
+      int bucket = CountsTree.bucketOf(tag);
+      int free = CountsTree.MAX_BUCKET_ROWS - applied.tagsIn(bucket);
+      if (free <= 0) {
+        sorted.shutOut().add(ticket);
+      } else if (!tickets.containsKey(tag) && free <= tagsByBucket.getOrDefault(bucket, 0)) {
+        sorted.contested().add(ticket);
+      } else {
+        if (tickets.merge(tag, 1, Integer::sum) == 1) {
+          tagsByBucket.merge(bucket, 1, Integer::sum);
+        }
+        sorted.rows().add(tag);
+        sorted.fit().add(ticket);
+      }
+    }
+    return sorted;
+  }
+
+  /** Call it once the tickets' command has ended, or will not be sent. */
+  void release(List<Hash> rows) {
+    for (Hash tag : rows) {
+      if (lower(tickets, tag)) {
+        lower(tagsByBucket, CountsTree.bucketOf(tag));
+      }
+    }
+  }
+
+  /** Returns whether none is left. */
+  private static <K> boolean lower(Map<K, Integer> counts, K key) {
+    return counts.computeIfPresent(key, (_, count) -> count == 1 ? null : count - 1) == null;
+  }
+}

@@ -797,7 +797,7 @@ paths:
       tags: [ledger]
       summary: Go on after a rollback, barring what may be forgotten
       description: >-
-        Only the leader acts, and only if the shard is not serving. Give each lane's
+        Only the leader acts, and only if the shard is not serving or `even_if_serving` is true. Give each lane's
         `reserved_windows` from a status read after the shard stopped. `tallyway doubts resume` does that.
       security: [admin: []]
       requestBody:
@@ -810,6 +810,7 @@ paths:
               required: [reserved_windows]
               properties:
                 reserved_windows: {type: array, items: {type: integer, minimum: 0}}
+                even_if_serving: {type: boolean}
             example: {reserved_windows: [12]}
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/ShardState"}}}}

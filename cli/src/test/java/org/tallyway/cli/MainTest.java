@@ -191,6 +191,23 @@ class MainTest {
   }
 
   @Test
+  void aRestoredWatchHasNoMarksOfTheLedger(@TempDir Path temporary) throws IOException {
+    String dir = "--dir=" + temporary.resolve("all");
+    Path data = temporary.resolve("all/parties/payments/data/watch-0");
+    Path backup = temporary.resolve("backup");
+    run(0, "init", "sandbox", "--hosts", "a.invalid", dir);
+    Files.writeString(data.resolve("state"), "kept");
+    Files.writeString(data.resolve("witness-0-a"), "old");
+    run(0, "backup", "watch-0", "--to=" + backup, dir);
+    Files.delete(data.resolve("state"));
+    Files.delete(data.resolve("witness-0-a"));
+
+    run(0, "restore", "watch-0", "--from=" + backup, dir);
+    assertThat(data.resolve("state")).hasContent("kept");
+    assertThat(data.resolve("witness-0-a")).doesNotExist();
+  }
+
+  @Test
   void aMergeTakesTheSendersNodesAndNobodyElses(@TempDir Path temporary) throws IOException {
     run(0, "init", "sandbox", "--hosts", "a.invalid", "--dir=" + temporary);
     Path ours = temporary.resolve("parties/operator/trust.json");

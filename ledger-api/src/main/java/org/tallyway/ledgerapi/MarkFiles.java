@@ -3,6 +3,7 @@ package org.tallyway.ledgerapi;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.runtime.store.AppendFile;
 
@@ -12,6 +13,9 @@ import org.tallyway.runtime.store.AppendFile;
  */
 final class MarkFiles implements AutoCloseable {
   private static final long FULL_BYTES = 64 << 10;
+
+  /** A power cut can spoil only the last record, which is no longer than this. */
+  private static final long TORN_BYTES = 40;
 
   /** Each mark that a witness is given comes after the last in this order. */
   private static final Comparator<Mark> LATER =
@@ -23,8 +27,11 @@ final class MarkFiles implements AutoCloseable {
   MarkFiles(AppendFile one, AppendFile other) {
     current = one;
     spare = other;
+    // An earlier mark would pass for proof that this witness had seen no more.
+    boolean damaged =
+        Stream.of(one, other).anyMatch(file -> file.size() - file.soundSize(0) > TORN_BYTES);
     for (AppendFile file : List.of(one, other)) {
-      file.truncate(file.soundSize(0));
+      file.truncate(damaged ? 0 : file.soundSize(0));
     }
     if (!lastIn(current).equals(latest())) {
       swap();

@@ -15,6 +15,9 @@ public enum ShardState {
   public static final String PATH = "/v1/shard";
   public static final String RESUME_PATH = "/v1/shard/resume";
 
+  /** The field by which an order to resume bars a shard that nothing has stopped. */
+  public static final String EVEN_IF_SERVING = "even_if_serving";
+
   /** How the health of a rolled-back shard's replicas begins. No wait will mend it. */
   public static final String ROLLED_BACK_WORDS = "Its shard was rolled back";
 

@@ -22,6 +22,9 @@ import org.tallyway.runtime.store.AppendFile;
 public final class Witness {
   public static final RpcMethod METHOD = RpcMethod.of("ledger.witness", Role.WATCH);
 
+  /** How the names of its files begin. An old copy of one must never be put back. */
+  public static final String FILE_PREFIX = "witness-";
+
   private static final Duration PAUSE_WITHOUT_ANSWER = Duration.ofMillis(100);
 
   /**
@@ -40,7 +43,7 @@ public final class Witness {
 
   public Witness(World world, int shard, Supplier<List<String>> replicas) {
     this.world = world;
-    String name = "witness-" + shard;
+    String name = FILE_PREFIX + shard;
     files = new MarkFiles(world.files().apply(name + "-a"), world.files().apply(name + "-b"));
     kept = files.latest();
     leader =

@@ -23,6 +23,7 @@ final class Founder {
   private static final System.Logger LOG = System.getLogger(Founder.class.getName());
   private static final Duration PAUSE_WHILE_WAITING = Duration.ofMillis(100);
   private static final Duration PAUSE_WHILE_SERVING = Duration.ofSeconds(2);
+  private static final Duration PATIENCE = Duration.ofSeconds(10);
 
   private static final Optional<String> UNCONFIRMED =
       Optional.of(
@@ -42,6 +43,7 @@ final class Founder {
   private @Nullable BoardPoll poll;
   private Loop.Timer next = () -> {};
   private boolean committing;
+  private long askingSince;
 
   Founder(int shard, Ledger.World world, Replica<?> replica, Supplier<Optional<Origin>> origin) {
     this.shard = shard;
@@ -57,6 +59,21 @@ final class Founder {
       case FIRST -> Optional.empty();
       case SECOND -> FOUNDED_AGAIN;
     };
+  }
+
+  /** A group from release 0.1.0 serves before the board has recorded it. */
+  Optional<String> concern() {
+    boolean overdue =
+        poll != null
+            && origin.get().equals(Optional.of(Origin.UNNAMED))
+            && world.loop().nanoTime() - askingSince > PATIENCE.toNanos();
+    return overdue
+        ? Optional.of(
+            "The board has not confirmed the founding of ledger shard "
+                + shard
+                + ", so a second founding might go unnoticed. Its leader must reach the peer ports"
+                + " of all seven board nodes.")
+        : Optional.empty();
   }
 
   /** Call when this replica gains the lead. It goes on until the matter is settled. */
@@ -80,6 +97,7 @@ final class Founder {
     List<String> board = world.board().get();
     if (poll == null || !poll.names().equals(board)) {
       hangUp();
+      askingSince = world.loop().nanoTime();
       poll =
           new BoardPoll(
               board.stream().map(node -> world.rpc().connect(node, world.loop())).toList());

@@ -231,6 +231,7 @@ public final class Ledger implements AutoCloseable {
       return List.of();
     }
     var concerns = new ArrayList<>(guard.concern().stream().toList());
+    founder.concern().ifPresent(concerns::add);
     long doubts = replica.leading() ? inDoubt() : 0;
     if (doubts > 0) {
       concerns.add(

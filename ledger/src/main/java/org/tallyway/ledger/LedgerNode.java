@@ -1,5 +1,6 @@
 package org.tallyway.ledger;
 
+import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.Set;
 import org.tallyway.ledgerapi.AgreedPins;
@@ -12,6 +13,7 @@ import org.tallyway.runtime.config.Node;
 import org.tallyway.runtime.config.NodeConfig;
 import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.config.Token;
+import org.tallyway.runtime.store.Directory;
 import org.tallyway.runtime.store.DiskDirectory;
 import org.tallyway.runtime.store.RocksKeyValue;
 
@@ -33,7 +35,7 @@ public final class LedgerNode {
                 Replications.forNode(context, context.loop()),
                 RocksKeyValue::open,
                 context.newWorker("ledger-store"),
-                new DiskDirectory(config.dataDir().resolve(Ledger.EARLY_RECEIPTS)),
+                earlyReceiptsIn(config.dataDir()),
                 context.newWorker("ledger-early"),
                 () ->
                     Pins.of(context.trust().nodes(Role.WATCH), own, pins::counts, pins::isRuledOut),
@@ -57,5 +59,10 @@ public final class LedgerNode {
       warm.awaitEnd();
       ledger.close();
     };
+  }
+
+  /** No peer has these files, so what is still readable of a damaged one is kept. */
+  static Directory earlyReceiptsIn(Path dataDir) {
+    return DiskDirectory.mendingHeaders(dataDir.resolve(Ledger.EARLY_RECEIPTS));
   }
 }

@@ -22,15 +22,17 @@ public record ShardRoutes(Ledger ledger, IntSupplier lanes) {
   }
 
   private void resume(Exchange call) {
-    List<Long> windows =
-        call.json().only(Set.of("reserved_windows")).list("reserved_windows", JsonValue::number);
+    JsonValue order = call.json().only(Set.of("reserved_windows", ShardState.EVEN_IF_SERVING));
+    boolean evenIfServing =
+        order.has(ShardState.EVEN_IF_SERVING) && order.bool(ShardState.EVEN_IF_SERVING);
+    List<Long> windows = order.list("reserved_windows", JsonValue::number);
     if (windows.size() < lanes.getAsInt()
         || windows.size() > Genesis.MAX_LANES
         || windows.stream().anyMatch(count -> count < 0 || count > Windows.MAX_WINDOW)) {
       throw Problem.badRequest("'reserved_windows' must give the board's count for each lane.");
     }
     Optional<ShardState> before = ledger.shardState();
-    if (before.orElse(ShardState.SERVING) == ShardState.SERVING) {
+    if (before.isEmpty() || (before.get() == ShardState.SERVING && !evenIfServing)) {
       respond(call, before);
       return;
     }

@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -120,9 +121,14 @@ class FounderTest {
     start();
     assertGrants();
     assertThat(recorded).isNull();
+    clock.runFor(Duration.ofSeconds(11));
+    assertThat(Objects.requireNonNull(ledgers.get("ledger-a")).health().concerns())
+        .anyMatch(said -> said.contains("founding"));
 
     down.clear();
     clock.runFor(Duration.ofSeconds(10));
+    assertThat(Objects.requireNonNull(ledgers.get("ledger-a")).health().concerns())
+        .noneMatch(said -> said.contains("founding"));
     group = new MemoryGroup(loop);
     start();
     assertGrantsNothing("founded a second time");

@@ -20,6 +20,7 @@ import org.tallyway.ledgerapi.OutcomeQuery;
 import org.tallyway.ledgerapi.Return;
 import org.tallyway.ledgerapi.Settlements;
 import org.tallyway.protocol.crypto.Hash;
+import org.tallyway.protocol.decision.PaymentOutcome;
 import org.tallyway.protocol.decision.PaymentReport;
 import org.tallyway.protocol.payment.SlotId;
 import org.tallyway.protocol.wire.Encoder;
@@ -174,6 +175,25 @@ class ReturnsTest {
 
   private LedgerMachine open() {
     return new LedgerMachine(new Ledger.Shard(0, 1), files, loop, Runnable::run, _ -> true);
+  }
+
+  @Test
+  void aReturnFromBeforeARollbackIsInDoubtUntilAPersonConfirmsItOrTakesItBack() {
+    end(SLOT, Settlement.Ending.EXECUTED);
+    var banks = new Return(SLOT, Return.WHOLE, "", "bank-0");
+    record(banks);
+    apply(Command.Type.RESUME, new Resumption(7, List.of(1L)).toBytes());
+    record(banks);
+    assertThat(report().outcome()).isEqualTo(PaymentOutcome.IN_DOUBT);
+
+    record(new Return(SLOT, true));
+    reopen();
+    assertThat(report().outcome()).isEqualTo(RETURNED);
+
+    apply(Command.Type.RESUME, new Resumption(8, List.of(1L)).toBytes());
+    assertThat(report().outcome()).isEqualTo(PaymentOutcome.IN_DOUBT);
+    record(new Return(SLOT, false));
+    assertThat(report().outcome()).isEqualTo(PAID);
   }
 
   @Test

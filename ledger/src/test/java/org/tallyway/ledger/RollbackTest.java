@@ -1,7 +1,9 @@
 package org.tallyway.ledger;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.net.URI;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -12,6 +14,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.tallyway.ledgerapi.Bundle;
@@ -29,6 +32,7 @@ import org.tallyway.protocol.payment.SlotId;
 import org.tallyway.protocol.window.Windows;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.runtime.config.Role;
+import org.tallyway.runtime.http.Request;
 import org.tallyway.runtime.metrics.Metrics;
 import org.tallyway.spend.AttemptNumber;
 import org.tallyway.spend.Earmark;
@@ -40,6 +44,7 @@ import org.tallyway.spend.Settlement.Ending;
 import org.tallyway.spend.SlotState;
 import org.tallyway.testkit.MemoryDirectory;
 import org.tallyway.testkit.SimulatedClock;
+import org.tallyway.testkit.SimulatedHttp;
 import org.tallyway.testkit.SimulatedLoop;
 import org.tallyway.testkit.SimulatedNetwork;
 import org.tallyway.testkit.replication.MemoryGroup;
@@ -491,6 +496,30 @@ class RollbackTest {
     settle(Settlement.ofForgotten(slot(1), Ending.RELEASED));
     assertThat(claim(1)).isEqualTo(GRANTED);
     assertThat(share(1, heldAttempt(1))).isTrue();
+  }
+
+  @Test
+  void aServingShardIsBarredOnlyByAnOrderThatSaysSo() {
+    var http = new SimulatedHttp(network);
+    new ShardRoutes(leader(), () -> 1).addTo(http.listen("ledger-a", shardLoop));
+    Consumer<String> order =
+        more -> {
+          byte[] body = ("{\"reserved_windows\": [1]" + more + "}").getBytes(UTF_8);
+          http.client("admin", outside)
+              .send(
+                  Request.post(
+                      URI.create("http://ledger-a"),
+                      ShardState.RESUME_PATH,
+                      body,
+                      Duration.ofSeconds(1)),
+                  _ -> {});
+          pause();
+        };
+    order.accept("");
+    assertThat(claim(1)).isEqualTo(GRANTED);
+    order.accept(", \"even_if_serving\": true");
+    assertForgotten(2);
+    assertThat(claim(LATER_SLOT)).isEqualTo(GRANTED);
   }
 
   @Test

@@ -19,6 +19,7 @@ import java.util.zip.CRC32C;
 import java.util.zip.CheckedInputStream;
 import org.tallyway.cli.shell.Exit;
 import org.tallyway.cli.shell.Failure;
+import org.tallyway.ledgerapi.Witness;
 import org.tallyway.replication.GroupMarker;
 import org.tallyway.runtime.config.JsonFiles;
 import org.tallyway.runtime.config.NodeConfig;
@@ -147,6 +148,10 @@ record Backup(int version, String fingerprint, String node, Map<String, Long> fi
 
   private void copyChecked(Path from, Path to) throws IOException {
     for (var file : files.entrySet()) {
+      if (file.getKey().startsWith(Witness.FILE_PREFIX)) {
+        // A watch's old mark would vouch for a ledger that was restored with it.
+        continue;
+      }
       Path source = from.resolve(file.getKey());
       Path target = to.resolve(file.getKey()).normalize();
       if (!target.startsWith(to)

@@ -1,9 +1,12 @@
 package org.tallyway.cli.doubts;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -18,6 +21,7 @@ import org.tallyway.client.board.BoardClient;
 import org.tallyway.ledgerapi.ShardState;
 import org.tallyway.protocol.board.LaneStatus;
 import org.tallyway.protocol.board.Status;
+import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.runtime.config.Node;
 import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.http.HttpResult;
@@ -53,7 +57,7 @@ public final class ResumeShardCommand extends Subcommand {
   @Option(
       names = "--force",
       description =
-          "Treat it as rolled back although it only waits for a watch, because that is gone for good or has lost its disk.")
+          "Treat it as rolled back although no watch says so: it waits for one that is gone for good or has lost its disk, or it serves from disks that you know to be old.")
   boolean force;
 
   @Mixin Target target;
@@ -71,7 +75,7 @@ public final class ResumeShardCommand extends Subcommand {
     try (var network = new Network(target::trust)) {
       ShardState state =
           askLeader(network, replicas, node -> Request.get(node.url(), ShardState.PATH, TIMEOUT));
-      if (state == ShardState.SERVING) {
+      if (state == ShardState.SERVING && !force) {
         report(Map.of("resumed", false), "Shard " + shard + " is serving. Nothing was changed.");
         return Exit.DONE;
       }
@@ -79,7 +83,7 @@ public final class ResumeShardCommand extends Subcommand {
         throw new Failure(
             Exit.REFUSED,
             "shard " + shard + " is only waiting to hear from its watches",
-            "Start them. If one is gone for good, or all have lost their disks, add --force.");
+            "Start them. If one is gone for good, or has lost its disk, add --force.");
       }
       resume(network, replicas);
     }
@@ -89,12 +93,15 @@ public final class ResumeShardCommand extends Subcommand {
   private void resume(Network network, List<Node> replicas) throws InterruptedException {
     BoardApi board = BoardClient.overHttp(target.trust(), network.loop(), network.http());
     List<Long> reserved =
-        currentStatus(board).lanes().stream().map(LaneStatus::reservedWindows).toList();
+        currentStatus(network).lanes().stream().map(LaneStatus::reservedWindows).toList();
     byte[] order =
         Json.object(
-            out ->
-                Json.writeList(
-                    out, "reserved_windows", reserved, (list, count) -> list.writeNumber(count)));
+            out -> {
+              Json.writeList(
+                  out, "reserved_windows", reserved, (list, count) -> list.writeNumber(count));
+              // It may have opened since it was asked, and the report below must still be true.
+              out.writeBooleanField(ShardState.EVEN_IF_SERVING, true);
+            });
     askLeader(
         network,
         replicas,
@@ -113,6 +120,7 @@ public final class ResumeShardCommand extends Subcommand {
         """
         Shard %d is serving. %s
         Every earlier receipt that it shows as unspent is in doubt. Do not issue those anew.
+        So is every return that it has recorded, until `tallyway returned` confirms it or takes it back.
         Give each bank's statement to `tallyway doubts settle --statement`, then see `tallyway doubts`."""
             .formatted(
                 shard,
@@ -121,16 +129,23 @@ public final class ResumeShardCommand extends Subcommand {
                     : "Receipts are paid as usual once the log has sealed the windows that are open now."));
   }
 
-  /** One that has risen while this command watched, so that it lacks no window reserved before. */
-  private static Status currentStatus(BoardApi board) throws InterruptedException {
-    Supplier<Failure> silent =
-        () ->
-            new Failure(
-                Exit.UNKNOWN,
-                "the board does not say which windows are reserved",
-                "Nothing was changed. See `tallyway status`, then run this again.");
-    Status first = statusWhere(board, PATIENCE, _ -> true).orElseThrow(silent);
-    return statusWhere(board, PATIENCE, now -> now.height() > first.height()).orElseThrow(silent);
+  private Status currentStatus(Network network) throws InterruptedException {
+    var nodes = new ArrayList<Supplier<CompletableFuture<Status>>>();
+    for (int seat = 0; seat < Genesis.PARTIES; seat++) {
+      BoardApi node = BoardClient.ofOneNode(target.trust(), seat, network.loop(), network.http());
+      nodes.add(
+          () ->
+              node.status(0, false)
+                  .thenApply(reply -> reply.status())
+                  .orTimeout(TIMEOUT.toMillis(), TimeUnit.MILLISECONDS));
+    }
+    return repeat(PATIENCE.multipliedBy(2), new CurrentStatus<>(nodes, Status::height)::poll)
+        .orElseThrow(
+            () ->
+                new Failure(
+                    Exit.UNKNOWN,
+                    "the board does not say which windows are reserved",
+                    "Nothing was changed. See `tallyway status`, then run this again."));
   }
 
   private static Optional<Status> statusWhere(

@@ -81,6 +81,16 @@ public final class BoardClient implements BoardApi {
         new SplittableRandom());
   }
 
+  /** For a caller that compares the nodes. Every try goes to the one in this seat. */
+  public static BoardClient ofOneNode(Trust trust, int seat, Loop loop, HttpClient http) {
+    BoardTransport all = BoardTransport.overHttp(always(trust), http);
+    return new BoardClient(
+        trust::charter,
+        loop,
+        (_, call, request, done) -> all.send(seat, call, request, done),
+        new SplittableRandom());
+  }
+
   /** For the log, whose seals and answers must not queue behind the public. */
   public static BoardClient overPeerPort(Supplier<Trust> trust, Loop loop, Rpc rpc) {
     IntFunction<String> nodes = seat -> trust.get().nodes(Role.BOARD).get(seat).name();

@@ -159,7 +159,12 @@ public final class Inquiries {
         .look(
             ruling.slot(),
             reply -> {
-              if (reply.isPresent() && AttemptNumber.isForgotten(ruling.attempt())) {
+              boolean onTheSlot = AttemptNumber.isForgotten(ruling.attempt());
+              // The attempt that is held may yet be paid, so its rejection needs the usual checks.
+              boolean rejectsHeld =
+                  ruling.ending() == Ending.REJECTED
+                      && reply.orElse(null) instanceof SlotState.Held;
+              if (reply.isPresent() && onTheSlot && !rejectsHeld) {
                 Runnable record =
                     () ->
                         settler.now(
@@ -172,12 +177,12 @@ public final class Inquiries {
                   record.run();
                 }
               } else if (reply.orElse(null) instanceof SlotState.Held(OpenClaim held)
-                  && held.attempt() == ruling.attempt()) {
+                  && (onTheSlot || held.attempt() == ruling.attempt())) {
                 Duration wait = untilLastArrival(held);
                 RulingRule.beforeAsking(ruling.ending(), held, reachOf(held), wait)
                     .ifPresentOrElse(
                         obstacle -> inWords(obstacle, held, wait).ifPresentOrElse(declined, answer),
-                        () -> apply(ruling.ending(), overruleBank, held, done, declined));
+                        () -> apply(ruling, overruleBank, held, done, declined));
               } else {
                 answer.run();
               }
@@ -221,11 +226,12 @@ public final class Inquiries {
   }
 
   private void apply(
-      Ending ruled,
+      Settlement ruling,
       boolean overruleBank,
       OpenClaim held,
       Consumer<Optional<PaymentState>> done,
       Consumer<String> declined) {
+    Ending ruled = ruling.ending();
     askBank(
         held,
         true,
@@ -233,7 +239,11 @@ public final class Inquiries {
           Ending proved = answer.word().ending();
           var settlement =
               new Settlement(held.slot(), held.attempt(), proved == null ? ruled : proved);
-          Runnable record = () -> settler.now(settlement, _ -> state(held.slot(), done));
+          Settlement recorded =
+              AttemptNumber.isForgotten(ruling.attempt()) && proved != Ending.EXECUTED
+                  ? Settlement.ofForgotten(held.slot(), ruled)
+                  : settlement;
+          Runnable record = () -> settler.now(recorded, _ -> state(held.slot(), done));
           if (proved != null) {
             record.run();
           } else if (RulingRule.afterAsking(ruled, answer.word(), overruleBank).isPresent()

@@ -169,6 +169,18 @@ class DoubtsTest {
   }
 
   @Test
+  void aSlotIsNotRuledRejectedWhileTheBankHasTheAttemptThatItHolds() {
+    hold(RAIL, 1);
+    var ruling = new Settlement(held.getFirst().slot(), 0, Settlement.Ending.REJECTED);
+    for (BankAnswer answer : List.of(BankAnswer.PENDING, BankAnswer.NOT_SEEN)) {
+      assertThat(settled).isEmpty();
+      new Inquiries(serving(answer, "east"), settler).rule(ruling, false, _ -> {}, declined::add);
+      clock.runFor(Duration.ofSeconds(1));
+    }
+    assertThat(settled).containsExactly(Settlement.ofForgotten(ruling.slot(), ruling.ending()));
+  }
+
+  @Test
   void aGatewayWithoutTheBanksDirectoryLeavesARulingOnAFileToAnother() {
     file = "TW20270105-0123456789ABCDEF";
     hold(RAIL, 1);

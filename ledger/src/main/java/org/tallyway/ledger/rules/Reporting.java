@@ -35,7 +35,16 @@ public final class Reporting {
 
   public List<PaymentReport> outcomes(List<OutcomeQuery> queries) {
     Function<SlotId, PaymentReport> executed = store.returns().reader();
-    return queries.stream().map(query -> report(query, executed)).toList();
+    return queries.stream()
+        .map(query -> unlessUndone(query.slot(), report(query, executed)))
+        .toList();
+  }
+
+  /** Whoever reads "returned" pays anew. */
+  private PaymentReport unlessUndone(SlotId slot, PaymentReport report) {
+    return report.outcome() == PaymentOutcome.RETURNED && store.returns().mayHaveBeenUndone(slot)
+        ? PaymentReport.of(PaymentOutcome.IN_DOUBT)
+        : report;
   }
 
   /** Records a return, if the payment was executed, and says how it stands afterwards. */

@@ -37,6 +37,8 @@ enum Keys {
   ROSTER('w'),
   /** What came back of a run's executed payments. */
   RETURNS('s'),
+  /** The generation in which a slot's return was last recorded, if that is not the first. */
+  RETURN_GENERATION('v'),
   /** A change to a lane's returns, under its number. */
   RETURN_CHANGE('t'),
   /** The number of the last such change. */

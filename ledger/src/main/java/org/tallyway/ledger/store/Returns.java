@@ -38,6 +38,7 @@ public final class Returns {
   private final UnnumberedReturns unnumbered;
   private final Map<Run, Map<Integer, MoneyBack>> unwritten = new TreeMap<>();
   private final Map<Integer, List<Change>> unwrittenChanges = new TreeMap<>();
+  private final Map<SlotId, Long> unwrittenGenerations = new TreeMap<>();
   private long lastNumber;
 
   Returns(KeyValue store, History history) {
@@ -78,6 +79,23 @@ public final class Returns {
     if (!after.report().equals(before.report())) {
       announce(slot, after.report());
     }
+    boolean confirms = word.bank().isEmpty() && word.extent() instanceof Return.Whole;
+    if (history.generation() > 0 && (confirms || !after.report().equals(before.report()))) {
+      unwrittenGenerations.put(slot, history.generation());
+    }
+  }
+
+  /** Whether a slot's return was recorded before a rollback, which may have forgotten its undo. */
+  public boolean mayHaveBeenUndone(SlotId slot) {
+    if (history.generation() == 0 || unnumbered.contains(slot)) {
+      return false;
+    }
+    Long recorded = unwrittenGenerations.get(slot);
+    if (recorded == null) {
+      byte[] stored = store.get(Keys.RETURN_GENERATION.of(slot.lane(), slot.slot()));
+      recorded = stored == null ? 0L : Decoder.parse(stored, Decoder::number);
+    }
+    return recorded < history.generation();
   }
 
   /** Lists a payment that was executed after all, since nobody asks again about a final outcome. */
@@ -164,6 +182,12 @@ public final class Returns {
           batch.put(Keys.RETURNS.of(run), out.toArray());
         });
     unwritten.clear();
+    unwrittenGenerations.forEach(
+        (slot, generation) ->
+            batch.put(
+                Keys.RETURN_GENERATION.of(slot.lane(), slot.slot()),
+                new Encoder().u8(Wire.VERSION).number(generation).toArray()));
+    unwrittenGenerations.clear();
     if (!unwrittenChanges.isEmpty()) {
       batch.put(
           Keys.LAST_RETURN_CHANGE.first(),

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Function;
 import org.tallyway.runtime.Halt;
 
 /** A {@link Directory} on a real file system. */
@@ -13,16 +14,27 @@ public final class DiskDirectory implements Directory {
   }
 
   private final Path path;
+  private final Function<Path, AppendFile> opener;
 
   /** Opens a directory, creating it if need be. */
   public DiskDirectory(Path path) {
+    this(path, DiskAppendFile::open);
+  }
+
+  /** The same, for files that no peer could replace. */
+  public static Directory mendingHeaders(Path path) {
+    return new DiskDirectory(path, DiskAppendFile::openMendingHeader);
+  }
+
+  private DiskDirectory(Path path, Function<Path, AppendFile> opener) {
+    this.opener = opener;
     this.path = path;
     orHalt(() -> Files.createDirectories(path));
   }
 
   @Override
   public AppendFile open(String name) {
-    return DiskAppendFile.open(path.resolve(name));
+    return opener.apply(path.resolve(name));
   }
 
   @Override

@@ -1,0 +1,13 @@
+# A flipped bit in an early file stopped a ledger replica for good
+
+**Found by** independent testing of damaged disks.
+
+**How it showed.** The replica exited at every start, beside two sound peers.
+
+**Cause.** The files under `early/` are opened outside the replica's repair, and a bad header threw.
+
+**Fix.** Their header is written anew, as a witness's is. The records have checksums of their own, and no peer holds them.
+
+**Cost.** None. Damage to a record still loses it and those after it in that file.
+
+**Test.** `LedgerNodeTest`.

@@ -1,6 +1,6 @@
 # `restore` refused a sound group after `init node`
 
-**Found by** reading the code.
+**Found by** reading the code, and then reproduced by independent testing of the operator's tools.
 
 **How it showed.** With three new nodes listed, it saw no majority, and pointed to the page on forcing.
 

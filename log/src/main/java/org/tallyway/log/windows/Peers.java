@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -115,7 +116,7 @@ final class Peers {
     List<String> voters = names.get();
     for (String name : List.copyOf(peers.keySet())) {
       if (!voters.contains(name)) {
-        peers.remove(name).link.close();
+        Objects.requireNonNull(peers.remove(name)).link.close();
       }
     }
   }

@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -32,7 +33,7 @@ class TwoHistoriesTest {
     String odd = rig.followers().getFirst();
     rig.kill(odd);
     rig.commit(commands);
-    rig.restore(odd, tuesday.get(odd));
+    putBack(odd, tuesday);
 
     Life back = rig.start(odd);
 
@@ -46,7 +47,7 @@ class TwoHistoriesTest {
     rig.commit(5);
     String odd = rig.followers().getFirst();
     rig.kill(odd);
-    rig.restore(odd, tuesday.get(odd));
+    putBack(odd, tuesday);
     FileTrees.delete(rig.dataDir(odd).resolve("raft"));
 
     rig.start(odd);
@@ -61,7 +62,7 @@ class TwoHistoriesTest {
     restartAll();
     rig.listed.forEach(rig::kill);
     List<String> found = List.of("n0", "n1");
-    found.forEach(name -> rig.restore(name, tuesday.get(name)));
+    found.forEach(name -> putBack(name, tuesday));
     rig.forgetAfter(mondaysEnd);
     rig.listed.forEach(rig::start);
 
@@ -77,7 +78,7 @@ class TwoHistoriesTest {
     Map<String, Path> tuesday = loseTuesday(20);
     restartAll();
     rig.listed.forEach(rig::kill);
-    List.of("n0", "n1").forEach(name -> rig.restore(name, tuesday.get(name)));
+    List.of("n0", "n1").forEach(name -> putBack(name, tuesday));
     rig.listed.forEach(rig::start);
 
     rig.awaitAllServing();
@@ -90,7 +91,7 @@ class TwoHistoriesTest {
     rig.commit(5);
     restartAll();
     rig.listed.forEach(rig::kill);
-    rig.restore("n0", tuesday.get("n0"));
+    putBack("n0", tuesday);
     rig.wipe("n1");
     rig.listed.forEach(rig::start);
     rig.clock.runFor(Duration.ofSeconds(5));
@@ -141,6 +142,10 @@ class TwoHistoriesTest {
     rig.forgetAfter(mondaysEnd);
     goBackTo(monday);
     return tuesday;
+  }
+
+  private void putBack(String name, Map<String, Path> disks) {
+    rig.restore(name, Objects.requireNonNull(disks.get(name)));
   }
 
   private void goBackTo(Map<String, Path> disks) {

@@ -1,0 +1,27 @@
+# A gateway whose machine had slept could send after a ruling
+
+## Found by
+
+Reading the project's own records.
+
+## How it showed
+
+In simulated time only. A transfer still left after the calendar had moved on by a minute, by when a person may have freed it.
+
+## Cause
+
+A grant's age went by the monotonic clock, which stands still while a machine sleeps.
+
+## Fix
+
+`ClockReading` gives the larger of what the two clocks have counted, for the grant and for the last check before a transfer is
+written.
+
+## Cost
+
+A clock that is stepped forward gives up the grants in hand, which are claimed again. A freeze between that last check and the
+write, or one that neither clock counts, is still not seen.
+
+## Test
+
+`FaultsTest.aGrantIsNotUsedAfterItsMachineHasSlept`, `KeysTest.aFirstTransferDoesNotLeaveAfterItsMachineHasSlept`.

@@ -63,13 +63,13 @@ class AccessTest {
               Map.of(
                   Role.LOG,
                   RAFT
-                      + "group.caller log.leads log.decide log.payout log.decide.bulk log.payout.bulk log.notes log.payouts.find log.payouts.list log.payouts.events log.order log.report log.leaving log.bid log.calendar log.payouts.resume log.payouts.resume_bank log.payouts.bar log.terms.offer log.ids.held log.ids.page"),
+                      + "group.caller log.leads log.decide log.payout log.decide.bulk log.payout.bulk log.notes log.payouts.find log.payouts.findSoon log.payouts.list log.payouts.events log.order log.report log.leaving log.bid log.calendar log.payouts.resume log.payouts.resume_bank log.payouts.bar log.terms.offer log.ids.held log.ids.page"),
           Role.LEDGER,
               Map.of(
                   Role.LEDGER,
-                  RAFT + "ledger.pins ledger.warmth",
+                  RAFT + "ledger.pinsAndVoters ledger.warmLives ledger.seekers",
                   Role.GATEWAY,
-                  "group.caller ledger.leads ledger.present ledger.earmark ledger.claimEarly ledger.settle ledger.look ledger.handOvers ledger.doubts ledger.pending ledger.notPending ledger.atBank ledger.share ledger.grounds ledger.attend ledger.return ledger.returns ledger.returnChanges ledger.pins ledger.reports",
+                  "group.caller ledger.leads ledger.present ledger.earmark ledger.claimEarly ledger.settle ledger.look ledger.handOvers ledger.doubts ledger.pending ledger.notPending ledger.atBank ledger.share ledger.grounds ledger.enrol ledger.depart ledger.executeLate ledger.attend ledger.return ledger.returns ledger.returnChanges ledger.pinsAndVoters ledger.reports",
                   Role.WATCH,
                   "ledger.leads ledger.beginCheck ledger.receipts ledger.finishCheck ledger.strays ledger.straysChecked ledger.outcomes ledger.reports ledger.witness ledger.pinning"));
 

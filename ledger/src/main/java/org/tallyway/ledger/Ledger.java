@@ -121,7 +121,8 @@ public final class Ledger implements AutoCloseable {
   public Ledger(Shard shard, World world) {
     this.shard = shard;
     this.world = world;
-    replica = world.replication().open(this::open, new Leadership());
+    var leadership = new Leadership();
+    replica = world.replication().open(this::open, leadership);
     peers = new Peers(world, replica, this::reviewGuard);
     founder =
         new Founder(
@@ -139,7 +140,6 @@ public final class Ledger implements AutoCloseable {
             () -> Optional.ofNullable(machine).map(LedgerMachine::store),
             this::isGranting,
             new OwnCommands());
-    world.loop().every(TICK, this::tick);
     batcher = new Batcher<>(world.loop(), replica, Batcher.Limits.DEFAULT, new Calls());
 
     serveWhileStopped(LedgerMethods.LEADS, this::leads);
@@ -193,6 +193,8 @@ public final class Ledger implements AutoCloseable {
         "tallyway_ledger_unwitnessed_seconds",
         "How long this leader has heard from no witness.",
         _ -> guard.silence().toSeconds());
+    world.loop().every(TICK, this::tick);
+    leadership.begin();
   }
 
   public Health health() {
@@ -617,9 +619,36 @@ public final class Ledger implements AutoCloseable {
         .gauge(name, help, () -> machine == null ? 0 : value.apply(machine.store()).doubleValue());
   }
 
+  /** The replica starts on its loop, and a lone one may lead before the constructor has ended. */
   private final class Leadership implements Replica.Listener {
+    private volatile boolean begun;
+    private boolean missedNews;
+
+    void begin() {
+      begun = true;
+      world.loop().execute(this::catchUp);
+    }
+
+    private void catchUp() {
+      if (missedNews) {
+        servingChanged(replica.serving());
+        if (replica.leading() && !toldOfLead) {
+          leadershipGained();
+        }
+      }
+    }
+
+    private boolean isEarly() {
+      boolean early = !begun;
+      missedNews |= early;
+      return early;
+    }
+
     @Override
     public void leadershipGained() {
+      if (isEarly()) {
+        return;
+      }
       toldOfLead = true;
       reach.leadershipGained();
       guard.leadershipChanged();
@@ -629,13 +658,15 @@ public final class Ledger implements AutoCloseable {
 
     @Override
     public void leadershipLost() {
-      toldOfLead = false;
-      guard.leadershipChanged();
+      if (!isEarly()) {
+        toldOfLead = false;
+        guard.leadershipChanged();
+      }
     }
 
     @Override
     public void servingChanged(boolean serving) {
-      if (serving) {
+      if (!isEarly() && serving) {
         peers.askAll();
       }
     }

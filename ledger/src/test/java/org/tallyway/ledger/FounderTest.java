@@ -13,6 +13,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -156,6 +158,20 @@ class FounderTest {
     request.reply(
         FoundingCall.REPLY.toBytes(
             Optional.ofNullable(confirmingAll.contains(node) ? call.founding().id() : recorded)));
+  }
+
+  @Test
+  void aReplicaThatLeadsBeforeItsLedgerIsPutTogetherFoundsItsShard() {
+    var early = new AtomicBoolean(true);
+    var hasty =
+        new MemoryGroup(task -> (early.get() ? (Executor) Runnable::run : loop).execute(task));
+    var shard = new MemoryShard(loop, network, hasty, () -> List.of("watch"), BOARD, random);
+
+    var ledger = new Ledger(SHARD, shard.worldOf(REPLICAS.getFirst(), new Metrics()));
+    early.set(false);
+    clock.runFor(Duration.ofSeconds(5));
+
+    assertThat(ledger.shardState()).isPresent();
   }
 
   /** Gives the group the first entry that a ledger of release 0.1.0 usually has. */

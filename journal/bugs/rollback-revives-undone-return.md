@@ -8,6 +8,8 @@
 
 **Fix.** The ledger notes the generation in which a return was recorded. One from before the last resumption reads `in_doubt` until a person confirms it or takes it back. A bank that repeats itself confirms nothing, since an undo outlasts that. `doubts settle --statement` names each such payment that the statement shows as paid, and exits 1. It does not undo it, since the statement may end before the money came back. A return or its undo is acknowledged only once it is witnessed.
 
+**A first try** read the outcomes from the command, which has only the admin token. The end-to-end test caught that, and the ruling's own answer now says it.
+
 **Cost.** A person must confirm the old returns that anyone still asks about. The lists of returns still show them.
 
 **Test.** `ReturnsTest.aReturnFromBeforeARollbackIsInDoubtUntilAPersonConfirmsItOrTakesItBack`.

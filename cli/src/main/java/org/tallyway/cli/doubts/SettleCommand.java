@@ -26,7 +26,6 @@ import org.tallyway.cli.shell.Subcommand;
 import org.tallyway.cli.shell.Target;
 import org.tallyway.client.gateway.PaymentState;
 import org.tallyway.gateway.doubt.Ruling;
-import org.tallyway.protocol.decision.PaymentOutcome;
 import org.tallyway.protocol.payment.SlotId;
 import org.tallyway.protocol.receipt.Reference;
 import org.tallyway.reconcile.BookedSlots;
@@ -141,38 +140,10 @@ public final class SettleCommand extends Subcommand {
                     : state.reference() + ": " + inWords(state.status()));
         exit = exit.and(state.status() == expected(ruling) ? Exit.DONE : Exit.REFUSED);
       }
-      if (statement != null) {
-        exit = exit.and(nameReturnsInDoubt(asked, gateways));
-      }
     } catch (Problem problem) {
       throw Failure.of(problem);
     }
     return exit.and(nameUnclear());
-  }
-
-  /** The statement shows no return of these, but it may end before they came back. */
-  private Exit nameReturnsInDoubt(List<Held> booked, GatewayQueries gateways) {
-    List<SlotId> doubted =
-        booked.stream()
-            .map(Held::slot)
-            .gather(
-                Gatherers.mapConcurrent(
-                    AT_ONCE,
-                    slot ->
-                        Optional.of(slot)
-                            .filter(_ -> gateways.report(slot).outcome() == PaymentOutcome.IN_DOUBT)
-                            .filter(
-                                _ ->
-                                    gateways.state(slot).status() == PaymentState.Status.EXECUTED)))
-            .flatMap(Optional::stream)
-            .toList();
-    for (SlotId slot : doubted) {
-      err()
-          .println(
-              slot.reference(target.trust().genesis())
-                  + ": the old ledger has a return that the statement does not show. Confirm it with `tallyway returned`, or take it back with --undo.");
-    }
-    return doubted.isEmpty() ? Exit.DONE : Exit.REFUSED;
   }
 
   private Exit nameUnclear() {
@@ -259,7 +230,7 @@ public final class SettleCommand extends Subcommand {
       case CANCELLED -> "cancelled. The payment may be issued anew.";
       case UNCLAIMED -> "not executed. Pay the same receipt again, or cancel it.";
       case IN_DOUBT ->
-          "still in doubt: another attempt holds it, this one is under 10 s old, or the bank has it or does not answer (see --overrule-bank). Run `tallyway doubts` again.";
+          "still in doubt: another attempt holds it, this one is under 10 s old, or the bank has it or does not answer (see --overrule-bank). Run `tallyway doubts` again. If that does not list it after a rollback, the old ledger has a return of it: confirm that with `tallyway returned`, or take it back with --undo.";
     };
   }
 }

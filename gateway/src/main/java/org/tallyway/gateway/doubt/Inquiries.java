@@ -24,6 +24,8 @@ import org.tallyway.ledgerapi.DoubtQuery;
 import org.tallyway.ledgerapi.HandOvers;
 import org.tallyway.ledgerapi.HeldAttempt;
 import org.tallyway.ledgerapi.LedgerApi;
+import org.tallyway.ledgerapi.OutcomeQuery;
+import org.tallyway.protocol.decision.PaymentOutcome;
 import org.tallyway.protocol.payment.Fate;
 import org.tallyway.protocol.payment.SlotId;
 import org.tallyway.runtime.flow.Countdown;
@@ -169,7 +171,7 @@ public final class Inquiries {
                     () ->
                         settler.now(
                             Settlement.ofForgotten(ruling.slot(), ruling.ending()),
-                            _ -> answer.run());
+                            _ -> stateAfterRollback(ruling.slot(), done));
                 if (reply.get() instanceof SlotState.Forgotten) {
                   admit(
                       List.copyOf(world.banks().values()), ruling, overruleBank, record, declined);
@@ -187,6 +189,30 @@ public final class Inquiries {
                 answer.run();
               }
             });
+  }
+
+  /** An executed payment is still in doubt while its return may have been taken back. */
+  private void stateAfterRollback(SlotId slot, Consumer<Optional<PaymentState>> done) {
+    state(
+        slot,
+        state -> {
+          if (state.filter(known -> known.status() == Status.EXECUTED).isEmpty()) {
+            done.accept(state);
+            return;
+          }
+          world
+              .ledger()
+              .outcomes(
+                  world.ledger().shardOf(slot),
+                  List.of(new OutcomeQuery(slot, Optional.empty())),
+                  reports ->
+                      done.accept(
+                          reports.map(
+                              all ->
+                                  all.getFirst().outcome() == PaymentOutcome.IN_DOUBT
+                                      ? stateOf(slot, Status.IN_DOUBT)
+                                      : state.get())));
+        });
   }
 
   private RulingRule.Reach reachOf(OpenClaim held) {

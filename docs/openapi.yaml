@@ -1427,6 +1427,7 @@ components:
         utc_ms: {$ref: "#/components/schemas/Count"}
         block_hash: {$ref: "#/components/schemas/Bytes"}
         signing_key: {$ref: "#/components/schemas/Bytes"}
+        level: {type: integer, description: "Of the board's rules, on this node's word. Release 0.2.0 leaves it out."}
         standing: {enum: [active, suspended]}
         bond: {$ref: "#/components/schemas/Count"}
         bond_number: {$ref: "#/components/schemas/Count"}

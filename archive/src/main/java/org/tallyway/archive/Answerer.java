@@ -63,7 +63,7 @@ public final class Answerer {
         .map(count -> new Answer.Count(archive.lane(), count.window().index(), count.proof()));
   }
 
-  /** A range with a malformed leaf in it has no answer. */
+  /** A range with a malformed leaf in it is answered by that leaf alone. */
   private Optional<Answer> range(Prover prover, Demand.Range asked) {
     return prover
         .entries(asked.firstSlot(), asked.count())
@@ -73,7 +73,7 @@ public final class Answerer {
               for (RawEntry raw : page.entries()) {
                 Optional<Entry> entry = raw.wellFormed(asked.firstSlot() + bodies.size());
                 if (entry.isEmpty()) {
-                  return Optional.empty();
+                  return leaf(prover, asked.firstSlot() + bodies.size());
                 }
                 bodies.add(entry.get().body());
               }

@@ -8,9 +8,11 @@ import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tallyway.protocol.wire.Level;
 
-/** Runs a class once with each level, since the first still serves a board until it is upgraded. */
+/**
+ * Runs a class once with each level, since an older one still serves a board until it is upgraded.
+ */
 @Target(ElementType.TYPE)
 @Retention(RetentionPolicy.RUNTIME)
 @ParameterizedClass(name = "level {0}")
-@ValueSource(ints = {Level.FIRST, Level.NEWEST})
+@ValueSource(ints = {Level.FIRST, Level.SECOND, Level.THIRD})
 public @interface AtEachLevel {}

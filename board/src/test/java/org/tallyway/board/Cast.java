@@ -88,7 +88,12 @@ public final class Cast {
 
   /** Fills a reserved window with leaves of distinct tags. Filling it twice gives other leaves. */
   public Filled fill(ReservedWindow window, int used) {
-    return new Filled(window, used);
+    return new Filled(window, used, -1);
+  }
+
+  /** The same, but the leaf at one index is malformed. */
+  public Filled fillSpoiling(ReservedWindow window, int used, int malformed) {
+    return new Filled(window, used, malformed);
   }
 
   /** A window's leaves, as the operator holds them. */
@@ -98,7 +103,7 @@ public final class Cast {
     private final MemoryTree tree = new MemoryTree();
     private final Map<Integer, List<PublicPart>> batches = new HashMap<>();
 
-    private Filled(ReservedWindow window, int used) {
+    private Filled(ReservedWindow window, int used, int malformed) {
       this.window = window;
       for (int i = 0; i < used; i++) {
         Leaf leaf =
@@ -107,8 +112,8 @@ public final class Cast {
                 Hash.random(random),
                 1,
                 Hash.random(random));
-        leaves.add(leaf.bytes());
-        tree.add(leaf.hash());
+        leaves.add(i == malformed ? Bytes.wrap(new byte[] {1, 2, 3}) : leaf.bytes());
+        tree.add(Merkle.leaf(leaves.getLast().array()));
       }
     }
 

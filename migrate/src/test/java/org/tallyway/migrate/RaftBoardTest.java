@@ -49,13 +49,13 @@ class RaftBoardTest {
           8 << 20);
 
   @Test
-  void aNewBoardHasTheNewestRulesFromItsFirstBlockAndNeverRunsRaft() {
+  void aNewBoardLeavesTheFirstLevelWithItsFirstBlockAndNeverRunsRaft() {
     var rig = new BoardRig(1, Timing.DEFAULT);
 
     assertThat(rig.nodes).noneMatch(node -> RaftBoard.isIn(node.dataDir()));
 
-    assertThat(Block.parse(blocks(rig).getFirst()).version()).isEqualTo(Level.NEWEST);
-    assertThat(levels(rig)).containsOnly(Level.NEWEST);
+    assertThat(Block.parse(blocks(rig).getFirst()).version()).isEqualTo(Level.SECOND);
+    assertThat(levels(rig)).containsOnly(Level.NEWEST_OF_BOARD);
   }
 
   @Test
@@ -71,12 +71,13 @@ class RaftBoardTest {
     rig.crash(2);
     rig.clock.runFor(Duration.ofSeconds(3));
 
-    assertThat(levels(rig)).containsOnly(Level.NEWEST);
+    assertThat(levels(rig)).containsOnly(Level.NEWEST_OF_BOARD);
     assertThat(rig.nodes)
         .as("Raft's files go at the next start, when nothing can be writing them")
         .filteredOn(node -> !RaftBoard.isIn(node.dataDir()))
         .containsExactly(rig.nodes.get(2));
-    assertThat(blocks(rig)).filteredOn(raw -> raw[0] == Level.NEWEST).hasSize(1);
+    assertThat(blocks(rig)).filteredOn(raw -> raw[0] == Level.SECOND).hasSize(1);
+    assertThat(blocks(rig)).filteredOn(raw -> raw[0] == Level.THIRD).hasSize(1);
     Certificate certificate = rig.await(rig.client.status(0, true)).certificate();
     var replay = new Replay(new MemoryKeyValue(), 1, rig.cast.genesis);
     blocks(rig).stream().limit(certificate.status().height()).forEach(replay::accept);

@@ -65,6 +65,7 @@ public final class Assembly implements Ordering {
   private final Voting voting;
   private final Rejoining rejoining;
   private final MessageChecker messageChecker;
+  private final Upgrades upgrades;
   private final Examiner examiner;
   private final TermEndVote termEndVote;
   private final CatchUp catchUp;
@@ -139,7 +140,8 @@ public final class Assembly implements Ordering {
             pledge.rooted(),
             past.continuing());
     messageChecker = new MessageChecker(assemblyWorld.genesis(), roster, voting, roll, this::enter);
-    examiner = new Examiner(assemblyWorld, voting, keeper, member, this::changed);
+    upgrades = new Upgrades(assemblyWorld, peers);
+    examiner = new Examiner(assemblyWorld, voting, keeper, member, upgrades, this::changed);
     termEndVote = new TermEndVote(assemblyWorld, voting, roll);
     catchUp = new CatchUp(assemblyWorld, keeper, roll, this::changed);
     stanceSender = new StanceSender(keeper.journal(), peers.values(), this::sent, this::changed);
@@ -203,7 +205,7 @@ public final class Assembly implements Ordering {
 
   @Override
   public boolean raiseIsDue(Head head) {
-    return head.level() < Level.NEWEST;
+    return upgrades.allWouldBack(head.level() + 1);
   }
 
   @Override
@@ -361,6 +363,12 @@ public final class Assembly implements Ordering {
     catchUp.tick();
     stanceSender.tick();
     barrier.tick();
+    if (keeper
+        .branches()
+        .filter(all -> all.store().head().level() < Level.NEWEST_OF_BOARD)
+        .isPresent()) {
+      upgrades.tick();
+    }
     if (chair != null) {
       chair.tick();
     }

@@ -27,6 +27,7 @@ final class Examiner {
   private final Voting voting;
   private final Keeper keeper;
   private final Member member;
+  private final Upgrades upgrades;
   private final Runnable changed;
   private final BoardTimeLimit boardTimeLimit;
   private @Nullable Tabling pending;
@@ -36,11 +37,17 @@ final class Examiner {
   private boolean waking;
 
   Examiner(
-      AssemblyWorld assemblyWorld, Voting voting, Keeper keeper, Member member, Runnable changed) {
+      AssemblyWorld assemblyWorld,
+      Voting voting,
+      Keeper keeper,
+      Member member,
+      Upgrades upgrades,
+      Runnable changed) {
     this.assemblyWorld = assemblyWorld;
     this.voting = voting;
     this.keeper = keeper;
     this.member = member;
+    this.upgrades = upgrades;
     this.changed = changed;
     boardTimeLimit = new BoardTimeLimit(assemblyWorld.loop().nanoTime());
   }
@@ -153,6 +160,7 @@ final class Examiner {
     Optional<Mark> carried = voting.best().map(Quorum::mark);
     return branches.marksUpTo(mark).stream()
         .filter(each -> carried.filter(best -> branches.leadsTo(each, best)).isEmpty())
-        .allMatch(each -> member.confirms(branches.block(each)));
+        .map(branches::block)
+        .allMatch(block -> upgrades.allKnow(block.version()) && member.confirms(block));
   }
 }

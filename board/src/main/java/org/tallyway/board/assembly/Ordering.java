@@ -20,7 +20,7 @@ public interface Ordering extends Replica<Boolean> {
 
   void certified(Head head);
 
-  /** Whether the next block should raise the rules to the newest level. */
+  /** Whether the next block should raise the rules to the next level. */
   boolean raiseIsDue(Head head);
 
   /** Whether the parties vote on each block, so that they can hold a leader to account. */

@@ -62,7 +62,7 @@ public record Block(
 
   public static Block parse(byte[] raw) {
     return Decoder.parseUpTo(
-        Level.NEWEST,
+        Level.NEWEST_OF_BOARD,
         raw,
         in ->
             new Block(

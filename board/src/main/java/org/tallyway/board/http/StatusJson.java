@@ -25,6 +25,7 @@ public final class StatusJson {
     out.writeStringField("block_hash", status.blockHash().base64());
     out.writeNumberField("time_ms", status.timeMs());
     out.writeNumberField("utc_ms", status.utcMs());
+    out.writeNumberField("level", tip.head().level());
     bond(out, status);
     out.writeNumberField("convictions", status.convictions().size());
     out.writeNumberField("open_demands", status.openDemands());

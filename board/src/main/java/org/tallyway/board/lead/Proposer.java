@@ -13,7 +13,6 @@ import org.tallyway.board.state.MissingRecordException;
 import org.tallyway.protocol.board.Status;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.genesis.Genesis;
-import org.tallyway.protocol.wire.Level;
 import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.store.DamagedException;
 
@@ -129,7 +128,7 @@ public final class Proposer {
               bundle.kind(),
               bundle.count(),
               bundle.packed());
-      submit(raises ? block.raisingTo(Level.NEWEST) : block);
+      submit(raises ? block.raisingTo(current.head().level() + 1) : block);
     }
   }
 

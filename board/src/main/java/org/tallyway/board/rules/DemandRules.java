@@ -14,6 +14,7 @@ import org.tallyway.protocol.demand.Filing;
 import org.tallyway.protocol.demand.OpenDemand;
 import org.tallyway.protocol.evidence.Evidence;
 import org.tallyway.protocol.evidence.Judge;
+import org.tallyway.protocol.evidence.Witness;
 import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.receipt.PublicPart;
 import org.tallyway.protocol.wire.InvalidException;
@@ -33,7 +34,7 @@ record DemandRules(BoardState state, Genesis genesis, Allowance allowance, Evide
         : precedents.docketOf(demand).isPresent()) {
       return Ruling.REPEATED;
     }
-    DemandEligibility.check(filing, state, genesis);
+    DemandEligibility.check(filing, stray.map(evidence::factsFor).orElse(state), genesis);
     return new Ruling.Accepted(
         () -> {
           allowance.claim(demand);
@@ -75,6 +76,9 @@ record DemandRules(BoardState state, Genesis genesis, Allowance allowance, Evide
         "the answer holds more than the demand asks for");
     answer.check(state.sealed(answer.lane(), answer.window()));
     require(answer.answers(open), "that is not the answer to this demand");
+    boolean isConfession = open.demand() instanceof Demand.Range && answer instanceof Answer.Leaves;
+    require(
+        !isConfession || state.level() >= Level.THIRD, "not every board node has been upgraded");
     return new Ruling.Accepted(
         () -> {
           if (open.isOverdue(state.timeMs(), state.height())) {
@@ -85,6 +89,10 @@ record DemandRules(BoardState state, Genesis genesis, Allowance allowance, Evide
               && !leaves.proof().only().leaf().equals(part.leafBytes())) {
             evidence.convictThrough(
                 id, new Evidence.ReceiptContradictsSeal(part, Optional.of(leaves.proof())));
+          }
+          if (isConfession && answer instanceof Answer.Leaves(int lane, long window, var proof)) {
+            evidence.convictThrough(
+                id, new Evidence.MalformedLeaf(new Witness.SealedLeaf(lane, window, proof)));
           }
           state.dockets().answer(id, answer, state.timeMs());
           allowance.release(open.demand());

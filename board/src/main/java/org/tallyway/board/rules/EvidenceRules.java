@@ -9,6 +9,7 @@ import org.tallyway.board.state.Treasury;
 import org.tallyway.client.board.Funds;
 import org.tallyway.client.board.Report;
 import org.tallyway.protocol.crypto.Hash;
+import org.tallyway.protocol.demand.BoardFacts;
 import org.tallyway.protocol.evidence.Conviction;
 import org.tallyway.protocol.evidence.Evidence;
 import org.tallyway.protocol.evidence.Judge;
@@ -38,7 +39,8 @@ record EvidenceRules(BoardState state, Genesis genesis) {
   boolean wouldForfeit(Evidence evidence) {
     return state.treasury().bond() > 0
         && new Precedents(state).convictionOf(evidence).isEmpty()
-        && new Judge(state, genesis).judge(evidence).bond() == state.treasury().bondNumber();
+        && new Judge(factsFor(evidence), genesis).judge(evidence).bond()
+            == state.treasury().bondNumber();
   }
 
   /** Convicts, unless the misdeed has its conviction, and gives that conviction's index. */
@@ -53,8 +55,12 @@ record EvidenceRules(BoardState state, Genesis genesis) {
     state.dockets().convict(demandId, convict(evidence));
   }
 
+  BoardFacts factsFor(Evidence evidence) {
+    return new RetiredKeys(state, genesis).factsFor(evidence);
+  }
+
   private Conviction judge(Evidence evidence) {
-    return Conviction.of(evidence, state, state.now().utcMs(), genesis);
+    return Conviction.of(evidence, factsFor(evidence), state.now().utcMs(), genesis);
   }
 
   /**

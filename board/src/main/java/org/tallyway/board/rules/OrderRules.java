@@ -28,6 +28,10 @@ record OrderRules(BoardState state, Genesis genesis) {
       return Ruling.REPEATED;
     }
     require(order.sequence() == funds.orders(), "the order is out of sequence");
+    if (order.expiresAtMs().isPresent()) {
+      require(state.level() >= Level.THIRD, "not every board node has been upgraded");
+      require(state.timeMs() <= order.expiresAtMs().getAsLong(), AccountOrder.EXPIRED);
+    }
     Runnable effect =
         switch (order.action()) {
           case AccountOrder.PostBond(long amount) -> post(amount, account, funds);
@@ -95,6 +99,10 @@ record OrderRules(BoardState state, Genesis genesis) {
     require(
         terms.stream().noneMatch(term -> term.key().equals(key)), "that key has been used before");
     require(key.isSound(), "that is not a sound Ed25519 key");
-    return () -> state.rotate(key);
+    Runnable retire = new RetiredKeys(state, genesis).retireNewest();
+    return () -> {
+      retire.run();
+      state.rotate(key);
+    };
   }
 }

@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.tallyway.board.rules.Precedents;
+import org.tallyway.board.rules.RetiredKeys;
 import org.tallyway.board.state.BoardState;
 import org.tallyway.board.state.Docket;
 import org.tallyway.client.board.Progress;
@@ -89,7 +90,9 @@ final class Lookups {
                 refusalOfVariant(
                         evidence,
                         proven.item().evidence(),
-                        () -> new Judge(state, genesis).judge(evidence))
+                        () ->
+                            new Judge(new RetiredKeys(state, genesis).factsFor(evidence), genesis)
+                                .judge(evidence))
                     .orElseGet(() -> new Progress.Convicted(proven)));
   }
 

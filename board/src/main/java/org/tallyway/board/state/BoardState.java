@@ -200,6 +200,18 @@ public final class BoardState implements BoardFacts {
     draft.put(Table.TENURES.key(lane), tenure.toBytes());
   }
 
+  /** Those that were liable at the last rotation, which may be later than this state's head. */
+  public List<RetiredKey> retiredKeys() {
+    return draft
+        .find(Table.RETIRED_KEYS.key(0), in -> in.list(KeySchedule.MAX_KEYS, RetiredKey::decode))
+        .orElse(List.of());
+  }
+
+  public void keepRetiredKeys(List<RetiredKey> retired) {
+    Wire all = out -> out.list(retired);
+    draft.put(Table.RETIRED_KEYS.key(0), all.toBytes());
+  }
+
   public void keepBlock(byte[] raw) {
     draft.put(Table.BLOCKS.key(now.height()), raw);
   }

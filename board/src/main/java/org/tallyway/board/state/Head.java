@@ -77,7 +77,7 @@ public record Head(
         in.list(Genesis.MAX_LANES, Frontier::decode),
         in.number(),
         new Kept(in.number(), in.number(), in.number()),
-        in.remaining() == 0 ? Level.FIRST : in.number(Level.NEWEST));
+        in.remaining() == 0 ? Level.FIRST : in.number(Level.NEWEST_OF_BOARD));
   }
 
   @Override

@@ -25,7 +25,9 @@ enum Table {
   /** The newest withdrawal's {@link Cutoff}. */
   CUTOFF,
   /** A lane to its newest tenure. */
-  TENURES;
+  TENURES,
+  /** The one list of {@link RetiredKey}s. */
+  RETIRED_KEYS;
 
   byte[] key(long number) {
     return start().i64(number).toArray();

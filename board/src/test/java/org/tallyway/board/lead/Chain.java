@@ -119,9 +119,13 @@ public final class Chain {
 
   /** Makes the block that brings in the newest rules. A chain starts with the first. */
   public Chain upgrade() {
+    return raiseTo(Level.NEWEST_OF_BOARD);
+  }
+
+  private Chain raiseTo(int level) {
     run(
         next(Block.MIN_GAP_MS, WriteKind.EMPTY, 0, Bundler.Bundle.EMPTY.packed())
-            .raisingTo(Level.NEWEST)
+            .raisingTo(level)
             .toBytes());
     return this;
   }
@@ -129,7 +133,7 @@ public final class Chain {
   /** Brings a new chain to that level. */
   public Chain at(int level) {
     if (level > Level.FIRST) {
-      upgrade();
+      raiseTo(level);
     }
     assertThat(state().level()).isEqualTo(level);
     return this;

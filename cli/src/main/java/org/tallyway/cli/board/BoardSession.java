@@ -2,9 +2,12 @@ package org.tallyway.cli.board;
 
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -19,21 +22,30 @@ import org.tallyway.client.board.Canvass;
 import org.tallyway.client.board.Certified;
 import org.tallyway.client.board.Funds;
 import org.tallyway.client.board.Progress;
+import org.tallyway.client.watch.HttpWatch;
 import org.tallyway.protocol.board.AccountOrder;
 import org.tallyway.protocol.crypto.SigningKey;
 import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.genesis.Signed;
+import org.tallyway.protocol.wire.Level;
 import org.tallyway.runtime.config.KeyFiles;
 import org.tallyway.runtime.config.PartyDirectory;
+import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.config.Trust;
 import org.tallyway.runtime.http.HttpClient;
+import org.tallyway.runtime.http.Request;
 
 /** A command's line to the board. Its methods block, and end the command if the board is away. */
 final class BoardSession implements AutoCloseable {
   private static final Duration PATIENCE = Duration.ofSeconds(30);
   private static final Duration RETRY_PAUSE = Duration.ofMillis(250);
+  private static final Duration LEVEL_WAIT = Duration.ofSeconds(3);
+
+  /** In board time. An order that has had no turn by then is signed anew. */
+  private static final Duration ORDER_LIFE = Duration.ofSeconds(5);
 
   private final Target target;
+  private final Trust trust;
   private final Network network;
   private final BoardApi board;
   private OptionalLong leastHeight;
@@ -41,7 +53,7 @@ final class BoardSession implements AutoCloseable {
   BoardSession(Target target) {
     this.target = target;
     Canvass found = target.canvass();
-    Trust trust = found.trust();
+    trust = found.trust();
     leastHeight = found.height();
     network = new Network(() -> trust);
     board = BoardClient.overHttp(trust, network.loop(), network.http());
@@ -85,36 +97,99 @@ final class BoardSession implements AutoCloseable {
     return key;
   }
 
-  /** Gives the order that follows {@code before}, and returns the funds once it is confirmed. */
+  /**
+   * Gives the order that follows {@code before}, and returns the funds once it is confirmed. It
+   * reports a refusal only once the order has expired, so that nobody can hand it in afterwards.
+   */
   Certified<Funds> order(AccountOrder.Action action, Funds before, String ifRefused)
       throws InterruptedException {
-    Signed<AccountOrder> order =
-        Signed.sign(new AccountOrder(before.orders(), action), genesis(), accountKey());
+    SigningKey key = accountKey();
+    long deadline = System.nanoTime() + PATIENCE.toNanos();
+    boolean dated = takesDatedOrders(deadline);
+    for (Certified<Funds> now = funds(); System.nanoTime() - deadline < 0; ) {
+      long expiresAtMs = now.status().timeMs() + ORDER_LIFE.toMillis();
+      var order =
+          new AccountOrder(
+              before.orders(), action, dated ? OptionalLong.of(expiresAtMs) : OptionalLong.empty());
+      Progress last = send(Signed.sign(order, genesis(), key));
+      if (last instanceof Progress.Confirmed) {
+        return funds();
+      }
+      if (dated) {
+        now = repeat(board::funds, funds -> funds.status().timeMs() >= expiresAtMs);
+        if (now.value().lastOrder().equals(Funds.hashOf(order))) {
+          return now;
+        }
+      }
+      if (last instanceof Progress.Refused(String why) && !why.equals(AccountOrder.EXPIRED)) {
+        throw new Failure(Exit.REFUSED, "the board refused: " + why, ifRefused);
+      }
+    }
+    throw unconfirmed();
+  }
+
+  /** Sends an order until it is confirmed or refused. */
+  private Progress send(Signed<AccountOrder> order) throws InterruptedException {
     // One refusal proves nothing. The client asks another node after it, so two in a row do.
     var refusals = new AtomicInteger();
-    Predicate<Progress> ended =
-        progress ->
-            refusals.updateAndGet(row -> progress instanceof Progress.Refused ? row + 1 : 0) == 2
-                || progress instanceof Progress.Confirmed;
-    if (repeat(() -> board.order(order), ended).value() instanceof Progress.Refused(String why)) {
-      throw new Failure(Exit.REFUSED, "the board refused: " + why, ifRefused);
+    return repeat(
+            () -> board.order(order),
+            reply ->
+                refusals.updateAndGet(
+                            row -> reply.value() instanceof Progress.Refused ? row + 1 : 0)
+                        == 2
+                    || reply.value() instanceof Progress.Confirmed)
+        .value();
+  }
+
+  /** No certificate shows the level, so this takes the word of two nodes. */
+  private boolean takesDatedOrders(long deadline) throws InterruptedException {
+    while (System.nanoTime() - deadline < 0) {
+      Queue<Boolean> answers = new ConcurrentLinkedQueue<>();
+      var twoDo = new CompletableFuture<Void>();
+      var asked =
+          trust.nodes(Role.BOARD).stream()
+              .map(
+                  node ->
+                      http()
+                          .send(Request.get(node.url(), "/v1/status", LEVEL_WAIT))
+                          .thenApply(HttpWatch::bodyOf)
+                          .thenAccept(
+                              status -> {
+                                answers.add(
+                                    status.has("level") && status.number("level") >= Level.THIRD);
+                                if (Collections.frequency(answers, true) >= 2) {
+                                  twoDo.complete(null);
+                                }
+                              })
+                          .exceptionally(_ -> null))
+              .toArray(CompletableFuture[]::new);
+      CompletableFuture.anyOf(twoDo, CompletableFuture.allOf(asked)).join();
+      if (twoDo.isDone() || Collections.frequency(answers, false) >= 2) {
+        return twoDo.isDone();
+      }
+      Thread.sleep(RETRY_PAUSE);
     }
-    return funds();
+    throw unconfirmed();
   }
 
   private static <T> Certified<T> repeat(
-      Supplier<CompletableFuture<Certified<T>>> call, Predicate<T> done)
+      Supplier<CompletableFuture<Certified<T>>> call, Predicate<Certified<T>> done)
       throws InterruptedException {
     long deadline = System.nanoTime() + PATIENCE.toNanos();
     while (System.nanoTime() - deadline < 0) {
       Optional<Certified<T>> reply =
           call.get().thenApply(Optional::of).exceptionally(_ -> Optional.empty()).join();
-      if (reply.isPresent() && done.test(reply.get().value())) {
+      if (reply.isPresent() && done.test(reply.get())) {
         return reply.get();
       }
       Thread.sleep(RETRY_PAUSE);
     }
-    throw new Failure(
+    throw unconfirmed();
+  }
+
+  private static Failure unconfirmed() {
+    return new Failure(
         Exit.UNKNOWN,
         "the board confirmed nothing in " + PATIENCE.toSeconds() + " s",
         "See `tallyway status`, and check whether an order took effect before repeating it.");

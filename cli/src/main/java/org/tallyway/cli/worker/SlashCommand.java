@@ -26,6 +26,7 @@ import org.tallyway.client.statement.StatementFile;
 import org.tallyway.client.statement.Witnesses;
 import org.tallyway.protocol.board.Certificate;
 import org.tallyway.protocol.board.Status;
+import org.tallyway.protocol.crypto.PublicKey;
 import org.tallyway.protocol.evidence.Evidence;
 import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.receipt.PublicPart;
@@ -169,7 +170,13 @@ public final class SlashCommand extends Subcommand {
         for (String field : List.of("receipt", "second_receipt")) {
           if (item.has(field)) {
             PublicPart part = Receipt.publicPartOf(SavedJson.text(item, field));
-            part.checkSignature(status.keys().keyFor(part.lane(), part.window()), genesis);
+            List<PublicKey> keys = status.keys().keysUpTo(part.lane(), part.window());
+            part.checkSignature(
+                keys.stream()
+                    .filter(key -> part.isSignedBy(key, genesis))
+                    .findFirst()
+                    .orElse(keys.getFirst()),
+                genesis);
             cases.add(part);
           }
         }

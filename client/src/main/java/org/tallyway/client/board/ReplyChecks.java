@@ -62,6 +62,9 @@ public final class ReplyChecks {
             answer.answers(new OpenDemand(demand, 0, sealedWindows, 0, 0)),
             "the answer is for another demand");
         // The block that takes any other leaf for an answer also convicts.
+        require(
+            !(demand instanceof Demand.Range && answer instanceof Answer.Leaves),
+            "the range has a malformed leaf");
         if (demand instanceof Demand.Inclusion(PublicPart part)
             && answer instanceof Answer.Leaves leaves) {
           require(
@@ -90,6 +93,10 @@ public final class ReplyChecks {
   private static boolean arisesFrom(Demand demand, Conviction conviction) {
     if (conviction.evidence() instanceof Evidence.MissedDemand(Hash id)) {
       return id.equals(demand.id());
+    }
+    if (demand instanceof Demand.Range asked) {
+      return conviction.evidence() instanceof Evidence.MalformedLeaf(var leaf)
+          && asked.holds(leaf.lane(), leaf.slot());
     }
     return demand instanceof Demand.Inclusion(PublicPart part)
         && Stream.of(

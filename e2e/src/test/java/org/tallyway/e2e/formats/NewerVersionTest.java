@@ -60,7 +60,8 @@ class NewerVersionTest {
     assertNames("version 2", _ -> PackedReceipts.unpack(NEWER));
     assertNames("version 2", _ -> MessageCodec.decode(NEWER));
     assertNames(
-        "version " + (Level.NEWEST + 1), _ -> Block.parse(new byte[] {Level.NEWEST + 1, 0, 0, 0}));
+        "version " + (Level.NEWEST_OF_BOARD + 1),
+        _ -> Block.parse(new byte[] {Level.NEWEST_OF_BOARD + 1, 0, 0, 0}));
     assertNames(
         "version 2",
         _ -> Trial.method("ledger.Command", "split", byte[].class).invoke(null, (Object) NEWER));

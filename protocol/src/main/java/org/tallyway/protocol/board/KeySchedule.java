@@ -71,6 +71,12 @@ public record KeySchedule(List<Term> terms) implements Wire {
             .toList());
   }
 
+  /** The key for a window, and then those before it, which could have signed for it unreserved. */
+  public List<PublicKey> keysUpTo(int lane, long window) {
+    PublicKey own = keyFor(lane, window);
+    return terms.reversed().stream().map(Term::key).dropWhile(key -> !key.equals(own)).toList();
+  }
+
   public PublicKey keyFor(int lane, long window) {
     for (Term term : terms.reversed()) {
       if (lane >= 0

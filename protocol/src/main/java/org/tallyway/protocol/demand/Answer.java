@@ -40,7 +40,10 @@ public sealed interface Answer extends Wire {
   /** Whether this, once checked, is what the demand asked for. */
   boolean answers(OpenDemand open);
 
-  /** Sealed leaves, for any number of inclusion demands in one window. */
+  /**
+   * Sealed leaves, for any number of inclusion demands in one window. One malformed leaf also ends
+   * a range demand, since no entries could.
+   */
   record Leaves(int lane, long window, WindowProof proof) implements Answer {
     @Override
     public void check(WindowRecord sealed) {
@@ -51,6 +54,10 @@ public sealed interface Answer extends Wire {
     /** A leaf other than the receipt's answers the demand too, and then convicts. */
     @Override
     public boolean answers(OpenDemand open) {
+      if (open.demand() instanceof Demand.Range asked && proof.leaves().size() == 1) {
+        long slot = Windows.firstSlot(window) + proof.only().index();
+        return asked.holds(lane, slot) && Leaf.wellFormed(proof.only().leaf(), slot).isEmpty();
+      }
       return open.demand() instanceof Demand.Inclusion(PublicPart part)
           && part.lane() == lane
           && Windows.windowOf(part.slot()) == window

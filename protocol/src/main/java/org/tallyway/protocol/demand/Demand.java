@@ -84,6 +84,10 @@ public sealed interface Demand extends Wire {
   record Range(int lane, long firstSlot, int count) implements Demand {
     public static final int MAX_SLOTS = 32;
 
+    public boolean holds(int otherLane, long slot) {
+      return otherLane == lane && slot >= firstSlot && slot < firstSlot + count;
+    }
+
     @Override
     public int worstAnswerBytes() {
       return Answer.FRAME_BYTES

@@ -10,8 +10,14 @@ public final class Level {
 
   public static final int SECOND = 2;
 
-  /** The highest level that this build knows. */
+  /** Only the board has this one, and only once it has left Raft. */
+  public static final int THIRD = 3;
+
+  /** The highest level that this build knows for a Raft group. */
   public static final int NEWEST = SECOND;
+
+  /** The highest level that this build knows for the board. */
+  public static final int NEWEST_OF_BOARD = THIRD;
 
   private Level() {}
 }

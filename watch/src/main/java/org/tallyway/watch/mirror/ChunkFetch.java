@@ -14,7 +14,10 @@ import org.tallyway.protocol.archive.EntryPage;
 import org.tallyway.protocol.archive.RawEntry;
 import org.tallyway.protocol.demand.Answer;
 import org.tallyway.protocol.demand.Demand;
+import org.tallyway.protocol.evidence.Evidence;
+import org.tallyway.protocol.evidence.Witness;
 import org.tallyway.protocol.window.WindowRecord;
+import org.tallyway.protocol.window.Windows;
 import org.tallyway.runtime.Loop;
 import org.tallyway.watch.board.Prosecutor;
 
@@ -178,15 +181,22 @@ final class ChunkFetch {
   }
 
   private void demandNext() {
+    demandBelow(end);
+  }
+
+  private void demandBelow(int index) {
     if (isWanted() && prosecutor.canDemand()) {
       int from = next();
-      int count = Math.min(Demand.Range.MAX_SLOTS, end - from);
+      int count = Math.min(Demand.Range.MAX_SLOTS, (index > from ? index : end) - from);
       demand = prosecutor.demand(new Demand.Range(window.lane(), window.firstSlot() + from, count));
       var _ = demand.thenAccept(news -> loop.execute(() -> takeAnswer(from, count, news.value())));
     }
   }
 
-  /** After a conviction only the sources are asked: the operator may yet publish the entries. */
+  /**
+   * After any other conviction than a malformed leaf's, only the sources are asked: the operator
+   * may yet publish the entries.
+   */
   private void takeAnswer(int from, int count, Progress settled) {
     if (settled instanceof Progress.Answered(Answer.Entries answer, _)) {
       long firstSlot = window.firstSlot() + from;
@@ -198,6 +208,14 @@ final class ChunkFetch {
               .map(RawEntry::of)
               .toList());
       demandNext();
+    } else if (settled instanceof Progress.Convicted(var conviction)
+        && conviction.item().evidence()
+            instanceof Evidence.MalformedLeaf(Witness.SealedLeaf leaf)) {
+      int index = Windows.indexOf(leaf.slot());
+      if (index == next()) {
+        take(index, List.of(new RawEntry(leaf.leafBytes(), Optional.empty())));
+      }
+      demandBelow(index);
     } else if (settled instanceof Progress.Refused) {
       loop.schedule(DEMAND_AFTER, this::demandNext);
     }

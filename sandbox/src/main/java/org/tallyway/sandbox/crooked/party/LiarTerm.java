@@ -179,7 +179,7 @@ final class LiarTerm {
     Bytes junk = Bytes.wrap(Hash.random(liarState.random).raw());
     return switch (liarState.random.nextInt(5)) {
       case 0 -> new byte[] {2};
-      case 1 -> sound.raisingTo(Level.NEWEST + 1).toBytes();
+      case 1 -> sound.raisingTo(Level.NEWEST_OF_BOARD + 1).toBytes();
       case 2 -> changed(sound, sound.timeMs() + 31_000, 0, WriteKind.EMPTY, sound.packed());
       case 3 -> changed(sound, sound.timeMs(), Decoder.MAX_NUMBER, WriteKind.EMPTY, sound.packed());
       default -> changed(sound, sound.timeMs(), 0, WriteKind.EVIDENCE, junk);

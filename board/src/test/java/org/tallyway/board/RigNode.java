@@ -8,7 +8,9 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -54,6 +56,7 @@ public final class RigNode implements Storage, Disk {
   private final String name;
   private final Path dataDir;
   private final MemoryDisk disk;
+  private final Map<String, ByteBuffer> memories = new HashMap<>();
   private Metrics metrics = new Metrics();
   private SimulatedLoop loop;
   private @Nullable BoardCore core;
@@ -166,12 +169,28 @@ public final class RigNode implements Storage, Disk {
                 Tuning.DEFAULT.electionTimeout()));
   }
 
-  /** Ends the process, and loses some of what it had not synced. */
+  /** Cuts the power, which loses the restart mark too. */
   public void kill() {
+    memories.clear();
+    killProcess();
+  }
+
+  /** Ends the process, and loses some of what it had not synced. */
+  public void killProcess() {
     loop.crash();
     disk.crash(rig.cast.random);
     rig.network.detach(name);
     core = null;
+  }
+
+  /** Runs a copy of the node on another machine, and then returns to this one as it was. */
+  public void runElsewhere(Duration time) {
+    Map<String, ByteBuffer> own = Map.copyOf(memories);
+    memories.clear();
+    start();
+    rig.clock.runFor(time);
+    kill();
+    memories.putAll(own);
   }
 
   public void emptyDisk() {
@@ -251,7 +270,7 @@ public final class RigNode implements Storage, Disk {
 
   @Override
   public ByteBuffer lastingMemory(String node, Path directory, int bytes) {
-    return ByteBuffer.allocate(bytes);
+    return memories.computeIfAbsent(node, _ -> ByteBuffer.allocate(bytes));
   }
 
   @Override

@@ -2,6 +2,7 @@ package org.tallyway.board.assembly;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -23,6 +24,7 @@ import org.tallyway.board.assembly.message.Stance;
 import org.tallyway.board.assembly.message.Tabling;
 import org.tallyway.board.assembly.vote.MessageChecker;
 import org.tallyway.board.assembly.vote.Rejoining;
+import org.tallyway.board.assembly.vote.RestartMark;
 import org.tallyway.board.assembly.vote.Roll;
 import org.tallyway.board.assembly.vote.Tally;
 import org.tallyway.board.assembly.vote.Voting;
@@ -38,6 +40,7 @@ import org.tallyway.protocol.wire.Level;
 import org.tallyway.replication.Administration;
 import org.tallyway.replication.GroupMarker;
 import org.tallyway.replication.Outcome;
+import org.tallyway.replication.restart.MarkPage;
 import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.rpc.RpcPeer;
 import org.tallyway.runtime.store.DamagedException;
@@ -62,6 +65,7 @@ public final class Assembly implements Ordering {
   private final Executor cleaner;
   private final Roll roll = new Roll();
   private final Keeper keeper;
+  private final ByteBuffer markMemory;
   private final Voting voting;
   private final Rejoining rejoining;
   private final MessageChecker messageChecker;
@@ -131,20 +135,36 @@ public final class Assembly implements Ordering {
             .map(all -> all.store().head())
             .orElseGet(() -> Head.genesis(assemblyWorld.genesis()))
             .status();
-    voting = new Voting(pledge.mandate(), pledge.lock());
+    // Under Raft the same process has a mark of its own. All marks are of one size.
+    markMemory =
+        assemblyWorld
+            .storage()
+            .disk()
+            .lastingMemory("assembly", assemblyWorld.dataDir(), MarkPage.BYTES);
+    Optional<RestartMark> mark =
+        RestartMark.read(markMemory, pledge.lock())
+            .filter(
+                _ -> keeper.journal().pledge().isPresent() && pledge.rooted() && !past.ranRaft());
+    mark.ifPresentOrElse(roll::inherit, () -> RestartMark.erase(markMemory));
+    voting =
+        new Voting(
+            pledge.mandate(), pledge.lock(), mark.map(RestartMark::highestBacked).orElse(0L));
     rejoining =
         new Rejoining(
             assemblyWorld.party(),
             roster.backsAbove(Branches.DEPTH),
             assemblyWorld.random(),
             pledge.rooted(),
-            past.continuing());
+            past.continuing(),
+            mark);
     messageChecker = new MessageChecker(assemblyWorld.genesis(), roster, voting, roll, this::enter);
     upgrades = new Upgrades(assemblyWorld, peers);
     examiner = new Examiner(assemblyWorld, voting, keeper, member, upgrades, this::changed);
     termEndVote = new TermEndVote(assemblyWorld, voting, roll);
     catchUp = new CatchUp(assemblyWorld, keeper, roll, this::changed);
-    stanceSender = new StanceSender(keeper.journal(), peers.values(), this::sent, this::changed);
+    stanceSender =
+        new StanceSender(
+            keeper.journal(), peers.values(), this::keepMark, this::sent, this::changed);
     barrier =
         new Barrier(
             assemblyWorld,
@@ -327,9 +347,16 @@ public final class Assembly implements Ordering {
   }
 
   private void table(Tabling own) {
+    roll.of(assemblyWorld.party()).ifPresent(this::keepMark);
     stanceSender.toAll(Tabling.METHOD, own);
     examiner.receive(own);
     changed();
+  }
+
+  private void keepMark(Stance shown) {
+    rejoining
+        .mark(shown, voting, roll)
+        .ifPresentOrElse(mark -> mark.write(markMemory), () -> RestartMark.erase(markMemory));
   }
 
   private void sent(Stance own) {

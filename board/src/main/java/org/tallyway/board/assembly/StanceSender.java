@@ -15,6 +15,7 @@ final class StanceSender {
 
   private final Journal journal;
   private final Collection<RpcPeer> peers;
+  private final Consumer<Stance> beforeSending;
   private final Consumer<Stance> onSent;
   private final Runnable changed;
   private @Nullable Stance sent;
@@ -22,9 +23,14 @@ final class StanceSender {
   private int quietTicks;
 
   StanceSender(
-      Journal journal, Collection<RpcPeer> peers, Consumer<Stance> onSent, Runnable changed) {
+      Journal journal,
+      Collection<RpcPeer> peers,
+      Consumer<Stance> beforeSending,
+      Consumer<Stance> onSent,
+      Runnable changed) {
     this.journal = journal;
     this.peers = peers;
+    this.beforeSending = beforeSending;
     this.onSent = onSent;
     this.changed = changed;
   }
@@ -69,6 +75,7 @@ final class StanceSender {
   private void send(Stance stance) {
     sent = stance;
     quietTicks = 0;
+    beforeSending.accept(stance);
     toAll(Stance.METHOD, stance);
     onSent.accept(stance);
   }

@@ -42,7 +42,7 @@ public final class Worlds {
       return false;
     }
 
-    private final Map<Path, ByteBuffer> memories = new HashMap<>();
+    private final Map<Path, Map<String, ByteBuffer>> memories = new HashMap<>();
 
     /** Clears what the machine with this directory kept in memory. */
     public void reboot(Path dataDir) {
@@ -51,7 +51,7 @@ public final class Worlds {
 
     @Override
     public ByteBuffer lastingMemory(String node, Path dataDir, int bytes) {
-      return memories.computeIfAbsent(dataDir, _ -> ByteBuffer.allocate(bytes));
+      return memories.computeIfAbsent(dataDir, _ -> new HashMap<>()).computeIfAbsent(node, _ -> ByteBuffer.allocate(bytes));
     }
 
     @Override

@@ -73,7 +73,7 @@ public record Stance(
   /**
    * The life of a party that was last heard from.
    *
-   * @param lives how often its boot id has changed
+   * @param lives how often it has begun anew, and not from a restart mark
    * @param welcome whether a block that is newer than this life has been decided
    * @param lately whether it has been heard in the last two seconds
    */

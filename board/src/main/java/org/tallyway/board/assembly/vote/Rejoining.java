@@ -10,18 +10,23 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import org.tallyway.board.assembly.message.Motion;
+import org.tallyway.board.assembly.message.Quorum;
 import org.tallyway.board.assembly.message.Stance;
 import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.replication.restart.Silences;
 
 /**
  * Decides when one life of a node may acknowledge and hold. A node cannot tell that its disk is
- * old, so every start is suspect. There are two ways in, and after either it locks on the best
+ * old, so every start is suspect. There are three ways in, and after each it locks on the best
  * quorum shown.
  *
  * <p><em>Welcome</em>: four others have decided a block that is newer than this life, and this node
  * has applied it. <em>Roll call</em>: all six others have answered this life, and have then moved
  * on to a later term, so that nothing which an earlier life held can still be decided unseen.
+ * <em>Resume</em>: the disk holds the lock in the last life's {@link RestartMark}, three others
+ * have met no other copy of this node since, and the mark's term has ended. The node has then
+ * forgotten nothing that binds it, as if it had only paused.
  */
 public final class Rejoining {
   /**
@@ -39,6 +44,13 @@ public final class Rejoining {
   private final Set<Integer> sawAnotherCopy = new HashSet<>();
   private final Set<Integer> excused = new HashSet<>();
   private final Silences<Integer> silences = new Silences<>();
+
+  /** The parties as the last life knew them, or none. */
+  private List<RestartMark.Peer> marked;
+
+  /** The last life's mark, until this one is admitted. */
+  private Optional<RestartMark> inherited;
+
   private OptionalLong termCalled = OptionalLong.empty();
   private long boot;
   private boolean rooted;
@@ -55,13 +67,24 @@ public final class Rejoining {
    * @param continuing whether this life was admitted under Raft, and so has promised nothing yet
    */
   public Rejoining(
-      int self, long backsAbove, RandomGenerator random, boolean rooted, boolean continuing) {
+      int self,
+      long backsAbove,
+      RandomGenerator random,
+      boolean rooted,
+      boolean continuing,
+      Optional<RestartMark> inherited) {
     this.backsAbove = backsAbove;
     this.self = self;
     this.random = random;
     this.rooted = rooted;
+    this.inherited = inherited;
+    marked = inherited.map(RestartMark::peers).orElse(List.of());
     admitted = continuing;
-    boot = random.nextLong();
+    long drawn = random.nextLong();
+    boot =
+        inherited
+            .map(mark -> (long) mark.lineage() << Integer.SIZE | drawn >>> Integer.SIZE)
+            .orElse(drawn);
   }
 
   public long boot() {
@@ -85,8 +108,12 @@ public final class Rejoining {
     return admitted && term > spentTerm;
   }
 
-  /** Whether the roll call waits for this term to end. */
+  /** Whether this life waits for this term to end. */
   public boolean needsEndOf(long term) {
+    return callsEndOf(term) || resumable().filter(mark -> term <= mark.term()).isPresent();
+  }
+
+  private boolean callsEndOf(long term) {
     return !admitted && termCalled.isPresent() && term <= termCalled.getAsLong();
   }
 
@@ -108,7 +135,7 @@ public final class Rejoining {
       }
       seenBy.put(party, new Seen(stance.boot(), sighting.lives(), stance.term(), welcomedAt));
       // One that stays in a term which the others have left holds the roll call up just the same.
-      if (!needsEndOf(stance.term()) || needsEndOf(ownTerm)) {
+      if (!callsEndOf(stance.term()) || callsEndOf(ownTerm)) {
         silences.heard(party);
       }
     }
@@ -129,12 +156,68 @@ public final class Rejoining {
             .count();
     admitted =
         (forced || decidedHeight > backsAbove)
-            && (welcomes >= Genesis.QUORUM || (termCalled.isPresent() && awaited().isEmpty()));
+            && (welcomes >= Genesis.QUORUM
+                || (termCalled.isPresent() && awaited().isEmpty())
+                || resumable().filter(mark -> term > mark.term()).isPresent());
     if (admitted) {
       rooted = true;
-      spentTerm = term;
+      spentTerm = Math.max(term, inherited.map(RestartMark::term).orElse(term));
+      inherited = Optional.empty();
     }
     return admitted;
+  }
+
+  /**
+   * The mark for the next life, unless this one may have forgotten something.
+   *
+   * @param shown the newest stance whose pledge is on the disk
+   */
+  public Optional<RestartMark> mark(Stance shown, Voting voting, Roll roll) {
+    boolean whole = admitted && shown.admitted() && shown.boot() == boot;
+    if (!sawAnotherCopy.isEmpty() || !(whole || inherited.isPresent())) {
+      return Optional.empty();
+    }
+    Optional<Motion> lock = shown.support().lock().map(Quorum::motion);
+    return Optional.of(
+        new RestartMark(
+            RestartMark.lineageOf(boot),
+            Math.max(voting.term(), inherited.map(RestartMark::term).orElse(spentTerm)),
+            lock.map(Motion::term).orElse(-1L),
+            lock.map(motion -> motion.mark().height()).orElse(0L),
+            voting.highestBacked(),
+            IntStream.range(0, Genesis.PARTIES).mapToObj(party -> peer(party, roll)).toList()));
+  }
+
+  private RestartMark.Peer peer(int party, Roll roll) {
+    int lineage = roll.lineageOf(party);
+    Seen seen = seenBy.get(party);
+    char ownLives = 0;
+    if (admitted && seen != null && RestartMark.lineageOf(seen.theirBoot()) == lineage) {
+      ownLives = (char) seen.lives();
+    } else if (!marked.isEmpty() && marked.get(party).lineage() == lineage) {
+      ownLives = marked.get(party).ownLives();
+    }
+    return new RestartMark.Peer(lineage, (char) roll.livesOf(party), ownLives);
+  }
+
+  /** The inherited mark, if enough parties bear it out. One that disputes it may be lying. */
+  private Optional<RestartMark> resumable() {
+    if (inherited.isEmpty()) {
+      return inherited;
+    }
+    int agreeing = 0;
+    int disputing = 0;
+    for (Map.Entry<Integer, Seen> each : seenBy.entrySet()) {
+      RestartMark.Peer then = marked.get(each.getKey());
+      Seen now = each.getValue();
+      if (then.ownLives() != 0 && then.lineage() == RestartMark.lineageOf(now.theirBoot())) {
+        agreeing += then.ownLives() == (char) now.lives() ? 1 : 0;
+        disputing += then.ownLives() == (char) now.lives() ? 0 : 1;
+      }
+    }
+    return agreeing + 1 >= Genesis.QUORUM && disputing < Tally.WITNESSES
+        ? inherited
+        : Optional.empty();
   }
 
   /** The parties that have left the roll call unanswered for seconds. */
@@ -180,6 +263,7 @@ public final class Rejoining {
     if (sawAnotherCopy.size() >= Tally.WITNESSES) {
       boot = random.nextLong();
       admitted = false;
+      marked = List.of();
       seenBy.clear();
       sawAnotherCopy.clear();
       excused.clear();

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.SequencedSet;
 import java.util.TreeMap;
@@ -25,7 +26,11 @@ public final class Roll {
 
   private static final class Seat {
     final SequencedSet<Long> boots = new LinkedHashSet<>();
+    OptionalInt lineage = OptionalInt.empty();
+
+    /** How many lineages have been met. */
     long lives;
+
     int silentTicks;
     boolean hangingUp;
     OptionalLong welcomeAbove = OptionalLong.empty();
@@ -33,6 +38,24 @@ public final class Roll {
 
   private final NavigableMap<Integer, Stance> stances = new TreeMap<>();
   private final List<Seat> seats = Stream.generate(Seat::new).limit(Genesis.PARTIES).toList();
+
+  /** Goes on counting where the last life left off. */
+  public void inherit(RestartMark mark) {
+    for (int party = 0; party < Genesis.PARTIES; party++) {
+      RestartMark.Peer peer = mark.peers().get(party);
+      seats.get(party).lives = peer.lives();
+      seats.get(party).lineage = OptionalInt.of(peer.lineage());
+    }
+  }
+
+  /** The lineage of a party that was last heard, or 0. */
+  int lineageOf(int party) {
+    return seats.get(party).lineage.orElse(0);
+  }
+
+  long livesOf(int party) {
+    return seats.get(party).lives;
+  }
 
   /** By party, in rising order. */
   public Map<Integer, Stance> stances() {
@@ -58,7 +81,9 @@ public final class Roll {
     Stance last = stances.put(party, stance);
     seat.silentTicks = 0;
     if (last == null || last.boot() != stance.boot()) {
-      seat.lives++;
+      OptionalInt lineage = OptionalInt.of(RestartMark.lineageOf(stance.boot()));
+      seat.lives += lineage.equals(seat.lineage) ? 0 : 1;
+      seat.lineage = lineage;
       seat.welcomeAbove = OptionalLong.empty();
       seat.boots.addLast(stance.boot());
       if (seat.boots.size() > REMEMBERED_LIVES) {

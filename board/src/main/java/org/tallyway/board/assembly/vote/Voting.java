@@ -39,7 +39,8 @@ public final class Voting {
   private Optional<Mark> lastShown = Optional.empty();
   private long highestBacked;
 
-  public Voting(Mandate mandate, Optional<Quorum> lock) {
+  public Voting(Mandate mandate, Optional<Quorum> lock, long highestBacked) {
+    this.highestBacked = highestBacked;
     this.mandate = mandate;
     this.lock = lock;
     best = lock;
@@ -67,7 +68,7 @@ public final class Voting {
     return lock.filter(quorum -> quorum.motion().term() == term()).map(Quorum::mark);
   }
 
-  /** The greatest height that this life has acknowledged or seen carried. */
+  /** The greatest height that this lineage has acknowledged or seen carried. */
   public long highestBacked() {
     return Math.max(highestBacked, best.map(quorum -> quorum.mark().height()).orElse(0L));
   }

@@ -83,6 +83,31 @@ class LyingNodeTest {
     assertThat(rig.await(rig.client.funds()).value().bond()).isEqualTo(Cast.BOND + 5);
   }
 
+  @Test
+  void oneNodesRefusalIsNeverPassedOnHoweverOftenItIsGiven() {
+    Certificate certificate = rig.await(rig.client.status(0, false)).certificate();
+    Progress no = new Progress.Refused("no");
+    byte[] ofOrder = BoardCalls.ORDER.answered().toBytes(new Certified<>(certificate, no));
+    byte[] ofDemand =
+        BoardCalls.DEMAND.answered().toBytes(new Certified<>(certificate, List.of(no)));
+    BoardTransport onlyTheLiar =
+        (node, call, _, done) ->
+            rig.loop.execute(
+                () ->
+                    done.accept(
+                        node == 0
+                            ? new RpcResult.Reply(
+                                call.equals(BoardCalls.ORDER) ? ofOrder : ofDemand)
+                            : new RpcResult.NotDone("down")));
+    var client = new BoardClient(rig.cast.genesis, rig.loop, onlyTheLiar, () -> 0);
+    var order = rig.cast.order(0, new AccountOrder.PostBond(5));
+
+    assertThat(repeat(() -> rig.await(client.order(order)).value())).allMatch(Progress::isPending);
+    assertThat(repeat(() -> demand(client, window.demand(3)))).allMatch(Progress::isPending);
+    assertThat(rig.await(rig.client.order(rig.cast.order(7, order.message().action()))).value())
+        .isInstanceOf(Progress.Refused.class);
+  }
+
   private Progress demand(BoardClient client, Filing filing) {
     return rig.await(client.demand(List.of(filing))).value().getFirst();
   }

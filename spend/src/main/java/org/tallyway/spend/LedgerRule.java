@@ -235,12 +235,14 @@ public final class LedgerRule {
     boolean restsOnALack =
         verdict == Verdict.FREE
             || verdict == Verdict.NOT_SEALED
-            || (verdict == Verdict.CONFLICT && (slot.leaf() == null || wasForgotten(slot)));
+            || (verdict == Verdict.CONFLICT && mayHaveServedAnother(slot));
     return restsOnALack && slot.isBarred() ? Verdict.UNKNOWABLE : verdict;
   }
 
-  private static boolean wasForgotten(Slot slot) {
-    return AttemptNumber.isForgotten(slot.attempt()) && slot.state() != CANCELLED;
+  /** A cancelled slot has paid no receipt, whichever leaf it was tied to. */
+  private static boolean mayHaveServedAnother(Slot slot) {
+    return slot.state() != CANCELLED
+        && (slot.leaf() == null || AttemptNumber.isForgotten(slot.attempt()));
   }
 
   /** A barred slot is not spent, nor is the reserved number granted. A person must rule instead. */

@@ -8,7 +8,6 @@ import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.tallyway.cli.shell.Exit;
@@ -130,14 +129,10 @@ final class BoardSession implements AutoCloseable {
 
   /** Sends an order until it is confirmed or refused. */
   private Progress send(Signed<AccountOrder> order) throws InterruptedException {
-    // One refusal proves nothing. The client asks another node after it, so two in a row do.
-    var refusals = new AtomicInteger();
     return repeat(
             () -> board.order(order),
             reply ->
-                refusals.updateAndGet(
-                            row -> reply.value() instanceof Progress.Refused ? row + 1 : 0)
-                        == 2
+                reply.value() instanceof Progress.Refused
                     || reply.value() instanceof Progress.Confirmed)
         .value();
   }

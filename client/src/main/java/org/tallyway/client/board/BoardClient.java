@@ -8,9 +8,12 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.client.board.wire.BoardCall;
 import org.tallyway.client.board.wire.BoardCalls;
@@ -32,12 +35,15 @@ import org.tallyway.protocol.window.WindowRecord;
 import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.config.Trust;
+import org.tallyway.runtime.flow.Race;
 import org.tallyway.runtime.http.HttpClient;
 import org.tallyway.runtime.rpc.Rpc;
 
 /** The {@link BoardApi} over any transport. It stays with a node while that makes progress. */
 public final class BoardClient implements BoardApi {
   private static final int STATUS_READS_PER_NODE = 8;
+
+  private static final int NO_NODE = -1;
 
   private final Genesis genesis;
   private final Supplier<Charter> charter;
@@ -186,7 +192,7 @@ public final class BoardClient implements BoardApi {
 
   @Override
   public CompletableFuture<Certified<Progress>> order(Signed<AccountOrder> order) {
-    return call(BoardCalls.ORDER, 0, order, (_, progress) -> ReplyChecks.unproven(progress))
+    return submit(BoardCalls.ORDER, order)
         .thenCompose(
             reply ->
                 reply.value() instanceof Progress.Confirmed
@@ -202,9 +208,8 @@ public final class BoardClient implements BoardApi {
 
   @Override
   public CompletableFuture<Certified<List<Progress>>> demand(List<Filing> filings) {
-    return call(
+    return submitAll(
         BoardCalls.DEMAND,
-        0,
         limited(filings),
         (status, results) ->
             ReplyChecks.each(
@@ -225,9 +230,8 @@ public final class BoardClient implements BoardApi {
 
   @Override
   public CompletableFuture<Certified<List<Progress>>> report(List<Report> reports) {
-    return call(
+    return submitAll(
         BoardCalls.REPORT,
-        0,
         limited(reports),
         (status, results) ->
             ReplyChecks.each(
@@ -248,23 +252,76 @@ public final class BoardClient implements BoardApi {
 
   /** Submits an amendment, and waits briefly. Only {@link #amendments} proves that it counts. */
   public CompletableFuture<Certified<Progress>> amend(SignedAmendment amendment) {
-    return call(BoardCalls.AMEND, 0, amendment, (_, progress) -> ReplyChecks.unproven(progress));
+    return submit(BoardCalls.AMEND, amendment);
+  }
+
+  private <Q> CompletableFuture<Certified<Progress>> submit(BoardCall<Q, Progress> call, Q item) {
+    return seconded(call, item, (_, progress) -> ReplyChecks.unproven(progress), List::of)
+        .thenApply(reply -> new Certified<>(reply.certificate(), reply.value().getFirst()));
+  }
+
+  private <Q> CompletableFuture<Certified<List<Progress>>> submitAll(
+      BoardCall<Q, List<Progress>> call, Q items, BiConsumer<Status, List<Progress>> check) {
+    return seconded(call, items, check, results -> results);
+  }
+
+  /** A refusal has no proof, so it is passed on only if two different nodes give it. */
+  private <Q, R> CompletableFuture<Certified<List<Progress>>> seconded(
+      BoardCall<Q, R> call,
+      Q request,
+      BiConsumer<Status, R> check,
+      Function<R, List<Progress>> read) {
+    return ask(call, 0, request, check, NO_NODE)
+        .thenCompose(
+            first -> {
+              List<Progress> results = read.apply(first.reply().value());
+              var alone = new Certified<>(first.reply().certificate(), agreed(results, _ -> false));
+              if (results.stream().noneMatch(Progress.Refused.class::isInstance)) {
+                return CompletableFuture.completedFuture(alone);
+              }
+              return ask(call, 0, request, check, first.server())
+                  .thenApply(
+                      second ->
+                          new Certified<>(
+                              second.reply().certificate(),
+                              agreed(
+                                  read.apply(second.reply().value()),
+                                  i -> results.get(i) instanceof Progress.Refused)))
+                  .exceptionally(_ -> alone);
+            });
+  }
+
+  private static List<Progress> agreed(List<Progress> results, IntPredicate refusedByAnother) {
+    return IntStream.range(0, results.size())
+        .mapToObj(
+            i ->
+                results.get(i) instanceof Progress.Refused && !refusedByAnother.test(i)
+                    ? new Progress.Overloaded()
+                    : results.get(i))
+        .toList();
   }
 
   private <Q, R> CompletableFuture<Certified<R>> call(
       BoardCall<Q, R> call, long leastHeight, Q request, BiConsumer<Status, R> check) {
+    return ask(call, leastHeight, request, check, NO_NODE).thenApply(Race.Won::reply);
+  }
+
+  /** Gives the first sound reply from any node but {@code except}, and that node's seat. */
+  private <Q, R> CompletableFuture<Race.Won<Certified<R>>> ask(
+      BoardCall<Q, R> call, long leastHeight, Q request, BiConsumer<Status, R> check, int except) {
     return CompletableFuture.supplyAsync(
-            () -> race(call, Math.max(leastHeight, newestHeight()), request, check), loop::dispatch)
+            () -> race(call, Math.max(leastHeight, newestHeight()), request, check, except),
+            loop::dispatch)
         .thenCompose(reply -> reply);
   }
 
-  private <Q, R> CompletableFuture<Certified<R>> race(
-      BoardCall<Q, R> call, long leastHeight, Q request, BiConsumer<Status, R> check) {
+  private <Q, R> CompletableFuture<Race.Won<Certified<R>>> race(
+      BoardCall<Q, R> call, long leastHeight, Q request, BiConsumer<Status, R> check, int except) {
     String turn = turnOf(call, request);
     // A node could also drip out old certificates, each a little newer than the last.
     boolean polls = call.equals(BoardCalls.STATUS) || call.equals(BoardCalls.AMENDMENTS);
     boolean mayKeep = !polls || ++statusReads % STATUS_READS_PER_NODE != 0;
-    List<Integer> order = nodes.forCall(turn);
+    List<Integer> order = nodes.forCall(turn).stream().filter(node -> node != except).toList();
     return new BoardQuestion<>(
             transport,
             order,
@@ -278,7 +335,7 @@ public final class BoardClient implements BoardApi {
                   turn,
                   order.subList(0, won.server() + 1),
                   mayKeep && showsProgress(call, won.reply().value()));
-              return won.reply();
+              return new Race.Won<>(order.get(won.server()), won.reply());
             });
   }
 

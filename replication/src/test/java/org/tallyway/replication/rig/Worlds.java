@@ -51,7 +51,9 @@ public final class Worlds {
 
     @Override
     public ByteBuffer lastingMemory(String node, Path dataDir, int bytes) {
-      return memories.computeIfAbsent(dataDir, _ -> new HashMap<>()).computeIfAbsent(node, _ -> ByteBuffer.allocate(bytes));
+      return memories
+          .computeIfAbsent(dataDir, _ -> new HashMap<>())
+          .computeIfAbsent(node, _ -> ByteBuffer.allocate(bytes));
     }
 
     @Override

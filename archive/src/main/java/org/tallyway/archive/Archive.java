@@ -226,9 +226,10 @@ public final class Archive implements AutoCloseable {
   }
 
   /**
-   * Makes a census possible in an archive that release 0.1.0 began. Any other is left as it is.
+   * Makes a census possible in an archive that an earlier release began. Any other is left as it is.
    *
-   * @param suspectWindows every window in which {@link #append} ever found a misnumbered leaf
+   * @param suspectWindows every window in which {@link #append} ever met a misnumbered or malformed
+   *     leaf
    */
   public void indexMisnumbered(LongStream suspectWindows) {
     misnumbered.complete(suspectWindows);

@@ -186,9 +186,14 @@ public final class Prover {
     var proven = new ArrayList<ProvenEntry>();
     for (Entry entry : entries) {
       long slot = entry.leaf().slot();
-      var leaves = List.of(new WindowProof.Placed(Windows.indexOf(slot), entry.leaf().bytes()));
-      agreed(Windows.windowOf(slot))
-          .ifPresent(agreed -> proven.add(new ProvenEntry(proven(agreed, leaves), entry.body())));
+      long window = Windows.windowOf(slot);
+      int index = Windows.indexOf(slot);
+      var leaves = List.of(new WindowProof.Placed(index, entry.leaf().bytes()));
+      Optional<ProvenLeaves> sealed =
+          entry.leaf().standsForMalformed()
+              ? leaves(window, List.of(index))
+              : agreed(window).map(agreed -> proven(agreed, leaves));
+      sealed.ifPresent(its -> proven.add(new ProvenEntry(its, entry.body())));
     }
     return proven;
   }

@@ -131,6 +131,31 @@ class OneMomentTest {
   }
 
   @Test
+  void aConvictionThatComesWhileTheEntriesAreFetchedIsRead() throws IOException {
+    Snapshot before = WORLD.snapshots.get(2);
+    Snapshot after = WORLD.snapshots.get(3);
+    var overtaken =
+        new MixedStatement(
+            WORLD, before.certificate(), allFrom(before).lanes(), Optional.of(after), before);
+
+    assertEquals(List.of(), before.convictions());
+    assertEquals(
+        List.of(after.convictions().getFirst()),
+        verify(overtaken.fetch(), FOUNDING).convictions().others());
+  }
+
+  @Test
+  void convictionsThatCannotBeReadDoNotCountAsNone() throws IOException {
+    var blind =
+        new MixedStatement(
+            WORLD, LAST.certificate(), allFrom(LAST).lanes(), Optional.empty(), LAST);
+    Verdict verdict = verify(blind.fetch(), WORLD.charter);
+
+    assertEquals(LAST.convictions().size(), verdict.convictions().unread());
+    assertFalse(verdict.complete());
+  }
+
+  @Test
   void aFileOutlivesItsWatchsKeyButThatKeysWordNoLongerCounts() throws IOException {
     MixedStatement mix = allFrom(LAST);
     ObjectNode today = mix.fetch();

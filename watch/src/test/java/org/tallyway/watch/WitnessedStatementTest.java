@@ -45,6 +45,7 @@ import org.tallyway.protocol.amendment.Charter;
 import org.tallyway.protocol.archive.RawEntry;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.crypto.SigningKey;
+import org.tallyway.protocol.decision.Body;
 import org.tallyway.protocol.decision.Passbook;
 import org.tallyway.protocol.decision.PaymentOutcome;
 import org.tallyway.protocol.decision.PaymentReport;
@@ -225,6 +226,53 @@ class WitnessedStatementTest {
           statement.withObject("/totals/0").put("entries", 2).put("amount_minor", 204);
           statement.put("complete", true);
         });
+  }
+
+  /** Seals a leaf of the worker's that is malformed in each way, with a sound one after each. */
+  private void sealMalformed() {
+    Body other = rig.log.entry(WORKER + 2, -1).body();
+    for (int way = 0; way < 6; way++) {
+      Entry entry = rig.log.entry(WORKER, -1);
+      Leaf leaf = entry.leaf();
+      long ordinal = List.of(0L, -1L, Long.MAX_VALUE, 1L, 0L, 0L).get(way);
+      long slot = way == 3 ? leaf.slot() + 5 : leaf.slot();
+      rig.log.put(
+          new RawEntry(
+              new Leaf(slot, leaf.tag(), ordinal, leaf.commitment()).bytes(),
+              way == 5 ? Optional.empty() : Optional.of(way == 4 ? other : entry.body())));
+      sealed.add(new Leaf(leaf.slot(), leaf.tag(), 0, leaf.commitment()));
+      sealed.add(rig.log.decide(WORKER).leaf());
+    }
+    rig.log.seal();
+    rig.run(2);
+  }
+
+  @Test
+  void aMalformedLeafThatBearsTheTagIsListedWhateverAnotherWatchCounts() throws IOException {
+    seal(0);
+    sealMalformed();
+    Verdict verdict = fetch(counting(7, 0), new Honest(KEY));
+
+    assertAllListed();
+    assertFalse(verdict.complete());
+    assertEquals(List.of(6L, 2L), List.of(verdict.misnumbered(), verdict.unreadable()));
+    assertEquals(List.of(), verdict.watched().unconfirmedLanes());
+    assertEquals(7, outcomes().stream().filter(PaymentOutcome.NOT_SENT::equals).count());
+  }
+
+  @Test
+  void aMirrorWhoseIndexLacksMalformedLeavesIsIndexedAgain() throws IOException {
+    seal(0);
+    sealMalformed();
+    byte[] oldMark = {'w'};
+    rig.disk.index.write(new Batch().deleteRange(oldMark, new byte[] {'y'}));
+    rig.disk.index.write(new Batch().put(oldMark, new byte[] {1}));
+    rig.disk.index.flush();
+    rig.crashWatch();
+    rig.run(2);
+
+    fetch(new Honest(KEY));
+    assertAllListed();
   }
 
   @Test

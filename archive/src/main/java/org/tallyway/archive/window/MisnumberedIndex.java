@@ -11,15 +11,18 @@ import org.tallyway.runtime.store.Batch;
 import org.tallyway.runtime.store.KeyValue;
 
 /**
- * Finds an account's {@link Misnumbered} leaves. One that reuses an ordinal is in no chain, so
- * nothing else leads to it. An honest log's index is empty.
+ * Finds an account's {@link Misnumbered} leaves, and the malformed ones that bear its tag. Those,
+ * and one that reuses an ordinal, are in no chain, so nothing else leads to them. An honest log's index is empty.
  */
 public final class MisnumberedIndex {
   /** Sets these keys apart from the store's others. */
   private static final int LEAF = 'x';
 
-  /** Present once every sealed window is indexed. Release 0.1.0 indexed none. */
-  private static final byte[] WHOLE = {'w'};
+  /**
+   * Present once every sealed window is indexed. Release 0.1.0 indexed none, and 0.2.0, whose key
+   * was one letter, left out malformed leaves.
+   */
+  private static final byte[] WHOLE = {'w', 2};
 
   /** A leaf's place, and how many ordinals above the next in turn it is; negative if below. */
   public record Item(long slot, long skipped) {}
@@ -82,7 +85,7 @@ public final class MisnumberedIndex {
           .stored(i)
           .ifPresent(
               stored ->
-                  Leaf.wellFormed(stored.raw().leaf(), slot)
+                  Leaf.tagged(stored.raw().leaf(), slot)
                       .ifPresent(leaf -> note(batch, leaf, countBefore(stored))));
     }
     index.write(batch);

@@ -6,16 +6,24 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import org.tallyway.archive.counts.CountsMap;
+import org.tallyway.protocol.archive.RawEntry;
 import org.tallyway.protocol.crypto.Hash;
+import org.tallyway.protocol.decision.Body;
 import org.tallyway.protocol.receipt.Entry;
+import org.tallyway.protocol.receipt.Leaf;
 import org.tallyway.protocol.statement.Census;
 import org.tallyway.protocol.statement.CensusRequest;
 import org.tallyway.protocol.window.Windows;
+import org.tallyway.protocol.wire.Bytes;
 
 /** All of an account's sealed leaves, whatever their ordinals: its chain, and those outside it. */
 public final class TagLeaves {
   /** A census is asked about a recent seal. This bounds the reads for one that is not. */
   private static final int MAX_LATER_ENTRIES = 1 << 16;
+
+  /** Listed with a malformed leaf that came without a body. No key opens it. */
+  private static final Body NO_BODY =
+      new Body(Hash.ZERO, Bytes.wrap(new byte[Body.SALT_BYTES]), Bytes.wrap(new byte[0]));
 
   private final int lane;
   private final WindowStore windows;
@@ -73,11 +81,9 @@ public final class TagLeaves {
         endSlot,
         item -> slots.add(item.slot()) && slots.size() < asked.limit());
     for (long slot : slots) {
-      windows
-          .entries(slot, 1)
-          .getFirst()
-          .wellFormed(slot)
-          .ifPresent(entry -> bySlot.put(slot, entry));
+      RawEntry raw = windows.entries(slot, 1).getFirst();
+      Leaf.tagged(raw.leaf(), slot)
+          .ifPresent(leaf -> bySlot.put(slot, new Entry(leaf, raw.body().orElse(NO_BODY))));
     }
     for (Entry entry : byOrdinal.entries(tag, asked.fromOrdinal(), lastOrdinal)) {
       bySlot.put(entry.leaf().slot(), entry);

@@ -52,6 +52,8 @@ public final class WindowWriter {
       if (leaf.isPresent()) {
         count(leaf.get(), position);
         replayed.accept(leaf.get());
+      } else {
+        noteMalformed(bytes, nextSlot());
       }
       open.add(Merkle.leaf(bytes.array()), SegmentedFile.span(record.length));
       position += SegmentedFile.span(record.length);
@@ -88,6 +90,8 @@ public final class WindowWriter {
         if (leaf.get().ordinal() != before.count() + 1) {
           suspects.add(new Suspect(leaf.get(), before));
         }
+      } else {
+        noteMalformed(entry.leaf(), nextSlot() + records.size());
       }
       byte[] record = new StoredEntry(previous, entry).toRecord();
       records.add(record);
@@ -144,6 +148,10 @@ public final class WindowWriter {
       }
     }
     return before;
+  }
+
+  private void noteMalformed(Bytes bytes, long slot) {
+    Leaf.tagged(bytes, slot).ifPresent(leaf -> MisnumberedIndex.note(anchors, leaf, 0));
   }
 
   private Misnumbered describe(Suspect suspect) {

@@ -170,13 +170,18 @@ public final class AccountHistory {
     if (counted && leaf.ordinal() >= lane.history.nextOrdinal()) {
       lane.history.accept(proof.entry(), status);
     } else {
-      proof.entry().verify(status);
+      if (leaf.standsForMalformed()) {
+        // Nobody owes its body, and the leaf alone shows the offence.
+        proof.entry().sealed().verify(status);
+      } else {
+        proof.entry().verify(status);
+      }
       require(
           leaf.tag().equals(tag) && window.window() <= lane.count.window().window(),
           "the entry is not among those counted");
       lane.history.found(leaf.ordinal());
     }
-    Optional<StatementEntry.Opened> opened = key.flatMap(its -> open(proof.entry().body(), its));
+    Optional<StatementEntry.Opened> opened = key.flatMap(its -> open(leaf, proof.entry().body(), its));
     lane.slots.add(leaf.slot());
     boolean reused = leaf.ordinal() <= lane.highestOrdinal;
     lane.highestOrdinal = Math.max(lane.highestOrdinal, leaf.ordinal());
@@ -276,8 +281,11 @@ public final class AccountHistory {
     return lane;
   }
 
-  private static Optional<StatementEntry.Opened> open(Body body, Hash key) {
+  private static Optional<StatementEntry.Opened> open(Leaf leaf, Body body, Hash key) {
     try {
+      if (leaf.standsForMalformed()) {
+        leaf.checkBody(body);
+      }
       return Optional.of(new StatementEntry.Opened(key, body.with(key).decrypt()));
     } catch (InvalidException sealedUnreadable) {
       return Optional.empty();

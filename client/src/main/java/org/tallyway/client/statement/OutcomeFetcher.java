@@ -62,6 +62,7 @@ final class OutcomeFetcher {
       List<Long> mirrored =
           batch.stream()
               .filter(entry -> entry.window().window() < census.windows())
+              .filter(entry -> !entry.leaf().standsForMalformed())
               .map(entry -> entry.leaf().slot())
               .toList();
       if (!mirrored.isEmpty() && failures.getOrDefault(reply.watch(), 0) < MAX_FAILURES) {

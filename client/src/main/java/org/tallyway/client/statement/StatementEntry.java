@@ -17,7 +17,8 @@ import org.tallyway.protocol.window.WindowRecord;
  *
  * @param opened empty if the operator sealed a body that the passbook does not open
  * @param counted false if the operator sealed it and left it out of the account's count
- * @param misnumbered whether an earlier entry of its lane has an ordinal as high
+ * @param misnumbered whether an earlier entry of its lane has an ordinal as high, or its leaf is
+ *     malformed
  * @param word the watch's signed word that gave the outcome
  */
 public record StatementEntry(

@@ -117,7 +117,7 @@ public final class StatementFetcher {
     unanswered.forEach(lane -> history.couldNotFetch(lane, 1));
     sink.begin(history);
     merge(readers(history, counts), sink);
-    // They come last, since a demand for a missing entry may end in one.
+    // They come last, since one may have come about meanwhile, as from a demand for an entry.
     readConvictions(convictions, history);
     Verdict verdict = history.verdict(history.watched());
     sink.end(verdict);
@@ -153,9 +153,8 @@ public final class StatementFetcher {
 
   private void readConvictions(ConvictionSource source, AccountHistory history) {
     long deadlineNanos = System.nanoTime() + CONVICTIONS_PATIENCE.toNanos();
-    boolean mayHaveDemanded = lanes.stream().anyMatch(lane -> lane.lastResort().isPresent());
     long read = 0;
-    while ((history.unreadConvictions() > 0 || (read == 0 && mayHaveDemanded))
+    while ((history.unreadConvictions() > 0 || read == 0)
         && System.nanoTime() - deadlineNanos < 0) {
       List<CertifiedConviction> page = source.from(read);
       if (page.isEmpty()) {

@@ -22,7 +22,7 @@ import org.tallyway.protocol.statement.WatchWord;
  *     although another count shows that they have a seal
  * @param unreadable entries that the passbook does not open
  * @param uncounted sealed entries that the operator left out of the count
- * @param misnumbered entries whose ordinal the operator had used before
+ * @param misnumbered entries whose ordinal the operator had used before, or whose leaf is malformed
  * @param watched what the watches say of the list
  * @param brokenReceipts those that the holder saved with it, and that the sealed log contradicts
  * @param signedByLeavers whether a saved statement rests on keys that have left the board
@@ -166,7 +166,7 @@ public record Verdict(
     }
     if (misnumbered > 0) {
       faults.add(
-          "The operator cheated about this account: it gave entries a number that it had already used, which hides them from its count. Such entries: %s."
+          "The operator cheated about this account: it gave entries a number that it had already used, or a false one, which hides them from its count. Such entries: %s."
               .formatted(misnumbered));
     }
     return faults;

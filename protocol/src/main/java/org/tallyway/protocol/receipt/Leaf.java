@@ -25,12 +25,28 @@ public record Leaf(long slot, Hash tag, long ordinal, Hash commitment) implement
 
   /** The leaf that {@code bytes} hold, if it is one that may stand in {@code slot}. */
   public static Optional<Leaf> wellFormed(Bytes bytes, long slot) {
-    if (bytes.length() != BYTES || bytes.array()[0] != VERSION) {
-      return Optional.empty();
-    }
-    Leaf leaf = Decoder.parse(bytes.array(), Leaf::decode);
-    boolean sound = leaf.slot == slot && leaf.ordinal >= 1 && leaf.ordinal <= Decoder.MAX_NUMBER;
-    return sound ? Optional.of(leaf) : Optional.empty();
+    return parse(bytes)
+        .filter(its -> its.slot == slot && its.ordinal >= 1 && its.ordinal <= Decoder.MAX_NUMBER);
+  }
+
+  /**
+   * What {@code bytes} in {@code slot} are to the account whose tag they bear. A leaf with a false
+   * slot or ordinal is given its true slot and the ordinal 0, and so no longer has its own hash.
+   */
+  public static Optional<Leaf> tagged(Bytes bytes, long slot) {
+    return wellFormed(bytes, slot)
+        .or(() -> parse(bytes).map(leaf -> new Leaf(slot, leaf.tag, 0, leaf.commitment)));
+  }
+
+  private static Optional<Leaf> parse(Bytes bytes) {
+    return bytes.length() == BYTES && bytes.array()[0] == VERSION
+        ? Optional.of(Decoder.parse(bytes.array(), Leaf::decode))
+        : Optional.empty();
+  }
+
+  /** Whether {@link #tagged} made this of a malformed leaf. */
+  public boolean standsForMalformed() {
+    return ordinal == 0;
   }
 
   /** As {@link #wellFormed}, but refuses. */

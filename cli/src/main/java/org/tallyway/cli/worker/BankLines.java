@@ -29,7 +29,12 @@ final class BankLines {
    * @param words the text of its rows, and of those around it that may belong to it
    * @param unsure whether a whole number may be its amount, rather than one on another row
    */
-  record Reading(Reference reference, List<PastedAmount> amounts, String words, boolean unsure) {}
+  record Reading(Reference reference, List<PastedAmount> amounts, String words, boolean unsure) {
+    /** Whether the reference stands alone, and so is only looked up. */
+    boolean isBare() {
+      return words.matches("[\\s/,;.]*");
+    }
+  }
 
   /** One reference. Digits after a space may be more of it, so it has readings, shortest first. */
   record Mention(List<Reading> readings) {}

@@ -3,15 +3,11 @@ package org.tallyway.cli.worker;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.ArrayList;
-import java.util.Currency;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.decision.Kind;
@@ -21,8 +17,9 @@ import org.tallyway.protocol.decision.Kind;
  *
  * @param currency the code or sign that stands beside it, if any
  * @param sign -1 if it shows money leaving, 1 if arriving, and 0 if it does not say
+ * @param context the text that it stands in, as {@link Leftovers} reads it
  */
-record PastedAmount(String number, Optional<String> currency, int sign) {
+record PastedAmount(String number, Optional<String> currency, int sign, String context) {
   private static final Pattern DATE_OR_TIME =
       Pattern.compile(
           "\\b(\\d{1,2}([./-])\\d{1,2}\\2\\d{2,4}|\\d{4}([./-])\\d\\d\\3\\d\\d|\\d\\d:\\d\\d(:\\d\\d)?)(?!\\d)"
@@ -57,40 +54,42 @@ record PastedAmount(String number, Optional<String> currency, int sign) {
   private static final Pattern SIGN_AFTER =
       Pattern.compile("(?:\\h?" + UNIT + ")?([-+]|\\h?[CD]R)(?![\\p{L}\\d])");
 
-  /** The currencies that a sign may stand for. One that is not here is none of these. */
-  private static final Map<String, String> SIGNS =
-      Map.of("€", "EUR", "£", "..P", "¥", "JPY|CNY", "$", "..D|MXN|BRL|ARS|CLP|COP|UYU");
+  private static final Pattern BALANCE =
+      Pattern.compile(
+          "(?i:\\b(?:BAL|BALANCE|SALDO|SOLDE|KONTOSTAND))\\b[\\h:.]*+(?:[-+]?%1$s\\h?)?[-+]?\\d(?:[.,'’]?\\d|\\h\\d{3}(?=[.,]))*+(?:\\h?%1$s)?"
+              .formatted(UNIT));
 
-  private static final Set<String> CODES =
-      Currency.getAvailableCurrencies().stream()
-          .map(Currency::getCurrencyCode)
-          .collect(Collectors.toUnmodifiableSet());
-
+  /** The amounts in some text, but for any that is labelled as the account's balance. */
   static List<PastedAmount> in(String line) {
     List<PastedAmount> found = new ArrayList<>();
-    String text = DATE_OR_TIME.matcher(line).replaceAll(" / ");
+    String text = undated(line);
     Matcher match = NUMBER.matcher(text);
     while (match.find()) {
       Optional<String> unit = unitOf(match);
       if (unit.isPresent() || DECIMALS.matcher(match.group(2)).find()) {
-        found.add(new PastedAmount(match.group(2), unit, signAround(text, match)));
+        String context =
+            text.substring(0, match.start(2)) + Leftovers.AMOUNT + text.substring(match.end(2));
+        found.add(new PastedAmount(match.group(2), unit, signAround(text, match), context));
       }
     }
     return found;
   }
 
+  private static String undated(String text) {
+    return BALANCE.matcher(DATE_OR_TIME.matcher(text).replaceAll(" / ")).replaceAll(" / ");
+  }
+
   /** Whether the text has a bare number, which may be money or a trip's number. */
   static boolean hasWholeNumber(String text) {
-    String undated = DATE_OR_TIME.matcher(text).replaceAll(" / ");
     return NUMBER
-        .matcher(DAY_OR_WEEK.matcher(undated).replaceAll(" / "))
+        .matcher(DAY_OR_WEEK.matcher(undated(text)).replaceAll(" / "))
         .results()
         .anyMatch(number -> unitOf(number).isEmpty() && !DECIMALS.matcher(number.group(2)).find());
   }
 
   private static Optional<String> unitOf(MatchResult number) {
     return Stream.of(number.group(3), number.group(1))
-        .filter(its -> its != null && (its.length() == 1 || CODES.contains(its)))
+        .filter(its -> its != null && PastedCurrency.isKnown(its))
         .findFirst();
   }
 
@@ -115,20 +114,10 @@ record PastedAmount(String number, Optional<String> currency, int sign) {
         || (decision.kind() == Kind.CLAWBACK && sign > 0);
   }
 
-  private boolean isIn(String code) {
-    String unit = currency.orElse(code);
-    if (unit.length() > 1) {
-      return unit.equals(code);
-    }
-    return SIGNS.containsKey(unit)
-        ? code.matches(SIGNS.get(unit))
-        : SIGNS.values().stream().noneMatch(code::matches);
-  }
-
   /** A last group of three digits is decimals only in a currency that has three. */
   boolean is(Decision decision) {
     Optional<BigDecimal> wanted = Words.majorUnits(decision).map(BigDecimal::new);
-    if (wanted.isEmpty() || !isIn(decision.currency())) {
+    if (wanted.isEmpty() || !currency.stream().allMatch(unit -> PastedCurrency.mayStandFor(unit, decision.currency()))) {
       return false;
     }
     Matcher last = DECIMALS.matcher(number);

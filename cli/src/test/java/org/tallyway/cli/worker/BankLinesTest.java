@@ -4,15 +4,20 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.tallyway.client.saved.SavedJson;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.decision.Kind;
+import org.tallyway.protocol.decision.PaymentOutcome;
 import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.receipt.Reference;
 
@@ -134,6 +139,49 @@ class BankLinesTest {
         List.of("5 Jan 2027 %s Week 1\n125.50", "05.01.2027 %s\n125.50", "8841 %s 125.50")) {
       assertTrue(shows(text.formatted(FIRST), 0, 1048593, paying(12_550, "EUR")), text);
       assertFalse(inDoubt(text, Kind.PAY), text);
+    }
+  }
+
+  private static boolean passes(String text, Decision decision, PaymentOutcome outcome) {
+    var search = new ReferenceSearch(text.replace("@", FIRST), GENESIS);
+    search.list(
+        new Reference(0, 1048593),
+        new ReferenceSearch.Listed(Optional.of(decision), outcome, outcome.code()));
+    search.compareLines(true);
+    return search.agrees();
+  }
+
+  /** The page's tests read the same lines. */
+  @Test
+  void onlyALineWithOneAmountAndNothingUnexplainedPasses() throws IOException {
+    Path lines = Path.of(System.getProperty("tallyway.root"), "web", "test", "lines.json");
+    List<String> misjudged = new ArrayList<>();
+    for (JsonNode group : new ObjectMapper().readTree(lines.toFile())) {
+      Kind kind = Kind.valueOf(group.path("kind").asText().toUpperCase(Locale.ROOT));
+      long amount = group.path("amount_minor").asLong();
+      String currency = group.path("currency").asText();
+      var decision = Decision.of("id", "w", kind, amount, currency, "b", "A1", null, null, null);
+      for (String list : List.of("ticked", "doubted")) {
+        for (JsonNode line : group.required(list)) {
+          if (passes(line.asText(), decision, PaymentOutcome.PAID) != list.equals("ticked")) {
+            misjudged.add(line.asText());
+          }
+        }
+      }
+    }
+    assertEquals(List.of(), misjudged);
+  }
+
+  @Test
+  void theOutcomeAndRepeatsCountWhetherOrNotAnAmountIsRead() {
+    Decision decision = paying(7000, "JPY");
+    for (String text : List.of("@", "@ 7000 JPY")) {
+      assertTrue(passes(text, decision, PaymentOutcome.PAID), text);
+      assertFalse(passes(text + "\n" + text, decision, PaymentOutcome.PAID), text);
+      for (PaymentOutcome outcome :
+          List.of(PaymentOutcome.CANCELLED, PaymentOutcome.RETURNED, PaymentOutcome.UNKNOWN)) {
+        assertFalse(passes(text, decision, outcome), text + " " + outcome);
+      }
     }
   }
 

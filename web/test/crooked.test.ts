@@ -126,6 +126,44 @@ test("a claw-back under a reused number is listed, and the worker is told", asyn
   await cluster.postBond();
 });
 
+test("a first decision under the number 0 is listed, and the worker is told", async () => {
+  await cluster.arm("reuse_ordinal", "zero");
+  await cluster.issue("ZERO", [{ id: "zero", ...CLAW_BACK }]);
+  await cluster.untilSuspended();
+  const link = await cluster.link("ZERO");
+  const page = await open(link);
+  await assertCheated(page);
+  await shows(page, "#entries .clawback", "or a false one");
+
+  const fromPage = cluster.write("zero-page.json", await save(page, "Save as evidence"));
+  await assert.rejects(cluster.run("verify", fromPage), { code: 1, stdout: /a false one/ });
+  const fromCommand = join(cluster.scratch, "zero-command.json");
+  await assert.rejects(cluster.run("statement", "--passbook", link, "--out", fromCommand), {
+    code: 1,
+  });
+  await assertCheated(await openOffline(fromCommand, cluster.trustFile));
+  await cluster.postBond();
+});
+
+test("a conviction that comes while the page loads is in its verdict", async () => {
+  await cluster.decide("OVERTAKEN", [{}]);
+  await cluster.arm("void_receipted", "overtaken");
+  const [receipt] = await cluster.issue("OVERTAKEN", [{ id: "overtaken" }]);
+  await cluster.untilSealed();
+  const page = await newPage();
+  let convicting: Promise<string> | undefined;
+  await page.route("**/v1/outcomes", async (route) => {
+    convicting ??= cluster.run("demand", cluster.write("overtaken.txt", receipt ?? ""));
+    await convicting;
+    await route.continue().catch(() => {});
+  });
+  // The page's own time-outs must not run out while the board convicts.
+  await page.addInitScript("AbortSignal.timeout = () => new AbortController().signal");
+  await page.goto(await cluster.link("OVERTAKEN"));
+  await assertCheated(page);
+  await cluster.postBond();
+});
+
 test("withheld data can be demanded, and the verdict tells how that ended", async () => {
   const link = await cheatOn("WITHHELD", "withhold_data");
   await cluster.decide("BYSTANDER", [{}]);

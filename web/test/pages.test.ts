@@ -8,6 +8,7 @@ import { concatBytes } from "@noble/hashes/utils.js";
 import { base64 } from "@scure/base";
 import type { Page } from "playwright-core";
 import { parsePage } from "../src/verify/history.ts";
+import { checkReceipt, NotSigned } from "../src/verify/receipt.ts";
 import { readTrust } from "../src/verify/trust.ts";
 import { type Bytes, encodeNumber, fromBase64, Reader } from "../src/verify/wire.ts";
 import { Cluster, until } from "./cluster.ts";
@@ -75,6 +76,12 @@ async function openComplete(address = link): Promise<Page> {
   const page = await open(address);
   assert.match(await verdictOf(page), new RegExp(COMPLETE));
   return page;
+}
+
+/** The tab has this link's passbook for a reload, and its address does not show it. */
+async function assertKeeps(page: Page, address: string): Promise<void> {
+  const kept = await page.evaluate("history.state");
+  assert.deepEqual([page.url(), kept], address.split("#"));
 }
 
 type Tamper = (page: ReturnType<typeof parsePage>, bytes: Bytes) => Bytes;
@@ -291,6 +298,58 @@ test("an old certificate is called out of date", async () => {
   await shows(page, "#verdict", "This statement is out of date");
 });
 
+test("the passbook is in nothing that is printed, and a reload or going back still finds it", async () => {
+  const page = await openComplete();
+  await assertKeeps(page, link);
+  await pasteLink(page, shortLink);
+  await shows(page, "#account", "SHORT");
+  await page.reload();
+  await shows(page, "#account", "SHORT");
+  await page.goBack();
+  await shows(page, "#account", ACCOUNT);
+  await assertKeeps(page, link);
+  await page.route("**/v1/**", (route) => route.abort());
+  await pasteLink(page, link);
+  await shows(page, "#verdict", "Each of these serves");
+  await page.emulateMedia({ media: "print" });
+  assert.equal(await page.locator("a[href*=twp1]:visible, input:visible").count(), 0);
+});
+
+test("an open page ticks no line of a payment that has come back, and goes out of date", async () => {
+  await cluster.present("pay", await cluster.decide("RETURNED", [{ amount_minor: 6600 }]));
+  const page = await newPage();
+  await page.clock.install();
+  await page.goto(await cluster.link("RETURNED"));
+  await shows(page, "#verdict", COMPLETE);
+  const [reference = ""] = await texts(page, "#entries .reference");
+  await cluster.run("returned", reference);
+  await page.route("**/v1/**", (route) => route.abort());
+  assert.deepEqual(await check(page, `${reference} 66.00`), [IN_ORDER]);
+  await page.clock.fastForward("10:00");
+  await shows(page, "#verdict", "This statement is out of date");
+  assert.equal(await page.locator("#checked .good").count(), 0);
+  assert.deepEqual(await check(page, `${reference} 66.00`), [
+    "warn: The amount is the one decided, but this statement is out of date",
+  ]);
+  await page.unroute("**/v1/**");
+  await check(page, `${reference} 66.00`);
+  await shows(page, "#checked", "This money came back");
+});
+
+test("a total above 2^53 keeps every digit in the evidence", async () => {
+  const amounts = [{ amount_minor: Number.MAX_SAFE_INTEGER }, { amount_minor: 2 }];
+  await cluster.decide("LARGE", amounts);
+  const saved = await save(await openComplete(await cluster.link("LARGE")), "Save as evidence");
+  const file = cluster.write("large.json", saved);
+  await cluster.run("verify", file);
+  await shows(await openOffline(file, cluster.trustFile), "#verdict", COMPLETE);
+  const rounded = cluster.write(
+    "rounded.json",
+    saved.replace(":9007199254740993", ":9007199254740992"),
+  );
+  await shows(await openOffline(rounded, cluster.trustFile), "#verdict", "has been changed");
+});
+
 test("a link cut short is refused, not shown as an empty statement", async () => {
   for (const cut of [4, 52])
     await shows(await open(link.slice(0, -cut)), "#verdict", "not copied whole");
@@ -304,9 +363,9 @@ test("a link opens with %23, a full stop or a bracket, in the address bar or pas
     assert.match(await verdictOf(pasted), new RegExp(COMPLETE));
   }
   const escaped = await openComplete(link.replace("#", "%23"));
-  assert.equal(escaped.url(), link);
+  await assertKeeps(escaped, link);
   await shows(escaped, "footer", "showed its secret part to this watch");
-  assert.equal((await openComplete(link.replace("#", ""))).url(), link);
+  await assertKeeps(await openComplete(link.replace("#", "")), link);
   await shows(await open(new URL("/dashboard/", link).href), "#standing", "bond stands");
   assert.equal((await fetch(new URL("/favicon.ico", link))).status, 404);
 });
@@ -335,7 +394,7 @@ test("a second link wins over a first that is still loading, however either is o
     for (const release of held) await release();
     await page.evaluate("new Promise((idle) => requestIdleCallback(idle))");
     assert.deepEqual(await texts(page, "#account"), ["Account SHORT at bank-3"]);
-    assert.equal(page.url(), shortLink);
+    await assertKeeps(page, shortLink);
   }
 });
 
@@ -644,6 +703,28 @@ test("while the ledger is silent, the list is whole and no total is claimed", ()
       stdout: /CHECK AGAIN LATER/,
     });
   }));
+
+test("a receipt under a newer key than the page knows is not called forged", async () => {
+  const older = await openComplete();
+  await cluster.run("key", "rotate");
+  const bare = await open(new URL(link).origin);
+  const { genesis } = readTrust(JSON.parse(readFileSync(cluster.trustFile, "utf8")));
+  let receipt = "";
+  await until("the new key signs", async () => {
+    [receipt = ""] = await cluster.decide("ROTATED", [{}]);
+    try {
+      return !checkReceipt(receipt, genesis);
+    } catch (error) {
+      return error instanceof NotSigned;
+    }
+  });
+  for (const page of [older, bare]) {
+    await check(page, receipt);
+    await shows(page, "#checked", "Signed, but not yet proven");
+  }
+  const offline = await openOffline(cluster.trustFile);
+  assert.deepEqual(await check(offline, receipt), ["warn: This receipt is not checked yet"]);
+});
 
 // This one ends a watch, so it comes last.
 test("any watch serves a link whose own watch hangs or is down", async () => {

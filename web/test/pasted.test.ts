@@ -7,8 +7,16 @@ import { readBankLines } from "../src/paste/bankLines.ts";
 import { wordAgainst } from "../src/paste/marks.ts";
 import { findReceipts } from "../src/paste/receipts.ts";
 import { parseGenesis, referenceOf } from "../src/verify/board.ts";
+import type { Decision } from "../src/verify/decision.ts";
+import { outcomeOf } from "../src/verify/history.ts";
+import { openStatement } from "../src/verify/saved.ts";
+import { entriesOf } from "../src/verify/statement.ts";
+import { readTrust } from "../src/verify/trust.ts";
 import { fromBase64 } from "../src/verify/wire.ts";
+import { checkBankLines } from "../src/worker/checkBankLines.ts";
 import { readLink } from "../src/worker/link.ts";
+import lines from "./lines.json" with { type: "json" };
+import { cases, trust } from "./mixes.ts";
 
 const genesis = parseGenesis(fromBase64(vectors.genesis));
 const SLOTS = [2097155, 2097156];
@@ -193,4 +201,27 @@ test("the direction of an amount is read where the bank gives one", () => {
     assert.equal(direction(into), "in", into);
   for (const neither of ["125.50", "- 125.50", "125.50 SEPA"])
     assert.equal(direction(neither), undefined, neither);
+});
+
+test("the page ticks the lines that the command passes, and no others", () => {
+  const { file } = cases.find(
+    (each: { verdict?: object; file: { entries: { outcome: string }[] } }) =>
+      each.verdict && each.file.entries.some(({ outcome }) => outcome === "paid"),
+  );
+  const statement = openStatement(file, readTrust(trust));
+  const entry = entriesOf(statement).find((each) => outcomeOf(each) === "paid");
+  assert.ok(entry?.opened);
+  const reference = referenceOf(statement.genesis, entry.window.lane, entry.leaf.slot);
+  const ticks = (line: string, fresh = true) =>
+    checkBankLines(line.replaceAll("@", reference), statement, fresh).every(
+      ({ tone }) => tone === "good",
+    );
+  for (const { ticked, doubted, ...decided } of lines) {
+    entry.opened.decision = { ...entry.opened.decision, ...decided } as Decision;
+    assert.deepEqual(
+      [...ticked, ...doubted].filter((line) => ticks(line)),
+      ticked,
+    );
+    assert.ok(!ticked.some((line) => ticks(line, false)));
+  }
 });

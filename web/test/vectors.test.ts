@@ -4,18 +4,25 @@ import { test } from "node:test";
 import { base64 } from "@scure/base";
 import vectors from "../../docs/vectors.json" with { type: "json" };
 import { seatsAt } from "../src/verify/amendments.ts";
-import { logId, parseCertificate, parseGenesis, referenceOf } from "../src/verify/board.ts";
+import {
+  logId,
+  parseCertificate,
+  parseGenesis,
+  referenceOf,
+  type WindowRecord,
+} from "../src/verify/board.ts";
 import { readCertifiedConviction } from "../src/verify/conviction.ts";
 import { parsePassbook } from "../src/verify/decision.ts";
-import { inclusionDemand } from "../src/verify/demand.ts";
+import { type Demand, ensureIncluded, entryDemand, inclusionDemand } from "../src/verify/demand.ts";
 import { checkLeaves, LaneHistory, parsePage, readProvenLeaves } from "../src/verify/history.ts";
-import { voidSubtree } from "../src/verify/merkle.ts";
-import { checkReceipt } from "../src/verify/receipt.ts";
+import { leafHash, rootFromPath, voidSubtree, WINDOW_SIZE } from "../src/verify/merkle.ts";
+import { checkReceipt, readPublicPart } from "../src/verify/receipt.ts";
 import { encoded } from "../src/verify/saved.ts";
 import { readTrust } from "../src/verify/trust.ts";
-import { type Bytes, fromBase64, Invalid, parse } from "../src/verify/wire.ts";
+import { type Bytes, fromBase64, Invalid, parse, Reader } from "../src/verify/wire.ts";
 import { parseCensus, parseOutcomes } from "../src/verify/word.ts";
 import { money } from "../src/view/words.ts";
+import { certified } from "../src/watch/followDemand.ts";
 
 const genesis = parseGenesis(fromBase64(vectors.genesis));
 const { status } = parseCertificate(fromBase64(vectors.certificate), genesis);
@@ -184,4 +191,37 @@ test("amounts keep every digit, in ISO 4217's minor units", () => {
     ],
     ["125.50 EUR", "500 JPY", "0.001 IQD", "1.50 HUF", "90071992547409.91 EUR"],
   );
+});
+
+test("a demand ends only in the proof of its own receipt, or in its own conviction", () => {
+  const endsOf = (asked: Demand) =>
+    vectors.convictions.flatMap(({ offence, certificate, proven_conviction }) => {
+      const result = { status: "convicted", proof: proven_conviction };
+      try {
+        certified(result, parseCertificate(fromBase64(certificate), genesis), asked);
+        return offence;
+      } catch (error) {
+        assert.ok(error instanceof Invalid);
+        return [];
+      }
+    });
+  assert.deepEqual(endsOf(entryDemand(0, new Uint8Array(32), 1, 1)), []);
+  for (const offence of ["receipt_contradicts_seal", "receipt_outside_window"]) {
+    const evidence = vectors.convictions.find((vector) => vector.offence === offence)?.evidence;
+    const part = readPublicPart(new Reader(fromBase64(evidence ?? "").subarray(2)));
+    assert.ok(endsOf(inclusionDemand(part)).includes(offence));
+    assert.deepEqual(
+      endsOf(inclusionDemand(part)).filter((its) => !/^(missed_demand|receipt_)/.test(its)),
+      [],
+    );
+  }
+
+  const { part } = checkReceipt(vectors.receipts[0]?.receipt ?? "", genesis);
+  const path = Array.from({ length: 20 }, () => new Uint8Array(32));
+  const rootOf = (leaf: Uint8Array) =>
+    rootFromPath(leafHash(leaf), part.slot % WINDOW_SIZE, WINDOW_SIZE, path);
+  const sealed = { ...part.header, root: rootOf(part.leaf) } as unknown as WindowRecord;
+  ensureIncluded(part, sealed, path);
+  for (const other of [{ root: rootOf(part.leaf.toReversed()) }, { blockHash: sealed.root }])
+    assert.throws(() => ensureIncluded(part, { ...sealed, ...other }, path), Invalid);
 });

@@ -3,7 +3,7 @@ import { decimalsOf } from "../view/words.ts";
 
 const SYMBOLS: Record<string, RegExp> = {
   "€": /^EUR$/,
-  "£": /^(GBP|..P)$/,
+  "£": /^(GBP|EGP|FKP|GIP|SHP)$/,
   "¥": /^(JPY|CNY)$/,
   "₹": /^INR$/,
   "₺": /^TRY$/,
@@ -18,13 +18,13 @@ const SYMBOLS: Record<string, RegExp> = {
   KR: /^(SEK|NOK|DKK|ISK)$/,
   FT: /^HUF$/,
   LEI: /^RON$/,
-  $: /^(..D|MXN|BRL|ARS|CLP|COP|UYU)$/,
+  $: /^(USD|CAD|AUD|NZD|SGD|HKD|TWD|JMD|TTD|MXN|BRL|ARS|CLP|COP|UYU)$/,
 };
 
 /** These codes are also everyday words on a bank line. */
-const WORDS = ["ALL", "TOP", "TRY", "CUP", "PEN", "BOB", "MOP", "SOS", "RON", "MAD", "GEL"];
-const CODES = Intl.supportedValuesOf("currency").filter((code) => !WORDS.includes(code));
-const SIGNS = Object.keys(SYMBOLS);
+export const WORDS = ["ALL", "TOP", "TRY", "CUP", "PEN", "BOB", "MOP", "SOS", "RON", "MAD", "GEL"];
+export const CODES = Intl.supportedValuesOf("currency").filter((code) => !WORDS.includes(code));
+export const SIGNS = Object.keys(SYMBOLS);
 const CURRENCY = `[${SIGNS.filter((sign) => sign.length === 1).join("")}]|(?<![A-Z])(?:${CODES.join("|")})(?![A-Z])`;
 /** A word is a currency only straight after decimals, and if no other word follows it. */
 const LAST_WORD = String.raw`(?<=[.,]\d\d ?)(?:${[...WORDS, ...SIGNS.filter((sign) => sign.length > 1)].join("|")})(?![ \t]*[A-Z])`;
@@ -102,10 +102,13 @@ function minorUnits(number: string, currency: string): bigint | undefined {
   return BigInt(whole + fraction.padEnd(decimals, "0").slice(0, decimals));
 }
 
+export function mayStandFor(written: string, currency: string): boolean {
+  return SYMBOLS[written]?.test(currency) ?? written === currency;
+}
+
 /** "perhaps" is for "WEEK 2 125,50", where the 2 may or may not be the thousands. */
 export function equals(amount: Amount, minor: number, currency: string): "yes" | "perhaps" | "no" {
-  const written = amount.currency ?? currency;
-  if (!(SYMBOLS[written]?.test(currency) ?? written === currency)) return "no";
+  if (!mayStandFor(amount.currency ?? currency, currency)) return "no";
   const is = (number: string) => minorUnits(number, currency) === BigInt(minor);
   if (is(amount.number)) return "yes";
   return is(amount.number.replace(/^\d+ /, "")) ? "perhaps" : "no";

@@ -7,6 +7,9 @@ import { findReferences, type Reading } from "./references.ts";
 const DATE_OR_TIME =
   /(?<![A-Z\d.,-])(?:\d{4}-\d\d-\d\d(?:T[\d:.]+Z?)?|\d\d?([./-])\d\d?\1(?:\d{4}|\d\d)|\d\d\.\d\d\.(?=\s)|\d\d?:\d\d(?::\d\d)?)(?!\d)/g;
 
+/** Stands for the digits of a line's amount. */
+export const AMOUNT = "\ufffc";
+
 export interface BankLine {
   start: number;
   end: number;
@@ -16,6 +19,8 @@ export interface BankLine {
   amounts: Amount[];
   /** The text of its rows, and of those around it that may belong to it. */
   words: string;
+  /** The same with its amounts marked, and a slash for each date, reference or other amount. */
+  context: string;
   /** A whole number on another row may be the amount that was booked. */
   unsure: boolean;
 }
@@ -31,10 +36,10 @@ interface Span {
   end: number;
 }
 
-function blanked(text: string, spans: Span[]): string {
+function blanked(text: string, spans: Span[], blank = " "): string {
   const units = text.split("");
   for (const { start, end } of spans)
-    for (let at = start; at < end; at++) if (units[at] !== "\n") units[at] = " ";
+    for (let at = start; at < end; at++) if (units[at] !== "\n") units[at] = blank;
   return units.join("");
 }
 
@@ -62,7 +67,7 @@ export function readBankLines(
     const found = mention.readings.filter(known);
     const readings = found.length > 0 ? found : mention.readings;
     const end = readings[0]?.end ?? mention.start + (mention.unknown?.length ?? 0);
-    return { ...mention, readings, end, amounts: [], words: "", unsure: false };
+    return { ...mention, readings, end, amounts: [], words: "", context: "", unsure: false };
   });
   const unnamed = withoutReferences(undated, bare, lines);
   const amounts = findAmounts(unnamed);
@@ -74,6 +79,7 @@ export function readBankLines(
   );
   const others = left.map((amount) => rowsOf(text, amount));
   addSurroundings(words, lines, others);
+  addContexts(slashed(text, unnamed), lines, amounts, others);
   const rows = others.map(({ start, end }) => text.slice(start, end).trim());
   return { lines: withoutEchoes(text, lines), unreferenced: [...new Set(rows)] };
 }
@@ -109,6 +115,26 @@ function addSurroundings(words: string, lines: BankLine[], others: Span[]): void
     ].join("");
     const borrowed = line.amounts.some((amount) => !within(rows, amount));
     line.unsure ||= borrowed && hasWholeNumber(line.words);
+  }
+}
+
+/** Puts a slash wherever `blank` lacks a character of `text`. */
+function slashed(text: string, blank: string): string {
+  return blank.replace(/ /g, (space, at: number) => (text[at] === space ? space : "/"));
+}
+
+function addContexts(text: string, lines: BankLine[], amounts: Amount[], others: Span[]): void {
+  const around = blanked(text, [...amounts, ...others], "/");
+  for (const [at, line] of lines.entries()) {
+    const rows = rowsOf(text, line);
+    const [previous, next] = [lines[at - 1], lines[at + 1]];
+    let from = Math.min(rows.start, previous ? rowsOf(text, previous).end : 0);
+    for (const { start, end, number } of line.amounts) {
+      line.context += around.slice(from, start) + text.slice(start, end).replace(number, AMOUNT);
+      from = end;
+    }
+    const to = Math.max(rows.end, next ? rowsOf(text, next).start : text.length);
+    line.context += around.slice(from, to);
   }
 }
 

@@ -1,10 +1,16 @@
 // A conviction as the board certified it. `tallyway verify` also runs its rule again.
 import { type Certificate, readReservedWindow, readWindowRecord, type Status } from "./board.ts";
-import { readDemandSubject, type Subject } from "./demand.ts";
+import {
+  type Demand,
+  inclusionDemand,
+  readDemandSubject,
+  receiptIn,
+  type Subject,
+} from "./demand.ts";
 import { readCountProof } from "./history.ts";
 import { type Proven, readProven, readWindowProof, under, WINDOW_SIZE } from "./merkle.ts";
 import { readPublicPart, tagsIn } from "./receipt.ts";
-import { type Bytes, type Raw, type Read, type Reader, same, withRaw } from "./wire.ts";
+import { type Bytes, type Raw, type Read, Reader, same, withRaw } from "./wire.ts";
 
 /** Reads a part of a conviction, and gives the tags that it names. */
 type Naming = Read<Bytes[]>;
@@ -100,6 +106,22 @@ export function readCertifiedConviction(reader: Reader, status: Status): Raw<Pro
   const proven = withRaw(() => readProven(reader, readConviction))(reader);
   under(status.convictions, proven);
   return proven;
+}
+
+/** Whether the board gives this conviction as the end of that demand. */
+export function arisesFrom({ evidence }: Conviction, asked: Demand): boolean {
+  const cited = new Reader(evidence.raw.subarray(1));
+  const part = receiptIn(asked);
+  switch (evidence.offence) {
+    case "missed_demand":
+      return same(cited.hash(), asked.id);
+    case "receipt_contradicts_seal":
+      return same(inclusionDemand(readPublicPart(cited)).id, asked.id);
+    case "receipt_outside_window":
+      return !!part && same(readPublicPart(cited).header.raw, part.header.raw);
+    default:
+      return false;
+  }
 }
 
 export function namesTag({ evidence, demand }: Conviction, tag: Bytes): boolean {

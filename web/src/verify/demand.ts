@@ -1,11 +1,23 @@
 // What a worker can ask of the board, and the replies that prove themselves.
 import { base64, base64urlnopad } from "@scure/base";
+import type { WindowRecord } from "./board.ts";
 import { hashIn } from "./crypto.ts";
 import { readBody } from "./decision.ts";
 import { readCountProof } from "./history.ts";
-import { readWindowProof } from "./merkle.ts";
+import { leafHash, readWindowProof, rootFromPath, WINDOW_SIZE } from "./merkle.ts";
 import { type PublicPart, readPublicPart, tagsIn } from "./receipt.ts";
-import { type Bytes, encodeNumber, type Read, type Reader, versioned, withRaw } from "./wire.ts";
+import {
+  type Bytes,
+  encodeNumber,
+  ensure,
+  fromBase64,
+  parse,
+  type Read,
+  type Reader,
+  same,
+  versioned,
+  withRaw,
+} from "./wire.ts";
 
 export interface Demand {
   id: Bytes;
@@ -20,6 +32,28 @@ export function inclusionDemand(part: PublicPart): Demand {
     id: hashIn("demand", Uint8Array.of(0), ...question, part.leaf),
     item: { receipt: `tw1.${base64urlnopad.encode(versioned(part.raw))}` },
   };
+}
+
+/** The receipt that a demand is about, if it is about one. */
+export function receiptIn({ item }: Demand): PublicPart | undefined {
+  return "receipt" in item
+    ? parse(fromBase64(String(item.receipt).replace("tw1.", ""), base64urlnopad), readPublicPart)
+    : undefined;
+}
+
+/** Refuses a path unless it shows the receipt's own leaf, sealed under its own reservation. */
+export function ensureIncluded(part: PublicPart, sealed: WindowRecord, path: Bytes[]): void {
+  const { header } = part;
+  const slots = [header.firstSlot, header.firstSlot + header.count - 1];
+  ensure(
+    header.lane === sealed.lane &&
+      header.window === sealed.window &&
+      same(header.blockHash, sealed.blockHash) &&
+      slots.every((slot) => Math.floor(slot / WINDOW_SIZE) === sealed.window),
+    "the answer is to another demand",
+  );
+  const root = rootFromPath(leafHash(part.leaf), part.slot % WINDOW_SIZE, WINDOW_SIZE, path);
+  ensure(same(root, sealed.root), "the answer does not show your receipt");
 }
 
 export function entryDemand(

@@ -25,3 +25,23 @@ export function bytesOf(value: unknown): Bytes {
   ensure(typeof value === "string", "the data is not in the expected form");
   return fromBase64(value);
 }
+
+declare global {
+  interface JSON {
+    rawJSON(text: string): object;
+  }
+}
+
+/** A whole number for `JSON.stringify`, with every digit however large it is. */
+export function exactly(value: bigint): number | object {
+  return Number.isSafeInteger(Number(value)) ? Number(value) : JSON.rawJSON(String(value));
+}
+
+/** Reads JSON, and gives its whole numbers as `exactly` does. */
+export function parseExactly(text: string): unknown {
+  return JSON.parse(text, (_, value: unknown, read?: { source?: string }) =>
+    Number.isInteger(value) && !Number.isSafeInteger(value)
+      ? JSON.rawJSON(read?.source ?? "")
+      : value,
+  );
+}

@@ -18,7 +18,7 @@ import {
   rootFromPath,
   WINDOW_SIZE,
 } from "./merkle.ts";
-import { type Leaf, leafAt } from "./receipt.ts";
+import { isMalformed, type Leaf, taggedLeafAt } from "./receipt.ts";
 import { type Bytes, ensure, Invalid, parse, Reader, same, withRaw } from "./wire.ts";
 import type { Census, Outcome, Outcomes } from "./word.ts";
 
@@ -124,8 +124,9 @@ export class LaneHistory {
     const window = checkLeaves(certificate.status, proven);
     const [placed, ...more] = proven.proof.leaves;
     ensure(placed && more.length === 0, "the proof must hold exactly one leaf");
-    const leaf = leafAt(placed.leaf, window.window * WINDOW_SIZE + placed.index);
-    checkBody(proven.body, leaf.commitment);
+    const leaf = taggedLeafAt(placed.leaf, window.window * WINDOW_SIZE + placed.index);
+    // Nobody owes the body of a malformed leaf, which shows the offence by itself.
+    if (!isMalformed(leaf)) checkBody(proven.body, leaf.commitment);
     ensure(
       window.lane === this.window.lane && same(leaf.tag, this.tag),
       "a decision is about another account",
@@ -140,7 +141,7 @@ export class LaneHistory {
       window,
       leaf,
       leafHash: bytesToHex(leafHash(placed.leaf)),
-      opened: key && tryOpen(proven, key),
+      opened: key && tryOpen(leaf, proven, key),
     };
     this.entries.splice(at, 0, entry);
     return entry;
@@ -156,7 +157,7 @@ export class LaneHistory {
     return census.windows === this.windows && census.leaves === this.entries.length;
   }
 
-  /** The entries that carry a number which an earlier one has reached. */
+  /** The entries that carry a number which an earlier one has reached, or a false one. */
   misnumbered(): Entry[] {
     let highest = 0;
     return this.entries.filter(({ leaf }) => {
@@ -181,8 +182,9 @@ export class LaneHistory {
   }
 }
 
-function tryOpen(proven: ProvenEntry, key: Bytes): Entry["opened"] {
+function tryOpen(leaf: Leaf, proven: ProvenEntry, key: Bytes): Entry["opened"] {
   try {
+    if (isMalformed(leaf)) checkBody(proven.body, leaf.commitment);
     return { key, decision: openBody(proven.body, key) };
   } catch (error) {
     if (error instanceof Invalid) return undefined;

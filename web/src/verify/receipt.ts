@@ -4,7 +4,7 @@ import { type Genesis, logId, type Status, signingKeyFor } from "./board.ts";
 import { tagged, verifies } from "./crypto.ts";
 import { checkBody, type Decision, openBody } from "./decision.ts";
 import { leafHash, rootFromPath } from "./merkle.ts";
-import { type Bytes, ensure, fromBase64, parse, Reader, same, withRaw } from "./wire.ts";
+import { type Bytes, ensure, fromBase64, Invalid, parse, Reader, same, withRaw } from "./wire.ts";
 
 export interface Leaf {
   slot: number;
@@ -27,6 +27,25 @@ export function leafAt(bytes: Bytes, slot: number): Leaf {
 const LEAF_BYTES = 81;
 const LEAF_VERSION = 1;
 const TAG_OFFSET = 9;
+const COMMITMENT_OFFSET = 49;
+
+/**
+ * What a sealed leaf is to the account whose tag it bears. One with a false slot or ordinal is
+ * given its true slot and the ordinal 0.
+ */
+export function taggedLeafAt(bytes: Bytes, slot: number): Leaf {
+  try {
+    return leafAt(bytes, slot);
+  } catch (error) {
+    const [tag] = tagsIn([{ leaf: bytes }]);
+    if (!tag || !(error instanceof Invalid)) throw error;
+    return { slot, tag, ordinal: 0, commitment: bytes.subarray(COMMITMENT_OFFSET) };
+  }
+}
+
+export function isMalformed({ ordinal }: Leaf): boolean {
+  return ordinal === 0;
+}
 
 /** The tags of those leaves that have one. A false slot or ordinal still names its account. */
 export function tagsIn(placed: { leaf: Bytes }[]): Bytes[] {
@@ -83,6 +102,13 @@ export interface Receipt {
   decision: Decision;
 }
 
+/** The signature is not by the key that a status gives. Only a new enough status knows that key. */
+export class NotSigned extends Invalid {
+  constructor(readonly part: PublicPart) {
+    super("the receipt is not signed by this operator");
+  }
+}
+
 /** Shows that the operator signed this decision. That it was sealed is a separate question. */
 export function checkReceipt(text: string, genesis: Genesis, status?: Status): Receipt {
   const [prefix, publicText, privateText, ...more] = text.split(".");
@@ -93,7 +119,7 @@ export function checkReceipt(text: string, genesis: Genesis, status?: Status): R
   const part = parse(fromBase64(publicText, base64urlnopad), readPublicPart);
   const signed = tagged("batch", logId(genesis, part.lane), part.header.raw);
   const key = signingKeyFor(genesis, status, part.lane, part.header.window);
-  ensure(verifies(key, signed, part.signature), "the receipt is not signed by this operator");
+  if (!verifies(key, signed, part.signature)) throw new NotSigned(part);
   const secret = parse(fromBase64(privateText, base64urlnopad), readPrivatePart);
   const body = { ...secret, keyHash: sha256(secret.key) };
   const leaf = leafAt(part.leaf, part.slot);

@@ -9,7 +9,7 @@ import {
   referenceOf,
 } from "./board.ts";
 import { type CertifiedConviction, readCertifiedConviction } from "./conviction.ts";
-import { bytesOf, type Fields, fieldsOf, isFields, itemsOf, listOf } from "./fields.ts";
+import { bytesOf, exactly, type Fields, fieldsOf, isFields, itemsOf, listOf } from "./fields.ts";
 import {
   type Entry,
   LaneHistory,
@@ -160,8 +160,8 @@ function watchesFields(statement: Statement, verdict: Verdict): Fields {
     offences: verdict.offences.map(saveConviction),
     totals: totalsOf(entriesOf(statement)).map(({ amountMinor, returnedMinor, ...total }) => ({
       ...total,
-      amount_minor: Number(amountMinor),
-      returned_minor: Number(returnedMinor) || undefined,
+      amount_minor: exactly(amountMinor),
+      returned_minor: exactly(returnedMinor) || undefined,
     })),
   };
 }

@@ -13,8 +13,8 @@ export interface Standing {
 /** The board certifies several times a second. This leaves room for a phone's clock being off. */
 const STALE_AFTER_MS = 5 * 60_000;
 
-export function isStale(status: Status): boolean {
-  return Date.now() - status.utcMs > STALE_AFTER_MS;
+export function isStale({ utcMs }: Pick<Status, "utcMs">): boolean {
+  return Date.now() - utcMs > STALE_AFTER_MS;
 }
 
 /** @param convictions all of them, or nothing if they could not be read */

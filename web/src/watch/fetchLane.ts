@@ -5,6 +5,7 @@ import type { Passbook } from "../verify/decision.ts";
 import { bytesOf, type Fields } from "../verify/fields.ts";
 import { type Entry, LaneHistory, parsePage } from "../verify/history.ts";
 import { ensureCurrent } from "../verify/moment.ts";
+import { isMalformed } from "../verify/receipt.ts";
 import { sealedWindows } from "../verify/statement.ts";
 import { ensure, same } from "../verify/wire.ts";
 import { type Census, OUTCOMES_A_WORD, parseCensus, parseOutcomes } from "../verify/word.ts";
@@ -145,9 +146,10 @@ export class LaneFetch {
 
   /** Gives each entry the payment side's word. Those after the first failure stay unknown. */
   async outcomes(history: LaneHistory, board: Status): Promise<void> {
+    const sound = history.entries.filter(({ leaf }) => !isMalformed(leaf));
     // The newest go first: their outcome is the most wanted.
-    for (let end = history.entries.length; end > 0; end -= OUTCOMES_A_WORD) {
-      const entries = history.entries.slice(Math.max(0, end - OUTCOMES_A_WORD), end);
+    for (let end = sound.length; end > 0; end -= OUTCOMES_A_WORD) {
+      const entries = sound.slice(Math.max(0, end - OUTCOMES_A_WORD), end);
       const ask = async (watch: Watch) => {
         const slots = entries.map((entry) => entry.leaf.slot);
         const reply = await this.ask(watch, "/v1/outcomes", { slots });

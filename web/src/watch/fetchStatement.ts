@@ -42,10 +42,15 @@ async function newest(watches: Watches, ask: (watch: Watch) => Promise<Certifica
   return best;
 }
 
+/** The board's certificate of this moment. */
+export function fetchCertificate(watches: Watches): Promise<Certificate> {
+  return newest(watches, (watch) => watch.certificate());
+}
+
 export async function fetchRecord(watches: Watches): Promise<OperatorRecord> {
   let certificate: Certificate;
   try {
-    certificate = await newest(watches, (watch) => watch.certificate());
+    certificate = await fetchCertificate(watches);
   } catch (error) {
     const last = await newest(watches, (watch) => watch.lastCertificate()).catch(noAnswer);
     if (!last) throw error;
@@ -113,11 +118,17 @@ async function fetchCounts(watches: Watches, passbook: Passbook, statement: Stat
   statement.lanes.sort((a, b) => a.window.lane - b.window.lane);
 }
 
-/** Reads on until the statement has every conviction that any of its certificates shows. */
+/**
+ * Asks for the convictions that came while the entries were loading, and reads on until the
+ * statement has every one that any of its certificates shows.
+ */
 async function fetchNewerConvictions(watches: Watches, statement: Statement): Promise<void> {
   const deadline = performance.now() + CONVICTIONS_PATIENCE_MS;
+  const inTurn = () => statement.convictions.filter(({ proven }, at) => proven.index === at).length;
+  const newer = await watches.first((watch) => watch.convictionsFrom(inTurn())).catch(noAnswer);
+  noteConvictions(statement, newer ?? []);
   for (;;) {
-    const held = statement.convictions.filter(({ proven }, at) => proven.index === at).length;
+    const held = inTurn();
     const { size } = latestStatus(statement).convictions;
     if (held >= size) return;
     const more = await watches

@@ -4,9 +4,9 @@ import {
   readProvenWindow,
   sealedUnder,
 } from "../verify/board.ts";
-import { readCertifiedConviction } from "../verify/conviction.ts";
-import { type Demand, readNotice } from "../verify/demand.ts";
-import { bytesOf, listOf } from "../verify/fields.ts";
+import { arisesFrom, readCertifiedConviction } from "../verify/conviction.ts";
+import { type Demand, ensureIncluded, readNotice, receiptIn } from "../verify/demand.ts";
+import { bytesOf, itemsOf, listOf } from "../verify/fields.ts";
 import { readProven, under } from "../verify/merkle.ts";
 import { ensure, parse, same, withRaw } from "../verify/wire.ts";
 import { pause, Unreachable, type Watch } from "./watch.ts";
@@ -15,7 +15,12 @@ import type { Watches } from "./watches.ts";
 const POLL_MS = 1000;
 const POLLS_A_WATCH = 5;
 
-function certified(result: Record<string, unknown>, certificate: Certificate, asked: Demand) {
+/** Refuses a result that is false, or is about another demand. */
+export function certified(
+  result: Record<string, unknown>,
+  certificate: Certificate,
+  asked: Demand,
+) {
   const { status } = certificate;
   const proof = bytesOf(result.proof);
   if (result.status === "open") {
@@ -28,16 +33,14 @@ function certified(result: Record<string, unknown>, certificate: Certificate, as
   }
   if (result.status === "answered") {
     const window = parse(proof, withRaw(readProvenWindow));
-    sealedUnder(status, window);
+    const sealed = sealedUnder(status, window);
+    const part = receiptIn(asked);
+    if (part) ensureIncluded(part, sealed, itemsOf(result.path).map(bytesOf));
     return { state: "answered", certificate, window, result } as const;
   }
-  return {
-    state: "convicted",
-    conviction: {
-      certificate,
-      proven: parse(proof, (reader) => readCertifiedConviction(reader, status)),
-    },
-  } as const;
+  const proven = parse(proof, (reader) => readCertifiedConviction(reader, status));
+  ensure(arisesFrom(proven.item, asked), "the conviction is for another demand");
+  return { state: "convicted", conviction: { certificate, proven } } as const;
 }
 
 type Progress =
@@ -55,7 +58,8 @@ async function ask(watch: Watch, asked: Demand): Promise<Progress> {
 
 /**
  * Files a demand, and repeats it until it ends. The watches take turns, since one could leave it
- * queued, refuse it or repeat old news for ever. The caller checks what an answer shows.
+ * queued, refuse it or repeat old news for ever. The caller checks what the answer about an
+ * entry shows.
  */
 export async function followDemand(
   watches: Watches,

@@ -116,22 +116,28 @@ export class Watch {
   async convictions(from: number, to: number, deadline = Infinity): Promise<CertifiedConviction[]> {
     const found: CertifiedConviction[] = [];
     for (let next = from; next < to; next = from + found.length) {
-      const asked = [0, next, Math.min(to - next, CONVICTIONS_A_CALL)].map(encodeNumber);
-      const page = await this.askBoard("convictions", asked, (reader, certificate) =>
-        reader.list(() => ({
-          certificate,
-          proven: readCertifiedConviction(reader, certificate.status),
-        })),
-      );
+      const page = await this.convictionsFrom(next, to - next);
       // A board node that is a block behind has not heard of the newest one.
       if (page.length === 0 || performance.now() > deadline) throw new Unreachable();
-      ensure(
-        page.every(({ proven }, at) => proven.index === next + at),
-        "a conviction was left out",
-      );
       found.push(...page);
     }
     return found;
+  }
+
+  /** One page of them, which is empty if the board has no more. */
+  async convictionsFrom(first: number, most = Infinity): Promise<CertifiedConviction[]> {
+    const asked = [0, first, Math.min(most, CONVICTIONS_A_CALL)].map(encodeNumber);
+    const page = await this.askBoard("convictions", asked, (reader, certificate) =>
+      reader.list(() => ({
+        certificate,
+        proven: readCertifiedConviction(reader, certificate.status),
+      })),
+    );
+    ensure(
+      page.every(({ proven }, at) => proven.index === first + at),
+      "a conviction was left out",
+    );
+    return page;
   }
 
   /** One of the board's binary calls, which the watch relays. */

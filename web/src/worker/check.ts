@@ -1,12 +1,12 @@
 // Checking whatever was pasted: every receipt in it, and every line of a bank statement.
 import { findReceipts } from "../paste/receipts.ts";
 import { findReferences } from "../paste/references.ts";
-import { type Genesis, referenceOf } from "../verify/board.ts";
+import { type Genesis, referenceOf, type Status } from "../verify/board.ts";
 import type { Entry } from "../verify/history.ts";
 import { latestStatus } from "../verify/moment.ts";
-import { checkReceipt, type Receipt } from "../verify/receipt.ts";
+import { checkReceipt, NotSigned, type Receipt } from "../verify/receipt.ts";
 import { findReceipt, type Statement } from "../verify/statement.ts";
-import { button, type Child, card, element } from "../view/dom.ts";
+import { button, type Child, card, element, fill } from "../view/dom.ts";
 import { count, describe, entryWords, when } from "../view/words.ts";
 import { checkBankLines } from "./checkBankLines.ts";
 import { failureCard } from "./verdict.ts";
@@ -17,11 +17,15 @@ const MAX_PASTED_CHARACTERS = 200_000;
 export interface Checking {
   genesis: Genesis;
   statement: Statement | undefined;
+  /** Whether the statement's outcomes are recent. */
+  fresh: boolean;
+  /** The board's status of this moment, if it can be had. */
+  currentStatus(): Promise<Status | undefined>;
   /** A button that shows its progress in `place`. */
   offerDemand(receipt: Receipt, place: HTMLElement): Child;
   /** Is told of a receipt that the sealed log contradicts. */
   onBroken(receipt: Receipt): void;
-  /** Is told that a reference may be newer than the statement. */
+  /** Is told that a newer statement may give another result. */
   onNewer(): void;
   showRow(entry: Entry): void;
 }
@@ -39,7 +43,7 @@ export function checkCards(text: string, checking: Checking): HTMLElement[] {
   const { receipts, rest } = findReceipts(text);
   const cards = receipts.map((receipt) => receiptPlace(receipt, checking));
   if (statement) {
-    const findings = checkBankLines(rest, statement);
+    const findings = checkBankLines(rest, statement, checking.fresh);
     if (findings.some((finding) => finding.mayBeNewer)) checking.onNewer();
     for (const { tone, title, sentences, entry } of findings)
       cards.push(card(tone, title, ...sentences, entry && rowLink(entry, checking)));
@@ -78,17 +82,33 @@ function summary(cards: HTMLElement[]): HTMLElement {
 
 function receiptPlace(text: string, checking: Checking): HTMLElement {
   const place = element("div", "");
-  try {
-    const receipt = checkReceipt(
-      text,
-      checking.genesis,
-      checking.statement && latestStatus(checking.statement),
-    );
-    place.append(receiptCard(receipt, checking, checking.offerDemand(receipt, place)));
-  } catch (error) {
-    place.append(failureCard(error));
-  }
+  const draw = (status: Status | undefined, isCurrent: boolean) => {
+    try {
+      const receipt = checkReceipt(text, checking.genesis, status);
+      fill(place, receiptCard(receipt, checking, checking.offerDemand(receipt, place)));
+    } catch (error) {
+      if (isCurrent || !mayHaveNewerKey(error, status)) return fill(place, failureCard(error));
+      fill(
+        place,
+        card(
+          "warn",
+          "This receipt is not checked yet",
+          "It may be signed with a newer key than this page knows, so the board must be asked. If this stays, try again later.",
+        ),
+      );
+      checking.currentStatus().then((current) => current && draw(current, true));
+    }
+  };
+  draw(checking.statement && latestStatus(checking.statement), false);
   return place;
+}
+
+/** A status settles which key signs a window once it shows that window as sealed. */
+function mayHaveNewerKey(error: unknown, status: Status | undefined): boolean {
+  return (
+    error instanceof NotSigned &&
+    error.part.header.window >= (status?.lanes[error.part.lane]?.records.size ?? 0)
+  );
 }
 
 function receiptCard(receipt: Receipt, checking: Checking, demand: Child): HTMLElement {
@@ -98,10 +118,12 @@ function receiptCard(receipt: Receipt, checking: Checking, demand: Child): HTMLE
   const { sealed: inSlot, expected, broken } = statement ? findReceipt(statement, receipt) : {};
   if (inSlot) {
     const { tone, meaning } = entryWords(inSlot);
+    if (!checking.fresh) checking.onNewer();
     return card(
-      tone === "good" ? "good" : "warn",
+      tone === "good" && checking.fresh ? "good" : "warn",
       "This receipt is in your statement",
       `${describe(decision)}, sealed on ${when(inSlot.window.sealedUtcMs)}. ${meaning}`,
+      !checking.fresh && "This statement is out of date, so that may have changed.",
       reference,
       demand,
     );

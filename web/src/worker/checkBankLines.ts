@@ -1,6 +1,7 @@
 // Checking the lines of a bank statement against the statement.
 import { type Amount, equals } from "../paste/amounts.ts";
 import { type BankLine, readBankLines } from "../paste/bankLines.ts";
+import { leftoverIn } from "../paste/leftovers.ts";
 import { wordAgainst } from "../paste/marks.ts";
 import { findReferences, type Reading } from "../paste/references.ts";
 import { MAX_LANES, referenceOf } from "../verify/board.ts";
@@ -19,7 +20,7 @@ export interface Finding {
   title: string;
   sentences: string[];
   entry?: Entry;
-  /** Whether a newer statement may list it. */
+  /** Whether a newer statement may list it, or give it another outcome. */
   mayBeNewer?: boolean;
 }
 
@@ -27,8 +28,11 @@ function finding(tone: Tone, title: string, ...sentences: string[]): Finding {
   return { tone, title, sentences };
 }
 
-/** One finding for each line, and one for the lines that have no reference. */
-export function checkBankLines(text: string, statement: Statement): Finding[] {
+/**
+ * One finding for each line, and one for the lines that have no reference.
+ * @param fresh whether the statement's outcomes are recent enough to vouch for a line
+ */
+export function checkBankLines(text: string, statement: Statement, fresh: boolean): Finding[] {
   const entries = new Map(
     entriesOf(statement).map((entry) => [`${entry.window.lane}-${entry.leaf.slot}`, entry]),
   );
@@ -50,7 +54,7 @@ export function checkBankLines(text: string, statement: Statement): Finding[] {
         "This reference can be read in two ways",
         `It is ${reference}, or that with the digits which follow. Take out any space inside it, put a comma after it, and check again.`,
       );
-    const found = compare(line, entry, booked.has(entry));
+    const found = compare(line, entry, booked.has(entry), fresh);
     booked.add(entry);
     return { ...found, sentences: [...found.sentences, reference], entry };
   });
@@ -105,7 +109,8 @@ function notListed({ readings, unknown }: BankLine, statement: Statement): Findi
   );
 }
 
-function compare({ amounts, words, unsure }: BankLine, entry: Entry, again: boolean): Finding {
+function compare(line: BankLine, entry: Entry, again: boolean, fresh: boolean): Finding {
+  const { amounts, words, unsure } = line;
   const decision = entry.opened?.decision;
   if (!decision)
     return finding(
@@ -183,18 +188,32 @@ function compare({ amounts, words, unsure }: BankLine, entry: Entry, again: bool
       `The line shows ${shown}. Check that ${money(decision.amount_minor, decision.currency)} is what was booked, and not a balance or part of the text.`,
       decided,
     );
+  const leftover = leftoverIn(line, decision);
+  if (leftover)
+    return finding(
+      "warn",
+      "The reference is in your statement, but check it by hand",
+      `"${leftover}" stands with the amount, and may change what it means. ${decided}`,
+    );
   if (outcome === "unknown")
     return finding(
       "warn",
       "The amount is the one decided, but the outcome is not known",
       `${decided} The payment side did not say what became of it, so it may have been cancelled. Reload the page later, and check again.`,
     );
-  return finding(
-    "good",
-    "This line is in your statement",
-    `${describe(decision)}. The amount is the same.`,
-    ...(returnedOf(entry) > 0 ? [entryWords(entry).meaning] : []),
-  );
+  const agreeing = fresh
+    ? finding(
+        "good",
+        "This line is in your statement",
+        `${describe(decision)}. The amount is the same.`,
+        ...(returnedOf(entry) > 0 ? [entryWords(entry).meaning] : []),
+      )
+    : finding(
+        "warn",
+        "The amount is the one decided, but this statement is out of date",
+        `${decided} The money may have come back since. Open your link, and check again.`,
+      );
+  return { ...agreeing, mayBeNewer: true };
 }
 
 /** Banks show a hold either way. */

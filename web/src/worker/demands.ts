@@ -4,7 +4,6 @@ import type { Passbook } from "../verify/decision.ts";
 import { type Demand, entryDemand, inclusionDemand, readEntryAnswer } from "../verify/demand.ts";
 import { bytesOf } from "../verify/fields.ts";
 import { LaneHistory, readProvenCount, readProvenEntry } from "../verify/history.ts";
-import { leafHash, rootFromPath, WINDOW_SIZE } from "../verify/merkle.ts";
 import type { Receipt } from "../verify/receipt.ts";
 import {
   historyOf,
@@ -13,7 +12,7 @@ import {
   verdictOn,
   windowsToCount,
 } from "../verify/statement.ts";
-import { type Bytes, ensure, parse, same, versioned } from "../verify/wire.ts";
+import { type Bytes, ensure, parse, versioned } from "../verify/wire.ts";
 import { convictionCard } from "../view/conviction.ts";
 import { card, fill } from "../view/dom.ts";
 import { followDemand, type Settled } from "../watch/followDemand.ts";
@@ -74,20 +73,6 @@ export async function demandInclusion(
     fill(out, convictionCard(answered.conviction));
     return answered.conviction;
   }
-  const { result, window } = answered;
-  ensure(
-    window.item.lane === part.lane &&
-      window.item.window === Math.floor(part.slot / WINDOW_SIZE) &&
-      Array.isArray(result.path),
-    "the answer is to another demand",
-  );
-  const root = rootFromPath(
-    leafHash(part.leaf),
-    part.slot % WINDOW_SIZE,
-    WINDOW_SIZE,
-    result.path.map(bytesOf),
-  );
-  ensure(same(root, window.item.root), "the answer does not show your receipt");
   fill(
     out,
     card(

@@ -126,7 +126,7 @@ export class EntryList {
         element(
           "strong",
           "fault",
-          "The operator gave this a number that it had already used, which can hide it.",
+          "The operator gave this a number that it had already used, or a false one, which can hide it.",
         ),
       ...this.relations(entry),
       element(

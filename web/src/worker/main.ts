@@ -1,24 +1,35 @@
 // The worker's page. Served by a watch or opened from a file, it is the same page.
 import { bytesToHex } from "@noble/hashes/utils.js";
+import type { Status } from "../verify/board.ts";
 import type { Receipt } from "../verify/receipt.ts";
 import { saveStatement } from "../verify/saved.ts";
 import { noteConvictions, verdictOn } from "../verify/statement.ts";
 import { ensure } from "../verify/wire.ts";
 import { convictionCard } from "../view/conviction.ts";
 import { button, byId, type Child, card, download, element, fill } from "../view/dom.ts";
-import { confirm, fetchRecord } from "../watch/fetchStatement.ts";
+import { confirm, fetchCertificate, fetchRecord } from "../watch/fetchStatement.ts";
 import { noAnswer, Unreachable } from "../watch/watch.ts";
 import { checkCards } from "./check.ts";
 import { demandInclusion, demandMissing, resumeDemands } from "./demands.ts";
 import { EntryList } from "./entries.ts";
 import { readLink } from "./link.ts";
-import { knownOrigins, type Opened, type Opening, openFiles, openLink, ownOrigin } from "./open.ts";
+import {
+  isOutOfDate,
+  knownOrigins,
+  type Opened,
+  type Opening,
+  openFiles,
+  openLink,
+  ownOrigin,
+} from "./open.ts";
 import { openDemands } from "./openDemands.ts";
 import { otherAddresses, sourcesView } from "./sources.ts";
-import { failureCard, staleAndAnswered, verdictCard } from "./verdict.ts";
+import { failureCard, staleAndAnswered, verdictCard, wrongsIn } from "./verdict.ts";
 
 /** The newest ones. The verdict counts them all, and the dashboard lists them. */
 const OFFENCES_SHOWN = 3;
+
+const JUDGE_AGE_EVERY_MS = 5000;
 
 /** Stands for the link or file that was asked for last. Work on any earlier one shows nothing. */
 let latest = new AbortController();
@@ -26,6 +37,7 @@ let opened: Opened | undefined;
 let list: EntryList | undefined;
 let linkText = "";
 let demanding: Opened | undefined;
+let shownOutOfDate = false;
 
 function show(): void {
   const statement = opened?.statement;
@@ -37,16 +49,28 @@ function show(): void {
     opened && `Board fingerprint ${bytesToHex(opened.trust.genesis.fingerprint)}`,
   );
   fill(byId("sources"), ...(opened ? sourcesView(opened, fragment) : []));
-  fill(
-    byId("verdict"),
-    opened && statement && verdictCard(statement, opened, nextStep(opened)),
-    opened?.conviction &&
-      card("good", "This conviction is verified", "At least 4 of the board's 7 parties signed it."),
-  );
+  showVerdict();
   const offences = statement ? verdictOn(statement).offences : [opened?.conviction ?? []].flat();
   fill(byId("offences"), ...offences.slice(-OFFENCES_SHOWN).reverse().map(convictionCard));
   for (const part of ["entries", "totals"]) fill(byId(part));
   list = statement && new EntryList(statement);
+}
+
+function showVerdict(): void {
+  shownOutOfDate = !!opened && isOutOfDate(opened);
+  fill(
+    byId("verdict"),
+    opened?.statement && verdictCard(opened.statement, opened, nextStep(opened)),
+    opened?.conviction &&
+      card("good", "This conviction is verified", "At least 4 of the board's 7 parties signed it."),
+  );
+}
+
+/** A page that stays open takes back its green verdict and its ticks once they are old. */
+function judgeAge(): void {
+  if (!opened || isOutOfDate(opened) === shownOutOfDate) return;
+  showVerdict();
+  if (byId("checked").querySelector(".good")) fill(byId("checked"));
 }
 
 async function load(open: (opening: Opening) => Promise<Opened>): Promise<void> {
@@ -99,13 +123,16 @@ function loadLink(text: string, mayBeBare = false): Promise<void> {
   });
 }
 
-/** The address must never name one account above the statement of another. */
+/**
+ * Browsers print the address, so the passbook is kept in the tab's history, where a reload finds it.
+ * That entry must never name one account while the statement of another is shown.
+ */
 function setAddress(passbook: string | undefined, how: "pushState" | "replaceState"): void {
-  if (ownOrigin) history[how](null, "", passbook ? `/#${passbook}` : "/");
+  if (ownOrigin) history[how](passbook ?? null, "", "/");
 }
 
 function nextStep(current: Opened): Child {
-  const { passbook, statement, record } = current;
+  const { passbook, statement } = current;
   if (!passbook || !statement) return undefined;
   const verdict = verdictOn(statement);
   const demandable = verdict.missing.length + staleAndAnswered(verdict).length > 0;
@@ -114,7 +141,7 @@ function nextStep(current: Opened): Child {
       verdict.unconfirmedLanes.length + verdict.unwatchedLanes.length + verdict.unfetched.length >
         0 ||
       verdict.unreadConvictions > 0 ||
-      record?.boardSilent;
+      isOutOfDate(current);
     return !!unsure && button("Check again", () => loadLink(linkText));
   }
   const demand = button("Demand what is missing", async () => {
@@ -168,14 +195,18 @@ function receiptButton(current: Opened, receipt: Receipt, place: HTMLElement): C
   );
 }
 
-/** @param mayRefresh whether to fetch the statement again for a reference that may be newer */
+/** @param mayRefresh whether to fetch the statement again where a newer one may say otherwise */
 function checkPasted(current: Opened, mayRefresh = true): void {
   const { statement } = current;
   const known = statement?.receipts.length ?? 0;
   let newer = false;
+  let status: Promise<Status | undefined> | undefined;
+  judgeAge();
   const cards = checkCards(byId<HTMLTextAreaElement>("pasted").value, {
     genesis: current.trust.genesis,
     statement,
+    fresh: !isOutOfDate(current),
+    currentStatus: () => (status ??= currentStatus(current)),
     offerDemand: (receipt, place) => receiptButton(current, receipt, place),
     onBroken: (receipt) => {
       if (!statement?.receipts.some(({ text }) => text === receipt.text))
@@ -191,17 +222,27 @@ function checkPasted(current: Opened, mayRefresh = true): void {
   if (newer && mayRefresh && current.passbook && demanding !== current) refresh(current);
 }
 
+async function currentStatus({ watches }: Opened): Promise<Status | undefined> {
+  const wanted = latest.signal;
+  const certificate = await fetchCertificate(watches).catch((error: unknown) =>
+    wanted.aborted ? undefined : noAnswer(error),
+  );
+  return certificate?.status;
+}
+
 /** Fetches the statement again behind the one that is shown, and checks what was pasted once more. */
 async function refresh(current: Opened): Promise<void> {
   const wanted = latest.signal;
-  const waiting = element("p", "summary", "Looking for newer decisions…");
+  const waiting = element("p", "summary", "Looking for anything newer…");
   byId("checked").prepend(waiting);
   const fresh = await openLink(readLink(linkText), { wanted, report: () => {} }).catch(
     (error: unknown) => (wanted.aborted ? undefined : noAnswer(error)),
   );
   const unchanged = waiting.isConnected && opened === current && demanding !== current;
   waiting.remove();
-  if (!unchanged || !fresh?.statement || !verdictOn(fresh.statement).whole) return;
+  if (!unchanged || !fresh?.statement) return;
+  const verdict = verdictOn(fresh.statement);
+  if (!verdict.whole && wrongsIn(verdict, fresh).length === 0) return;
   fresh.statement.receipts = current.statement?.receipts ?? [];
   opened = fresh;
   show();
@@ -237,7 +278,12 @@ on("save", "click", () => {
   if (opened?.statement)
     download("statement.json", "application/json", JSON.stringify(saveStatement(opened.statement)));
 });
-addEventListener("beforeprint", () => list?.drawMore(Infinity));
+addEventListener("beforeprint", () => {
+  judgeAge();
+  list?.drawMore(Infinity);
+});
+document.addEventListener("visibilitychange", judgeAge);
+setInterval(judgeAge, JUDGE_AGE_EVERY_MS);
 
 byId("served").hidden = !ownOrigin;
 if (ownOrigin) {
@@ -245,10 +291,12 @@ if (ownOrigin) {
     const { href, hash, pathname } = location;
     // With its # escaped or lost, the browser has already sent the passbook to this watch.
     byId("exposed").hidden = pathname === "/";
-    if (pathname !== "/") setAddress(readLink(href).passbook, "replaceState");
+    const bare = !hash && pathname === "/";
+    const kept = bare && typeof history.state === "string" ? history.state : undefined;
+    setAddress(kept ?? readLink(href).passbook, "replaceState");
     byId<HTMLFormElement>("link-form").reset();
-    loadLink(href, !hash && pathname === "/");
+    loadLink(kept ?? href, bare);
   };
-  addEventListener("hashchange", openOwnLink);
+  addEventListener("popstate", openOwnLink);
   openOwnLink();
 }

@@ -1,11 +1,12 @@
 // Opening a link or a saved statement.
 import type { CertifiedConviction } from "../verify/conviction.ts";
 import { type Passbook, parsePassbook } from "../verify/decision.ts";
-import { fieldsOf } from "../verify/fields.ts";
+import { fieldsOf, parseExactly } from "../verify/fields.ts";
 import { openConviction, openStatement } from "../verify/saved.ts";
 import type { Statement } from "../verify/statement.ts";
 import { readTrust, type Trust } from "../verify/trust.ts";
 import { ensure } from "../verify/wire.ts";
+import { isStale } from "../view/standing.ts";
 import { firstAnswer } from "../watch/asking.ts";
 import { fetchRecord, fetchStatement, type OperatorRecord } from "../watch/fetchStatement.ts";
 import { fetchTrust, noAnswer } from "../watch/watch.ts";
@@ -21,11 +22,21 @@ export interface Opened {
   passbook?: Passbook;
   /** Only a statement that was just fetched has one. */
   record?: OperatorRecord;
+  /** By this device's clock, which may be far behind the board's. */
+  openedAtMs: number;
   statement?: Statement;
   /** From a file that holds one and no statement. */
   conviction?: CertifiedConviction;
   /** A demand was answered with a count below the statement's. */
   countFell?: boolean;
+}
+
+/** Whether decisions may have been made since, or payments have come back, that the statement lacks. */
+export function isOutOfDate({ statement, record, openedAtMs }: Opened): boolean {
+  return (
+    !!statement &&
+    (!!record?.boardSilent || isStale(statement.board.status) || isStale({ utcMs: openedAtMs }))
+  );
 }
 
 export interface Opening {
@@ -56,7 +67,7 @@ export function knownOrigins({ passbook = "" }: Link): string[] {
 
 function withTrust(trust: Trust, trustFrom: string | undefined, { wanted }: Opening): Opened {
   const watches = new Watches(trust, trustFrom, wanted);
-  return { trust, trustFrom, watches };
+  return { trust, trustFrom, watches, openedAtMs: Date.now() };
 }
 
 /** Any watch of the deployment will do. The passbook's check bytes tell which deployment that is. */
@@ -88,7 +99,7 @@ export async function openLink(link: Link, opening: Opening): Promise<Opened> {
 
 export async function openFiles(files: File[], opening: Opening): Promise<Opened> {
   const contents = await Promise.all(
-    files.map(async (file) => fieldsOf(JSON.parse(await file.text()))),
+    files.map(async (file) => fieldsOf(parseExactly(await file.text()))),
   );
   const [saved, ...more] = contents.filter((content) => !content.genesis);
   ensure(more.length === 0, "choose one statement at a time");

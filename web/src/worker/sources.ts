@@ -9,11 +9,14 @@ function linkTo(origin: string, fragment: string): HTMLElement {
   return link;
 }
 
-/** For when no watch answers: where the same statement can be had later. */
+/** For when no watch answers: where the same statement can be had later. Never printed. */
 export function otherAddresses(origins: string[], fragment: string): HTMLElement[] {
   const items = origins.map((origin) => element("li", "", linkTo(origin, fragment)));
   return items.length > 0
-    ? [element("p", "", "Each of these serves your statement:"), element("ul", "", ...items)]
+    ? [
+        element("p", "screen", "Each of these serves your statement:"),
+        element("ul", "screen", ...items),
+      ]
     : [];
 }
 

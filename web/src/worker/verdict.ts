@@ -3,16 +3,15 @@ import { type Entry, type Gap, outcomeOf } from "../verify/history.ts";
 import { entriesOf, type Statement, type Verdict, verdictOn } from "../verify/statement.ts";
 import { Invalid } from "../verify/wire.ts";
 import { type Child, card } from "../view/dom.ts";
-import { isStale, standingOf } from "../view/standing.ts";
+import { standingOf } from "../view/standing.ts";
 import { count, describe, when } from "../view/words.ts";
 import { Unreachable } from "../watch/watch.ts";
-import type { Opened } from "./open.ts";
+import { isOutOfDate, type Opened } from "./open.ts";
 
 const NOT_COMPLETE = "This statement is not complete";
 
 export function verdictCard(statement: Statement, opened: Opened, action: Child): HTMLElement {
   const verdict = verdictOn(statement);
-  const { status } = statement.board;
   const { record } = opened;
   const asOf = when(verdict.asOfMs);
   const wrongs = wrongsIn(verdict, opened);
@@ -30,10 +29,10 @@ export function verdictCard(statement: Statement, opened: Opened, action: Child)
       "This statement is too old to check",
       "Nearly all of the keys that signed it have since left the board, so it cannot be told from a forgery. Open your link to get a new one.",
     );
-  const old = record && (record.boardSilent || isStale(status));
+  const old = record && isOutOfDate(opened);
   const oldText = record?.boardSilent
     ? "The board is not answering, so later decisions would not show."
-    : "Later decisions would not show. Check your phone's clock, or try again later.";
+    : "Later decisions would not show. Check again. If it stays so, check your phone's clock.";
   if (wrongs.length > 0) {
     const listed =
       holes.length > 0
@@ -88,7 +87,7 @@ export function verdictCard(statement: Statement, opened: Opened, action: Child)
 }
 
 /** What the operator provably did to this account. */
-function wrongsIn(verdict: Verdict, opened: Opened): string[] {
+export function wrongsIn(verdict: Verdict, opened: Opened): string[] {
   const { uncounted, misnumbered, unreadable } = verdict;
   const { length: convictions } = verdict.offences;
   return [
@@ -96,7 +95,7 @@ function wrongsIn(verdict: Verdict, opened: Opened): string[] {
       `The board convicted it of ${count(convictions, "offence")} that concerned you.`,
     uncounted.size > 0 && `It left ${count(uncounted.size, "decision")} out of your count.`,
     misnumbered.size > 0 &&
-      `It gave ${count(misnumbered.size, "decision")} a number that it had already used, which can hide a decision.`,
+      `It gave ${count(misnumbered.size, "decision")} a number that it had already used, or a false one, which can hide a decision.`,
     unreadable > 0 &&
       `It sealed ${count(unreadable, "decision")} that you cannot read. No bank may act on such a decision.`,
     opened.countFell &&

@@ -226,7 +226,8 @@ public final class Archive implements AutoCloseable {
   }
 
   /**
-   * Makes a census possible in an archive that an earlier release began. Any other is left as it is.
+   * Makes a census possible in an archive that an earlier release began. Any other is left as it
+   * is.
    *
    * @param suspectWindows every window in which {@link #append} ever met a misnumbered or malformed
    *     leaf

@@ -12,7 +12,8 @@ import org.tallyway.runtime.store.KeyValue;
 
 /**
  * Finds an account's {@link Misnumbered} leaves, and the malformed ones that bear its tag. Those,
- * and one that reuses an ordinal, are in no chain, so nothing else leads to them. An honest log's index is empty.
+ * and one that reuses an ordinal, are in no chain, so nothing else leads to them. An honest log's
+ * index is empty.
  */
 public final class MisnumberedIndex {
   /** Sets these keys apart from the store's others. */

@@ -117,7 +117,9 @@ record PastedAmount(String number, Optional<String> currency, int sign, String c
   /** A last group of three digits is decimals only in a currency that has three. */
   boolean is(Decision decision) {
     Optional<BigDecimal> wanted = Words.majorUnits(decision).map(BigDecimal::new);
-    if (wanted.isEmpty() || !currency.stream().allMatch(unit -> PastedCurrency.mayStandFor(unit, decision.currency()))) {
+    if (wanted.isEmpty()
+        || !currency.stream()
+            .allMatch(unit -> PastedCurrency.mayStandFor(unit, decision.currency()))) {
       return false;
     }
     Matcher last = DECIMALS.matcher(number);

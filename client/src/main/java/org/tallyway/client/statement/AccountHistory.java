@@ -181,7 +181,8 @@ public final class AccountHistory {
           "the entry is not among those counted");
       lane.history.found(leaf.ordinal());
     }
-    Optional<StatementEntry.Opened> opened = key.flatMap(its -> open(leaf, proof.entry().body(), its));
+    Optional<StatementEntry.Opened> opened =
+        key.flatMap(its -> open(leaf, proof.entry().body(), its));
     lane.slots.add(leaf.slot());
     boolean reused = leaf.ordinal() <= lane.highestOrdinal;
     lane.highestOrdinal = Math.max(lane.highestOrdinal, leaf.ordinal());

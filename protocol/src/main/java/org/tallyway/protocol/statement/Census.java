@@ -12,8 +12,8 @@ import org.tallyway.protocol.wire.Encoder;
  * so it cannot show a second leaf with the same one.
  *
  * @param windows how many of the lane's windows were counted, from the first
- * @param misnumbered the leaves whose ordinal is not one above the highest before them, and
- *     the malformed ones that bear the tag
+ * @param misnumbered the leaves whose ordinal is not one above the highest before them, and the
+ *     malformed ones that bear the tag
  */
 public record Census(int lane, Hash tag, long windows, long leaves, long misnumbered)
     implements Signable {

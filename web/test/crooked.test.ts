@@ -128,7 +128,7 @@ test("a claw-back under a reused number is listed, and the worker is told", asyn
 
 test("a first decision under the number 0 is listed, and the worker is told", async () => {
   await cluster.arm("reuse_ordinal", "zero");
-  await cluster.issue("ZERO", [{ id: "zero", ...CLAW_BACK }]);
+  await assert.rejects(cluster.issue("ZERO", [{ id: "zero", ...CLAW_BACK }]), /not verified/);
   await cluster.untilSuspended();
   const link = await cluster.link("ZERO");
   const page = await open(link);

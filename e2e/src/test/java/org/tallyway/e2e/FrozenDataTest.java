@@ -48,6 +48,11 @@ class FrozenDataTest {
               "statement.json")) {
         cluster.run("verify", saved).expect(0);
       }
+      // The payouts have aged since they were frozen, and an overdue one rightly waits for a
+      // person.
+      for (LocalNode log : cluster.nodes(Role.LOG)) {
+        cluster.setLimit(log, "payout_max_age_s", Integer.MAX_VALUE);
+      }
       cluster.run("up").expect(0);
 
       for (LocalNode node : cluster.nodes()) {

@@ -8,6 +8,8 @@
 
 **Fix.** `Reach`. A caller that finds no leader keeps asking every replica that it lists, so those replicas know that it is looking. A leader that has missed a caller that it needs for 2 s asks the other voters, and hands over to one that hears it. A test of the leader's own trust file would have missed the case in which the watch's is the old one, and a cut link. When all watches are down nobody is looking, so the lead stays where it is.
 
+**A first version** handed over as soon as a frozen shard woke, while every caller was still dialling. A leader that finds that it was frozen now waits 4 s.
+
 **Cost.** Such a restart takes 2 s longer. A cold leader, or one without callers, makes one call to each voter twice a second.
 
 **Test.** `RollbackTest.aColdLeaderThatOneWatchDoesNotListHandsOverToAReplicaThatItDoes` and `aLeaderThatNoGatewayCanReachHandsOver`. The end-to-end test is unchanged.

@@ -74,7 +74,13 @@ final class Reach {
    * @param needsEveryWatch if not, any one will do, as any one gateway does
    */
   void review(boolean needsEveryWatch) {
-    if (loop.nanoTime() - nextReview < 0) {
+    long overdue = loop.nanoTime() - nextReview;
+    if (overdue < 0) {
+      return;
+    }
+    if (overdue > PERIOD_NANOS) {
+      // This process was frozen, so its callers' silence says nothing, and they must dial again.
+      nextReview = loop.nanoTime() + 2 * PATIENCE_NANOS;
       return;
     }
     nextReview = loop.nanoTime() + PERIOD_NANOS;

@@ -533,6 +533,18 @@ class RollbackTest {
   }
 
   @Test
+  void aLeaderThatWasFrozenGivesItsCallersTimeToReachItAgain() {
+    shardLoop.pause();
+    network.setReachable((from, to) -> !(pinned.contains(from) && to.equals("ledger-a")));
+    pause();
+    shardLoop.resume();
+    clock.runFor(Duration.ofSeconds(3));
+    assertThat(leader().health().leader()).isTrue();
+    pause();
+    assertThat(leader().health().leader()).isFalse();
+  }
+
+  @Test
   void aLeaderThatNoGatewayCanReachHandsOver() {
     network.setReachable(
         (from, to) -> !List.of(from, to).containsAll(List.of("gateway", "ledger-a")));

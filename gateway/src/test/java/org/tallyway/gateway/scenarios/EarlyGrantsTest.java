@@ -1,6 +1,7 @@
 package org.tallyway.gateway.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
 import java.util.List;
@@ -158,6 +159,20 @@ class EarlyGrantsTest {
     side.sealAndAudit();
     assertThat(side.contradicted).hasSize(1);
     assertThat(side.executed()).doesNotContain(receipt.open().id());
+  }
+
+  /** Expected to fail: only the lost leader's disk has the signed receipt. */
+  @Test
+  void aContradictedPaymentYieldsEvidenceThoughItsLeadersDiskIsLost() {
+    payEarlyAndLoseBoth(rival);
+    side.cutOff.add(PaymentSide.replica(shard, 0));
+    assertThat(side.pay(2, receipt)).isEqualTo("refused slot_conflict, never spendable");
+    side.sealAndAudit();
+    assertThat(side.executed()).contains(rival.open().id()).doesNotContain(receipt.open().id());
+
+    assertThatThrownBy(() -> assertThat(side.contradicted).containsExactly(rival.publicPart()))
+        .as("a known issue; once it is fixed, assert this directly")
+        .isInstanceOf(AssertionError.class);
   }
 
   @Test

@@ -47,6 +47,16 @@ class LedgerRuleTest {
   }
 
   @Test
+  void underTheBarOnlyASlotThatMayHavePaidLeavesItsOtherReceiptInDoubt() {
+    var slot = new PaperSlot(new Snapshot(ClaimState.CANCELLED, null, 0, null, true, true));
+    assertThat(LedgerRule.ask(slot, LEAVES.getLast(), SealCheck.CONTRADICTS))
+        .isEqualTo(LedgerRule.Verdict.CONFLICT);
+    slot.state = ClaimState.EXECUTED;
+    assertThat(LedgerRule.ask(slot, LEAVES.getLast(), SealCheck.CONTRADICTS))
+        .isEqualTo(LedgerRule.Verdict.UNKNOWABLE);
+  }
+
+  @Test
   void anImpossibleRecordHalts() {
     var slot = new PaperSlot(Snapshot.EMPTY);
     slot.take(ClaimState.EXECUTED, LEAVES.getFirst(), 2, "");

@@ -15,7 +15,6 @@ import org.tallyway.protocol.evidence.Judge;
 import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.receipt.PublicPart;
 import org.tallyway.protocol.window.WindowState;
-import org.tallyway.protocol.wire.Level;
 
 /**
  * From the third level, a rotation disowns no false receipt. For as long as a withdrawal takes, one
@@ -51,7 +50,7 @@ public record RetiredKeys(BoardState state, Genesis genesis) {
 
   /** What a rotation must do before it names the next key. Refuses one too many. */
   Runnable retireNewest() {
-    if (state.level() < Level.THIRD) {
+    if (state.level() < 9) {
       return () -> {};
     }
     List<RetiredKey> liable = liable();

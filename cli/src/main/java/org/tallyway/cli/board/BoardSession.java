@@ -115,7 +115,11 @@ final class BoardSession implements AutoCloseable {
         return funds();
       }
       if (dated) {
-        now = repeat(board::funds, funds -> funds.status().timeMs() >= expiresAtMs);
+        // Status reads go round the nodes, so that one cannot hold this up by repeating old funds.
+        now =
+            repeat(
+                () -> board.status(0, false).thenCompose(_ -> board.funds()),
+                funds -> funds.status().timeMs() >= expiresAtMs);
         if (now.value().lastOrder().equals(Funds.hashOf(order))) {
           return now;
         }

@@ -77,7 +77,8 @@ record DemandRules(BoardState state, Genesis genesis, Allowance allowance, Evide
     answer.check(state.sealed(answer.lane(), answer.window()));
     require(answer.answers(open), "that is not the answer to this demand");
     boolean isConfession = open.demand() instanceof Demand.Range && answer instanceof Answer.Leaves;
-    require(!isConfession || state.level() >= 9, "not every board node has been upgraded");
+    require(
+        !isConfession || state.level() >= Level.THIRD, "not every board node has been upgraded");
     return new Ruling.Accepted(
         () -> {
           if (open.isOverdue(state.timeMs(), state.height())) {

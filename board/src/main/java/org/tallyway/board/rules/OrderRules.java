@@ -30,6 +30,7 @@ record OrderRules(BoardState state, Genesis genesis) {
     require(order.sequence() == funds.orders(), "the order is out of sequence");
     if (order.expiresAtMs().isPresent()) {
       require(state.level() >= Level.THIRD, "not every board node has been upgraded");
+      require(state.timeMs() <= order.expiresAtMs().getAsLong(), AccountOrder.EXPIRED);
     }
     Runnable effect =
         switch (order.action()) {

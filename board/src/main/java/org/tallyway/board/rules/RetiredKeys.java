@@ -15,6 +15,7 @@ import org.tallyway.protocol.evidence.Judge;
 import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.receipt.PublicPart;
 import org.tallyway.protocol.window.WindowState;
+import org.tallyway.protocol.wire.Level;
 
 /**
  * From the third level, a rotation disowns no false receipt. For as long as a withdrawal takes, one
@@ -50,7 +51,7 @@ public record RetiredKeys(BoardState state, Genesis genesis) {
 
   /** What a rotation must do before it names the next key. Refuses one too many. */
   Runnable retireNewest() {
-    if (state.level() < 9) {
+    if (state.level() < Level.THIRD) {
       return () -> {};
     }
     List<RetiredKey> liable = liable();

@@ -215,7 +215,9 @@ public final class Rejoining {
         disputing += then.ownLives() == (char) now.lives() ? 0 : 1;
       }
     }
-    return agreeing > 9 && disputing < Tally.WITNESSES ? inherited : Optional.empty();
+    return agreeing + 1 >= Genesis.QUORUM && disputing < Tally.WITNESSES
+        ? inherited
+        : Optional.empty();
   }
 
   /** The parties that have left the roll call unanswered for seconds. */

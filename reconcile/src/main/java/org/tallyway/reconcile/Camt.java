@@ -56,21 +56,21 @@ final class Camt {
   /** The charges that the entry's transfers state beside their amounts. */
   private BigInteger chargedApart = BigInteger.ZERO;
 
-  /** By their place in the file, the entries whose transfers do not add up. */
-  private final BitSet unsound;
+  /** By their place in the file, the entries that do not add up, or that undo a repeat or a fee. */
+  private final BitSet doubtful;
 
   private int entries;
 
-  private Camt(Consumer<Booking> bookings, BitSet unsound) {
+  private Camt(Consumer<Booking> bookings, BitSet doubtful) {
     this.bookings = bookings;
-    this.unsound = unsound;
+    this.doubtful = doubtful;
   }
 
   /** It is read twice, since only an entry's end shows whether its transfers can be believed. */
   static Coverage read(Path file, Consumer<Booking> bookings) throws IOException {
-    var unsound = new BitSet();
-    walk(file, new Camt(_ -> {}, unsound));
-    return walk(file, new Camt(bookings, unsound));
+    var doubtful = new BitSet();
+    walk(file, new Camt(_ -> {}, doubtful));
+    return walk(file, new Camt(bookings, doubtful));
   }
 
   private static Coverage walk(Path file, Camt statement) throws IOException {
@@ -134,6 +134,10 @@ final class Camt {
       book(first);
     } else {
       bookRest();
+      // An entry's words follow its transfers, and speak for them all.
+      if (entry.flow() == Booking.Flow.UNSURE) {
+        doubtful.set(entries);
+      }
     }
     entries++;
     entry = new CamtFacts();
@@ -146,7 +150,7 @@ final class Camt {
 
   private void bookPart(CamtFacts part) {
     part.belongTo(entry);
-    part.inUnsoundEntry = unsound.get(entries);
+    part.inDoubtfulEntry = doubtful.get(entries);
     book(part);
     Optional<BigInteger> moved =
         signed(part.booked, part)
@@ -165,7 +169,7 @@ final class Camt {
             .flatMap(sum -> signed(entry.booked, entry).map(all -> all.subtract(sum)))
             .orElse(null);
     if (rest == null) {
-      unsound.set(entries);
+      doubtful.set(entries);
       var fault = new InvalidException("the entry's transfers cannot be added up in its currency");
       accept(Booking.unreadable(entry.line, "", fault));
     } else if (rest.signum() != 0) {
@@ -180,7 +184,7 @@ final class Camt {
       if (facts.codedAsFee) {
         book(facts);
       } else {
-        unsound.set(entries);
+        doubtful.set(entries);
         // Whichever way it went, it is no funding: a listed transfer may never have left.
         book(facts, _ -> Movement.UNSTATED);
       }

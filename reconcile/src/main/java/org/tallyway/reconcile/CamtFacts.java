@@ -66,8 +66,8 @@ final class CamtFacts {
   String direction = "";
   boolean codedAsFee;
 
-  /** Whether its entry's transfers do not add up, so that any of them may not have moved. */
-  boolean inUnsoundEntry;
+  /** Whether its entry casts doubt on what each of its transfers says. */
+  boolean inDoubtfulEntry;
 
   /** Each amount that may be the transfer's without its charges. */
   private final List<Amount> stated = new ArrayList<>();
@@ -187,13 +187,14 @@ final class CamtFacts {
 
   /** A fee or a repeat that is given back is no part of the payment. */
   Booking.Flow flow() {
-    if (inUnsoundEntry) {
+    if (inDoubtfulEntry) {
       return Booking.Flow.UNSURE;
     }
     if (direction.equals(DEBIT)) {
       return Booking.Flow.OUT;
     }
     if (codedAsFee
+        || isExchanged()
         || undoesRepeat
         || BankWords.tellOfRepeat(words)
         || (!codedAsReturn && BankWords.tellOfFee(words))) {
@@ -203,6 +204,12 @@ final class CamtFacts {
       return Booking.Flow.IN;
     }
     return undeliverable ? Booking.Flow.UNDELIVERABLE : Booking.Flow.RETURNED;
+  }
+
+  /** A credit's instructed amount is the original order's, and does not show how much came back. */
+  private boolean isExchanged() {
+    return instructed != null
+        && (booked == null ? exchanged != null : !instructed.currency().equals(booked.currency()));
   }
 
   /** After an exchange, only the instructed amount can be compared with a decision. */

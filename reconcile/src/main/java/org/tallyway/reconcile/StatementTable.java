@@ -348,7 +348,10 @@ public final class StatementTable {
       return Booking.Flow.UNSURE;
     }
     if (stated == Booking.Movement.CREDIT || isTwoSided()) {
-      return Booking.Flow.IN;
+      // A credit with a minus may be one that was taken back.
+      return directed(row).values().stream().anyMatch(Amounts::isNegative)
+          ? Booking.Flow.UNSURE
+          : Booking.Flow.IN;
     }
     if (signed) {
       return Booking.Flow.NO_MINUS;

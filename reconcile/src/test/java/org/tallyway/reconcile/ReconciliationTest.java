@@ -341,6 +341,31 @@ class ReconciliationTest {
   }
 
   @Test
+  void whatABatchSaysOfItselfHoldsForEachOfItsReturns() throws IOException {
+    execute(1, 2);
+    String batch =
+        returned(entry("3", "BOOK", detail(1, "1") + detail(2, "2")), "AC04")
+            .replace("DBIT", "CRDT");
+    camt(batch);
+    assertThat(returns).containsExactly("1 whole", "2 whole");
+    camt(batch.replace("</Ntry>", "<AddtlNtryInf>AM05 duplicate</AddtlNtryInf></Ntry>"));
+    assertThat(returns).isEmpty();
+  }
+
+  @Test
+  void anAmountThatWasNotBookedAsComingInIsNeitherRecordedNorOffered() throws IOException {
+    execute(2);
+    String ordered = "<AmtDtls><InstdAmt><Amt Ccy='EUR'>2</Amt></InstdAmt></AmtDtls><RltdPties>";
+    camt(
+        returned(entry("0.05", "BOOK", detail(2, "").replace("<RltdPties>", ordered)), "AC04")
+            .replace("DBIT", "CRDT")
+            .replaceFirst("EUR", "USD"));
+    assertThat(returns).isEmpty();
+    assertThat(csv("debit,credit,currency,account,text\n,-2,EUR,002,@2")).isNotEmpty();
+    assertThat(offered).isEmpty();
+  }
+
+  @Test
   void aNegativeBalanceDoesNotTurnAListOfPaymentsIntoCredits() throws IOException {
     execute(1, 2);
     assertThat(csv("Text,IBAN,Amount EUR\n@1,001,1\n@2,002,2\nClosing balance,,-3")).isEmpty();

@@ -1,0 +1,30 @@
+# Sound payments were called `missing` or `unbacked`
+
+## Found by
+
+A reading of the project's own journal and manual.
+
+## How it showed
+
+A payment that the bank booked a day after its seal was `missing`. One that was ruled executed after a rollback was
+`unbacked`.
+
+## Cause
+
+Payments were expected on their seal's day. The ledger has no bank for such a ruling.
+
+## Fix
+
+If a statement's own payments show that the bank books late, what it lacks near its ends is `other_statement`, with exit
+3. Shifting the period would have let a lost day pass. For a ruling, the decision names the bank, since only that bank's
+key opens it, so the ledger's format is unchanged.
+
+## Cost
+
+A new finding. A late payment is still `missing` if nothing on the statement shows the delay, and a ruled payment that a
+statement lacks is not missed.
+
+## Test
+
+`ReconciliationTest.whatABankThatBooksADayLateHasNotBookedYetIsNotMissing`,
+`ReconciliationTest.aPaymentThatWasRuledExecutedAfterARollbackIsBackedByItsDecision`

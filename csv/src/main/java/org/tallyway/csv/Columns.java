@@ -34,8 +34,8 @@ public interface Columns {
     return known(cells).size() >= FEWEST;
   }
 
-  /** Whether a line may belong to a table about something else, which stands above this one. */
-  default boolean mayBeInOtherTable(String line) {
+  /** Whether a row under these headings may belong to a table about something else. */
+  default boolean mayBeInOtherTable(List<String> headings, List<String> row) {
     return false;
   }
 

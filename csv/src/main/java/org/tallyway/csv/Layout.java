@@ -82,7 +82,7 @@ record Layout(CSVFormat format, int offset, long line) {
             .limit(2)
             .toList();
     return next.size() == 2
-        && columns.mayBeInOtherTable(next.getFirst())
+        && columns.mayBeInOtherTable(cells(lines.get(at), format), cells(next.getFirst(), format))
         && !next.getLast().strip().equals(lines.get(at).strip())
         && headerFormat(next.getLast(), columns).isPresent();
   }
@@ -131,14 +131,16 @@ record Layout(CSVFormat format, int offset, long line) {
   /** Sorting a sheet with its header moves rows above it. They must not pass for a title. */
   private static void refuseData(
       List<String> above, CSVFormat format, long named, Columns columns) {
-    boolean underHeadings = false;
+    List<String> headings = List.of();
     for (int i = 0; i < above.size(); i++) {
       String line = above.get(i);
       List<String> cells = cells(line, format);
-      boolean otherRow = underHeadings && columns.mayBeInOtherTable(line);
-      underHeadings =
-          filled(cells) > 1
-              && (VALUE.matcher(line).find() ? underHeadings : !columns.known(cells).isEmpty());
+      boolean otherRow = !headings.isEmpty() && columns.mayBeInOtherTable(headings, cells);
+      if (filled(cells) <= 1) {
+        headings = List.of();
+      } else if (!VALUE.matcher(line).find()) {
+        headings = columns.known(cells).isEmpty() ? List.of() : cells;
+      }
       if (!otherRow && columns.isData(line, filled(cells), named)) {
         throw new UnusableFileException(
             "line " + (i + 1) + " looks like data, and stands above the header",

@@ -1,5 +1,6 @@
 package org.tallyway.reconcile;
 
+import java.util.stream.Stream;
 import java.util.Currency;
 import java.util.HashMap;
 import java.util.List;
@@ -112,9 +113,21 @@ final class StatementColumns implements Columns {
                 && cells.stream().flatMapToInt(String::chars).noneMatch(Character::isDigit)));
   }
 
+  /** A debit that nobody decided has no reference either, so a row with an amount needs more. */
   @Override
-  public boolean mayBeInOtherTable(String line) {
-    return !holdsReference(line);
+  public boolean mayBeInOtherTable(List<String> headings, List<String> row) {
+    return row.stream().noneMatch(StatementColumns::holdsReference)
+        && (AMOUNTS.stream().noneMatch(known(headings)::contains)
+            || row.stream().anyMatch(BankWords::nameBalance)
+            || headsTotals(headings));
+  }
+
+  /** What went in and out of the account in all, with nothing that describes one transfer. */
+  private boolean headsTotals(List<String> headings) {
+    Set<String> known = known(headings);
+    return known.containsAll(Set.of(DEBIT, CREDIT))
+        && Stream.of(TEXT, PARTY, COUNTERPARTY).noneMatch(known::contains)
+        && (!known.contains(DATE) || headings.stream().filter(BankWords::tellOfBalance).count() > 1);
   }
 
   /** Banks put the account, the period and balances above the header. */

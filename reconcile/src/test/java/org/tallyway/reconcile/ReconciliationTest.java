@@ -365,6 +365,20 @@ class ReconciliationTest {
     assertThat(offered).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "date,amount,currency,account,text\n1970-01-01,-99,EUR,666,transfer",
+        "amount,currency,account\n-99,EUR,666",
+        "date,debit,credit,currency,balance\n1970-01-01,99,,EUR,1"
+      })
+  void aLoneDebitAboveAnotherHeaderIsNotTakenForASummary(String first) throws IOException {
+    var bookings = new ArrayList<Booking>();
+    StatementTable.read(save(first + "\nText,IBAN,Amount EUR\n@1,001,-1"), TERMS, bookings::add);
+    assertThat(bookings).map(Booking::amountMinor).contains(9900L);
+    assertThat(bookings.getLast().fault()).contains("second header");
+  }
+
   @Test
   void aNegativeBalanceDoesNotTurnAListOfPaymentsIntoCredits() throws IOException {
     execute(1, 2);

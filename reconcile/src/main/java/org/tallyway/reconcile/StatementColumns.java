@@ -1,6 +1,5 @@
 package org.tallyway.reconcile;
 
-import java.util.stream.Stream;
 import java.util.Currency;
 import java.util.HashMap;
 import java.util.List;
@@ -11,6 +10,7 @@ import java.util.Set;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.tallyway.csv.Cells;
 import org.tallyway.csv.Columns;
 
@@ -127,7 +127,8 @@ final class StatementColumns implements Columns {
     Set<String> known = known(headings);
     return known.containsAll(Set.of(DEBIT, CREDIT))
         && Stream.of(TEXT, PARTY, COUNTERPARTY).noneMatch(known::contains)
-        && (!known.contains(DATE) || headings.stream().filter(BankWords::tellOfBalance).count() > 1);
+        && (!known.contains(DATE)
+            || headings.stream().filter(BankWords::tellOfBalance).count() > 1);
   }
 
   /** Banks put the account, the period and balances above the header. */

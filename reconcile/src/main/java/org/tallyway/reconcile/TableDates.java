@@ -15,7 +15,6 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.tallyway.csv.Cells;
 import org.tallyway.csv.CsvTable;
 
@@ -152,13 +151,11 @@ final class TableDates implements Dating {
   /** Under an unknown heading, a plain number is not taken for a date. */
   private static int columnIn(CsvTable row) {
     List<Integer> headed = row.placesOf(DATE);
-    Stream<Integer> filled = headed.stream().filter(place -> !row.cellAt(place).isBlank());
-    Stream<Integer> alike =
-        IntStream.range(0, row.cells().size())
-            .filter(place -> plain(row.cellAt(place)).contains(" ") && isDate(row.cellAt(place)))
-            .boxed();
-    return Stream.concat(filled, alike)
-        .min(Integer::compare)
+    return IntStream.range(0, row.cells().size())
+        .filter(place -> headed.contains(place) || plain(row.cellAt(place)).contains(" "))
+        .filter(place -> isDate(row.cellAt(place)))
+        .boxed()
+        .findFirst()
         .or(() -> headed.stream().findFirst())
         .orElse(-1);
   }

@@ -52,7 +52,7 @@ class ReloadingTest {
       throws IOException {
     Path file = Files.writeString(directory.resolve("token"), "old");
     var reader = new AtomicReference<Supplier<String>>(() -> "old");
-    var token = new Reloaded<>(file, () -> reader.get().get());
+    var token = new Reloaded<>(file, () -> Objects.requireNonNull(reader.get()).get());
     Files.writeString(file, "newer");
     reader.set(
         () -> {

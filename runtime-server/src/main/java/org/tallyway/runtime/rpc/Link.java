@@ -94,7 +94,7 @@ final class Link extends ByteToMessageDecoder {
     if (charge == null || home.inLoop()) {
       home.dispatch(handler);
     } else {
-      long bytes = FRAME_OVERHEAD_BYTES + frame.body().length;
+      long bytes = (long) FRAME_OVERHEAD_BYTES + frame.body().length;
       long number = framesHandedOver++;
       waiting.put(number, handler);
       hold(bytes);
@@ -117,7 +117,7 @@ final class Link extends ByteToMessageDecoder {
     if (charge == null) {
       channel.write(bytes);
     } else {
-      long held = FRAME_OVERHEAD_BYTES + bytes.capacity();
+      long held = (long) FRAME_OVERHEAD_BYTES + bytes.capacity();
       hold(held);
       channel.write(bytes).addListener(_ -> hold(-held));
     }

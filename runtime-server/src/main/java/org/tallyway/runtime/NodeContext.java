@@ -370,15 +370,14 @@ public final class NodeContext implements AutoCloseable {
     return credentials;
   }
 
-  /** An old file that is copied back must not replace a certificate that still works. */
+  /** A certificate that peers would refuse for its dates must not replace one that works. */
   private Credentials readCredentials() {
     Credentials read = config.credentials();
-    if (credentials != null
-        && read.certificate().getNotAfter().toInstant().isBefore(Instant.now())) {
+    if (credentials != null && !read.isValidAt(Instant.now())) {
       throw new ConfigException(
           config.files().credentials(config.name()),
-          "its certificate has expired",
-          "Run `tallyway rotate certificates`.");
+          "its certificate has expired, or is not valid yet",
+          "Run `tallyway rotate certificates` on a machine whose date is right.");
     }
     return read;
   }
@@ -417,6 +416,10 @@ public final class NodeContext implements AutoCloseable {
           file,
           "its parties, their roles or their authorities are not those this node started with",
           "Put the old one back.");
+    }
+    if (!read.banks().containsAll(config.trust().banks())) {
+      throw new ConfigException(
+          file, "it lacks a bank, or has another key check for one", "Put the old one back.");
     }
     // Refused now, a damaged key cannot halt the node where it is used.
     var _ = read.authorities();

@@ -19,6 +19,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tallyway.protocol.crypto.SigningKey;
 import org.tallyway.protocol.decision.BankKey;
 import org.tallyway.runtime.config.ConfigException;
@@ -96,13 +98,18 @@ class ReloadingTest {
     }
   }
 
-  @Test
-  void aTrustFileWithADamagedKeyIsNotTakenUp() throws IOException, InterruptedException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aTrustFileWithADamagedKeyIsNotTakenUp(boolean ofABank)
+      throws IOException, InterruptedException {
     NodeContext node = deployment.start("gateway-0");
     Trust sound = node.trust();
     Path file = node.config().files().trust();
     Supplier<Trust> unchecked = node.reloaded(file, () -> Trust.read(file));
-    String key = Objects.requireNonNull(sound.node("watch-0").orElseThrow().key());
+    String key =
+        ofABank
+            ? sound.banks().getFirst().keyCheck()
+            : Objects.requireNonNull(sound.node("watch-0").orElseThrow().key());
 
     PrivateFiles.publish(
         file, Files.readString(file).replace(key, key.substring(0, key.length() - 2)));
@@ -151,6 +158,16 @@ class ReloadingTest {
     assertThat(own.concernAt(end.minus(Duration.ofDays(31)))).isEmpty();
     assertThat(own.concernAt(end.minus(Duration.ofDays(29))).orElseThrow()).contains("expires");
     assertThat(own.concernAt(end.plusSeconds(1)).orElseThrow()).contains("expired");
+  }
+
+  @Test
+  void aCertificateCountsOnlyBetweenItsDates() {
+    Credentials own = log.credentials();
+    Instant start = own.certificate().getNotBefore().toInstant();
+
+    assertThat(own.isValidAt(start.minusSeconds(1))).isFalse();
+    assertThat(own.isValidAt(start)).isTrue();
+    assertThat(own.isValidAt(own.certificate().getNotAfter().toInstant().plusSeconds(1))).isFalse();
   }
 
   @Test

@@ -197,7 +197,7 @@ final class Questions {
     List<CompletableFuture<JsonValue>> replies =
         IntStream.range(0, seen.length)
             .mapToObj(lane -> ask(lane, LaneAnswers.EVENTS, out -> out.number(seen[lane])))
-            .map(reply -> reply.thenApply(Questions::withNamedEvents))
+            .map(Questions::withNamedEvents)
             .toList();
     all(replies)
         .whenComplete(
@@ -228,11 +228,14 @@ final class Questions {
             });
   }
 
-  private static JsonValue withNamedEvents(JsonValue page) {
-    if (!page.has(BEYOND_END)) {
-      requireNamed(page.list("events", event -> event.text("id")).stream());
-    }
-    return page;
+  private static CompletableFuture<JsonValue> withNamedEvents(CompletableFuture<JsonValue> reply) {
+    return reply.thenApply(
+        page -> {
+          if (!page.has(BEYOND_END)) {
+            requireNamed(page.list("events", event -> event.text("id")).stream());
+          }
+          return page;
+        });
   }
 
   /** A leader cannot read an id without its bank's key, and no cursor may pass over one unread. */

@@ -65,6 +65,11 @@ public record Credentials(PrivateKey key, List<X509Certificate> chain) {
     return chain.getFirst();
   }
 
+  public boolean isValidAt(Instant now) {
+    return !now.isBefore(certificate().getNotBefore().toInstant())
+        && !now.isAfter(certificate().getNotAfter().toInstant());
+  }
+
   /** Open connections outlive a certificate, so nothing else shows its end before a restart. */
   public Optional<String> concernAt(Instant now) {
     Instant end = certificate().getNotAfter().toInstant();

@@ -201,7 +201,7 @@ tests:
         exp_alerts:
           - exp_labels: {severity: page}
             exp_annotations:
-              summary: No pinned watch witnesses a ledger shard.
+              summary: No pinned watch witnesses a ledger shard, so it grants no payment.
               runbook: docs/operating/alerts.md#tallywayshardunwitnessed
   - name: TallywayBankDown
     interval: 1m

@@ -5,7 +5,6 @@ import gc
 import random
 import time
 from collections import Counter, deque
-from collections.abc import Callable
 from functools import partial
 from itertools import count
 from multiprocessing.synchronize import Event
@@ -224,17 +223,14 @@ class Client:
         elif chance < 0.03:
             self._hold.add({"id": name, "issued": result["receipt"]})
         elif chance < 0.05:
-            self._cancel_by_id(name, result["receipt"])
+            self._cancel_id.add({"id": name, "body": name})
         elif chance < 0.1:
             self._recently_logged.append(name)
 
     def _repeat_payout(self, decision: Json, after_s: float) -> None:
         self._payout().add({"body": decision}, after_s=after_s)
 
-    def _cancel_by_id(self, name: str, receipt: str, then: Callable[[Json], None] | None = None) -> None:
-        """The log refuses this for a decision that an older release logged. A gateway takes its receipt."""
-
-        def on_answer(result: Json) -> None:
+    def on_answer(result: Json) -> None:
             if result["status"] == "refused":
                 self._cancel.add({"id": name, "issued": receipt}, then)
             elif then:
@@ -255,7 +251,7 @@ class Client:
             elif chance < 0.8:
                 self._repeat_payout(decision, 0)
             else:
-                self._cancel_by_id(name, issued["receipt"])
+                self._cancel_id.add({"id": name, "body": name})
             self._repeat.add({"body": decision})
             self._prove.add({"body": place})
             self._recently_logged.append(name)
@@ -337,7 +333,8 @@ class Client:
         elif fate == "handed_over":
             self._repeat_payout(decision, self._later())
         elif fate == "cancelled_by_id":
-            self._cancel_by_id(decision["id"], issued["receipt"], lambda _: self._repeat_payout(decision, 0))
+            by_id = {"id": decision["id"], "body": decision["id"]}
+            self._cancel_id.add(by_id, lambda _: self._repeat_payout(decision, 0))
         elif fate == "altered_payout":
             self._payout_conflict.add({"body": decision | {"amount_minor": decision["amount_minor"] + 1}})
         if fate in ("withheld", "forged", "altered_payout"):

@@ -168,11 +168,8 @@ class _ClientJudge:
         self._facts.upgrade.on_step(exchange, self._stories[sent["body"]["id"]], result, self._tally.sights)
 
     def _on_cancel(self, exchange: Exchange, sent: Json, result: Json) -> None:
-        story, upgrade = self._stories[sent["id"]], self._facts.upgrade
-        is_old_id = "body" in sent and story.asked_at < upgrade.ended_at
-        if not (is_old_id and result.get("reason") == "invalid_receipt" and result["spendable"]):
-            self._payments.on_spend(exchange, sent, result)
-            upgrade.on_step(exchange, story, result, self._tally.sights)
+        self._payments.on_spend(exchange, sent, result)
+        self._facts.upgrade.on_step(exchange, self._stories[sent["id"]], result, self._tally.sights)
 
     def _on_demand(self, exchange: Exchange, sent: Json, result: Json) -> None:
         self._proofs.on_demand(exchange, sent, result)

@@ -148,6 +148,8 @@ class UpgradeTest {
     Payroll payroll = cluster.payroll();
     assertThat(Payroll.field(payroll.decide(PAID), "receipt"))
         .isEqualTo(Payroll.field(paid, "receipt"));
+    assertThat(cluster.run("payout", "--id", PAID.getFirst(), "--cancel").out())
+        .contains("already_spent");
     assertThat(Payroll.field(payroll.pay(paid), "status")).containsOnly("already_spent");
     assertThat(Payroll.field(payroll.pay(unpaid), "status")).containsOnly("executed");
     assertThat(cluster.paidIds())

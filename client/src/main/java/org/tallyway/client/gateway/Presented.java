@@ -38,6 +38,10 @@ public record Presented(String receipt, OptionalLong attempt, @Nullable Receipt 
         .toList();
   }
 
+  public boolean isPublicPart() {
+    return unpacked == null && Receipt.withoutPrivatePart(receipt).equals(receipt);
+  }
+
   /** Refuses with an {@code InvalidException}. */
   public Receipt parse() {
     return unpacked == null ? Receipt.parse(receipt) : unpacked;

@@ -84,11 +84,11 @@ final class ClaimConditions {
     if (payment.goal == Payment.Goal.CANCEL) {
       return SPEND;
     }
-    ServedBank bank = banks.get(payment.decision.bank());
-    if (bank == null || !bank.desk().carries(payment.decision.kind())) {
+    ServedBank bank = banks.get(payment.decision().bank());
+    if (bank == null || !bank.desk().carries(payment.decision().kind())) {
       return new AnswerIfUnspent(bank == null ? Answers.UNSERVED_BANK : Answers.UNCARRIED_KIND);
     }
-    Optional<String> obstacle = bank.desk().obstacleTo(payment.decision);
+    Optional<String> obstacle = bank.desk().obstacleTo(payment.decision());
     if (obstacle.isPresent()) {
       return new AnswerIfUnspent(Answers.uncarried(obstacle.get()));
     }
@@ -151,7 +151,7 @@ final class ClaimConditions {
     if (status.standing() != Standing.ACTIVE) {
       return new AnswerIfUnspent(Answers.SUSPENDED);
     }
-    if (payment.decision.kind() != Kind.PAY) {
+    if (payment.decision().kind() != Kind.PAY) {
       return new Answer(Answers.AWAITING_SEAL_AND_VOUCH);
     }
     if (enrolments.waitsForSeal(bank, ledger.shardOf(payment.slot))) {
@@ -165,7 +165,7 @@ final class ClaimConditions {
       return outside(payment);
     }
     // Spares the watches a proof for a hold that has to wait anyway.
-    boolean early = payment.decision.kind() != Kind.PAY && audit(payment) == Audit.EXPECTED;
+    boolean early = payment.decision().kind() != Kind.PAY && audit(payment) == Audit.EXPECTED;
     return early
         ? new Answer(Answers.awaitingVouch(lane.sealedWindows() - payment.part.window()))
         : new CompareWithSeal();
@@ -180,7 +180,7 @@ final class ClaimConditions {
     }
     Audit audit = audit(payment);
     boolean payable =
-        audit == Audit.VOUCHED || (audit == Audit.EXPECTED && payment.decision.kind() == Kind.PAY);
+        audit == Audit.VOUCHED || (audit == Audit.EXPECTED && payment.decision().kind() == Kind.PAY);
     return payable ? spendAt(bank, payment) : awaitAudit(audit);
   }
 
@@ -207,7 +207,7 @@ final class ClaimConditions {
   }
 
   private Verdict spendAt(ServedBank bank, Payment payment) {
-    if (!bank.desk().knowsRail() || bank.desk().holdsBack(payment.decision)) {
+    if (!bank.desk().knowsRail() || bank.desk().holdsBack(payment.decision())) {
       return new AnswerIfUnspent(Answers.BANK_DOWN);
     }
     int shard = ledger.shardOf(payment.slot);

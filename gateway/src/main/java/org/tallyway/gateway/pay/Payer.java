@@ -116,7 +116,7 @@ final class Payer {
       payment.finish(Answers.OVERLOADED);
       return;
     }
-    ServedBank served = Objects.requireNonNull(world.banks().get(payment.decision.bank()));
+    ServedBank served = Objects.requireNonNull(world.banks().get(payment.decision().bank()));
     BankDesk bank = served.desk();
     if (payment.bookedAt == null && !bank.book(payment.priority)) {
       awaitRoom(payment, bank);
@@ -127,7 +127,7 @@ final class Payer {
     claimer.claim(
         payment,
         served,
-        new Presentation.Claim(payment.decision.bank(), attempt.number()),
+        new Presentation.Claim(payment.decision().bank(), attempt.number()),
         (reply, mayStand) -> {
           if (reply.isPresent()) {
             claimed(payment, bank, attempt, reply.get());
@@ -196,7 +196,7 @@ final class Payer {
     payment.bookedAt = null;
     ClaimHeartbeat.Wait wait = claimHeartbeat.begin(payment, bank);
     bank.handOver(
-        new Transfer(attempt, payment.decision, payment.priority),
+        new Transfer(attempt, payment.decision(), payment.priority),
         Objects.requireNonNull(payment.presentedAt),
         answer -> {
           wait.end();
@@ -278,7 +278,7 @@ final class Payer {
   /** The ledger forgets which attempt was executed, and the caller's may have lost to a rival's. */
   private void askWhose(Payment payment, long own) {
     var spent = new PaymentResult.AlreadySpent(payment.reference);
-    ServedBank bank = world.banks().get(payment.decision.bank());
+    ServedBank bank = world.banks().get(payment.decision().bank());
     if (bank == null || bank.desk().isDown()) {
       payment.finish(spent);
       return;
@@ -357,7 +357,7 @@ final class Payer {
                 // It is not attended, or it would leave the list for a person with each try.
                 payment.onGrant.run();
                 resends.send(
-                    new Transfer(attempt, payment.decision, payment.priority),
+                    new Transfer(attempt, payment.decision(), payment.priority),
                     answer -> conclude(payment, attempt.number(), answer));
               } else {
                 payment.finishUnsettled(false);
@@ -385,8 +385,12 @@ final class Payer {
     }
   }
 
+  /** A public part does not name its bank, which may be one with keys. */
   private boolean goesByKeys(Payment payment) {
-    ServedBank served = world.banks().get(payment.decision.bank());
+    if (!payment.isWhole()) {
+      return true;
+    }
+    ServedBank served = world.banks().get(payment.decision().bank());
     return served != null && served.desk().hasKeys();
   }
 

@@ -1,5 +1,6 @@
 package org.tallyway.gateway.pay;
 
+import java.util.Objects;
 import java.time.Duration;
 import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
@@ -37,7 +38,7 @@ final class Payment {
 
   final Goal goal;
   final PublicPart part;
-  final Decision decision;
+  private final @Nullable Decision decision;
   final SlotId slot;
   final Hash leaf;
   final String reference;
@@ -92,7 +93,7 @@ final class Payment {
   @Nullable BankDesk bookedAt;
 
   private Payment(
-      Goal goal, PublicPart part, Decision decision, Genesis genesis, Consumer<PaymentReply> done) {
+      Goal goal, PublicPart part, @Nullable Decision decision, Genesis genesis, Consumer<PaymentReply> done) {
     this.goal = goal;
     this.part = part;
     this.decision = decision;
@@ -121,6 +122,21 @@ final class Payment {
       payment.isCheckedReadable = true;
     }
     return payment;
+  }
+
+  /** The ledger needs no more for a cancellation, and of some decisions the log can give no more. */
+  static Payment toCancel(PublicPart part, Genesis genesis, Consumer<PaymentReply> done) {
+    var _ = part.leaf();
+    return new Payment(Goal.CANCEL, part, null, genesis, done);
+  }
+
+  boolean isWhole() {
+    return decision != null;
+  }
+
+  /** Only a cancellation may lack it. */
+  Decision decision() {
+    return Objects.requireNonNull(decision);
   }
 
   Presentation presentation(Presentation.Intent intent) {

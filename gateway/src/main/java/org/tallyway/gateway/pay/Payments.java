@@ -1,5 +1,6 @@
 package org.tallyway.gateway.pay;
 
+import org.tallyway.protocol.receipt.PublicPart;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.BitSet;
@@ -148,13 +149,7 @@ public final class Payments {
       }
       Payment payment;
       try {
-        payment =
-            Payment.read(
-                goal,
-                presented.parse(),
-                world.genesis(),
-                Payments.this::keyOf,
-                result -> finish(index, result));
+        payment = read(presented, result -> finish(index, result));
       } catch (InvalidException invalid) {
         finish(index, new PaymentReply(Answers.invalid(invalid.getMessage())));
         return;
@@ -173,9 +168,16 @@ public final class Payments {
       }
     }
 
+    private Payment read(Presented presented, Consumer<PaymentReply> done) {
+      return goal == Payment.Goal.CANCEL && presented.isPublicPart()
+          ? Payment.toCancel(PublicPart.parse(presented.receipt()), world.genesis(), done)
+          : Payment.read(goal, presented.parse(), world.genesis(), Payments.this::keyOf, done);
+    }
+
     private boolean takeRoomAtBank(int index, Payment payment) {
-      ServedBank bank = world.banks().get(payment.decision.bank());
-      if (bank == null || world.banks().size() == 1 || goal == Payment.Goal.CANCEL) {
+      ServedBank bank =
+          goal == Payment.Goal.CANCEL ? null : world.banks().get(payment.decision().bank());
+      if (bank == null || world.banks().size() == 1) {
         return true;
       }
       AtomicInteger atBank = paymentsUnderWay.at(bank.name());

@@ -311,6 +311,20 @@ class ClaimConditionsTest {
   }
 
   @Test
+  void aPublicPartCancelsItsReceiptAndPaysNothing() {
+    Receipt paid = side.issue(Kind.PAY, "bank-0");
+    Receipt unpaid = side.issue(Kind.PAY, "bank-0");
+    assertThat(side.pay(0, paid)).isEqualTo("executed");
+    List<String> parts = List.of(paid.publicPart().format(), unpaid.publicPart().format(), "tw1.x");
+
+    assertThat(side.clock.await(side.sendTexts(0, parts)).stream().map(PaymentSide::describe))
+        .containsOnly("refused invalid_receipt");
+    assertThat(side.clock.await(side.cancelTexts(1, parts)).stream().map(PaymentSide::describe))
+        .containsExactly("already_spent", "cancelled", "refused invalid_receipt");
+    assertThat(side.pay(0, unpaid)).isEqualTo("refused cancelled, never spendable");
+  }
+
+  @Test
   void aReceiptWithAnyOneCharacterChangedIsInvalid() {
     String good = side.issue(Kind.PAY, "bank-0").format();
     List<String> altered =

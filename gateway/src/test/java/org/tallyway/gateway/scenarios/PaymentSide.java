@@ -250,7 +250,11 @@ final class PaymentSide {
   }
 
   CompletableFuture<List<PaymentResult>> sendCancellation(int gateway, List<Receipt> receipts) {
-    List<Presented> items = receipts.stream().map(Receipt::format).map(Presented::new).toList();
+    return cancelTexts(gateway, receipts.stream().map(Receipt::format).toList());
+  }
+
+  CompletableFuture<List<PaymentResult>> cancelTexts(int gateway, List<String> receipts) {
+    List<Presented> items = receipts.stream().map(Presented::new).toList();
     return this.<List<PaymentReply>>on(gateway, (core, done) -> core.payments().cancel(items, done))
         .thenApply(PaymentSide::resultsOf);
   }

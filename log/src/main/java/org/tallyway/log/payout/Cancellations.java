@@ -13,12 +13,6 @@ import org.tallyway.runtime.Loop;
 
 /** Cancels by id: it spends the id's receipt without paying it, or bars an id that has none. */
 record Cancellations(IdSearch search, Courier courier) {
-  private static final PaymentResult NO_RECEIPT =
-      new PaymentResult.Refused(
-          PaymentResult.Refusal.INVALID_RECEIPT,
-          "The log cannot make this receipt from its id. Send the decision to /v1/decisions, and cancel the receipt at a gateway.",
-          true);
-
   /** Call it on the loop. */
   CompletableFuture<List<PaymentResult>> cancel(Loop loop, List<String> ids) {
     return search
@@ -38,19 +32,19 @@ record Cancellations(IdSearch search, Courier courier) {
     Payout payout = found.payouts().get(id);
     return payout == null
         ? new PaymentResult.Barred()
-        : spent.getOrDefault(payout.id(), NO_RECEIPT);
+        : spent.getOrDefault(payout.id(), new PaymentResult.InDoubt(payout.reference()));
   }
 
-  /** The gateways' results, by each payout's own id. */
+  /** The gateways' results, by each payout's own id. It omits any whose keys the leader lacks. */
   private CompletableFuture<Map<String, PaymentResult>> spend(Loop loop, FoundIds found) {
-    List<Payout> whole =
+    List<Payout> signed =
         found.payouts().values().stream()
-            .filter(Payout::hasWholeReceipt)
+            .filter(payout -> !payout.receipt().isEmpty())
             .distinct()
             .sorted(Comparator.comparingInt(Payout::lane).thenComparingLong(Payout::slot))
             .toList();
     List<Courier.Load> loads =
-        whole.stream()
+        signed.stream()
             .map(
                 payout ->
                     new Courier.Load(new SlotId(payout.lane(), payout.slot()), payout.receipt()))
@@ -60,12 +54,12 @@ record Cancellations(IdSearch search, Courier courier) {
         .thenApply(
             outcomes -> {
               Map<String, PaymentResult> results = new HashMap<>();
-              for (int i = 0; i < whole.size(); i++) {
+              for (int i = 0; i < signed.size(); i++) {
                 results.put(
-                    whole.get(i).id(),
+                    signed.get(i).id(),
                     outcomes.get(i) instanceof Outcome.Answered<PaymentResult>(var result)
                         ? result
-                        : new PaymentResult.InDoubt(whole.get(i).reference()));
+                        : new PaymentResult.InDoubt(signed.get(i).reference()));
               }
               return results;
             });

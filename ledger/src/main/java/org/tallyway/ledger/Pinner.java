@@ -17,8 +17,8 @@ import org.tallyway.runtime.rpc.RpcRequest;
 
 /** Gives each pinned watch the {@link Pinning} by which a worker can tell that it is one. */
 record Pinner(NodeContext node, SigningKey accountKey, Predicate<PublicKey> pinned) {
-  /** Far longer than this clock and the board's calendar time differ. */
-  private static final Duration LIFE = Duration.ofHours(1);
+  /** A watch of 0.2.0 asks once a minute. The second minute is for a clock that is slow. */
+  private static final Duration LIFE = Duration.ofMinutes(2);
 
   static void serve(NodeContext node, Predicate<PublicKey> pinned) {
     NodeConfig config = node.config();
@@ -36,14 +36,18 @@ record Pinner(NodeContext node, SigningKey accountKey, Predicate<PublicKey> pinn
     }
   }
 
+  static Pinning pinning(PublicKey watch, long nowUtcMs) {
+    return new Pinning(watch, nowUtcMs + LIFE.toMillis());
+  }
+
   private void answer(RpcRequest request) {
-    long untilUtcMs = node.loop().utcMillis() + LIFE.toMillis();
+    long nowUtcMs = node.loop().utcMillis();
     node.trust()
         .node(request.caller())
         .map(Node::publicKey)
         .filter(pinned)
         .map(
-            key -> WatchWord.sign(new Pinning(key, untilUtcMs), node.trust().genesis(), accountKey))
+            key -> WatchWord.sign(pinning(key, nowUtcMs), node.trust().genesis(), accountKey))
         .ifPresentOrElse(
             word -> request.reply(word.toBytes()),
             () -> request.decline("the payment side has not pinned this watch"));

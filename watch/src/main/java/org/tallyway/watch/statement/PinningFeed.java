@@ -1,5 +1,6 @@
 package org.tallyway.watch.statement;
 
+import java.util.function.LongSupplier;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -9,16 +10,13 @@ import org.tallyway.protocol.statement.Pinning;
 import org.tallyway.protocol.statement.WatchWord;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.runtime.Loop;
-import org.tallyway.runtime.config.Node;
-import org.tallyway.runtime.config.Role;
-import org.tallyway.runtime.config.Trust;
 import org.tallyway.runtime.rpc.Rpc;
 import org.tallyway.runtime.rpc.RpcPeer;
 import org.tallyway.runtime.rpc.RpcResult;
 
 /** Keeps this watch's {@link Pinning} fresh, by asking the ledger's replicas in turn. */
 public final class PinningFeed {
-  private static final Duration PERIOD = Duration.ofMinutes(1);
+  private static final Duration PERIOD = Duration.ofSeconds(15);
   private static final Duration PATIENCE = Duration.ofSeconds(1);
 
   /** A replica pins nobody until it has heard from the others, so the first tries come soon. */
@@ -28,14 +26,16 @@ public final class PinningFeed {
 
   private final Loop loop;
   private final Rpc rpc;
-  private final Supplier<Trust> trust;
+  private final Supplier<List<String>> replicas;
+  private final LongSupplier boardUtcMs;
   private volatile Optional<WatchWord<Pinning>> newest = Optional.empty();
   private int failures;
 
-  public PinningFeed(Loop loop, Rpc rpc, Supplier<Trust> trust) {
+  public PinningFeed(Loop loop, Rpc rpc, Supplier<List<String>> replicas, LongSupplier boardUtcMs) {
     this.loop = loop;
     this.rpc = rpc;
-    this.trust = trust;
+    this.replicas = replicas;
+    this.boardUtcMs = boardUtcMs;
     loop.execute(this::ask);
   }
 
@@ -45,21 +45,29 @@ public final class PinningFeed {
   }
 
   private void ask() {
-    List<Node> replicas = trust.get().nodes(Role.LEDGER);
-    RpcPeer peer = rpc.connect(replicas.get(failures % replicas.size()).name(), loop);
+    List<String> names = replicas.get();
+    RpcPeer peer = rpc.connect(names.get(failures % names.size()), loop);
     peer.call(
         LedgerMethods.PINNING,
         new byte[0],
         PATIENCE,
         result -> {
           peer.close();
-          if (result instanceof RpcResult.Reply(byte[] word)) {
-            newest = Optional.of(Decoder.parse(word, Pinning::decodeSigned));
+          if (result instanceof RpcResult.Reply(byte[] word) && take(Decoder.parse(word, Pinning::decodeSigned))) {
             loop.schedule(PERIOD, this::ask);
           } else {
             int pauses = Math.min(++failures, LONGEST_PAUSES);
             loop.schedule(PAUSE_FOR_EACH_FAILURE.multipliedBy(pauses), this::ask);
           }
         });
+  }
+
+  /** Returns whether it will last until the next turn. One from a slow clock may not. */
+  private boolean take(WatchWord<Pinning> word) {
+    long untilUtcMs = word.message().untilUtcMs();
+    if (newest.filter(held -> held.message().untilUtcMs() > untilUtcMs).isEmpty()) {
+      newest = Optional.of(word);
+    }
+    return untilUtcMs > boardUtcMs.getAsLong() + 2 * PERIOD.toMillis();
   }
 }

@@ -46,8 +46,7 @@ record Pinner(NodeContext node, SigningKey accountKey, Predicate<PublicKey> pinn
         .node(request.caller())
         .map(Node::publicKey)
         .filter(pinned)
-        .map(
-            key -> WatchWord.sign(pinning(key, nowUtcMs), node.trust().genesis(), accountKey))
+        .map(key -> WatchWord.sign(pinning(key, nowUtcMs), node.trust().genesis(), accountKey))
         .ifPresentOrElse(
             word -> request.reply(word.toBytes()),
             () -> request.decline("the payment side has not pinned this watch"));

@@ -206,7 +206,7 @@ public final class LogCore {
             leaders,
             working,
             earlier,
-            keeper::holdsWholeHistory,
+            keeper,
             doors.apply(Purpose.PAYOUT),
             world.metrics());
 

@@ -16,6 +16,7 @@ import org.tallyway.client.log.DecisionResult;
 import org.tallyway.client.log.DecisionResult.Issued;
 import org.tallyway.client.log.DecisionResult.Refused;
 import org.tallyway.client.payout.PayoutResult;
+import org.tallyway.protocol.decision.PaymentOutcome;
 import org.tallyway.runtime.store.Batch;
 
 class BarredIdsTest {
@@ -23,6 +24,51 @@ class BarredIdsTest {
 
   private Rig rig = new Rig(1, 1);
   private Caller caller = new Caller(rig);
+
+  @Test
+  void aLaneRestoredFromEarlierInItsPauseGivesNoSlotToAnIdThatWasBarredSince() {
+    rig.assertSealsMatchReceipts();
+    RigNode restored = rig.node(0).startCopyOfLane().getFirst();
+    assertThat(caller.cancel(rig.node(1), "x")).isEqualTo(BARRED);
+    rig.nodes.forEach(RigNode::crash);
+
+    rig.run(1);
+    rig.order(restored, Control.Order.RESUME);
+    rig.run(8);
+
+    assertThat(rig.decide(restored, Rig.decision("x")).toString()).contains("Another copy");
+  }
+
+  @Test
+  void aPausedLaneReportsNoBarUntilTheBoardCanTellItFromItsBackups() {
+    rig.assertSealsMatchReceipts();
+    rig.board.running = false;
+    for (int attempt = 0; attempt < 2; attempt++) {
+      var cancelled = caller.startCancel(rig.node(1), List.of("x"));
+      rig.run(15);
+      assertThat(cancelled).isCompletedExceptionally();
+      rig.nodes.forEach(RigNode::persist);
+      rig.nodes.forEach(RigNode::crash);
+      rig.nodes.forEach(RigNode::restart);
+      rig.node(2).lead();
+    }
+
+    rig.board.running = true;
+    rig.run(2);
+    assertThat(caller.cancel(rig.node(1), "x")).isEqualTo(BARRED);
+    rig.order(rig.node(0), Control.Order.RESUME);
+    rig.run(3);
+    assertThat(rig.decide(Rig.decision("y"))).isInstanceOf(Issued.class);
+  }
+
+  @Test
+  void aDecisionOfTheFirstReleaseIsCancelledByItsId() {
+    caller.issueUnchecked(Rig.decision("old"));
+
+    assertThat(caller.cancel(rig.node(1), "old")).isInstanceOf(PaymentResult.Cancelled.class);
+    assertThat(caller.find(rig.node(0), "old").get("old").outcome())
+        .isEqualTo(PaymentOutcome.CANCELLED);
+  }
 
   @Test
   void aPayoutThatArrivesAfterItsCancellationIsNotPaid() {

@@ -31,11 +31,15 @@ class PinningFeedTest {
     serve("right", Duration.ofMinutes(2));
     var feed =
         new PinningFeed(
-            loop, network.attach("watch", Role.WATCH), () -> List.of("slow", "right"), loop::utcMillis);
+            loop,
+            network.attach("watch", Role.WATCH),
+            () -> List.of("slow", "right"),
+            loop::utcMillis);
 
     for (int second = 0; second < 300; second++) {
       clock.runFor(Duration.ofSeconds(1));
-      assertThat(feed.newest().orElseThrow().message().untilUtcMs()).isGreaterThan(loop.utcMillis());
+      assertThat(feed.newest().orElseThrow().message().untilUtcMs())
+          .isGreaterThan(loop.utcMillis());
     }
   }
 

@@ -180,7 +180,8 @@ final class ClaimConditions {
     }
     Audit audit = audit(payment);
     boolean payable =
-        audit == Audit.VOUCHED || (audit == Audit.EXPECTED && payment.decision().kind() == Kind.PAY);
+        audit == Audit.VOUCHED
+            || (audit == Audit.EXPECTED && payment.decision().kind() == Kind.PAY);
     return payable ? spendAt(bank, payment) : awaitAudit(audit);
   }
 

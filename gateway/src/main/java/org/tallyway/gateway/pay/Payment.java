@@ -1,7 +1,7 @@
 package org.tallyway.gateway.pay;
 
-import java.util.Objects;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -93,7 +93,11 @@ final class Payment {
   @Nullable BankDesk bookedAt;
 
   private Payment(
-      Goal goal, PublicPart part, @Nullable Decision decision, Genesis genesis, Consumer<PaymentReply> done) {
+      Goal goal,
+      PublicPart part,
+      @Nullable Decision decision,
+      Genesis genesis,
+      Consumer<PaymentReply> done) {
     this.goal = goal;
     this.part = part;
     this.decision = decision;
@@ -124,7 +128,9 @@ final class Payment {
     return payment;
   }
 
-  /** The ledger needs no more for a cancellation, and of some decisions the log can give no more. */
+  /**
+   * The ledger needs no more for a cancellation, and of some decisions the log can give no more.
+   */
   static Payment toCancel(PublicPart part, Genesis genesis, Consumer<PaymentReply> done) {
     var _ = part.leaf();
     return new Payment(Goal.CANCEL, part, null, genesis, done);

@@ -1,6 +1,5 @@
 package org.tallyway.gateway.pay;
 
-import org.tallyway.protocol.receipt.PublicPart;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.BitSet;
@@ -14,6 +13,7 @@ import org.tallyway.client.gateway.Presented;
 import org.tallyway.client.payout.Priority;
 import org.tallyway.gateway.bank.BankDesk;
 import org.tallyway.protocol.decision.BankKey;
+import org.tallyway.protocol.receipt.PublicPart;
 import org.tallyway.protocol.wire.InvalidException;
 import org.tallyway.runtime.flow.Urgency;
 import org.tallyway.runtime.http.ResultSink;

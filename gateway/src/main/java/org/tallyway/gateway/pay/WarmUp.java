@@ -69,7 +69,8 @@ public final class WarmUp {
     List<Presentation> claims =
         payments.stream()
             .map(
-                payment -> payment.presentation(new Presentation.Claim(payment.decision().bank(), 1)))
+                payment ->
+                    payment.presentation(new Presentation.Claim(payment.decision().bank(), 1)))
             .toList();
     byte[] packed = PackedReceipts.pack(payments.stream().map(payment -> payment.part).toList());
     LedgerWire.BUNDLES.encode(List.of(new Bundle(claims, packed)));

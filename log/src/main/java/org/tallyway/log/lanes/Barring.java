@@ -3,21 +3,21 @@ package org.tallyway.log.lanes;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import org.tallyway.log.ids.IdKey;
 import org.tallyway.log.ids.IdState;
 import org.tallyway.log.state.Command;
 import org.tallyway.log.state.Lane;
 import org.tallyway.log.store.LaneStore;
+import org.tallyway.log.windows.WindowKeeper;
 import org.tallyway.runtime.Loop;
 
 /**
  * Has a lane bar those of some ids that are free. A bar and a slot for one id meet in the lane's
  * log, where the first wins, so the caller looks the ids up afterwards to learn which did.
  *
- * @param holdsWholeHistory is asked on {@code replicaLoop}
+ * @param keeper is used on {@code replicaLoop}
  */
-public record Barring(Lane lane, BooleanSupplier holdsWholeHistory, Loop replicaLoop) {
+public record Barring(Lane lane, WindowKeeper keeper, Loop replicaLoop) {
   /**
    * Completes when the attempt is over, whatever came of it. It may read the disk.
    *
@@ -34,6 +34,12 @@ public record Barring(Lane lane, BooleanSupplier holdsWholeHistory, Loop replica
             .thenCompose(submitted -> submitted);
   }
 
+  /** Completes with whether the bars so far may be reported: no restore could lose them unseen. */
+  public CompletableFuture<Boolean> whenLasting() {
+    return CompletableFuture.supplyAsync(keeper::whenBarsOutlastBackups, replicaLoop)
+        .thenCompose(lasting -> lasting);
+  }
+
   private static Command.Bar forFree(LaneStore store, List<IdKey> ids) {
     long below = store.ids().completeBelow();
     var states = store.ids().statesOf(ids, below).iterator();
@@ -42,7 +48,7 @@ public record Barring(Lane lane, BooleanSupplier holdsWholeHistory, Loop replica
   }
 
   private CompletableFuture<?> submit(Command.Bar command) {
-    return holdsWholeHistory.getAsBoolean()
+    return keeper.holdsWholeHistory()
         ? lane.replica().submit(command.toBytes())
         : CompletableFuture.completedFuture(null);
   }

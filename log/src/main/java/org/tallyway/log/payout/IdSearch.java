@@ -37,9 +37,13 @@ record IdSearch(Questions questions, WorkingLanes working) {
     return ask(method, ids).thenCompose(found -> askOfRest(found, ids, method, IdForms::others));
   }
 
-  /** The same, but bars each id that is free, in the one form that could still get a slot. */
+  /**
+   * The same, but bars each id that is free, in the one form that could still get a slot. A bar
+   * that a look-up found is asked about again, since it may not last yet.
+   */
   CompletableFuture<FoundIds> orBar(List<String> ids) {
     return inAnyForm(ids)
+        .thenApply(found -> new FoundIds(found.payouts(), Set.of()))
         .thenCompose(found -> askOfRest(found, ids, LaneAnswers.BAR, IdSearch::formToBar));
   }
 

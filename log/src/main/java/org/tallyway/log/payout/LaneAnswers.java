@@ -10,7 +10,6 @@ import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -33,6 +32,7 @@ import org.tallyway.log.lanes.Leaders;
 import org.tallyway.log.state.Cession;
 import org.tallyway.log.state.Lane;
 import org.tallyway.log.store.LaneStore;
+import org.tallyway.log.windows.WindowKeeper;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.decision.PaymentOutcome;
@@ -75,17 +75,15 @@ final class LaneAnswers {
   private final PayoutWorld world;
   private final Lane lane;
   private final EarlierLanes earlier;
-  private final BooleanSupplier holdsWholeHistory;
+  private final WindowKeeper keeper;
+  private final Barring barring;
   private final Loop replicaLoop;
 
-  /** {@code holdsWholeHistory} is asked on the replica's loop. */
+  /** {@code keeper} is asked on the replica's loop. */
   LaneAnswers(
-      PayoutWorld world,
-      Lane lane,
-      EarlierLanes earlier,
-      BooleanSupplier holdsWholeHistory,
-      Loop replicaLoop) {
-    this.holdsWholeHistory = holdsWholeHistory;
+      PayoutWorld world, Lane lane, EarlierLanes earlier, WindowKeeper keeper, Loop replicaLoop) {
+    this.keeper = keeper;
+    barring = new Barring(lane, keeper, replicaLoop);
     this.earlier = earlier;
     this.world = world;
     this.lane = lane;
@@ -114,12 +112,7 @@ final class LaneAnswers {
           if (method.equals(BAR)) {
             world.readers().execute(() -> bar(request, ids, keys, claims));
           } else {
-            find(
-                request,
-                ids,
-                keys,
-                claims,
-                method.equals(FIND_SOON) ? BRIEF_PATIENCE : Gateways.QUERY_PATIENCE);
+            find(request, ids, keys, claims, method);
           }
         };
     world
@@ -140,9 +133,7 @@ final class LaneAnswers {
             .filter(i -> claims.get(i).isEmpty())
             .mapToObj(keys::get)
             .toList();
-    new Barring(lane, holdsWholeHistory, replicaLoop)
-        .attempt(own)
-        .thenRun(() -> find(request, ids, keys, claims, Gateways.QUERY_PATIENCE));
+    barring.attempt(own).thenRun(() -> find(request, ids, keys, claims, BAR));
   }
 
   private void find(
@@ -150,7 +141,8 @@ final class LaneAnswers {
       List<String> ids,
       List<IdKey> keys,
       List<OptionalInt> claims,
-      Duration patience) {
+      RpcMethod method) {
+    Duration patience = method.equals(FIND_SOON) ? BRIEF_PATIENCE : Gateways.QUERY_PATIENCE;
     whenCurrent(
         request,
         _ -> true,
@@ -163,31 +155,52 @@ final class LaneAnswers {
           List<Optional<Placement>> places = states.stream().map(IdState::placement).toList();
           List<Long> slots =
               places.stream().flatMap(Optional::stream).map(Placement::slot).toList();
-          consult(
-              request,
-              book -> book.get(slots),
-              (store, tracked) -> found(store, ids, places, tracked.iterator()),
-              stored ->
-                  withOutcomes(
-                      stored,
-                      patience,
-                      payouts ->
-                          reply(
-                              request,
-                              out -> {
-                                Json.writeList(out, "payouts", payouts, Payout::write);
-                                Json.writeList(
-                                    out,
-                                    IdSearch.BARRED,
-                                    barred(ids, states),
-                                    JsonGenerator::writeString);
-                                Json.writeList(
-                                    out,
-                                    Lead.FIELD,
-                                    leads(ids, keys, states, claims, lane.cession()),
-                                    Lead::write);
-                              })));
+          Runnable answer =
+              () ->
+                  consult(
+                      request,
+                      book -> book.get(slots),
+                      (store, tracked) -> found(store, ids, places, tracked.iterator()),
+                      stored ->
+                          withOutcomes(
+                              stored,
+                              patience,
+                              payouts ->
+                                  reply(
+                                      request,
+                                      out -> {
+                                        Json.writeList(out, "payouts", payouts, Payout::write);
+                                        Json.writeList(
+                                            out,
+                                            IdSearch.BARRED,
+                                            barred(ids, states),
+                                            JsonGenerator::writeString);
+                                        Json.writeList(
+                                            out,
+                                            Lead.FIELD,
+                                            leads(ids, keys, states, claims, lane.cession()),
+                                            Lead::write);
+                                      })));
+          if (method.equals(BAR) && states.contains(IdState.Unplaced.BARRED)) {
+            whenBarsLast(request, answer);
+          } else {
+            answer.run();
+          }
         });
+  }
+
+  private void whenBarsLast(RpcRequest request, Runnable then) {
+    barring
+        .whenLasting()
+        .thenAcceptAsync(
+            lasting -> {
+              if (lasting) {
+                then.run();
+              } else {
+                request.decline("the board has not recorded that this lane barred ids");
+              }
+            },
+            world.loop());
   }
 
   private static List<String> barred(List<String> ids, List<IdState> states) {
@@ -413,7 +426,7 @@ final class LaneAnswers {
                 .thenAccept(
                     current -> {
                       if (current) {
-                        boolean whole = holdsWholeHistory.getAsBoolean();
+                        boolean whole = keeper.holdsWholeHistory();
                         consult(request, query, read, found -> then.accept(found, whole));
                       } else {
                         request.decline("the lane has no quorum");

@@ -8,7 +8,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.tallyway.client.gateway.PaymentResult;
@@ -21,6 +20,7 @@ import org.tallyway.log.lanes.EarlierLanes;
 import org.tallyway.log.lanes.Leaders;
 import org.tallyway.log.lanes.WorkingLanes;
 import org.tallyway.log.state.Lane;
+import org.tallyway.log.windows.WindowKeeper;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.runtime.Loop;
@@ -65,7 +65,7 @@ public final class Payouts {
       Leaders leaders,
       WorkingLanes working,
       EarlierLanes earlier,
-      BooleanSupplier holdsWholeHistory,
+      WindowKeeper keeper,
       Function<Urgency, Decisions> logging,
       Metrics metrics) {
     this.world = world;
@@ -79,7 +79,7 @@ public final class Payouts {
     var refs = new RefLookUp(questions, world.operator(), leaders.loop());
     courier =
         new Courier(world.gateways(), notes, refs, world.rules().firstTry(), world.inHandLimit());
-    var answers = new LaneAnswers(world, lane, earlier, holdsWholeHistory, replicaLoop);
+    var answers = new LaneAnswers(world, lane, earlier, keeper, replicaLoop);
     answers.serveOn(leaders);
     resuming = new Resuming(world, notes, questions, working);
     resuming.serveOn(leaders, answers);

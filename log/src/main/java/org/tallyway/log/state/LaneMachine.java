@@ -34,6 +34,7 @@ public final class LaneMachine implements StateMachine<List<Fate>> {
    * first two fields, or its first five.
    *
    * @param barrings how many commands have barred ids
+   * @param tenureOwed see {@link LaneMachine#tenureOwed}
    */
   private record Marker(
       long appliedIndex,
@@ -42,7 +43,8 @@ public final class LaneMachine implements StateMachine<List<Fate>> {
       Tenure tenure,
       Cession cession,
       Terms terms,
-      long barrings)
+      long barrings,
+      long tenureOwed)
       implements Wire {
     static Marker decode(Decoder in) {
       long appliedIndex = in.number();
@@ -53,22 +55,23 @@ public final class LaneMachine implements StateMachine<List<Fate>> {
       int level = in.number(Level.NEWEST);
       Tenure tenure = Tenure.decode(in);
       Cession cession = Cession.decode(in);
-      return in.remaining() == 0
-          ? new Marker(appliedIndex, schedule, level, tenure, cession, Terms.NONE, 0)
-          : new Marker(
-              appliedIndex, schedule, level, tenure, cession, Terms.decode(in), in.number());
+      Terms terms = in.remaining() == 0 ? Terms.NONE : Terms.decode(in);
+      long barrings = in.remaining() == 0 ? 0 : in.number();
+      long tenureOwed = in.remaining() == 0 ? 0 : in.number();
+      return new Marker(
+          appliedIndex, schedule, level, tenure, cession, terms, barrings, tenureOwed);
     }
 
     static Marker atFirstLevel(long appliedIndex, Schedule schedule) {
       return new Marker(
-          appliedIndex, schedule, Level.FIRST, Tenure.NONE, Cession.NONE, Terms.NONE, 0);
+          appliedIndex, schedule, Level.FIRST, Tenure.NONE, Cession.NONE, Terms.NONE, 0, 0);
     }
 
     @Override
     public void encode(Encoder out) {
       out.number(appliedIndex).put(schedule);
       out.number(level).put(tenure).put(cession);
-      out.put(terms).number(barrings);
+      out.put(terms).number(barrings).number(tenureOwed);
     }
   }
 
@@ -83,6 +86,7 @@ public final class LaneMachine implements StateMachine<List<Fate>> {
   private volatile Cession cession;
   private volatile Terms terms;
   private long barrings;
+  private long tenureOwed;
 
   LaneMachine(LaneStore store, int recentIds) {
     this.store = store;
@@ -99,6 +103,7 @@ public final class LaneMachine implements StateMachine<List<Fate>> {
     cession = marker.cession();
     terms = marker.terms();
     barrings = marker.barrings();
+    tenureOwed = marker.tenureOwed();
     nextSlot = store.archive().nextSlot();
     store.requireBarrings(barrings);
   }
@@ -127,6 +132,14 @@ public final class LaneMachine implements StateMachine<List<Fate>> {
   /** The newest that the group has committed, which the board may lack. Read it on the loop. */
   public Tenure tenure() {
     return tenure;
+  }
+
+  /**
+   * The number of the first tenure after the bars that were made with no window in hand, or 0 once
+   * the lane is at work again. Read it on the loop.
+   */
+  public long tenureOwed() {
+    return tenureOwed;
   }
 
   /** Any thread. */
@@ -173,6 +186,7 @@ public final class LaneMachine implements StateMachine<List<Fate>> {
 
       case Command.Steer steer -> {
         steer.confirmed().forEach(window -> schedule = schedule.taking(window));
+        tenureOwed = schedule.inHand().isEmpty() ? tenureOwed : 0;
         closeBelow(steer.closeBelow());
         schedule = schedule.granting(steer.grant());
       }
@@ -199,6 +213,7 @@ public final class LaneMachine implements StateMachine<List<Fate>> {
       }
     }
     store.bar(++barrings, barred);
+    tenureOwed = schedule.inHand().isEmpty() ? tenure.number() + 1 : 0;
   }
 
   private void enter(Consumer<Book> change) {
@@ -272,7 +287,8 @@ public final class LaneMachine implements StateMachine<List<Fate>> {
   }
 
   private byte[] marker() {
-    return new Marker(appliedIndex, schedule, level, tenure, cession, terms, barrings).toBytes();
+    return new Marker(appliedIndex, schedule, level, tenure, cession, terms, barrings, tenureOwed)
+        .toBytes();
   }
 
   @Override

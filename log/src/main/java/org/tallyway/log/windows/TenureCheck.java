@@ -3,6 +3,7 @@ package org.tallyway.log.windows;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
@@ -99,6 +100,11 @@ final class TenureCheck {
     return (wonAt != null && hasWon(machine)) || (hasSeenWork(now) && !now.inHand().isEmpty());
   }
 
+  /** Whether this process has heard that the board has a tenure of that number, or a later one. */
+  boolean hasRecorded(long number) {
+    return confirmed.number() >= number;
+  }
+
   /** Whether the board has turned down the lane's newest tenure. */
   boolean isOusted(LaneMachine machine) {
     return machine.tenure().equals(refused);
@@ -114,6 +120,23 @@ final class TenureCheck {
    * @param vouchedFor whether a peer {@link #hasWorked}, so that this group is no fresh copy
    */
   void pursue(LaneMachine machine, Status status, boolean vouchedFor, Runnable onProgress) {
+    step(machine, status, vouchedFor, drawn -> own = drawn, onProgress);
+  }
+
+  /**
+   * The same, for a tenure that only leaves the lane's backups behind. It gives no right to lead,
+   * since a copy may take over unseen while the lane rests on.
+   */
+  void mark(LaneMachine machine, Status status, boolean vouchedFor, Runnable onProgress) {
+    step(machine, status, vouchedFor, _ -> {}, onProgress);
+  }
+
+  private void step(
+      LaneMachine machine,
+      Status status,
+      boolean vouchedFor,
+      Consumer<Tenure> onDraw,
+      Runnable onProgress) {
     if (busy || loop.nanoTime() - askAtNanos < 0) {
       return;
     }
@@ -122,9 +145,10 @@ final class TenureCheck {
     }
     Tenure last = machine.tenure();
     if (last.equals(Tenure.NONE) || last.equals(confirmed)) {
-      own = last.next(machine.schedule().closed(), random);
+      Tenure next = last.next(machine.schedule().closed(), random);
+      onDraw.accept(next);
       await(
-          lane.replica().submit(new Command.BeginTenure(own).toBytes()),
+          lane.replica().submit(new Command.BeginTenure(next).toBytes()),
           Outcome.Applied.class::isInstance,
           onProgress);
       return;

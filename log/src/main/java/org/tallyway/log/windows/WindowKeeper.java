@@ -49,6 +49,9 @@ public final class WindowKeeper implements AutoCloseable {
   /** A peer computes a seal at about the same moment, so it is worth asking again soon. */
   private static final Duration AGREEMENT_PAUSE = Duration.ofMillis(10);
 
+  /** Outlasts a tenure's wait for stillness. */
+  private static final long TENURE_PATIENCE_NANOS = Duration.ofSeconds(5).toNanos();
+
   private static final String LACKS_KEY =
       "It lacks a signing key that the board names, so it leads only if no other replica can. Copy the operator's keys/signing to it.";
   private static final String UNLISTED =
@@ -127,6 +130,28 @@ public final class WindowKeeper implements AutoCloseable {
             .flatMap(machine -> policy(machine.schedule()))
             .filter(policy -> !policy.behindBoard())
             .isPresent();
+  }
+
+  /**
+   * Completes with whether the board will stop a lane that is restored from before the bars so far.
+   * A lane at work leaves its backups behind with each seal. One at rest needs a tenure for that.
+   */
+  public CompletableFuture<Boolean> whenBarsOutlastBackups() {
+    var outlast = new CompletableFuture<Boolean>();
+    lane.machine()
+        .ifPresentOrElse(
+            machine ->
+                awaitTenure(machine.tenureOwed(), loop.nanoTime() + TENURE_PATIENCE_NANOS, outlast),
+            () -> outlast.complete(false));
+    return outlast;
+  }
+
+  private void awaitTenure(long number, long deadlineNanos, CompletableFuture<Boolean> recorded) {
+    if (tenureCheck.hasRecorded(number) || loop.nanoTime() - deadlineNanos >= 0) {
+      recorded.complete(tenureCheck.hasRecorded(number));
+    } else {
+      loop.schedule(REVIEW_PERIOD, () -> awaitTenure(number, deadlineNanos, recorded));
+    }
   }
 
   /** Why this leader may give out no slot now, if so. */
@@ -284,14 +309,16 @@ public final class WindowKeeper implements AutoCloseable {
   }
 
   private void steer(LaneMachine machine, Optional<Command.Steer> due, Status status) {
-    if (tenureCheck.mayLead(machine)) {
-      due.ifPresent(this::submit);
-      return;
-    }
+    boolean mayLead = tenureCheck.mayLead(machine);
     boolean owesSeals =
         !status.lane(lane.number()).open().isEmpty() && !tenureCheck.hasWorked(machine);
-    if (due.isPresent() || owesSeals || !machine.schedule().inHand().isEmpty()) {
+    if (mayLead && due.isPresent()) {
+      submit(due.get());
+    } else if (!mayLead
+        && (due.isPresent() || owesSeals || !machine.schedule().inHand().isEmpty())) {
       tenureCheck.pursue(machine, status, peers.anyHasWorked(), this::review);
+    } else if (!tenureCheck.hasRecorded(machine.tenureOwed())) {
+      tenureCheck.mark(machine, status, peers.anyHasWorked(), this::review);
     }
   }
 

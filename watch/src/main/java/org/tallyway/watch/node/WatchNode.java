@@ -133,7 +133,12 @@ public final class WatchNode {
             front,
             ledger(node, front, watch::boardStatus).map(OutcomeReader.class::cast),
             mayCallLedger(node.config())
-                ? new PinningFeed(front, node.rpc(), () -> node.trust().nodes(Role.LEDGER).stream().map(Node::name).toList(), () -> watch.boardStatus().map(Status::utcMs).orElse(0L))::newest
+                ? new PinningFeed(
+                        front,
+                        node.rpc(),
+                        () -> node.trust().nodes(Role.LEDGER).stream().map(Node::name).toList(),
+                        () -> watch.boardStatus().map(Status::utcMs).orElse(0L))
+                    ::newest
                 : Optional::empty);
     node.serveHttp(
         Token.ADMIN,

@@ -1,9 +1,9 @@
 package org.tallyway.watch.statement;
 
-import java.util.function.LongSupplier;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.tallyway.ledgerapi.LedgerMethods;
 import org.tallyway.protocol.statement.Pinning;
@@ -53,7 +53,8 @@ public final class PinningFeed {
         PATIENCE,
         result -> {
           peer.close();
-          if (result instanceof RpcResult.Reply(byte[] word) && take(Decoder.parse(word, Pinning::decodeSigned))) {
+          if (result instanceof RpcResult.Reply(byte[] word)
+              && take(Decoder.parse(word, Pinning::decodeSigned))) {
             loop.schedule(PERIOD, this::ask);
           } else {
             int pauses = Math.min(++failures, LONGEST_PAUSES);

@@ -230,14 +230,6 @@ class Client:
     def _repeat_payout(self, decision: Json, after_s: float) -> None:
         self._payout().add({"body": decision}, after_s=after_s)
 
-    def on_answer(result: Json) -> None:
-            if result["status"] == "refused":
-                self._cancel.add({"id": name, "issued": receipt}, then)
-            elif then:
-                then(result)
-
-        self._cancel_id.add({"id": name, "body": name}, on_answer)
-
     def _put_in_drawer(self, decision: Json, issued: Json) -> None:
         if issued["status"] == "issued":
             self._drawer.append((decision, issued))

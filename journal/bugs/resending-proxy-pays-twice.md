@@ -16,7 +16,7 @@ same way.
 
 ## Fix
 
-The header is sent only with the option `idempotency_key`, and a 429 frees a claim only with `trust_429`.
+The header is sent only with the option `idempotency_key`, and a 429 frees a claim only with `never_resent`.
 
 ## Not taken
 
@@ -24,7 +24,7 @@ Freeing a 429 once an enquiry says `not_seen` would only narrow the race.
 
 ## Cost
 
-Without `trust_429`, a 429 leaves a doubt. A fence or a resend ends it, but at a bank with neither it takes a person. A bank that
+Without `never_resent`, a 429 leaves a doubt. A fence or a resend ends it, but at a bank with neither it takes a person. A bank that
 relies on the header must be given the option.
 
 ## Test

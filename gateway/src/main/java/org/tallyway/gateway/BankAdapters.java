@@ -111,10 +111,10 @@ final class BankAdapters {
   private static final String IDEMPOTENCY_KEY = "idempotency_key";
 
   /**
-   * Lets a 429 free a claim. It is off because that may answer a proxy's copy of a request that was
-   * paid. Set it for a bank in front of which nothing resends.
+   * Lets a request that the bank turns away free its claims. It is off because that may be a
+   * proxy's copy of a request that was paid. Set it for a bank in front of which nothing resends.
    */
-  private static final String TRUST_429 = "trust_429";
+  private static final String NEVER_RESENT = "never_resent";
 
   private static final String TIME_ZONE = "time_zone";
   private static final String RATE = "requests_per_second";
@@ -174,13 +174,13 @@ final class BankAdapters {
           overHttp(
               bank,
               new Provider.Terms("keys " + rail(bank), kinds(bank), keyLife(bank)),
-              isSet(bank, TRUST_429),
+              isSet(bank, NEVER_RESENT),
               loop -> outside(bank, loop));
       case "stripe" -> {
         URI url = url(bank);
 
         var keyed = new Keyed(bank);
-        boolean test = isSet(bank, TEST_MODE);
+        var options = new StripeProvider.Options(isSet(bank, TEST_MODE), isSet(bank, NEVER_RESENT));
         var account =
             new StripeAccount(
                 outside(bank, context.loop()),
@@ -191,10 +191,16 @@ final class BankAdapters {
         yield loop ->
             keyed.bank(
                 loop,
-                new StripeProvider(outside(bank, loop), url, account::rail, account::key, test));
+                new StripeProvider(
+                    outside(bank, loop),
+                    url,
+                    account::rail,
+                    account::key,
+                    account::isInvalid,
+                    options));
       }
       case "sandbox" -> {
-        HttpBank.Terms terms = httpTerms(bank, "sandbox", EnumSet.allOf(Kind.class), true);
+        HttpBank.Terms terms = httpTerms(bank, "sandbox", EnumSet.allOf(Kind.class), true, true);
         Capacity capacity = capacity(bank, SANDBOX_REQUESTS_ON_LOOP * loops);
         var requestPacer = new RequestPacer(rateShare(bank), context.loop().nanoTime());
         var refusals = new Refusals(bank.name());
@@ -203,7 +209,9 @@ final class BankAdapters {
                 sandboxClient(loop, terms.url()), terms, capacity, requestPacer, news, refusals);
       }
       case "http" -> {
-        HttpBank.Terms terms = httpTerms(bank, rail(bank), kinds(bank), flag(bank, "fences"));
+        HttpBank.Terms terms =
+            httpTerms(
+                bank, rail(bank), kinds(bank), flag(bank, "fences"), isSet(bank, NEVER_RESENT));
         Capacity capacity = capacity(bank, DEFAULT_REQUESTS);
         Optional<Duration> idle = idleLife(bank);
         var serial =
@@ -271,13 +279,16 @@ final class BankAdapters {
   }
 
   private Factory overHttp(
-      BankSettings bank, Provider.Terms terms, boolean trusts429, Function<Loop, HttpClient> http) {
+      BankSettings bank,
+      Provider.Terms terms,
+      boolean neverResent,
+      Function<Loop, HttpClient> http) {
     URI url = url(bank);
     Supplier<String> token = token(bank);
     var keyed = new Keyed(bank);
     return loop ->
         keyed.bank(
-            loop, new HttpProvider(http.apply(loop), url, bank.name(), token, terms, trusts429));
+            loop, new HttpProvider(http.apply(loop), url, bank.name(), token, terms, neverResent));
   }
 
   /** What the loops of one bank with keys share. */
@@ -383,7 +394,7 @@ final class BankAdapters {
   }
 
   private HttpBank.Terms httpTerms(
-      BankSettings bank, String rail, Set<Kind> kinds, boolean fences) {
+      BankSettings bank, String rail, Set<Kind> kinds, boolean fences, boolean neverResent) {
     return new HttpBank.Terms(
         bank.name(),
         rail,
@@ -392,7 +403,7 @@ final class BankAdapters {
         kinds,
         fences,
         isSet(bank, IDEMPOTENCY_KEY),
-        isSet(bank, TRUST_429));
+        neverResent);
   }
 
   private Supplier<String> token(BankSettings bank) {

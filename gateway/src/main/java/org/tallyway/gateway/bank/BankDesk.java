@@ -41,7 +41,27 @@ public final class BankDesk {
     DOWN
   }
 
-  private record HandOver(Transfer transfer, ClockReading claimedAt, Consumer<BankAnswer> done) {}
+  private sealed interface Outgoing {
+    /** Tells its sender that it has not left, and will not. */
+    void giveUp();
+  }
+
+  private record HandOver(Transfer transfer, ClockReading claimedAt, Consumer<BankAnswer> done)
+      implements Outgoing {
+    @Override
+    public void giveUp() {
+      done.accept(BankAnswer.NOT_EXECUTED);
+    }
+  }
+
+  private record Resend(Resends way, Transfer transfer, Consumer<BankAnswer> done)
+      implements Outgoing {
+    /** An earlier copy may have been paid. */
+    @Override
+    public void giveUp() {
+      done.accept(BankAnswer.UNKNOWN);
+    }
+  }
 
   private record Enquiry(Attempt attempt, Consumer<BankAnswer> done) {}
 
@@ -50,7 +70,7 @@ public final class BankDesk {
   private String railName = "";
   private long rail;
   private final BankHealth bankHealth;
-  private final Outbound<HandOver> handOvers;
+  private final Outbound<Outgoing> handOvers;
   private final Conveyor<Enquiry> enquiries;
   private final Conveyor<Enquiry> fences;
 
@@ -58,7 +78,7 @@ public final class BankDesk {
     this.loop = loop;
     this.bank = bank;
 
-    handOvers = new Outbound<>(loop, new KnownTerms(), this::sendTransfers);
+    handOvers = new Outbound<>(loop, new KnownTerms(), this::send);
     bankHealth = new BankHealth(loop, bank, this::conditionChanged);
     enquiries = enquiryConveyor(false);
     fences = enquiryConveyor(true);
@@ -214,6 +234,11 @@ public final class BankDesk {
     handOvers.add(transfer.priority(), new HandOver(transfer, claimedAt, done));
   }
 
+  /** Sends a shared attempt again, for which room is booked. See {@link Resends#send}. */
+  public void resend(Resends way, Transfer transfer, Consumer<BankAnswer> done) {
+    handOvers.add(transfer.priority(), new Resend(way, transfer, done));
+  }
+
   /**
    * Asks about an attempt, and fences it if that is wanted and the bank can. Another rail's attempt
    * may have been paid whatever this one says, so no answer that could free it is passed on.
@@ -241,9 +266,32 @@ public final class BankDesk {
 
   private void conditionChanged() {
     if (bankHealth.isDown()) {
-      handOvers.takeQueued().forEach(unsent -> unsent.done().accept(BankAnswer.NOT_EXECUTED));
+      handOvers.takeQueued().forEach(Outgoing::giveUp);
     }
     handOvers.review();
+  }
+
+  private void send(List<Outgoing> batch, Runnable returned) {
+    var firsts = new ArrayList<HandOver>(batch.size());
+    var resends = new ArrayList<Resend>();
+    for (Outgoing each : batch) {
+      switch (each) {
+        case HandOver first -> firsts.add(first);
+        case Resend resend -> resends.add(resend);
+      }
+    }
+    Runnable oneMore = Countdown.of(resends.size() + 1, returned);
+    for (Resend resend : resends) {
+      resend
+          .way()
+          .send(
+              resend.transfer(),
+              answer -> {
+                oneMore.run();
+                resend.done().accept(answer);
+              });
+    }
+    sendTransfers(firsts, oneMore);
   }
 
   private void sendTransfers(List<HandOver> batch, Runnable returned) {
@@ -252,7 +300,7 @@ public final class BankDesk {
     var callers = new ArrayList<Consumer<BankAnswer>>(batch.size());
     for (HandOver handOver : batch) {
       if (bankHealth.isDown() || !PayerRule.isFresh(now.nanosSince(handOver.claimedAt()))) {
-        handOver.done().accept(BankAnswer.NOT_EXECUTED);
+        handOver.giveUp();
       } else {
         transfers.add(handOver.transfer());
         callers.add(handOver.done());

@@ -6,7 +6,7 @@ import java.util.regex.Pattern;
 /**
  * What a bank's code for a refusal says is wrong. Every adapter asks here, and a bank's words never
  * count. Codes in capitals are ISO 20022's, and the others are Stripe's. A code belongs to the
- * first constant that has it.
+ * first constant that has it, in any letter case.
  */
 public enum Fault {
   /** The paying account is empty, at an agreed limit, or cannot be debited. */
@@ -38,18 +38,19 @@ public enum Fault {
   UNEXPLAINED("(?s).*");
 
   /** A file names no account, bank or party but the payer's outside its transfers. */
-  private static final Pattern OF_A_PARTY = Pattern.compile("(AC|AG|BE|RC|RR)[0-9]{2}");
+  private static final Pattern OF_A_PARTY =
+      Pattern.compile("(AC|AG|BE|RC|RR)[0-9]{2}", Pattern.CASE_INSENSITIVE);
 
   private final Pattern codes;
 
   Fault(String codes) {
-    this.codes = Pattern.compile(codes);
+    this.codes = Pattern.compile(codes, Pattern.CASE_INSENSITIVE);
   }
 
   /** For a code that is given for one transfer. */
   public static Fault of(String code) {
     return Arrays.stream(values())
-        .filter(fault -> fault.codes.matcher(code).matches())
+        .filter(fault -> fault.codes.matcher(code.strip()).matches())
         .findFirst()
         .orElseThrow();
   }
@@ -57,7 +58,7 @@ public enum Fault {
   /** For a code that is given for a whole file or batch. */
   public static Fault ofWhole(String code) {
     Fault fault = of(code);
-    return fault != FUNDS && OF_A_PARTY.matcher(code).matches() ? PAYER : fault;
+    return fault != FUNDS && OF_A_PARTY.matcher(code.strip()).matches() ? PAYER : fault;
   }
 
   /** For a protocol in which a rejection is the payment's own fault, unless its code disagrees. */

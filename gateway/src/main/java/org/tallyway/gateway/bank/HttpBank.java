@@ -49,7 +49,8 @@ public final class HttpBank implements Bank {
    * @param fences whether the bank honours {@code "fence": true}
    * @param keyedRequests whether it acts once on each {@code Idempotency-Key}. If not, it gets no
    *     such header, which some proxies take as leave to resend.
-   * @param trusts429 whether a 429 proves that no copy of the request was or will be acted on
+   * @param neverResent whether nothing on the way ever sends a request twice. Only then does a
+   *     request that was turned away prove that its transfers were not executed.
    */
   public record Terms(
       String name,
@@ -59,7 +60,7 @@ public final class HttpBank implements Bank {
       Set<Kind> kinds,
       boolean fences,
       boolean keyedRequests,
-      boolean trusts429) {
+      boolean neverResent) {
     /** Of a bank that has promised neither. */
     public Terms(
         String name,
@@ -338,13 +339,13 @@ public final class HttpBank implements Bank {
     };
   }
 
-  /** A 429 may answer a proxy's copy of a request that was paid. A fence finds out in a moment. */
+  /** What was turned away may be a proxy's copy of a request that was paid. A fence finds out. */
   private boolean neverTaken(HttpResult result) {
     return switch (result) {
       case HttpResult.NotSent _ -> true;
       case HttpResult.Unknown _ -> false;
       case HttpResult.Answered(Response response) ->
-          saysNotTaken(response) || (response.status() == TOO_MANY_REQUESTS && terms.trusts429());
+          terms.neverResent() && (saysNotTaken(response) || response.status() == TOO_MANY_REQUESTS);
     };
   }
 

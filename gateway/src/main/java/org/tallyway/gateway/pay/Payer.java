@@ -347,6 +347,28 @@ final class Payer {
       payment.finishUnsettled(false);
       return;
     }
+    // It is not attended, or it would leave the list for a person with each try.
+    payment.onGrant.run();
+    if (bank.book(payment.priority)) {
+      shareAndResend(payment, held, bank, resends);
+      return;
+    }
+    bank.awaitBooking(
+        payment.priority,
+        false,
+        booked -> {
+          if (booked && claimConditions.judge(payment) instanceof ClaimConditions.Spend) {
+            shareAndResend(payment, held, bank, resends);
+            return;
+          }
+          if (booked) {
+            bank.unbook(payment.priority);
+          }
+          payment.finishUnsettled(false);
+        });
+  }
+
+  private void shareAndResend(Payment payment, OpenClaim held, BankDesk bank, Resends resends) {
     var attempt = new Attempt(payment.reference, new AttemptNumber(held.attempt()).shared().bits());
     world
         .ledger()
@@ -354,12 +376,12 @@ final class Payer {
             new HeldAttempt(payment.slot, held.attempt()),
             shared -> {
               if (shared) {
-                // It is not attended, or it would leave the list for a person with each try.
-                payment.onGrant.run();
-                resends.send(
+                bank.resend(
+                    resends,
                     new Transfer(attempt, payment.decision(), payment.priority),
                     answer -> conclude(payment, attempt.number(), answer));
               } else {
+                bank.unbook(payment.priority);
                 payment.finishUnsettled(false);
               }
             });

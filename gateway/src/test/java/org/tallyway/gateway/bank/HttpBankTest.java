@@ -37,10 +37,15 @@ class HttpBankTest {
   private final List<Request> sent = new ArrayList<>();
   private boolean fences = true;
   private boolean keyedRequests;
+  private boolean neverResent;
 
   @Test
   void onlyARequestThatProvablyDidNothingIsNotExecuted() {
     assertThat(handOver(new HttpResult.NotSent("refused"))).isEqualTo(BankAnswer.NOT_EXECUTED);
+    assertThat(handOver(answered(503, "{'reason':'not_taken','detail':'down'}")))
+        .as("perhaps of a proxy's copy")
+        .isEqualTo(BankAnswer.UNKNOWN);
+    neverResent = true;
     assertThat(handOver(answered(503, "{'reason':'not_taken','detail':'down'}")))
         .isEqualTo(BankAnswer.NOT_EXECUTED);
   }
@@ -171,7 +176,7 @@ class HttpBankTest {
             Set.of(Kind.PAY),
             fences,
             keyedRequests,
-            false));
+            neverResent));
   }
 
   @ParameterizedTest

@@ -58,7 +58,9 @@ final class KeyedSide {
   boolean limitsCopies;
 
   /** For the gateways that start from now on. */
-  boolean trusts429 = true;
+  boolean neverResent = true;
+
+  int requestsAtOnce = 256;
 
   Duration boardAhead = Duration.ZERO;
 
@@ -92,7 +94,7 @@ final class KeyedSide {
           var bank =
               new KeyedBank(
                   loop,
-                  onRail(new HttpProvider(line(loop), URL, BANK, () -> "", terms, trusts429)),
+                  onRail(new HttpProvider(line(loop), URL, BANK, () -> "", terms, neverResent)),
                   oneProcess
                       ? shared
                       : new Standing(
@@ -101,7 +103,7 @@ final class KeyedSide {
                           () -> perSecond / PaymentSide.GATEWAYS,
                           this::boardUtcMillis,
                           loop.nanoTime()),
-                  256);
+                  requestsAtOnce);
           loop.execute(bank::followReturns);
           return bank;
         };
@@ -143,8 +145,8 @@ final class KeyedSide {
       }
 
       @Override
-      public boolean limitsAreProof() {
-        return real.limitsAreProof();
+      public boolean isNeverResent() {
+        return real.isNeverResent();
       }
 
       @Override

@@ -359,7 +359,7 @@ class KeysTest {
 
   @Test
   void aLimitThatAnswersAProxysCopyFreesNothing() {
-    keyed.trusts429 = false;
+    keyed.neverResent = false;
     IntStream.range(0, PaymentSide.GATEWAYS).forEach(keyed.side::startGateway);
     keyed.side.runFor(OVERDUE);
     List<Receipt> receipts = keyed.issue(1, "A1");
@@ -435,5 +435,26 @@ class KeysTest {
     payAll(receipts, 120);
 
     assertThat(keyed.executions()).isOne();
+  }
+
+  @Test
+  void resendsKeepToTheRequestsThatABankTakesAtOnce() {
+    List<Receipt> receipts = keyed.issue(12, "A1");
+    keyed.losesTransfers = true;
+    pay(0, receipts);
+    keyed.losesTransfers = false;
+    assertThat(keyed.executions()).isZero();
+    keyed.requestsAtOnce = 2;
+    keyed.side.startGateway(1);
+    keyed.side.runFor(OVERDUE);
+    List<Runnable> stalled = new ArrayList<>();
+    keyed.connecting = stalled;
+    keyed.side.send(1, receipts);
+    keyed.side.runFor(Duration.ofSeconds(1));
+    assertThat(stalled).hasSize(2);
+    keyed.connecting = null;
+    stalled.forEach(Runnable::run);
+    payAll(receipts, 20);
+    assertThat(keyed.executions()).isEqualTo(12);
   }
 }

@@ -19,10 +19,12 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tallyway.gateway.bank.Attempt;
 import org.tallyway.gateway.bank.Bank;
 import org.tallyway.gateway.bank.BankNews;
@@ -84,6 +86,12 @@ class WhoseFaultTest {
   private final List<Provider.Part> parts = new ArrayList<>();
   private int issued;
   private boolean answersLater;
+  private boolean neverResent = true;
+  private boolean fences = true;
+
+  /** Whether the bank has acted on a transfer's request before a failure answers a copy of it. */
+  private boolean failsCopies;
+
   private final Map<String, String> fates = new HashMap<>();
 
   @ParameterizedTest
@@ -174,6 +182,93 @@ class WhoseFaultTest {
     rule = _ -> rejection("AC06");
     assertThat(keepPresenting(issue(1), 5)).containsExactly(REJECTED);
     assertThat(payerFaults()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "HTTP, am05, in_doubt",
+    "HTTP_KEYS, ' Dupl', in_doubt",
+    "HTTP, am04, retry bank_down",
+    "HTTP_KEYS, BALANCE_INSUFFICIENT, retry bank_down"
+  })
+  void aCodeMeansTheSameInAnyLetterCase(Adapter adapter, String code, String result) {
+    start(adapter);
+    rule = _ -> rejection(code);
+    assertThat(present(issue(1))).containsExactly(result);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "HTTP, true, 503",
+    "HTTP, false, 503",
+    "HTTP, false, 429",
+    "HTTP_KEYS, false, 503",
+    "HTTP_KEYS, false, 401",
+    "HTTP_KEYS, false, 403"
+  })
+  void whatTurnsAwayAProxysCopyOfAPaidRequestFreesNothing(
+      Adapter adapter, boolean fenced, int status) {
+    neverResent = false;
+    fences = fenced;
+    start(adapter);
+    failsCopies = true;
+    failures.putAll(Map.of("POST /orders", status, "POST /transfers", status));
+    List<Receipt> receipts = issue(1);
+    present(receipts);
+    failures.clear();
+    keepPresenting(receipts, 20);
+    assertThat(executed).hasSize(1);
+    assertThat(outcomes(receipts)).containsExactly(PaymentOutcome.PAID);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "HTTP, 429",
+    "HTTP, 503",
+    "HTTP_KEYS, 429",
+    "HTTP_KEYS, 503",
+    "HTTP_KEYS, 401",
+    "HTTP_KEYS, 403"
+  })
+  void whatABankWithFencesOrKeysTurnsAwayIsPaidUnaided(Adapter adapter, int status) {
+    neverResent = false;
+    start(adapter);
+    failures.putAll(Map.of("POST /orders", status, "POST /transfers", status));
+    List<Receipt> receipts = issue(20);
+    keepPresenting(receipts, 10);
+    failures.clear();
+    keepPresenting(receipts, 30);
+    assertThat(executed).hasSize(20).doesNotHaveDuplicates();
+    assertThat(outcomes(receipts)).containsOnly(PaymentOutcome.PAID);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {401, 404})
+  void aWrongKeyOrAddressLeavesOnlyTheFirstTransferInDoubt(int status) {
+    neverResent = false;
+    start(Adapter.HTTP_KEYS);
+    failures.putAll(Map.of("POST /orders", status, "GET /orders", status, "GET /returns", status));
+    List<Receipt> first = issue(1);
+    assertThat(present(first)).containsExactly("in_doubt");
+    List<Receipt> rest = issue(5);
+    assertThat(keepPresenting(rest, 120)).containsOnly(WAITS);
+    failures.clear();
+    keepPresenting(Stream.concat(first.stream(), rest.stream()).toList(), 20);
+    assertThat(executed).hasSize(6).doesNotHaveDuplicates();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"400, 503", "404, 503", "404, 404"})
+  void aBankThatCallsAnUnknownTransferABadRequestComesBackUp(int ofUnknown, int outage) {
+    start(Adapter.HTTP_KEYS);
+    failures.putAll(Map.of("POST /orders", outage, "GET /orders", outage, "GET /returns", outage));
+    present(issue(1));
+    List<Receipt> receipts = issue(3);
+    assertThat(keepPresenting(receipts, 3)).containsOnly(WAITS);
+    failures.clear();
+    failures.put("GET /orders", ofUnknown);
+    keepPresenting(receipts, 15);
+    assertThat(outcomes(receipts)).containsOnly(PaymentOutcome.PAID);
   }
 
   @ParameterizedTest
@@ -281,6 +376,11 @@ class WhoseFaultTest {
     }
 
     @Override
+    public boolean isNeverResent() {
+      return real.isNeverResent();
+    }
+
+    @Override
     public void send(Transfer transfer, BooleanSupplier mayLeave, Consumer<Word> done) {
       real.send(
           transfer,
@@ -313,11 +413,11 @@ class WhoseFaultTest {
     var http = new ScriptedHttp(loop, request -> Optional.of(answer(request)));
     var kinds = EnumSet.allOf(Kind.class);
     if (adapter == Adapter.HTTP) {
-      return new HttpBank(http, new HttpBank.Terms(BANK, "rail", URL, () -> "", kinds, true));
+      return new HttpBank(http, new HttpBank.Terms(BANK, "rail", URL, () -> "", kinds, fences));
     }
     var provider =
         new HttpProvider(
-            http, URL, BANK, () -> "", new Provider.Terms("keys", kinds, KEY_LIFE), true);
+            http, URL, BANK, () -> "", new Provider.Terms("keys", kinds, KEY_LIFE), neverResent);
     var bank =
         new KeyedBank(
             loop,
@@ -335,7 +435,7 @@ class WhoseFaultTest {
     String route =
         request.method() + " " + request.path().replaceAll("/v1/banks/" + BANK + "|\\?.*", "");
     String body =
-        failures.containsKey(route)
+        failures.containsKey(route) && !failsCopies
             ? "{}"
             : switch (route) {
               case "POST /orders" -> take(Json.parse(request.body()));
@@ -344,15 +444,27 @@ class WhoseFaultTest {
                       .collect(Collectors.joining(",", "{'results': [", "]}"));
               case "POST /enquiries" ->
                   Json.parse(request.body())
-                      .list("attempts", each -> fateOf(each.text("attempt")))
+                      .list(
+                          "attempts",
+                          each ->
+                              fence(each.text("attempt"), Json.parse(request.body()).bool("fence")))
                       .stream()
                       .collect(Collectors.joining(",", "{'results': [", "]}"));
               case "GET /orders" -> fateOf(request.path().replaceAll(".*attempt=", ""));
               case "GET /returns" -> "{'references': [], 'next': '0'}";
               default -> "{'status': 'not_seen'}";
             };
-    return new HttpResult.Answered(
-        Response.json(failures.getOrDefault(route, 200), body.replace('\'', '"').getBytes(UTF_8)));
+    int status = failures.getOrDefault(route, 200);
+    String said =
+        status == 200 ? body : status == 503 ? "{'reason': 'not_taken', 'detail': 'down'}" : "{}";
+    return new HttpResult.Answered(Response.json(status, said.replace('\'', '"').getBytes(UTF_8)));
+  }
+
+  private String fence(String attempt, boolean wanted) {
+    if (wanted) {
+      fates.putIfAbsent(attempt, "{'status': 'fenced'}");
+    }
+    return fateOf(attempt);
   }
 
   private String take(JsonValue transfer) {

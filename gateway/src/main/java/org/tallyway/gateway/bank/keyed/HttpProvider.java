@@ -32,7 +32,7 @@ public final class HttpProvider implements Provider {
   private final String path;
   private final Supplier<String> token;
   private final Terms terms;
-  private final boolean trusts429;
+  private final boolean neverResent;
 
   public HttpProvider(
       HttpClient http,
@@ -40,8 +40,8 @@ public final class HttpProvider implements Provider {
       String name,
       Supplier<String> token,
       Terms terms,
-      boolean trusts429) {
-    this.trusts429 = trusts429;
+      boolean neverResent) {
+    this.neverResent = neverResent;
     this.http = http;
     this.url = url;
     this.token = token;
@@ -55,8 +55,8 @@ public final class HttpProvider implements Provider {
   }
 
   @Override
-  public boolean limitsAreProof() {
-    return trusts429;
+  public boolean isNeverResent() {
+    return neverResent;
   }
 
   @Override
@@ -118,7 +118,7 @@ public final class HttpProvider implements Provider {
   public static Word failureOf(HttpResult result, long utcMillis) {
     return switch (result) {
       case HttpResult.NotSent(String why) ->
-          new Word.NotTaken("could not be reached (" + why + ")");
+          new Word.NotTaken("could not be reached (" + why + ")", true);
       case HttpResult.Unknown(String why) -> new Word.Unknown("did not answer (" + why + ")");
       case HttpResult.Answered(Response response) -> {
         int status = response.status();
@@ -128,6 +128,9 @@ public final class HttpProvider implements Provider {
         String why = "answered HTTP " + status;
         if (HttpBank.deniesTheKey(response)) {
           yield new Word.Denied(why);
+        }
+        if (status == 400 || status == 404) {
+          yield new Word.Unrecognised(why);
         }
         yield HttpBank.saysNotTaken(response) ? new Word.NotTaken(why) : new Word.Unknown(why);
       }

@@ -5,10 +5,12 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.tallyway.client.payout.Priority;
 import org.tallyway.gateway.bank.Attempt;
 import org.tallyway.gateway.bank.BackOffs;
@@ -39,11 +41,15 @@ import org.tallyway.spend.PayerRule;
  * or ruled on, its age must also pass by this machine's own, which counts a sleep.
  */
 public final class KeyedBank implements Bank, Resends {
-  private static final Word NO_TURN = new Word.NotTaken("was given no turn");
+  private static final Word NO_TURN = new Word.NotTaken("was given no turn", true);
   private static final Attempt NOBODYS = new Attempt("TW-PROBE", 0);
   private static final Duration BETWEEN_LISTS_OF_RETURNS = Duration.ofSeconds(10);
   private static final Duration BETWEEN_CHECKS_OF_RIGHTS = Duration.ofMinutes(1);
   private static final Duration WAIT_FOR_BOARD = Duration.ofMinutes(1);
+
+  /** A provider that fails look-ups just as it failed a transfer is sent no other for this long. */
+  private static final Duration BETWEEN_DOUBTFUL_TRIALS = Duration.ofMinutes(5);
+
   private static final String LIST_RETURNS = "list the money that came back";
 
   /** A gateway with a small share of the limit would otherwise use all of it on those lists. */
@@ -56,6 +62,8 @@ public final class KeyedBank implements Bank, Resends {
     void take(Loop loop, Priority priority, Consumer<Boolean> mayLeave);
   }
 
+  private record Failure(Word word, long at) {}
+
   private final Loop loop;
   private final Provider provider;
   private final Standing standing;
@@ -66,6 +74,9 @@ public final class KeyedBank implements Bank, Resends {
   private final Refusals refusals;
   private boolean troubled;
   private long enquiries;
+
+  /** Of the last transfer, if that was left in doubt. */
+  private @Nullable Failure lastFailure;
 
   public KeyedBank(Loop loop, Provider provider, Standing standing, int requestsAtOnce) {
     capacity = new Capacity(requestsAtOnce, 1);
@@ -312,29 +323,68 @@ public final class KeyedBank implements Bank, Resends {
     if (word.equals(NO_TURN)) {
       return;
     }
-    troubled = word instanceof Word.NotTaken || word instanceof Word.Unknown;
+    troubled =
+        word instanceof Word.NotTaken || word instanceof Word.Unknown || repeatsLastFailure(word);
     switch (word) {
       case Word.Executed _, Word.Pending _, Word.NotFound _ -> {}
       case Word.Rejected _, Word.Refused _, Word.NoFunds _ -> {}
       case Word.Returned _ -> tellOfReturn(reference);
-      case Word.Denied(String why) -> troubles.note(why);
+      case Word.Denied denied -> troubles.note(denied.why());
+      case Word.Unrecognised(String why) -> {
+        if (!reference.equals(NOBODYS.reference())) {
+          troubles.note(why);
+        }
+      }
       case Word.Limited(Duration pause) -> standing.requests.pause(pause, loop.nanoTime());
-      case Word.NotTaken(String why) -> troubles.note(why);
+      case Word.NotTaken notTaken -> troubles.note(notTaken.why());
       case Word.Unknown(String why) -> troubles.note(why);
     }
   }
 
-  /** Holds only if nobody else has sent the key. If anybody may have, the ledger ignores it. */
+  /**
+   * A key may lack only the right to look up, and a provider may call an unknown transfer a bad
+   * request. Neither is trouble unless transfers fail alike, when each trial would leave a doubt.
+   */
+  private boolean repeatsLastFailure(Word word) {
+    return lastFailure != null
+        && lastFailure.word().equals(word)
+        && (word instanceof Word.Denied
+            || (word instanceof Word.Unrecognised && !hasListedSince(lastFailure.at())))
+        && loop.nanoTime() - lastFailure.at() < BETWEEN_DOUBTFUL_TRIALS.toNanos();
+  }
+
+  /** A list of returns shows that the address is right. */
+  private boolean hasListedSince(long nanos) {
+    return standing.listedAt.orElse(nanos) - nanos > 0;
+  }
+
+  /**
+   * Whether a word that nothing was done may be about a proxy's copy of a request that was paid.
+   */
+  private boolean mayBeOfACopy(Word word) {
+    return !provider.isNeverResent()
+        && switch (word) {
+          case Word.NotTaken notTaken -> !notTaken.ofEveryCopy();
+          case Word.Denied denied -> !denied.ofEveryCopy();
+          case Word.Limited _ -> true;
+          default -> false;
+        };
+  }
+
+  /** Holds only if no other gateway has sent the key. If any may have, the ledger ignores it. */
   private BankAnswer ofTransfer(Transfer transfer, Word word) {
-    if (word instanceof Word.Limited && !provider.limitsAreProof()) {
-      return BankAnswer.UNKNOWN;
-    }
+
     Decision decision = transfer.decision();
-    BankAnswer answer =
+    BankAnswer ofOneCopy =
         answerTo(
             transfer.attempt(),
             word,
             (fault, said) -> refusals.ofTransfer(decision, fault, said, loop.nanoTime()));
+    BankAnswer answer = mayBeOfACopy(word) ? BankAnswer.UNKNOWN : ofOneCopy;
+    if (!word.equals(NO_TURN)) {
+      lastFailure = answer == BankAnswer.UNKNOWN ? new Failure(word, loop.nanoTime()) : null;
+      troubled |= repeatsLastFailure(word);
+    }
     if (answer == BankAnswer.EXECUTED) {
       refusals.accepted(decision, loop.nanoTime());
     } else if (answer == BankAnswer.PENDING || answer == BankAnswer.UNKNOWN) {
@@ -347,7 +397,9 @@ public final class KeyedBank implements Bank, Resends {
   }
 
   private BankAnswer ofLookUp(Attempt attempt, Word word) {
-    if (word instanceof Word.NotFound || word instanceof Word.Denied) {
+    if (word instanceof Word.NotFound
+        || word instanceof Word.Denied
+        || word instanceof Word.Unrecognised) {
       standing.missed.failed(unshared(attempt), loop.nanoTime());
     }
     if (word instanceof Word.Denied) {
@@ -375,9 +427,9 @@ public final class KeyedBank implements Bank, Resends {
       case Word.Refused(String code, String words, var _) ->
           refusal(attempt, Fault.of(code), code, words, judge);
       case Word.NoFunds _ -> judge.apply(Fault.FUNDS, "the funding account is short");
-      case Word.Denied(String why) -> judge.apply(Fault.PAYER, "it " + why);
+      case Word.Denied denied -> judge.apply(Fault.PAYER, "it " + denied.why());
       case Word.NotTaken _, Word.Limited _ -> BankAnswer.NOT_EXECUTED;
-      case Word.Unknown _ -> BankAnswer.UNKNOWN;
+      case Word.Unrecognised _, Word.Unknown _ -> BankAnswer.UNKNOWN;
     };
   }
 
@@ -402,7 +454,8 @@ public final class KeyedBank implements Bank, Resends {
           case Word.Refused refused -> refused.kept();
           case Word.NoFunds noFunds -> noFunds.kept();
           case Word.Executed _, Word.Returned _, Word.Pending _, Word.NotFound _ -> false;
-          case Word.NotTaken _, Word.Denied _, Word.Limited _, Word.Unknown _ -> false;
+          case Word.NotTaken _, Word.Denied _, Word.Limited _ -> false;
+          case Word.Unrecognised _, Word.Unknown _ -> false;
         };
     return KeyRule.holdsForAll(ofOneRequest.word(), kept) ? ofOneRequest : BankAnswer.UNKNOWN;
   }
@@ -434,6 +487,7 @@ public final class KeyedBank implements Bank, Resends {
     Consumer<Provider.Returns> next =
         page -> {
           refusals.noteRight(LIST_RETURNS, false);
+          standing.listedAt = OptionalLong.of(loop.nanoTime());
           page.references().forEach(this::tellOfReturn);
           page.parts().forEach(this::tellOfPart);
           listReturns(page.next(), page.more() ? Duration.ZERO : betweenLists());

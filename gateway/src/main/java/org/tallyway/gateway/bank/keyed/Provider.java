@@ -51,11 +51,11 @@ public interface Provider {
   }
 
   /**
-   * Whether {@link Word.Limited} proves that no copy of the request was acted on. It does not if a
-   * proxy may have sent it twice.
+   * Whether nothing on the way ever sends a request twice. Otherwise a request that was turned away
+   * may be a proxy's copy of one that was paid.
    */
-  default boolean limitsAreProof() {
-    return true;
+  default boolean isNeverResent() {
+    return false;
   }
 
   /**

@@ -33,6 +33,9 @@ public final class Standing {
 
   final BackOffs<Attempt> resent = new BackOffs<>(FIRST_WAIT, LONGEST_WAIT);
 
+  /** When the provider last gave a list of returns. */
+  volatile OptionalLong listedAt = OptionalLong.empty();
+
   /** The returns that the ledger has yet to record. */
   final Set<String> untoldReturns = new ConcurrentSkipListSet<>();
 

@@ -42,18 +42,36 @@ public sealed interface Word {
    * This request never left, or was turned away at the door.
    *
    * @param why completes a sentence that begins with the bank's name
+   * @param ofEveryCopy whether that holds even if a proxy resends, as when the request never left
    */
-  record NotTaken(String why) implements Word {}
+  record NotTaken(String why, boolean ofEveryCopy) implements Word {
+    public NotTaken(String why) {
+      this(why, false);
+    }
+  }
 
   /**
    * The same, because the payer's key is wrong or lacks the right.
    *
    * @param why as for {@link NotTaken}
+   * @param ofEveryCopy as for {@link NotTaken}
    */
-  record Denied(String why) implements Word {}
+  record Denied(String why, boolean ofEveryCopy) implements Word {
+    public Denied(String why) {
+      this(why, false);
+    }
+  }
 
   /** The same, because of a rate limit. */
   record Limited(Duration pause) implements Word {}
+
+  /**
+   * The provider does not know what was asked for. That proves nothing of a payment: it may be its
+   * way to say that a look-up found nothing, or the address may be wrong.
+   *
+   * @param why as for {@link NotTaken}
+   */
+  record Unrecognised(String why) implements Word {}
 
   /**
    * No usable answer came.

@@ -26,7 +26,7 @@ public final class StripeAccount {
   private static final Duration REVIEW = Duration.ofMillis(250);
   private static final Duration PAUSE_AFTER_FAILURE = Duration.ofSeconds(1);
 
-  private record Known(String key, String rail) {}
+  private record Known(String key, String rail, boolean invalid) {}
 
   private final HttpClient http;
   private final URI url;
@@ -59,10 +59,19 @@ public final class StripeAccount {
     return now == null ? newestKey.get() : now.key();
   }
 
+  /**
+   * Whether Stripe has just said that it does not know this key. A transfer that it denied would be
+   * in doubt on a rail that no other key opens.
+   */
+  public boolean isInvalid(String key) {
+    Known now = known;
+    return now != null && now.invalid() && now.key().equals(key);
+  }
+
   private void review() {
     String key = newestKey.get();
     Known now = known;
-    if (now != null && now.key().equals(key)) {
+    if (now != null && now.key().equals(key) && !now.invalid()) {
       http.loop().schedule(REVIEW, this::review);
       return;
     }
@@ -70,7 +79,11 @@ public final class StripeAccount {
         Request.get(url, "/v1/account", Bank.PATIENCE).withToken(key),
         result -> {
           if (result instanceof HttpResult.Answered(Response response) && isLasting(response)) {
-            known = new Known(key, name + " " + accountIn(response).orElse(standInFor(key)));
+            known =
+                new Known(
+                    key,
+                    name + " " + accountIn(response).orElse(standInFor(key)),
+                    response.status() == 401);
           } else {
             troubles.note("did not say which account its key opens, so that key is not used yet");
           }

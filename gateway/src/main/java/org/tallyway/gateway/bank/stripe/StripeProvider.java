@@ -2,6 +2,7 @@ package org.tallyway.gateway.bank.stripe;
 
 import com.stripe.Stripe;
 import com.stripe.StripeClient;
+import com.stripe.exception.IdempotencyException;
 import com.stripe.exception.InvalidRequestException;
 import com.stripe.exception.StripeException;
 import com.stripe.model.Event;
@@ -21,6 +22,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.tallyway.gateway.bank.Attempt;
@@ -49,9 +51,10 @@ public final class StripeProvider implements Provider {
 
   private static final Pattern ACCOUNT = Pattern.compile("acct_[A-Za-z0-9]+");
   private static final Word IN_TEST_MODE =
-      new Word.Denied("is in test mode with this key, and the option test_mode is not set");
+      new Word.Denied("is in test mode with this key, and the option test_mode is not set", true);
   private static final Word NOT_IN_TEST_MODE =
-      new Word.Denied("has a live key, and the option test_mode is set");
+      new Word.Denied("has a live key, and the option test_mode is set", true);
+  private static final Word INVALID_KEY = new Word.Denied("does not know the key", true);
 
   /** Stripe counts these in other units than ISO 4217 does. */
   private static final Set<String> OTHER_UNITS = Set.of("ISK", "MGA", "UGX");
@@ -59,6 +62,12 @@ public final class StripeProvider implements Provider {
   static {
     Stripe.enableTelemetry = false;
   }
+
+  /**
+   * @param testMode whether a transfer in Stripe's test mode, which moves no money, counts as paid
+   * @param neverResent see {@link Provider#isNeverResent}
+   */
+  public record Options(boolean testMode, boolean neverResent) {}
 
   private interface Call<T> {
     T make(V1Services stripe) throws StripeException;
@@ -86,22 +95,27 @@ public final class StripeProvider implements Provider {
   private final Supplier<String> rail;
   private final Supplier<String> secretKey;
 
+  private final Predicate<String> isInvalid;
   private final boolean testMode;
+  private final boolean neverResent;
 
   /** The last key that Stripe has shown to be a test key. No more transfers are sent with it. */
   private volatile String testKey = "";
 
   /**
    * @param rail see {@link StripeAccount}
-   * @param testMode whether a transfer in Stripe's test mode, which moves no money, counts as paid
+   * @param isInvalid of a secret key, with which no transfer is then sent
    */
   public StripeProvider(
       HttpClient http,
       URI url,
       Supplier<String> rail,
       Supplier<String> secretKey,
-      boolean testMode) {
-    this.testMode = testMode;
+      Predicate<String> isInvalid,
+      Options options) {
+    this.isInvalid = isInvalid;
+    testMode = options.testMode();
+    neverResent = options.neverResent();
     this.http = http;
     this.url = URI.create(url.toString().replaceAll("/$", ""));
     this.rail = rail;
@@ -111,6 +125,11 @@ public final class StripeProvider implements Provider {
   @Override
   public Terms terms() {
     return new Terms(rail.get(), Set.of(Kind.PAY), KEY_LIFE);
+  }
+
+  @Override
+  public boolean isNeverResent() {
+    return neverResent;
   }
 
   @Override
@@ -139,6 +158,10 @@ public final class StripeProvider implements Provider {
     RequestOptions key =
         RequestOptions.builder().setIdempotencyKey(Provider.keyOf(transfer.attempt())).build();
     String secret = secretKey.get();
+    if (isInvalid.test(secret)) {
+      http.loop().execute(() -> done.accept(INVALID_KEY));
+      return;
+    }
     if (testMode ? secret.contains("_live_") : secret.equals(testKey)) {
       http.loop().execute(() -> done.accept(testMode ? NOT_IN_TEST_MODE : IN_TEST_MODE));
       return;
@@ -249,7 +272,7 @@ public final class StripeProvider implements Provider {
   }
 
   private static Word ofQuestion(Word failure) {
-    return failure instanceof Word.Refused ? new Word.Unknown("refused a look-up") : failure;
+    return failure instanceof Word.Refused ? new Word.Unrecognised("refused a look-up") : failure;
   }
 
   private <T> void call(
@@ -279,6 +302,9 @@ public final class StripeProvider implements Provider {
 
   /** Stripe keeps only some refusals under their keys, and shows which by replaying them. */
   private Word failureOf(Exception failure, HttpResult result) {
+    if (failure instanceof IdempotencyException) {
+      return new Word.Unknown("has another request under this key");
+    }
     if (!(result instanceof HttpResult.Answered(Response response)
         && failure instanceof InvalidRequestException refusal
         && response.status() == 400)) {

@@ -60,6 +60,17 @@ class StripeAccountTest {
     assertThat(railWith("one")).isEqualTo(first);
   }
 
+  @Test
+  void aKeyThatStripeDoesNotKnowIsInvalidOnlyWhileItSaysSo() {
+    String old = railWith("one");
+    status = 401;
+    var _ = railWith("two");
+    assertThat(account.isInvalid("two")).isTrue();
+    status = 200;
+    assertThat(railWith("two")).isEqualTo(old);
+    assertThat(account.isInvalid("two")).isFalse();
+  }
+
   private String railWith(String newKey) {
     key = newKey;
     clock.runFor(Duration.ofSeconds(2));

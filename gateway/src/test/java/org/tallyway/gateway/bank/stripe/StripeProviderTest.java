@@ -28,7 +28,13 @@ class StripeProviderTest {
       HttpClient.open(loops.newLoop("stripe"), HttpClient.Settings.DEFAULT);
   private volatile String secret = StripeStandIn.SECRET;
   private Provider provider =
-      new StripeProvider(http, stripe.url(), () -> "stripe", () -> secret, false);
+      new StripeProvider(
+          http,
+          stripe.url(),
+          () -> "stripe",
+          () -> secret,
+          "revoked"::equals,
+          new StripeProvider.Options(false, false));
 
   @AfterEach
   void stop() {
@@ -134,13 +140,27 @@ class StripeProviderTest {
     assertThat(stripe.requests).hasValue(1);
     assertThat(lookUp()).isInstanceOf(Word.Denied.class);
 
-    provider = new StripeProvider(http, stripe.url(), () -> "stripe", () -> secret, true);
+    provider =
+        new StripeProvider(
+            http,
+            stripe.url(),
+            () -> "stripe",
+            () -> secret,
+            _ -> false,
+            new StripeProvider.Options(true, false));
     assertThat(List.of(send(), lookUp())).containsOnly(new Word.Executed());
   }
 
   @Test
   void aLiveKeyIsNotUsedInTestMode() {
-    provider = new StripeProvider(http, stripe.url(), () -> "stripe", () -> "rk_live_madeup", true);
+    provider =
+        new StripeProvider(
+            http,
+            stripe.url(),
+            () -> "stripe",
+            () -> "rk_live_madeup",
+            _ -> false,
+            new StripeProvider.Options(true, false));
     assertThat(send()).isInstanceOf(Word.Denied.class);
     assertThat(stripe.requests).hasValue(0);
   }
@@ -184,5 +204,15 @@ class StripeProviderTest {
   void onlyAStripeAccountIsCarried() {
     assertThat(provider.obstacleTo(decision("acct_1Nv0"))).isEmpty();
     assertThat(provider.obstacleTo(decision("A1"))).isPresent();
+  }
+
+  @Test
+  void onlyAKeyThatWasKnownToBeInvalidShowsThatNoCopyWasPaid() {
+    secret = "revoked";
+    assertThat(send()).isEqualTo(new Word.Denied("does not know the key", true));
+    assertThat(stripe.requests).hasValue(0);
+    secret = "expired";
+    assertThat(send()).isEqualTo(new Word.Denied("answered HTTP 401", false));
+    assertThat(provider.isNeverResent()).isFalse();
   }
 }

@@ -118,12 +118,16 @@ public final class Cast {
     }
 
     public Signed<Seal> seal() {
+      return seal(CountsTree.EMPTY_ROOT);
+    }
+
+    public Signed<Seal> seal(Hash countsRoot) {
       return Signed.sign(
           new Seal(
               window.lane(),
               window.window(),
               Frontier.of(leaves.size(), tree),
-              CountsTree.EMPTY_ROOT),
+              countsRoot),
           genesis,
           signing);
     }

@@ -49,7 +49,7 @@ record DemandRules(BoardState state, Genesis genesis, Allowance allowance, Evide
                   id,
                   OpenDemand.confirmed(
                       demand,
-                      state.bondNumber(),
+                      precedents.bondFor(demand),
                       sealedWindows,
                       state.timeMs(),
                       state.height(),
@@ -91,8 +91,7 @@ record DemandRules(BoardState state, Genesis genesis, Allowance allowance, Evide
                 id, new Evidence.ReceiptContradictsSeal(part, Optional.of(leaves.proof())));
           }
           if (isConfession && answer instanceof Answer.Leaves(int lane, long window, var proof)) {
-            evidence.convictThrough(
-                id, new Evidence.MalformedLeaf(new Witness.SealedLeaf(lane, window, proof)));
+            evidence.convictOfSealed(id, new Witness.SealedLeaf(lane, window, proof));
           }
           state.dockets().answer(id, answer, state.timeMs());
           allowance.release(open.demand());

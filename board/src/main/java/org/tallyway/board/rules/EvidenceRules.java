@@ -1,5 +1,6 @@
 package org.tallyway.board.rules;
 
+import org.tallyway.protocol.evidence.Witness;
 import static org.tallyway.protocol.wire.InvalidException.require;
 
 import java.util.Optional;
@@ -29,6 +30,9 @@ record EvidenceRules(BoardState state, Genesis genesis) {
       return Ruling.REPEATED;
     }
     Conviction conviction = judge(report.evidence());
+    require(
+        !new Precedents(state).revivesLostBond(report.evidence(), conviction.charge()),
+        "only a sealed leaf from under a forfeited bond counts against a later one");
     // A reward for reporting itself would give the operator part of its bond back.
     boolean isConfession =
         state.level() >= Level.SECOND && genesis.operator().account().equals(report.reporter());
@@ -53,6 +57,19 @@ record EvidenceRules(BoardState state, Genesis genesis) {
   /** Convicts on evidence that a demand brought to light, and closes the demand with it. */
   void convictThrough(Hash demandId, Evidence evidence) {
     state.dockets().convict(demandId, convict(evidence));
+  }
+
+  /**
+   * Closes a range demand with a conviction that shows the asker the sealed leaf. One that rests on
+   * a receipt for the slot does not, but has taken the window's bond already.
+   */
+  void convictOfSealed(Hash demandId, Witness.SealedLeaf leaf) {
+    var evidence = new Evidence.MalformedLeaf(leaf);
+    long index = convict(evidence);
+    boolean showsLeaf =
+        state.convictions().get(index).evidence()
+            instanceof Evidence.MalformedLeaf(Witness.SealedLeaf _);
+    state.dockets().convict(demandId, showsLeaf ? index : sentence(judge(evidence), null));
   }
 
   BoardFacts factsFor(Evidence evidence) {

@@ -1,5 +1,7 @@
 package org.tallyway.board.rules;
 
+import org.tallyway.protocol.evidence.Witness;
+import org.tallyway.protocol.evidence.Charge;
 import java.util.Optional;
 import java.util.function.Predicate;
 import org.tallyway.board.state.BoardState;
@@ -58,12 +60,40 @@ public record Precedents(BoardState state) {
         .filter(docket -> state.level() < Level.SECOND || !givesWay(docket));
   }
 
+  /** The bond that backs a demand filed now. An entry that has cost a bond costs no other. */
+  long bondFor(Demand demand) {
+    return Misdeeds.ofMissingEntry(demand)
+        .flatMap(state::convictionOf)
+        .filter(index -> index < state.convictions().size())
+        .map(index -> state.convictions().get(index).charge().bond())
+        .orElse(state.bondNumber());
+  }
+
+  /**
+   * Whether the evidence holds a later bond to a count or a receipt from under a forfeited one.
+   * That may be the very falsehood which the operator has paid for, and must now put right. If it
+   * is true, a sealed leaf shows the same.
+   */
+  boolean revivesLostBond(Evidence evidence, Charge charge) {
+    Optional<Witness> earlier =
+        switch (evidence) {
+          case Evidence.CountTooLow(_, Witness higher) -> Optional.of(higher);
+          case Evidence.OrdinalMisuse(Witness.OfLeaf first, _) -> Optional.of(first);
+          default -> Optional.empty();
+        };
+    return earlier
+        .filter(witness -> !(witness instanceof Witness.SealedLeaf))
+        .flatMap(witness -> state.window(witness.lane(), witness.window()).reservation())
+        .filter(window -> window.bond() <= state.lostBond() && state.lostBond() < charge.bond())
+        .isPresent();
+  }
+
   private boolean givesWay(Docket docket) {
     if (docket.conviction().isPresent() && strayReceiptIn(docket.demand().demand()).isPresent()) {
       return true;
     }
     boolean newerBondStands =
-        docket.demand().bond() < state.bondNumber() && state.treasury().bond() > 0;
+        docket.demand().bond() < bondFor(docket.demand().demand()) && state.treasury().bond() > 0;
     return newerBondStands
         && (docket.isOpen()
             || docket

@@ -179,7 +179,21 @@ public final class BoardState implements BoardFacts {
             ? List.of(conviction.evidence().caseId())
             : Misdeeds.settledBy(conviction);
     ids.forEach(id -> draft.put(Table.CASES.key(id), place.toBytes()));
+    if (level >= Level.THIRD && conviction.forfeited() > 0) {
+      Wire bond = out -> out.number(conviction.charge().bond());
+      draft.put(Table.LOST_BOND.key(0), bond.toBytes());
+      conviction
+          .facts()
+          .demand()
+          .flatMap(missed -> Misdeeds.ofMissingEntry(missed.demand()))
+          .ifPresent(id -> draft.put(Table.CASES.key(id), place.toBytes()));
+    }
     return index;
+  }
+
+  /** The number of the last bond that was forfeited at the third level, or 0. */
+  public long lostBond() {
+    return draft.find(Table.LOST_BOND.key(0), Decoder::number).orElse(0L);
   }
 
   /** The id of the shard's first founding. It may be later than this state's head. */

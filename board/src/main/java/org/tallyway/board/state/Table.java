@@ -27,7 +27,9 @@ enum Table {
   /** A lane to its newest tenure. */
   TENURES,
   /** The one list of {@link RetiredKey}s. */
-  RETIRED_KEYS;
+  RETIRED_KEYS,
+  /** The number of the last bond that was forfeited at the third level. */
+  LOST_BOND;
 
   byte[] key(long number) {
     return start().i64(number).toArray();

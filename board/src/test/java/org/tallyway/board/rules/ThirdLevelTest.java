@@ -1,5 +1,6 @@
 package org.tallyway.board.rules;
 
+import org.tallyway.protocol.evidence.Witness;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -128,6 +129,26 @@ class ThirdLevelTest {
     chain.send(WriteKind.DEMANDS, cast.byUnion(beside));
     assertThat(chain.send(WriteKind.ANSWERS, leafFor(beside, window, 2)))
         .contains("not the answer");
+  }
+
+  @Test
+  void aSignedLeafThatWasConvictedFirstDoesNotHideTheSealedOne() {
+    Cast.Filled window = spoiledWindow(Level.THIRD);
+    chain.report(new Evidence.MalformedLeaf(new Witness.SignedLeaf(window.receipt(2))));
+    chain.order(POST);
+
+    for (int count = 3; count <= 4; count++) {
+      var range = new Demand.Range(0, 0, count);
+      chain.send(WriteKind.DEMANDS, cast.byUnion(range));
+      chain.send(WriteKind.ANSWERS, leafFor(range, window, 2));
+      assertThat(chain.state().dockets().find(range.id()).orElseThrow().conviction()).contains(1L);
+    }
+
+    assertThat(chain.convictions())
+        .extracting(Conviction::forfeited)
+        .containsExactly(Cast.BOND, 0L);
+    assertThat(((Evidence.MalformedLeaf) chain.convictions().getLast().evidence()).leaf())
+        .isInstanceOf(Witness.SealedLeaf.class);
   }
 
   @Test

@@ -95,7 +95,7 @@ public final class ReplyChecks {
       return id.equals(demand.id());
     }
     if (demand instanceof Demand.Range asked) {
-      return conviction.evidence() instanceof Evidence.MalformedLeaf(var leaf)
+      return conviction.evidence() instanceof Evidence.MalformedLeaf(Witness.SealedLeaf leaf)
           && asked.holds(leaf.lane(), leaf.slot());
     }
     return demand instanceof Demand.Inclusion(PublicPart part)

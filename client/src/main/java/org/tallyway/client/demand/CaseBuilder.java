@@ -94,6 +94,8 @@ public final class CaseBuilder {
   public void compare(PublicPart part, WindowProof sealed) {
     if (!sealed.only().leaf().equals(part.leafBytes())) {
       add(new Evidence.ReceiptContradictsSeal(part, Optional.of(sealed)));
+    } else {
+      add(new Witness.SealedLeaf(part.lane(), part.window(), sealed));
     }
   }
 
@@ -125,7 +127,8 @@ public final class CaseBuilder {
     long counted = count.proof().count();
     leaves.getOrDefault(new Subject(count.lane(), count.proof().tag()), List.of()).stream()
         .filter(leaf -> leaf.window() <= count.window() && leaf.leaf().ordinal() > counted)
-        .findFirst()
+        // Unlike a receipt, a sealed leaf counts against every later bond.
+        .min(Comparator.comparing(leaf -> leaf instanceof Witness.SignedLeaf))
         .ifPresent(higher -> add(new Evidence.CountTooLow(count, higher)));
   }
 }

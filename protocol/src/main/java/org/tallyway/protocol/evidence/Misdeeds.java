@@ -1,5 +1,8 @@
 package org.tallyway.protocol.evidence;
 
+import org.tallyway.protocol.wire.Decoder;
+import org.tallyway.protocol.demand.Demand;
+import java.util.Optional;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
@@ -29,6 +32,19 @@ public final class Misdeeds {
         conviction.facts().windows().stream()
             .anyMatch(
                 cited -> cited.window() == charge.window() && cited.reservation().isPresent()));
+  }
+
+  /**
+   * Equal for all demands for one entry, whichever seal they name. Empty for a demand that only a
+   * count can answer, since a count is always to be had.
+   */
+  public static Optional<Hash> ofMissingEntry(Demand demand) {
+    return demand instanceof Demand.NthEntry(int lane, Hash tag, long ordinal, _)
+            && ordinal < Decoder.MAX_NUMBER
+        ? Optional.of(
+            Domain.CASE.hash(
+                new Encoder().u8(0xfd).number(lane).put(tag).number(ordinal).toArray()))
+        : Optional.empty();
   }
 
   private static List<Hash> ids(Evidence evidence, boolean byWindow) {

@@ -1,5 +1,13 @@
 package org.tallyway.board;
 
+import org.tallyway.client.board.BoardClient;
+import org.tallyway.client.board.Certified;
+import org.tallyway.client.board.wire.BoardCalls;
+import org.tallyway.runtime.rpc.RpcResult;
+import org.tallyway.client.board.wire.BoardTransport;
+import org.tallyway.protocol.board.Certificate;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -66,5 +74,30 @@ class TenuresTest {
   private CompletableFuture<Progress> bid(Tenure tenure, long closed, long granted) {
     return rig.client.tenure(
         Signed.sign(new TenureBid(0, tenure, closed, granted), rig.cast.genesis, rig.cast.signing));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void oneNodeAloneNeitherRefusesABidNorConfirmsItAgainstAnother(boolean confirms) {
+    Certificate certificate = rig.await(rig.client.status(0, false)).certificate();
+    List<Progress> replies =
+        confirms
+            ? List.of(new Progress.Confirmed(), new Progress.Refused("no"))
+            : List.of(new Progress.Refused("no"));
+    BoardTransport few =
+        (node, _, _, done) ->
+            done.accept(
+                node < replies.size()
+                    ? new RpcResult.Reply(
+                        BoardCalls.TENURE
+                            .answered()
+                            .toBytes(new Certified<>(certificate, replies.get(node))))
+                    : new RpcResult.NotDone("down"));
+    var bid = Signed.sign(new TenureBid(0, LANE, 0, 0), rig.cast.genesis, rig.cast.signing);
+
+    Progress verdict =
+        rig.clock.await(new BoardClient(rig.cast.genesis, rig.loop, few, () -> 0).tenure(bid));
+
+    assertThat(verdict).isEqualTo(new Progress.Overloaded());
   }
 }

@@ -16,8 +16,9 @@ import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.rpc.RpcResult;
 
 /**
- * Puts one bid to every board node. No certificate covers the replies, so the commonest counts. It
- * needs no quorum, since a lane that can reach one node must be able to seal.
+ * Puts one bid to every board node. No certificate covers the replies, so the commonest counts,
+ * if two nodes gave it. A confirmation that is the only reply counts too, since a lane that can
+ * reach one node must be able to seal.
  */
 final class TenurePoll {
   private final CompletableFuture<Progress> verdict = new CompletableFuture<>();
@@ -48,9 +49,14 @@ final class TenurePoll {
 
   private void close() {
     commonest()
+        .map(reply -> isBelieved(reply) ? reply : new Progress.Overloaded())
         .ifPresentOrElse(
             verdict::complete,
             () -> verdict.completeExceptionally(new BoardUnreachableException("no node answered")));
+  }
+
+  private boolean isBelieved(Progress reply) {
+    return votesFor(reply) > 1 || replies.equals(List.of(new Progress.Confirmed()));
   }
 
   private Optional<Progress> commonest() {

@@ -136,6 +136,13 @@ public final class BoardRig {
     nodes.get(node).start();
   }
 
+  /** Lets a long time pass in which no node does anything. */
+  public void sleep(Duration time) {
+    nodes.forEach(node -> node.loop().pause());
+    clock.runFor(time);
+    nodes.forEach(node -> node.loop().resume());
+  }
+
   /** These nodes hear and tell nobody anything. */
   public void silence(int... nodes) {
     List<String> silent = IntStream.of(nodes).mapToObj(NAMES::get).toList();

@@ -123,11 +123,7 @@ public final class Cast {
 
     public Signed<Seal> seal(Hash countsRoot) {
       return Signed.sign(
-          new Seal(
-              window.lane(),
-              window.window(),
-              Frontier.of(leaves.size(), tree),
-              countsRoot),
+          new Seal(window.lane(), window.window(), Frontier.of(leaves.size(), tree), countsRoot),
           genesis,
           signing);
     }

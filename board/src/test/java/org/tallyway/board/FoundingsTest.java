@@ -71,7 +71,8 @@ class FoundingsTest {
             out.number(0)
                 .choice(WriteKind.FOUNDINGS)
                 .list(List.of(Bytes.wrap(SECOND.toBytes())), Encoder::bytes);
-    for (String method : List.of("board.offer-operator", "board.offer-public")) {
+    for (String method :
+        List.of("board.offer-operator", "board.offer-public", "board.offer-node")) {
       assertThat(rig.callAs(1, 0, RpcMethod.of(method), relayed).toString())
           .contains("only a ledger node");
       assertThat(rig.call(Role.BOARD, 0, RpcMethod.of(method), relayed).toString())

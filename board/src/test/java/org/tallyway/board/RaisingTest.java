@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tallyway.protocol.genesis.Timing;
 import org.tallyway.protocol.wire.Level;
 
@@ -24,5 +26,45 @@ class RaisingTest {
     rig.clock.runFor(Duration.ofSeconds(3));
     assertThat(rig.nodes).allMatch(node -> node.store().head().level() == Level.THIRD);
     assertThat(rig.leader()).as("no election").isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 6})
+  void onePartyHoldsTheLevelBackForADayEvenIfItLeads(int holdout) {
+    BoardRig rig = withHoldouts(holdout);
+
+    passADay(rig);
+
+    assertThat(rig.committed(3).level()).isEqualTo(Level.THIRD);
+  }
+
+  @Test
+  void twoPartiesAreNeverLeftBehind() {
+    BoardRig rig = withHoldouts(5, 6);
+
+    passADay(rig);
+
+    assertThat(rig.committed(3).level()).isEqualTo(Level.SECOND);
+  }
+
+  /** They neither tell nor learn any level. */
+  private static BoardRig withHoldouts(int... parties) {
+    return new BoardRig(
+        1,
+        Timing.DEFAULT,
+        fresh -> {
+          for (int party : parties) {
+            fresh.nodes.get(party).transport =
+                rpc -> RigNode.neverCalling(RigNode.without(rpc, "board.levels"), "board.levels");
+          }
+        });
+  }
+
+  private static void passADay(BoardRig rig) {
+    rig.sleep(Duration.ofHours(23));
+    rig.clock.runFor(Duration.ofSeconds(5));
+    assertThat(rig.committed(3).level()).isEqualTo(Level.SECOND);
+    rig.sleep(Duration.ofHours(1));
+    rig.clock.runFor(Duration.ofSeconds(70));
   }
 }

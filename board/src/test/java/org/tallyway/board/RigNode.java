@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -102,16 +103,9 @@ public final class RigNode implements Storage, Disk {
 
   /** A transport on which a message of this method may be followed, 10 ms later, by another. */
   public static Rpc addingTo(Rpc rpc, RpcMethod method, Function<byte[], Optional<byte[]>> extra) {
-    return new Rpc() {
-      @Override
-      public void serve(RpcMethod served, Loop loop, Consumer<RpcRequest> handler) {
-        rpc.serve(served, loop, handler);
-      }
-
-      @Override
-      public RpcPeer connect(String node, Loop loop) {
-        RpcPeer peer = rpc.connect(node, loop);
-        InvocationHandler adding =
+    return calling(
+        rpc,
+        (peer, loop) ->
             (_, called, arguments) -> {
               if (called.getName().equals("send") && arguments[0].equals(method)) {
                 extra
@@ -121,10 +115,34 @@ public final class RigNode implements Storage, Disk {
                             loop.schedule(Duration.ofMillis(10), () -> peer.send(method, body)));
               }
               return called.invoke(peer, arguments);
-            };
+            });
+  }
+
+  /** A transport on which calls of this method go nowhere. */
+  public static Rpc neverCalling(Rpc rpc, String method) {
+    return calling(
+        rpc,
+        (peer, _) ->
+            (_, called, arguments) ->
+                called.getName().equals("call") && ((RpcMethod) arguments[0]).name().equals(method)
+                    ? null
+                    : called.invoke(peer, arguments));
+  }
+
+  private static Rpc calling(Rpc rpc, BiFunction<RpcPeer, Loop, InvocationHandler> through) {
+    return new Rpc() {
+      @Override
+      public void serve(RpcMethod served, Loop loop, Consumer<RpcRequest> handler) {
+        rpc.serve(served, loop, handler);
+      }
+
+      @Override
+      public RpcPeer connect(String node, Loop loop) {
         return (RpcPeer)
             Proxy.newProxyInstance(
-                RpcPeer.class.getClassLoader(), new Class<?>[] {RpcPeer.class}, adding);
+                RpcPeer.class.getClassLoader(),
+                new Class<?>[] {RpcPeer.class},
+                through.apply(rpc.connect(node, loop), loop));
       }
     };
   }

@@ -1,28 +1,28 @@
 package org.tallyway.board;
 
-import org.tallyway.client.board.BoardClient;
-import org.tallyway.client.board.Certified;
-import org.tallyway.client.board.wire.BoardCalls;
-import org.tallyway.runtime.rpc.RpcResult;
-import org.tallyway.client.board.wire.BoardTransport;
-import org.tallyway.protocol.board.Certificate;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tallyway.board.block.WriteKind;
 import org.tallyway.board.lead.Chain;
+import org.tallyway.client.board.BoardClient;
+import org.tallyway.client.board.Certified;
 import org.tallyway.client.board.Progress;
 import org.tallyway.client.board.WindowItem;
+import org.tallyway.client.board.wire.BoardCalls;
+import org.tallyway.client.board.wire.BoardTransport;
+import org.tallyway.protocol.board.Certificate;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.genesis.Signed;
 import org.tallyway.protocol.genesis.Timing;
 import org.tallyway.protocol.window.Tenure;
 import org.tallyway.protocol.window.TenureBid;
+import org.tallyway.runtime.rpc.RpcResult;
 
 class TenuresTest {
   private static final Tenure LANE = new Tenure(1, new Hash(1, 1, 1, 1));

@@ -54,7 +54,7 @@ class AccessTest {
           Role.BOARD,
               Map.of(
                   Role.BOARD,
-                  "board.clock board.levels board.era board.stance board.table board.blocks board.height board.insist board.copy.offer board.copy.read board.vote board.offer-operator board.offer-public",
+                  "board.clock board.levels board.era board.stance board.table board.blocks board.height board.insist board.copy.offer board.copy.read board.vote board.offer-operator board.offer-public board.offer-node",
                   Role.LOG,
                   LOG_TO_BOARD,
                   Role.LEDGER,

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.tallyway.board.assembly.Holdout;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.InvalidException;
 import org.tallyway.protocol.wire.Level;
@@ -31,6 +32,7 @@ final class LevelPoll {
   private final Rpc rpc;
   private final Loop loop;
   private final RpcMethod method;
+  private final Holdout holdout;
   private Set<String> upgraded = Set.of();
   private long roundEndsNanos;
 
@@ -39,6 +41,7 @@ final class LevelPoll {
     this.replica = replica;
     this.rpc = rpc;
     this.loop = loop;
+    holdout = new Holdout(loop::nanoTime);
     method = RpcMethod.of("group.level", Role.BOARD);
     roundEndsNanos = loop.nanoTime();
     rpc.serve(method, loop, request -> request.reply(OWN_LEVEL.toBytes()));
@@ -61,7 +64,12 @@ final class LevelPoll {
       upgraded = new HashSet<>(Set.of(self));
       members.stream().filter(node -> !node.equals(self)).forEach(node -> ask(node, upgraded));
     }
-    return !members.isEmpty() && upgraded.containsAll(members);
+    if (members.isEmpty()) {
+      return false;
+    }
+    long lagging = members.stream().filter(node -> !upgraded.contains(node)).count();
+    holdout.see(lagging);
+    return lagging <= holdout.mayLeaveBehind();
   }
 
   private void ask(String node, Set<String> round) {

@@ -84,6 +84,25 @@ class RaftBoardTest {
     assertThat(replay.finish(certificate).replayed()).isTrue();
   }
 
+  @Test
+  void aPartyThatNeverUpgradesKeepsTheFirstLevelForADayAndCanJoinLater() {
+    var rig = new BoardRig(2, Timing.DEFAULT, RaftBoardTest::continueAnOlderBoard);
+    rig.clock.runFor(Duration.ofSeconds(5));
+    rig.nodes.get(6).kill();
+
+    for (int day = 0; day < 3 && rig.committed(0).level() == Level.FIRST; day++) {
+      rig.sleep(Duration.ofDays(1));
+      rig.clock.runFor(Duration.ofSeconds(10));
+    }
+
+    assertThat(rig.committed(0).level()).isEqualTo(Level.SECOND);
+    rig.reserve(0);
+    rig.nodes.get(6).transport = UnaryOperator.identity();
+    rig.nodes.get(6).start();
+    rig.clock.runFor(Duration.ofSeconds(10));
+    assertThat(levels(rig)).containsOnly(Level.NEWEST_OF_BOARD);
+  }
+
   private static void continueAnOlderBoard(BoardRig rig) {
     Genesis genesis = rig.cast.genesis;
     var first =

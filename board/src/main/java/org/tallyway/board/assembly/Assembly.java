@@ -29,6 +29,7 @@ import org.tallyway.board.assembly.vote.Roll;
 import org.tallyway.board.assembly.vote.Tally;
 import org.tallyway.board.assembly.vote.Voting;
 import org.tallyway.board.assembly.vote.Watchdog;
+import org.tallyway.board.seat.Ration;
 import org.tallyway.board.seat.Roster;
 import org.tallyway.board.state.BoardStore;
 import org.tallyway.board.state.Head;
@@ -36,7 +37,6 @@ import org.tallyway.board.state.MissingRecordException;
 import org.tallyway.protocol.board.Status;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.InvalidException;
-import org.tallyway.protocol.wire.Level;
 import org.tallyway.replication.Administration;
 import org.tallyway.replication.GroupMarker;
 import org.tallyway.replication.Outcome;
@@ -173,10 +173,12 @@ public final class Assembly implements Ordering {
     peers.forEach((party, peer) -> peer.onDisconnect(() -> roll.hungUp(party)));
     assemblyWorld.serve(
         Stance.METHOD,
-        (party, request) -> hear(party, Decoder.parse(request.body(), Stance::decode)));
+        Ration.of(
+            loop, (party, request) -> hear(party, Decoder.parse(request.body(), Stance::decode))));
     assemblyWorld.serve(
         Tabling.METHOD,
-        (party, request) -> hear(party, Decoder.parse(request.body(), Tabling::decode)));
+        Ration.of(
+            loop, (party, request) -> hear(party, Decoder.parse(request.body(), Tabling::decode))));
     assemblyWorld.serve(
         Era.METHOD,
         (_, request) -> request.reply((decided.height() > 0 ? Era.ASSEMBLY : Era.NONE).toBytes()));
@@ -373,6 +375,7 @@ public final class Assembly implements Ordering {
     voting.enter(mandate);
     messageChecker.termBegan();
     examiner.termBegan();
+    upgrades.termBegan();
     leaveChair();
     member.termBegan();
     if (handOver != null) {
@@ -390,12 +393,7 @@ public final class Assembly implements Ordering {
     catchUp.tick();
     stanceSender.tick();
     barrier.tick();
-    if (keeper
-        .branches()
-        .filter(all -> all.store().head().level() < Level.NEWEST_OF_BOARD)
-        .isPresent()) {
-      upgrades.tick();
-    }
+    keeper.branches().ifPresent(all -> upgrades.tick(all.store().head().level()));
     if (chair != null) {
       chair.tick();
     }
@@ -531,6 +529,7 @@ public final class Assembly implements Ordering {
     boolean declinesToLead = voting.leader() == assemblyWorld.party() && !(isOwnTurn() && isFit());
     return declinesToLead
         || termRestsOnLeaver
+        || upgrades.isOverdue()
         || termEndVote.wantsAnotherLeader()
         || examiner.isObjecting()
         || member.grievance().isPresent();

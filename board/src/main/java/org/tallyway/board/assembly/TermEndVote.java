@@ -93,7 +93,7 @@ final class TermEndVote {
 
   /** With fewer than four admitted, no leader can do anything, and a roll call needs a new term. */
   boolean wantsAnotherLeader() {
-    return accused || hasGone() || hasTimedOut() || lacksQuorum();
+    return accused || hasGone() || hasTimedOut() || watchdog.drifts() || lacksQuorum();
   }
 
   /** Whether this node hears its leader, and enough others for that leader to work. */

@@ -1,6 +1,5 @@
 package org.tallyway.board.rules;
 
-import org.tallyway.protocol.evidence.Witness;
 import static org.tallyway.protocol.wire.InvalidException.require;
 
 import java.util.Optional;
@@ -14,6 +13,7 @@ import org.tallyway.protocol.demand.BoardFacts;
 import org.tallyway.protocol.evidence.Conviction;
 import org.tallyway.protocol.evidence.Evidence;
 import org.tallyway.protocol.evidence.Judge;
+import org.tallyway.protocol.evidence.Witness;
 import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.wire.Level;
 

@@ -1,17 +1,17 @@
 package org.tallyway.board.rules;
 
-import org.tallyway.protocol.evidence.Witness;
-import org.tallyway.protocol.evidence.Charge;
 import java.util.Optional;
 import java.util.function.Predicate;
 import org.tallyway.board.state.BoardState;
 import org.tallyway.board.state.Docket;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.demand.Demand;
+import org.tallyway.protocol.evidence.Charge;
 import org.tallyway.protocol.evidence.Conviction;
 import org.tallyway.protocol.evidence.Evidence;
 import org.tallyway.protocol.evidence.Judge;
 import org.tallyway.protocol.evidence.Misdeeds;
+import org.tallyway.protocol.evidence.Witness;
 import org.tallyway.protocol.receipt.PublicPart;
 import org.tallyway.protocol.wire.Level;
 

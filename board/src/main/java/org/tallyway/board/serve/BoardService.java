@@ -72,7 +72,7 @@ public final class BoardService {
             peers.serve(
                 endpoint.call().method(),
                 true,
-                body -> handle(endpoint, Priority.OPERATOR, Optional.empty(), body)));
+                request -> handle(endpoint, Priority.OPERATOR, Optional.empty(), request.body())));
   }
 
   public Desk desk() {

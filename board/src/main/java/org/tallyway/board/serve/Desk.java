@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -40,8 +41,12 @@ public final class Desk {
 
   private static final String PEERS = "peers";
 
-  /** Where one request's steps run. */
-  public record Turn(Priority priority, Executor steps) {}
+  /**
+   * Where one request's steps run.
+   *
+   * @param forNode whether a gateway or a watch has sent it
+   */
+  public record Turn(Priority priority, Executor steps, boolean forNode) {}
 
   private record Queues(RequestQueue peers, RequestQueue nodes, RequestQueue anyone) {}
 
@@ -79,6 +84,25 @@ public final class Desk {
   }
 
   /**
+   * Runs the work that another board node has passed on, in the turns of that sender, and apart
+   * from the log's own calls. It may be broken off like the public's.
+   */
+  <T> CompletableFuture<T> takeRelayed(
+      Priority priority,
+      String sender,
+      int requestBytes,
+      Function<Turn, CompletableFuture<T>> work) {
+    Queues its = queues(priority);
+    return take(
+        priority == Priority.OPERATOR ? its.nodes() : its.peers(),
+        sender,
+        requestBytes,
+        () -> false,
+        place -> new Turn(priority, place, false),
+        work);
+  }
+
+  /**
    * Runs a request's work in its requester's turns. The future fails only with a {@link Problem}.
    * When the queue is full, a heavy requester's work is broken off at whatever step it has reached,
    * as is that of one who has gone, which is safe because every request to the board may be
@@ -95,23 +119,42 @@ public final class Desk {
     Queues its = queues(priority);
     RequestQueue queue =
         requester.map(who -> who.known() ? its.nodes() : its.anyone()).orElse(its.peers());
+    return take(
+        queue,
+        requester.map(Requester::name).orElse(PEERS),
+        requestBytes,
+        () -> caller.filter(Exchange::isAbandoned).isPresent(),
+        place -> {
+          if (requester.isEmpty()) {
+            place.pin();
+          }
+          return new Turn(priority, place, requester.filter(Requester::known).isPresent());
+        },
+        work);
+  }
+
+  private <T> CompletableFuture<T> take(
+      RequestQueue queue,
+      String name,
+      int requestBytes,
+      BooleanSupplier abandoned,
+      Function<RequestQueue.Place, Turn> turnAt,
+      Function<Turn, CompletableFuture<T>> work) {
     var result = new CompletableFuture<T>();
     RequestQueue.Place place;
     try {
       place =
           queue.enter(
-              requester.map(Requester::name).orElse(PEERS),
+              name,
               heapOf(requestBytes),
               loop,
-              () -> caller.filter(Exchange::isAbandoned).isPresent(),
+              abandoned,
               () -> result.completeExceptionally(Problem.overloaded()));
     } catch (Problem full) {
       return CompletableFuture.failedFuture(full);
     }
-    if (requester.isEmpty()) {
-      place.pin();
-    }
-    CompletableFuture.supplyAsync(() -> work.apply(new Turn(priority, place)), place)
+    Turn turn = turnAt.apply(place);
+    CompletableFuture.supplyAsync(() -> work.apply(turn), place)
         .thenCompose(started -> started)
         .whenComplete(
             (value, failure) -> {
@@ -131,7 +174,8 @@ public final class Desk {
 
   /** Under a recent certificate of at least that height, for a call on the peer port. */
   public CompletableFuture<Visit> recent(Priority priority, long leastHeight) {
-    return recent(new Turn(priority, queues(priority).peers().turnsOf(PEERS, loop)), leastHeight);
+    return recent(
+        new Turn(priority, queues(priority).peers().turnsOf(PEERS, loop), false), leastHeight);
   }
 
   /** Under a recent certificate of at least that height. */

@@ -21,7 +21,7 @@ public record FoundingService(
     peers.serve(
         FoundingCall.METHOD,
         true,
-        body -> desk.take(Priority.LEDGER, body.length, () -> handle(body)));
+        request -> desk.take(Priority.LEDGER, request.body().length, () -> handle(request.body())));
   }
 
   private CompletableFuture<byte[]> handle(byte[] body) {

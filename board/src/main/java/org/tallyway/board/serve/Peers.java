@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.tallyway.board.certify.Vote;
+import org.tallyway.board.seat.Ration;
 import org.tallyway.board.seat.Roster;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.InvalidException;
@@ -53,13 +54,16 @@ public final class Peers {
 
   /** Passes on each vote, with its sender's seat. */
   public void onVote(BiConsumer<Integer, Vote> receiver) {
+    BiConsumer<Integer, RpcRequest> rationed =
+        Ration.of(
+            loop,
+            (seat, request) -> receiver.accept(seat, Decoder.parse(request.body(), Vote::decode)));
     rpc.serve(
         VOTE,
         loop,
         request -> {
           try {
-            receiver.accept(
-                roster.seatOfPeer(request.caller()), Decoder.parse(request.body(), Vote::decode));
+            rationed.accept(roster.seatOfPeer(request.caller()), request);
           } catch (InvalidException malformed) {
             request.decline(malformed.getMessage());
           }
@@ -68,7 +72,7 @@ public final class Peers {
 
   /** Serves a method whose handler goes through the {@link Desk}. */
   void serve(
-      RpcMethod method, boolean isUrgent, Function<byte[], CompletableFuture<byte[]>> handler) {
+      RpcMethod method, boolean isUrgent, Function<RpcRequest, CompletableFuture<byte[]>> handler) {
     rpc.serve(
         method,
         isUrgent ? loop : publicLoop,
@@ -76,7 +80,7 @@ public final class Peers {
             (hasLeft(request)
                     ? CompletableFuture.<byte[]>failedFuture(
                         new InvalidException("the caller has no seat"))
-                    : handler.apply(request.body()))
+                    : handler.apply(request))
                 .whenComplete(
                     (reply, problem) -> {
                       if (problem == null) {

@@ -25,12 +25,14 @@ import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.http.ListRequest;
 import org.tallyway.runtime.http.Problem;
 import org.tallyway.runtime.rpc.RpcMethod;
+import org.tallyway.runtime.rpc.RpcPeer;
 import org.tallyway.runtime.rpc.RpcResult;
 
 /** Gets items to the leader's {@link Intake}, on this node or another. */
 public final class Relay {
   private static final RpcMethod OPERATOR_OFFER = RpcMethod.of("board.offer-operator", Role.BOARD);
   private static final RpcMethod PUBLIC_OFFER = RpcMethod.of("board.offer-public", Role.BOARD);
+  private static final RpcMethod NODE_OFFER = RpcMethod.of("board.offer-node", Role.BOARD);
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
   private static final Codec<List<Progress>> RESULTS =
       Codec.of(Progress::decode).list(ListRequest.MAX_ITEMS);
@@ -80,8 +82,20 @@ public final class Relay {
     this.censorshipGuard = censorshipGuard;
     this.peers = peers;
     this.onAdmitted = onAdmitted;
-    peers.serve(OPERATOR_OFFER, true, body -> receive(Priority.OPERATOR, body));
-    peers.serve(PUBLIC_OFFER, false, body -> receive(Priority.bySize(body.length), body));
+    peers.serve(
+        OPERATOR_OFFER,
+        true,
+        request -> receive(Priority.OPERATOR, request.caller(), request.body()));
+    for (RpcMethod method : List.of(PUBLIC_OFFER, NODE_OFFER)) {
+      peers.serve(
+          method,
+          false,
+          request ->
+              receive(
+                  Priority.bySize(request.body().length),
+                  request.caller() + " " + method.name(),
+                  request.body()));
+    }
   }
 
   /** One result for each item, on the visit's thread. Without a leader, all are turned away. */
@@ -100,15 +114,31 @@ public final class Relay {
         .flatMap(leader -> peers.named(leader, urgent))
         .ifPresentOrElse(
             leader ->
-                leader.call(
-                    urgent ? OPERATOR_OFFER : PUBLIC_OFFER,
+                pass(
+                    leader,
+                    urgent ? OPERATOR_OFFER : visit.turn().forNode() ? NODE_OFFER : PUBLIC_OFFER,
                     offer.toBytes(),
-                    TIMEOUT,
-                    outcome::complete),
+                    outcome),
             () -> outcome.complete(new RpcResult.NotDone("there is no leader")));
     censorshipGuard.noteForwarded(visit.store(), kind, offer.items());
     return outcome.thenApplyAsync(
         result -> believed(said(result, items.size()), visit, offer), desk.worker(visit));
+  }
+
+  /** A leader on release 0.2.0 takes a watch's items only among the public's. */
+  private static void pass(
+      RpcPeer leader, RpcMethod method, byte[] offer, CompletableFuture<RpcResult> outcome) {
+    leader.call(
+        method,
+        offer,
+        TIMEOUT,
+        result -> {
+          if (method.equals(NODE_OFFER) && result instanceof RpcResult.NotDone) {
+            pass(leader, PUBLIC_OFFER, offer, outcome);
+          } else {
+            outcome.complete(result);
+          }
+        });
   }
 
   /** For an item that the leader must have from its sender, and not on another node's word. */
@@ -167,15 +197,16 @@ public final class Relay {
         : own;
   }
 
-  private CompletableFuture<byte[]> receive(Priority priority, byte[] body) {
-    return desk.take(
+  private CompletableFuture<byte[]> receive(Priority priority, String sender, byte[] body) {
+    return desk.takeRelayed(
         priority,
+        sender,
         body.length,
-        () -> {
+        turn -> {
           Offer offer = Decoder.parse(body, Offer::decode);
           InvalidException.require(
               offer.kind() != WriteKind.FOUNDINGS, "only a ledger node may offer a founding");
-          return desk.recent(priority, offer.leastHeight())
+          return desk.recent(turn, offer.leastHeight())
               .thenApply(
                   visit -> {
                     if (!replica.leading()) {

@@ -1,31 +1,33 @@
 package org.tallyway.board.rules;
 
-import org.tallyway.protocol.wire.Bytes;
-import org.tallyway.protocol.counts.CountProof;
-import org.tallyway.protocol.merkle.Merkle;
-import org.tallyway.protocol.counts.CountsTree;
-import org.tallyway.protocol.board.AccountOrder;
-import org.tallyway.protocol.demand.Demand;
-import org.tallyway.protocol.wire.Encoder;
-import org.tallyway.protocol.wire.Decoder;
-import org.tallyway.protocol.demand.Answer;
-import org.tallyway.protocol.receipt.PublicPart;
-import org.tallyway.protocol.window.ReservedWindow;
-import org.tallyway.protocol.wire.Level;
-import org.tallyway.protocol.evidence.Evidence;
-import org.tallyway.protocol.evidence.Witness;
-import org.tallyway.protocol.crypto.Hash;
-import org.tallyway.protocol.genesis.Timing;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.tallyway.board.Cast;
 import org.tallyway.board.block.WriteKind;
 import org.tallyway.board.lead.Chain;
-import org.tallyway.board.Cast;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.api.Test;
-import java.util.stream.IntStream;
-import java.util.Optional;
-import java.util.List;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.tallyway.protocol.board.AccountOrder;
+import org.tallyway.protocol.counts.CountProof;
+import org.tallyway.protocol.counts.CountsTree;
+import org.tallyway.protocol.crypto.Hash;
+import org.tallyway.protocol.demand.Answer;
+import org.tallyway.protocol.demand.Demand;
+import org.tallyway.protocol.evidence.Evidence;
+import org.tallyway.protocol.evidence.Witness;
+import org.tallyway.protocol.genesis.Timing;
+import org.tallyway.protocol.merkle.Merkle;
+import org.tallyway.protocol.receipt.PublicPart;
+import org.tallyway.protocol.window.ReservedWindow;
+import org.tallyway.protocol.wire.Bytes;
+import org.tallyway.protocol.wire.Decoder;
+import org.tallyway.protocol.wire.Encoder;
+import org.tallyway.protocol.wire.Level;
+
 /** A false count, a voided receipt or a missing entry costs one bond, and no later one. */
 class OneBondTest {
   private static final Timing SHORT = new Timing(1_000, 500, 2_000, 10, 5_000);

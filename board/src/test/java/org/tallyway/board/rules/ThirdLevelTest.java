@@ -1,6 +1,5 @@
 package org.tallyway.board.rules;
 
-import org.tallyway.protocol.evidence.Witness;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -20,6 +19,7 @@ import org.tallyway.protocol.demand.Demand;
 import org.tallyway.protocol.demand.Filing;
 import org.tallyway.protocol.evidence.Conviction;
 import org.tallyway.protocol.evidence.Evidence;
+import org.tallyway.protocol.evidence.Witness;
 import org.tallyway.protocol.genesis.Signed;
 import org.tallyway.protocol.genesis.Timing;
 import org.tallyway.protocol.receipt.PublicPart;

@@ -16,9 +16,9 @@ import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.rpc.RpcResult;
 
 /**
- * Puts one bid to every board node. No certificate covers the replies, so the commonest counts,
- * if two nodes gave it. A confirmation that is the only reply counts too, since a lane that can
- * reach one node must be able to seal.
+ * Puts one bid to every board node. No certificate covers the replies, so the commonest counts, if
+ * two nodes gave it. A confirmation that is the only reply counts too, since a lane that can reach
+ * one node must be able to seal.
  */
 final class TenurePoll {
   private final CompletableFuture<Progress> verdict = new CompletableFuture<>();

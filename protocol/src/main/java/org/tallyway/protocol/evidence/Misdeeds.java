@@ -1,14 +1,14 @@
 package org.tallyway.protocol.evidence;
 
-import org.tallyway.protocol.wire.Decoder;
-import org.tallyway.protocol.demand.Demand;
-import java.util.Optional;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.tallyway.protocol.crypto.Domain;
 import org.tallyway.protocol.crypto.Hash;
+import org.tallyway.protocol.demand.Demand;
 import org.tallyway.protocol.receipt.PublicPart;
+import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.Encoder;
 
 /**

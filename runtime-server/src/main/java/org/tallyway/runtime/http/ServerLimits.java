@@ -114,7 +114,7 @@ final class ServerLimits {
   }
 
   Allowance allowance(InetAddress caller) {
-    var fresh = new Allowance(publicRequestsPerSecond);
+    var fresh = new Allowance(publicRequestsPerSecond, System.nanoTime());
     byte[] address = caller.getAddress();
     long prefix = 0;
     for (int i = 0; i < Math.min(address.length, CALLER_ADDRESS_BYTES); i++) {

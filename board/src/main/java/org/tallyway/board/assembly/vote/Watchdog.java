@@ -20,12 +20,20 @@ public final class Watchdog {
   /** Board time must keep up with this fraction of real time. */
   private static final int SLOWEST_ONE_IN = 2;
 
+  /** Over a longer span, it may lose only this fraction. */
+  private static final int LOSS_ONE_IN = 10;
+
+  private static final int LEAST_DRIFT_MS = 4000;
+  private static final int MAX_DRIFT_DOUBLINGS = 6;
+
   /** A term that adds this much board time has worked. */
   private static final int WORKING_TERM_MS = 2000;
 
   private final long silentTicks;
   private final long stallMs;
   private long behindMs;
+  private long driftMs;
+  private int driftDoublings;
   private long termGainedMs;
   private int termTicks;
   private int doublings;
@@ -40,6 +48,10 @@ public final class Watchdog {
   public void tick() {
     termTicks = Math.min(termTicks + 1, TICKS_TO_FORGET);
     behindMs = Math.min(behindMs + TICK.toMillis(), stallLimitMs() + Block.MAX_GAP_MS);
+    driftMs =
+        Math.min(
+            driftMs + TICK.toMillis() - TICK.toMillis() / LOSS_ONE_IN,
+            driftLimitMs() + 2 * Block.MAX_GAP_MS);
     if (++calmTicks == TICKS_TO_FORGET) {
       calmTicks = 0;
       doublings = Math.max(0, doublings - 1);
@@ -49,6 +61,7 @@ public final class Watchdog {
   /** Notes the board time that a decided block has added. */
   public void advanced(long gapMs) {
     behindMs = Math.max(0, behindMs - SLOWEST_ONE_IN * gapMs);
+    driftMs = Math.max(0, driftMs - gapMs);
     termGainedMs += gapMs;
     if (termGainedMs >= WORKING_TERM_MS) {
       doublings = Math.min(doublings, 1);
@@ -63,6 +76,12 @@ public final class Watchdog {
     } else if (!timedOut) {
       doublings = Math.min(doublings, 1);
     }
+    // Distance or overload makes every leader lose time, and a new one would not help.
+    if (termGainedMs >= WORKING_TERM_MS) {
+      boolean drifted = driftMs > driftLimitMs() / 2;
+      driftDoublings = drifted ? Math.min(driftDoublings + 1, MAX_DRIFT_DOUBLINGS) : 0;
+    }
+    driftMs = 0;
     termGainedMs = 0;
     termTicks = 0;
     behindMs = 0;
@@ -72,8 +91,17 @@ public final class Watchdog {
     return behindMs > stallLimitMs();
   }
 
+  /** Whether board time has run steadily slow in this term, which lengthens every deadline. */
+  public boolean drifts() {
+    return driftMs > driftLimitMs();
+  }
+
   public boolean isTooLong(int quietTicks) {
     return quietTicks > silentTicks << doublings;
+  }
+
+  private long driftLimitMs() {
+    return Math.max(LEAST_DRIFT_MS, 2 * stallMs) << driftDoublings;
   }
 
   /** Short of double, so that the next leader's first block still comes within 3 s of a stall. */

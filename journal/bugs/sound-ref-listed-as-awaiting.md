@@ -1,13 +1,27 @@
-# A hold with a paid `ref` is listed as `awaiting_ref` (open)
+# A hold whose `ref` was paid was listed as `awaiting_ref`
 
-**Found by** independent testing of the core under load and faults.
+## Found by
 
-**How it showed.** The holds' bank was down until their age limit. About half were listed as `awaiting_ref`, and not `too_old`.
+Independent testing of the core under load and faults.
 
-**Cause.** One flag says both that a payout is in the followers' group and that its last verdict was to wait.
+## How it showed
 
-**Fix.** None yet. The two need to be kept apart in the book.
+Holds waited past the age limit because their bank was down. About half were listed with a reason that sent the person to a payment
+which had been executed.
 
-**Cost.** None.
+## Cause
 
-**Test.** `known-issues/sound-ref-listed-as-awaiting.py`, which is expected to fail.
+The reason was read from the group that the payout was in when it stopped. One with a `ref` moves between two groups on every try.
+
+## Fix
+
+Before that reason is entered, the `ref` is judged. If it would let the payout go, the reason is `too_old`.
+
+## Cost
+
+One look-up for each such payout. If the named decision's lane or the ledger does not answer then, the reason is still
+`awaiting_ref`.
+
+## Test
+
+`FollowingRefsTest.aClawBackThatOnlyItsBankHeldUpIsListedAsTooOld`.

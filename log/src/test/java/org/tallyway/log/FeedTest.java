@@ -11,6 +11,8 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.tallyway.client.gateway.PaymentReply;
 import org.tallyway.client.gateway.PaymentResult;
 import org.tallyway.client.log.DecisionResult;
@@ -92,8 +94,10 @@ class FeedTest {
         .hasSize(2)
         .allMatch(event -> event.outcome() == PaymentOutcome.REJECTED)
         .allMatch(event -> event.remarks().bankCode().equals("AC04"));
-    assertThat(engine.lookUp("x").remarks().bankCode()).isEqualTo("AC04");
     rig.gateway.ledgerDown = false;
+    rig.gateway.reports.put(
+        engine.lookUp("x").slot(), PaymentReport.of(PaymentOutcome.REJECTED, 0, "AC04"));
+    assertThat(engine.lookUp("x").remarks().bankCode()).isEqualTo("AC04");
     assertThat(engine.pay(asked).remarks().bankCode()).isEqualTo("AC04");
   }
 
@@ -241,6 +245,20 @@ class FeedTest {
 
     assertThat(engine.lookUp("x").outcome()).isEqualTo(PaymentOutcome.UNKNOWN);
     assertThat(engine.pay(decision).isReturned()).as("a repeat, within its wait").isFalse();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"REJECTED", "CANCELLED"})
+  void withoutTheLedgerNoPayoutReadsUnpaidForGoodSinceItsBankMayHaveSettledIt(PaymentOutcome end) {
+    rig.gateway.bankDown = true;
+    rig.gateway.reports.put(engine.pay(decision).issued().slot(), PaymentReport.of(end));
+    rig.run(3);
+    assertThat(engine.events()).extracting(PayoutEvent::outcome).containsExactly(end);
+
+    rig.gateway.ledgerDown = true;
+
+    assertThat(engine.lookUp("x").outcome()).isEqualTo(PaymentOutcome.UNKNOWN);
+    assertThat(engine.pay(decision).refusal()).as("a repeat").isEmpty();
   }
 
   @Test

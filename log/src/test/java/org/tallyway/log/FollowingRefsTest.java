@@ -115,6 +115,58 @@ class FollowingRefsTest {
     assertRefusedByBothCalls(decision("late", Kind.HOLD, "pay"), end.code());
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"CANCELLED", "REJECTED", "RETURNED"})
+  void aRefusalStandsThoughTheOutcomeThatItRestedOnIsOverturned(PaymentOutcome end) {
+    long slot = ((DecisionResult.Issued) rig.decide(PAYMENT)).slot();
+    rig.gateway.reports.put(slot, PaymentReport.of(end));
+    assertThat(rig.decide(CLAW_BACK)).isInstanceOf(DecisionResult.Refused.class);
+
+    rig.gateway.reports.put(slot, PaymentReport.of(PaymentOutcome.PAID));
+
+    assertThat(engine().send(List.of(CLAW_BACK)))
+        .hasOnlyElementsOfType(PayoutResult.NotLogged.class);
+    assertThat(rig.decide(CLAW_BACK)).isInstanceOf(DecisionResult.Refused.class);
+    assertThat(shown).isEmpty();
+  }
+
+  @Test
+  void aLaterDecisionDoesNotTakeTheIdOfOneThatWaitsForItsRef() {
+    List<Decision> list = List.of(CLAW_BACK, decision("claw", Kind.PAY, null));
+    rig.clock.await(rig.send(rig.node(1), list)).forEach(FollowingRefsTest::assertAwaitsRef);
+
+    engine().pay(PAYMENT);
+
+    assertThat(rig.clock.await(rig.send(rig.node(1), list)))
+        .hasExactlyElementsOfTypes(DecisionResult.Issued.class, DecisionResult.Refused.class);
+  }
+
+  @Test
+  void aClawBackThatNoGatewayHasAnsweredForKeepsItsReceipt() {
+    engine().pay(PAYMENT);
+    rig.gateway.takesNoPayments = true;
+
+    String receipt = engine().pay(CLAW_BACK).issued().receipt();
+
+    assertThat(shown).containsOnly("pay");
+    assertThat(receipt).isEqualTo(Receipt.withoutPrivatePart(receipt));
+  }
+
+  @Test
+  void aClawBackThatOnlyItsBankHeldUpIsListedAsTooOld() {
+    engine().pay(PAYMENT);
+    for (int i = 0; i < 10; i++) {
+      turnedAway.add("claw-" + i);
+      engine().pay(decision("claw-" + i, Kind.CLAWBACK, "pay"));
+      rig.run(0.3);
+    }
+    rig.run((double) RigNode.MAX_PAYOUT_AGE.toSeconds() + 90);
+
+    assertThat(engine().needingPerson())
+        .hasSize(10)
+        .allMatch(payout -> payout.remarks().reason().equals(Optional.of(WaitReason.TOO_OLD)));
+  }
+
   @Test
   void aReturnStopsAClawBackThatWasOnlyWaitingForItsBank() {
     long slot = engine().pay(PAYMENT).issued().slot();

@@ -48,6 +48,7 @@ final class StandInGateway {
 
   boolean bankDown;
   boolean ledgerDown;
+  boolean takesNoPayments;
   int presented;
   int askedAbout;
   private final List<ReturnChanges.Change> returns = new ArrayList<>();
@@ -67,7 +68,10 @@ final class StandInGateway {
               new ScriptedHttp(
                   loop,
                   request ->
-                      Optional.of(new HttpResult.Answered(Response.json(200, answer(request)))));
+                      takesNoPayments && request.path().equals("/v1/payments")
+                          ? Optional.empty()
+                          : Optional.of(
+                              new HttpResult.Answered(Response.json(200, answer(request)))));
           return new Sender(
               loop,
               new Endpoints(Optional.empty(), Endpoints.Service.UNUSED, service),

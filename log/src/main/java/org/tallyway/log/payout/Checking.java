@@ -20,11 +20,19 @@ final class Checking implements Errand {
   private final PayoutWorld world;
   private final Lane lane;
   private final Notes notes;
+  private final RefSifting sifting;
   private final Group group;
   private final long inheritedBelow;
   private long nextSlot;
 
-  Checking(PayoutWorld world, Lane lane, Notes notes, Group group, long inheritedBelow) {
+  Checking(
+      PayoutWorld world,
+      Lane lane,
+      Notes notes,
+      RefSifting sifting,
+      Group group,
+      long inheritedBelow) {
+    this.sifting = sifting;
     this.world = world;
     this.lane = lane;
     this.notes = notes;
@@ -71,7 +79,9 @@ final class Checking implements Errand {
               for (int i = 0; i < had.size(); i++) {
                 world.rules().review(had.get(i), readUtcMs, words.get(i)).ifPresent(news::add);
               }
-              return news.isEmpty() ? CompletableFuture.completedFuture(false) : notes.enter(news);
+              return news.isEmpty()
+                  ? CompletableFuture.completedFuture(false)
+                  : sifting.withTrueReasons(news).thenCompose(notes::enter);
             })
         .thenApply(entered -> new Step(entered, found.next().isPresent()));
   }

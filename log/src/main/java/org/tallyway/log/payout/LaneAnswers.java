@@ -361,11 +361,11 @@ final class LaneAnswers {
   private Payout payout(Stored stored, PaymentReport fromLedger) {
     Optional<Tracked> tracked = stored.tracked();
     // The ledger hears of an execution a moment after the log does, and of a return before it.
-    // A return can be undone, and an engine pays anew on it, so only the ledger may tell of one.
+    // An engine pays anew on every other ending, and an undo or a bank's late settlement can
+    // overturn those. So only the ledger may tell of one.
     Optional<Tracked> ahead =
-        tracked
-            .filter(had -> had.isFinished() && !Tracked.isFinal(fromLedger.outcome()))
-            .filter(had -> had.outcome() != PaymentOutcome.RETURNED);
+        tracked.filter(
+            had -> had.outcome() == PaymentOutcome.PAID && !Tracked.isFinal(fromLedger.outcome()));
     PaymentOutcome outcome = ahead.map(Tracked::outcome).orElse(fromLedger.outcome());
     // The book's reason stands unless the ledger knows that the payout has moved on.
     Remarks remarks =

@@ -34,12 +34,20 @@ final class PayoutOrder implements Courier.Listener {
   /** Loads of which a try that did nothing does not show that they are unsent. */
   private final BitSet perhapsSent = new BitSet();
 
+  private boolean ofFollowers;
   private int waiting;
   private Loop.@Nullable Timer deadline;
 
   PayoutOrder(Genesis genesis, ResultSink<PayoutResult> sink) {
     this.genesis = genesis;
     this.sink = sink;
+  }
+
+  /** For payouts that have a {@code ref}. */
+  static PayoutOrder ofFollowers(Genesis genesis, ResultSink<PayoutResult> sink) {
+    var order = new PayoutOrder(genesis, sink);
+    order.ofFollowers = true;
+    return order;
   }
 
   /** Adds a payout that has its receipt, and gives what the courier is to carry. */
@@ -106,6 +114,11 @@ final class PayoutOrder implements Courier.Listener {
 
   private void tellAll() {
     for (int load = 0; load < untold.size(); load++) {
+      PayoutResult.Logged soFar = untold.get(load);
+      if (ofFollowers && soFar != null) {
+        // It reads as on its way, but perhaps no gateway has had it, and its ref may yet fail.
+        untold.set(load, soFar.withoutPrivatePart());
+      }
       tell(load);
     }
   }

@@ -169,7 +169,7 @@ public final class Payouts {
             plain.deadline(),
             plain.sink(),
             (followers, ready) -> {
-              var order = new PayoutOrder(genesis, followers);
+              var order = PayoutOrder.ofFollowers(genesis, followers);
               List<Courier.Load> loads = new ArrayList<>();
               ready.forEach(
                   (index, issued) -> loads.add(order.add(index, issued).of(decisions.get(index))));

@@ -47,7 +47,7 @@ final class Reconciler {
   private long inheritedBelow = -1;
 
   Reconciler(PayoutWorld world, Lane lane, Courier courier, Notes notes, RefLookUp refs) {
-    sifting = new RefSifting(world, lane.number(), refs, courier, notes);
+    sifting = new RefSifting(world, lane, refs, courier, notes);
     this.world = world;
     this.lane = lane;
     this.courier = courier;
@@ -122,7 +122,7 @@ final class Reconciler {
       var tour = new Tour();
       if (tours.putIfAbsent(group, tour) == null) {
         List<Errand> errands = new ArrayList<>();
-        errands.add(new Checking(world, lane, notes, group, inheritedBelow));
+        errands.add(new Checking(world, lane, notes, sifting, group, inheritedBelow));
         if (group.stage().isCarried()) {
           errands.add(new Sending(world, lane, courier, sifting, group));
         }

@@ -2,9 +2,13 @@ package org.tallyway.log.payout;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.tallyway.client.log.DecisionResult;
@@ -24,16 +28,24 @@ record RefDoor(RefLookUp refs, Purpose purpose, Decisions lanes) implements Deci
   /** The rest of the list waits too. A payout is then logged, and judged before it is sent. */
   private static final Duration PATIENCE = Duration.ofSeconds(1);
 
+  private static final Duration PATIENCE_FOR_BARS = Duration.ofSeconds(3);
   private static final long RETRY_MILLIS = 1000;
 
   /**
    * @param result stands in for the receipt, or for the whole result if the lane is not asked
+   * @param onceBarred replaces that once the id is barred
    */
-  private record Plan(boolean asksLane, Optional<DecisionResult> result) {
-    static final Plan PASS = new Plan(true, Optional.empty());
+  private record Plan(
+      boolean asksLane, Optional<DecisionResult> result, Optional<DecisionResult> onceBarred) {
+    static final Plan PASS = new Plan(true, Optional.empty(), Optional.empty());
 
     static Plan answer(DecisionResult result) {
-      return new Plan(false, Optional.of(result));
+      return new Plan(false, Optional.of(result), Optional.empty());
+    }
+
+    /** Whether the id is left open for this decision, which is to be sent again. */
+    boolean defers() {
+      return !asksLane && result.orElseThrow() instanceof DecisionResult.Retry;
     }
   }
 
@@ -69,8 +81,15 @@ record RefDoor(RefLookUp refs, Purpose purpose, Decisions lanes) implements Deci
     Iterator<RefVerdict> each = verdicts.each().iterator();
     FoundIds found = verdicts.found().orElse(FoundIds.NONE);
     List<Plan> plans = new ArrayList<>();
+    Map<String, Plan> deferred = new HashMap<>();
     for (Decision decision : decisions) {
-      plans.add(decision.ref() == null ? Plan.PASS : plan(decision, each.next(), found));
+      Plan own = decision.ref() == null ? Plan.PASS : plan(decision, each.next(), found);
+      // Of two decisions with one id, the later must not take it while the earlier waits.
+      Plan plan = deferred.getOrDefault(decision.id(), own);
+      if (plan.defers()) {
+        deferred.put(decision.id(), plan);
+      }
+      plans.add(plan);
     }
     return plans;
   }
@@ -78,23 +97,38 @@ record RefDoor(RefLookUp refs, Purpose purpose, Decisions lanes) implements Deci
   /** An id that has its slot is never refused here, since it may have been executed. */
   private Plan plan(Decision decision, RefVerdict verdict, FoundIds found) {
     String id = decision.id();
-    if (verdict instanceof RefVerdict.Never(String detail) && found.lacks(id)) {
-      return Plan.answer(new DecisionResult.Refused(id, DecisionResult.Refusal.INVALID, detail));
+    if (verdict instanceof RefVerdict.Never(String detail, boolean mayChange)) {
+      if (mayChange && !found.payouts().containsKey(id)) {
+        // An engine may pay anew on the refusal, so no copy may follow if the outcome changes.
+        return new Plan(
+            false,
+            Optional.of(retry(id, "It is about to be refused.")),
+            Optional.of(invalid(id, detail + ", so this id is barred")));
+      } else if (found.lacks(id)) {
+        return Plan.answer(invalid(id, detail));
+      }
     }
     if (verdict instanceof RefVerdict.Go || purpose == Purpose.PAYOUT) {
       return Plan.PASS;
     }
     String detail =
         verdict instanceof RefVerdict.Wait wait ? wait.detail() : "It is about to be cancelled.";
-    var retry =
-        new DecisionResult.Retry(id, DecisionResult.Delay.AWAITING_REF, detail, RETRY_MILLIS);
+    DecisionResult retry = retry(id, detail);
     if (found.lacks(id)) {
       return Plan.answer(retry);
     }
     Payout own = found.payouts().get(id);
     return own != null && own.asked() && RefRule.withholdsReceipt(decision, own.outcome())
-        ? new Plan(true, Optional.of(retry))
+        ? new Plan(true, Optional.of(retry), Optional.empty())
         : Plan.PASS;
+  }
+
+  private static DecisionResult retry(String id, String detail) {
+    return new DecisionResult.Retry(id, DecisionResult.Delay.AWAITING_REF, detail, RETRY_MILLIS);
+  }
+
+  private static DecisionResult invalid(String id, String detail) {
+    return new DecisionResult.Refused(id, DecisionResult.Refusal.INVALID, detail);
   }
 
   private void pass(
@@ -103,24 +137,37 @@ record RefDoor(RefLookUp refs, Purpose purpose, Decisions lanes) implements Deci
       Executor front,
       Consumer<List<DecisionResult>> done) {
     List<Decision> asked = new ArrayList<>();
+    List<String> toBar = new ArrayList<>();
     for (int i = 0; i < plans.size(); i++) {
       if (plans.get(i).asksLane()) {
         asked.add(decisions.get(i));
+      } else if (plans.get(i).onceBarred().isPresent()) {
+        toBar.add(decisions.get(i).id());
       }
     }
+    CompletableFuture<Set<String>> bars =
+        toBar.isEmpty()
+            ? CompletableFuture.completedFuture(Set.of())
+            : refs.bar(toBar, PATIENCE_FOR_BARS).thenApplyAsync(barred -> barred, front);
+    Consumer<List<DecisionResult>> answered =
+        results -> bars.thenAccept(barred -> done.accept(merge(plans, results, barred)));
     if (asked.isEmpty()) {
-      done.accept(merge(plans, List.of()));
+      answered.accept(List.of());
     } else {
-      lanes.decide(asked, front, results -> done.accept(merge(plans, results)));
+      lanes.decide(asked, front, answered);
     }
   }
 
-  private static List<DecisionResult> merge(List<Plan> plans, List<DecisionResult> fromLanes) {
+  private static List<DecisionResult> merge(
+      List<Plan> plans, List<DecisionResult> fromLanes, Set<String> barred) {
     Iterator<DecisionResult> each = fromLanes.iterator();
     List<DecisionResult> results = new ArrayList<>();
     for (Plan plan : plans) {
       DecisionResult result = plan.asksLane() ? each.next() : plan.result().orElseThrow();
-      results.add(result instanceof DecisionResult.Issued ? plan.result().orElse(result) : result);
+      results.add(
+          result instanceof DecisionResult.Issued
+              ? plan.result().orElse(result)
+              : plan.onceBarred().filter(refusal -> barred.contains(refusal.id())).orElse(result));
     }
     return results;
   }

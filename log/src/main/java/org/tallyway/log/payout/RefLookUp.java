@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.tallyway.client.payout.Payout;
@@ -53,6 +54,15 @@ record RefLookUp(Questions questions, Operator operator, Loop loop) {
               loop.schedule(Questions.NEWS_ON_ITS_WAY, () -> later.complete(true));
               return later.thenCompose(_ -> judge(followers, beside));
             });
+  }
+
+  /** Bars those of some ids that are free, and gives those that are known to be barred in time. */
+  CompletableFuture<Set<String>> bar(List<String> ids, Duration patience) {
+    CompletableFuture<Set<String>> barred =
+        questions.search().orBar(ids).thenApply(FoundIds::barred).exceptionally(_ -> Set.of());
+    Loop.Timer timer = loop.schedule(patience, () -> barred.complete(Set.of()));
+    barred.thenRunAsync(timer::cancel, loop);
+    return barred;
   }
 
   /** Ends a look-up that takes too long as if its lanes had not answered. */

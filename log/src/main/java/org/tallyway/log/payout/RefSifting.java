@@ -3,16 +3,25 @@ package org.tallyway.log.payout;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import org.tallyway.client.payout.Remarks;
+import org.tallyway.client.payout.WaitReason;
 import org.tallyway.log.book.Note;
 import org.tallyway.log.book.Stage;
 import org.tallyway.log.ref.RefVerdict;
+import org.tallyway.log.state.Lane;
+import org.tallyway.log.store.LaneStore;
+import org.tallyway.protocol.decision.Decision;
 
 /**
  * Applies the rule for a {@code ref} to what a leader is about to send. It goes by the decision
  * itself, so it holds whoever logged or resumed the payout. Used on the world's loop.
  */
-record RefSifting(PayoutWorld world, int lane, RefLookUp refs, Courier courier, Notes notes) {
+record RefSifting(PayoutWorld world, Lane lane, RefLookUp refs, Courier courier, Notes notes) {
   /** Those that may go now, in order. It moves or cancels the others, and never fails. */
   CompletableFuture<List<Sending.Due>> mayGo(Stage stage, List<Sending.Due> due) {
     List<Sending.Due> followers = due.stream().filter(RefSifting::follows).toList();
@@ -41,7 +50,7 @@ record RefSifting(PayoutWorld world, int lane, RefLookUp refs, Courier courier, 
       switch (follows(each) ? ofFollowers.next() : new RefVerdict.Go()) {
         case RefVerdict.Go _ -> ready.add(each);
         case RefVerdict.Wait _ -> {}
-        case RefVerdict.Never _ -> never.add(each.load(lane));
+        case RefVerdict.Never _ -> never.add(each.load(lane.number()));
       }
     }
     if (never.isEmpty() || !world.gateways().areKnown()) {
@@ -49,6 +58,61 @@ record RefSifting(PayoutWorld world, int lane, RefLookUp refs, Courier courier, 
     }
     // The book has the outcome from the ledger, and what is not cancelled comes round again.
     return courier.cancel(world.loop(), never).handle((_, _) -> ready);
+  }
+
+  /**
+   * The book has only that a payout has a {@code ref} to be judged. So one that is to be listed as
+   * awaiting it is judged now, and is merely too old if nothing stands in its way. It never fails.
+   */
+  CompletableFuture<List<Note>> withTrueReasons(List<Note> news) {
+    List<Long> slots =
+        news.stream()
+            .filter(note -> note.remarks().equals(Remarks.waiting(WaitReason.AWAITING_REF)))
+            .map(Note::slot)
+            .toList();
+    if (slots.isEmpty()) {
+      return CompletableFuture.completedFuture(news);
+    }
+    return lane.consult(_ -> slots, this::followersIn, world.readers())
+        .thenCompose(found -> thatMayGo(found.orElse(Map.of())))
+        .thenApplyAsync(
+            sound ->
+                news.stream()
+                    .map(
+                        note ->
+                            sound.contains(note.slot())
+                                ? new Note(
+                                    note.slot(),
+                                    note.outcome(),
+                                    note.next(),
+                                    Remarks.waiting(WaitReason.TOO_OLD))
+                                : note)
+                    .toList(),
+            world.loop());
+  }
+
+  private Map<Long, Decision> followersIn(LaneStore store, List<Long> slots) {
+    var receipts = new StoredReceipts(store, world.operator());
+    Map<Long, Decision> followers = new TreeMap<>();
+    for (long slot : slots) {
+      receipts
+          .body(slot)
+          .map(body -> body.decrypt())
+          .filter(decision -> decision.ref() != null)
+          .ifPresent(decision -> followers.put(slot, decision));
+    }
+    return followers;
+  }
+
+  private CompletableFuture<Set<Long>> thatMayGo(Map<Long, Decision> followers) {
+    return refs.judge(List.copyOf(followers.values()), List.of())
+        .thenApply(
+            verdicts -> {
+              Iterator<RefVerdict> each = verdicts.each().iterator();
+              return followers.keySet().stream()
+                  .filter(_ -> each.next() instanceof RefVerdict.Go)
+                  .collect(Collectors.toSet());
+            });
   }
 
   private static boolean follows(Sending.Due due) {

@@ -53,7 +53,7 @@ public final class RefRule {
     return switch (outcome) {
       case PAID -> GO;
       case CANCELLED, REJECTED, RETURNED ->
-          new RefVerdict.Never("ref names a decision that was " + outcome.code());
+          new RefVerdict.Never("ref names a decision that was " + outcome.code(), true);
       case NOT_SENT -> later("The decision that ref names has not been sent. Have it paid first.");
       case AT_BANK, IN_DOUBT ->
           new RefVerdict.Wait(

@@ -12,6 +12,14 @@ public sealed interface RefVerdict {
    */
   record Wait(String detail, boolean underWay) implements RefVerdict {}
 
-  /** It is refused, or cancelled if it is logged. This rests on replicated facts alone. */
-  record Never(String detail) implements RefVerdict {}
+  /**
+   * It is refused, or cancelled if it is logged. This rests on replicated facts alone.
+   *
+   * @param mayChange whether that fact is an outcome, which an undo or a bank can overturn
+   */
+  record Never(String detail, boolean mayChange) implements RefVerdict {
+    public Never(String detail) {
+      this(detail, false);
+    }
+  }
 }

@@ -5,7 +5,7 @@ import sys
 from pathlib import Path
 
 # These need a race or a random choice, so they can pass by chance.
-RACES: frozenset[str] = frozenset({"sound-ref-listed-as-awaiting"})
+RACES: frozenset[str] = frozenset()
 
 GONE, SHOWN = 0, 1
 

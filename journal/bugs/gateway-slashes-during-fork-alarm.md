@@ -18,8 +18,7 @@ Under the alarm every receipt is answered `stale_status`, and no evidence is fil
 
 ## Cost
 
-Cancellations, and repeats of paid receipts, also wait for the alarm to be cleared. A gateway that has not yet heard from a watch
-does not know of the alarm.
+Cancellations, and repeats of paid receipts, also wait for the alarm to be cleared. 
 
 ## Test
 

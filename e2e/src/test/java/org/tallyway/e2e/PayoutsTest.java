@@ -210,6 +210,8 @@ class PayoutsTest {
         cluster.run("reconcile", "--bank", "bank-12", statement.toString()).expect(3).out();
 
     assertThat(findings).contains(reference + " --part 500 --of 12550").doesNotContain("missing");
+    assertThat(cluster.run("returned", reference, "--part", "500", "--of", "500").expect(2).err())
+        .contains("12550");
     assertThat(cluster.run("payout", "--id", "part").expect(0).json().has("returned_minor"))
         .isFalse();
 

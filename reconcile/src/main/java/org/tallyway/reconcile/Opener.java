@@ -9,7 +9,7 @@ import org.tallyway.protocol.receipt.Entry;
 import org.tallyway.protocol.wire.InvalidException;
 
 /** Opens one bank's sealed decisions. A body commits to its key, so no wrong key opens it. */
-record Opener(BankKey key, Books books) {
+public record Opener(BankKey key, Books books) {
   boolean isFor(String account, Entry entry) {
     return key.passbook(account).tag().equals(entry.leaf().tag());
   }
@@ -19,7 +19,7 @@ record Opener(BankKey key, Books books) {
   }
 
   /** For a decision whose account the statement does not give. */
-  Optional<Decision> byLoggedKey(SlotId slot, Entry entry) {
+  public Optional<Decision> byLoggedKey(SlotId slot, Entry entry) {
     return books
         .lockedKey(slot)
         .flatMap(locked -> open(entry, key.lock(locked, entry.leaf().commitment())));

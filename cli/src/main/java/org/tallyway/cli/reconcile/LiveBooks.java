@@ -1,5 +1,6 @@
 package org.tallyway.cli.reconcile;
 
+import java.net.URI;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -9,11 +10,16 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.tallyway.cli.doubts.GatewayQueries;
 import org.tallyway.cli.shell.Exit;
 import org.tallyway.cli.shell.Failure;
+import org.tallyway.cli.shell.Network;
+import org.tallyway.cli.shell.Target;
 import org.tallyway.client.archive.ArchiveApi;
+import org.tallyway.client.archive.HttpArchive;
 import org.tallyway.client.board.BoardApi;
+import org.tallyway.client.board.BoardClient;
 import org.tallyway.ledgerapi.HandOvers;
 import org.tallyway.protocol.archive.RawEntry;
 import org.tallyway.protocol.board.Status;
@@ -27,6 +33,9 @@ import org.tallyway.protocol.window.Windows;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.reconcile.Books;
 import org.tallyway.reconcile.Period;
+import org.tallyway.runtime.config.Role;
+import org.tallyway.runtime.config.Token;
+import org.tallyway.runtime.config.Trust;
 
 /** The books of a running deployment. Windows are certified by the board, and entries proven. */
 final class LiveBooks implements Books {
@@ -58,6 +67,19 @@ final class LiveBooks implements Books {
     this.board = board;
     this.archive = archive;
     this.gateways = gateways;
+  }
+
+  static Books at(Target target, Network network, String bank, LoggedKeys keys) {
+    Trust trust = target.trust();
+    // Watches come first, so that reading does not slow the log's receipts.
+    List<URI> servers =
+        Stream.concat(target.urls(Role.WATCH).stream(), target.urls(Role.LOG).stream()).toList();
+    return new LiveBooks(
+        bank,
+        BoardClient.overHttp(trust, network.loop(), network.http()),
+        new HttpArchive(network.http(), trust.charter(), _ -> servers),
+        new GatewayQueries(network.http(), target.urls(Role.GATEWAY), target.token(Token.GATEWAY)),
+        keys);
   }
 
   @Override

@@ -8,10 +8,16 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntFunction;
+import org.tallyway.cli.shell.Network;
+import org.tallyway.cli.shell.Target;
 import org.tallyway.client.gateway.InTurn;
 import org.tallyway.client.log.LockedKeys;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.payment.SlotId;
+import org.tallyway.runtime.config.Node;
+import org.tallyway.runtime.config.Role;
+import org.tallyway.runtime.config.Token;
+import org.tallyway.runtime.config.Trust;
 import org.tallyway.runtime.http.Problem;
 import org.tallyway.runtime.http.Request;
 
@@ -30,6 +36,16 @@ final class LoggedKeys {
 
   LoggedKeys(IntFunction<InTurn> nodesOfLane) {
     this.nodesOfLane = nodesOfLane;
+  }
+
+  static LoggedKeys at(Target target, Network network) {
+    String token = target.token(Token.GATEWAY);
+    return new LoggedKeys(
+        lane -> {
+          Trust trust = lane < target.trust().lanes() ? target.trust() : target.currentTrust();
+          return new InTurn(
+              network.http(), trust.group(Role.LOG, lane).stream().map(Node::url).toList(), token);
+        });
   }
 
   Optional<Hash> of(SlotId slot) {

@@ -3,7 +3,6 @@ package org.tallyway.cli.reconcile;
 import static org.tallyway.protocol.wire.InvalidException.require;
 
 import java.io.IOException;
-import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.EnumMap;
@@ -14,7 +13,6 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.cli.doubts.GatewayQueries;
 import org.tallyway.cli.shell.DecimalMarkOption;
@@ -24,9 +22,6 @@ import org.tallyway.cli.shell.InputFile;
 import org.tallyway.cli.shell.Network;
 import org.tallyway.cli.shell.Subcommand;
 import org.tallyway.cli.shell.Target;
-import org.tallyway.client.archive.HttpArchive;
-import org.tallyway.client.board.BoardClient;
-import org.tallyway.client.gateway.InTurn;
 import org.tallyway.client.gateway.ReturnState;
 import org.tallyway.ledgerapi.Return;
 import org.tallyway.protocol.decision.BankKey;
@@ -34,16 +29,13 @@ import org.tallyway.protocol.decision.PaymentOutcome;
 import org.tallyway.protocol.wire.InvalidException;
 import org.tallyway.reconcile.BankStatement;
 import org.tallyway.reconcile.Booking;
-import org.tallyway.reconcile.Books;
 import org.tallyway.reconcile.Coverage;
 import org.tallyway.reconcile.Dating;
 import org.tallyway.reconcile.Finding;
 import org.tallyway.reconcile.Period;
 import org.tallyway.reconcile.Reconciliation;
 import org.tallyway.reconcile.StatementTable;
-import org.tallyway.runtime.config.Node;
 import org.tallyway.runtime.config.Role;
-import org.tallyway.runtime.config.Token;
 import org.tallyway.runtime.config.Trust;
 import org.tallyway.runtime.http.Problem;
 import org.tallyway.runtime.store.FileTrees;
@@ -121,9 +113,10 @@ public final class ReconcileCommand extends Subcommand {
     try (var input = new InputFile(file);
         var network = new Network(() -> trust);
         KeyValue store = RocksKeyValue.open(scratch)) {
-      LoggedKeys keys = loggedKeys(network);
+      LoggedKeys keys = LoggedKeys.at(target, network);
       var reconciliation =
-          new Reconciliation(trust.genesis(), key, books(network, keys), store, this::print);
+          new Reconciliation(
+              trust.genesis(), key, LiveBooks.at(target, network, bank, keys), store, this::print);
       Dating dating = read(input.path(), reconciliation::add);
       Optional<Period> sealed = reconciliation.checkBookings(period(dating.stated()));
       Coverage coverage = dating.given(sealed);
@@ -192,29 +185,6 @@ public final class ReconcileCommand extends Subcommand {
             ? "."
             : ", so the return is not recorded. Once the payment reads paid, run this again, or `%s`."
                 .formatted(Finding.commandToRecord(state.reference(), back.extent())));
-  }
-
-  private LoggedKeys loggedKeys(Network network) {
-    String token = target.token(Token.GATEWAY);
-    return new LoggedKeys(
-        lane -> {
-          Trust trust = lane < target.trust().lanes() ? target.trust() : target.currentTrust();
-          return new InTurn(
-              network.http(), trust.group(Role.LOG, lane).stream().map(Node::url).toList(), token);
-        });
-  }
-
-  private Books books(Network network, LoggedKeys keys) {
-    Trust trust = target.trust();
-    // Watches come first, so that reading does not slow the log's receipts.
-    List<URI> servers =
-        Stream.concat(target.urls(Role.WATCH).stream(), target.urls(Role.LOG).stream()).toList();
-    return new LiveBooks(
-        bank,
-        BoardClient.overHttp(trust, network.loop(), network.http()),
-        new HttpArchive(network.http(), trust.charter(), _ -> servers),
-        new GatewayQueries(network.http(), target.urls(Role.GATEWAY), target.token(Token.GATEWAY)),
-        keys);
   }
 
   private Dating read(Path statement, Consumer<Booking> bookings) throws IOException {

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SequencedMap;
 import java.util.Set;
@@ -24,12 +25,16 @@ public final class Refusals {
   private static final Duration LONGEST_WAIT_OF_ONE = Duration.ofSeconds(30);
 
   /** With this many payees refused in a row, the account at fault is probably the payer's. */
-  private static final int PAYEES_TO_DOUBT = 3;
+  public static final int PAYEES_TO_DOUBT = 3;
 
   /** Each time that so many more are refused for no clear reason, the bank is paused. */
   private static final int PAYEES_TO_PAUSE = 10;
 
   private static final int MOST_ATTEMPTS_REMEMBERED = 20_000;
+
+  /** Refusals that are further apart than this do not count as in a row. */
+  private static final Duration LIFE_OF_STREAK = Duration.ofHours(1);
+
   private static final String ALL = "";
 
   /**
@@ -52,6 +57,10 @@ public final class Refusals {
   private static final class Streak {
     int payees;
     String lastPayee = "";
+    long refusedAt;
+
+    /** Whether a transfer that may be from this purse has been executed since the last refusal. */
+    boolean interrupted;
 
     /** Since when the payer's own account has seemed to be blocked. */
     OptionalLong suspectedSince = OptionalLong.empty();
@@ -145,6 +154,7 @@ public final class Refusals {
   public synchronized void executed(Attempt attempt, long now) {
     Sent sent = undecided.remove(attempt);
     if (sent == null) {
+      Optional.ofNullable(streaks.get(Purse.UNKNOWN)).ifPresent(its -> its.interrupted = true);
       return;
     }
     Streak streak = streaks.get(Purse.of(sent.decision()));
@@ -270,10 +280,10 @@ public final class Refusals {
 
   /** A payment that is refused again while others are taken never pauses those. */
   private void waitForRepair(String payment, String payee, Purse purse, Fault fault, long now) {
-    if (payments.isEmpty(now)) {
-      streaks.clear();
-    }
+    endStreaks(now);
     Streak streak = streaks.computeIfAbsent(purse, _ -> new Streak());
+    streak.refusedAt = now;
+    streak.interrupted = false;
     boolean another = !payments.remembers(payment, now) && !payee.equals(streak.lastPayee);
     if (another) {
       streak.lastPayee = payee;
@@ -286,6 +296,17 @@ public final class Refusals {
         ? streak.payees > 0
         : another && streak.payees % PAYEES_TO_PAUSE == 0) {
       whole.failed(ALL, now);
+    }
+  }
+
+  /**
+   * That nothing waits ends no streak, since each payment may be rejected before the next comes.
+   */
+  private void endStreaks(long now) {
+    if (payments.isEmpty(now)) {
+      streaks
+          .values()
+          .removeIf(its -> its.interrupted || now - its.refusedAt > LIFE_OF_STREAK.toNanos());
     }
   }
 
@@ -319,6 +340,8 @@ public final class Refusals {
         streak.suspectedSince = OptionalLong.empty();
       }
     }
-    calm = payments.isEmpty(now) && purses.isEmpty(now);
+    streaks.forEach((purse, its) -> its.interrupted |= purse.mayBe(Purse.of(accepted)));
+    endStreaks(now);
+    calm = payments.isEmpty(now) && purses.isEmpty(now) && streaks.isEmpty();
   }
 }

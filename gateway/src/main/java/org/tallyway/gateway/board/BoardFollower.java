@@ -31,6 +31,7 @@ public final class BoardFollower implements BoardView, AutoCloseable {
   private static final long ESTIMATE_LIMIT_MILLIS = Duration.ofSeconds(30).toMillis();
 
   private static final Duration REFRESH_PATIENCE = Duration.ofMillis(750);
+  private static final Duration WAIT_FOR_WATCHES = Duration.ofMillis(250);
 
   /** Evidence beyond this is dropped. The receipt's holder can file it, or present it again. */
   private static final int UNFILED_LIMIT = 4096;
@@ -86,6 +87,11 @@ public final class BoardFollower implements BoardView, AutoCloseable {
     return vouches.boardHasForked();
   }
 
+  @Override
+  public boolean mayHaveForked() {
+    return hasForked() || !vouches.hasAskedAboutForks();
+  }
+
   /**
    * The calendar time by the median of the board's clocks, once its status has been seen to move.
    * Any thread may ask.
@@ -136,6 +142,16 @@ public final class BoardFollower implements BoardView, AutoCloseable {
   public void report(Evidence evidence) {
     Hash caseId = evidence.caseId();
     if (!hasForked() && unfiledCases.size() < UNFILED_LIMIT && unfiledCases.add(caseId)) {
+      file(caseId, evidence);
+    }
+  }
+
+  private void file(Hash caseId, Evidence evidence) {
+    if (hasForked()) {
+      unfiledCases.remove(caseId);
+    } else if (mayHaveForked()) {
+      loop.schedule(WAIT_FOR_WATCHES, () -> file(caseId, evidence));
+    } else {
       reports
           .settle(() -> new Report(evidence, null))
           .thenAccept(end -> filed(caseId, end.value()));

@@ -20,6 +20,9 @@ public interface BoardView {
    */
   boolean hasForked();
 
+  /** Whether that, or the watches have yet to be heard on it. Nobody is accused meanwhile. */
+  boolean mayHaveForked();
+
   /** Reads the status again, and soon says whether a newer one came. */
   void refresh(Consumer<Boolean> rose);
 

@@ -69,6 +69,15 @@ public final class VouchFeed implements AutoCloseable {
     return followers.stream().anyMatch(follower -> follower.showsFork);
   }
 
+  /**
+   * Whether an alarm that was raised before this began would be known: some watch has answered, and
+   * each that counts has been tried.
+   */
+  public boolean hasAskedAboutForks() {
+    return followers.stream().anyMatch(follower -> follower.answered)
+        && followers.stream().allMatch(follower -> follower.tried);
+  }
+
   @Override
   public void close() {
     closed = true;
@@ -82,6 +91,9 @@ public final class VouchFeed implements AutoCloseable {
     private long reportedWindows;
 
     private volatile boolean showsFork;
+    private boolean answered;
+    private boolean tried;
+    private boolean ignored;
 
     Follower(Source source) {
       this.source = source;
@@ -97,17 +109,23 @@ public final class VouchFeed implements AutoCloseable {
         return;
       }
       if (source.counts().getAsBoolean()) {
+        tried &= !ignored;
+        ignored = false;
         var _ = source.api().vouches(reportedWindows).whenCompleteAsync(this::take, loop);
       } else {
         byLane.clear();
         showsFork = false;
         reportedWindows = 0;
+        ignored = true;
+        tried = true;
         loop.schedule(PAUSE_WHILE_IGNORED, this::poll);
       }
     }
 
     private void take(@Nullable List<Signed<Vouch>> vouches, @Nullable Throwable failure) {
       boolean news = false;
+      tried = true;
+      answered |= failure == null;
       if (failure == null) {
         showsFork = false;
       } else if (failure.getCause() instanceof ForkReported fork) {

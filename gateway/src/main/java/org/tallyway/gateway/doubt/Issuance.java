@@ -52,7 +52,7 @@ public final class Issuance {
 
   private static boolean isBeyondReserved(BoardView board, SlotId slot) {
     Status status = board.status().orElseThrow();
-    return !board.hasForked()
+    return !board.mayHaveForked()
         && (slot.lane() >= status.lanes().size()
             || Windows.windowOf(slot.slot()) >= status.lane(slot.lane()).reservedWindows());
   }

@@ -16,6 +16,8 @@ final class Answers {
           Delay.STALE_STATUS, "The board's status does not show this receipt's window yet.", 250);
   static final Retry FORKED =
       new Retry(Delay.STALE_STATUS, "A pinned watch has seen the board fork.", 500);
+  static final Retry WATCHES_UNHEARD =
+      new Retry(Delay.STALE_STATUS, "This gateway has yet to hear from its pinned watches.", 500);
   static final Retry SUSPENDED =
       new Retry(
           Delay.SUSPENDED,

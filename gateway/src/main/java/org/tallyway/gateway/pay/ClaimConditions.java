@@ -61,6 +61,13 @@ final class ClaimConditions {
   }
 
   Verdict judge(Payment payment) {
+    Verdict verdict = byStatus(payment);
+    boolean accuses =
+        verdict instanceof AnswerIfUnspent ifUnspent && ifUnspent.evidence().isPresent();
+    return accuses && boardView.mayHaveForked() ? new Answer(Answers.WATCHES_UNHEARD) : verdict;
+  }
+
+  private Verdict byStatus(Payment payment) {
     Status status = boardView.status().orElse(null);
     if (status == null) {
       return payment.statusReadAgain ? new Answer(Answers.STALE_STATUS) : new ReadStatusAgain();

@@ -82,6 +82,7 @@ final class Stage implements BoardApi, ArchiveApi, WatchApi {
   boolean proofsUp = true;
   boolean convicts;
   boolean forked;
+  boolean watchIsDown;
   boolean proofsHang;
   int lanes = 1;
   private final List<SigningKey> partyKeys = new ArrayList<>();
@@ -235,6 +236,10 @@ final class Stage implements BoardApi, ArchiveApi, WatchApi {
 
   @Override
   public CompletableFuture<List<Signed<Vouch>>> vouches(long knownWindows) {
+    if (watchIsDown) {
+      return CompletableFuture.failedFuture(
+          new CompletionException(new IllegalStateException("down")));
+    }
     if (forked) {
       Certificate one = signed(status(1, Standing.ACTIVE));
       Certificate other = signed(status(1, Standing.SUSPENDED));

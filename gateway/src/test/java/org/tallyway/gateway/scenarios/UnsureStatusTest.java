@@ -58,6 +58,26 @@ class UnsureStatusTest {
   }
 
   @Test
+  void aGatewayThatHasJustStartedAccusesNobodyBeforeAWatchHasAnswered() {
+    stage.forked = true;
+    stage.convicts = true;
+    stage.watchIsDown = true;
+    side.startGateway(1);
+    side.runFor(Duration.ofSeconds(1));
+    Receipt ofOtherHistory =
+        stage.sign(List.of(stage.decision(Kind.PAY, "bank-0", "A1")), 0, Hash.ZERO).getFirst();
+
+    assertThat(side.pay(1, ofOtherHistory)).isEqualTo("retry stale_status");
+    stage.watchIsDown = false;
+    side.runFor(Duration.ofSeconds(1));
+    assertThat(stage.reported).isEmpty();
+
+    stage.forked = false;
+    side.runFor(Duration.ofSeconds(1));
+    assertThat(side.pay(1, ofOtherHistory)).startsWith("refused outside_window");
+  }
+
+  @Test
   void noListOverAllShardsIsGivenWithoutTheBoard() {
     List<String> lists = List.of("/v1/doubts", "/v1/returns", "/v1/banks/bank-0/payments");
     assertThat(lists.stream().map(this::statusOf)).containsOnly(200);

@@ -272,6 +272,23 @@ class WhoseFaultTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"HTTP, false, 2", "HTTP_KEYS, false, 2", "HTTP, true, 6"})
+  void payeesAreRefusedInARowHoweverSlowlyTheyComeUnlessOthersArePaid(
+      Adapter adapter, boolean others, int rejected) {
+    start(adapter);
+    rule = transfer -> transfer.number("amount_minor") == 1000 ? rejection("AC06") : EXECUTED;
+    var results = new ArrayList<String>();
+    for (int i = 0; i < 6; i++) {
+      results.addAll(keepPresenting(issue(1), 5));
+      if (others) {
+        assertThat(present(List.of(issue(5, "EUR")))).containsExactly("executed");
+      }
+    }
+    assertThat(results).filteredOn(REJECTED::equals).hasSize(rejected);
+    assertThat(payerFaults()).hasSize(others ? 0 : 1);
+  }
+
+  @ParameterizedTest
   @EnumSource
   void aRejectedCopyFreesNothing(Adapter adapter) {
     start(adapter);

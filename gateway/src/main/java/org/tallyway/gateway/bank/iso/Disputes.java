@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import org.tallyway.gateway.bank.Attempt;
+import org.tallyway.gateway.bank.BankAnswer;
 import org.tallyway.spend.Settlement.Ending;
 
 /**
@@ -49,22 +50,31 @@ final class Disputes {
   void look(StatusReport newest, FileReports before, FileReports all) throws IOException {
     var disputed = new ArrayList<String>();
     boolean isNews = false;
+    boolean isRepeat = before.reports().stream().anyMatch(newest::isCopyOf);
     for (Attempt attempt : all.transfers()) {
       TransferReports said = all.on(attempt);
+      TransferReports earlier = before.on(attempt);
+      TransferReports latest = all.in(newest, attempt);
+      boolean accepts = latest.isAcceptance(said);
       boolean listed = !all.contents().isEmpty();
       Optional<Ending> ruled =
-          listed && (said.hasSettlement() || said.hasRejection())
+          listed && (said.hasSettlement() || said.callsUnpaid() || accepts)
               ? records.rulingOn(attempt)
               : Optional.empty();
       if (said.isContradictory() || ruled.filter(ruling -> contradicts(said, ruling)).isPresent()) {
         disputed.add(attempt.reference());
-        TransferReports latest = all.in(newest, attempt);
-        if (latest.addsTo(before.on(attempt))) {
+        isNews |=
+            (said.callsUnpaid() && !earlier.callsUnpaid())
+                || (!isRepeat && reverses(latest, before.lastWordOn(attempt)));
+        if (latest.addsTo(earlier)) {
           isNews = true;
           if (listed) {
             keepForLedger(attempt, newest.codeOf(attempt), latest, said, ruled);
           }
         }
+      } else if (accepts && wasCalledUnpaid(earlier, ruled)) {
+        disputed.add(attempt.reference());
+        isNews |= !isRepeat;
       }
     }
     if (isNews) {
@@ -102,7 +112,22 @@ final class Disputes {
   }
 
   private static boolean contradicts(TransferReports said, Ending ruling) {
-    return ruling == Ending.EXECUTED ? said.hasRejection() : said.hasSettlement();
+    return ruling == Ending.EXECUTED ? said.callsUnpaid() : said.hasSettlement();
+  }
+
+  private static boolean wasCalledUnpaid(TransferReports said, Optional<Ending> ruled) {
+    return ruled
+        .map(ruling -> ruling != Ending.EXECUTED)
+        .orElseGet(() -> said.outcome().equals(Optional.of(BankAnswer.REJECTED)));
+  }
+
+  /** Reports can come out of order, so a return to an earlier word is left to a person. */
+  private static boolean reverses(TransferReports latest, Optional<TransferReports> last) {
+    return last.filter(
+            its ->
+                (latest.hasSettlement() && its.callsUnpaid())
+                    || (latest.callsUnpaid() && its.hasSettlement()))
+        .isPresent();
   }
 
   private void keepForLedger(
@@ -126,10 +151,11 @@ final class Disputes {
   private void note(String messageId, List<String> disputed) throws IOException {
     String text =
         """
-        These transfers have been called both settled and rejected, by the bank or in a person's ruling.
+        These transfers have been called both settled or accepted, and rejected or cancelled, by the bank or in a person's ruling.
         The bank's reports are in %s
         Ask the bank where the money is, and issue none of them anew until it says.
-        If one has been issued or sent anew, its worker may have been paid twice. Then delete this note.
+        If one has been issued or sent anew, its worker may have been paid twice.
+        If a payout reads paid or returned and should not, use `tallyway returned` or its --undo. Then delete this note.
 
         %s
         """

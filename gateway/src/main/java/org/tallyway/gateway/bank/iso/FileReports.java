@@ -4,12 +4,13 @@ import java.nio.file.Path;
 import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.tallyway.gateway.bank.Attempt;
 import org.tallyway.gateway.bank.iso.StatusReport.Word;
 
-/** The reports on one file, read together. Their order does not matter. */
+/** The reports on one file, read together. Their order decides no outcome. */
 final class FileReports {
   private final String messageId;
   private final List<Attempt> contents;
@@ -20,6 +21,7 @@ final class FileReports {
 
   /**
    * @param contents empty for a file that an older release drafted
+   * @param reports oldest first
    * @param damaged the kept reports that can no longer be read
    */
   FileReports(
@@ -80,6 +82,9 @@ final class FileReports {
     Set<Word> words = wordsOn(attempt);
     if (refusesUnnamed) {
       words.add(Word.SINGLED_OUT);
+      if (!words.contains(Word.SETTLED)) {
+        words.add(Word.DROPPED);
+      }
     }
     return new TransferReports(words);
   }
@@ -87,6 +92,14 @@ final class FileReports {
   /** What one report on this file says by itself. */
   TransferReports in(StatusReport report, Attempt attempt) {
     return new TransferReports(report.on(attempt, contents.size()));
+  }
+
+  /** What the latest report that calls a transfer paid or unpaid says of it. */
+  Optional<TransferReports> lastWordOn(Attempt attempt) {
+    return reports.reversed().stream()
+        .map(report -> in(report, attempt))
+        .filter(said -> said.hasSettlement() || said.callsUnpaid())
+        .findFirst();
   }
 
   private Set<Word> wordsOn(Attempt attempt) {

@@ -13,6 +13,7 @@ import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.Locale;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
@@ -27,6 +28,9 @@ final class Inbox {
 
   private static final System.Logger LOG = System.getLogger(Inbox.class.getName());
   private static final String REPORT = "report-";
+
+  /** Ends the name of a report that came while the payer's own account seemed to be blocked. */
+  private static final String PAYER_BLOCKED = "-payer.xml";
 
   /** A name that a gateway has given, and that no transport will use again. */
   private static final Pattern TAKEN = Pattern.compile("tallyway-[0-9A-F]{16}\\.xml");
@@ -43,6 +47,7 @@ final class Inbox {
   private final Records records;
   private final Disputes disputes;
   private final Shortages shortages;
+  private final BlockedAccounts blocked;
   private final Reader reader;
   private final Consumer<String> warnings;
 
@@ -60,6 +65,7 @@ final class Inbox {
     this.disputes = disputes;
     this.directory = directory;
     this.records = records;
+    blocked = new BlockedAccounts(records.blockedFolder());
     this.reader = reader;
     this.warnings = warnings;
   }
@@ -107,6 +113,9 @@ final class Inbox {
       try {
         StatusReport report = reader.read(file);
         if (report.messageId().equals(messageId)) {
+          if (name.endsWith(PAYER_BLOCKED)) {
+            report.blameThePayer();
+          }
           reports.add(report);
         } else {
           // Release 0.2.0 could misfile one.
@@ -157,13 +166,21 @@ final class Inbox {
   private void keep(Path file, StatusReport report) throws IOException {
     Path folder = records.folderOf(report.messageId());
     FileReports before = reportsOn(report.messageId());
+    boolean payerBlocked = blocked.showPayers(report, before);
+    if (payerBlocked) {
+      report.blameThePayer();
+    }
     FileReports with = before.with(report);
     disputes.look(report, before, with);
     shortages.look(report, before, with);
     Marks.sync(file);
+    // Names sort in the order of filing, and after the unnumbered ones of release 0.2.0.
+    String name =
+        String.format(
+            Locale.ROOT, "%sn%06d-%s", REPORT, with.reports().size(), records.uniqueName());
     Files.move(
         file,
-        folder.resolve(REPORT + records.uniqueName() + ".xml"),
+        folder.resolve(name + (payerBlocked ? PAYER_BLOCKED : ".xml")),
         StandardCopyOption.ATOMIC_MOVE);
     Marks.sync(folder);
     FileReports all = reportsOn(report.messageId());

@@ -116,6 +116,11 @@ final class Records {
     return requireNonNull(markOf(new Attempt(reference, 0)).getParent());
   }
 
+  /** See {@link BlockedAccounts}. */
+  Path blockedFolder() {
+    return root.resolve("blocked");
+  }
+
   /** Reads what {@link #nameOf} wrote, one on a line. */
   static List<Attempt> attemptsIn(String names) {
     return ATTEMPT

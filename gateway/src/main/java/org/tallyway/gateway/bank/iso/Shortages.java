@@ -43,6 +43,7 @@ final class Shortages {
     for (Attempt attempt : all.transfers()) {
       if (all.in(newest, attempt).words().contains(Word.UNFUNDED)
           && !before.on(attempt).words().contains(Word.UNFUNDED)
+          && !all.on(attempt).hasSettlement()
           && (all.contents().isEmpty() || !isOverLimitAgain(attempt, newest.codeOf(attempt)))) {
         refused.add(attempt);
       }

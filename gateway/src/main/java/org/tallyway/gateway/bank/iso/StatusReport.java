@@ -15,6 +15,8 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.tallyway.gateway.bank.Attempt;
 import org.tallyway.gateway.bank.Fault;
+import org.tallyway.protocol.crypto.Hash;
+import org.tallyway.protocol.crypto.Sha256;
 import org.tallyway.runtime.xml.XmlWalk;
 
 /**
@@ -30,8 +32,12 @@ final class StatusReport {
     SETTLED_WITH_ALL,
     /** Neither accepted nor pending, unlike the rest, so its file may be settled without it. */
     SINGLED_OUT,
+    /** Cancelled, blocked or refused in a way that settles nothing, but that no copy would draw. */
+    DROPPED,
     /** Past the bank's checks of form, and not settled yet. */
     ACCEPTED,
+    /** Comes with that, if it is said of this very transfer. */
+    ACCEPTED_BY_NAME,
     /** Rejected by itself, for a fault. */
     REJECTED,
     /** The same, for one that the payee's bank can find after settlement. */
@@ -48,6 +54,7 @@ final class StatusReport {
   private static final String BATCH = "/Document/CstmrPmtStsRpt/OrgnlPmtInfAndSts";
   private static final String ITEM = BATCH + "/TxInfAndSts";
   private static final String REJECTED = "RJCT";
+  private static final String CANCELLED = "CANC";
   private static final String PARTLY_ACCEPTED = "PART";
 
   /** Settled at the payer's bank or the payee's. No other kind of acceptance is settlement. */
@@ -91,11 +98,16 @@ final class StatusReport {
   private int batches;
   private int itemsOfEitherAccount;
 
-  private StatusReport() {}
+  private final Hash digest;
+  private boolean payerSeemsBlocked;
+
+  private StatusReport(Hash digest) {
+    this.digest = digest;
+  }
 
   /** Throws an {@link InvalidException} unless it is a whole report. */
   static StatusReport read(byte[] xml) {
-    var report = new StatusReport();
+    var report = new StatusReport(Sha256.of(xml));
     XmlWalk.read(new ByteArrayInputStream(xml), "", report::take);
     require(!report.messageId.isEmpty(), "it is no pain.002 with an OrgnlMsgId");
     return report;
@@ -104,6 +116,25 @@ final class StatusReport {
   /** The file that it is about. */
   String messageId() {
     return messageId;
+  }
+
+  boolean isCopyOf(StatusReport other) {
+    return digest.equals(other.digest);
+  }
+
+  /** From now on takes a blocked account that could be either party's to be the payer's. */
+  void blameThePayer() {
+    payerSeemsBlocked = true;
+  }
+
+  boolean payerSeemsBlocked() {
+    return payerSeemsBlocked;
+  }
+
+  /** Whether it rejects a transfer by name for an account, without saying whose. */
+  boolean blocks(Attempt attempt, int transfers) {
+    return new TransferReports(on(attempt, transfers)).hasRejection()
+        && itemsOf(attempt).anyMatch(said -> said.reasons.nameEitherAccount());
   }
 
   /** The references and attempt numbers by which it names transfers, in capitals. */
@@ -123,11 +154,19 @@ final class StatusReport {
       String status = said.status.isEmpty() ? inheritedBy(said, transfers) : said.status;
       if (isRefusal(said) && !rejectsAll(transfers)) {
         words.add(Word.SINGLED_OUT);
+        if (isDropped(said)) {
+          words.add(Word.DROPPED);
+        }
+      } else if (status.equals(CANCELLED)) {
+        words.addAll(List.of(Word.SINGLED_OUT, Word.DROPPED));
       }
       if (SETTLED.contains(status)) {
         words.add(said.status.isEmpty() ? Word.SETTLED_WITH_ALL : Word.SETTLED);
       } else if (ACCEPTED.contains(status)) {
         words.add(Word.ACCEPTED);
+        if (!said.status.isEmpty()) {
+          words.add(Word.ACCEPTED_BY_NAME);
+        }
       } else if (status.equals(REJECTED) && !isCopy(said)) {
         words.add(rejectionOf(said, transfers));
       }
@@ -142,7 +181,16 @@ final class StatusReport {
     }
     int told =
         (int) allItems.stream().filter(this::isRefusal).map(Item::subject).distinct().count();
-    return Math.max(told, Math.max(groupCounts.of(REJECTED), batchCounts.of(REJECTED)));
+    int counted = Math.max(groupCounts.of(REJECTED), batchCounts.of(REJECTED));
+    boolean partly = groupStatus.equals(PARTLY_ACCEPTED) || batchStatus.equals(PARTLY_ACCEPTED);
+    boolean restIsPending =
+        PENDING.stream()
+            .anyMatch(
+                status ->
+                    namedAs(status) > 0
+                        || groupCounts.of(status) > 0
+                        || batchCounts.of(status) > 0);
+    return Math.max(Math.max(told, counted), partly && !restIsPending ? 1 : 0);
   }
 
   /** The fault that it finds with a transfer, or else with the whole. */
@@ -172,6 +220,13 @@ final class StatusReport {
           && (statusOfWhole().equals(PARTLY_ACCEPTED) || !isUnderWay(statusOfWhole()));
     }
     return !SETTLED.contains(said.status) && !isUnderWay(said.status);
+  }
+
+  /** A second copy of a file would have no part of it accepted. */
+  private boolean isDropped(Item said) {
+    return said.status.equals(REJECTED)
+        ? isCopy(said) && (someItemIsNotRejected || ACCEPTED.contains(statusOfWhole()))
+        : !said.status.isEmpty();
   }
 
   private static boolean isUnderWay(String status) {
@@ -239,6 +294,9 @@ final class StatusReport {
 
   /** A bank may repeat for each transfer that "the account" is blocked, and mean the payer's. */
   private boolean blamesThePayer(Item said, boolean whole, int transfers) {
+    if (payerSeemsBlocked && said.reasons.nameEitherAccount()) {
+      return true;
+    }
     if (whole && allItems.size() > 1 && itemsOfEitherAccount == allItems.size()) {
       return true;
     }

@@ -12,7 +12,8 @@ record TransferReports(Set<Word> words) {
   private static final Set<Word> SETTLEMENTS = EnumSet.of(Word.SETTLED, Word.SETTLED_WITH_ALL);
   private static final Set<Word> FAULTS =
       EnumSet.of(Word.REJECTED, Word.SENT_BACK, Word.REJECTED_WITH_ALL);
-  private static final Set<Word> ASIDES = EnumSet.of(Word.ACCEPTED, Word.SINGLED_OUT);
+  private static final Set<Word> ASIDES =
+      EnumSet.of(Word.ACCEPTED, Word.ACCEPTED_BY_NAME, Word.SINGLED_OUT, Word.DROPPED);
 
   TransferReports and(TransferReports more) {
     var all = EnumSet.noneOf(Word.class);
@@ -63,9 +64,23 @@ record TransferReports(Set<Word> words) {
     return isOnly(Word.SENT_BACK);
   }
 
-  /** Whether it was settled, and also rejected other than as a duplicate. */
+  /** Whether it was settled, and also dropped, or rejected other than as a duplicate. */
   boolean isContradictory() {
-    return hasSettlement() && hasRejection();
+    return hasSettlement() && callsUnpaid();
+  }
+
+  boolean callsUnpaid() {
+    return hasRejection() || words.contains(Word.DROPPED);
+  }
+
+  /**
+   * Whether this says that the bank is at work on it, and not only on the rest of its file.
+   *
+   * @param all what all reports say of it
+   */
+  boolean isAcceptance(TransferReports all) {
+    return words.contains(Word.ACCEPTED_BY_NAME)
+        || (words.contains(Word.ACCEPTED) && !all.words.contains(Word.SINGLED_OUT));
   }
 
   /** Whether it settles or rejects in a way that was not said before. */

@@ -1,6 +1,7 @@
 package org.tallyway.gateway.bank.iso;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.tallyway.gateway.bank.BankAnswer.DISPUTED;
 import static org.tallyway.gateway.bank.BankAnswer.EXECUTED;
 import static org.tallyway.gateway.bank.BankAnswer.NOT_EXECUTED;
@@ -143,6 +144,22 @@ class LeavingTest {
     assertThat(site.fetch()).isEmpty();
     assertThat(site.list("waiting")).isEmpty();
     assertThat(ask(gateway, 1)).containsOnly(NOT_SEEN);
+  }
+
+  /** Expected to fail: the transport reads the outbox with no gateway in between. */
+  @Test
+  void aRestoredOutboxIsNotSentAgain() throws IOException {
+    site.handOver(site.gateway(0), 1);
+    site.copyTo(home.resolve("backup"));
+    assertThat(site.fetch()).hasSize(1);
+    ledger.spend(attempt(1));
+
+    site.restoreFrom(home.resolve("backup"));
+    List<String> again = site.fetch();
+
+    assertThatThrownBy(() -> assertThat(again).isEmpty())
+        .as("a known issue; once it is fixed, assert this directly")
+        .isInstanceOf(AssertionError.class);
   }
 
   @Test

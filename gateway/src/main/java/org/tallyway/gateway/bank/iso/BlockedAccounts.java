@@ -1,0 +1,60 @@
+package org.tallyway.gateway.bank.iso;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import org.tallyway.gateway.bank.Attempt;
+import org.tallyway.gateway.bank.Refusals;
+import org.tallyway.gateway.bank.iso.StatusReport.Word;
+
+/**
+ * The payments that the bank has refused in a row for an account, without saying whose. A bank may
+ * tell of each in a report of its own, so no one report shows that the account is the payer's.
+ * Calls block.
+ */
+record BlockedAccounts(Path folder) {
+  /** A bank that never reports a settlement would otherwise keep a row going for ever. */
+  private static final Duration LONGEST_ROW = Duration.ofDays(1);
+
+  /** Takes a new report, and says whether the accounts that it blames are probably the payer's. */
+  boolean showPayers(StatusReport report, FileReports before) throws IOException {
+    if (before.reports().stream().anyMatch(report::isCopyOf)) {
+      return before.reports().stream()
+          .anyMatch(old -> old.isCopyOf(report) && old.payerSeemsBlocked());
+    }
+    List<Attempt> all = before.contents();
+    List<Attempt> refused = all.stream().filter(each -> report.blocks(each, all.size())).toList();
+    // An acceptance by itself may come before the bank has looked at the account.
+    boolean someGoesThrough =
+        all.stream()
+            .map(each -> before.in(report, each))
+            .anyMatch(
+                said ->
+                    said.hasSettlement()
+                        || (!refused.isEmpty() && said.words().contains(Word.ACCEPTED)));
+    if (someGoesThrough) {
+      forgetBefore(Instant.MAX);
+      return false;
+    }
+    if (refused.isEmpty()) {
+      return false;
+    }
+    // A report counts once, since one that lists several is judged by itself.
+    Path newest = Folders.write(folder, refused.getFirst().reference(), "");
+    forgetBefore(Files.getLastModifiedTime(newest).toInstant().minus(LONGEST_ROW));
+    return Folders.names(folder, "TW*").size() >= Refusals.PAYEES_TO_DOUBT;
+  }
+
+  private void forgetBefore(Instant time) throws IOException {
+    for (String name : Folders.names(folder, "TW*")) {
+      Path entry = folder.resolve(name);
+      // One that another gateway has just deleted has the time zero.
+      if (Instant.ofEpochMilli(entry.toFile().lastModified()).isBefore(time)) {
+        Files.deleteIfExists(entry);
+      }
+    }
+  }
+}

@@ -1,0 +1,161 @@
+package org.tallyway.gateway.bank.iso;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.tallyway.gateway.bank.BankAnswer.DISPUTED;
+import static org.tallyway.gateway.bank.BankAnswer.EXECUTED;
+import static org.tallyway.gateway.bank.BankAnswer.REJECTED;
+import static org.tallyway.gateway.bank.BankAnswer.UNFUNDED;
+import static org.tallyway.gateway.bank.iso.BankSite.ask;
+import static org.tallyway.gateway.bank.iso.BankSite.attempt;
+import static org.tallyway.gateway.bank.iso.BankSite.rule;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.tallyway.spend.Settlement.Ending;
+import org.tallyway.testkit.Iso20022;
+
+/** What only several of a bank's reports show together. */
+@SuppressWarnings("NullAway.Init")
+class LaterReportsTest {
+  @TempDir Path home;
+  private BankSite site;
+  private FileExchange gateway;
+
+  @BeforeEach
+  void open() throws IOException {
+    site = new BankSite(home, new PaperRegister());
+    gateway = site.gateway(0);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "RJCT FF01, '', ACSP, '', 1",
+    "RJCT FF01, '', '', 1 ACSP, 1",
+    "'', 1 RJCT AC01, '', 1 ACWC, 1",
+    "PART, 1 RJCT AC01, ACSP, '', 0",
+    "'', 1 ACSP, '', 1 RJCT AC01, 0",
+    "ACSC, '', '', 1 CANC, 1",
+    "'', 1 ACSC, '', 1 CANC, 1",
+    "ACSC, '', PART, 1 RJCT AM05, 1",
+    "ACSC, '', PART, '', 1",
+    "ACSC, '', CANC, '', 1",
+    "ACSC, '', RJCT AM05, '', 0",
+    "ACSC, '', ACSP, '', 0"
+  })
+  void aPersonHearsOfAnyWordAgainstAnOutcome(
+      String whole, String named, String laterWhole, String laterNamed, int notes)
+      throws IOException {
+    String file = site.send(gateway, 1, 2);
+    site.report(gateway, file, whole, named);
+    assertThat(gateway.openDisputes()).isZero();
+
+    site.report(gateway, file, laterWhole, laterNamed);
+
+    assertThat(gateway.openDisputes()).isEqualTo(notes);
+    assertThat(gateway.returnsBut(List.of())).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"REJECTED, ACSP, 1", "RELEASED, ACSP, 1", "EXECUTED, ACSP, 0", "EXECUTED, CANC, 1"})
+  void aPersonHearsOfAnyWordAgainstARuling(Ending ruled, String later, int notes)
+      throws IOException {
+    String file = site.send(gateway, 1);
+    if (ruled == Ending.RELEASED) {
+      site.report(gateway, file, "RJCT AM04");
+    }
+    assertThat(rule(gateway, attempt(1), ruled, false)).isEmpty();
+
+    site.report(gateway, file, "", "1 " + later);
+
+    assertThat(gateway.openDisputes()).isEqualTo(notes);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "RJCT AC01, ACSC, RJCT AC04, 1",
+    "ACSC, RJCT AC04, ACCC, 1",
+    "ACSC, RJCT AC04, ACSC, 0",
+    "ACSC, RJCT AC04, RJCT AC01, 0"
+  })
+  void aThirdReportIsNotedIfItIsANewOneThatReversesTheSecond(
+      String first, String second, String third, int notes) throws IOException {
+    String file = site.send(gateway, 1, 2);
+    site.report(gateway, file, "", "1 " + first);
+    site.report(gateway, file, "", "1 " + second);
+    Files.delete(site.list("attention").getFirst());
+
+    site.report(gateway, file, "", "1 " + third);
+
+    assertThat(gateway.openDisputes()).isEqualTo(notes);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFileThatWasAcceptedInPartIsNotSettledUntilTheRestIsNamed(boolean oneReport)
+      throws IOException {
+    String file = site.send(gateway, 1, 2);
+    if (oneReport) {
+      site.deliver(
+          "a.xml",
+          Iso20022.report(file, "PART")
+              .replace("</OrgnlPmtInfId>", "</OrgnlPmtInfId><PmtInfSts>ACSC</PmtInfSts>"));
+    } else {
+      site.report(gateway, file, "PART");
+      site.report(gateway, file, "ACSC");
+    }
+    assertThat(ask(gateway, 1, 2)).containsOnly(DISPUTED);
+
+    site.report(gateway, file, "", "1 RJCT MS03");
+
+    assertThat(ask(gateway, 1, 2)).containsExactly(DISPUTED, EXECUTED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theThirdBlockedAccountInARowIsThePayers(boolean oneFile) throws IOException {
+    String all = oneFile ? site.send(gateway, 1, 2, 3) : "";
+    for (int slot = 1; slot <= 3; slot++) {
+      site.report(
+          gateway,
+          oneFile ? all : site.send(gateway, slot),
+          oneFile ? "" : "RJCT",
+          slot + " RJCT AC06");
+    }
+
+    assertThat(ask(site.gateway(0), 1, 2, 3)).containsExactly(REJECTED, REJECTED, UNFUNDED);
+    assertThat(gateway.awaitsFunds()).isTrue();
+  }
+
+  @Test
+  void blockedAccountsAreThePayeesWhileOthersAreSettled() throws IOException {
+    String file = site.send(gateway, 1, 2, 3, 4, 5, 6);
+    for (int slot = 1; slot <= 6; slot++) {
+      site.report(gateway, file, "", slot + (slot % 2 == 0 ? " ACSC" : " RJCT AC06"));
+    }
+
+    assertThat(ask(gateway, 1, 3, 5)).containsOnly(REJECTED);
+    assertThat(gateway.awaitsFunds()).isFalse();
+  }
+
+  @Test
+  void aCopyThatMeetsABlockedPayerNeitherReturnsASettledFileNorPausesTheBank() throws IOException {
+    String file = site.send(gateway, IntStream.rangeClosed(1, 8).toArray());
+    site.report(gateway, file, "ACSC");
+
+    IntStream.rangeClosed(1, 8)
+        .forEach(slot -> site.report(gateway, file, "", slot + " RJCT AC06"));
+
+    assertThat(gateway.returnsBut(List.of())).hasSizeLessThan(3);
+    assertThat(gateway.openDisputes()).isOne();
+    assertThat(gateway.awaitsFunds()).isFalse();
+  }
+}

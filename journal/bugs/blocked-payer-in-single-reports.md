@@ -1,0 +1,29 @@
+# A blocked payer had payments rejected or returned, one report at a time
+
+## Found by
+
+Independent testing of the bank connectors, on real processes.
+
+## How it showed
+
+A file bank said `AC06` of every transfer, in a report for each. All were `rejected`, or `returned` if the reports were about a copy
+of a settled file.
+
+## Cause
+
+Whose account is meant was judged within one report.
+
+## Fix
+
+The records keep the payments that were refused like that since the last settlement, for a day (`BlockedAccounts`). From the third
+such report on, the account is taken for the payer's, as at the HTTP banks.
+
+## Cost
+
+The first two are still rejected or returned, since nothing tells them from a blocked payee. Three blocked payees in a row pause the
+bank until a person has looked.
+
+## Test
+
+`LaterReportsTest.theThirdBlockedAccountInARowIsThePayers`, `blockedAccountsAreThePayeesWhileOthersAreSettled` and
+`aCopyThatMeetsABlockedPayerNeitherReturnsASettledFileNorPausesTheBank`.

@@ -17,6 +17,7 @@ public final class Stage {
    * One line's bounds, in units of weight.
    *
    * @param room a job starts while less than this is under way, so a heavy one cannot starve
+   * @param waiting for the same reason, an offer of any weight is queued while less than this waits
    */
   public record Limits(IntSupplier room, int waiting) {
     public Limits(int room, int waiting) {
@@ -72,7 +73,7 @@ public final class Stage {
     offer(urgency, List.of(job));
   }
 
-  /** Queues all of the jobs, or refuses them all if too much would then be waiting. */
+  /** Queues all of the jobs, or refuses them all if the line is full. */
   public void offer(Urgency urgency, List<Job> jobs) {
     Line line = lineOf(urgency);
     release(line, 0);
@@ -104,7 +105,7 @@ public final class Stage {
       weight += job.weight();
     }
     long free = Math.max(0, line.limits.room().getAsInt() - line.underWay);
-    if (line.waitingWeight + weight - free > line.limits.waiting()) {
+    if (line.waitingWeight - free >= line.limits.waiting()) {
       return false;
     }
     long now = nanoTime.getAsLong();

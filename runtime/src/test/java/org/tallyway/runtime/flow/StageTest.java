@@ -15,6 +15,17 @@ class StageTest {
   private final List<String> heard = new ArrayList<>();
 
   @Test
+  void aSteadyLoadOfLightJobsDoesNotKeepAHeavyOneOut() {
+    List.of("a", "b", "c", "d").forEach(name -> offer(Urgency.BULK, name));
+    stage.offer(Urgency.BULK, new Stage.Job(3, () -> heard.add("heavy"), () -> heard.add("heavy refused")));
+    offer(Urgency.BULK, "e");
+    stage.finished(Urgency.BULK, 2);
+    stage.finished(Urgency.BULK, 2);
+
+    assertThat(heard).containsExactly("a", "b", "e refused", "c", "d", "heavy");
+  }
+
+  @Test
   void whatFindsItsLineFullIsRefusedAtOnceAndTheOtherLineIsUntouched() {
     List.of("a", "b", "c", "d", "e", "f").forEach(name -> offer(Urgency.BULK, name));
     offer(Urgency.INSTANT, "cash-out");

@@ -34,6 +34,43 @@ class RecoveryTest {
   private static final byte[] MARKER = {4, 2};
 
   @Test
+  void countsComeBackThoughTheirTagsBeginAlikeAndChangeOften() {
+    var directory = new MemoryDirectory();
+    var journal = new CountsJournal(directory, 1 << 20, CountsJournal.Mark.EMPTY);
+    var counts = new CountsMap(journal, 0);
+    var tally = new Tally(counts);
+    var random = new SplittableRandom(5);
+    for (int window = 1; window <= 20; window++) {
+      for (int i = 0; i < 50; i++) {
+        long start = (long) random.nextInt(-2, 2) << 62 | (long) random.nextInt(2) << 44;
+        var tag = new Hash(start + random.nextInt(4), random.nextInt(-2, 2), 0, random.nextInt(3));
+        tally.set(tag, tally.get(tag).count() + 1, 0);
+      }
+      Hash root = counts.seal(tally.close());
+      var reopened = new CountsMap(new CountsJournal(directory.copy(), 1 << 20, journal.mark()), window);
+      assertThat(reopened.root()).isEqualTo(root);
+      assertThat(reopened.subjects()).isEqualTo(counts.subjects());
+    }
+  }
+
+  /** Expected to fail: no seal can be made before every account's count is loaded. */
+  @Test
+  void aSealAfterARestartDoesNotWaitForAccountsThatItLeavesAlone() {
+    var directory = new MemoryDirectory();
+    var index = new MemoryKeyValue();
+    var lane = new TestLane(Archive.open(0, directory, index, Runnable::run), 1);
+    lane.fill(2000, 2000);
+    Hash root = lane.seal().countsRoot();
+    lane.archive.persist(MARKER).join();
+    // Only a reader of the whole journal can meet this.
+    directory.open("counts-0000000000000000.seg").damage(100);
+
+    assertThatThrownBy(() -> assertThat(Archive.open(0, directory, index, Runnable::run).closeWindow().join().countsRoot()).isEqualTo(root))
+        .as("a known issue; once it is fixed, assert this directly")
+        .isInstanceOf(DamagedException.class);
+  }
+
+  @Test
   void afterAnyCrashItOpensAtThePersistedPointAndGoesOn() {
     for (long seed = 0; seed < 8; seed++) {
       var random = new SplittableRandom(seed);

@@ -3,7 +3,6 @@ package org.tallyway.archive.counts;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntConsumer;
-import java.util.function.ObjIntConsumer;
 import org.tallyway.protocol.counts.CountsTree;
 
 /**
@@ -18,6 +17,24 @@ final class Buckets {
   private static final int BUCKETS_IN_PART = CountsTree.BUCKETS / PARTS;
 
   private static final int FETCHED_AT_ONCE = 64;
+
+  /** Rows in tag order, and where each part's begin. */
+  record Run(long[] rows, int[] partStarts) {
+    static Run of(long[] rows) {
+      int[] starts = new int[PARTS + 1];
+      for (int at = 0; at < rows.length; at += Rows.LONGS) {
+        starts[Rows.bucket(rows, at) / BUCKETS_IN_PART + 1] += Rows.LONGS;
+      }
+      for (int part = 0; part < PARTS; part++) {
+        starts[part + 1] += starts[part];
+      }
+      return new Run(rows, starts);
+    }
+
+    int longsIn(int part) {
+      return partStarts[part + 1] - partStarts[part];
+    }
+  }
 
   private final SparseArray buckets = new SparseArray(CountsTree.BUCKETS);
   private final AtomicLong subjects = new AtomicLong();
@@ -54,9 +71,7 @@ final class Buckets {
         fetch(sorted, from, fetchedTo);
       }
       int bucket = Rows.bucket(sorted, from);
-      while (to < sorted.length && Rows.bucket(sorted, to) == bucket) {
-        to += Rows.LONGS;
-      }
+      to = endOfBucket(sorted, from, sorted.length);
       added += swapInBucket(bucket, sorted, from, to);
       changed.accept(bucket);
     }
@@ -74,73 +89,48 @@ final class Buckets {
   }
 
   /**
-   * Sets one part's rows from lists that are each in tag order, of which the later count. Each
-   * bucket is replaced at most once. Parts may be set on different threads.
+   * Sets one part's rows from runs of which the later count. Each bucket is replaced at most once.
+   * Parts may be set on different threads.
    */
-  void setPart(List<long[]> lists, int part) {
-    int[] starts = new int[BUCKETS_IN_PART + 1];
-    forRowsOfPart(
-        lists,
-        part,
-        (list, at) -> starts[Rows.bucket(list, at) % BUCKETS_IN_PART + 1] += Rows.LONGS);
-    for (int i = 0; i < BUCKETS_IN_PART; i++) {
-      starts[i + 1] += starts[i];
+  void setPart(List<Run> runs, int part) {
+    long[] rows = new long[runs.stream().mapToInt(run -> run.longsIn(part)).sum()];
+    int length = 0;
+    for (Run run : runs) {
+      System.arraycopy(run.rows(), run.partStarts()[part], rows, length, run.longsIn(part));
+      length += run.longsIn(part);
     }
-    long[] merged = new long[starts[BUCKETS_IN_PART]];
-    int[] ends = starts.clone();
-    forRowsOfPart(
-        lists,
-        part,
-        (list, at) -> {
-          int i = Rows.bucket(list, at) % BUCKETS_IN_PART;
-          ends[i] = Rows.put(merged, starts[i], ends[i], list, at);
-        });
+    long[] sorted = new long[length];
+    int end = Rows.sortKeepingLast(rows, sorted);
     long added = 0;
-    for (int i = 0; i < BUCKETS_IN_PART; i++) {
-      if (ends[i] > starts[i]) {
-        added += swapInBucket(part * BUCKETS_IN_PART + i, merged, starts[i], ends[i]);
-      }
+    for (int from = 0, to = 0; from < end; from = to) {
+      to = endOfBucket(sorted, from, end);
+      added += swapInBucket(Rows.bucket(sorted, from), sorted, from, to);
     }
     subjects.addAndGet(added);
   }
 
-  private static void forRowsOfPart(List<long[]> lists, int part, ObjIntConsumer<long[]> row) {
-    for (long[] list : lists) {
-      for (int at = startOfPart(list, part), end = startOfPart(list, part + 1);
-          at < end;
-          at += Rows.LONGS) {
-        row.accept(list, at);
-      }
+  private static int endOfBucket(long[] sorted, int from, int end) {
+    int to = from;
+    while (to < end && Rows.bucket(sorted, to) == Rows.bucket(sorted, from)) {
+      to += Rows.LONGS;
     }
-  }
-
-  private static int startOfPart(long[] sorted, int part) {
-    int low = 0;
-    for (int high = sorted.length / Rows.LONGS; low < high; ) {
-      int middle = (low + high) >>> 1;
-      if (Rows.bucket(sorted, middle * Rows.LONGS) < part * BUCKETS_IN_PART) {
-        low = middle + 1;
-      } else {
-        high = middle;
-      }
-    }
-    return low * Rows.LONGS;
+    return to;
   }
 
   private int swapInBucket(int bucket, long[] sorted, int from, int to) {
     long[] old = buckets.get(bucket);
     int added = 0;
-    for (int at = from; at < to; at += Rows.LONGS) {
-      added += Rows.find(old, sorted, at) < 0 ? 1 : 0;
+    // In order, since a search of a bucket that is in no cache would wait for each of its steps.
+    for (int at = from, near = 0; at < to; at += Rows.LONGS) {
+      near = Rows.firstNotBelow(old, near, sorted, at);
+      added += near < old.length && Rows.compare(old, near, sorted, at) == 0 ? 0 : 1;
     }
     long[] rows = added == 0 ? old : new long[old.length + added * Rows.LONGS];
     int read = 0;
     int write = 0;
     for (int at = from; at < to; at += Rows.LONGS) {
       int kept = read;
-      while (read < old.length && Rows.compare(old, read, sorted, at) < 0) {
-        read += Rows.LONGS;
-      }
+      read = Rows.firstNotBelow(old, read, sorted, at);
       if (added > 0) {
         System.arraycopy(old, kept, rows, write, read - kept);
       }

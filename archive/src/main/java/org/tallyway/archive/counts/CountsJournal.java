@@ -44,11 +44,8 @@ public final class CountsJournal implements Stored {
   private static final long REPLAY_BATCH_BYTES = 64 << 20;
   private static final long LEAST_BYTES_FOR_THREADS = 2 << 20;
 
-  /**
-   * A batch copies each bucket that it adds to, so batches grow with the map, within its spare
-   * heap.
-   */
-  private static final int MAP_TO_BATCH = 8;
+  /** A batch copies each bucket that it adds to, so it takes one part in this many of the heap left. */
+  private static final int HEAP_TO_BATCH = 4;
 
   private static final int SWEPT_ROWS_PER_CHANGE = 2;
 
@@ -83,17 +80,19 @@ public final class CountsJournal implements Stored {
   }
 
   void replay(Buckets buckets) {
-    var batch = new ArrayList<long[]>();
+    Runtime heap = Runtime.getRuntime();
+    long spareBytes = heap.maxMemory() - heap.totalMemory() + heap.freeMemory();
+    var batch = new ArrayList<Buckets.Run>();
     long batchStart = replayFrom;
     for (long position = replayFrom; position < file.size(); ) {
       byte[] record = file.read(position);
       position += SegmentedFile.span(record.length);
       long[] rows = new long[record.length / Long.BYTES];
       ByteBuffer.wrap(record).asLongBuffer().get(rows);
-      batch.add(rows);
+      batch.add(Buckets.Run.of(rows));
       boolean full =
           position - batchStart
-              >= Math.max(REPLAY_BATCH_BYTES, buckets.subjects() * Rows.BYTES / MAP_TO_BATCH);
+              >= Math.max(REPLAY_BATCH_BYTES, (spareBytes - buckets.subjects() * Rows.BYTES) / HEAP_TO_BATCH);
       if (full || position == file.size()) {
         IntStream parts = IntStream.range(0, Buckets.PARTS);
         // The parts share nothing, so the result is the same on any number of threads.

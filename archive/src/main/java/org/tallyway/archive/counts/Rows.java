@@ -45,11 +45,35 @@ final class Rows {
     return 0;
   }
 
+  /** Copies rows in tag order, keeping only the last of each tag, and gives where they end. */
+  static int sortKeepingLast(long[] rows, long[] sorted) {
+    int numberBits = Integer.SIZE - Integer.numberOfLeadingZeros(rows.length / LONGS);
+    long[] keys = new long[rows.length / LONGS];
+    Arrays.setAll(keys, row -> (rows[row * LONGS] ^ Long.MIN_VALUE) >> numberBits << numberBits | row);
+    Arrays.sort(keys);
+    int end = 0;
+    // Rows whose tags begin alike are still in their first order.
+    for (int i = 0, alikeFrom = 0; i < keys.length; i++) {
+      alikeFrom = i > 0 && keys[i] >> numberBits == keys[i - 1] >> numberBits ? alikeFrom : end;
+      end = put(sorted, alikeFrom, end, rows, (int) (keys[i] & ((1L << numberBits) - 1)) * LONGS);
+    }
+    return end;
+  }
+
+  /** Where sorted rows, from {@code from} on, reach the tag of another row, or their end. */
+  static int firstNotBelow(long[] sorted, int from, long[] wanted, int wantedAt) {
+    int at = from;
+    while (at < sorted.length && compare(sorted, at, wanted, wantedAt) < 0) {
+      at += LONGS;
+    }
+    return at;
+  }
+
   /**
    * Puts a row among the sorted ones from {@code start} to {@code end}, in place of any with its
    * tag, and gives their new end. There must be room for it.
    */
-  static int put(long[] sorted, int start, int end, long[] row, int rowAt) {
+  private static int put(long[] sorted, int start, int end, long[] row, int rowAt) {
     int at = start;
     while (at < end && compare(sorted, at, row, rowAt) < 0) {
       at += LONGS;

@@ -11,9 +11,11 @@ import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import org.tallyway.archive.counts.CountsJournal;
 import org.tallyway.archive.counts.CountsMap;
 import org.tallyway.archive.counts.Tally;
+import org.tallyway.archive.store.Flaw;
 import org.tallyway.archive.store.Scrubber;
 import org.tallyway.archive.store.SegmentedFile;
 import org.tallyway.archive.store.Stored;
@@ -74,9 +76,14 @@ public final class Archive implements AutoCloseable {
   private final Ordinals ordinals;
   private final WindowWriter writer;
   private final List<Stored> stored;
+  private final List<SegmentedFile> history;
   private final Scrubber scrubber;
   private final ReadWriteLock inUse = new ReentrantReadWriteLock();
   private boolean closed;
+
+  /** Set once the index has refused a window's anchors. Seals need none, but all else does. */
+  private volatile @Nullable DamagedException lostAnchors;
+
   private CompletableFuture<?> sealing = CompletableFuture.completedFuture(null);
   private CompletableFuture<?> saving = CompletableFuture.completedFuture(null);
 
@@ -90,7 +97,8 @@ public final class Archive implements AutoCloseable {
     journal = new CountsJournal(directory, SegmentedFile.SMALL_SEGMENT_BYTES, manifest.counts());
     mirror = new Mirror(lane, directory, manifest.mirror());
     stored = List.of(windows, journal, mirror);
-    scrubber = new Scrubber(Stored.filesOf(List.of(mirror, windows)));
+    history = Stored.filesOf(List.of(mirror, windows));
+    scrubber = new Scrubber(history);
     long sealed = windows.sealedWindows();
     counts = new CountsMap(journal, sealed);
     if (sealed > 0 && !counts.root().equals(windows.sealed(sealed - 1).countsRoot())) {
@@ -222,6 +230,7 @@ public final class Archive implements AutoCloseable {
 
   /** The first sealed entry that raised a tag's count to this ordinal. */
   public Optional<Entry> entry(Hash tag, long ordinal) {
+    requireAnchors();
     return byOrdinal.entries(tag, ordinal, ordinal).stream().findFirst();
   }
 
@@ -273,6 +282,11 @@ public final class Archive implements AutoCloseable {
    * archive is closed: unlike the other reads, this one may race with {@link #close}.
    */
   public <T> Optional<T> prove(Function<Prover, Optional<T>> request) {
+    requireAnchors();
+    return withProver(request);
+  }
+
+  private <T> Optional<T> withProver(Function<Prover, Optional<T>> request) {
     return whileOpen(
         () ->
             mirror
@@ -300,6 +314,25 @@ public final class Archive implements AutoCloseable {
     return whileOpen(() -> Optional.of(scrubber.check(bytes))).orElse(true);
   }
 
+  /** The bad records that reads and the scrub have met, and that are not mended. */
+  public List<Flaw> flaws() {
+    return Flaw.in(history);
+  }
+
+  /** The records for another archive's flaw, or none. It may race with {@link #close}. */
+  public List<byte[]> recordsFor(Flaw flaw) {
+    return whileOpen(() -> Optional.of(flaw.recordsIn(history))).orElse(List.of());
+  }
+
+  /** Takes what {@link #recordsFor} gave in a trusted archive. It may race with {@link #close}. */
+  public void mend(Flaw flaw, List<byte[]> records) {
+    whileOpen(
+        () -> {
+          flaw.mend(history, records);
+          return Optional.empty();
+        });
+  }
+
   /** Releases the files without persisting. No seal, persist or export may be running. */
   @Override
   public void close() {
@@ -323,13 +356,24 @@ public final class Archive implements AutoCloseable {
   }
 
   private Seal finish(WindowWriter.Closed ended) {
-    if (!ended.anchors().changes().isEmpty()) {
-      index.write(ended.anchors());
+    try {
+      if (!ended.anchors().changes().isEmpty()) {
+        index.write(ended.anchors());
+      }
+    } catch (DamagedException damage) {
+      lostAnchors = damage;
     }
     SealedWindow sealed = windows.seal(counts.seal(ended.counts()));
-    prove(Prover::countedWindow)
+    withProver(Prover::countedWindow)
         .ifPresent(window -> counts.forgetBefore(window - SPARE_COUNT_WINDOWS));
     return sealOf(ended.window(), sealed);
+  }
+
+  private void requireAnchors() {
+    DamagedException damage = lostAnchors;
+    if (damage != null) {
+      throw damage;
+    }
   }
 
   private Seal sealOf(long window, SealedWindow sealed) {
@@ -347,6 +391,7 @@ public final class Archive implements AutoCloseable {
             .thenAcceptBothAsync(
                 saving,
                 (manifest, _) -> {
+                  requireAnchors();
                   stored.forEach(Stored::sync);
                   manifest.save(index);
                   journal.dropBefore(manifest.counts());

@@ -47,7 +47,8 @@ class RecoveryTest {
         tally.set(tag, tally.get(tag).count() + 1, 0);
       }
       Hash root = counts.seal(tally.close());
-      var reopened = new CountsMap(new CountsJournal(directory.copy(), 1 << 20, journal.mark()), window);
+      var reopened =
+          new CountsMap(new CountsJournal(directory.copy(), 1 << 20, journal.mark()), window);
       assertThat(reopened.root()).isEqualTo(root);
       assertThat(reopened.subjects()).isEqualTo(counts.subjects());
     }
@@ -65,7 +66,14 @@ class RecoveryTest {
     // Only a reader of the whole journal can meet this.
     directory.open("counts-0000000000000000.seg").damage(100);
 
-    assertThatThrownBy(() -> assertThat(Archive.open(0, directory, index, Runnable::run).closeWindow().join().countsRoot()).isEqualTo(root))
+    assertThatThrownBy(
+            () ->
+                assertThat(
+                        Archive.open(0, directory, index, Runnable::run)
+                            .closeWindow()
+                            .join()
+                            .countsRoot())
+                    .isEqualTo(root))
         .as("a known issue; once it is fixed, assert this directly")
         .isInstanceOf(DamagedException.class);
   }

@@ -212,6 +212,7 @@ public final class LogCore {
 
     control = new Control(world.name(), working, lane, keeper, leaders, loop);
     Publishing.start(world, lane, feed);
+    new Mending(lane, loop, world.rpc(), () -> peers(world), threads.readers()).start();
     keeper.start();
   }
 
@@ -270,6 +271,7 @@ public final class LogCore {
 
   /** Hands over, persists and stops. Blocks, so not on the loop. */
   public void close() {
+    lane.giveUpIfImpaired();
     lane.replica().close();
     feed.close();
     loop.execute(keeper::close);

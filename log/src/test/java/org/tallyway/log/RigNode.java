@@ -17,6 +17,7 @@ import org.tallyway.replication.StateMachine;
 import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.metrics.Metrics;
 import org.tallyway.runtime.store.Batch;
+import org.tallyway.runtime.store.DamagedException;
 import org.tallyway.runtime.store.KeyValue;
 import org.tallyway.testkit.MemoryDirectory;
 import org.tallyway.testkit.MemoryKeyValue;
@@ -39,6 +40,8 @@ final class RigNode {
   final Metrics metrics = new Metrics();
   boolean reachesBoard = true;
   boolean diskLow;
+  boolean idsDamaged;
+  boolean archiveIndexDamaged;
   Duration maxPayoutAge = MAX_PAYOUT_AGE;
   Duration wallClockError = Duration.ZERO;
   long accountLimit = Long.MAX_VALUE;
@@ -49,7 +52,7 @@ final class RigNode {
   private final Rig rig;
   final MemoryGroup group;
   private final SimulatedNetwork network;
-  private MemoryDirectory files = new MemoryDirectory();
+  MemoryDirectory files = new MemoryDirectory();
   private MemoryKeyValue archiveIndex = new MemoryKeyValue();
   private MemoryKeyValue ids = new MemoryKeyValue();
 
@@ -132,6 +135,14 @@ final class RigNode {
     };
   }
 
+  /** RocksDB refuses every write once a compaction has met damage. */
+  private static Batch unless(boolean damaged, Batch write) {
+    if (damaged) {
+      throw new DamagedException("a compaction met a bad block");
+    }
+    return write;
+  }
+
   private LogCore boot() {
     return new LogCore(
         new LogCore.World(
@@ -145,8 +156,20 @@ final class RigNode {
             _ ->
                 new LaneStore(
                     Tampering.<KeyValue, Batch>with(
-                        KeyValue.class, ids, "write", write -> rig.indexWrites.apply(write)),
-                    sealers -> Archive.open(lane, files, archiveIndex, sealers),
+                        KeyValue.class,
+                        ids,
+                        "write",
+                        write -> rig.indexWrites.apply(unless(idsDamaged, write))),
+                    sealers ->
+                        Archive.open(
+                            lane,
+                            files,
+                            Tampering.<KeyValue, Batch>with(
+                                KeyValue.class,
+                                archiveIndex,
+                                "write",
+                                write -> unless(archiveIndexDamaged, write)),
+                            sealers),
                     bookkeeper,
                     new LaneStore.Writers(writers, writers, writers)),
             RECENT_IDS,

@@ -92,6 +92,9 @@ public interface Replica<R> extends AutoCloseable {
     reportDamage(detail);
   }
 
+  /** Says that the role has mended every flaw that it knew of. Any thread. */
+  default void reportMended() {}
+
   /**
    * Tells a leader that this much work has come from a caller, so that the lead can move nearer to
    * it. Any thread.

@@ -57,6 +57,11 @@ public final class MemoryAppendFile extends RecordFile {
   }
 
   @Override
+  protected synchronized void overwriteBytes(long position, ByteBuffer sound) {
+    sound.get(bytes, (int) position, sound.remaining());
+  }
+
+  @Override
   protected synchronized void truncateBytes(long position) {
     written = (int) position;
     synced = written;

@@ -44,7 +44,9 @@ public final class CountsJournal implements Stored {
   private static final long REPLAY_BATCH_BYTES = 64 << 20;
   private static final long LEAST_BYTES_FOR_THREADS = 2 << 20;
 
-  /** A batch copies each bucket that it adds to, so it takes one part in this many of the heap left. */
+  /**
+   * A batch copies each bucket that it adds to, so it takes one part in this many of the heap left.
+   */
   private static final int HEAP_TO_BATCH = 4;
 
   private static final int SWEPT_ROWS_PER_CHANGE = 2;
@@ -92,7 +94,9 @@ public final class CountsJournal implements Stored {
       batch.add(Buckets.Run.of(rows));
       boolean full =
           position - batchStart
-              >= Math.max(REPLAY_BATCH_BYTES, (spareBytes - buckets.subjects() * Rows.BYTES) / HEAP_TO_BATCH);
+              >= Math.max(
+                  REPLAY_BATCH_BYTES,
+                  (spareBytes - buckets.subjects() * Rows.BYTES) / HEAP_TO_BATCH);
       if (full || position == file.size()) {
         IntStream parts = IntStream.range(0, Buckets.PARTS);
         // The parts share nothing, so the result is the same on any number of threads.

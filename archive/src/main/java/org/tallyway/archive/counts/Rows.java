@@ -49,7 +49,8 @@ final class Rows {
   static int sortKeepingLast(long[] rows, long[] sorted) {
     int numberBits = Integer.SIZE - Integer.numberOfLeadingZeros(rows.length / LONGS);
     long[] keys = new long[rows.length / LONGS];
-    Arrays.setAll(keys, row -> (rows[row * LONGS] ^ Long.MIN_VALUE) >> numberBits << numberBits | row);
+    Arrays.setAll(
+        keys, row -> (rows[row * LONGS] ^ Long.MIN_VALUE) >> numberBits << numberBits | row);
     Arrays.sort(keys);
     int end = 0;
     // Rows whose tags begin alike are still in their first order.

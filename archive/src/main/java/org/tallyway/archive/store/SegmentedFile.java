@@ -5,7 +5,10 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.runtime.store.AppendFile;
@@ -31,10 +34,13 @@ public final class SegmentedFile implements AutoCloseable {
 
   public static final String SUFFIX = ".seg";
 
+  private static final int MAX_FLAWS = 64;
+
   private final Directory directory;
   private final String name;
   private final long segmentBytes;
   private final ConcurrentSkipListMap<Long, AppendFile> segments = new ConcurrentSkipListMap<>();
+  private final Set<Long> flaws = new ConcurrentSkipListSet<>();
   private @Nullable AppendFile tail;
   private volatile long size;
   private long synced;
@@ -135,7 +141,14 @@ public final class SegmentedFile implements AutoCloseable {
    */
   public byte[] read(long position) {
     var segment = segmentAt(position);
-    return segment.getValue().read(position - segment.getKey());
+    try {
+      return segment.getValue().read(position - segment.getKey());
+    } catch (DamagedException damage) {
+      if (flaws.size() < MAX_FLAWS) {
+        flaws.add(position);
+      }
+      throw damage;
+    }
   }
 
   /** Like {@link #read(long)}, in a single disk read, for a record of a known length. */
@@ -155,10 +168,53 @@ public final class SegmentedFile implements AutoCloseable {
       long start = segment.getKey();
       Long next = segments.higherKey(start);
       long end = next == null ? to : Math.min(to, next);
-      records.addAll(segment.getValue().readAll(position - start, end - start));
+      try {
+        records.addAll(segment.getValue().readAll(position - start, end - start));
+      } catch (DamagedException damage) {
+        // Reading them singly notes which is bad.
+        for (long at = position; at < end; ) {
+          at += span(read(at).length);
+        }
+        throw damage;
+      }
       position = end;
     }
     return records;
+  }
+
+  String name() {
+    return name;
+  }
+
+  /** Where reads have met bad records that are not mended yet. */
+  List<Long> flaws() {
+    return List.copyOf(flaws);
+  }
+
+  /** The record at a position, if a sound one starts there. It notes no flaw. */
+  Optional<byte[]> soundRecord(long position) {
+    try {
+      var segment = segmentAt(position);
+      return Optional.of(segment.getValue().read(position - segment.getKey()));
+    } catch (DamagedException damage) {
+      return Optional.empty();
+    }
+  }
+
+  /** Puts another copy's records, from a position on, in place of those that are bad here. */
+  void mend(long from, List<byte[]> records) {
+    long position = from;
+    for (byte[] record : records) {
+      if (position < size && soundRecord(position).isEmpty()) {
+        var segment = segmentAt(position);
+        segment.getValue().mend(position - segment.getKey(), record);
+      }
+      flaws.remove(position);
+      position += span(record.length);
+    }
+    if (position < size && soundRecord(position).isEmpty()) {
+      flaws.add(position);
+    }
   }
 
   /** Blocks until every earlier append is durable. */

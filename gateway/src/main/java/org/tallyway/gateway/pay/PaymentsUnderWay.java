@@ -25,12 +25,13 @@ public final class PaymentsUnderWay {
     return instant.get() + bulk.get();
   }
 
-  /** Takes a list in, if there is room. A bulk one only joins the queue, whatever its length, so that short ones cannot keep it out. */
+  /**
+   * Takes a list in, if there is room. A bulk one only joins the queue, whatever its length, so
+   * that short ones cannot keep it out.
+   */
   boolean admit(Priority priority, int count) {
     boolean room =
-        priority == Priority.INSTANT
-            ? size() + count <= limit
-            : queuedBulk.get() < limit / 2;
+        priority == Priority.INSTANT ? size() + count <= limit : queuedBulk.get() < limit / 2;
     if (room) {
       (priority == Priority.INSTANT ? instant : queuedBulk).addAndGet(count);
     }

@@ -118,6 +118,17 @@ public final class Lane {
     return archive().map(Archive::subjects).orElse(0L);
   }
 
+  /** See {@link LaneStore#isImpaired}. It holds until the files have been replaced. Any thread. */
+  public boolean isImpaired() {
+    LaneMachine machine = newest;
+    return machine != null && machine.store().isImpaired();
+  }
+
+  /** See {@link LaneStore#giveUpIfImpaired}. Any thread. */
+  public void giveUpIfImpaired() {
+    Optional.ofNullable(newest).ifPresent(machine -> machine.store().giveUpIfImpaired());
+  }
+
   /** Has this replica's files replaced by a peer's. Any thread. */
   public void reportDamage(String detail) {
     replica.reportDamage(detail);

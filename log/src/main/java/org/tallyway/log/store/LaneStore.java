@@ -154,6 +154,16 @@ public final class LaneStore {
     pipeline.listen(damageListener, flawListener);
   }
 
+  /** Whether a writer has met damage in an index, so that the store can only seal. Any thread. */
+  public boolean isImpaired() {
+    return pipeline.isImpaired();
+  }
+
+  /** From now on, an impaired store reports its damage and stops sealing. Any thread. */
+  public void giveUpIfImpaired() {
+    pipeline.spare();
+  }
+
   public Archive archive() {
     return archive;
   }
@@ -206,10 +216,8 @@ public final class LaneStore {
     writeLot();
     pipeline.add(
         () -> {},
-        () -> {
-          pipeline.succeeded(archive.closeWindow().thenAccept(this::remember)).thenRun(onSeal);
-          ids.completedBelow(archive.nextSlot());
-        },
+        () -> pipeline.sealed(archive.closeWindow().thenAccept(this::remember)).thenRun(onSeal),
+        this::noteIndexed,
         _ -> {});
   }
 
@@ -364,7 +372,8 @@ public final class LaneStore {
     lot = new ArrayList<>();
     lotSize = 0;
     room.acquireUninterruptibly(size);
-    pipeline.add(() -> index(runs), () -> append(runs, size), _ -> room.release(size));
+    pipeline.add(
+        () -> index(runs), () -> append(runs, size), this::noteIndexed, _ -> room.release(size));
   }
 
   private void index(List<Run> runs) {
@@ -388,6 +397,9 @@ public final class LaneStore {
       }
     }
     bookkeeper.append(entries);
+  }
+
+  private void noteIndexed() {
     ids.completedBelow(archive.nextSlot());
   }
 
@@ -403,18 +415,22 @@ public final class LaneStore {
           index.write(mark);
           onIndex.run();
         },
-        () -> pipeline.succeeded(onArchive.get()).thenAccept(saved::complete),
+        () -> pipeline.saved(onArchive.get()).thenAccept(saved::complete),
         begun -> {
           if (!begun) {
             saved.complete(false);
           }
         });
-    return saved.thenAccept(
-        done -> {
-          if (!done) {
-            throw new DamagedException("the lane's files are damaged");
-          }
-        });
+    return saved.thenCompose(
+        done ->
+            done
+                ? CompletableFuture.completedFuture(null)
+                : pipeline
+                    .whenSpared()
+                    .thenRun(
+                        () -> {
+                          throw new DamagedException("the lane's files are damaged");
+                        }));
   }
 
   private static byte[] windowKey(long window) {

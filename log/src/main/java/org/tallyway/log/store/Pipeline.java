@@ -14,16 +14,23 @@ import org.tallyway.runtime.store.DamagedException;
 
 /**
  * Two writing threads, one after the other: each step does its part on the id index, and then its
- * part on the archive. So the archive never gets ahead of the index, in memory or on disk. It also
- * keeps all threads off the files once they are closed, and stops writing once a write meets
- * damage.
+ * part on the archive. So the archive never gets ahead of the index on disk. It also keeps all
+ * threads off the files once they are closed.
+ *
+ * <p>Seals need no index. So once a writer meets damage in one, the store is <i>impaired</i>:
+ * entries and seals go on, nothing else does, and nothing is made durable. The damage is reported
+ * only when the lane can spare this replica.
  */
 final class Pipeline {
+  private static final System.Logger LOG = System.getLogger(Pipeline.class.getName());
+
   private final Executor indexWriter;
   private final Executor archiveWriter;
   private final ReentrantReadWriteLock open = new ReentrantReadWriteLock();
   private volatile Consumer<String> onDamage = _ -> {};
   private volatile Consumer<String> onFlaw = _ -> {};
+  private final CompletableFuture<Void> spared = new CompletableFuture<>();
+  private volatile boolean impaired;
   private volatile boolean broken;
   private boolean closed;
   private List<Consumer<Boolean>> awaitingBarrier = new ArrayList<>();
@@ -41,11 +48,33 @@ final class Pipeline {
 
   /** {@code after} runs last, and is told whether both parts were done. */
   void add(Runnable onIndex, Runnable onArchive, Consumer<Boolean> after) {
+    add(onIndex, () -> {}, onArchive, after);
+  }
+
+  /** The same, with a part before the archive's that is done even in an impaired store. */
+  void add(Runnable onIndex, Runnable forSeals, Runnable onArchive, Consumer<Boolean> after) {
     indexWriter.execute(
         () -> {
           boolean indexed = write(onIndex);
-          archiveWriter.execute(() -> after.accept(indexed && write(onArchive)));
+          archiveWriter.execute(
+              () ->
+                  after.accept(
+                      !broken && run(forSeals, this::damaged) && indexed && write(onArchive)));
         });
+  }
+
+  boolean isImpaired() {
+    return impaired;
+  }
+
+  /** Has the store give up as soon as it is impaired. */
+  void spare() {
+    spared.complete(null);
+  }
+
+  /** Completes once a failure may be told to the replica, which then leaves its lane's service. */
+  CompletableFuture<Void> whenSpared() {
+    return spared;
   }
 
   /**
@@ -77,7 +106,7 @@ final class Pipeline {
 
   /** The same executor, except that closing waits for its running tasks and drops the others. */
   Executor whileOpen(Executor executor) {
-    return task -> executor.execute(() -> run(task));
+    return task -> executor.execute(() -> run(task, this::damaged));
   }
 
   /**
@@ -99,13 +128,22 @@ final class Pipeline {
     }
   }
 
+  CompletableFuture<Boolean> sealed(CompletableFuture<?> seal) {
+    return succeeded(seal, this::damaged);
+  }
+
+  CompletableFuture<Boolean> saved(CompletableFuture<?> save) {
+    return succeeded(save, this::impair);
+  }
+
   /** The archive's background work either succeeds, finds damage, or halts the node. */
-  CompletableFuture<Boolean> succeeded(CompletableFuture<?> work) {
+  private CompletableFuture<Boolean> succeeded(
+      CompletableFuture<?> work, Consumer<DamagedException> ifDamaged) {
     return work.handle(
         (_, thrown) -> {
           Throwable failure = thrown instanceof CompletionException ? thrown.getCause() : thrown;
           if (failure instanceof DamagedException damage) {
-            damaged(damage);
+            ifDamaged.accept(damage);
           } else if (failure != null) {
             throw Halt.because("the archive failed", failure);
           }
@@ -124,20 +162,27 @@ final class Pipeline {
   }
 
   private boolean write(Runnable part) {
-    return !broken && run(part);
+    return !broken && !impaired && run(part, this::impair);
   }
 
-  private boolean run(Runnable task) {
+  private boolean run(Runnable task, Consumer<DamagedException> ifDamaged) {
     Supplier<Boolean> running =
         () -> {
           task.run();
           return true;
         };
-    return use(running, this::damaged).isPresent();
+    return use(running, ifDamaged).isPresent();
+  }
+
+  private void impair(DamagedException damage) {
+    LOG.log(System.Logger.Level.WARNING, "An index is damaged, so this replica only seals", damage);
+    impaired = true;
+    spared.thenRun(() -> damaged(damage));
   }
 
   private void damaged(DamagedException damage) {
     broken = true;
     onDamage.accept(String.valueOf(damage.getMessage()));
+    spare();
   }
 }

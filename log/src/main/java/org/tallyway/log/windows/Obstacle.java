@@ -20,7 +20,8 @@ public enum Obstacle {
   DISK_LOW(Delay.DISK_LOW, "The log's disks are nearly full."),
   HEAP_LOW(
       Delay.NO_WINDOW,
-      "The log's heap has no room for more accounts. The operator raises -Xmx and restarts each replica.");
+      "The log's heap has no room for more accounts. The operator raises -Xmx and restarts each replica."),
+  DAMAGED(Delay.NO_WINDOW, "The lane's quorum needs a replica whose files are damaged.");
 
   private final Delay reason;
   private final String detail;

@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.client.board.Progress;
 import org.tallyway.protocol.genesis.Genesis;
@@ -102,11 +103,18 @@ final class Peers {
       peer.askedAtNanos = askedAtNanos;
     }
     replicas = names.get().size() + 1;
-    List<Report> serving = reports().stream().filter(Report::serving).toList();
-    List<Shortage> shortages =
-        serving.stream().map(Report::shortage).filter(each -> each != Shortage.NONE).toList();
-    shortage = shortages.isEmpty() ? Shortage.NONE : shortages.getFirst();
-    withRoom = serving.size() - shortages.size();
+    shortage =
+        reports().stream()
+            .filter(report -> report.serving() || report.shortage() == Shortage.SOUND_FILES)
+            .map(Report::shortage)
+            .filter(each -> each != Shortage.NONE)
+            .findFirst()
+            .orElse(Shortage.NONE);
+    withRoom =
+        (int)
+            reports().stream()
+                .filter(report -> report.serving() && report.shortage() == Shortage.NONE)
+                .count();
     if (peer.report != null) {
       onReport.run();
     }
@@ -123,16 +131,23 @@ final class Peers {
 
   /** Whether a majority, of this replica and those asked since a time, runs and is not stopping. */
   boolean quorumStays(boolean selfStays, long sinceNanos) {
-    long staying =
-        peers.values().stream()
-            .filter(
-                peer ->
-                    peer.report != null
-                        && peer.askedAtNanos - sinceNanos >= 0
-                        && peer.report.serving()
-                        && !peer.report.leaving())
-            .count();
-    return staying + (selfStays ? 1 : 0) > (names.get().size() + 1) / 2;
+    return isQuorum(staying(sinceNanos).count() + (selfStays ? 1 : 0));
+  }
+
+  /** How many of those asked since a time run on sound files, and are not stopping. */
+  long sound(long sinceNanos) {
+    return staying(sinceNanos).filter(report -> report.shortage() != Shortage.SOUND_FILES).count();
+  }
+
+  boolean isQuorum(long voters) {
+    return voters > (names.get().size() + 1) / 2;
+  }
+
+  private Stream<Report> staying(long sinceNanos) {
+    return peers.values().stream()
+        .filter(peer -> peer.askedAtNanos - sinceNanos >= 0)
+        .flatMap(peer -> Stream.ofNullable(peer.report))
+        .filter(report -> report.serving() && !report.leaving());
   }
 
   /** Whether the lane has no second voter. */

@@ -4,5 +4,7 @@ package org.tallyway.log.windows;
 enum Shortage {
   NONE,
   DISK,
-  HEAP
+  HEAP,
+  /** Its indexes are damaged. It says so until it runs on a copy. */
+  SOUND_FILES
 }

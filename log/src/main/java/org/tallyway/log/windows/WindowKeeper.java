@@ -54,6 +54,8 @@ public final class WindowKeeper implements AutoCloseable {
 
   private static final String LACKS_KEY =
       "It lacks a signing key that the board names, so it leads only if no other replica can. Copy the operator's keys/signing to it.";
+  private static final String IMPAIRED =
+      "One of its indexes is damaged, so it only seals, and will copy a peer whose files are sound. Check the disk. If every replica says this, see docs/operating/backup.md.";
   private static final String UNLISTED =
       "Its trust file leaves it out, so callers may not find it, and it leads only if no other replica can. Give it the newest trust file.";
 
@@ -95,6 +97,8 @@ public final class WindowKeeper implements AutoCloseable {
   private long windDownEndsAtNanos;
   private long rivalSinceNanos;
   private boolean rivalled;
+  private long impairedSinceNanos;
+  private boolean impaired;
 
   public WindowKeeper(Lane lane, Operator operator, Surroundings around) {
     this.lane = lane;
@@ -191,6 +195,30 @@ public final class WindowKeeper implements AutoCloseable {
     outlook().ifPresent(seen -> tenureCheck.observe(seen.status()));
     lane.replica().setUnfit(unfitness());
     lane.machine().ifPresent(this::review);
+    reviewImpairment();
+  }
+
+  /**
+   * An impaired replica leaves service for a copy only once no seal depends on it. Of two that are
+   * impaired, the later always hears of the earlier, since it goes by answers that it got
+   * afterwards.
+   */
+  private void reviewImpairment() {
+    if (!impaired) {
+      impairedSinceNanos = loop.nanoTime();
+    }
+    impaired = lane.isImpaired();
+    if (!impaired) {
+      return;
+    }
+    long sound = peers.sound(impairedSinceNanos);
+    boolean sealsNothing = lane.machine().isEmpty() || allSealed();
+    if (peers.isQuorum(sound) || (sealsNothing && (sound > 0 || peers.none()))) {
+      lane.giveUpIfImpaired();
+    }
+    if (isCensusDue()) {
+      askPeers();
+    }
   }
 
   /** Notes that this replica has been told to stop. */
@@ -246,12 +274,19 @@ public final class WindowKeeper implements AutoCloseable {
     if (leading) {
       steer(machine);
     }
-    if (relay(machine)
-        || ((leading || windingDown) && loop.nanoTime() - askedAtNanos >= CENSUS_NANOS)) {
-      askedAtNanos = loop.nanoTime();
-      long sealed = outlook().map(seen -> firstUnsealed(seen.status())).orElse(0L);
-      peers.ask(new Report.Ask(sealed, ownOutlook().filter(NewestCertificate::fresh).isEmpty()));
+    if (relay(machine) || ((leading || windingDown) && isCensusDue())) {
+      askPeers();
     }
+  }
+
+  private boolean isCensusDue() {
+    return loop.nanoTime() - askedAtNanos >= CENSUS_NANOS;
+  }
+
+  private void askPeers() {
+    askedAtNanos = loop.nanoTime();
+    long sealed = outlook().map(seen -> firstUnsealed(seen.status())).orElse(0L);
+    peers.ask(new Report.Ask(sealed, ownOutlook().filter(NewestCertificate::fresh).isEmpty()));
   }
 
   private void heardFromPeer() {
@@ -359,6 +394,9 @@ public final class WindowKeeper implements AutoCloseable {
   }
 
   private Optional<String> unfitness() {
+    if (lane.isImpaired()) {
+      return Optional.of(IMPAIRED);
+    }
     if (outlook().filter(seen -> !holdsKeys(seen.status())).isPresent()) {
       return Optional.of(LACKS_KEY);
     }
@@ -396,10 +434,14 @@ public final class WindowKeeper implements AutoCloseable {
       case NONE -> Optional.empty();
       case DISK -> Optional.of(Obstacle.DISK_LOW);
       case HEAP -> Optional.of(Obstacle.HEAP_LOW);
+      case SOUND_FILES -> Optional.of(Obstacle.DAMAGED);
     };
   }
 
   private Shortage shortage() {
+    if (lane.isImpaired()) {
+      return Shortage.SOUND_FILES;
+    }
     if (around.diskLow().getAsBoolean()) {
       return Shortage.DISK;
     }

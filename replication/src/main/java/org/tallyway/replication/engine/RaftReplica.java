@@ -211,6 +211,11 @@ public final class RaftReplica<R> implements Replica<R> {
             });
   }
 
+  @Override
+  public void reportMended() {
+    world.loop().execute(applier::forgetFlaw);
+  }
+
   /** The damage that this replica works around, if any. */
   Optional<String> flaw() {
     return applier.flaw();

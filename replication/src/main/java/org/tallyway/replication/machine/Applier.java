@@ -162,6 +162,10 @@ public final class Applier<R> {
     return true;
   }
 
+  public void forgetFlaw() {
+    flaw = Optional.empty();
+  }
+
   public Optional<String> flaw() {
     return flaw;
   }

@@ -40,6 +40,20 @@ class OldDamageTest {
   }
 
   @Test
+  void aNodeThatHasMendedItsOwnFilesLendsThemAgain() {
+    rig.commit(20);
+    rig.lives.values().forEach(life -> life.replica.reportFlaw("an old record fails its checksum"));
+    rig.clock.runFor(Duration.ofSeconds(2));
+
+    rig.life("n0").replica.reportMended();
+
+    rig.await(
+        "repairs",
+        () -> rig.lives.values().stream().allMatch(life -> life.replica.flaw().isEmpty()));
+    rig.assertAllHoldEverything();
+  }
+
+  @Test
   void aFlawedNodeKeepsItsVoteAndItsFilesWhileNoPeerHasSoundOnes() {
     Life flawed = rig.life(rig.followers().getFirst());
     rig.kill(rig.followers().getLast());

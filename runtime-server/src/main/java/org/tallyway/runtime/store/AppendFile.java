@@ -39,6 +39,9 @@ public interface AppendFile extends AutoCloseable {
    */
   List<byte[]> readAll(long from, long to);
 
+  /** Durably writes a record over a damaged one of the same length. Any thread. */
+  void mend(long position, byte[] record);
+
   /** The position of the next append. */
   long size();
 

@@ -138,6 +138,18 @@ public final class DiskAppendFile extends RecordFile {
   }
 
   @Override
+  protected void overwriteBytes(long position, ByteBuffer bytes) {
+    try {
+      while (bytes.hasRemaining()) {
+        channel.write(bytes, HEADER_BYTES + position + bytes.position());
+      }
+    } catch (IOException failure) {
+      throw Halt.because("cannot write " + file, failure);
+    }
+    sync();
+  }
+
+  @Override
   protected void truncateBytes(long position) {
     try {
       channel.truncate(HEADER_BYTES + position);

@@ -30,6 +30,9 @@ public abstract class RecordFile implements AppendFile {
 
   protected abstract void writeBytes(long position, ByteBuffer bytes);
 
+  /** Durably replaces bytes that lie within the size, while another thread may append. */
+  protected abstract void overwriteBytes(long position, ByteBuffer bytes);
+
   /** Durably drops the bytes from a position on. */
   protected abstract void truncateBytes(long position);
 
@@ -42,12 +45,24 @@ public abstract class RecordFile implements AppendFile {
     }
     ByteBuffer out = ByteBuffer.allocate(total);
     for (byte[] record : records) {
-      int checksum = checksum(start + out.position(), record);
-      out.putInt(record.length).putInt(checksum).put(record);
+      put(out, start + out.position(), record);
     }
     writeBytes(start, out.flip());
     size = start + total;
     return start;
+  }
+
+  @Override
+  public final void mend(long position, byte[] record) {
+    if (position < 0 || position + OVERHEAD + record.length > size) {
+      throw damaged(position);
+    }
+    overwriteBytes(
+        position, put(ByteBuffer.allocate(OVERHEAD + record.length), position, record).flip());
+  }
+
+  private static ByteBuffer put(ByteBuffer out, long position, byte[] record) {
+    return out.putInt(record.length).putInt(checksum(position, record)).put(record);
   }
 
   @Override

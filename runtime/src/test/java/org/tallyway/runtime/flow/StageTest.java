@@ -17,7 +17,8 @@ class StageTest {
   @Test
   void aSteadyLoadOfLightJobsDoesNotKeepAHeavyOneOut() {
     List.of("a", "b", "c", "d").forEach(name -> offer(Urgency.BULK, name));
-    stage.offer(Urgency.BULK, new Stage.Job(3, () -> heard.add("heavy"), () -> heard.add("heavy refused")));
+    stage.offer(
+        Urgency.BULK, new Stage.Job(3, () -> heard.add("heavy"), () -> heard.add("heavy refused")));
     offer(Urgency.BULK, "e");
     stage.finished(Urgency.BULK, 2);
     stage.finished(Urgency.BULK, 2);

@@ -1,0 +1,108 @@
+package org.tallyway.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.tallyway.archive.Archive;
+import org.tallyway.client.log.DecisionResult.Issued;
+import org.tallyway.protocol.archive.RawEntry;
+import org.tallyway.runtime.store.DamagedException;
+
+class DamageTest {
+  private final Rig rig = new Rig(1, 1);
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aLaneWhoseWritersAllMeetADamagedIndexSealsEveryReceiptAndStops(boolean ofIds) {
+    rig.nodes.forEach(node -> node.idsDamaged = ofIds);
+    rig.nodes.forEach(node -> node.archiveIndexDamaged = !ofIds);
+    for (int i = 0; i < 40; i++) {
+      var _ = rig.decide(Rig.decision("id-" + i));
+    }
+    var saves = rig.nodes.stream().map(DamageTest::save).toList();
+    for (int i = 0; i < 40; i++) {
+      var _ = rig.decide(Rig.decision("id-" + (i + 20)));
+      rig.run(1);
+    }
+
+    assertThat(saves).noneMatch(save -> save.isDone());
+    assertThat(rig.decide(Rig.decision("late"))).isNotInstanceOf(Issued.class);
+    assertThat(rig.board.lanes.getFirst().open()).isEmpty();
+    rig.assertSealsMatchReceipts();
+  }
+
+  /** Expected to fail: nothing rebuilds an index that no replica has whole. */
+  @Test
+  void suchALaneIssuesAgain() {
+    rig.nodes.forEach(node -> node.idsDamaged = true);
+    assertThat(rig.decide(Rig.decision("x"))).isInstanceOf(Issued.class);
+    rig.run(5);
+    rig.nodes.forEach(node -> node.idsDamaged = false);
+    rig.run(60);
+
+    assertThatThrownBy(() -> assertThat(rig.decide(Rig.decision("y"))).isInstanceOf(Issued.class))
+        .as("a known issue; once it is fixed, assert this directly")
+        .isInstanceOf(AssertionError.class);
+  }
+
+  @Test
+  void oneSuchReplicaLeavesForACopyAtOnce() {
+    rig.node(1).idsDamaged = true;
+    assertThat(rig.decide(Rig.decision("x"))).isInstanceOf(Issued.class);
+
+    assertThat(openWindowsWhenItLeaves(rig.node(1))).isPositive();
+  }
+
+  @Test
+  void twoLeaveOnlyOnceEverythingIsSealed() {
+    rig.node(1).idsDamaged = true;
+    rig.node(2).idsDamaged = true;
+    assertThat(rig.decide(Rig.decision("x"))).isInstanceOf(Issued.class);
+
+    var _ = save(rig.node(2));
+    assertThat(openWindowsWhenItLeaves(rig.node(1))).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 500})
+  void replicasWhoseHistoriesAreDamagedInDifferentPlacesMendEachOther(int badBytes) {
+    var decisions = IntStream.range(0, 100).mapToObj(i -> Rig.decision("id-" + i)).toList();
+    long first = ((Issued) rig.clock.await(rig.send(rig.node(0), decisions)).getFirst()).slot();
+    rig.run(3);
+    List<RawEntry> sound = archive(0).entries(first, 100);
+    for (int i = 0; i < Rig.REPLICAS; i++) {
+      for (int at = 0; at < badBytes; at++) {
+        rig.node(i).files.open("entries-0000000000000000.seg").damage(2000 * i + at);
+      }
+      Archive archive = archive(i);
+      assertThatThrownBy(() -> archive.entries(first, 100)).isInstanceOf(DamagedException.class);
+    }
+
+    rig.run(20);
+
+    for (int i = 0; i < Rig.REPLICAS; i++) {
+      assertThat(archive(i).entries(first, 100)).hasSize(100).isEqualTo(sound);
+      assertThat(archive(i).flaws()).isEmpty();
+    }
+  }
+
+  /** A replica leaves service for a copy when a save fails. */
+  private static CompletableFuture<Void> save(RigNode node) {
+    return node.core.lane().machine().orElseThrow().persist();
+  }
+
+  private int openWindowsWhenItLeaves(RigNode node) {
+    return rig.clock.await(
+        save(node).thenApply(_ -> -1).exceptionally(_ -> rig.board.lanes.getFirst().open().size()));
+  }
+
+  private Archive archive(int node) {
+    return rig.node(node).core.lane().archive().orElseThrow();
+  }
+}

@@ -165,7 +165,7 @@ paths:
       description: For a client on the same machine. Any other needs the file to tell the node from an impostor.
       security: [log: []]
       responses:
-        "200": {description: OK, content: {application/json: {schema: {type: object, required: [version, fingerprint, genesis, parties, nodes, banks], properties: {version: {type: integer}, fingerprint: {type: string}, genesis: {type: string}, parties: {type: array}, nodes: {type: array}, banks: {type: array}, key_certificate: {type: string}, amendments: {type: array, items: {type: string}}}}}}}
+        "200": {description: OK, content: {application/json: {schema: {type: object, required: [version, fingerprint, genesis, parties, nodes, banks], properties: {version: {type: integer}, fingerprint: {type: string}, genesis: {type: string}, parties: {type: array}, nodes: {type: array}, banks: {type: array}, key_certificate: {type: string}, certificates_from: {type: object}, amendments: {type: array, items: {type: string}}}}}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/keys:
     get:
@@ -358,7 +358,7 @@ paths:
       tags: [gateway]
       summary: Record that some or all of an executed payment came back, or take that back
       description: >-
-        It changes only what statements say, and only of an executed payment. The receipt stays spent.
+        It changes what statements, look-ups and the feed say of an executed payment. The receipt stays spent.
         The outcome stays `paid` until all of the money is back. Sending the same again changes nothing.
       security: [admin: []]
       parameters:
@@ -980,7 +980,7 @@ components:
     sandbox: {type: http, scheme: bearer, description: keys/sandbox.token.}
   responses:
     Problem:
-      description: The whole request is refused, and did nothing. api.md lists the codes.
+      description: The whole request is refused, and did nothing, except that a board write which gets 429 may still be confirmed. api.md lists the codes.
       content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
   parameters:
     AfterChange: {name: after, in: query, description: "The last answer's `next`. Leave it out to start at the beginning.", schema: {type: string}}

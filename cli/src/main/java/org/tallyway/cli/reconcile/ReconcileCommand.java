@@ -51,7 +51,7 @@ import picocli.CommandLine.Parameters;
     name = "reconcile",
     description = {
       "Match a bank's statement against the log and the ledger.",
-      "Names each payment that is missing, repeated, altered or backed by no receipt. It records the returns that a camt file codes as such, as `tallyway returned` does. It needs the bank's key and the gateway and admin tokens, which the payment side's directory has."
+      "Names each payment that is missing, repeated, altered or backed by no receipt. It records the returns that a camt file codes as such, as `tallyway returned` does. It needs the bank's key, the gateway token and, to record a return, the admin token. The payment side's directory has them."
     },
     footer = {
       "  tallyway reconcile --bank bank-3 statement.csv",

@@ -176,7 +176,7 @@ public final class Joining {
     return trust;
   }
 
-  private static List<Node> ownNodes(PartyDirectory files, Trust trust) {
+  static List<Node> ownNodes(PartyDirectory files, Trust trust) {
     return trust.nodes().stream()
         .filter(node -> Files.exists(files.settings(node.name())))
         .toList();

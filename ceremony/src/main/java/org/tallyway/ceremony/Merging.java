@@ -18,7 +18,10 @@ public final class Merging {
 
   private Merging() {}
 
-  /** The directory's trust file, with the sender's nodes as {@code file} lists them. */
+  /**
+   * The directory's trust file, with the sender's nodes and retired certificates as {@code file}
+   * has them.
+   */
   public static Trust merge(PartyDirectory files, Path file, String sender) {
     Trust own = Trust.read(files.trust());
     // An older file must not take back the nodes that amendments have listed since.
@@ -32,7 +35,8 @@ public final class Merging {
     List<Node> merged = replaced(own.nodes(), sender, offered);
     Rules.checkNodes(merged);
     try {
-      return own.withNodes(merged);
+      Long from = theirs.certificatesFrom().get(sender);
+      return (from == null ? own : own.retiring(sender, from)).withNodes(merged);
     } catch (IllegalArgumentException otherBoard) {
       throw new ConfigException(file, "it changes who is on the board", ASK_AGAIN);
     }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.cert.X509Certificate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -19,6 +20,7 @@ import org.tallyway.protocol.amendment.Seats;
 import org.tallyway.protocol.amendment.SignedAmendment;
 import org.tallyway.protocol.genesis.Timing;
 import org.tallyway.protocol.wire.InvalidException;
+import org.tallyway.runtime.config.Credentials;
 import org.tallyway.runtime.config.JsonFiles;
 import org.tallyway.runtime.config.KeyFiles;
 import org.tallyway.runtime.config.Listing;
@@ -155,6 +157,60 @@ class AmendingTest {
     Trust grown = trust.amendedBy(List.of(enacted(Proposal.addGroups(listed, Role.LOG))));
     PrivateFiles.publish(party("payments").trust(), JsonFiles.text(grown));
     assertThat(Merging.merge(party("payments"), older, "operator")).isEqualTo(grown);
+  }
+
+  @Test
+  void aGatewayThatIsPublishedAsGoneIsNobodysPeerUntilItIsListedAgain() {
+    Node gateway = node("gateway-1=pay.example:7510", "payments");
+    Trust listed = Joining.addNodes(party("payments"), List.of(Seat.of(gateway)));
+    X509Certificate held = certificateOf("payments", "gateway-1");
+    assertThat(trust.identify(held)).as("before others list it").isPresent();
+
+    trust =
+        trust.amendedBy(
+            List.of(enacted(Proposal.listNodes(trust, "payments", List.of("gateway-1")))));
+
+    assertThat(trust.identify(held)).isEmpty();
+    assertThat(trust.withNodes(listed.nodes()).identify(held)).isPresent();
+  }
+
+  @Test
+  void retiredCertificatesStayRetiredThroughMergesAndAmendments() throws InterruptedException {
+    X509Certificate stolen = certificateOf("payments", "gateway-0");
+    X509Certificate anothers = certificateOf("operator", "log-0-a");
+    // A certificate's start is in whole seconds.
+    Thread.sleep(1_100);
+    Joining.renewCertificates(party("payments"));
+    Retiring.olderCertificates(party("payments").root());
+    Trust merged = Merging.merge(party("operator"), party("payments").trust(), "payments");
+    PrivateFiles.publish(party("operator").trust(), JsonFiles.text(merged));
+    Trust later =
+        Merging.merge(party("operator"), directory.resolve("trust.json"), "payments")
+            .amendedBy(List.of(enacted(Proposal.addBank(party("banks"), "bank-14"))));
+
+    for (Trust each : List.of(Trust.read(party("payments").trust()), merged, later)) {
+      assertThat(each.identify(stolen)).isEmpty();
+      assertThat(each.identify(certificateOf("payments", "gateway-0"))).isPresent();
+      assertThat(each.identify(anothers)).isPresent();
+    }
+    assertThat(
+            Merging.merge(party("union"), party("payments").trust(), "operator").identify(stolen))
+        .as("on another party's word")
+        .isPresent();
+    assertThat(JsonFiles.text(trust)).doesNotContain("certificates_from");
+  }
+
+  @Test
+  void aTrustFileWithAnAddressThatLacksItsPortIsRefused() {
+    Path file = directory.resolve("edited.json");
+    PrivateFiles.publish(
+        file, JsonFiles.text(trust).replace("https://pay.example:7300", "https://pay.example"));
+
+    assertThatThrownBy(() -> Trust.read(file)).hasMessageContaining("needs a host and a port");
+  }
+
+  private X509Certificate certificateOf(String party, String node) {
+    return Credentials.read(party(party).credentials(node)).certificate();
   }
 
   @Test

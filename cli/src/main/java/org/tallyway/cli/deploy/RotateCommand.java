@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import org.tallyway.ceremony.Joining;
 import org.tallyway.ceremony.Rehearsal;
+import org.tallyway.ceremony.Retiring;
 import org.tallyway.cli.shell.Directory;
 import org.tallyway.cli.shell.Exit;
 import org.tallyway.cli.shell.Failure;
@@ -38,12 +39,29 @@ public final class RotateCommand extends Group {
   @Command(
       name = "certificates",
       description = "Give each of your nodes a new TLS key and certificate, good for two years.",
-      footer = "  tallyway rotate certificates --dir party")
+      footer = {
+        "  tallyway rotate certificates --dir party",
+        "  tallyway rotate certificates --retire --dir party"
+      })
   static final class Certificates extends Subcommand {
+    @Option(
+        names = "--retire",
+        description =
+            "Issue none, and have trust.json refuse your older ones. Run it once every node has its new one.")
+    private boolean retire;
+
     @Mixin private Directory directory = new Directory();
 
     @Override
     protected Exit run() {
+      if (retire) {
+        report(
+            Map.of(
+                "parties", Retiring.olderCertificates(directory.dir()).stream().sorted().toList()),
+            "Your trust.json now refuses your older certificates. Send it to the other parties, for `tallyway init merge`."
+                + SPREAD);
+        return Exit.DONE;
+      }
       List<String> nodes =
           PartyDirectory.all(directory.dir()).stream()
               .flatMap(party -> Joining.renewCertificates(party).stream())

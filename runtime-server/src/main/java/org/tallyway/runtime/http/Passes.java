@@ -28,7 +28,7 @@ public final class Passes {
     Optional<Requester> recognise(String header, Requester sender, Loop clock);
   }
 
-  private record Checked(Requester holder, long expiresUtcMillis) {}
+  private record Checked(Requester holder, long expiresUtcMillis, Trust under) {}
 
   private final String server;
   private final Supplier<Trust> trust;
@@ -43,10 +43,14 @@ public final class Passes {
     checks = new RequestQueue(thread, 1);
   }
 
-  /** See {@link Recogniser}. It never blocks. */
+  /**
+   * See {@link Recogniser}. It never blocks. A new trust file may retire a certificate, so it voids
+   * every check.
+   */
+  @SuppressWarnings("ReferenceEquality")
   public Optional<Requester> recognise(String header, Requester sender, Loop clock) {
     Checked known = checked.get(header);
-    if (known != null) {
+    if (known != null && known.under() == trust.get()) {
       return clock.utcMillis() < known.expiresUtcMillis()
           ? Optional.of(known.holder())
           : Optional.empty();
@@ -62,7 +66,8 @@ public final class Passes {
                 () -> beingChecked.remove(header));
         place.execute(
             () -> {
-              Pass.check(header, trust.get(), server).ifPresent(pass -> remember(header, pass));
+              Trust now = trust.get();
+              Pass.check(header, now, server).ifPresent(pass -> remember(header, pass, now));
               beingChecked.remove(header);
               place.leave();
             });
@@ -73,11 +78,12 @@ public final class Passes {
     return Optional.empty();
   }
 
-  private synchronized void remember(String header, Pass pass) {
+  private synchronized void remember(String header, Pass pass, Trust under) {
     Requester holder = Requester.of(pass.holder());
     Queue<String> its = oldestFirst.computeIfAbsent(holder, _ -> new ArrayDeque<>());
-    checked.put(header, new Checked(holder, pass.expiresUtcMillis()));
-    its.add(header);
+    if (checked.put(header, new Checked(holder, pass.expiresUtcMillis(), under)) == null) {
+      its.add(header);
+    }
     if (its.size() > MAX_FOR_EACH_REQUESTER) {
       checked.remove(its.remove());
     }

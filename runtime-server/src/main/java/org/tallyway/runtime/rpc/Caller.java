@@ -5,13 +5,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.lang.System.Logger.Level;
 import java.security.cert.X509Certificate;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.protocol.wire.InvalidException;
 import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.config.Identity;
 import org.tallyway.runtime.config.Role;
+import org.tallyway.runtime.config.Trust;
 import org.tallyway.runtime.store.DamagedException;
 
 /** The serving end of one connection: learns who is calling, and hands its calls to services. */
@@ -22,7 +22,7 @@ final class Caller implements Link.Listener {
   private final Map<Integer, TlsRpc.Service> services;
   private final PeerTls tls;
   private final Predicate<Identity> newEnough;
-  private @Nullable Identity identity;
+  private @Nullable Recognised caller;
 
   Caller(
       Loop loop,
@@ -37,16 +37,18 @@ final class Caller implements Link.Listener {
 
   @Override
   public void secured(Link link, X509Certificate peer) {
-    identity = tls.trust().identify(peer).orElse(null);
+    Trust trust = tls.trust();
+    Identity identity = trust.identify(peer).orElse(null);
     if (identity == null) {
       LOG.log(
           Level.WARNING,
-          "Refused {0}: its party may not run such a node.",
+          "Refused {0}: its party may not run such a node, or has retired it or its certificate.",
           peer.getSubjectX500Principal());
       link.close("refused");
     } else if (!newEnough.test(identity)) {
       link.close("its release is older");
     } else {
+      caller = new Recognised(identity, peer, trust);
       link.recognise(identity, tls.isOwnParty(identity));
       // In TLS 1.3 the caller finishes first, so this is how it learns that it was accepted.
       link.send(Frame.HEARTBEAT);
@@ -55,10 +57,12 @@ final class Caller implements Link.Listener {
 
   @Override
   public void received(Link link, Frame frame) {
-    if (frame.kind() != Frame.Kind.CALL && frame.kind() != Frame.Kind.MESSAGE) {
+    if (caller == null
+        || caller.cutsOff(link, tls.trust())
+        || (frame.kind() != Frame.Kind.CALL && frame.kind() != Frame.Kind.MESSAGE)) {
       return;
     }
-    var request = new Request(loop, link, Objects.requireNonNull(identity), frame);
+    var request = new Request(loop, link, caller.identity(), frame);
     TlsRpc.Service service = services.get(frame.method());
     if (!link.hasRoom()) {
       link.close("the caller does not read its replies");

@@ -20,6 +20,7 @@ import org.tallyway.runtime.EventLoop;
 import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.config.Address;
 import org.tallyway.runtime.config.Node;
+import org.tallyway.runtime.config.Trust;
 
 /**
  * The calling end of a connection. Messages wait for the first dial only. After a failure it
@@ -52,6 +53,7 @@ final class DialledPeer implements RpcPeer, Link.Listener {
   private volatile Runnable disconnected = () -> {};
   private @Nullable Channel channel;
   private @Nullable Link link;
+  private @Nullable Recognised callee;
   private long unsentBytes;
   private int firstMethod;
   private int lastCall;
@@ -221,16 +223,26 @@ final class DialledPeer implements RpcPeer, Link.Listener {
 
   @Override
   public void secured(Link secured, X509Certificate peer) {
-    tls.trust()
+    Trust trust = tls.trust();
+    trust
         .identify(peer)
         .filter(identity -> identity.name().equals(node))
         .ifPresentOrElse(
-            identity -> secured.recognise(identity, tls.isOwnParty(identity)),
-            () -> secured.close(peer.getSubjectX500Principal() + " answered in its place"));
+            identity -> {
+              callee = new Recognised(identity, peer, trust);
+              secured.recognise(identity, tls.isOwnParty(identity));
+            },
+            () ->
+                secured.close(
+                    peer.getSubjectX500Principal()
+                        + " answered in its place, or with a retired certificate"));
   }
 
   @Override
   public void received(Link from, Frame frame) {
+    if (callee != null && callee.cutsOff(from, tls.trust())) {
+      return;
+    }
     if (state == State.FIRST_DIAL || state == State.DOWN) {
       state = State.UP;
       redialMillis = MIN_REDIAL_MILLIS;

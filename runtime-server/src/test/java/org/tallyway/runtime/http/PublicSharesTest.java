@@ -34,8 +34,11 @@ import org.tallyway.runtime.Health;
 import org.tallyway.runtime.NodeContext;
 import org.tallyway.runtime.TestDeployment;
 import org.tallyway.runtime.config.Credentials;
+import org.tallyway.runtime.config.JsonFiles;
 import org.tallyway.runtime.config.Node;
+import org.tallyway.runtime.config.PrivateFiles;
 import org.tallyway.runtime.config.Token;
+import org.tallyway.runtime.config.Trust;
 import org.tallyway.runtime.json.Json;
 
 /** What the public can use up on a real node's port, and who is spared. */
@@ -212,6 +215,26 @@ class PublicSharesTest {
                         reader.send(Request.get(node.url(), i % 2 == 0 ? "/who" : "/health", LONG)))
                 .toList())
         .allSatisfy(result -> assertThat(result.join()).isInstanceOf(HttpResult.Answered.class));
+  }
+
+  @Test
+  void aPassThatWasCheckedEndsWithItsCertificate() {
+    NodeContext gateway = deployment.start("gateway-0");
+    HttpClient own = gateway.httpClient(gateway.loop());
+    String party = gateway.config().self().party();
+    awaitName(own, party + "/gateway");
+    Trust retired =
+        deployment
+            .trust()
+            .retiring(party, Credentials.startOf(gateway.config().credentials().certificate()) + 1);
+
+    PrivateFiles.publish(server.config().files().trust(), JsonFiles.text(retired));
+    while (!server.trust().equals(retired)) {
+      LockSupport.parkNanos(1_000_000);
+    }
+
+    assertThat(IntStream.range(0, 500).mapToObj(_ -> Json.parse(who(own).body()).text("who")))
+        .noneMatch(name -> name.contains("gateway"));
   }
 
   @Test

@@ -39,7 +39,15 @@ final class Amending {
         partiesAfter(before.parties(), next, charter),
         List.copyOf(nodes),
         List.copyOf(banks),
-        before.keyCertificate());
+        before.keyCertificate(),
+        before.certificatesFrom());
+  }
+
+  /** Whether an amendment of this node's own party has ever removed it. */
+  static boolean removed(Charter charter, Identity node) {
+    return charter.amendments().stream()
+        .filter(each -> each.change().equals(new Change.ListNodes(node.party())))
+        .anyMatch(each -> Listing.in(each.signed()).removed().contains(node.name()));
   }
 
   /**

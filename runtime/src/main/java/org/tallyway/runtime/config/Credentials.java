@@ -44,7 +44,7 @@ public record Credentials(PrivateKey key, List<X509Certificate> chain) {
         && (trust.identify(read.certificate()).filter(it -> it.name().equals(self.name())).isEmpty()
             || !read.chain.stream().skip(1).allMatch(authority.get()::equals))) {
       throw new ConfigException(
-          file, "its certificate is damaged, or was not issued to " + self.name(), FIX);
+          file, "its certificate is damaged or retired, or was not issued to " + self.name(), FIX);
     }
     return read;
   }
@@ -63,6 +63,11 @@ public record Credentials(PrivateKey key, List<X509Certificate> chain) {
 
   public X509Certificate certificate() {
     return chain.getFirst();
+  }
+
+  /** The second since 1970 from which a certificate is valid. */
+  public static long startOf(X509Certificate certificate) {
+    return certificate.getNotBefore().toInstant().getEpochSecond();
   }
 
   public boolean isValidAt(Instant now) {

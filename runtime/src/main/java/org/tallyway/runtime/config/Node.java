@@ -27,7 +27,8 @@ public record Node(
 
   public Node {
     Names.require(name);
-    if (!"https".equals(url.getScheme()) && !url.equals(Address.of(url).url())) {
+    Address address = Address.of(url);
+    if (!"https".equals(url.getScheme()) && !url.equals(address.url())) {
       throw new IllegalArgumentException("the url of " + name + " must be https off loopback");
     }
     if (role.replicated() != (peer != null)) {

@@ -5,7 +5,9 @@ import com.fasterxml.jackson.annotation.JsonValue;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.cert.X509Certificate;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -27,6 +29,8 @@ import org.tallyway.protocol.wire.InvalidException;
  * @param charter the genesis, and the amendments that the other fields already reflect
  * @param nodes board nodes come in the order of their seats
  * @param keyCertificate a board certificate, in base64, that lists signing keys since the first
+ * @param certificatesFrom for a party that has retired TLS certificates, the earliest start that
+ *     still counts, in seconds since 1970
  */
 public record Trust(
     int version,
@@ -35,9 +39,11 @@ public record Trust(
     List<Party> parties,
     List<Node> nodes,
     List<KnownBank> banks,
-    @Nullable String keyCertificate) {
+    @Nullable String keyCertificate,
+    Map<String, Long> certificatesFrom) {
 
   public Trust {
+    certificatesFrom = Map.copyOf(certificatesFrom);
     List<PublicKey> listed =
         nodes.stream().filter(node -> node.role() == Role.BOARD).map(Node::publicKey).toList();
     if (!charter.genesis().fingerprint().hex().equals(fingerprint)
@@ -56,7 +62,8 @@ public record Trust(
       List<Node> nodes,
       List<KnownBank> banks,
       @Nullable String keyCertificate) {
-    this(version, fingerprint, Charter.of(genesis), parties, nodes, banks, keyCertificate);
+    this(
+        version, fingerprint, Charter.of(genesis), parties, nodes, banks, keyCertificate, Map.of());
   }
 
   @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
@@ -72,14 +79,23 @@ public record Trust(
         file.parties(),
         file.nodes(),
         file.banks(),
-        file.keyCertificate());
+        file.keyCertificate(),
+        Objects.requireNonNullElse(file.certificatesFrom(), Map.of()));
   }
 
   @JsonValue
   TrustFile asFile() {
     List<Enacted> amendments = charter.amendments().isEmpty() ? null : charter.amendments();
     return new TrustFile(
-        version, fingerprint, genesis(), parties, nodes, banks, keyCertificate, amendments);
+        version,
+        fingerprint,
+        genesis(),
+        parties,
+        nodes,
+        banks,
+        keyCertificate,
+        amendments,
+        certificatesFrom.isEmpty() ? null : certificatesFrom);
   }
 
   public Genesis genesis() {
@@ -152,7 +168,14 @@ public record Trust(
   /** The same deployment after nodes were added or removed. */
   public Trust withNodes(List<Node> others) {
     return new Trust(
-        version, fingerprint, charter, parties, List.copyOf(others), banks, keyCertificate);
+        version,
+        fingerprint,
+        charter,
+        parties,
+        List.copyOf(others),
+        banks,
+        keyCertificate,
+        certificatesFrom);
   }
 
   /** The same deployment with further nodes, listed last. */
@@ -169,7 +192,15 @@ public record Trust(
         parties,
         nodes,
         banks,
-        Bytes.wrap(certificate.toBytes()).base64());
+        Bytes.wrap(certificate.toBytes()).base64(),
+        certificatesFrom);
+  }
+
+  /** The same deployment, without a party's certificates that start before this second. */
+  public Trust retiring(String party, long before) {
+    Map<String, Long> from = new HashMap<>(certificatesFrom);
+    from.merge(party, before, Math::max);
+    return new Trust(version, fingerprint, charter, parties, nodes, banks, keyCertificate, from);
   }
 
   /** The operator's signing keys as far as this file knows them. It checks the certificate. */
@@ -236,7 +267,19 @@ public record Trust(
                 party(claim.party())
                     .filter(party -> party.roles().contains(claim.role()))
                     .filter(party -> issued(party, certificate))
-                    .isPresent());
+                    .isPresent())
+        .filter(claim -> !hasRetired(claim, certificate));
+  }
+
+  /**
+   * Whether its party has retired this certificate, or has published that this gateway is gone. A
+   * replica that is published as gone may still have a vote, so its group decides about it.
+   */
+  public boolean hasRetired(Identity holder, X509Certificate certificate) {
+    return Credentials.startOf(certificate) < certificatesFrom.getOrDefault(holder.party(), 0L)
+        || (holder.role() == Role.GATEWAY
+            && node(holder.name()).isEmpty()
+            && Amending.removed(charter, holder));
   }
 
   private static boolean issued(Party party, X509Certificate certificate) {

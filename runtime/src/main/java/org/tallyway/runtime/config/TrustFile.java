@@ -1,11 +1,15 @@
 package org.tallyway.runtime.config;
 
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.protocol.amendment.Enacted;
 import org.tallyway.protocol.genesis.Genesis;
 
-/** {@link Trust} as JSON holds it. A file with no amendments is one that every release reads. */
+/**
+ * {@link Trust} as JSON holds it. A file without the last two fields is one that every release
+ * reads.
+ */
 record TrustFile(
     int version,
     String fingerprint,
@@ -14,4 +18,5 @@ record TrustFile(
     List<Node> nodes,
     List<KnownBank> banks,
     @Nullable String keyCertificate,
-    @Nullable List<Enacted> amendments) {}
+    @Nullable List<Enacted> amendments,
+    @Nullable Map<String, Long> certificatesFrom) {}

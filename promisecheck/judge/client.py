@@ -110,7 +110,7 @@ class _ClientJudge:
         )
         self._proofs = Proofs(history, self._sealed, findings)
         self._demands = EntryDemands(history.windows, timeline, history.genesis.demand_ms, findings)
-        self._doubts = Doubts(facts.doubts, self._stories, facts.trust.unfenced_banks, findings)
+        self._doubts = Doubts(facts.doubts, self._stories, findings)
         self._in_flight = InFlight(facts.faults, facts.trust.role("gateway"))
         self._restarts = Restarts(facts.faults if facts.timed else [], facts.trust.nodes, findings)
         self._stalls = Stalls([])

@@ -13,11 +13,8 @@ LISTED_AFTER_S = 2.0
 class Doubts:
     """One client's payments, against the lists that a person read and the rulings that they gave."""
 
-    def __init__(
-        self, persons: list[Exchange], stories: Mapping[str, Story], unfenced: list[str], findings: Findings
-    ) -> None:
+    def __init__(self, persons: list[Exchange], stories: Mapping[str, Story], findings: Findings) -> None:
         self._persons, self._stories, self._check = persons, stories, findings.check
-        self._unfenced = unfenced
         self._first_heard: dict[str, float] = {}
         self._last_asked: dict[str, float] = {}
 
@@ -39,20 +36,11 @@ class Doubts:
 
     def _require_listed(self, first: Exchange, second: Exchange) -> None:
         listed = {*map(_place, first.got["doubts"])} & {*map(_place, second.got["doubts"])}
-        fencing = _banks_with_newer_claims(first, second).difference(self._unfenced)
         for name, heard in self._first_heard.items():
             if heard + LISTED_AFTER_S < first.start and second.end < self._last_asked[name]:
                 story = self._stories[name]
-                holds = (story.lane, story.slot) in listed or story.bank in fencing
+                holds = (story.lane, story.slot) in listed
                 self._check(Promise.DOUBTS, holds, first.end, "%s was in doubt, and unlisted", name)
-
-
-def _banks_with_newer_claims(first: Exchange, second: Exchange) -> set[str]:
-    """These still leave claims in doubt, long after their return. If one can fence, its payments are
-    released and claimed anew meanwhile, and so read `in_doubt` throughout with no claim old enough to list.
-    """
-    between_ms = (second.start - first.end) * 1000
-    return {doubt["bank"] for doubt in second.got["doubts"] if doubt["age_ms"] < between_ms}
 
 
 def _place(doubt: Json) -> tuple[int, int]:

@@ -10,8 +10,8 @@ from promisecheck.judge.upkeep import Sights
 from promisecheck.record import Exchange, Json
 
 STALL_AFTERMATH_S = 3.0
-FENCED_PATIENCE_S = 40.0
-"""A client's lists are answered whole, so several may wait out the line's 4.5 s in turn."""
+FENCED_PATIENCE_S = 15.0
+"""The line's 4.5 s, and about 10 s for a client that is busy with other lists."""
 REPEAT = "a repeat"
 IDLE = {REFOUNDED: Promise.FOUNDED_ONCE, ROLLED_BACK: Promise.ROLLED_BACK}
 """The spans in which a group has forgotten its past, and so must do nothing."""

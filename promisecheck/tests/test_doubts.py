@@ -19,14 +19,14 @@ DOUBT: Json = {
 OTHER = DOUBT | {"slot": 8, "reference": "TW-0-8"}
 
 
-def problems(first: list[Json], second: list[Json], paid_at: float = 21, fences: bool = False) -> str:
+def problems(first: list[Json], second: list[Json], paid_at: float = 21) -> str:
     """The client hears `in_doubt` at seconds 2 and 16. A person lists at 5 and 15, and rules at 20."""
     persons = [
         Exchange("doubts", "", at, at, got={"doubts": seen}) for at, seen in ((5, first), (15, second))
     ]
     persons += [Exchange("ruling", "", 20, sent=[doubt | {"word": "not_seen"}]) for doubt in second]
     findings = Findings()
-    doubts = Doubts(persons, {"a": replace(STORY, paid_at=paid_at)}, [] if fences else ["bank-0"], findings)
+    doubts = Doubts(persons, {"a": replace(STORY, paid_at=paid_at)}, findings)
     for at in (2, 16):
         doubts.on_spend(Exchange("pay", "gateway", at, at), {"id": "a"}, {"status": "in_doubt"})
     doubts.finish()
@@ -42,11 +42,8 @@ class DoubtsTest(unittest.TestCase):
         for first, second in (([OTHER], [OTHER]), ([DOUBT], [OTHER]), ([OTHER], [DOUBT])):
             self.assertIn("in doubt, and unlisted", problems(first, second))
 
-    def test_only_a_bank_that_is_seen_to_be_fencing_excuses_an_unlisted_doubt(self) -> None:
-        young = OTHER | {"age_ms": 3000}
-        self.assertEqual("", problems([OTHER], [young], fences=True))
-        for second, fences in ((young, False), (OTHER, True), (young | {"bank": "bank-1"}, True)):
-            self.assertIn("in doubt, and unlisted", problems([OTHER], [second], fences=fences))
+    def test_a_young_claim_at_its_bank_excuses_no_unlisted_doubt(self) -> None:
+        self.assertIn("in doubt, and unlisted", problems([OTHER], [OTHER | {"age_ms": 3000}]))
 
     def test_a_new_attempt_is_caught(self) -> None:
         self.assertIn("not listed throughout", problems([DOUBT], [DOUBT | {"attempt": "02"}]))

@@ -68,8 +68,8 @@ class SlowBankTest(unittest.TestCase):
 
     def test_a_payment_must_finish_while_the_line_is_still_slow(self) -> None:
         story = replace(STORY, issued_at=11, may_be_paid=True)
-        self.assertEqual(set(), broken(LAGGING, "bank-0", replace(story, paid_at=45)))
-        for paid_at in (61, None):
+        self.assertEqual(set(), broken(LAGGING, "bank-0", replace(story, paid_at=25)))
+        for paid_at in (27, 61, None):
             self.assertEqual({Promise.FENCES}, broken(LAGGING, "bank-0", replace(story, paid_at=paid_at)))
 
     def test_a_slow_line_that_nobody_used_does_not_pass(self) -> None:

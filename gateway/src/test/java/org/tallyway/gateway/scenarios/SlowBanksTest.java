@@ -24,7 +24,7 @@ import org.tallyway.protocol.receipt.Receipt;
 class SlowBanksTest {
   private static final Duration STEP = Duration.ofMillis(250);
 
-  private final PaymentSide side = new PaymentSide(5);
+  private final PaymentSide side = new PaymentSide(5, 20_000);
   private final BankLine bank = side.line("bank-0");
   private final Receipt receipt = side.issue(Kind.PAY, "bank-0");
 
@@ -75,9 +75,9 @@ class SlowBanksTest {
   }
 
   @Test
-  void soDoHundredsOfThemWhileTheBankIsStillAtWork() {
+  void soDoThousandsOfThemWhileTheBankIsStillAtWork() {
     bank.transferDelay = Duration.ofSeconds(2);
-    List<Receipt> many = receipts(200);
+    List<Receipt> many = receipts(4000);
     side.send(0, many);
     side.runFor(Duration.ofSeconds(1));
     side.loopOf(0).pause();
@@ -90,7 +90,7 @@ class SlowBanksTest {
     bank.says = null;
     assertThat(side.clock.runUntil(second::isDone, Duration.ofSeconds(1))).isTrue();
     assertThat(second.join()).hasOnlyElementsOfType(PaymentResult.AlreadySpent.class);
-    assertThat(side.executed()).hasSize(200);
+    assertThat(side.executed()).hasSize(4000);
   }
 
   @Test

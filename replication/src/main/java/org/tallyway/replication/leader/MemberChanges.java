@@ -13,6 +13,7 @@ import org.tallyway.replication.world.Seat;
  */
 public final class MemberChanges {
   private static final int FEWEST_VOTERS = 3;
+  private static final int ADVISED_VOTERS = 5;
 
   private final Seat seat;
   private final Leadership leadership;
@@ -66,7 +67,7 @@ public final class MemberChanges {
     }
     if (!members.contains(node)) {
       return seat.lists(node)
-          ? Progress.done(node + " is not a member. " + voters())
+          ? Progress.done(node + " is not a member. " + voters() + riskOfFewVoters())
           : Progress.refused("This group has no node called " + node + ". " + voters());
     }
     Members rest = members.without(node);
@@ -100,6 +101,12 @@ public final class MemberChanges {
 
   private String voters() {
     return "The voters are " + String.join(", ", members.voters()) + ".";
+  }
+
+  private String riskOfFewVoters() {
+    return members.voters().size() < ADVISED_VOTERS
+        ? " A group needs " + ADVISED_VOTERS + " to survive a failure during a repair."
+        : "";
   }
 
   private static Progress committing() {

@@ -99,8 +99,9 @@ class OperatorTest {
   @Test
   void aRemovedNodeStopsServingAndCanBeAddedAgain() {
     Rig rig = Rig.running(4, 3);
-    assertThat(rig.repeat("n0", (admin, done) -> admin.remove("n2", done)).stage())
-        .isEqualTo(Progress.Stage.DONE);
+    Progress removal = rig.repeat("n0", (admin, done) -> admin.remove("n2", done));
+    assertThat(removal.stage()).isEqualTo(Progress.Stage.DONE);
+    assertThat(removal.detail()).contains("needs 5 to survive a failure during a repair");
     assertThat(rig.life("n2").replica.serving()).isFalse();
     rig.commit(10);
     assertThat(rig.repeat("n0", (admin, done) -> admin.add("n2", done)).stage())

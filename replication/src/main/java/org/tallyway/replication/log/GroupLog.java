@@ -116,7 +116,7 @@ public final class GroupLog {
     wal.onSync(listener);
   }
 
-  /** Sets what is told the index after which entries were given up. */
+  /** Sets what is told the index after which entries are about to be given up or begun anew. */
   public void onCut(LongConsumer listener) {
     onCut = listener;
   }
@@ -215,14 +215,17 @@ public final class GroupLog {
 
   public void cutAfter(long index) {
     Halt.check(index >= commit, "a committed entry was about to be overwritten");
+    onCut.accept(index);
     outline().cutAfter(index);
     recent.cutAfter(index);
     roll();
-    onCut.accept(index);
   }
 
   /** Gives up every entry, and goes on from a committed prefix that this node does not hold. */
   public void jumpTo(Anchor anchor) {
+    if (blank()) {
+      onCut.accept(0);
+    }
     outline = new Outline(anchor);
     recent.cutAfter(0);
     commit = anchor.index();

@@ -95,14 +95,14 @@ public final class Applier<R> {
   public void start() {
     open();
     long found = applied;
-    if (found > 0 && log.blank()) {
+    if (directories.isDisowned() || (found > 0 && log.blank())) {
       reportDamage(OF_UNKNOWN_HISTORY);
     }
     StateMachine<R> first = machine;
     log.onCut(
         index -> {
           if (index < found && Objects.equals(machine, first)) {
-            reportDamage(OF_UNKNOWN_HISTORY);
+            disown();
           }
         });
   }
@@ -115,8 +115,14 @@ public final class Applier<R> {
         && applied >= prefix.lastCommand()
         && (shared > log.last().index()
             || !log.outline().erasThrough(shared).agreesWith(prefix.eras(), shared))) {
-      reportDamage(OF_UNKNOWN_HISTORY);
+      disown();
     }
+  }
+
+  /** The log is about to change, and after a crash it would seem to vouch for the machine. */
+  private void disown() {
+    FileWork.orHalt("disown the state", () -> directories.disown(world.disk()));
+    reportDamage(OF_UNKNOWN_HISTORY);
   }
 
   /** Whether the machine is sound and holds every command that the log no longer has. */

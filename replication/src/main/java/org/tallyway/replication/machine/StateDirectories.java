@@ -10,6 +10,8 @@ import org.tallyway.runtime.store.FileTrees;
 
 /** Where a machine's files live, and where copies of them are gathered. */
 public record StateDirectories(Path dataDir) {
+  private static final String DISOWNED = "OF_UNKNOWN_HISTORY";
+
   public Path live() {
     return dataDir.resolve("state");
   }
@@ -29,6 +31,16 @@ public record StateDirectories(Path dataDir) {
 
   public Path discarded() {
     return scratch().resolve("discarded");
+  }
+
+  /** Notes for later lives that the live files must be replaced. The note goes with them. */
+  void disown(Disk disk) throws IOException {
+    Files.write(live().resolve(DISOWNED), new byte[0]);
+    disk.syncDirectory(live());
+  }
+
+  boolean isDisowned() {
+    return Files.exists(live().resolve(DISOWNED));
   }
 
   /** Clears away what an earlier life left unfinished. */

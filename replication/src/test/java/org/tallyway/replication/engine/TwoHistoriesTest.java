@@ -1,5 +1,6 @@
 package org.tallyway.replication.engine;
 
+import org.tallyway.runtime.config.Role;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -21,7 +22,7 @@ import org.tallyway.runtime.store.FileTrees;
 class TwoHistoriesTest {
   private static final String HALT = "commands that its group has lost";
 
-  private final Rig rig = Rig.running(3, 1);
+  private Rig rig = Rig.running(3, 1);
   private long mondaysEnd;
 
   /** With many commands, the leader's log no longer reaches back to Tuesday's end. */
@@ -41,6 +42,27 @@ class TwoHistoriesTest {
     assertThat(back.replica.serving()).isFalse();
   }
 
+  /** Expected to fail. A board's group names no eras, like any group of release 0.2.0. */
+  @Test
+  void norDoesOneIfNeitherHistoryHasNames() {
+    rig = new Rig(Role.BOARD, 3, 1);
+    rig.listed.forEach(rig::start);
+    rig.awaitAllServing();
+    Map<String, Path> tuesday = loseTuesday(20);
+    rig.commit(30);
+    String odd = rig.followers().getFirst();
+    rig.kill(odd);
+    putBack(odd, tuesday);
+    Life back = rig.start(odd);
+    rig.awaitAllServing();
+
+    Life other = rig.life(odd.equals("n0") ? "n1" : "n0");
+    assertThatThrownBy(() -> assertThat(back.tape().numbers()).isEqualTo(other.tape().numbers()))
+        .as("a known issue; once it is fixed, assert this directly")
+        .isInstanceOf(AssertionError.class);
+    assertThat(back.tape().appliedIndex()).isEqualTo(other.tape().appliedIndex());
+  }
+
   @Test
   void aStateOfTheLostHistoryIsReplacedIfItsLogIsGone() throws IOException {
     Map<String, Path> tuesday = loseTuesday(40);
@@ -49,6 +71,26 @@ class TwoHistoriesTest {
     rig.kill(odd);
     putBack(odd, tuesday);
     FileTrees.delete(rig.dataDir(odd).resolve("raft"));
+
+    rig.start(odd);
+
+    rig.assertAllHoldEverything();
+  }
+
+  @Test
+  void suchAStateIsStillReplacedAfterACrashThatCameBeforeItsCopy() throws IOException {
+    Map<String, Path> tuesday = loseTuesday(40);
+    rig.commit(5);
+    String odd = rig.followers().getFirst();
+    rig.kill(odd);
+    putBack(odd, tuesday);
+    FileTrees.delete(rig.dataDir(odd).resolve("raft"));
+    Life first = rig.start(odd);
+    rig.await("a new log", () -> !first.replica.voters().isEmpty());
+    rig.isolate(odd);
+    rig.clock.runFor(Duration.ofMillis(100));
+    rig.kill(odd);
+    rig.heal();
 
     rig.start(odd);
 

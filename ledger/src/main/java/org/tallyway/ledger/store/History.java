@@ -69,8 +69,9 @@ public final class History {
 
   /** Whether all that had happened by the mark is known here, or is barred. */
   public boolean covers(Mark mark) {
-    if (mark.generation() < generation) {
-      return true;
+    if (mark.generation() != generation) {
+      // A replica of a lost history may share later eras with its group, but not its resumption.
+      return mark.generation() < generation;
     }
     long end = appliedIndex.getAsLong();
     for (Era era : eras.reversed()) {
@@ -79,7 +80,7 @@ public final class History {
       }
       end = era.after();
     }
-    return eras.size() == ERAS_KEPT && mark.generation() == generation && mark.index() <= end;
+    return eras.size() == ERAS_KEPT && mark.index() <= end;
   }
 
   /** Whether {@link #judge} would change anything. */

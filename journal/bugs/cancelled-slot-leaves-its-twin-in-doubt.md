@@ -6,7 +6,7 @@
 
 **Cause.** Under the bar, `LedgerRule` withheld `CONFLICT` for any claim that had shrunk, since it cannot say which receipt was paid. A cancelled slot has paid neither.
 
-**Fix.** A cancelled slot gives `CONFLICT` whether or not it has shrunk. Only the answer changes, and no state.
+**Fix.** A cancelled slot gives `CONFLICT` whether or not it has shrunk. So does a rejected one, where reading found the same mistake. Only the answer changes, and no state.
 
 **Cost.** None.
 

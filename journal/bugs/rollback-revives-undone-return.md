@@ -10,6 +10,6 @@
 
 **A first try** read the outcomes from the command, which has only the admin token. The end-to-end test caught that, and the ruling's own answer now says it.
 
-**Cost.** A person must confirm the old returns that anyone still asks about. The lists of returns still show them.
+**Cost.** A person must confirm the old returns that anyone still asks about. [The lists](lists-show-returns-in-doubt.md) were mended later.
 
 **Test.** `ReturnsTest.aReturnFromBeforeARollbackIsInDoubtUntilAPersonConfirmsItOrTakesItBack`.

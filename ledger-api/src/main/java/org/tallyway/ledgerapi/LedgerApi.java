@@ -99,6 +99,11 @@ public interface LedgerApi extends OutcomeReader {
    */
   void executeLate(LateExecution word, Consumer<Boolean> done);
 
+  /**
+   * Gives the generation in which the shard still waits for this bank, or {@link Retelling#NONE}.
+   */
+  void retell(int shard, Retelling told, Consumer<Optional<Long>> done);
+
   /** Records how this gateway serves its banks, and gives an answer for each, in order. */
   void enrol(int shard, List<Enrolment> banks, Consumer<Optional<List<Enrolment.Answer>>> done);
 

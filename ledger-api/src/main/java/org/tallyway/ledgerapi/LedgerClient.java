@@ -248,6 +248,11 @@ public final class LedgerClient implements LedgerApi, AutoCloseable {
   }
 
   @Override
+  public void retell(int shard, Retelling told, Consumer<Optional<Long>> done) {
+    call(shard, LedgerMethods.RETELL, LedgerWire.RETELLING.encode(told), LedgerWire.NUMBER, done);
+  }
+
+  @Override
   public void enrol(
       int shard, List<Enrolment> banks, Consumer<Optional<List<Enrolment.Answer>>> done) {
     call(

@@ -31,6 +31,7 @@ public final class LedgerMethods {
   public static final RpcMethod SHARE = RpcMethod.of("ledger.share", Role.GATEWAY);
   public static final RpcMethod DEPART = RpcMethod.of("ledger.depart", Role.GATEWAY);
   public static final RpcMethod EXECUTE_LATE = RpcMethod.of("ledger.executeLate", Role.GATEWAY);
+  public static final RpcMethod RETELL = RpcMethod.of("ledger.retell", Role.GATEWAY);
   public static final RpcMethod ENROL = RpcMethod.of("ledger.enrol", Role.GATEWAY);
   public static final RpcMethod GROUNDS = RpcMethod.of("ledger.grounds", Role.GATEWAY);
   public static final RpcMethod DOUBTS = RpcMethod.of("ledger.doubts", Role.GATEWAY);

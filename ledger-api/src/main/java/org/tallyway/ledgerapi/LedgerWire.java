@@ -99,6 +99,10 @@ public final class LedgerWire {
           .list();
   public static final Format<LateExecution> LATE_EXECUTION =
       new Format<>(LateExecution::encode, LateExecution::decode);
+  public static final Format<Retelling> RETELLING =
+      new Format<>(Retelling::encode, Retelling::decode);
+  public static final Format<Long> NUMBER =
+      new Format<>((number, out) -> out.number(number), Decoder::number);
   public static final Format<List<Enrolment>> ENROLMENTS =
       new Format<>(Enrolment::encode, Enrolment::decode).list();
   public static final Format<List<Enrolment.Answer>> ENROLMENT_ANSWERS =

@@ -19,7 +19,6 @@ record Command(Type type, byte[] body) implements Wire {
     FOUND,
 
     BEGIN_ERA,
-    /** Written by release 0.2.0 only. */
     NOTE_WITNESSED,
     JUDGE_MARK,
     RESUME,
@@ -43,11 +42,16 @@ record Command(Type type, byte[] body) implements Wire {
     /** The leader's own. */
     ROSTER,
     SETTLE,
-    SHARE
+    SHARE,
+    RETELL
   }
 
   static Command beginEra(RandomGenerator random) {
     return new Command(Type.BEGIN_ERA, new Encoder().u8(VERSION).i64(random.nextLong()).toArray());
+  }
+
+  static Command numberReturns() {
+    return new Command(Type.NUMBER_RETURNS, LedgerWire.DONE.encode(true));
   }
 
   /** A command that changes nothing, for something to wait behind. */

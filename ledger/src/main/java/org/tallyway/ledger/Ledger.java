@@ -18,11 +18,13 @@ import org.jspecify.annotations.Nullable;
 import org.tallyway.ledger.rules.Setups;
 import org.tallyway.ledger.store.BankRegister;
 import org.tallyway.ledger.store.ClaimStore;
+import org.tallyway.ledger.store.LatePayers;
 import org.tallyway.ledger.store.Origin.Rank;
 import org.tallyway.ledgerapi.EarlyClient;
 import org.tallyway.ledgerapi.LedgerApi;
 import org.tallyway.ledgerapi.LedgerMethods;
 import org.tallyway.ledgerapi.LedgerWire;
+import org.tallyway.ledgerapi.Retelling;
 import org.tallyway.ledgerapi.ShardState;
 import org.tallyway.ledgerapi.Witness;
 import org.tallyway.protocol.amendment.ShardMap;
@@ -119,6 +121,13 @@ public final class Ledger implements AutoCloseable {
   private boolean numberingReturns;
 
   public Ledger(Shard shard, World world) {
+    this(shard, world, false);
+  }
+
+  /**
+   * @param restored whether this replica's disk is known to have come from a backup
+   */
+  public Ledger(Shard shard, World world, boolean restored) {
     this.shard = shard;
     this.world = world;
     var leadership = new Leadership();
@@ -132,7 +141,12 @@ public final class Ledger implements AutoCloseable {
             () -> machine == null ? Optional.empty() : machine.store().origin());
     guard =
         new RollbackGuard(
-            shard.number(), world, replica, peers, () -> requireNonNull(machine).store().history());
+            shard.number(),
+            world,
+            replica,
+            peers,
+            () -> requireNonNull(machine).store().history(),
+            restored);
     reach = new Reach(world, replica, peers);
     early =
         new EarlyDesk(
@@ -163,6 +177,7 @@ public final class Ledger implements AutoCloseable {
     serve(LedgerMethods.DEPART, request -> submitWitnessed(Command.Type.DEPART, request));
     serve(
         LedgerMethods.EXECUTE_LATE, request -> submitWitnessed(Command.Type.EXECUTE_LATE, request));
+    serve(LedgerMethods.RETELL, this::retell);
     serve(LedgerMethods.GROUNDS, this::grounds);
     serve(LedgerMethods.ENROL, this::enrol);
     serve(LedgerMethods.HAND_OVERS, this::handOvers);
@@ -234,6 +249,11 @@ public final class Ledger implements AutoCloseable {
     }
     var concerns = new ArrayList<>(guard.concern().stream().toList());
     founder.concern().ifPresent(concerns::add);
+    for (String bank : machine.store().latePayers().awaited()) {
+      concerns.add(
+          "Ledger shard %d has resumed, and waits to hear again what %s paid after all. Until a gateway with that bank's directory runs, earlier rejections and cancellations are in doubt."
+              .formatted(shard.number(), bank));
+    }
     long doubts = replica.leading() ? inDoubt() : 0;
     if (doubts > 0) {
       concerns.add(
@@ -282,10 +302,7 @@ public final class Ledger implements AutoCloseable {
 
   private void numberReturns(LedgerMachine state) {
     if (!numberingReturns && !state.store().returns().unnumbered().isEmpty()) {
-      numberingReturns =
-          offer(
-              new Command(Command.Type.NUMBER_RETURNS, LedgerWire.DONE.encode(true)),
-              _ -> numberingReturns = false);
+      numberingReturns = offer(Command.numberReturns(), _ -> numberingReturns = false);
     }
   }
 
@@ -510,6 +527,23 @@ public final class Ledger implements AutoCloseable {
       answer.run();
     } else {
       submit(new Command(Command.Type.ENROL, entry.toBytes()), request, _ -> answer.run());
+    }
+  }
+
+  /** Gateways offer again and again, and only a change goes through the log. */
+  private void retell(RpcRequest request) {
+    Retelling told;
+    try {
+      told = LedgerWire.RETELLING.decode(request.body());
+    } catch (InvalidException malformed) {
+      request.decline(malformed.getMessage());
+      return;
+    }
+    LatePayers payers = requireNonNull(machine).store().latePayers();
+    if (payers.isNews(told)) {
+      submit(Command.Type.RETELL, request, request::reply);
+    } else {
+      request.reply(LedgerWire.NUMBER.encode(payers.askOf(told.bank())));
     }
   }
 

@@ -29,6 +29,7 @@ import org.tallyway.ledgerapi.HeldAttempt;
 import org.tallyway.ledgerapi.LateExecution;
 import org.tallyway.ledgerapi.LedgerWire;
 import org.tallyway.ledgerapi.Mark;
+import org.tallyway.ledgerapi.Retelling;
 import org.tallyway.ledgerapi.Return;
 import org.tallyway.ledgerapi.Settlements;
 import org.tallyway.protocol.amendment.ShardMap;
@@ -151,6 +152,7 @@ final class LedgerMachine implements StateMachine<List<Optional<byte[]>>> {
                 share(spending::shareDespiteBar, LedgerWire.ATTEMPT.decode(body));
             case DEPART -> depart(LedgerWire.DEPARTURES.decode(body));
             case EXECUTE_LATE -> executeLate(LedgerWire.LATE_EXECUTION.decode(body));
+            case RETELL -> retell(LedgerWire.RETELLING.decode(body));
             case ENROL ->
                 done(store.banks()::record, Decoder.parse(body, BankRegister.Entry::decode));
             case FOLLOW_MAP -> done(store::follow, Decoder.parse(body, ShardMap::decode));
@@ -204,6 +206,11 @@ final class LedgerMachine implements StateMachine<List<Optional<byte[]>>> {
   private Supplier<byte[]> executeLate(LateExecution word) {
     InvalidException.require(holds(word.slot().run()), "wrong shard");
     return () -> LedgerWire.YES_OR_NO.encode(spending.executeLate(word));
+  }
+
+  private Supplier<byte[]> retell(Retelling told) {
+    told.words().forEach(word -> InvalidException.require(holds(word.slot().run()), "wrong shard"));
+    return () -> LedgerWire.NUMBER.encode(spending.retell(told));
   }
 
   private Return own(Return word) {

@@ -1,5 +1,6 @@
 package org.tallyway.ledger;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.Set;
@@ -19,6 +20,9 @@ import org.tallyway.runtime.store.RocksKeyValue;
 
 /** Runs one replica of one shard as a process. */
 public final class LedgerNode {
+  /** The file that {@code restore --force} leaves in a data directory. */
+  public static final String RESTORED_BY_FORCE = "RESTORED_BY_FORCE";
+
   private LedgerNode() {}
 
   public static RunningNode start(NodeContext context) {
@@ -41,7 +45,8 @@ public final class LedgerNode {
                     Pins.of(context.trust().nodes(Role.WATCH), own, pins::counts, pins::isRuledOut),
                 () -> context.trust().nodes(Role.BOARD).stream().map(Node::name).toList(),
                 new SecureRandom(),
-                context.metrics()));
+                context.metrics()),
+            Files.exists(config.dataDir().resolve(RESTORED_BY_FORCE)));
     pins.serve(ledger.replica()::voters);
     Pinner.serve(context, pins::counts);
     var warm =

@@ -12,6 +12,7 @@ import java.util.function.Supplier;
 import org.tallyway.ledger.store.History;
 import org.tallyway.ledger.store.Resumption;
 import org.tallyway.ledger.store.Roster;
+import org.tallyway.ledgerapi.LedgerWire;
 import org.tallyway.ledgerapi.Mark;
 import org.tallyway.ledgerapi.ShardState;
 import org.tallyway.replication.Outcome;
@@ -54,6 +55,7 @@ final class RollbackGuard {
     /** An entry by which the present roster held. */
     long rosterIndex = Long.MAX_VALUE;
 
+    boolean demandingMarks;
     boolean revisingRoster;
     boolean greetingStrangers;
     long wantedIndex;
@@ -79,14 +81,22 @@ final class RollbackGuard {
   private final Peers peers;
 
   private final Supplier<History> history;
+  private final boolean restored;
   private Spell spell;
   private long witnessHeardAt;
 
   /**
    * @param history asked only while the replica is serving
+   * @param restored if so, watches may have kept marks that the history knows nothing of
    */
   RollbackGuard(
-      int shard, Ledger.World world, Replica<?> replica, Peers peers, Supplier<History> history) {
+      int shard,
+      Ledger.World world,
+      Replica<?> replica,
+      Peers peers,
+      Supplier<History> history,
+      boolean restored) {
+    this.restored = restored;
     this.shard = shard;
     this.world = world;
     this.replica = replica;
@@ -172,6 +182,10 @@ final class RollbackGuard {
       leadershipChanged();
     }
     Spell current = spell;
+    if (restored && !own.isWitnessed()) {
+      demandMarks(current);
+      return;
+    }
     boolean warm = current.open || current.quorum.holds(own.index());
     if (!current.eraProposed && (warm || isCleared())) {
       current.eraProposed = true;
@@ -261,7 +275,8 @@ final class RollbackGuard {
     List<Holding> running = replica.holdings();
     var order = new Resumption(world.random().nextLong(), reservedWindows);
     commit(
-        new Command(Command.Type.RESUME, order.toBytes()),
+        // Returns that were numbered afterwards would pass for confirmed.
+        List.of(Command.numberReturns(), new Command(Command.Type.RESUME, order.toBytes())),
         applied -> {
           if (applied && former.equals(spell) && replica.leading()) {
             leadershipChanged();
@@ -323,6 +338,21 @@ final class RollbackGuard {
       current.wantedIndex = Math.max(current.wantedIndex, current.eraIndex);
       current.quorum.began(running, current.eraIndex);
       review();
+    }
+  }
+
+  /**
+   * A backup from before its shard's first witness would take watches that have lost their marks
+   * for new ones. The log says otherwise from now on, whoever leads.
+   */
+  private void demandMarks(Spell current) {
+    if (!current.demandingMarks) {
+      current.demandingMarks = true;
+      commit(
+          List.of(
+              Command.beginEra(world.random()),
+              new Command(Command.Type.NOTE_WITNESSED, LedgerWire.DONE.encode(true))),
+          _ -> current.demandingMarks = false);
     }
   }
 
@@ -425,9 +455,13 @@ final class RollbackGuard {
   }
 
   private void commit(Command command, Consumer<Boolean> applied) {
+    commit(List.of(command), applied);
+  }
+
+  private void commit(List<Command> commands, Consumer<Boolean> applied) {
     var _ =
         replica
-            .submit(Command.join(List.of(command)))
+            .submit(Command.join(commands))
             .thenAccept(outcome -> applied.accept(outcome instanceof Outcome.Applied));
   }
 }

@@ -9,13 +9,16 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.tallyway.client.gateway.ReturnChanges.Change;
+import org.tallyway.ledger.store.Resumption;
 import org.tallyway.ledgerapi.Bundle;
 import org.tallyway.ledgerapi.ChangeQuery;
 import org.tallyway.ledgerapi.Check;
 import org.tallyway.ledgerapi.Departure;
+import org.tallyway.ledgerapi.HandOvers;
 import org.tallyway.ledgerapi.HeldAttempt;
 import org.tallyway.ledgerapi.LateExecution;
 import org.tallyway.ledgerapi.LedgerWire;
+import org.tallyway.ledgerapi.Retelling;
 import org.tallyway.ledgerapi.Settlements;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.decision.PaymentOutcome;
@@ -106,6 +109,60 @@ class FileBanksTest {
     settle(2, Ending.REJECTED);
     executeLate("west");
     assertThat(machine.spending().look(SLOT)).isEqualTo(new SlotState.Settled(Fate.REJECTED));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"REJECTED, true", "REJECTED, false", "CANCELLED, true", "CANCELLED, false"})
+  void afterARollbackNothingReadsUnpaidUntilItsBankHasRetoldWhatItPaidLate(
+      Fate before, boolean paidLate) {
+    assertThat(retell(Retelling.offer(BANK))).isEqualTo(Retelling.NONE);
+    present(new Presentation.Claim(BANK, 2));
+    settle(2, before == Fate.REJECTED ? Ending.REJECTED : Ending.RELEASED);
+    present(new Presentation.Cancel());
+    resume();
+    reopen();
+    assertThat(machine.spending().look(SLOT)).isInstanceOf(SlotState.NotYet.class);
+    assertThat(machine.reporting().handOvers(new HandOvers.Query(BANK, SlotId.FIRST, 9)).items())
+        .allMatch(item -> item.fate().isEmpty());
+
+    long asked = retell(Retelling.offer(BANK));
+    List<LateExecution> words = paidLate ? List.of(new LateExecution(SLOT, 2, BANK)) : List.of();
+    assertThat(retell(new Retelling(BANK, words, asked))).isEqualTo(Retelling.NONE);
+    reopen();
+    assertThat(machine.spending().look(SLOT))
+        .isEqualTo(paidLate ? EXECUTED : new SlotState.Settled(before));
+  }
+
+  @Test
+  void aRetellingAnswersOnlyItsOwnRollbackAndAPersonCanStandInForIt() {
+    retell(Retelling.offer(BANK));
+    present(new Presentation.Claim(BANK, 2));
+    settle(2, Ending.REJECTED);
+    resume();
+    long first = retell(Retelling.offer(BANK));
+    resume();
+    retell(new Retelling(BANK, List.of(), first));
+    assertThat(machine.spending().look(SLOT)).isInstanceOf(SlotState.NotYet.class);
+
+    settle(Settlement.ofForgotten(SLOT, Ending.REJECTED).attempt(), Ending.REJECTED);
+    assertThat(machine.spending().look(SLOT)).isEqualTo(new SlotState.Settled(Fate.REJECTED));
+  }
+
+  @Test
+  void anotherBanksRejectionWaitsForNoRetelling() {
+    retell(Retelling.offer("west"));
+    present(new Presentation.Claim(BANK, 2));
+    settle(2, Ending.REJECTED);
+    resume();
+    assertThat(machine.spending().look(SLOT)).isEqualTo(new SlotState.Settled(Fate.REJECTED));
+  }
+
+  private void resume() {
+    apply(Command.Type.RESUME, new Resumption(7, List.of(1L)).toBytes());
+  }
+
+  private long retell(Retelling told) {
+    return LedgerWire.NUMBER.decode(apply(Command.Type.RETELL, LedgerWire.RETELLING.encode(told)));
   }
 
   private String depart(long attempt, String bank, String expected, String file) {

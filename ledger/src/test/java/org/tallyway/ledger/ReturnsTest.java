@@ -15,6 +15,7 @@ import org.tallyway.ledger.store.Resumption;
 import org.tallyway.ledgerapi.Bundle;
 import org.tallyway.ledgerapi.ChangeQuery;
 import org.tallyway.ledgerapi.Grounds;
+import org.tallyway.ledgerapi.HandOvers;
 import org.tallyway.ledgerapi.LedgerWire;
 import org.tallyway.ledgerapi.OutcomeQuery;
 import org.tallyway.ledgerapi.Return;
@@ -194,6 +195,37 @@ class ReturnsTest {
     assertThat(report().outcome()).isEqualTo(PaymentOutcome.IN_DOUBT);
     record(new Return(SLOT, false));
     assertThat(report().outcome()).isEqualTo(PAID);
+  }
+
+  @Test
+  void noListShowsSuchAReturnUntilItIsConfirmed() {
+    end(SLOT, Settlement.Ending.EXECUTED);
+    record(new Return(SLOT, true));
+    reopen();
+    apply(Command.Type.RESUME, new Resumption(7, List.of(1L)).toBytes());
+    var query = new HandOvers.Query("bank-0", SlotId.FIRST, 9);
+
+    assertThat(machine.store().returns().from(SlotId.FIRST, 10)).isEmpty();
+    assertThat(changes(0)).isEmpty();
+    assertThat(machine.reporting().handOvers(query).items())
+        .containsExactly(new HandOvers.Item(SLOT.slot(), Optional.empty()));
+
+    record(new Return(SLOT, true));
+    assertThat(machine.store().returns().from(SlotId.FIRST, 10)).containsExactly(SLOT);
+    assertThat(changes(1)).map(Change::after).containsExactly(PaymentReport.of(RETURNED));
+    assertThat(machine.reporting().handOvers(query).items()).allMatch(HandOvers.Item::returned);
+  }
+
+  @Test
+  void aPartFromBeforeARollbackIsInDoubtUntilAPersonGivesTheTotal() {
+    end(SLOT, Settlement.Ending.EXECUTED);
+    part(STATEMENT, "a", 500);
+    apply(Command.Type.RESUME, new Resumption(7, List.of(1L)).toBytes());
+    assertThat(report().outcome()).isEqualTo(PaymentOutcome.IN_DOUBT);
+    assertThat(part(STATEMENT, "b", 100).outcome()).isEqualTo(PaymentOutcome.IN_DOUBT);
+
+    assertThat(part(Return.Source.PERSON, "", 600)).isEqualTo(PaymentReport.of(PAID, 600, ""));
+    assertThat(report().returnedMinor()).isEqualTo(600);
   }
 
   @Test

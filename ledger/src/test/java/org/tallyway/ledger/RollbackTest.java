@@ -2,6 +2,7 @@ package org.tallyway.ledger;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.net.URI;
 import java.time.Duration;
@@ -34,6 +35,7 @@ import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.http.Request;
 import org.tallyway.runtime.metrics.Metrics;
+import org.tallyway.runtime.store.AppendFile;
 import org.tallyway.spend.AttemptNumber;
 import org.tallyway.spend.Earmark;
 import org.tallyway.spend.OpenClaim;
@@ -65,6 +67,7 @@ class RollbackTest {
   private final SplittableRandom random = new SplittableRandom(1);
   private final SimulatedNetwork network = new SimulatedNetwork(clock, random);
   private final Set<String> down = new HashSet<>();
+  private final Set<String> restored = new HashSet<>();
   private final Set<String> pinned = new HashSet<>(Set.of("east", "west"));
   private final Map<String, Ledger> ledgers = new HashMap<>();
   private final Map<String, Metrics> metrics = new HashMap<>();
@@ -564,6 +567,56 @@ class RollbackTest {
     }
   }
 
+  @Test
+  void aBackupFromBeforeTheFirstWitnessTakesNoEmptyWatchForANewOne() {
+    down.addAll(pinned);
+    startColdOn(new MemoryGroup(outside));
+    MemoryGroup neverWitnessed = group.copy(outside);
+    down.clear();
+    pinned.forEach(watch -> startWatch(watch, new MemoryDirectory()));
+    pause();
+    assertThat(claim(1)).isEqualTo(GRANTED);
+
+    restored.add(REPLICAS.getFirst());
+    start(neverWitnessed);
+    pinned.forEach(watch -> startWatch(watch, new MemoryDirectory()));
+    assertWaitingFor("lost their disks");
+    restored.clear();
+    startColdOn(group.copy(outside));
+    assertWaitingFor("lost their disks");
+
+    resume();
+    assertForgotten(1);
+    assertThat(claim(LATER_SLOT)).isEqualTo(GRANTED);
+  }
+
+  /** Expected to fail: every disk is as it was after an honest stop, so nothing can tell. */
+  @Test
+  void aShardThatGoesBackToSnapshotsWithAllOfItsWatchesGrantsNothingAgain() {
+    MemoryGroup old = group.copy(outside);
+    var oldDisks = new HashMap<String, MemoryDirectory>();
+    pinned.forEach(watch -> oldDisks.put(watch, snapshotOf(disk(watch))));
+    assertThat(claim(1)).isEqualTo(GRANTED);
+
+    start(old);
+    oldDisks.forEach(this::startWatch);
+    pause();
+
+    Optional<SlotState> again = claim(1);
+    assertThatThrownBy(() -> assertThat(again).isNotEqualTo(GRANTED))
+        .as("a known issue; once it is fixed, assert this directly")
+        .isInstanceOf(AssertionError.class);
+  }
+
+  private static MemoryDirectory snapshotOf(MemoryDirectory disk) {
+    var copy = new MemoryDirectory();
+    for (String name : disk.names()) {
+      AppendFile file = disk.open(name);
+      copy.open(name).appendAll(file.readAll(0, file.size()));
+    }
+    return copy;
+  }
+
   private void cutTheWatchesOffAsItOpens() {
     while (leader().shardState().orElse(null) != ShardState.SERVING) {
       clock.runFor(Duration.ofNanos(50_000));
@@ -669,7 +722,7 @@ class RollbackTest {
     var world =
         new MemoryShard(shardLoop, network, group, () -> List.copyOf(pinned), BOARD, random)
             .worldOf(name, readings);
-    ledgers.put(name, new Ledger(new Ledger.Shard(0, 1), world));
+    ledgers.put(name, new Ledger(new Ledger.Shard(0, 1), world, restored.contains(name)));
   }
 
   private void startWatch(String name, MemoryDirectory disk) {

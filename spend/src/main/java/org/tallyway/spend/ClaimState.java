@@ -24,6 +24,10 @@ public enum ClaimState {
     return this == HELD || this == ORPHAN || this == FORGOTTEN;
   }
 
+  public boolean hasEndedUnpaid() {
+    return this == REJECTED || this == CANCELLED;
+  }
+
   /** How the receipt ended, if it has. */
   public @Nullable Fate fate() {
     return switch (this) {

@@ -101,6 +101,10 @@ public final class LedgerRule {
           ? new Settlement(given.slot(), given.attempt(), Ending.RELEASED)
           : given;
     }
+    if (slot.state().hasEndedUnpaid() && given.ending() == Ending.REJECTED && slot.isBarred()) {
+      // The person vouches that its bank has not executed it since.
+      slot.unbar();
+    }
     if (slot.state() != HELD || !slot.isBarred()) {
       return given;
     }
@@ -239,9 +243,9 @@ public final class LedgerRule {
     return restsOnALack && slot.isBarred() ? Verdict.UNKNOWABLE : verdict;
   }
 
-  /** A cancelled slot has paid no receipt, whichever leaf it was tied to. */
+  /** A slot that ended unpaid has paid no receipt, whichever leaf it was tied to. */
   private static boolean mayHaveServedAnother(Slot slot) {
-    return slot.state() != CANCELLED
+    return !slot.state().hasEndedUnpaid()
         && (slot.leaf() == null || AttemptNumber.isForgotten(slot.attempt()));
   }
 

@@ -32,7 +32,10 @@ public sealed interface SlotState {
   /** An answer that will soon be given. Ask again. */
   sealed interface NotYet extends SlotState {}
 
-  /** The receipt will never be paid, which may be said once a witness has seen that record. */
+  /**
+   * The record says that the receipt will never be paid. That may be said once a witness has seen
+   * it, and no bank can have more to tell after a rollback.
+   */
   record Unwitnessed() implements NotYet {}
 
   /** The slot has an orphan that may be another leaf's, and that its bank has yet to fence. */

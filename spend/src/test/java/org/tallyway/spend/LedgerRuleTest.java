@@ -51,6 +51,9 @@ class LedgerRuleTest {
     var slot = new PaperSlot(new Snapshot(ClaimState.CANCELLED, null, 0, null, true, true));
     assertThat(LedgerRule.ask(slot, LEAVES.getLast(), SealCheck.CONTRADICTS))
         .isEqualTo(LedgerRule.Verdict.CONFLICT);
+    slot.state = ClaimState.REJECTED;
+    assertThat(LedgerRule.ask(slot, LEAVES.getLast(), SealCheck.CONTRADICTS))
+        .isEqualTo(LedgerRule.Verdict.CONFLICT);
     slot.state = ClaimState.EXECUTED;
     assertThat(LedgerRule.ask(slot, LEAVES.getLast(), SealCheck.CONTRADICTS))
         .isEqualTo(LedgerRule.Verdict.UNKNOWABLE);

@@ -22,6 +22,7 @@ import org.tallyway.ledgerapi.HeldAttempt;
 import org.tallyway.ledgerapi.LateExecution;
 import org.tallyway.ledgerapi.LedgerApi;
 import org.tallyway.ledgerapi.OutcomeQuery;
+import org.tallyway.ledgerapi.Retelling;
 import org.tallyway.ledgerapi.Return;
 import org.tallyway.ledgerapi.Settlements;
 import org.tallyway.protocol.decision.PaymentReport;
@@ -188,6 +189,11 @@ final class PaperLedger implements LedgerApi {
 
   @Override
   public void depart(int shard, List<Departure> departures, Consumer<Optional<List<String>>> done) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public void retell(int shard, Retelling told, Consumer<Optional<Long>> done) {
     throw new UnsupportedOperationException();
   }
 

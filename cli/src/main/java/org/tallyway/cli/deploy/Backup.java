@@ -80,8 +80,12 @@ record Backup(int version, String fingerprint, String node, Map<String, Long> fi
     return backup;
   }
 
-  /** Fills the node's empty data directory, with nothing unless every file passes its checksum. */
-  void restore(NodeConfig config, Path from) throws IOException {
+  /**
+   * Fills the node's empty data directory, with nothing unless every file passes its checksum.
+   *
+   * @param notes the names of empty files to leave beside them
+   */
+  void restore(NodeConfig config, Path from, List<String> notes) throws IOException {
     Path dataDir = config.dataDir();
     Path draft = dataDir.resolve("restoring");
     try (var _ = NodeLock.acquire(config.files(), config.name())) {
@@ -92,6 +96,9 @@ record Backup(int version, String fingerprint, String node, Map<String, Long> fi
       PrivateFiles.createDirectory(draft);
       try {
         copyChecked(from.resolve(DATA), draft);
+        for (String note : notes) {
+          Files.write(draft.resolve(note), new byte[0]);
+        }
         syncDirectories(draft);
         try (Stream<Path> restored = Files.list(draft)) {
           for (Path entry : restored.toList()) {

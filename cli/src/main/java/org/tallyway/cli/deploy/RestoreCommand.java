@@ -8,6 +8,7 @@ import org.tallyway.cli.shell.Exit;
 import org.tallyway.cli.shell.Failure;
 import org.tallyway.cli.shell.Network;
 import org.tallyway.cli.shell.Subcommand;
+import org.tallyway.ledger.LedgerNode;
 import org.tallyway.runtime.config.NodeConfig;
 import org.tallyway.runtime.config.Role;
 import org.tallyway.sandbox.cluster.GroupState;
@@ -46,10 +47,12 @@ public final class RestoreCommand extends Subcommand {
     if (config.role().replicated() && !force) {
       requireWorkingGroup(config);
     }
-    if (config.role() == Role.LEDGER && force) {
+    boolean rollsLedgerBack = config.role() == Role.LEDGER && force;
+    if (rollsLedgerBack) {
       requireNoGateway(config);
     }
-    backup.restore(config, from);
+    backup.restore(
+        config, from, rollsLedgerBack ? List.of(LedgerNode.RESTORED_BY_FORCE) : List.of());
     int files = backup.files().size();
     report(Map.of("files", files), "Restored " + files + " files. Start " + config.name() + ".");
     return Exit.DONE;

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.tallyway.ledger.store.ClaimStore;
 import org.tallyway.ledger.store.Page;
 import org.tallyway.ledger.store.WholeClaim;
@@ -42,17 +43,22 @@ public final class Reporting {
 
   /** Whoever reads "returned" pays anew. */
   private PaymentReport unlessUndone(SlotId slot, PaymentReport report) {
-    return report.outcome() == PaymentOutcome.RETURNED && store.returns().mayHaveBeenUndone(slot)
+    return store.returns().mayHaveBeenUndone(slot, report)
         ? PaymentReport.of(PaymentOutcome.IN_DOUBT)
         : report;
   }
 
-  /** Records a return, if the payment was executed, and says how it stands afterwards. */
+  /**
+   * Records a return, if the payment was executed, and says how it stands afterwards. A bank is not
+   * told of a doubt, since saying the same again would not end it.
+   */
   public PaymentReport record(Return word) {
     if (isExecuted(word.slot()) && isOfItsBank(word)) {
       store.returns().record(word);
     }
-    return report(new OutcomeQuery(word.slot(), Optional.empty()), store.returns().reader());
+    PaymentReport report =
+        report(new OutcomeQuery(word.slot(), Optional.empty()), store.returns().reader());
+    return word.bank().isEmpty() ? unlessUndone(word.slot(), report) : report;
   }
 
   /** Applies a return that release 0.2.0 left in the Raft log. */
@@ -75,11 +81,7 @@ public final class Reporting {
         boolean wentOut = fate == null ? claim != null && claim.isHeld() : fate != Fate.CANCELLED;
         if (wentOut
             && query.bank().equals(claim == null ? page.shrunkBank(offset) : claim.bank())) {
-          SlotId slot = page.run().slot(offset);
-          listed.add(
-              fate == Fate.EXECUTED
-                  ? HandOvers.Item.executed(slot.slot(), executed.apply(slot))
-                  : new HandOvers.Item(slot.slot(), Optional.ofNullable(fate)));
+          listed.add(handOver(page.run().slot(offset), fate, executed));
         }
       }
     }
@@ -89,6 +91,18 @@ public final class Reporting {
             : Math.min(query.endSlot(), (pages.getLast().run().number() + 1) * Run.SLOTS);
     listed.removeIf(item -> item.slot() < query.from().slot() || item.slot() >= next);
     return new HandOvers(listed, next);
+  }
+
+  private HandOvers.Item handOver(
+      SlotId slot, @Nullable Fate fate, Function<SlotId, PaymentReport> executed) {
+    if (fate != Fate.EXECUTED) {
+      return new HandOvers.Item(
+          slot.slot(), Optional.ofNullable(fate).filter(_ -> !spending.mayHaveBeenPaidLate(slot)));
+    }
+    PaymentReport report = executed.apply(slot);
+    return store.returns().mayHaveBeenUndone(slot, report)
+        ? new HandOvers.Item(slot.slot(), Optional.empty())
+        : HandOvers.Item.executed(slot.slot(), report);
   }
 
   /** A claim that the first release shrank has no bank. */

@@ -14,6 +14,7 @@ import org.tallyway.ledgerapi.Bundle;
 import org.tallyway.ledgerapi.Grounds;
 import org.tallyway.ledgerapi.HeldAttempt;
 import org.tallyway.ledgerapi.LateExecution;
+import org.tallyway.ledgerapi.Retelling;
 import org.tallyway.ledgerapi.Settlements;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.payment.Run;
@@ -154,6 +155,24 @@ public final class Spending {
     return true;
   }
 
+  /** Takes late executions again, and gives the generation in which more are awaited. */
+  public long retell(Retelling told) {
+    told.words().forEach(this::executeLate);
+    store.latePayers().heard(told);
+    return store.latePayers().askOf(told.bank());
+  }
+
+  /** Whether a slot reads as ended unpaid, and a rollback may have taken a late execution away. */
+  boolean mayHaveBeenPaidLate(SlotId id) {
+    return mayHaveBeenPaidLate(at(id));
+  }
+
+  private boolean mayHaveBeenPaidLate(StoredSlot slot) {
+    return slot.state().hasEndedUnpaid()
+        && store.latePayers().awaited().stream().anyMatch(slot::mayBeOf)
+        && slot.isBarred();
+  }
+
   /** Lets any gateway send a held attempt, and says whether that is now so. */
   public boolean share(HeldAttempt asked) {
     return LedgerRule.share(at(asked.slot()), asked.attempt());
@@ -180,6 +199,9 @@ public final class Spending {
   }
 
   private SlotState wordsFor(Verdict verdict, StoredSlot slot) {
+    if (mayHaveBeenPaidLate(slot)) {
+      return new SlotState.Unwitnessed();
+    }
     return switch (verdict) {
       case GRANTED -> GRANTED;
       case FREE -> OPEN;

@@ -52,6 +52,7 @@ public final class ClaimStore {
   private final Rejections rejections;
   private final BankRegister banks;
   private final Departures departures;
+  private final LatePayers latePayers;
   private final LinkedHashMap<Run, Page> cache = new LinkedHashMap<>(16, 0.75f, true);
   private final NavigableMap<Run, Page> changed = new TreeMap<>();
 
@@ -88,6 +89,7 @@ public final class ClaimStore {
     rejections = new Rejections(store);
     banks = new BankRegister(store);
     departures = new Departures(store);
+    latePayers = new LatePayers(store, history);
   }
 
   public long appliedIndex() {
@@ -128,6 +130,10 @@ public final class ClaimStore {
 
   public Departures departures() {
     return departures;
+  }
+
+  public LatePayers latePayers() {
+    return latePayers;
   }
 
   public BankRegister banks() {
@@ -297,6 +303,7 @@ public final class ClaimStore {
     rejections.writeTo(batch);
     banks.writeTo(batch);
     departures.writeTo(batch);
+    latePayers.writeTo(batch);
     var position = new Encoder().u8(Wire.VERSION).number(appliedIndex);
     for (int lane = 0; lane < Genesis.MAX_LANES; lane++) {
       position.number(begunWindows[lane]).number(checkedRuns[lane]);

@@ -4,10 +4,12 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.tallyway.client.gateway.ReturnChanges.Change;
 import org.tallyway.ledgerapi.ChangeQuery;
 import org.tallyway.ledgerapi.LedgerWire;
@@ -76,18 +78,30 @@ public final class Returns {
       run.compute(slot.offset(), (_, _) -> after.equals(MoneyBack.NONE) ? null : after);
       unwritten.put(slot.run(), run);
     }
-    if (!after.report().equals(before.report())) {
+    boolean isNews =
+        mayHaveBeenUndone(slot, before.report())
+            ? settles(word, after)
+            : !after.report().equals(before.report());
+    if (isNews) {
       announce(slot, after.report());
-    }
-    boolean confirms = word.bank().isEmpty() && word.extent() instanceof Return.Whole;
-    if (history.generation() > 0 && (confirms || !after.report().equals(before.report()))) {
-      unwrittenGenerations.put(slot, history.generation());
+      if (history.generation() > 0) {
+        unwrittenGenerations.put(slot, history.generation());
+      }
     }
   }
 
-  /** Whether a slot's return was recorded before a rollback, which may have forgotten its undo. */
-  public boolean mayHaveBeenUndone(SlotId slot) {
-    if (history.generation() == 0 || unnumbered.contains(slot)) {
+  /** Whether a word shows by itself how much is back, whatever was recorded before a rollback. */
+  private static boolean settles(Return word, MoneyBack after) {
+    PaymentReport alone = MoneyBack.NONE.after(word).report();
+    return word.bank().isEmpty()
+        && alone.outcome() == after.report().outcome()
+        && alone.returnedMinor() == after.report().returnedMinor();
+  }
+
+  /** Whether a report tells of money back from before a rollback, which may have lost its undo. */
+  public boolean mayHaveBeenUndone(SlotId slot, PaymentReport report) {
+    boolean cameBack = report.outcome() == PaymentOutcome.RETURNED || report.returnedMinor() > 0;
+    if (!cameBack || history.generation() == 0 || unnumbered.contains(slot)) {
       return false;
     }
     Long recorded = unwrittenGenerations.get(slot);
@@ -114,15 +128,24 @@ public final class Returns {
     unnumbered.takeAll().forEach(slot -> record(new Return(slot, true)));
   }
 
-  /** The first few changes that a query asks for, oldest first. */
+  /**
+   * The first few changes that a query asks for, oldest first. A return that is in doubt is left
+   * out, and is listed anew once it is confirmed.
+   */
   public List<Change> changes(ChangeQuery query, int limit) {
     var found = new ArrayList<Change>();
+    Predicate<Change> stands =
+        change -> !mayHaveBeenUndone(new SlotId(query.lane(), change.slot()), change.after());
     store.scan(
         Keys.RETURN_CHANGE.of(query.lane(), query.after() + 1),
         Keys.RETURN_CHANGE.of(query.lane() + 1, 0),
-        (_, stored) -> found.add(LedgerWire.CHANGE.decode(stored)) && found.size() < limit);
+        (_, stored) -> {
+          Optional.of(LedgerWire.CHANGE.decode(stored)).filter(stands).ifPresent(found::add);
+          return found.size() < limit;
+        });
     unwrittenChanges.getOrDefault(query.lane(), List.of()).stream()
         .filter(change -> change.number() > query.after())
+        .filter(stands)
         .limit(limit - found.size())
         .forEach(found::add);
     return found;
@@ -136,6 +159,8 @@ public final class Returns {
         (run, all) ->
             all.entrySet().stream()
                 .filter(each -> each.getValue().report().outcome() == PaymentOutcome.RETURNED)
+                .filter(
+                    each -> !mayHaveBeenUndone(run.slot(each.getKey()), each.getValue().report()))
                 .map(each -> run.slot(each.getKey()))
                 .filter(slot -> slot.lane() == first.lane() && slot.compareTo(first) >= 0)
                 .forEach(found::add);

@@ -1,6 +1,5 @@
 package org.tallyway.replication.engine;
 
-import org.tallyway.runtime.config.Role;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -16,6 +15,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tallyway.replication.rig.Life;
 import org.tallyway.replication.rig.Rig;
+import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.store.FileTrees;
 
 /** A group goes back to Monday's disks and goes on. Then a disk of the lost Tuesday turns up. */

@@ -29,10 +29,13 @@ final class Backlog {
     Files.deleteIfExists(folder.resolve(name));
   }
 
+  List<String> names() throws IOException {
+    return Folders.names(folder, "TW*");
+  }
+
   /** The texts of the next few by name. After the last come the first again. */
   Map<String, String> next() throws IOException {
-    List<String> rest =
-        Folders.names(folder, "TW*").stream().filter(name -> name.compareTo(last) > 0).toList();
+    List<String> rest = names().stream().filter(name -> name.compareTo(last) > 0).toList();
     last = rest.size() > AT_ONCE ? rest.get(AT_ONCE - 1) : "";
     var texts = new LinkedHashMap<String, String>();
     for (String name : rest.subList(0, Math.min(rest.size(), AT_ONCE))) {

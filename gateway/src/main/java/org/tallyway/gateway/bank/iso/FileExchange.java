@@ -54,6 +54,7 @@ public final class FileExchange {
   private final Outbox outbox;
   private final OutboxCheck outboxCheck;
   private final Disputes disputes;
+  private final LateExecutions lateExecutions;
   private final Shortages shortages;
   private final StuckFiles stuck;
   private final ForgottenAttempts forgotten;
@@ -91,6 +92,9 @@ public final class FileExchange {
     this.register = register;
     records = new Records(share.resolve("records"), random);
     disputes = new Disputes(share.directory(), records);
+    lateExecutions =
+        new LateExecutions(
+            disputes.lateExecutions(), new Backlog(share.resolve("records/paid-late")), register);
     shortages = new Shortages(share.directory(), records);
     stuck = new StuckFiles(share.directory(), this::warn);
     inbox = new Inbox(share.resolve("inbox"), records, disputes, shortages, reader, this::warn);
@@ -232,14 +236,8 @@ public final class FileExchange {
   /** Tells the ledger of some transfers that the bank has paid after all. */
   void tellOfLateExecutions() {
     try {
-      List<Attempt> untold =
-          isUsable()
-              ? Records.attemptsIn(String.join("\n", disputes.lateExecutions().next().keySet()))
-              : List.of();
-      if (!untold.isEmpty()) {
-        for (Attempt heard : register.executeLate(untold)) {
-          disputes.lateExecutions().remove(Records.nameOf(heard));
-        }
+      if (isUsable()) {
+        lateExecutions.tellSome();
       }
     } catch (IOException failure) {
       warnOf(failure);

@@ -9,12 +9,16 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 import org.tallyway.gateway.bank.Attempt;
 import org.tallyway.ledgerapi.Departure;
 import org.tallyway.ledgerapi.HeldAttempt;
 import org.tallyway.ledgerapi.LateExecution;
 import org.tallyway.ledgerapi.LedgerApi;
+import org.tallyway.ledgerapi.Retelling;
 import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.payment.SlotId;
 import org.tallyway.protocol.receipt.Reference;
@@ -26,6 +30,8 @@ public record LedgerRegister(Loop loop, LedgerApi ledger, Genesis genesis, Strin
     implements Register {
   /** The ledger's client answers sooner, unless its loop has stopped. */
   private static final long PATIENCE_SECONDS = 4;
+
+  private static final int RETOLD_AT_ONCE = 1024;
 
   @Override
   public Map<Attempt, String> name(Map<Attempt, String> expected, String file) {
@@ -77,6 +83,58 @@ public record LedgerRegister(Loop loop, LedgerApi ledger, Genesis genesis, Strin
           answered.run();
         });
     return Set.copyOf(heard);
+  }
+
+  @Override
+  public void findResumedShards(BiConsumer<Integer, Long> found) {
+    IntConsumer ask =
+        shard ->
+            ledger.retell(
+                shard,
+                Retelling.offer(bank),
+                reply ->
+                    reply
+                        .filter(asked -> asked != Retelling.NONE)
+                        .ifPresent(asked -> found.accept(shard, asked)));
+    loop.execute(() -> IntStream.range(0, ledger.shards()).forEach(ask));
+  }
+
+  @Override
+  public void retell(int shard, long generation, List<Attempt> attempts) {
+    List<LateExecution> words =
+        attempts.stream()
+            .flatMap(
+                attempt ->
+                    slotOf(attempt)
+                        .map(slot -> new LateExecution(slot, attempt.number(), bank))
+                        .stream())
+            .toList();
+    await(
+        done -> {
+          // An old map could leave out a word of this shard's.
+          if (words.stream().allMatch(word -> ledger.isSureOf(word.slot()))) {
+            List<LateExecution> own =
+                words.stream().filter(word -> ledger.shardOf(word.slot()) == shard).toList();
+            retell(shard, generation, own, done);
+          } else {
+            done.run();
+          }
+        });
+  }
+
+  private void retell(int shard, long generation, List<LateExecution> words, Runnable done) {
+    List<LateExecution> first = words.subList(0, Math.min(words.size(), RETOLD_AT_ONCE));
+    List<LateExecution> rest = words.subList(first.size(), words.size());
+    ledger.retell(
+        shard,
+        new Retelling(bank, first, rest.isEmpty() ? generation : Retelling.NONE),
+        reply -> {
+          if (!rest.isEmpty() && reply.equals(Optional.of(generation))) {
+            retell(shard, generation, rest, done);
+          } else {
+            done.run();
+          }
+        });
   }
 
   private void depart(int shard, List<Departure> asked, Map<Attempt, String> names, Runnable done) {

@@ -4,6 +4,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.tallyway.gateway.bank.Attempt;
@@ -24,6 +25,19 @@ public interface Register {
 
   /** Says that the bank has paid these after all, and gives those that need no more telling. */
   Set<Attempt> executeLate(List<Attempt> attempts);
+
+  /**
+   * Returns at once. Later gives, on any thread, each shard that has resumed and waits to hear of
+   * those again, with its generation.
+   */
+  void findResumedShards(BiConsumer<Integer, Long> found);
+
+  /**
+   * Tells a shard which of these are its own.
+   *
+   * @param attempts all that the bank has paid after all, as listed since the shard asked
+   */
+  void retell(int shard, long generation, List<Attempt> attempts);
 
   /** Names a file for those that have none yet. */
   default Map<Attempt, String> nameFirst(Collection<Attempt> attempts, String file) {

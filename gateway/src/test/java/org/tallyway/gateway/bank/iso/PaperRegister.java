@@ -5,6 +5,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import org.tallyway.gateway.bank.Attempt;
 import org.tallyway.ledgerapi.Departure;
 
@@ -13,6 +14,7 @@ final class PaperRegister implements Register {
   final Set<Attempt> executedLate = new HashSet<>();
   private final Map<Attempt, String> names = new HashMap<>();
   boolean silent;
+  boolean awaitsRetelling;
 
   /** Runs once, after the next file has been named and before its gateway hears so. */
   Runnable onceNamed = () -> {};
@@ -49,5 +51,24 @@ final class PaperRegister implements Register {
   public Set<Attempt> executeLate(List<Attempt> attempts) {
     executedLate.addAll(attempts);
     return Set.copyOf(attempts);
+  }
+
+  /** Forgets every late execution, and resumes. */
+  void rollBack() {
+    executedLate.clear();
+    awaitsRetelling = true;
+  }
+
+  @Override
+  public void findResumedShards(BiConsumer<Integer, Long> found) {
+    if (awaitsRetelling) {
+      found.accept(0, 1L);
+    }
+  }
+
+  @Override
+  public void retell(int shard, long generation, List<Attempt> attempts) {
+    executedLate.addAll(attempts);
+    awaitsRetelling = false;
   }
 }

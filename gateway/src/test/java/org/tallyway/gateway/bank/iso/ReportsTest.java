@@ -147,6 +147,21 @@ class ReportsTest {
     assertThat(site.list("records/late-executions")).isEmpty();
   }
 
+  @Test
+  void aShardThatResumesHearsOfItAgain() throws IOException {
+    String file = site.send(gateway, 1);
+    site.report(gateway, file, "", "1 RJCT AC04");
+    site.report(gateway, file, "", "1 ACSC");
+    gateway.tellOfLateExecutions();
+    assertThat(ledger.executedLate).containsExactly(attempt(1));
+
+    ledger.rollBack();
+    site.gateway(0).tellOfLateExecutions();
+
+    assertThat(ledger.executedLate).containsExactly(attempt(1));
+    assertThat(ledger.awaitsRetelling).isFalse();
+  }
+
   @ParameterizedTest
   @CsvSource({
     "EXECUTED, RJCT AC04, 1, true, false",

@@ -1,5 +1,7 @@
 package org.tallyway.ledger;
 
+import org.tallyway.spend.OpenClaim;
+import java.util.Objects;
 import static java.util.Objects.requireNonNull;
 
 import java.nio.file.Path;
@@ -116,6 +118,7 @@ public final class Ledger implements AutoCloseable {
   private final EarlyDesk early;
   private final Setups setups = new Setups();
   private @Nullable LedgerMachine machine;
+  private @Nullable Long firstServedAt;
   private boolean toldOfLead;
   private boolean recordingMap;
   private boolean numberingReturns;
@@ -181,7 +184,7 @@ public final class Ledger implements AutoCloseable {
     serve(LedgerMethods.GROUNDS, this::grounds);
     serve(LedgerMethods.ENROL, this::enrol);
     serve(LedgerMethods.HAND_OVERS, this::handOvers);
-    serve(LedgerMethods.DOUBTS, this::doubts);
+    serve(LedgerMethods.DOUBTS, this::doubtsOnceAgesTell);
     serve(LedgerMethods.BEGIN_CHECK, this::beginCheck);
     serve(LedgerMethods.RECEIPTS, this::receipts);
     serve(
@@ -272,6 +275,9 @@ public final class Ledger implements AutoCloseable {
       peers.poll();
     }
     reviewGuard();
+    if (firstServedAt == null && replica.serving() && guard.state() == ShardState.SERVING) {
+      firstServedAt = world.loop().nanoTime();
+    }
     if (leadsFoundedShard()) {
       reach.review(guard.state() == ShardState.WAITING);
     }
@@ -580,6 +586,31 @@ public final class Ledger implements AutoCloseable {
                 LedgerWire.HAND_OVER_QUERY,
                 LedgerWire.HAND_OVERS,
                 (state, query) -> state.reporting().handOvers(query)));
+  }
+
+  /**
+   * The claims that a process applies as it starts look new to it, however long they have been in
+   * doubt. So a person's list waits until their gateways have had time to attend them.
+   */
+  private void doubtsOnceAgesTell(RpcRequest request) {
+    long now = world.loop().nanoTime();
+    long since = Objects.requireNonNullElse(firstServedAt, now);
+    Duration rest = Duration.ofMillis(OpenClaim.GRACE_MILLIS).minusNanos(now - since);
+    if (rest.isPositive()
+        && requireNonNull(machine).openClaims().holdsAnyFrom(since)
+        && isAPersons(request)) {
+      world.loop().schedule(rest.plus(TICK), () -> doubts(request));
+    } else {
+      doubts(request);
+    }
+  }
+
+  private static boolean isAPersons(RpcRequest doubts) {
+    try {
+      return LedgerWire.DOUBT_QUERY.decode(doubts.body()).banks().isEmpty();
+    } catch (InvalidException malformed) {
+      return false;
+    }
   }
 
   private void doubts(RpcRequest request) {

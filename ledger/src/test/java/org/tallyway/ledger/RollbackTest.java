@@ -568,6 +568,19 @@ class RollbackTest {
   }
 
   @Test
+  void aDoubtIsInTheFirstListAfterAColdStart() {
+    assertThat(claim(1)).isEqualTo(GRANTED);
+    pause();
+
+    start(group.copy(outside));
+    assertThat(clock.runUntil(() -> leader().health().ready(), Duration.ofSeconds(4))).isTrue();
+
+    var listed = new CompletableFuture<Optional<List<OpenClaim>>>();
+    gateway.doubts(0, new DoubtQuery(List.of(), slot(0), 10), listed::complete);
+    assertThat(clock.await(listed).orElseThrow()).map(OpenClaim::slot).containsExactly(slot(1));
+  }
+
+  @Test
   void aBackupFromBeforeTheFirstWitnessTakesNoEmptyWatchForANewOne() {
     down.addAll(pinned);
     startColdOn(new MemoryGroup(outside));

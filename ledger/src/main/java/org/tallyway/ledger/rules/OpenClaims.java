@@ -92,6 +92,11 @@ public final class OpenClaims {
     return held(query, (slot, claim) -> isPending(slot, claim.bank()));
   }
 
+  /** Whether any claim that this replica applied by then is still held. */
+  public boolean holdsAnyFrom(long moment) {
+    return store.heldSince(moment, _ -> false, _ -> 0, (_, _) -> true) > 0;
+  }
+
   public long countOverdue() {
     long now = nanoTime.getAsLong();
     forgetUnswept(now);

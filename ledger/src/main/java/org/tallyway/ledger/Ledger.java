@@ -1,13 +1,12 @@
 package org.tallyway.ledger;
 
-import org.tallyway.spend.OpenClaim;
-import java.util.Objects;
 import static java.util.Objects.requireNonNull;
 
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
@@ -48,6 +47,7 @@ import org.tallyway.runtime.rpc.RpcRequest;
 import org.tallyway.runtime.store.DamagedException;
 import org.tallyway.runtime.store.Directory;
 import org.tallyway.runtime.store.KeyValue;
+import org.tallyway.spend.OpenClaim;
 import org.tallyway.spend.SlotState;
 
 /** One replica of one shard: serves the ledger's calls, and puts their changes through Raft. */

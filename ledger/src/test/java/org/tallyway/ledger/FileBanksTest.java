@@ -133,6 +133,23 @@ class FileBanksTest {
         .isEqualTo(paidLate ? EXECUTED : new SlotState.Settled(before));
   }
 
+  @ParameterizedTest
+  @CsvSource({"open", "held", "presented since"})
+  void aLateExecutionIsTakenThoughTheRollbackLostTheRejectionToo(String copy) {
+    if (copy.equals("held")) {
+      present(new Presentation.Claim(BANK, 2));
+    }
+    resume();
+    if (copy.equals("presented since")) {
+      var asked =
+          new Presentation(
+              SLOT, Hash.ZERO, Presentation.SealCheck.MATCHES, new Presentation.Cancel());
+      machine.spending().present(List.of(new Bundle(List.of(asked), new byte[20])));
+    }
+    assertThat(executeLate(BANK)).isTrue();
+    assertThat(machine.spending().look(SLOT)).isEqualTo(EXECUTED);
+  }
+
   @Test
   void aRetellingAnswersOnlyItsOwnRollbackAndAPersonCanStandInForIt() {
     retell(Retelling.offer(BANK));

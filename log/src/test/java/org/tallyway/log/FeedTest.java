@@ -261,6 +261,20 @@ class FeedTest {
     assertThat(engine.pay(decision).refusal()).as("a repeat").isEmpty();
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"REJECTED", "CANCELLED"})
+  void anEndingThatTheLedgerHasForgottenStandsUntilItSaysPaid(PaymentOutcome end) {
+    rig.gateway.bankDown = true;
+    long slot = engine.pay(decision).issued().slot();
+    rig.gateway.reports.put(slot, PaymentReport.of(end));
+    rig.run(3);
+
+    rig.gateway.reports.put(slot, PaymentReport.of(PaymentOutcome.IN_DOUBT));
+    assertThat(engine.lookUp("x").outcome()).isEqualTo(end);
+    rig.gateway.reports.put(slot, PaymentReport.of(PaymentOutcome.PAID));
+    assertThat(engine.lookUp("x").outcome()).isEqualTo(PaymentOutcome.PAID);
+  }
+
   @Test
   void anUndoThatTheLedgerListsNoChangeForIsFoundAndGetsItsEvent() {
     long slot = engine.pay(decision).issued().slot();

@@ -142,10 +142,9 @@ public final class LedgerRule {
     return true;
   }
 
-  /** Whether the ledger knows how an attempt ended, so that there can be something to correct. */
+  /** Whether an attempt has ended, or may have before a rollback, so that it can be corrected. */
   public static boolean mayCorrect(Slot slot, long attempt) {
-    return look(slot) != Verdict.UNKNOWABLE
-        && !(slot.state().isHeld() && slot.attempt() == attempt);
+    return slot.isBarred() || !(slot.state().isHeld() && slot.attempt() == attempt);
   }
 
   /**

@@ -362,10 +362,15 @@ final class LaneAnswers {
     Optional<Tracked> tracked = stored.tracked();
     // The ledger hears of an execution a moment after the log does, and of a return before it.
     // An engine pays anew on every other ending, and an undo or a bank's late settlement can
-    // overturn those. So only the ledger may tell of one.
+    // overturn those. So only the ledger may tell of one, unless a rollback has made it forget.
     Optional<Tracked> ahead =
         tracked.filter(
-            had -> had.outcome() == PaymentOutcome.PAID && !Tracked.isFinal(fromLedger.outcome()));
+            had ->
+                switch (had.outcome()) {
+                  case PAID -> !Tracked.isFinal(fromLedger.outcome());
+                  case REJECTED, CANCELLED -> fromLedger.outcome() == PaymentOutcome.IN_DOUBT;
+                  default -> false;
+                });
     PaymentOutcome outcome = ahead.map(Tracked::outcome).orElse(fromLedger.outcome());
     // The book's reason stands unless the ledger knows that the payout has moved on.
     Remarks remarks =

@@ -15,6 +15,7 @@ import org.tallyway.client.gateway.PaymentResult;
 import org.tallyway.client.log.DecisionResult;
 import org.tallyway.client.log.DecisionResult.Issued;
 import org.tallyway.client.log.DecisionResult.Refused;
+import org.tallyway.client.payout.Payout;
 import org.tallyway.client.payout.PayoutResult;
 import org.tallyway.protocol.decision.PaymentOutcome;
 import org.tallyway.runtime.store.Batch;
@@ -66,8 +67,9 @@ class BarredIdsTest {
     caller.issueUnchecked(Rig.decision("old"));
 
     assertThat(caller.cancel(rig.node(1), "old")).isInstanceOf(PaymentResult.Cancelled.class);
-    assertThat(caller.find(rig.node(0), "old").get("old").outcome())
-        .isEqualTo(PaymentOutcome.CANCELLED);
+    assertThat(caller.find(rig.node(0), "old").values())
+        .extracting(Payout::outcome)
+        .containsExactly(PaymentOutcome.CANCELLED);
   }
 
   @Test

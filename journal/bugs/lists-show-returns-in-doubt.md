@@ -8,8 +8,6 @@
 
 **Fix.** Every reader asks, for parts too. The two lists leave such a return out, and its confirmation is a new change. The list that `reconcile` reads gives the payment as in doubt. Only a person's word that shows the whole amount by itself ends the doubt.
 
-A copy from 0.2.0 numbered its returns just after the resumption, which passed for their confirmation. The leader now numbers them in the same entry, before it.
-
 **Cost.** A person confirms old parts too.
 
-**Test.** `ReturnsTest.noListShowsSuchAReturnUntilItIsConfirmed` and `aPartFromBeforeARollbackIsInDoubtUntilAPersonGivesTheTotal`. The order of the numbering has no test.
+**Test.** `ReturnsTest.noListShowsSuchAReturnUntilItIsConfirmed` and `aPartFromBeforeARollbackIsInDoubtUntilAPersonGivesTheTotal`.

@@ -229,6 +229,17 @@ class ReturnsTest {
   }
 
   @Test
+  void theUndoOfAReturnThatARollbackLostIsListedOnce() {
+    end(SLOT, Settlement.Ending.EXECUTED);
+    apply(Command.Type.RESUME, new Resumption(7, List.of(1L)).toBytes());
+
+    record(new Return(SLOT, false));
+    record(new Return(SLOT, false));
+
+    assertThat(changes(0)).map(Change::after).containsExactly(PaymentReport.of(PAID));
+  }
+
+  @Test
   void aBanksWordCountsOnlyForWhatWentToIt() {
     end(SLOT, Settlement.Ending.EXECUTED);
 

@@ -23,15 +23,20 @@ import org.tallyway.ledgerapi.DoubtQuery;
 import org.tallyway.ledgerapi.FoundingCall;
 import org.tallyway.ledgerapi.HeldAttempt;
 import org.tallyway.ledgerapi.LedgerClient;
+import org.tallyway.ledgerapi.OutcomeQuery;
 import org.tallyway.ledgerapi.Settlements;
 import org.tallyway.ledgerapi.ShardState;
 import org.tallyway.ledgerapi.Witness;
 import org.tallyway.protocol.crypto.Hash;
+import org.tallyway.protocol.decision.PaymentOutcome;
+import org.tallyway.protocol.decision.PaymentReport;
 import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.payment.Fate;
 import org.tallyway.protocol.payment.SlotId;
 import org.tallyway.protocol.window.Windows;
 import org.tallyway.protocol.wire.Decoder;
+import org.tallyway.protocol.wire.Encoder;
+import org.tallyway.protocol.wire.Wire;
 import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.http.Request;
 import org.tallyway.runtime.metrics.Metrics;
@@ -565,6 +570,26 @@ class RollbackTest {
       pause();
       assertThat(leader().health().leader()).isTrue();
     }
+  }
+
+  @Test
+  void aReturnThatTheLastReleaseRecordedIsInDoubtAfterAResumptionToo() {
+    assertThat(claim(1)).isEqualTo(GRANTED);
+    settle(new Settlement(slot(1), heldAttempt(1), Ending.EXECUTED));
+    MemoryGroup old = group.copy(outside);
+    assertThat(claim(2)).isEqualTo(GRANTED);
+    startColdOn(old);
+    byte[] word = new Encoder().u8(Wire.VERSION).put(slot(1)).bool(true).toArray();
+    byte[] entry = Command.join(List.of(new Command(Command.Type.UNNUMBERED_RETURN, word)));
+    shardLoop.execute(() -> leader().replica().submit(entry));
+    assertRolledBack();
+
+    resume();
+
+    var reports = new CompletableFuture<Optional<List<PaymentReport>>>();
+    gateway.outcomes(0, List.of(new OutcomeQuery(slot(1), Optional.empty())), reports::complete);
+    assertThat(clock.await(reports).orElseThrow())
+        .containsExactly(PaymentReport.of(PaymentOutcome.IN_DOUBT));
   }
 
   @Test

@@ -276,6 +276,31 @@ class FeedTest {
   }
 
   @Test
+  void aReturnThatTheLedgerHasLostReadsUnknownUntilItIsUndone() {
+    long slot = engine.pay(decision).issued().slot();
+    rig.gateway.recordReturn(slot, PaymentReport.of(PaymentOutcome.RETURNED));
+    rig.run(3);
+
+    rig.gateway.reports.put(slot, PaymentReport.of(PaymentOutcome.PAID));
+    assertThat(engine.lookUp("x").outcome()).isEqualTo(PaymentOutcome.UNKNOWN);
+
+    rig.gateway.recordReturn(slot, PaymentReport.of(PaymentOutcome.PAID));
+    rig.run(3);
+    assertThat(engine.lookUp("x").outcome()).isEqualTo(PaymentOutcome.PAID);
+  }
+
+  @Test
+  void withoutTheLedgerNoPartReadsReturnedEither() {
+    long slot = engine.pay(decision).issued().slot();
+    rig.gateway.recordReturn(slot, PaymentReport.of(PaymentOutcome.PAID, 1, ""));
+    rig.run(3);
+    rig.gateway.ledgerDown = true;
+
+    assertThat(engine.lookUp("x").outcome()).isEqualTo(PaymentOutcome.UNKNOWN);
+    assertThat(engine.lookUp("x").remarks().returnedMinor()).isZero();
+  }
+
+  @Test
   void anUndoThatTheLedgerListsNoChangeForIsFoundAndGetsItsEvent() {
     long slot = engine.pay(decision).issued().slot();
     rig.gateway.recordReturn(slot, PaymentReport.of(PaymentOutcome.RETURNED));

@@ -153,6 +153,16 @@ class FollowingRefsTest {
   }
 
   @Test
+  void aClawBackThatARollbackHasPutInDoubtKeepsItsReceipt() {
+    long slot = engine().pay(CLAW_BACK).issued().slot();
+    rig.gateway.reports.put(slot, PaymentReport.of(PaymentOutcome.IN_DOUBT));
+
+    String receipt = engine().lookUp("claw").receipt();
+
+    assertThat(receipt).isEqualTo(Receipt.withoutPrivatePart(receipt));
+  }
+
+  @Test
   void aClawBackThatOnlyItsBankHeldUpIsListedAsTooOld() {
     engine().pay(PAYMENT);
     for (int i = 0; i < 10; i++) {

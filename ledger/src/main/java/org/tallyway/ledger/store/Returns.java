@@ -78,10 +78,12 @@ public final class Returns {
       run.compute(slot.offset(), (_, _) -> after.equals(MoneyBack.NONE) ? null : after);
       unwritten.put(slot.run(), run);
     }
+    // After a rollback, a log may hold a change that the shard has lost, so a person's word is
+    // news.
     boolean isNews =
-        mayHaveBeenUndone(slot, before.report())
-            ? settles(word, after)
-            : !after.report().equals(before.report());
+        (isFromBeforeARollback(slot) && settles(word, after))
+            || (!mayHaveBeenUndone(slot, before.report())
+                && !after.report().equals(before.report()));
     if (isNews) {
       announce(slot, after.report());
       if (history.generation() > 0) {
@@ -101,7 +103,11 @@ public final class Returns {
   /** Whether a report tells of money back from before a rollback, which may have lost its undo. */
   public boolean mayHaveBeenUndone(SlotId slot, PaymentReport report) {
     boolean cameBack = report.outcome() == PaymentOutcome.RETURNED || report.returnedMinor() > 0;
-    if (!cameBack || history.generation() == 0 || unnumbered.contains(slot)) {
+    return cameBack && isFromBeforeARollback(slot);
+  }
+
+  private boolean isFromBeforeARollback(SlotId slot) {
+    if (history.generation() == 0 || unnumbered.contains(slot)) {
       return false;
     }
     Long recorded = unwrittenGenerations.get(slot);

@@ -358,8 +358,20 @@ final class LaneAnswers {
                         .toList()));
   }
 
-  private Payout payout(Stored stored, PaymentReport fromLedger) {
+  /**
+   * Whether the book has more money back than a report of paid. An undo soon reaches the book, and
+   * a return that a rollback lost waits for a person.
+   */
+  private static boolean hasMoreBack(Tracked had, PaymentReport report) {
+    return report.outcome() == PaymentOutcome.PAID
+        && (had.outcome() == PaymentOutcome.RETURNED
+            || had.remarks().returnedMinor() > report.returnedMinor());
+  }
+
+  private Payout payout(Stored stored, PaymentReport heard) {
     Optional<Tracked> tracked = stored.tracked();
+    PaymentReport fromLedger =
+        tracked.filter(had -> hasMoreBack(had, heard)).isPresent() ? PaymentReport.UNKNOWN : heard;
     // The ledger hears of an execution a moment after the log does, and of a return before it.
     // An engine pays anew on every other ending, and an undo or a bank's late settlement can
     // overturn those. So only the ledger may tell of one, unless a rollback has made it forget.
@@ -367,7 +379,8 @@ final class LaneAnswers {
         tracked.filter(
             had ->
                 switch (had.outcome()) {
-                  case PAID -> !Tracked.isFinal(fromLedger.outcome());
+                  case PAID ->
+                      had.remarks().returnedMinor() == 0 && !Tracked.isFinal(fromLedger.outcome());
                   case REJECTED, CANCELLED -> fromLedger.outcome() == PaymentOutcome.IN_DOUBT;
                   default -> false;
                 });

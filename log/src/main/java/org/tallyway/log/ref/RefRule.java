@@ -42,11 +42,14 @@ public final class RefRule {
 
   /**
    * Whether the log keeps a payout's whole receipt to itself. Any gateway would pay it, so the
-   * engine gets only the public part until a gateway has had it.
+   * engine gets only the public part until a gateway has had it. A doubt does not show that, since
+   * a rollback of the ledger casts one on every unspent slot.
    */
   public static boolean withholdsReceipt(Decision payout, PaymentOutcome outcome) {
     return payout.ref() != null
-        && (outcome == PaymentOutcome.NOT_SENT || outcome == PaymentOutcome.UNKNOWN);
+        && (outcome == PaymentOutcome.NOT_SENT
+            || outcome == PaymentOutcome.UNKNOWN
+            || outcome == PaymentOutcome.IN_DOUBT);
   }
 
   private static RefVerdict after(PaymentOutcome outcome) {

@@ -83,6 +83,24 @@ paths:
       responses:
         "200": {description: OK, content: {application/json: {schema: {type: object, required: [resumed, results], properties: {resumed: {$ref: "#/components/schemas/Count"}, results: {type: array, description: One for each id., items: {type: object, required: [id, status], properties: {id: {type: string}, status: {enum: [resumed, unchanged, no_such_id]}}}}}}}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/payouts/logged:
+    post:
+      tags: [log]
+      summary: Which of these ids have a slot, just as they are written
+      security: [log: []]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [ids]
+              properties:
+                ids: {type: array, maxItems: 10000, items: {type: string}}
+            example: {ids: [wk01-000016]}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {type: object, required: [ids], properties: {ids: {type: array, items: {type: string}}}}}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/events:
     get:
       tags: [log]

@@ -17,13 +17,17 @@ The wrapper became part of the id, and a spreadsheet drops it.
 `Slips` refuses a new id that starts with `'`, or is a formula with text in it. An id that has a receipt keeps it.
 Unwrapping ids would have paid old files again.
 
+That first fix missed the files that 0.2.0 had already paid with wrapped ids: once saved, they were still new. So `ResavedRows`
+asks the log for both wrapped forms of each row's id, 2,000 rows at a time, and gives `id_conflict` with the earlier outcome.
+The log could have asked for every decision, as it does for Unicode forms. But an id's forms are in other lanes, so every
+decision of every engine would then have needed every lane. Only a table can have been through a spreadsheet.
+
 ## Cost
 
-Such exports need plain ids. A file that 0.2.0 paid with wrapped ids is still a new file once a spreadsheet has saved
-it. Looking up both wrapped forms of every id would close that, at two more look-ups across lanes for each decision, and
-was not built.
+Such exports need plain ids. The log has a new route, `POST /v1/payouts/logged`. A table is sent only while every lane
+answers, and once a look-up has timed out the rest of the file is not sent. A log of 0.2.0 cannot be asked, and is sent the rows as before.
 
 ## Test
 
 `SlipsTest.anIdThatASpreadsheetWouldUnwrapIsASlipAndKeepsItsBytes`,
-`DecisionTableTest.aRowKeepsTheBytesThatEarlierReleasesPaid`
+`DecisionTableTest.aRowKeepsTheBytesThatEarlierReleasesPaid`, `ResavedRowsTest`

@@ -1,5 +1,6 @@
 // Both pages against the real crooked log. Each test leaves its convictions for the next.
 import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
 import { join } from "node:path";
 import { after, before, test } from "node:test";
 import type { Page } from "playwright-core";
@@ -77,6 +78,12 @@ test("a voided receipt changes the verdict, and ends in a conviction that verify
   const withReceipt = cluster.write("with-receipt.json", await save(page, "Save as evidence"));
   assert.match(await cluster.run("verify", withReceipt), /CHEATED.*did not seal it/s);
   await shows(await openOffline(withReceipt, cluster.trustFile), "#verdict", "did not seal it");
+  const without = cluster.write(
+    "without-receipt.json",
+    JSON.stringify({ ...JSON.parse(readFileSync(withReceipt, "utf8")), broken_receipts: [] }),
+  );
+  await assert.rejects(cluster.run("verify", without), { code: 1 });
+  await shows(await openOffline(without, cluster.trustFile), "#verdict", "has been changed");
   await page.getByRole("button", { name: "Demand proof" }).click();
   await shows(page, "#checked", "The operator was convicted");
   await assertCheated(page);

@@ -103,6 +103,7 @@ function claims(statement: Statement, verdict: Verdict): Fields {
     standing: verdict.latest.standing,
     convictions: verdict.latest.convictions.size,
     broken_receipts: verdict.brokenReceipts.map((receipt) => receipt.text),
+    broken_receipt_count: verdict.brokenReceipts.length,
     unfetched: verdict.unfetched.map(({ lane, first }) => ({ lane, first_ordinal: first })),
     other_convictions: statement.convictions
       .filter((each) => !offences.has(each))

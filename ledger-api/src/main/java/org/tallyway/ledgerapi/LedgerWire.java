@@ -79,11 +79,16 @@ public final class LedgerWire {
   public static final Format<PaymentReport> REPORT =
       new Format<>(PaymentReport::encode, PaymentReport::decode);
   public static final Format<List<PaymentReport>> REPORTS = REPORT.list();
+
+  /** It has no room for a part that came back, and a bare "paid" would be signed as all of it. */
   public static final Format<List<PaymentReport>> OUTCOMES =
       new Format<PaymentReport>(
-              (report, out) -> out.choice(report.outcome()),
+              (report, out) ->
+                  out.choice(
+                      report.returnedMinor() > 0 ? PaymentOutcome.UNKNOWN : report.outcome()),
               in -> PaymentReport.of(in.choice(PaymentOutcome.values())))
           .list();
+
   public static final Format<ChangeQuery> CHANGE_QUERY =
       new Format<>(ChangeQuery::encode, ChangeQuery::decode);
   public static final Format<ReturnChanges.Change> CHANGE =

@@ -96,7 +96,8 @@ record MixedStatement(
   void makeOlder(ObjectNode file) {
     Status status = board.status();
     file.put("version", 2).put("convictions", status.convictions().size()).putArray("offences");
-    file.remove(List.of("unfetched", "other_convictions", "broken_receipts"));
+    file.remove(
+        List.of("unfetched", "other_convictions", "broken_receipts", "broken_receipt_count"));
     file.withArray("stale_lanes")
         .removeIf(
             lane ->

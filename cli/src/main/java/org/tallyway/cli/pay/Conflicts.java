@@ -26,7 +26,7 @@ final class Conflicts {
   private final Function<String, Optional<Payout>> lookUp;
 
   /** After one look-up has failed, the others are not waited for. */
-  private boolean logIsSilent;
+  private volatile boolean logIsSilent;
 
   Conflicts(Function<String, Optional<Payout>> lookUp) {
     this.lookUp = lookUp;
@@ -38,24 +38,27 @@ final class Conflicts {
       return line;
     }
     JsonValue json = Json.parse(line.getBytes(UTF_8));
-    if (!json.peekText("reason").equals(Optional.of(CODE))) {
+    if (!json.peekText("reason").equals(Optional.of(CODE)) || json.has("outcome")) {
       return line;
     }
-    String id = json.text("id");
-    Optional<Payout> earlier = find(id);
+    return refusal(json.number("line"), json.text("id"), json.text("id"), DETAIL).json();
+  }
+
+  /** The line for a row whose payment may be the decision that was logged as {@code loggedAs}. */
+  ResultLine refusal(long line, String id, String loggedAs, String detail) {
+    Optional<Payout> earlier = find(loggedAs);
     return ResultLine.of(
-            json.number("line"),
-            null,
-            Ending.REFUSED,
-            out -> {
-              DecisionResultJson.writeFields(out, new DecisionResult.Refused(id, REASON, DETAIL));
-              out.writeStringField(
-                  "outcome", earlier.map(Payout::outcome).orElse(PaymentOutcome.UNKNOWN).code());
-              if (earlier.isPresent()) {
-                out.writeStringField("reference", earlier.get().reference());
-              }
-            })
-        .json();
+        line,
+        null,
+        Ending.REFUSED,
+        out -> {
+          DecisionResultJson.writeFields(out, new DecisionResult.Refused(id, REASON, detail));
+          out.writeStringField(
+              "outcome", earlier.map(Payout::outcome).orElse(PaymentOutcome.UNKNOWN).code());
+          if (earlier.isPresent()) {
+            out.writeStringField("reference", earlier.get().reference());
+          }
+        });
   }
 
   private Optional<Payout> find(String id) {

@@ -17,7 +17,6 @@ import org.tallyway.cli.shell.Network;
 import org.tallyway.client.engine.Endpoints;
 import org.tallyway.client.engine.Outcome;
 import org.tallyway.client.engine.TallywayClient;
-import org.tallyway.client.payout.Payout;
 import org.tallyway.client.payout.PayoutQueries;
 import org.tallyway.protocol.decision.AccountForm;
 import org.tallyway.protocol.decision.Decision;
@@ -51,16 +50,17 @@ abstract class DecisionsCommand<R> extends StreamingCommand {
   final Exit sendFile() throws IOException, InterruptedException {
     if (!TABLE_NAME.matcher(file).matches()) {
       try (InputStream in = open()) {
-        return checkOrSend(in, DecisionLines::new);
+        return checkOrSend(in, DecisionLines::new, false);
       }
     }
     try (var input = new InputFile(file);
         var table = new DecisionTable(input.path(), decimalMark.given())) {
-      return checkOrSend(InputStream.nullInputStream(), _ -> table);
+      return checkOrSend(InputStream.nullInputStream(), _ -> table, true);
     }
   }
 
-  private Exit checkOrSend(InputStream in, Function<InputStream, Rows<Decision>> format)
+  private Exit checkOrSend(
+      InputStream in, Function<InputStream, Rows<Decision>> format, boolean isTable)
       throws IOException, InterruptedException {
     if (check) {
       return new DryRun(target.trustIfKnown().map(Trust::bankNames), this::accountForm, json, out())
@@ -72,7 +72,8 @@ abstract class DecisionsCommand<R> extends StreamingCommand {
         // The client then reads the board while the first lines are parsed.
         var _ = job.connect(Duration.ZERO);
       }
-      return new Pipeline<>(job, patience()).run(in, format, out(), err());
+      return new Pipeline<>(job, patience())
+          .run(in, isTable ? format.andThen(job::withoutResaved) : format, out(), err());
     }
   }
 
@@ -91,7 +92,7 @@ abstract class DecisionsCommand<R> extends StreamingCommand {
     private final Endpoints.Service log;
     private final Function<Duration, Optional<Trust>> trustSource;
     private volatile Optional<TallywayClient> client = Optional.empty();
-    private final Conflicts conflicts = new Conflicts(this::lookUp);
+    private final Conflicts conflicts = new Conflicts(id -> queries().find(id));
     private @Nullable Network network;
     private @Nullable PayoutQueries queries;
 
@@ -134,7 +135,7 @@ abstract class DecisionsCommand<R> extends StreamingCommand {
     }
 
     @Override
-    public void close() {
+    public synchronized void close() {
       client.ifPresent(TallywayClient::close);
       if (network != null) {
         network.close();
@@ -156,13 +157,17 @@ abstract class DecisionsCommand<R> extends StreamingCommand {
       return conflicts.explain(line);
     }
 
-    /** Most files need no look-up, so the connection is made at the first. */
-    private Optional<Payout> lookUp(String id) {
+    Rows<Decision> withoutResaved(Rows<Decision> table) {
+      return new ResavedRows(table, ids -> queries().loggedAmong(ids), conflicts, patience());
+    }
+
+    /** JSON lines seldom need a look-up, so the connection is made at the first. */
+    private synchronized PayoutQueries queries() {
       if (queries == null) {
         network = new Network(() -> trustSource.apply(Duration.ZERO).orElseGet(target::trust));
         queries = new PayoutQueries(network.http(), target.urls(Role.LOG), target.token(Token.LOG));
       }
-      return queries.find(id);
+      return queries;
     }
 
     @Override

@@ -62,12 +62,7 @@ record ResultLine(String json, Ending ending) {
   static <R> ResultLine of(Row.Send<?> row, Outcome<R> outcome, OfResult<R> answered) {
     return switch (outcome) {
       case Outcome.Answered<R>(R result) -> answered.line(result);
-      case Outcome.NotSent<R>(String detail) ->
-          of(
-              row.line(),
-              row.id(),
-              Ending.UNSETTLED,
-              out -> Results.retry(out, "unreachable", detail, UNREACHABLE_RETRY_MILLIS));
+      case Outcome.NotSent<R>(String detail) -> notSent(row, detail);
       case Outcome.Unknown<R>(String detail) ->
           of(
               row.line(),
@@ -89,6 +84,14 @@ record ResultLine(String json, Ending ending) {
                 }
               });
     };
+  }
+
+  static ResultLine notSent(Row.Send<?> row, String detail) {
+    return of(
+        row.line(),
+        row.id(),
+        Ending.UNSETTLED,
+        out -> Results.retry(out, "unreachable", detail, UNREACHABLE_RETRY_MILLIS));
   }
 
   /** For a row that was not sent, because it must not overtake an earlier one. */

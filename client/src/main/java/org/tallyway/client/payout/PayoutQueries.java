@@ -7,6 +7,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import org.tallyway.client.gateway.InTurn;
 import org.tallyway.client.gateway.PaymentJson;
@@ -45,6 +46,14 @@ public final class PayoutQueries {
       }
       throw problem;
     }
+  }
+
+  /** Those of up to 10,000 ids that have slots, just as they are written. */
+  public Set<String> loggedAmong(List<String> ids) {
+    byte[] body = Json.list("ids", ids, JsonGenerator::writeString);
+    return Set.copyOf(
+        ask(log -> Request.post(log, "/v1/payouts/logged", body, TIMEOUT))
+            .list("ids", JsonValue::text));
   }
 
   public PayoutPage list(PayoutFilter filter, Optional<String> after) {

@@ -103,6 +103,8 @@ final class StatementFields {
         BROKEN_RECEIPTS,
         verdict.brokenReceipts(),
         (each, receipt) -> each.writeString(receipt.format()));
+    // No certificate counts them, so nothing else would show that one was dropped.
+    out.writeNumberField("broken_receipt_count", verdict.brokenReceipts().size());
     Json.writeList(out, UNFETCHED, verdict.unfetched(), StatementFields::unfetched);
     Json.writeList(
         out, OTHER_CONVICTIONS, verdict.convictions().others(), StatementFields::offence);

@@ -1,5 +1,6 @@
 package org.tallyway.log.payout;
 
+import com.fasterxml.jackson.core.JsonGenerator;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -91,6 +92,7 @@ public final class PayoutRoutes {
     routes.post(PATH, Routes.Access.TOKEN, call -> pay(amended.apply(call)));
     routes.get(PATH, Routes.Access.TOKEN, this::look);
     routes.post(PATH + "/resume", Routes.Access.TOKEN, this::resume);
+    routes.post(PATH + "/logged", Routes.Access.TOKEN, this::logged);
     routes.post("/v1/cancellations", Routes.Access.TOKEN, this::cancel);
     routes.get("/v1/events", Routes.Access.TOKEN, this::events);
   }
@@ -121,16 +123,33 @@ public final class PayoutRoutes {
     if (body.has("ids") == body.has("bank")) {
       throw Problem.badRequest("Give either 'ids' or 'bank'.");
     }
-    List<String> ids = body.has("ids") ? body.list("ids", JsonValue::text) : List.of();
-    if (ids.size() > ListRequest.MAX_ITEMS) {
-      throw Problem.badRequest("Give at most " + ListRequest.MAX_ITEMS + " ids.");
-    }
+    List<String> ids = body.has("ids") ? idsIn(body) : List.of();
     answer(
         call,
         body.has("ids")
             ? payouts.resuming().ids(ids)
             : payouts.resuming().bank(payouts.knownBank(body.text("bank"))),
         resumed -> call.respond(Response.json(resumed::writeFields)));
+  }
+
+  private void logged(Exchange call) {
+    List<String> ids = idsIn(Json.parse(call.body()).only(Set.of("ids")));
+    answer(
+        call,
+        payouts.loggedAmong(ids),
+        found -> {
+          List<String> logged = ids.stream().filter(found::contains).toList();
+          call.respond(
+              Response.json(out -> Json.writeList(out, "ids", logged, JsonGenerator::writeString)));
+        });
+  }
+
+  private static List<String> idsIn(JsonValue body) {
+    List<String> ids = body.list("ids", JsonValue::text);
+    if (ids.size() > ListRequest.MAX_ITEMS) {
+      throw Problem.badRequest("Give at most " + ListRequest.MAX_ITEMS + " ids.");
+    }
+    return ids;
   }
 
   private void look(Exchange call) {

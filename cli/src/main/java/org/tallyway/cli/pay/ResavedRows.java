@@ -1,0 +1,122 @@
+package org.tallyway.cli.pay;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.tallyway.protocol.decision.Decision;
+import org.tallyway.runtime.http.Problem;
+
+/**
+ * A table's rows, less those that the log has under an id like {@code ="007"}. Releases up to 0.2.0
+ * logged such ids as they stood, and a spreadsheet saves them as {@code 007}, which is a new id.
+ */
+final class ResavedRows implements Rows<Decision> {
+  private static final int ROWS_AT_ONCE = 2000;
+  private static final Duration PAUSE = Duration.ofMillis(200);
+
+  private final Rows<Decision> table;
+  private final Function<List<String>, Set<String>> loggedAmong;
+  private final Conflicts conflicts;
+  private final Duration patience;
+  private final Queue<Row<Decision>> ready = new ArrayDeque<>();
+
+  /** Once a row is held back, so is every later one, which might have the same id. */
+  private @Nullable Problem silence;
+
+  /** {@code loggedAmong} blocks, and throws a {@link Problem} if it gets no answer. */
+  ResavedRows(
+      Rows<Decision> table,
+      Function<List<String>, Set<String>> loggedAmong,
+      Conflicts conflicts,
+      Duration patience) {
+    this.table = table;
+    this.loggedAmong = loggedAmong;
+    this.conflicts = conflicts;
+    this.patience = patience;
+  }
+
+  @Override
+  public Optional<Row<Decision>> next() throws IOException {
+    if (ready.isEmpty()) {
+      List<Row<Decision>> rows = new ArrayList<>();
+      for (Optional<Row<Decision>> row;
+          rows.size() < ROWS_AT_ONCE && (row = table.next()).isPresent(); ) {
+        rows.add(row.get());
+      }
+      sift(rows);
+    }
+    return Optional.ofNullable(ready.poll());
+  }
+
+  private void sift(List<Row<Decision>> rows) {
+    List<String> ids =
+        rows.stream()
+            .flatMap(
+                row ->
+                    row instanceof Row.Send<Decision> send
+                        ? Stream.of(send.item().id())
+                        : Stream.empty())
+            .toList();
+    Set<String> twins = ask(ids.stream().flatMap(ResavedRows::wrapped).toList());
+    // An id that has a receipt of its own keeps it.
+    Set<String> own =
+        ask(ids.stream().filter(id -> wrapped(id).anyMatch(twins::contains)).toList());
+    for (Row<Decision> row : rows) {
+      ready.add(row instanceof Row.Send<Decision> send ? sifted(send, twins, own) : row);
+    }
+  }
+
+  private Row<Decision> sifted(Row.Send<Decision> row, Set<String> twins, Set<String> own) {
+    if (silence != null) {
+      return new Row.Settled<>(ResultLine.notSent(row, silence.detail()));
+    }
+    String id = row.item().id();
+    return wrapped(id)
+        .filter(twin -> twins.contains(twin) && !own.contains(id))
+        .findFirst()
+        .<Row<Decision>>map(
+            twin ->
+                new Row.Settled<>(
+                    conflicts.refusal(
+                        row.line(),
+                        id,
+                        twin,
+                        "An earlier decision has the id %s, which a spreadsheet saves as this one. The outcome is that decision's. Give that id to `tallyway payout --id` before you pay under a new one."
+                            .formatted(twin))))
+        .orElse(row);
+  }
+
+  private static Stream<String> wrapped(String id) {
+    return Stream.of("=\"" + id.replace("\"", "\"\"") + "\"", "'" + id);
+  }
+
+  private Set<String> ask(List<String> ids) {
+    long deadline = System.nanoTime() + patience.toNanos();
+    while (silence == null && !ids.isEmpty()) {
+      try {
+        return loggedAmong.apply(ids);
+      } catch (Problem problem) {
+        if (problem.status() == 404) {
+          // A log of 0.2.0 cannot be asked.
+          break;
+        } else if (problem.status() < 500 && problem.status() != 429) {
+          throw problem;
+        } else if (System.nanoTime() - deadline >= 0) {
+          silence = problem;
+        } else {
+          LockSupport.parkNanos(PAUSE.toNanos());
+        }
+      }
+    }
+    return Set.of();
+  }
+}

@@ -4,7 +4,7 @@
 import type { Decision } from "../verify/decision.ts";
 import { CODES, mayStandFor, SIGNS, WORDS } from "./amounts.ts";
 import { AMOUNT, type BankLine } from "./bankLines.ts";
-import { wordAgainst } from "./marks.ts";
+import { wholeNumberIn, wordAgainst } from "./marks.ts";
 
 function beside(what: string, gap: string): RegExp {
   return new RegExp(`(${what})(?=${gap}${AMOUNT})|${AMOUNT}${gap}(${what})`, "gu");
@@ -12,11 +12,16 @@ function beside(what: string, gap: string): RegExp {
 
 const UNIT = /(?<!\p{L})\p{Sc}|\p{L}+/gu;
 const SYMBOL_OR_WORD = /(\p{Sc}|\p{L}+)/gu;
-const NEIGHBOUR = beside(String.raw`[-+()\[\]<>]|(?<!\p{L})\p{L}+`, String.raw`[\s;,"|]*`);
+const NEIGHBOUR = beside(
+  String.raw`\./\.|[^\p{L}\p{M}\d\s;,"|/.:]|(?<!\p{L})\p{L}+`,
+  String.raw`[\s;,"|]*`,
+);
 const SHORT_WORD = beside(
   String.raw`(?<![\p{L}.])(?!(?:CR|DR|DB|AF|[CDHS])\b)\p{L}{1,2}(?![\p{L}\d])\.?`,
   " ?",
 );
+/** Where no currency was read, one that is spelt out would stand here. */
+const NEXT_WORD = new RegExp(String.raw`${AMOUNT} ?(\p{L}{3,})`, "gu");
 const EDGE = String.raw`(?:[;,"|\t]| {2})`;
 const LONE_SIGN = new RegExp(`(?:^|${EDGE}) ?([-+]) ?(?:$|${EDGE})`, "gm");
 const NUMBER_IN_NEXT_FIELD = new RegExp(
@@ -38,9 +43,15 @@ export function leftoverIn(
   const isWord = (text: string) => /^\p{L}/u.test(text);
   return (
     found(NEIGHBOUR).find((its) => !isWord(its) || SIGNS.includes(its) || WORDS.includes(its)) ??
-    found(SHORT_WORD).find(() => amounts.some((amount) => !amount.currency)) ??
+    [...found(SHORT_WORD), ...found(NEXT_WORD)].find(() =>
+      amounts.some((amount) => !amount.currency),
+    ) ??
     found(LONE_SIGN)[0] ??
     found(NUMBER_IN_NEXT_FIELD)[0] ??
+    context
+      .split("\n")
+      .filter((row) => row.includes(AMOUNT))
+      .flatMap((row) => wholeNumberIn(row) ?? [])[0] ??
     found(SYMBOL_OR_WORD).find((its) => !isWord(its) || CODES.includes(its)) ??
     wordAgainst(rest, kind)
   );

@@ -31,5 +31,9 @@ const NO_MONEY = new RegExp(
 
 /** Whether a number stands there that may be money. Amounts, references and dates are blanked out. */
 export function hasWholeNumber(words: string): boolean {
-  return /(?<![\p{L}\d])\d/u.test(words.replace(NO_MONEY, " "));
+  return wholeNumberIn(words) !== undefined;
+}
+
+export function wholeNumberIn(words: string): string | undefined {
+  return /(?<![\p{L}\d])\d+/u.exec(words.replace(NO_MONEY, " "))?.[0];
 }

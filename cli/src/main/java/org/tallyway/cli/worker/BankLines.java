@@ -1,5 +1,6 @@
 package org.tallyway.cli.worker;
 
+import java.text.Normalizer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
@@ -14,7 +15,7 @@ import org.tallyway.protocol.receipt.Reference;
 /** Text from a bank statement as a worker pastes it: any number of lines, wrapped anywhere. */
 final class BankLines {
   /** A bank breaks a reference wherever its line ends, and a word processor changes the hyphens. */
-  private static final String GAP = "[\\h\\v\\p{Cf}]*";
+  private static final String GAP = "[\\h\\v]*";
 
   private static final Pattern DASH = Pattern.compile("[\\p{Pd}\u2212]");
 
@@ -46,7 +47,8 @@ final class BankLines {
   private final NavigableMap<Integer, String> spare = new TreeMap<>();
 
   BankLines(String pasted, Genesis genesis) {
-    text = DASH.matcher(pasted).replaceAll("-").replaceAll("\\R", "\n");
+    String plain = Normalizer.normalize(pasted, Normalizer.Form.NFKC).replaceAll("\\p{Cf}", "");
+    text = DASH.matcher(plain).replaceAll("-").replaceAll("\\R", "\n");
     int at = 0;
     for (String line : text.split("\n", -1)) {
       spare.put(at, line);

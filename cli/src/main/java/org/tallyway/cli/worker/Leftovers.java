@@ -18,9 +18,13 @@ final class Leftovers {
 
   private static final Pattern UNIT = Pattern.compile("(?<!\\p{L})\\p{Sc}|\\p{L}++");
   private static final Pattern SYMBOL_OR_WORD = Pattern.compile("(\\p{Sc}|\\p{L}++)");
-  private static final Pattern NEIGHBOUR = beside("[-+()\\[\\]<>]|\\b\\p{L}++", "[\\s;,\"|]*+");
+  private static final Pattern NEIGHBOUR =
+      beside("\\./\\.|[^\\p{L}\\p{M}\\d\\s;,\"|/.:]|\\b\\p{L}++", "[\\s;,\"|]*+");
   private static final Pattern SHORT_WORD =
       beside("(?<![\\p{L}.])(?!(?:CR|DR|DB|AF|[CDHS])\\b)\\p{L}{1,2}\\b\\.?", " ?");
+
+  /** Where no currency was read, one that is spelt out would stand here. */
+  private static final Pattern NEXT_WORD = Pattern.compile(AMOUNT + " ?(\\p{L}{3,})");
 
   private static final String EDGE = "(?:[;,\"|\\t]| {2})";
   private static final Pattern LONE_SIGN =
@@ -48,8 +52,14 @@ final class Leftovers {
     return Stream.of(
             found(NEIGHBOUR, rest).filter(its -> !isWord(its) || PastedCurrency.isKnown(its)),
             found(SHORT_WORD, rest).filter(_ -> amount.currency().isEmpty()),
+            found(NEXT_WORD, rest).filter(_ -> amount.currency().isEmpty()),
             found(LONE_SIGN, rest),
             found(NUMBER_IN_NEXT_FIELD, rest),
+            amount
+                .context()
+                .lines()
+                .filter(row -> row.contains(AMOUNT))
+                .flatMap(PastedAmount::wholeNumbers),
             found(SYMBOL_OR_WORD, rest).filter(Leftovers::isOnlyACurrency))
         .flatMap(each -> each)
         .findFirst();

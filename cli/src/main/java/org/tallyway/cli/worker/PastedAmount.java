@@ -81,10 +81,15 @@ record PastedAmount(String number, Optional<String> currency, int sign, String c
 
   /** Whether the text has a bare number, which may be money or a trip's number. */
   static boolean hasWholeNumber(String text) {
+    return wholeNumbers(text).findAny().isPresent();
+  }
+
+  static Stream<String> wholeNumbers(String text) {
     return NUMBER
         .matcher(DAY_OR_WEEK.matcher(undated(text)).replaceAll(" / "))
         .results()
-        .anyMatch(number -> unitOf(number).isEmpty() && !DECIMALS.matcher(number.group(2)).find());
+        .filter(number -> unitOf(number).isEmpty() && !DECIMALS.matcher(number.group(2)).find())
+        .map(number -> number.group(2));
   }
 
   private static Optional<String> unitOf(MatchResult number) {

@@ -173,6 +173,15 @@ class BankLinesTest {
   }
 
   @Test
+  void oneAmountDoesNotPassForTwoReferencesOnItsRow() {
+    assertFalse(
+        new BankLines(FIRST + " " + SECOND + " 125.50 EUR", GENESIS)
+            .mentions().stream()
+                .flatMap(mention -> mention.readings().getFirst().amounts().stream())
+                .anyMatch(amount -> Leftovers.around(amount, paying(12550, "EUR")).isEmpty()));
+  }
+
+  @Test
   void theOutcomeAndRepeatsCountWhetherOrNotAnAmountIsRead() {
     Decision decision = paying(7000, "JPY");
     for (String text : List.of("@", "@ 7000 JPY")) {

@@ -846,7 +846,16 @@ paths:
       tags: [log, gateway, ledger, board, watch, bank]
       summary: How many amendments the node follows, and the checks of the bank keys that it has in use
       responses:
-        "200": {description: OK, content: {application/json: {schema: {type: object, required: [known, bank_keys], properties: {known: {type: integer}, bank_keys: {type: array, items: {type: string}}}}}}}
+        "200": {description: OK, content: {application/json: {schema: {type: object, required: [known, bank_keys], properties: {known: {type: integer}, bank_keys: {type: array, items: {type: string}}, can_serve: {type: integer, description: How many shards a gateway reaches or for how many lanes a watch has room}}}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/amendments/{place}:
+    get:
+      tags: [board]
+      summary: An amendment as this node has saved it, with no certificate
+      parameters:
+        - {name: place, in: path, required: true, description: Counted from 0, schema: {type: integer, minimum: 0}}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {type: object, required: [enacted], properties: {enacted: {type: string, contentEncoding: base64}}}}}}
         default: {$ref: "#/components/responses/Problem"}
   /metrics:
     get:

@@ -247,6 +247,35 @@ class AmendingTest {
         .isEqualTo(trust.party("payments").orElseThrow().authority());
   }
 
+  @Test
+  void aNodeListedAtTheNewcomersAddressBlocksNoReplacement() {
+    squat("new.example:7000");
+
+    assertThat(replacement("party-3", "newcomer").numbered(trust, 0).change())
+        .isInstanceOf(Change.ReplaceParty.class);
+  }
+
+  /** Expected to fail: two parties at one address could take each other's tokens. */
+  @Test
+  void aNodeListedAtANewLanesAddressDoesNotBlockIt() {
+    Proposal lane =
+        Proposal.addGroups(
+            Joining.addGroups(
+                party("operator"), List.of(Seat.parse("log-1-a=log.example:7110")), _ -> {}),
+            Role.LOG);
+    squat("log.example:7110");
+
+    assertThatThrownBy(() -> lane.numbered(trust, 0))
+        .as("a known issue; once it is fixed, assert that it is taken")
+        .hasMessageContaining("another node's address");
+  }
+
+  private void squat(String address) {
+    Node moved =
+        Seat.parse("watch-1=" + address).node("union", trust.node("watch-1").orElseThrow().key());
+    trust = trust.amendedBy(List.of(enacted(listing("union", moved))));
+  }
+
   private Proposal replacement(String outgoing, String incoming) {
     Card card =
         NewParty.create(

@@ -1,5 +1,7 @@
 package org.tallyway.e2e;
 
+import org.tallyway.runtime.config.Trust;
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -76,7 +78,30 @@ class ReplacedPartyTest {
       assertThat(cluster.trust().charter().amendments()).hasSize(1);
       assertThat(Web.get(cluster.node("board-7").node().url(), "/health", "").status())
           .isEqualTo(200);
+      checkThatAStoppedBoardTellsOfTheSeat(cluster, before.get(cluster.dir().resolve("trust.json")));
     }
+  }
+
+  /** After a power cut the board waits for the new node, which cannot start without this. */
+  private static void checkThatAStoppedBoardTellsOfTheSeat(Cluster cluster, String founding)
+      throws Exception {
+    for (String node : List.of("board-2", "board-4", "board-5", "board-6", "board-7")) {
+      cluster.kill(cluster.node(node));
+    }
+    Web.until(
+        "no certificate is recent",
+        () ->
+            Stream.of("board-0", "board-1")
+                .map(node -> Web.get(cluster.node(node).node().url(), "/health", ""))
+                .allMatch(health -> health.status() == 503));
+    Path old = cluster.file("old-trust.json");
+    Files.writeString(old, founding);
+    cluster.run("amend", "fetch", "--trust", "old-trust.json").expect(0);
+    assertThat(Trust.read(old).node("board-7")).isPresent();
+
+    cluster.kill(cluster.node("board-1"));
+    Files.writeString(old, founding);
+    cluster.run("amend", "fetch", "--trust", "old-trust.json").expect(3);
   }
 
   /** It ends with three nodes down, so that every certificate needs both new keys. */

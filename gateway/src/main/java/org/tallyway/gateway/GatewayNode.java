@@ -1,5 +1,6 @@
 package org.tallyway.gateway;
 
+import org.tallyway.ledgerapi.ShardReach;
 import java.net.URI;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -100,6 +101,7 @@ public final class GatewayNode implements RunningNode {
     context
         .metrics()
         .gauge("tallyway_gateway_payments_in_hand", "Payments under way.", paymentsUnderWay::size);
+    context.reportCanServe(ShardReach.start(context.rpc(), context.loop(), context::trust)::count);
     var rejections = new RecentRejections();
     var adapters =
         new BankAdapters(

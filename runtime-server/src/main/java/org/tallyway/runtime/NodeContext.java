@@ -1,5 +1,6 @@
 package org.tallyway.runtime;
 
+import java.util.function.IntSupplier;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonGenerator;
@@ -77,6 +78,7 @@ public final class NodeContext implements AutoCloseable {
   private volatile Charter learnt;
   private final FreeDisk freeDisk;
   private volatile List<String> bankKeyChecks = List.of();
+  private volatile IntSupplier canServe = () -> Integer.MAX_VALUE;
   private volatile @Nullable Reloaded<Credentials> credentials;
   private @Nullable OwnPasses passes;
   private @Nullable Rpc rpc;
@@ -137,6 +139,18 @@ public final class NodeContext implements AutoCloseable {
 
   public List<String> bankKeyChecks() {
     return bankKeyChecks;
+  }
+
+  /**
+   * Says how many lanes or shards this node could serve, so that no more come into use. Any thread
+   * may ask the source.
+   */
+  public void reportCanServe(IntSupplier source) {
+    canServe = source;
+  }
+
+  public int canServe() {
+    return canServe.getAsInt();
   }
 
   public FreeDisk freeDisk() {

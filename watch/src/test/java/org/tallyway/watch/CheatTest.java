@@ -116,6 +116,20 @@ class CheatTest {
     assertEquals(List.of(leaf.tag(), 5L), List.of(unanswered.tag(), unanswered.ordinal()));
   }
 
+  /** Expected to fail: a demand is answered under the newest seal, whose root is right again. */
+  @Test
+  void aCountsRootThatIsWrongForOneSealConvicts() {
+    Rig rig = rig(1);
+    rig.log.put(RawEntry.of(rig.log.entry(Rig.ACCOUNTS, 0)), VOID);
+    rig.runHonestly(1);
+    rig.log.decide(Rig.ACCOUNTS);
+    rig.runHonestly(60);
+
+    assertEquals(OptionalLong.of(3), rig.report().stoppedAt());
+    assertEquals(
+        List.of(), rig.board.offences(), "a known issue; once it is fixed, assert a conviction");
+  }
+
   @Test
   void aWrongRootStopsTheVouchingUntilAPersonClearsIt() {
     Rig rig = rig(1);

@@ -1,5 +1,14 @@
 package org.tallyway.board.follow;
 
+import org.tallyway.runtime.http.RequestQueue;
+import org.tallyway.runtime.http.Problem;
+import org.tallyway.runtime.http.Exchange;
+import org.tallyway.runtime.config.Role;
+import org.tallyway.protocol.amendment.Enacted;
+import org.tallyway.client.amend.Recollection;
+import java.util.function.Consumer;
+import java.util.Optional;
+import java.util.List;
 import java.util.function.Supplier;
 import org.tallyway.client.amend.NodeReadiness;
 import org.tallyway.client.board.TrustFeed;
@@ -24,11 +33,31 @@ public final class AmendmentFollower {
             Response.json(
                 200,
                 new NodeReadiness.Following(
-                        node.trust().charter().amendments().size(), node.bankKeyChecks())
+                        node.trust().charter().amendments().size(), node.bankKeyChecks(), Optional.of(node.canServe()))
                     .toJson());
     node.addRoutes(
         routes ->
             routes.get(
                 NodeReadiness.PATH, Routes.Access.PUBLIC, new SharedAnswer(loop, readiness)));
+    if (node.config().role() == Role.BOARD) {
+      serveSaved(node);
+    }
+  }
+
+  private static void serveSaved(NodeContext node) {
+    var queue = new RequestQueue(node.newWorker("saved-amendments"), 1);
+    Consumer<Exchange> saved =
+        exchange -> {
+          List<Enacted> all = node.trust().charter().amendments();
+          long place = exchange.number("place");
+          if (place >= all.size()) {
+            throw Problem.notFound("This node knows no such amendment.");
+          }
+          exchange.respond(Response.json(200, Recollection.toJson(all.get((int) place))));
+        };
+    node.addRoutes(
+        routes ->
+            routes.get(
+                NodeReadiness.PATH + "/{place}", Routes.Access.PUBLIC, queue.running(saved)));
   }
 }

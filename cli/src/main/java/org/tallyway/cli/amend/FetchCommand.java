@@ -27,14 +27,19 @@ final class FetchCommand extends Subcommand {
   protected Exit run() {
     try (var loops = EventLoops.upTo(1)) {
       var board = new AmendmentSubmitter(target.trust(), loops.newLoop("network"));
-      if (!board.catchUp()) {
-        throw new Failure(
-            Exit.UNKNOWN,
-            "the board is out of reach",
-            "See `tallyway status`, then run this again.");
-      }
-      if (!board.trust().equals(target.trust())) {
-        target.amendTrust(trust -> trust.amendedBy(board.trust().charter().amendments()));
+      Trust fetched =
+          board.catchUp()
+              ? board.trust()
+              : board
+                  .recallSeatChange()
+                  .orElseThrow(
+                      () ->
+                          new Failure(
+                              Exit.UNKNOWN,
+                              "the board is out of reach",
+                              "See `tallyway status`, then run this again."));
+      if (!fetched.equals(target.trust())) {
+        target.amendTrust(trust -> trust.amendedBy(fetched.charter().amendments()));
       }
     }
     Trust trust = target.trust();

@@ -79,6 +79,14 @@ public final class AmendmentSubmitter {
     return feed.tryToCatchUp();
   }
 
+  /**
+   * For a board that gives no certificate: what two of its nodes have saved, up to a change of
+   * seats that {@link #trust} lacks. After a power cut the board waits for that seat's new node.
+   */
+  public Optional<Trust> recallSeatChange() {
+    return Recollection.upToSeatChange(trust(), http);
+  }
+
   /** Tries until the amendment is in force or cannot be, or else gives the last try's result. */
   public Result submit(SignedAmendment amendment, Duration patience) throws InterruptedException {
     long deadline = Patience.deadline(System.nanoTime(), patience);
@@ -101,7 +109,7 @@ public final class AmendmentSubmitter {
     }
     List<Node> nodes =
         Stream.concat(trust().nodes().stream(), Listing.in(amendment).nodes().stream()).toList();
-    List<String> obstacles = Obstacles.to(amendment, NodeReadiness.ask(http, nodes));
+    List<String> obstacles = Obstacles.to(amendment, trust(), NodeReadiness.ask(http, nodes));
     if (!obstacles.isEmpty()) {
       return new Result.NotReady(obstacles);
     }
@@ -201,7 +209,7 @@ public final class AmendmentSubmitter {
       Map<Node, NodeReadiness> nodes = NodeReadiness.ask(http, trust().nodes());
       nodes
           .values()
-          .removeIf(its -> its instanceof NodeReadiness.Following(long known, _) && known >= count);
+          .removeIf(its -> its instanceof NodeReadiness.Following(long known, _, _) && known >= count);
       if (nodes.values().stream().noneMatch(NodeReadiness.Following.class::isInstance)
           || System.nanoTime() - deadline > 0) {
         return nodes.keySet().stream().map(Node::name).toList();

@@ -1,5 +1,6 @@
 package org.tallyway.client.amend;
 
+import java.util.Optional;
 import com.fasterxml.jackson.core.JsonGenerator;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -31,13 +32,18 @@ public sealed interface NodeReadiness {
   /**
    * @param known how many amendments it follows
    * @param bankKeys the checks of the bank keys that a log node holds, or a gateway pays with
+   * @param canServe how many shards a gateway reaches, or for how many lanes a watch has room.
+   *     Release 0.2.0 does not say, and is the only one that works in a group with 0.1.0.
    */
-  record Following(long known, List<String> bankKeys) implements NodeReadiness {
+  record Following(long known, List<String> bankKeys, Optional<Integer> canServe) implements NodeReadiness {
     public byte[] toJson() {
       return Json.object(
           out -> {
             out.writeNumberField("known", known);
             Json.writeList(out, "bank_keys", bankKeys, JsonGenerator::writeString);
+            if (canServe.isPresent()) {
+              out.writeNumberField("can_serve", canServe.get());
+            }
           });
     }
   }
@@ -61,7 +67,7 @@ public sealed interface NodeReadiness {
     }
     try {
       JsonValue body = Json.parse(reply.body());
-      return new Following(body.number("known"), body.list("bank_keys", JsonValue::text));
+      return new Following(body.number("known"), body.list("bank_keys", JsonValue::text), body.has("can_serve") ? Optional.of(body.count("can_serve")) : Optional.empty());
     } catch (JsonException unreadable) {
       return new Silent();
     }

@@ -1,5 +1,6 @@
 package org.tallyway.client.amend;
 
+import org.tallyway.runtime.config.Trust;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -17,25 +18,84 @@ import org.tallyway.runtime.config.Role;
 final class Obstacles {
   private Obstacles() {}
 
-  /** Each is a sentence. Nodes that are down count for none, so that a fault delays no change. */
-  static List<String> to(SignedAmendment amendment, Map<Node, NodeReadiness> nodes) {
+  /** Each is a sentence. Where it is safe, a node that is down delays no change. */
+  static List<String> to(SignedAmendment amendment, Trust trust, Map<Node, NodeReadiness> nodes) {
     List<String> found = new ArrayList<>();
     List<String> outdated = named(nodes, (_, its) -> its instanceof NodeReadiness.Outdated);
     if (!outdated.isEmpty()) {
       found.add("Upgrade these nodes first: " + String.join(", ", outdated) + ".");
     }
+    if (trust.charter().amendments().isEmpty()) {
+      found.addAll(toFirst(Listing.in(amendment).removed(), trust, nodes));
+    }
     if (amendment.change() instanceof Change.AddBank(String bank, String keyCheck)) {
       found.addAll(toBank(bank, keyCheck, nodes));
-    } else if (amendment.change() instanceof Change.AddLanes) {
+    } else if (amendment.change() instanceof Change.AddLanes(int lanes)) {
       found.addAll(toLanes(Listing.in(amendment).nodes(), nodes));
+      // Another party's watch must not be able to veto the change.
+      List<String> full = servingFewer(lanes, Role.WATCH, trust, nodes);
+      if (!full.isEmpty()) {
+        found.add(
+            "Raise -Xmx, or add a process, for these watches: " + String.join(", ", full) + ".");
+      }
+    } else if (amendment.change() instanceof Change.UseShards(int shards)) {
+      List<String> cutOff = servingFewer(shards, Role.GATEWAY, trust, nodes);
+      if (!cutOff.isEmpty()) {
+        found.add(
+            "Start the new shards, and open their peer ports to "
+                + String.join(", ", cutOff)
+                + ".");
+      }
     }
     return found;
+  }
+
+  /**
+   * A lane that release 0.1.0 leads could not seal after the first amendment. So all of its
+   * replicas must answer, or a majority that would refuse to work with such a one.
+   */
+  private static List<String> toFirst(
+      List<String> removed, Trust trust, Map<Node, NodeReadiness> nodes) {
+    List<String> unsure = new ArrayList<>();
+    for (int lane = 0; lane < trust.lanes(); lane++) {
+      List<Node> replicas = trust.group(Role.LOG, lane);
+      BiPredicate<Node, NodeReadiness> refusesOlder =
+          (node, its) ->
+              replicas.contains(node)
+                  && its instanceof NodeReadiness.Following(_, _, var canServe)
+                  && canServe.isPresent();
+      if (2 * named(nodes, refusesOlder).size() <= replicas.size()) {
+        unsure.addAll(
+            named(
+                nodes,
+                (node, its) -> replicas.contains(node) && its instanceof NodeReadiness.Silent));
+      }
+    }
+    unsure.removeAll(removed);
+    return unsure.isEmpty()
+        ? List.of()
+        : List.of(
+            "These log nodes must answer, to show that they are upgraded: "
+                + String.join(", ", unsure)
+                + ".");
+  }
+
+  /** Those of the payment side's nodes in a role that say they cannot serve this many. */
+  private static List<String> servingFewer(
+      int wanted, Role role, Trust trust, Map<Node, NodeReadiness> nodes) {
+    return named(
+        nodes,
+        (node, its) ->
+            node.role() == role
+                && node.party().equals(trust.paymentSide())
+                && its instanceof NodeReadiness.Following(_, _, var canServe)
+                && canServe.orElse(wanted) < wanted);
   }
 
   private static List<String> toBank(String bank, String keyCheck, Map<Node, NodeReadiness> nodes) {
     List<String> found = new ArrayList<>();
     Predicate<NodeReadiness> holds =
-        its -> its instanceof NodeReadiness.Following(_, var keys) && keys.contains(keyCheck);
+        its -> its instanceof NodeReadiness.Following(_, var keys, _) && keys.contains(keyCheck);
     Predicate<NodeReadiness> lacks = holds.negate().and(NodeReadiness.Following.class::isInstance);
     List<String> logs = named(nodes, (node, its) -> node.role() == Role.LOG && lacks.test(its));
     if (!logs.isEmpty()) {

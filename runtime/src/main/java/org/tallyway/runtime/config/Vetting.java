@@ -184,6 +184,10 @@ public final class Vetting {
     List<Node> staying = new ArrayList<>(trust.nodes());
     if (change instanceof Change.ReplaceParty replacement) {
       staying.remove(trust.nodes(Role.BOARD).get(replacement.seat()));
+      // A party must not stave off a replacement by listing a node at the newcomer's address.
+      trust.charter().amendments().stream()
+          .filter(each -> each.change() instanceof Change.ListNodes(String party) && !party.equals(replacement.party().name()))
+          .forEach(each -> staying.removeAll(Listing.in(each.signed()).nodes()));
     }
     staying.removeIf(node -> listing.removed().contains(node.name()));
     for (Node node : listing.nodes()) {

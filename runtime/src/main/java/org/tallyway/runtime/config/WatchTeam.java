@@ -1,5 +1,6 @@
 package org.tallyway.runtime.config;
 
+import org.tallyway.protocol.genesis.Genesis;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -36,6 +37,12 @@ public record WatchTeam(List<Node> processes) {
   /** The most that one process holds, of this many lanes. */
   public int mostLanesOf(int lanes) {
     return Math.ceilDiv(lanes, processes.size());
+  }
+
+  /** The most lanes that a log may have before a process holds more than {@code held} of them. */
+  public int lanesUntil(Node process, long held) {
+    int place = Math.max(0, processes.stream().map(Node::name).toList().indexOf(process.name()));
+    return (int) Math.min(Genesis.MAX_LANES, place + held * Math.max(1, processes.size()));
   }
 
   /** The lane's holder, and then the rest, of which one may still have it from before. */

@@ -94,6 +94,7 @@ public final class WatchNode {
     BoardSurvey.start(BoardTransport.overHttp(node::trust, http), loop, watch::observe);
     Optional<ShardWitnesses> witnesses = witnesses(node);
     node.reportConcerns(() -> concerns(watch));
+    node.reportCanServe(() -> lanesWithRoom(node, watch));
     serve(node, watch);
     return () -> {
       watch.stop().exceptionally(damaged -> null).join();
@@ -177,6 +178,14 @@ public final class WatchNode {
         ? List.of(
             "A watch's lanes have nearly filled its heap. Raise -Xmx in its jvm.options, or give it another process: see docs/watch.md.")
         : List.of();
+  }
+
+  /** In time, every lane has a count for each account. */
+  private static int lanesWithRoom(NodeContext node, Watch watch) {
+    long accounts =
+        watch.lanes().stream().mapToLong(lane -> lane.archive().subjects()).max().orElse(0);
+    long fitting = Runtime.getRuntime().maxMemory() / Math.max(1, accounts * HEAP_BYTES_PER_ACCOUNT);
+    return WatchTeam.of(node.config().self(), node.trust()).lanesUntil(node.config().self(), fitting);
   }
 
   private static Health health(Watch watch) {

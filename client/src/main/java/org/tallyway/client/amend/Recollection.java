@@ -1,0 +1,77 @@
+package org.tallyway.client.amend;
+
+import org.tallyway.protocol.wire.InvalidException;
+import org.tallyway.protocol.wire.Decoder;
+import org.tallyway.runtime.json.JsonException;
+import org.tallyway.runtime.json.Json;
+import org.tallyway.runtime.http.Response;
+import org.tallyway.runtime.http.Request;
+import org.tallyway.runtime.http.HttpResult;
+import org.tallyway.runtime.http.HttpClient;
+import org.tallyway.runtime.config.Role;
+import org.tallyway.runtime.config.Trust;
+import org.tallyway.protocol.amendment.Change;
+import org.tallyway.protocol.amendment.Enacted;
+
+import java.util.Optional;
+import java.util.List;
+import java.util.Collections;
+import java.time.Duration;
+/**
+ * The amendments that board nodes have saved. No certificate covers them, so one counts only if two
+ * nodes give it and they are most of those that give any.
+ */
+public final class Recollection {
+  private static final Duration TIMEOUT = Duration.ofSeconds(2);
+  private static final int WITNESSES = 2;
+  private static final String FIELD = "enacted";
+
+  private Recollection() {}
+
+  public static byte[] toJson(Enacted enacted) {
+    return Json.object(out -> out.writeBinaryField(FIELD, enacted.toBytes()));
+  }
+
+  static Optional<Trust> upToSeatChange(Trust known, HttpClient http) {
+    Optional<Trust> found = Optional.empty();
+    Trust trust = known;
+    while (true) {
+      Optional<Enacted> agreed = agreed(askForNext(trust, http));
+      Trust after = trust.amendedBy(agreed.stream().toList());
+      if (after.equals(trust)) {
+        return found;
+      }
+      trust = after;
+      if (agreed.orElseThrow().change() instanceof Change.ReplaceParty) {
+        found = Optional.of(trust);
+      }
+    }
+  }
+
+  private static Optional<Enacted> agreed(List<Enacted> said) {
+    return said.stream()
+        .filter(each -> Collections.frequency(said, each) >= WITNESSES)
+        .filter(each -> 2 * Collections.frequency(said, each) > said.size())
+        .findFirst();
+  }
+
+  private static List<Enacted> askForNext(Trust trust, HttpClient http) {
+    String path = NodeReadiness.PATH + "/" + trust.charter().amendments().size();
+    return trust.nodes(Role.BOARD).stream()
+        .map(node -> http.send(Request.get(node.url(), path, TIMEOUT)))
+        .toList()
+        .stream()
+        .flatMap(asked -> read(asked.join()).stream())
+        .toList();
+  }
+
+  private static Optional<Enacted> read(HttpResult result) {
+    try {
+      return result instanceof HttpResult.Answered(Response reply) && reply.status() == 200
+          ? Optional.of(Decoder.parse(Json.parse(reply.body()).bytes(FIELD), Enacted::decode))
+          : Optional.empty();
+    } catch (InvalidException | JsonException unreadable) {
+      return Optional.empty();
+    }
+  }
+}

@@ -36,7 +36,7 @@ The flag could have been set only by the first new lane or seat, which would hav
 banks and addresses until that day, and one board node could hide them. One upgrade step, before any amendment, is also easier to follow than two.
 
 The same flag stops an old log node from reading the board, which would cost the operator its bond. The board's [level](levels.md) covers only its own seven nodes.
-So every node now answers `GET /v1/amendments`, and `amend submit` refuses while one answers 404. A node that is down counts as ready, or one fault would block every change.
+So every node now answers `GET /v1/amendments`, and `amend submit` refuses while one answers 404. A node that is down counts as ready, or one fault would block every change, [unless its lane may run 0.1.0](bugs/silent-lane-counts-as-upgraded.md).
 
 ## Who is the payment side?
 

@@ -10,7 +10,7 @@
 conviction, which charges the window's bond once. The log and the watches give that proof. A watch that gets it takes the leaf and demands the
 slots around it, so the rest of the range cannot be withheld for nothing.
 
-**Still open, by reading.** A count that was sealed too high leaves entry demands without an answer under every later bond.
+A count that was sealed too high [did the same](false-count-takes-every-bond.md).
 
 **Cost.** A watch of 0.2.0 does not accept that ending for its own range demand, and keeps asking.
 

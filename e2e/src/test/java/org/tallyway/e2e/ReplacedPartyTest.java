@@ -65,6 +65,7 @@ class ReplacedPartyTest {
       for (Path file : Frozen.find(cluster.dir(), "trust\\.json")) {
         before.put(file, Files.readString(file));
       }
+      String founding = Files.readString(cluster.dir().resolve("trust.json"));
       Process first = cluster.begin("up", "--replace", "board-3").process();
       Web.until("the board has the amendment", () -> Files.exists(saved));
       first.destroyForcibly().waitFor();
@@ -78,7 +79,7 @@ class ReplacedPartyTest {
       assertThat(cluster.trust().charter().amendments()).hasSize(1);
       assertThat(Web.get(cluster.node("board-7").node().url(), "/health", "").status())
           .isEqualTo(200);
-      checkThatAStoppedBoardTellsOfTheSeat(cluster, before.get(cluster.dir().resolve("trust.json")));
+      checkThatAStoppedBoardTellsOfTheSeat(cluster, founding);
     }
   }
 

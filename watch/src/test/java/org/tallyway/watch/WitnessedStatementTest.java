@@ -1,5 +1,6 @@
 package org.tallyway.watch;
 
+import java.util.concurrent.TimeUnit;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -83,6 +84,7 @@ class WitnessedStatementTest {
   private final List<Leaf> sealed = new ArrayList<>();
   private final Map<Hash, PaymentOutcome> ledger = new HashMap<>();
   private final List<StatementEntry> listed = new ArrayList<>();
+  private ConvictionSource convictions = ConvictionSource.of(rig.board);
   private boolean ledgerUp = true;
   private String saved = "";
   private Optional<WatchWord<Pinning>> pinning = pinning(OTHER_KEY, Decoder.MAX_NUMBER, KEY);
@@ -173,7 +175,7 @@ class WitnessedStatementTest {
                 Duration.ZERO)
             .fetch(
                 rig.board.certificate(),
-                ConvictionSource.of(rig.board),
+                convictions,
                 StatementSink.all(
                     List.of(listed::add, new StatementWriter(file, rig.board.genesis))));
     saved = file.toString();
@@ -226,6 +228,27 @@ class WitnessedStatementTest {
           statement.withObject("/totals/0").put("entries", 2).put("amount_minor", 204);
           statement.put("complete", true);
         });
+  }
+
+  /** Expected to fail: a statement must read every conviction, and stops after 10 s. */
+  @Test
+  void aSlowListOfOtherPeoplesConvictionsLeavesAStatementComplete() throws IOException {
+    for (int other = WORKER + 2; other <= WORKER + 3; other++) {
+      rig.log.decide(other);
+      rig.log.put(RawEntry.of(rig.log.entry(other, -1)));
+    }
+    seal(0);
+    assertTrue(fetch(new Honest(KEY)).complete());
+    ConvictionSource quick = convictions;
+    convictions =
+        index -> {
+          new CompletableFuture<Void>().completeOnTimeout(null, 10_100, TimeUnit.MILLISECONDS).join();
+          return quick.from(index).subList(0, 1);
+        };
+
+    Verdict verdict = fetch(new Honest(KEY));
+
+    assertEquals(1, verdict.convictions().unread(), "a known issue; once it is fixed, expect 0");
   }
 
   /** Seals a leaf of the worker's that is malformed in each way, with a sound one after each. */

@@ -1,0 +1,14 @@
+# After a power cut, a seat's new node could not learn of its amendment
+
+**Found by** a review of what the project's own journal and manual admit.
+
+**How it showed.** The board waits for the new node, and that cannot start until `amend fetch` has had a certificate from the board. A person had to copy a file.
+
+**Cause.** Amendments were served only under a recent certificate.
+
+**Fix.** Each board node serves what it has saved. Without a certificate, `amend fetch` takes amendments up to a change of seats, if two nodes give the same and they are most of those that give any. If only one node knows of the
+change, the other five and the old node do not need the new one.
+
+**Cost.** One more public route on a board node.
+
+**Test.** `ReplacedPartyTest.aReplacementThatWasInterruptedIsFinishedByTheSameCommand`.

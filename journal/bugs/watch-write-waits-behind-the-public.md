@@ -1,0 +1,15 @@
+# A watch's write to the board waited among the public's, once it was relayed
+
+**Found by** a review of what the project's own journal and manual admit.
+
+**How it showed.** By reading: the leader kept everything that followers relayed in one line, and turned it all away when that was full. Only the followers' insisting got a watch's demand through.
+
+**Cause.** The call to the leader did not say whose items it held.
+
+**Fix.** A gateway's or watch's items go by a call of their own, which has its own share and turns at the leader. A leader on 0.2.0 declines that call, and gets the old one.
+
+The same record says that the public and token holders share the log's socket loops. That is unchanged, and was not reproduced.
+
+**Cost.** One more round trip for such items while a 0.2.0 node leads.
+
+**Test.** `FloodingPartyTest.whatItRelaysForThePublicLeavesRoomForWhatItRelaysForAWatch`. Before the fix it fails only because the call is unknown.

@@ -848,14 +848,14 @@ paths:
       responses:
         "200": {description: OK, content: {application/json: {schema: {type: object, required: [known, bank_keys], properties: {known: {type: integer}, bank_keys: {type: array, items: {type: string}}, can_serve: {type: integer, description: How many shards a gateway reaches or for how many lanes a watch has room}}}}}}
         default: {$ref: "#/components/responses/Problem"}
-  /v1/amendments/{place}:
+  /v1/amendments/saved:
     get:
       tags: [board]
       summary: An amendment as this node has saved it, with no certificate
       parameters:
-        - {name: place, in: path, required: true, description: Counted from 0, schema: {type: integer, minimum: 0}}
+        - {name: place, in: query, description: Counted from 0, schema: {type: integer, minimum: 0, default: 0}}
       responses:
-        "200": {description: OK, content: {application/json: {schema: {type: object, required: [enacted], properties: {enacted: {type: string, contentEncoding: base64}}}}}}
+        "200": {description: OK, content: {application/json: {schema: {type: object, properties: {enacted: {type: string, description: Absent if the node knows no such amendment, contentEncoding: base64}}}}}}
         default: {$ref: "#/components/responses/Problem"}
   /metrics:
     get:

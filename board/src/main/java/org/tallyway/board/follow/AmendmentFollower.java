@@ -1,14 +1,14 @@
 package org.tallyway.board.follow;
 
 import org.tallyway.runtime.http.RequestQueue;
-import org.tallyway.runtime.http.Problem;
+
 import org.tallyway.runtime.http.Exchange;
 import org.tallyway.runtime.config.Role;
 import org.tallyway.protocol.amendment.Enacted;
 import org.tallyway.client.amend.Recollection;
 import java.util.function.Consumer;
 import java.util.Optional;
-import java.util.List;
+
 import java.util.function.Supplier;
 import org.tallyway.client.amend.NodeReadiness;
 import org.tallyway.client.board.TrustFeed;
@@ -48,16 +48,12 @@ public final class AmendmentFollower {
     var queue = new RequestQueue(node.newWorker("saved-amendments"), 1);
     Consumer<Exchange> saved =
         exchange -> {
-          List<Enacted> all = node.trust().charter().amendments();
-          long place = exchange.number("place");
-          if (place >= all.size()) {
-            throw Problem.notFound("This node knows no such amendment.");
-          }
-          exchange.respond(Response.json(200, Recollection.toJson(all.get((int) place))));
+          Optional<Enacted> found = node.trust().charter().amendments().stream().skip(exchange.number("place", 0)).findFirst();
+          exchange.respond(Response.json(200, Recollection.toJson(found)));
         };
     node.addRoutes(
         routes ->
             routes.get(
-                NodeReadiness.PATH + "/{place}", Routes.Access.PUBLIC, queue.running(saved)));
+                Recollection.PATH, Routes.Access.PUBLIC, queue.running(saved)));
   }
 }

@@ -111,7 +111,9 @@ public final class AmendmentSubmitter {
         Stream.concat(trust().nodes().stream(), Listing.in(amendment).nodes().stream()).toList();
     List<String> obstacles = Obstacles.to(amendment, trust(), NodeReadiness.ask(http, nodes));
     if (!obstacles.isEmpty()) {
-      return new Result.NotReady(obstacles);
+      // A shard that is not ready is why no gateway reaches it.
+      List<String> causes = Spares.lackingFor(amendment.change(), trust(), http);
+      return new Result.NotReady(Stream.concat(causes.stream(), obstacles.stream()).toList());
     }
     // One node's answer may be a block or two old.
     if (!current || amendment.amendment().number() > trust().charter().amendments().size()) {

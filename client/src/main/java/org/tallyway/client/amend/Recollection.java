@@ -22,14 +22,21 @@ import java.time.Duration;
  * nodes give it and they are most of those that give any.
  */
 public final class Recollection {
+  public static final String PATH = "/v1/amendments/saved";
+
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
   private static final int WITNESSES = 2;
   private static final String FIELD = "enacted";
 
   private Recollection() {}
 
-  public static byte[] toJson(Enacted enacted) {
-    return Json.object(out -> out.writeBinaryField(FIELD, enacted.toBytes()));
+  public static byte[] toJson(Optional<Enacted> enacted) {
+    return Json.object(
+        out -> {
+          if (enacted.isPresent()) {
+            out.writeBinaryField(FIELD, enacted.get().toBytes());
+          }
+        });
   }
 
   static Optional<Trust> upToSeatChange(Trust known, HttpClient http) {
@@ -56,7 +63,7 @@ public final class Recollection {
   }
 
   private static List<Enacted> askForNext(Trust trust, HttpClient http) {
-    String path = NodeReadiness.PATH + "/" + trust.charter().amendments().size();
+    String path = PATH + "?place=" + trust.charter().amendments().size();
     return trust.nodes(Role.BOARD).stream()
         .map(node -> http.send(Request.get(node.url(), path, TIMEOUT)))
         .toList()

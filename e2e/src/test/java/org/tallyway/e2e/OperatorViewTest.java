@@ -3,12 +3,16 @@ package org.tallyway.e2e;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.tallyway.client.log.DecisionJson;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.decision.Kind;
+import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.window.Windows;
+import org.tallyway.runtime.config.JsonFiles;
+import org.tallyway.runtime.config.Node;
 import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.config.Token;
 import org.tallyway.runtime.json.Json;
@@ -47,6 +51,20 @@ class OperatorViewTest {
       cluster.setBank("up");
     }
     Web.until("the gateway finds the bank up", () -> !gatewayHealth().has("concerns"));
+  }
+
+  @Test
+  void oneBoardNodeAloneIsNotBelieved() throws Exception {
+    String listed = JsonFiles.text(cluster.trust());
+    // A gateway knows none of the board's routes.
+    for (Node node : cluster.trust().nodes(Role.BOARD).subList(1, Genesis.PARTIES)) {
+      listed = listed.replace(node.url() + "\"", cluster.url(Role.GATEWAY) + "\"");
+    }
+    Files.writeString(cluster.file("one-node.json"), listed);
+
+    assertThat(cluster.run("status", "--trust", "one-node.json").expect(1).out())
+        .contains("no certified status");
+    cluster.run("amend", "fetch", "--trust", "one-node.json").expect(3);
   }
 
   private JsonValue gatewayHealth() {

@@ -1,7 +1,5 @@
 package org.tallyway.e2e;
 
-import org.tallyway.runtime.config.Trust;
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -10,6 +8,7 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.tallyway.client.engine.Endpoints;
@@ -17,6 +16,7 @@ import org.tallyway.e2e.formats.Frozen;
 import org.tallyway.runtime.config.PartyDirectory;
 import org.tallyway.runtime.config.PrivateFiles;
 import org.tallyway.runtime.config.Token;
+import org.tallyway.runtime.config.Trust;
 import org.tallyway.sandbox.cluster.LocalNode;
 import org.tallyway.sandbox.cluster.Shape;
 import org.tallyway.sandbox.cluster.Shell;

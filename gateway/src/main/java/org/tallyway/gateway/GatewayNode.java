@@ -1,6 +1,5 @@
 package org.tallyway.gateway;
 
-import org.tallyway.ledgerapi.ShardReach;
 import java.net.URI;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -26,6 +25,7 @@ import org.tallyway.gateway.pay.WarmUp;
 import org.tallyway.gateway.pay.World;
 import org.tallyway.ledgerapi.AgreedPins;
 import org.tallyway.ledgerapi.LedgerClient;
+import org.tallyway.ledgerapi.ShardReach;
 import org.tallyway.protocol.crypto.PublicKey;
 import org.tallyway.runtime.Health;
 import org.tallyway.runtime.Loop;

@@ -1,23 +1,27 @@
 package org.tallyway.ledgerapi;
 
-import org.tallyway.runtime.rpc.LeaderCalls;
-import org.tallyway.protocol.amendment.ShardMap;
-import org.tallyway.runtime.config.Trust;
-import org.tallyway.runtime.Loop;
-import org.tallyway.runtime.rpc.RpcResult;
-import org.tallyway.runtime.rpc.RpcPeer;
-import org.tallyway.runtime.rpc.Rpc;
-import java.util.stream.IntStream;
-import java.util.function.Supplier;
-import java.util.function.IntSupplier;
-import java.util.HashSet;
-import java.util.Set;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.List;
-import java.time.Duration;
 import static java.util.Objects.requireNonNull;
-/** Tries the shards that are listed and not yet in use, so that none is used before it is reached. */
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.IntSupplier;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.tallyway.protocol.amendment.ShardMap;
+import org.tallyway.runtime.Loop;
+import org.tallyway.runtime.config.Trust;
+import org.tallyway.runtime.rpc.LeaderCalls;
+import org.tallyway.runtime.rpc.Rpc;
+import org.tallyway.runtime.rpc.RpcPeer;
+import org.tallyway.runtime.rpc.RpcResult;
+
+/**
+ * Tries the shards that are listed and not yet in use, so that none is used before it is reached.
+ */
 public final class ShardReach {
   private static final Duration PERIOD = Duration.ofMillis(500);
 

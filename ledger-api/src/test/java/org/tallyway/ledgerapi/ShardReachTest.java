@@ -1,14 +1,16 @@
 package org.tallyway.ledgerapi;
 
-import org.tallyway.runtime.config.Role;
-import org.tallyway.testkit.SimulatedNetwork;
-import org.tallyway.testkit.SimulatedLoop;
-import org.tallyway.testkit.SimulatedClock;
-import org.junit.jupiter.api.Test;
-import java.util.Random;
-import java.util.List;
-import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.tallyway.runtime.config.Role;
+import org.tallyway.testkit.SimulatedClock;
+import org.tallyway.testkit.SimulatedLoop;
+import org.tallyway.testkit.SimulatedNetwork;
+
 class ShardReachTest {
   private static final List<String> NEW = List.of("ledger-1-a", "ledger-1-b", "ledger-1-c");
 

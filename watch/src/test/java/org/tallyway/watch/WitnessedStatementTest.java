@@ -1,6 +1,5 @@
 package org.tallyway.watch;
 
-import java.util.concurrent.TimeUnit;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -23,6 +22,7 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -242,7 +242,9 @@ class WitnessedStatementTest {
     ConvictionSource quick = convictions;
     convictions =
         index -> {
-          new CompletableFuture<Void>().completeOnTimeout(null, 10_100, TimeUnit.MILLISECONDS).join();
+          new CompletableFuture<Void>()
+              .completeOnTimeout(null, 10_100, TimeUnit.MILLISECONDS)
+              .join();
           return quick.from(index).subList(0, 1);
         };
 

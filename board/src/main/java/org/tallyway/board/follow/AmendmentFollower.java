@@ -1,19 +1,17 @@
 package org.tallyway.board.follow;
 
-import org.tallyway.runtime.http.RequestQueue;
-
-import org.tallyway.runtime.http.Exchange;
-import org.tallyway.runtime.config.Role;
-import org.tallyway.protocol.amendment.Enacted;
-import org.tallyway.client.amend.Recollection;
-import java.util.function.Consumer;
 import java.util.Optional;
-
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.tallyway.client.amend.NodeReadiness;
+import org.tallyway.client.amend.Recollection;
 import org.tallyway.client.board.TrustFeed;
+import org.tallyway.protocol.amendment.Enacted;
 import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.NodeContext;
+import org.tallyway.runtime.config.Role;
+import org.tallyway.runtime.http.Exchange;
+import org.tallyway.runtime.http.RequestQueue;
 import org.tallyway.runtime.http.Response;
 import org.tallyway.runtime.http.Routes;
 import org.tallyway.runtime.http.SharedAnswer;
@@ -33,7 +31,9 @@ public final class AmendmentFollower {
             Response.json(
                 200,
                 new NodeReadiness.Following(
-                        node.trust().charter().amendments().size(), node.bankKeyChecks(), Optional.of(node.canServe()))
+                        node.trust().charter().amendments().size(),
+                        node.bankKeyChecks(),
+                        Optional.of(node.canServe()))
                     .toJson());
     node.addRoutes(
         routes ->
@@ -48,12 +48,13 @@ public final class AmendmentFollower {
     var queue = new RequestQueue(node.newWorker("saved-amendments"), 1);
     Consumer<Exchange> saved =
         exchange -> {
-          Optional<Enacted> found = node.trust().charter().amendments().stream().skip(exchange.number("place", 0)).findFirst();
+          Optional<Enacted> found =
+              node.trust().charter().amendments().stream()
+                  .skip(exchange.number("place", 0))
+                  .findFirst();
           exchange.respond(Response.json(200, Recollection.toJson(found)));
         };
     node.addRoutes(
-        routes ->
-            routes.get(
-                Recollection.PATH, Routes.Access.PUBLIC, queue.running(saved)));
+        routes -> routes.get(Recollection.PATH, Routes.Access.PUBLIC, queue.running(saved)));
   }
 }

@@ -26,10 +26,12 @@ final class FetchCommand extends Subcommand {
   @Override
   protected Exit run() {
     try (var loops = EventLoops.upTo(1)) {
-      var board = new AmendmentSubmitter(target.trust(), loops.newLoop("network"));
+      Trust listed = target.trust();
+      var board = new AmendmentSubmitter(listed, loops.newLoop("network"));
+      // Catching up refuses a file whose amendments are not the board's, but asks only one node.
       Trust fetched =
-          board.catchUp()
-              ? board.trust()
+          board.catchUp() && target.canvass().height().isPresent()
+              ? target.trust()
               : board
                   .recallSeatChange()
                   .orElseThrow(
@@ -38,7 +40,7 @@ final class FetchCommand extends Subcommand {
                               Exit.UNKNOWN,
                               "the board is out of reach",
                               "See `tallyway status`, then run this again."));
-      if (!fetched.equals(target.trust())) {
+      if (!fetched.charter().equals(listed.charter())) {
         target.amendTrust(trust -> trust.amendedBy(fetched.charter().amendments()));
       }
     }

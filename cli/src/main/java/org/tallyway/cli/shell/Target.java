@@ -15,11 +15,9 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.client.board.Canvass;
-import org.tallyway.client.board.TrustFeed;
 import org.tallyway.client.board.wire.BoardTransport;
 import org.tallyway.protocol.decision.AccountForm;
 import org.tallyway.protocol.decision.BankKey;
-import org.tallyway.runtime.EventLoops;
 import org.tallyway.runtime.config.Address;
 import org.tallyway.runtime.config.JsonFiles;
 import org.tallyway.runtime.config.KeyFiles;
@@ -80,18 +78,10 @@ public final class Target extends Directory {
    * the board is out of reach, it is the file as it is. The file is not changed.
    */
   public Trust currentTrust() {
-    try (var loops = EventLoops.upTo(1)) {
-      var feed = new TrustFeed(trust(), loops.newLoop("amendments"));
-      var _ = feed.tryToCatchUp();
-      trust = feed.get();
-      return trust;
-    }
+    return canvass().trust();
   }
 
-  /**
-   * As {@link #currentTrust}, for a command that checks the operator, and so takes no one node's
-   * word for how the board stands.
-   */
+  /** As {@link #currentTrust}, with a height that rests on no one node's word. */
   public Canvass canvass() {
     var known = new AtomicReference<>(trust());
     try (var network = new Network(known::get)) {

@@ -1,6 +1,7 @@
 package org.tallyway.cli.status;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -23,7 +24,7 @@ import org.tallyway.sandbox.cluster.Readiness;
 /**
  * A deployment at one moment, from public facts alone.
  *
- * @param board absent if no board node gave a certified status
+ * @param board absent unless two board nodes gave a certified status
  */
 record Survey(String fingerprint, @Nullable Board board, List<Lane> lanes, List<NodeHealth> nodes) {
   record Board(
@@ -60,10 +61,7 @@ record Survey(String fingerprint, @Nullable Board board, List<Lane> lanes, List<
     BoardApi api = BoardClient.overHttp(trust, network.loop(), network.http());
     List<Readiness> reports = Readiness.ask(network.http(), trust.nodes());
     List<NodeHealth> nodes = reports.stream().map(Survey::health).toList();
-    Optional<Status> certified =
-        reachable(reports, Role.BOARD).isEmpty()
-            ? Optional.empty()
-            : answer(api.status(0, false)).map(Certified::status);
+    Optional<Status> certified = newestStatus(trust, network, reports);
     if (certified.isEmpty()) {
       return new Survey(trust.fingerprint(), null, List.of(), nodes);
     }
@@ -82,6 +80,25 @@ record Survey(String fingerprint, @Nullable Board board, List<Lane> lanes, List<
             .mapToObj(lane -> lane(api, status, lane, vouches))
             .toList(),
         nodes);
+  }
+
+  /** One node may repeat an old certificate. Unlike a canvass, this also asks release 0.1.0. */
+  private static Optional<Status> newestStatus(
+      Trust trust, Network network, List<Readiness> reports) {
+    List<Status> given =
+        reports.stream()
+            .filter(report -> report.node().role() == Role.BOARD && report.ready())
+            .map(report -> trust.nodes(Role.BOARD).indexOf(report.node()))
+            .map(seat -> BoardClient.ofOneNode(trust, seat, network.loop(), network.http()))
+            .map(node -> node.status(0, false))
+            .toList()
+            .stream()
+            .flatMap(asked -> answer(asked).stream())
+            .map(Certified::status)
+            .toList();
+    return given.stream()
+        .max(Comparator.comparingLong(Status::height))
+        .filter(_ -> given.size() > 1);
   }
 
   private static Lane lane(BoardApi api, Status status, int number, List<Vouch> vouches) {

@@ -211,7 +211,8 @@ public final class AmendmentSubmitter {
       Map<Node, NodeReadiness> nodes = NodeReadiness.ask(http, trust().nodes());
       nodes
           .values()
-          .removeIf(its -> its instanceof NodeReadiness.Following(long known, _, _) && known >= count);
+          .removeIf(
+              its -> its instanceof NodeReadiness.Following(long known, _, _) && known >= count);
       if (nodes.values().stream().noneMatch(NodeReadiness.Following.class::isInstance)
           || System.nanoTime() - deadline > 0) {
         return nodes.keySet().stream().map(Node::name).toList();

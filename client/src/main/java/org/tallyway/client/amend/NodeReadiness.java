@@ -1,11 +1,11 @@
 package org.tallyway.client.amend;
 
-import java.util.Optional;
 import com.fasterxml.jackson.core.JsonGenerator;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.tallyway.runtime.config.Node;
 import org.tallyway.runtime.http.HttpClient;
@@ -35,7 +35,8 @@ public sealed interface NodeReadiness {
    * @param canServe how many shards a gateway reaches, or for how many lanes a watch has room.
    *     Release 0.2.0 does not say, and is the only one that works in a group with 0.1.0.
    */
-  record Following(long known, List<String> bankKeys, Optional<Integer> canServe) implements NodeReadiness {
+  record Following(long known, List<String> bankKeys, Optional<Integer> canServe)
+      implements NodeReadiness {
     public byte[] toJson() {
       return Json.object(
           out -> {
@@ -67,7 +68,10 @@ public sealed interface NodeReadiness {
     }
     try {
       JsonValue body = Json.parse(reply.body());
-      return new Following(body.number("known"), body.list("bank_keys", JsonValue::text), body.has("can_serve") ? Optional.of(body.count("can_serve")) : Optional.empty());
+      return new Following(
+          body.number("known"),
+          body.list("bank_keys", JsonValue::text),
+          body.has("can_serve") ? Optional.of(body.count("can_serve")) : Optional.empty());
     } catch (JsonException unreadable) {
       return new Silent();
     }

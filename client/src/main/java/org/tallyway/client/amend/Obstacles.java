@@ -1,6 +1,5 @@
 package org.tallyway.client.amend;
 
-import org.tallyway.runtime.config.Trust;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +12,7 @@ import org.tallyway.protocol.amendment.SignedAmendment;
 import org.tallyway.runtime.config.Listing;
 import org.tallyway.runtime.config.Node;
 import org.tallyway.runtime.config.Role;
+import org.tallyway.runtime.config.Trust;
 
 /** Why an amendment would harm a deployment if it took effect now, as far as its nodes say. */
 final class Obstacles {

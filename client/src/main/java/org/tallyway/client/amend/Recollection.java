@@ -1,22 +1,22 @@
 package org.tallyway.client.amend;
 
-import org.tallyway.protocol.wire.InvalidException;
-import org.tallyway.protocol.wire.Decoder;
-import org.tallyway.runtime.json.JsonException;
-import org.tallyway.runtime.json.Json;
-import org.tallyway.runtime.http.Response;
-import org.tallyway.runtime.http.Request;
-import org.tallyway.runtime.http.HttpResult;
-import org.tallyway.runtime.http.HttpClient;
-import org.tallyway.runtime.config.Role;
-import org.tallyway.runtime.config.Trust;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
 import org.tallyway.protocol.amendment.Change;
 import org.tallyway.protocol.amendment.Enacted;
+import org.tallyway.protocol.wire.Decoder;
+import org.tallyway.protocol.wire.InvalidException;
+import org.tallyway.runtime.config.Role;
+import org.tallyway.runtime.config.Trust;
+import org.tallyway.runtime.http.HttpClient;
+import org.tallyway.runtime.http.HttpResult;
+import org.tallyway.runtime.http.Request;
+import org.tallyway.runtime.http.Response;
+import org.tallyway.runtime.json.Json;
+import org.tallyway.runtime.json.JsonException;
 
-import java.util.Optional;
-import java.util.List;
-import java.util.Collections;
-import java.time.Duration;
 /**
  * The amendments that board nodes have saved. No certificate covers them, so one counts only if two
  * nodes give it and they are most of those that give any.

@@ -1,28 +1,30 @@
 package org.tallyway.client.amend;
 
-import org.jspecify.annotations.Nullable;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.tallyway.protocol.amendment.Change;
+import org.tallyway.protocol.amendment.SignedAmendment;
+import org.tallyway.protocol.crypto.Hash;
+import org.tallyway.protocol.crypto.PublicKey;
+import org.tallyway.protocol.crypto.SigningKey;
+import org.tallyway.protocol.genesis.Genesis;
+import org.tallyway.protocol.genesis.Timing;
 import org.tallyway.runtime.config.Address;
 import org.tallyway.runtime.config.Listing;
-import org.tallyway.runtime.config.Party;
-import org.tallyway.runtime.config.Trust;
-import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.config.Node;
-import org.tallyway.protocol.crypto.SigningKey;
-import org.tallyway.protocol.crypto.PublicKey;
-import org.tallyway.protocol.crypto.Hash;
-import org.tallyway.protocol.genesis.Timing;
-import org.tallyway.protocol.genesis.Genesis;
-import org.tallyway.protocol.amendment.SignedAmendment;
-import org.tallyway.protocol.amendment.Change;
-import org.junit.jupiter.api.Test;
-import java.util.stream.IntStream;
-import java.util.Random;
-import java.util.Optional;
-import java.util.LinkedHashMap;
-import java.util.Map;
-import java.util.List;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.tallyway.runtime.config.Party;
+import org.tallyway.runtime.config.Role;
+import org.tallyway.runtime.config.Trust;
+
 class ObstaclesTest {
   private static final NodeReadiness SILENT = new NodeReadiness.Silent();
   private static final NodeReadiness SECOND_RELEASE =
@@ -95,7 +97,11 @@ class ObstaclesTest {
             Timing.DEFAULT,
             Hash.ZERO);
     var payments = new Party("payments", List.of(Role.LEDGER), "");
-    Stream<Node> board = genesis.parties().stream().map(party -> node("board-" + party.name(), Role.BOARD, party.name(), party.key().base64()));
+    Stream<Node> board =
+        genesis.parties().stream()
+            .map(
+                party ->
+                    node("board-" + party.name(), Role.BOARD, party.name(), party.key().base64()));
     List<Node> all = Stream.concat(board, nodes.stream()).toList();
     return new Trust(
         1, genesis.fingerprint().hex(), genesis, List.of(payments), all, List.of(), null);

@@ -186,7 +186,10 @@ public final class Vetting {
       staying.remove(trust.nodes(Role.BOARD).get(replacement.seat()));
       // A party must not stave off a replacement by listing a node at the newcomer's address.
       trust.charter().amendments().stream()
-          .filter(each -> each.change() instanceof Change.ListNodes(String party) && !party.equals(replacement.party().name()))
+          .filter(
+              each ->
+                  each.change() instanceof Change.ListNodes(String party)
+                      && !party.equals(replacement.party().name()))
           .forEach(each -> staying.removeAll(Listing.in(each.signed()).nodes()));
     }
     staying.removeIf(node -> listing.removed().contains(node.name()));

@@ -1,10 +1,10 @@
 package org.tallyway.runtime.config;
 
-import org.tallyway.protocol.genesis.Genesis;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
+import org.tallyway.protocol.genesis.Genesis;
 
 /**
  * The processes of one watch: a party's nodes that have the same vouch key. They deal the lanes out

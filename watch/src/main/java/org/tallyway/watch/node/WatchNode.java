@@ -184,8 +184,10 @@ public final class WatchNode {
   private static int lanesWithRoom(NodeContext node, Watch watch) {
     long accounts =
         watch.lanes().stream().mapToLong(lane -> lane.archive().subjects()).max().orElse(0);
-    long fitting = Runtime.getRuntime().maxMemory() / Math.max(1, accounts * HEAP_BYTES_PER_ACCOUNT);
-    return WatchTeam.of(node.config().self(), node.trust()).lanesUntil(node.config().self(), fitting);
+    long fitting =
+        Runtime.getRuntime().maxMemory() / Math.max(1, accounts * HEAP_BYTES_PER_ACCOUNT);
+    return WatchTeam.of(node.config().self(), node.trust())
+        .lanesUntil(node.config().self(), fitting);
   }
 
   private static Health health(Watch watch) {

@@ -4,7 +4,9 @@
 
 **Cause.** A queue took a list only if all of it fitted. Short lists filled each gap, so there was never room for a long one. The gateway's queue of bulk lists had the same rule.
 
-**Fix.** A queue that is not full takes a list of any length, so every list has the same chance on each try.
+**Fix.** A queue that is not full also takes a list that does not fit, if it is longer than every list that waits. So it has the same chance on each try as a short one. The gateway's takes any list while it is not full.
+
+**A fix that failed.** Taking any list at the log while the queue was not full let a third list of 10,000 in behind two others, which two tests of the bound rightly forbid.
 
 **Not taken.** Keeping a place for the oldest refusal. A retry carries nothing that says who it is, and clients regroup their items.
 
@@ -12,4 +14,4 @@
 
 **Cost.** A queue can be over its bound by one list.
 
-**Test.** `StageTest.aSteadyLoadOfLightJobsDoesNotKeepAHeavyOneOut` and `PaymentsUnderWayTest`. `IntakeTest.neitherKindCanUseUpTheOthersRoom` and `IssuingTest.beyondItsBoundANodeAnswersOverloadedAtOnce` need one more list to fill the queue.
+**Test.** `StageTest.aSteadyLoadOfLightJobsDoesNotKeepAHeavyOneOut` and `PaymentsUnderWayTest`.

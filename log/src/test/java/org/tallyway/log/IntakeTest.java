@@ -62,7 +62,7 @@ class IntakeTest {
 
   @Test
   void neitherKindCanUseUpTheOthersRoom() {
-    for (int i = 0; i < 5; i++) {
+    for (int i = 0; i < 4; i++) {
       offer(Priority.BULK, 10_000);
     }
     assertThat(results).hasSize(20_000).doesNotContain(ISSUED);

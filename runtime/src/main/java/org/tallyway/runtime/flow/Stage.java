@@ -17,7 +17,8 @@ public final class Stage {
    * One line's bounds, in units of weight.
    *
    * @param room a job starts while less than this is under way, so a heavy one cannot starve
-   * @param waiting for the same reason, an offer of any weight is queued while less than this waits
+   * @param waiting only an offer that is heavier than each one waiting may take a line that is not
+   *     full over this, so that light ones cannot keep it out
    */
   public record Limits(IntSupplier room, int waiting) {
     public Limits(int room, int waiting) {
@@ -31,7 +32,7 @@ public final class Stage {
    */
   public record Job(int weight, Runnable start, Runnable refuse) {}
 
-  private record Waiting(Job job, Urgency urgency, long since) {}
+  private record Waiting(Job job, long offerWeight, Urgency urgency, long since) {}
 
   private static final class Line {
     final Limits limits;
@@ -73,7 +74,7 @@ public final class Stage {
     offer(urgency, List.of(job));
   }
 
-  /** Queues all of the jobs, or refuses them all if the line is full. */
+  /** Queues all of the jobs, or refuses them all if too much would then be waiting. */
   public void offer(Urgency urgency, List<Job> jobs) {
     Line line = lineOf(urgency);
     release(line, 0);
@@ -100,16 +101,16 @@ public final class Stage {
   }
 
   private synchronized boolean queue(Line line, Urgency urgency, List<Job> jobs) {
-    long weight = 0;
-    for (Job job : jobs) {
-      weight += job.weight();
-    }
+    long weight = jobs.stream().mapToLong(Job::weight).sum();
     long free = Math.max(0, line.limits.room().getAsInt() - line.underWay);
-    if (line.waitingWeight - free >= line.limits.waiting()) {
+    long spare = line.limits.waiting() + free - line.waitingWeight;
+    if (spare <= 0
+        || (weight > spare
+            && line.waiting.stream().anyMatch(ahead -> ahead.offerWeight() >= weight))) {
       return false;
     }
     long now = nanoTime.getAsLong();
-    jobs.forEach(job -> line.waiting.add(new Waiting(job, urgency, now)));
+    jobs.forEach(job -> line.waiting.add(new Waiting(job, weight, urgency, now)));
     line.waitingWeight += weight;
     return true;
   }

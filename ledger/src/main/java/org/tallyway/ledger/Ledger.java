@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -117,6 +118,7 @@ public final class Ledger implements AutoCloseable {
   private final Reach reach;
   private final EarlyDesk early;
   private final Setups setups = new Setups();
+  private final CompletableFuture<Void> served = new CompletableFuture<>();
   private @Nullable LedgerMachine machine;
   private @Nullable Long firstServedAt;
   private boolean toldOfLead;
@@ -149,7 +151,7 @@ public final class Ledger implements AutoCloseable {
             replica,
             peers,
             () -> requireNonNull(machine).store().history(),
-            restored);
+            () -> restored && !served.isDone());
     reach = new Reach(world, replica, peers);
     early =
         new EarlyDesk(
@@ -226,6 +228,11 @@ public final class Ledger implements AutoCloseable {
     return new Health(obstacle.isEmpty(), replica.leading(), obstacle.orElse(""), concerns());
   }
 
+  /** Completes once this process has first found its shard fit to serve. */
+  CompletableFuture<Void> served() {
+    return served;
+  }
+
   Replica<?> replica() {
     return replica;
   }
@@ -277,6 +284,7 @@ public final class Ledger implements AutoCloseable {
     reviewGuard();
     if (firstServedAt == null && replica.serving() && guard.state() == ShardState.SERVING) {
       firstServedAt = world.loop().nanoTime();
+      served.complete(null);
     }
     if (leadsFoundedShard()) {
       reach.review(guard.state() == ShardState.WAITING);

@@ -4,6 +4,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.Set;
+import java.util.concurrent.Executor;
 import org.tallyway.ledgerapi.AgreedPins;
 import org.tallyway.protocol.crypto.PublicKey;
 import org.tallyway.replication.Replications;
@@ -16,11 +17,12 @@ import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.config.Token;
 import org.tallyway.runtime.store.Directory;
 import org.tallyway.runtime.store.DiskDirectory;
+import org.tallyway.runtime.store.FileWork;
 import org.tallyway.runtime.store.RocksKeyValue;
 
 /** Runs one replica of one shard as a process. */
 public final class LedgerNode {
-  /** The file that {@code restore --force} leaves in a data directory. */
+  /** The file that {@code restore --force} leaves in a data directory, until its shard serves. */
   public static final String RESTORED_BY_FORCE = "RESTORED_BY_FORCE";
 
   private LedgerNode() {}
@@ -29,6 +31,8 @@ public final class LedgerNode {
     NodeConfig config = context.config();
     var pins = AgreedPins.of(context);
     Set<PublicKey> own = config.pinnedWatches();
+    Path note = config.dataDir().resolve(RESTORED_BY_FORCE);
+    Executor storeWorker = context.newWorker("ledger-store");
     var ledger =
         new Ledger(
             Ledger.Shard.of(config.group(), context::trust),
@@ -38,7 +42,7 @@ public final class LedgerNode {
                 context.rpc(),
                 Replications.forNode(context, context.loop()),
                 RocksKeyValue::open,
-                context.newWorker("ledger-store"),
+                storeWorker,
                 earlyReceiptsIn(config.dataDir()),
                 context.newWorker("ledger-early"),
                 () ->
@@ -46,7 +50,13 @@ public final class LedgerNode {
                 () -> context.trust().nodes(Role.BOARD).stream().map(Node::name).toList(),
                 new SecureRandom(),
                 context.metrics()),
-            Files.exists(config.dataDir().resolve(RESTORED_BY_FORCE)));
+            Files.exists(note));
+    var _ =
+        ledger
+            .served()
+            .thenRunAsync(
+                () -> FileWork.orHalt("delete " + note, () -> Files.deleteIfExists(note)),
+                storeWorker);
     pins.serve(ledger.replica()::voters);
     Pinner.serve(context, pins::counts);
     var warm =

@@ -6,8 +6,10 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.tallyway.ledger.store.History;
 import org.tallyway.ledger.store.Resumption;
@@ -15,6 +17,8 @@ import org.tallyway.ledger.store.Roster;
 import org.tallyway.ledgerapi.LedgerWire;
 import org.tallyway.ledgerapi.Mark;
 import org.tallyway.ledgerapi.ShardState;
+import org.tallyway.protocol.crypto.PublicKey;
+import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.replication.Outcome;
 import org.tallyway.replication.Replica;
 import org.tallyway.replication.Replica.Holding;
@@ -55,7 +59,7 @@ final class RollbackGuard {
     /** An entry by which the present roster held. */
     long rosterIndex = Long.MAX_VALUE;
 
-    boolean demandingMarks;
+    boolean distrusting;
     boolean revisingRoster;
     boolean greetingStrangers;
     long wantedIndex;
@@ -81,13 +85,13 @@ final class RollbackGuard {
   private final Peers peers;
 
   private final Supplier<History> history;
-  private final boolean restored;
+  private final BooleanSupplier restored;
   private Spell spell;
   private long witnessHeardAt;
 
   /**
    * @param history asked only while the replica is serving
-   * @param restored if so, watches may have kept marks that the history knows nothing of
+   * @param restored whether the disk came from a backup, and has not served since
    */
   RollbackGuard(
       int shard,
@@ -95,7 +99,7 @@ final class RollbackGuard {
       Replica<?> replica,
       Peers peers,
       Supplier<History> history,
-      boolean restored) {
+      BooleanSupplier restored) {
     this.restored = restored;
     this.shard = shard;
     this.world = world;
@@ -182,8 +186,7 @@ final class RollbackGuard {
       leadershipChanged();
     }
     Spell current = spell;
-    if (restored && !own.isWitnessed()) {
-      demandMarks(current);
+    if (restored.getAsBoolean() && !current.open && distrustBackup(current, own)) {
       return;
     }
     boolean warm = current.open || current.quorum.holds(own.index());
@@ -342,18 +345,32 @@ final class RollbackGuard {
   }
 
   /**
-   * A backup from before its shard's first witness would take watches that have lost their marks
-   * for new ones. The log says otherwise from now on, whoever leads.
+   * Has the log record, for whoever leads, why the watches cannot clear a backup in the usual way.
+   * Says whether there is any such cause.
    */
-  private void demandMarks(Spell current) {
-    if (!current.demandingMarks) {
-      current.demandingMarks = true;
-      commit(
-          List.of(
-              Command.beginEra(world.random()),
-              new Command(Command.Type.NOTE_WITNESSED, LedgerWire.DONE.encode(true))),
-          _ -> current.demandingMarks = false);
+  private boolean distrustBackup(Spell current, History own) {
+    Predicate<PublicKey> unpinned = world.pins().get().ruledOut();
+    Command record;
+    if (!own.isWitnessed()) {
+      // It would take watches that have lost their marks for new ones.
+      record = new Command(Command.Type.NOTE_WITNESSED, LedgerWire.DONE.encode(true));
+    } else if (own.roster().members().stream().map(Roster.Member::key).anyMatch(unpinned)) {
+      // That watch may have been the only one to see a grant, so this stands for its mark.
+      var beyond = new Mark(own.generation(), 0, Decoder.MAX_NUMBER);
+      record = new Command(Command.Type.JUDGE_MARK, beyond.toBytes());
+    } else {
+      return false;
     }
+    if (!current.distrusting) {
+      current.distrusting = true;
+      commit(
+          List.of(Command.beginEra(world.random()), record),
+          _ -> {
+            current.distrusting = false;
+            warn();
+          });
+    }
+    return true;
   }
 
   private void warmStrangers(Spell current) {

@@ -606,6 +606,38 @@ class RollbackTest {
   }
 
   @Test
+  void aBackupIsNotClearedWithoutAWitnessThatHasBeenUnpinnedSince() {
+    down.add("west");
+    pause();
+    MemoryGroup old = group.copy(outside);
+    assertThat(claim(1)).isEqualTo(GRANTED);
+    pinned.remove("east");
+    pause();
+
+    restored.add(REPLICAS.getFirst());
+    start(old);
+    down.clear();
+    assertRolledBack();
+
+    resume();
+    assertForgotten(1);
+    assertThat(claim(LATER_SLOT)).isEqualTo(GRANTED);
+  }
+
+  @Test
+  void aBackupThatLostNothingServesAndIsThenLikeAnyDisk() {
+    restored.addAll(REPLICAS);
+    startColdOn(group.copy(outside));
+    assertThat(claim(1)).isEqualTo(GRANTED);
+
+    pinned.remove("east");
+    group.elect("ledger-c");
+    pause();
+
+    assertThat(claim(2)).isEqualTo(GRANTED);
+  }
+
+  @Test
   void aBackupFromBeforeTheFirstWitnessTakesNoEmptyWatchForANewOne() {
     down.addAll(pinned);
     startColdOn(new MemoryGroup(outside));

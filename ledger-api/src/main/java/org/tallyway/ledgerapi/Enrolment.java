@@ -17,6 +17,9 @@ public record Enrolment(String bank, long rail, boolean waitsForSeal, long setup
   /** For a bank with nothing to agree on, or whose setup is not known yet. */
   public static final long ANY_SETUP = 0;
 
+  /** The name of the rail of every bank that takes files. */
+  public static final String FILE_RAIL = "iso20022";
+
   public Enrolment(String bank, long rail, boolean waitsForSeal) {
     this(bank, rail, waitsForSeal, ANY_SETUP);
   }
@@ -27,26 +30,25 @@ public record Enrolment(String bank, long rail, boolean waitsForSeal, long setup
    * @param mayUseRail false if another of the bank's rails had this one's mark first
    * @param waitingForSeal the gateways that last said that the bank waits for the seal
    * @param differing the running gateways that have another setup for the bank
+   * @param fileBanks all the banks that any gateway has ever served by files
    */
-  public record Answer(boolean mayUseRail, List<String> waitingForSeal, List<String> differing)
-      implements Wire {
+  public record Answer(boolean mayUseRail, List<String> waitingForSeal, List<String> differing, List<String> fileBanks) implements Wire {
     public Answer(boolean mayUseRail, List<String> waitingForSeal) {
-      this(mayUseRail, waitingForSeal, List.of());
+      this(mayUseRail, waitingForSeal, List.of(), List.of());
     }
 
     public Answer with(List<String> others) {
-      return new Answer(mayUseRail, waitingForSeal, others);
+      return new Answer(mayUseRail, waitingForSeal, others, fileBanks);
     }
 
     @Override
     public void encode(Encoder out) {
-      out.bool(mayUseRail).list(waitingForSeal, Encoder::text).list(differing, Encoder::text);
+      out.bool(mayUseRail).list(waitingForSeal, Encoder::text).list(differing, Encoder::text).list(fileBanks, Encoder::text);
     }
 
     static Answer decode(Decoder in) {
       return new Answer(
-          in.bool(),
-          in.list(LedgerWire.MAX_ITEMS, from -> from.text(from.remaining())),
+          in.bool(), in.list(LedgerWire.MAX_ITEMS, from -> from.text(from.remaining())), in.list(LedgerWire.MAX_ITEMS, from -> from.text(from.remaining())),
           in.list(LedgerWire.MAX_ITEMS, from -> from.text(from.remaining())));
     }
   }

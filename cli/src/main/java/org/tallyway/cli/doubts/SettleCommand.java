@@ -97,7 +97,7 @@ public final class SettleCommand extends Subcommand {
       names = "--overrule-bank",
       order = 2,
       description =
-          "With rejected: record it even though the bank does not answer the gateway, or shows the transfer as pending. Only if the bank has confirmed that the transfer is lost for good.")
+          "With rejected: record it even though the bank does not answer the gateway, or shows the transfer as pending. Only if the bank has confirmed that the transfer is lost for good. After a rollback, also to rule without the directory of a bank that took files.")
   boolean overruleBank;
 
   @Mixin Target target;

@@ -173,8 +173,7 @@ public final class Inquiries {
                             Settlement.ofForgotten(ruling.slot(), ruling.ending()),
                             _ -> stateAfterRollback(ruling.slot(), done));
                 if (reply.get() instanceof SlotState.Forgotten) {
-                  admit(
-                      List.copyOf(world.banks().values()), ruling, overruleBank, record, declined);
+                  admitForgotten(ruling, overruleBank, record, declined);
                 } else {
                   record.run();
                 }
@@ -293,6 +292,22 @@ public final class Inquiries {
         && answer == BankAnswer.PENDING
         && bank != null
         && bank.desk().weighsRulings();
+  }
+
+  /** Nothing says which bank a forgotten attempt was for, so it may lie in any bank's outbox. */
+  private void admitForgotten(Settlement ruling, boolean overruleBank, Runnable record, Consumer<String> declined) {
+    world.enrolments().unseenFileBanks(
+        world.ledger().shardOf(ruling.slot()),
+        unseen -> {
+          if (overruleBank || unseen.filter(List::isEmpty).isPresent()) {
+            admit(List.copyOf(world.banks().values()), ruling, overruleBank, record, declined);
+          } else if (unseen.isEmpty()) {
+            declined.accept("This gateway cannot learn from the ledger which banks take files.");
+          } else {
+            declined.accept("That transfer may be in a file for " + unseen.get().getFirst()
+                + ", whose directory this gateway does not have. Give one gateway every bank that takes files. If no gateway has that directory any more, overrule the bank.");
+          }
+        });
   }
 
   /** Goes on only if none of these banks' rails objects. */

@@ -1,4 +1,5 @@
 package org.tallyway.gateway.pay;
+import org.tallyway.spend.AttemptNumber;
 
 import java.time.Duration;
 import java.util.ArrayList;
@@ -32,7 +33,8 @@ public final class Enrolments {
 
   private static final class Shard {
     final Map<String, Said> banks = new HashMap<>();
-    final List<Consumer<Boolean>> waiting = new ArrayList<>();
+    Optional<List<String>> fileBanks = Optional.empty();
+ final List<Consumer<Boolean>> waiting = new ArrayList<>();
   }
 
   private final Loop loop;
@@ -81,6 +83,17 @@ public final class Enrolments {
     return concerns;
   }
 
+  /** Asks a shard which banks take files through a directory that this gateway does not have. */
+  public void unseenFileBanks(int shard, Consumer<Optional<List<String>>> done) {
+    renew(shard, answered -> done.accept(
+        shards.get(shard).fileBanks.filter(_ -> answered).map(all -> all.stream().filter(name -> !servesByFiles(name)).toList())));
+  }
+
+  private boolean servesByFiles(String name) {
+    ServedBank bank = banks.get(name);
+    return bank != null && bank.desk().rail() == AttemptNumber.railOf(Enrolment.FILE_RAIL);
+  }
+
   /** Enrols now, and says whether the shard answered. Callers share a call that is under way. */
   void renew(int number, Consumer<Boolean> done) {
     Shard shard = shards.get(number);
@@ -119,6 +132,7 @@ public final class Enrolments {
     Set<String> listed = Set.copyOf(gateways.get());
     for (int i = 0; i < own.size(); i++) {
       Enrolment.Answer answer = answers.get(i);
+ shard.fileBanks = Optional.of(answer.fileBanks());
       shard.banks.put(
           own.get(i).bank(),
           new Said(

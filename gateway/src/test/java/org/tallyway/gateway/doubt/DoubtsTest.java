@@ -66,7 +66,9 @@ class DoubtsTest {
   private final Settler settler = new Settler(loop, ledger, new RecentRejections());
   private String file = Departure.UNNAMED;
   private Optional<String> objection = Optional.empty();
-  private boolean fences;
+  private List<String> fileBanks = List.of();
+ private String servedRail = RAIL;
+ private boolean fences;
   private boolean overruleBank;
 
   @ParameterizedTest
@@ -168,8 +170,21 @@ class DoubtsTest {
     assertThat(settled).containsExactly(Settlement.ofForgotten(slot, Settlement.Ending.RELEASED));
   }
 
-  @Test
-  void aSlotIsNotRuledRejectedWhileTheBankHasTheAttemptThatItHolds() {
+  @ParameterizedTest
+  @CsvSource({"west, iso20022, false, false", "east, own, false, false", "east, iso20022, false, true", "west, own, true, true"})
+  void aForgottenAttemptIsRuledOnOnlyWhereEveryFileBanksDirectoryIs(String served, String rail, boolean overrule, boolean recorded) {
+    held.add(new OpenClaim(new SlotId(0, 1), "", 0, 0, OpenClaim.Attention.OVERDUE));
+    fileBanks = List.of("east");
+    servedRail = rail;
+    overruleBank = overrule;
+
+    rule(serving(BankAnswer.NOT_SEEN, served), Settlement.Ending.RELEASED);
+
+    assertThat(settled).hasSize(recorded ? 1 : 0);
+    assertThat(declined).hasSize(recorded ? 0 : 1).allMatch(why -> why.contains("east"));
+  }
+
+  @Test void aSlotIsNotRuledRejectedWhileTheBankHasTheAttemptThatItHolds() {
     hold(RAIL, 1);
     var ruling = new Settlement(held.getFirst().slot(), 0, Settlement.Ending.REJECTED);
     for (BankAnswer answer : List.of(BankAnswer.PENDING, BankAnswer.NOT_SEEN)) {
@@ -240,7 +255,7 @@ class DoubtsTest {
   private World serving(BankAnswer answer, String... names) {
     var banks = new TreeMap<String, ServedBank>();
     for (String name : names) {
-      var desk = new BankDesk(loop, new SlowRail(RAIL, answer));
+      var desk = new BankDesk(loop, new SlowRail(servedRail, answer));
       banks.put(name, new ServedBank(name, new BankKey(GENESIS.fingerprint()), false, desk));
     }
     InvocationHandler unused =
@@ -284,7 +299,7 @@ class DoubtsTest {
                 case "enrol" ->
                     Optional.of(
                         Collections.nCopies(
-                            ((List<?>) given[1]).size(), new Enrolment.Answer(true, List.of())));
+                            ((List<?>) given[1]).size(), new Enrolment.Answer(true, List.of(), List.of(), fileBanks)));
                 case "pending" -> notedPending.addAll((List<?>) given[1]);
                 case "settle" -> settled.addAll(((Settlements) given[1]).all());
                 default -> throw new AssertionError(method);

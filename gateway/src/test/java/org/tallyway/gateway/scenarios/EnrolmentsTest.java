@@ -1,4 +1,8 @@
 package org.tallyway.gateway.scenarios;
+import org.tallyway.runtime.config.Role;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.tallyway.ledgerapi.Enrolment;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -41,7 +45,18 @@ class EnrolmentsTest {
   }
 
   @Test
-  void aBankWaitsForTheSealWhileAnyListedGatewaySaysSo() {
+  void aGatewayLearnsOfAFileBankThatOnlyAnotherServes() {
+    var east = new Enrolment("east", AttemptNumber.railOf(Enrolment.FILE_RAIL), false);
+    side.outside.execute(() -> side.ledgerAs("other", Role.GATEWAY).enrol(0, List.of(east), _ -> {}));
+    side.runFor(Duration.ofSeconds(1));
+
+    CompletableFuture<Optional<List<String>>> unseen =
+        side.on(0, (core, done) -> core.world().enrolments().unseenFileBanks(0, done));
+
+    assertThat(side.clock.await(unseen)).contains(List.of("east"));
+  }
+
+  @Test void aBankWaitsForTheSealWhileAnyListedGatewaySaysSo() {
     side.patientBanks.add("bank-0");
     side.startGateway(0);
     side.patientBanks.remove("bank-0");

@@ -24,7 +24,9 @@ import org.tallyway.spend.AttemptNumber;
  * first rail that enrols with it.
  */
 public final class BankRegister {
-  /** What one gateway says of its banks. */
+  private static final long FILE_RAIL = AttemptNumber.railOf(Enrolment.FILE_RAIL);
+
+/** What one gateway says of its banks. */
   public record Entry(String gateway, List<Enrolment> banks) implements Wire {
     @Override
     public void encode(Encoder out) {
@@ -84,7 +86,8 @@ public final class BankRegister {
   public Enrolment.Answer answer(Enrolment said) {
     Bank bank = Objects.requireNonNull(banks.get(said.bank()));
     return new Enrolment.Answer(
-        bank.rails().contains(said.rail()), List.copyOf(bank.waitingForSeal()));
+        bank.rails().contains(said.rail()), List.copyOf(bank.waitingForSeal()), List.of(),
+ banks.entrySet().stream().filter(each -> each.getValue().rails().contains(FILE_RAIL)).map(Map.Entry::getKey).toList());
   }
 
   void writeTo(Batch batch) {

@@ -1,4 +1,5 @@
 package org.tallyway.gateway.bank.iso;
+import org.tallyway.ledgerapi.Enrolment;
 
 import java.time.Duration;
 import java.time.Instant;
@@ -118,7 +119,7 @@ public final class FileBank implements Bank {
   /** Not the directory's path, which may differ among the gateways that mount it. */
   @Override
   public String rail() {
-    return "iso20022";
+    return Enrolment.FILE_RAIL;
   }
 
   @Override

@@ -32,7 +32,12 @@ public record Enrolment(String bank, long rail, boolean waitsForSeal, long setup
    * @param differing the running gateways that have another setup for the bank
    * @param fileBanks all the banks that any gateway has ever served by files
    */
-  public record Answer(boolean mayUseRail, List<String> waitingForSeal, List<String> differing, List<String> fileBanks) implements Wire {
+  public record Answer(
+      boolean mayUseRail,
+      List<String> waitingForSeal,
+      List<String> differing,
+      List<String> fileBanks)
+      implements Wire {
     public Answer(boolean mayUseRail, List<String> waitingForSeal) {
       this(mayUseRail, waitingForSeal, List.of(), List.of());
     }
@@ -43,12 +48,17 @@ public record Enrolment(String bank, long rail, boolean waitsForSeal, long setup
 
     @Override
     public void encode(Encoder out) {
-      out.bool(mayUseRail).list(waitingForSeal, Encoder::text).list(differing, Encoder::text).list(fileBanks, Encoder::text);
+      out.bool(mayUseRail)
+          .list(waitingForSeal, Encoder::text)
+          .list(differing, Encoder::text)
+          .list(fileBanks, Encoder::text);
     }
 
     static Answer decode(Decoder in) {
       return new Answer(
-          in.bool(), in.list(LedgerWire.MAX_ITEMS, from -> from.text(from.remaining())), in.list(LedgerWire.MAX_ITEMS, from -> from.text(from.remaining())),
+          in.bool(),
+          in.list(LedgerWire.MAX_ITEMS, from -> from.text(from.remaining())),
+          in.list(LedgerWire.MAX_ITEMS, from -> from.text(from.remaining())),
           in.list(LedgerWire.MAX_ITEMS, from -> from.text(from.remaining())));
     }
   }

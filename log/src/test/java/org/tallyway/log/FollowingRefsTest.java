@@ -131,6 +131,19 @@ class FollowingRefsTest {
   }
 
   @Test
+  void noClawBackFollowsAPaymentThatTheLedgerMayHaveAsReturned() {
+    long slot = engine().pay(PAYMENT).issued().slot();
+    rig.gateway.reports.put(slot, PaymentReport.of(PaymentOutcome.RETURNED));
+    rig.gateway.ledgerDown = true;
+
+    assertAwaitsRef(rig.decide(CLAW_BACK));
+    engine().pay(CLAW_BACK);
+    rig.run(5);
+
+    assertThat(shown).containsOnly("pay");
+  }
+
+  @Test
   void aLaterDecisionDoesNotTakeTheIdOfOneThatWaitsForItsRef() {
     List<Decision> list = List.of(CLAW_BACK, decision("claw", Kind.PAY, null));
     rig.clock.await(rig.send(rig.node(1), list)).forEach(FollowingRefsTest::assertAwaitsRef);

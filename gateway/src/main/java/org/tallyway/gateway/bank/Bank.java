@@ -31,6 +31,12 @@ public interface Bank {
     return "";
   }
 
+  /**
+   * Told after each enrolment whether the ledger has this {@link #setup}, and no gateway another.
+   * An adapter that sends by itself sends nothing until it is so.
+   */
+  default void heedAgreement(boolean agreed) {}
+
   /** Whether the rail can carry this kind of decision. Asked before anything is claimed. */
   boolean carries(Kind kind);
 

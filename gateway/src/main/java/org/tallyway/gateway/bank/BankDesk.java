@@ -69,6 +69,8 @@ public final class BankDesk {
   private final Bank bank;
   private String railName = "";
   private long rail;
+  private String setupText = "";
+  private long setup = Enrolment.ANY_SETUP;
   private final BankHealth bankHealth;
   private final Outbound<Outgoing> handOvers;
   private final Conveyor<Enquiry> enquiries;
@@ -102,7 +104,16 @@ public final class BankDesk {
   /** What stands for {@link Bank#setup}. */
   public long setup() {
     String text = bank.setup();
-    return text.isEmpty() ? Enrolment.ANY_SETUP : Sha256.of(text.getBytes(UTF_8)).w0();
+    if (!text.equals(setupText)) {
+      setupText = text;
+      setup = text.isEmpty() ? Enrolment.ANY_SETUP : Sha256.of(text.getBytes(UTF_8)).w0();
+    }
+    return setup;
+  }
+
+  /** See {@link Bank#heedAgreement}. */
+  public void heedAgreement(boolean agreed) {
+    bank.heedAgreement(agreed);
   }
 
   public boolean carries(Kind kind) {

@@ -295,19 +295,25 @@ public final class Inquiries {
   }
 
   /** Nothing says which bank a forgotten attempt was for, so it may lie in any bank's outbox. */
-  private void admitForgotten(Settlement ruling, boolean overruleBank, Runnable record, Consumer<String> declined) {
-    world.enrolments().unseenFileBanks(
-        world.ledger().shardOf(ruling.slot()),
-        unseen -> {
-          if (overruleBank || unseen.filter(List::isEmpty).isPresent()) {
-            admit(List.copyOf(world.banks().values()), ruling, overruleBank, record, declined);
-          } else if (unseen.isEmpty()) {
-            declined.accept("This gateway cannot learn from the ledger which banks take files.");
-          } else {
-            declined.accept("That transfer may be in a file for " + unseen.get().getFirst()
-                + ", whose directory this gateway does not have. Give one gateway every bank that takes files. If no gateway has that directory any more, overrule the bank.");
-          }
-        });
+  private void admitForgotten(
+      Settlement ruling, boolean overruleBank, Runnable record, Consumer<String> declined) {
+    world
+        .enrolments()
+        .unseenFileBanks(
+            world.ledger().shardOf(ruling.slot()),
+            unseen -> {
+              if (overruleBank || unseen.filter(List::isEmpty).isPresent()) {
+                admit(List.copyOf(world.banks().values()), ruling, overruleBank, record, declined);
+              } else if (unseen.isEmpty()) {
+                declined.accept(
+                    "This gateway cannot learn from the ledger which banks take files.");
+              } else {
+                declined.accept(
+                    "That transfer may be in a file for "
+                        + unseen.get().getFirst()
+                        + ", whose directory this gateway does not have. Give one gateway every bank that takes files. If no gateway has that directory any more, overrule the bank.");
+              }
+            });
   }
 
   /** Goes on only if none of these banks' rails objects. */

@@ -1,5 +1,4 @@
 package org.tallyway.gateway.pay;
-import org.tallyway.spend.AttemptNumber;
 
 import java.time.Duration;
 import java.util.ArrayList;
@@ -16,6 +15,7 @@ import org.tallyway.ledgerapi.Enrolment;
 import org.tallyway.ledgerapi.LedgerApi;
 import org.tallyway.ledgerapi.PerShard;
 import org.tallyway.runtime.Loop;
+import org.tallyway.spend.AttemptNumber;
 
 /**
  * Tells each shard how this gateway serves its banks, and keeps the answers. A bank is sent nothing
@@ -29,12 +29,16 @@ public final class Enrolments {
 
   /** What a shard says of one rail. */
   private record Said(
-      long rail, boolean mayUseRail, List<String> waitingForSeal, List<String> differing) {}
+      long rail,
+      long setup,
+      boolean mayUseRail,
+      List<String> waitingForSeal,
+      List<String> differing) {}
 
   private static final class Shard {
     final Map<String, Said> banks = new HashMap<>();
     Optional<List<String>> fileBanks = Optional.empty();
- final List<Consumer<Boolean>> waiting = new ArrayList<>();
+    final List<Consumer<Boolean>> waiting = new ArrayList<>();
   }
 
   private final Loop loop;
@@ -56,9 +60,10 @@ public final class Enrolments {
     loop.execute(this::renewAll);
   }
 
-  /** Whether the shard has answered about the rail that the bank has now. */
+  /** Whether the shard has answered about the rail and the setup that the bank has now. */
   boolean isAnswered(ServedBank bank, int shard) {
-    return said(bank, shard) != null;
+    Said said = said(bank, shard);
+    return said != null && said.setup() == bank.desk().setup();
   }
 
   public boolean mayUse(ServedBank bank, int shard) {
@@ -85,8 +90,15 @@ public final class Enrolments {
 
   /** Asks a shard which banks take files through a directory that this gateway does not have. */
   public void unseenFileBanks(int shard, Consumer<Optional<List<String>>> done) {
-    renew(shard, answered -> done.accept(
-        shards.get(shard).fileBanks.filter(_ -> answered).map(all -> all.stream().filter(name -> !servesByFiles(name)).toList())));
+    renew(
+        shard,
+        answered ->
+            done.accept(
+                shards
+                    .get(shard)
+                    .fileBanks
+                    .filter(_ -> answered)
+                    .map(all -> all.stream().filter(name -> !servesByFiles(name)).toList())));
   }
 
   private boolean servesByFiles(String name) {
@@ -132,15 +144,17 @@ public final class Enrolments {
     Set<String> listed = Set.copyOf(gateways.get());
     for (int i = 0; i < own.size(); i++) {
       Enrolment.Answer answer = answers.get(i);
- shard.fileBanks = Optional.of(answer.fileBanks());
+      shard.fileBanks = Optional.of(answer.fileBanks());
       shard.banks.put(
           own.get(i).bank(),
           new Said(
               own.get(i).rail(),
+              own.get(i).setup(),
               answer.mayUseRail(),
               answer.waitingForSeal().stream().filter(listed::contains).toList(),
               answer.differing().stream().filter(listed::contains).toList()));
     }
+    banks.values().forEach(bank -> bank.desk().heedAgreement(isAgreedOn(bank)));
     concerns =
         banks.values().stream()
             .flatMap(
@@ -150,6 +164,12 @@ public final class Enrolments {
             .flatMap(Optional::stream)
             .distinct()
             .toList();
+  }
+
+  private boolean isAgreedOn(ServedBank bank) {
+    return bank.desk().setup() != Enrolment.ANY_SETUP
+        && IntStream.range(0, ledger.shards()).anyMatch(shard -> isAnswered(bank, shard))
+        && IntStream.range(0, ledger.shards()).noneMatch(shard -> isDisagreedOn(bank, shard));
   }
 
   private static Optional<String> concern(ServedBank bank, @Nullable Said said) {

@@ -67,8 +67,8 @@ class DoubtsTest {
   private String file = Departure.UNNAMED;
   private Optional<String> objection = Optional.empty();
   private List<String> fileBanks = List.of();
- private String servedRail = RAIL;
- private boolean fences;
+  private String servedRail = RAIL;
+  private boolean fences;
   private boolean overruleBank;
 
   @ParameterizedTest
@@ -171,8 +171,14 @@ class DoubtsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"west, iso20022, false, false", "east, own, false, false", "east, iso20022, false, true", "west, own, true, true"})
-  void aForgottenAttemptIsRuledOnOnlyWhereEveryFileBanksDirectoryIs(String served, String rail, boolean overrule, boolean recorded) {
+  @CsvSource({
+    "west, iso20022, false, false",
+    "east, own, false, false",
+    "east, iso20022, false, true",
+    "west, own, true, true"
+  })
+  void aForgottenAttemptIsRuledOnOnlyWhereEveryFileBanksDirectoryIs(
+      String served, String rail, boolean overrule, boolean recorded) {
     held.add(new OpenClaim(new SlotId(0, 1), "", 0, 0, OpenClaim.Attention.OVERDUE));
     fileBanks = List.of("east");
     servedRail = rail;
@@ -184,7 +190,8 @@ class DoubtsTest {
     assertThat(declined).hasSize(recorded ? 0 : 1).allMatch(why -> why.contains("east"));
   }
 
-  @Test void aSlotIsNotRuledRejectedWhileTheBankHasTheAttemptThatItHolds() {
+  @Test
+  void aSlotIsNotRuledRejectedWhileTheBankHasTheAttemptThatItHolds() {
     hold(RAIL, 1);
     var ruling = new Settlement(held.getFirst().slot(), 0, Settlement.Ending.REJECTED);
     for (BankAnswer answer : List.of(BankAnswer.PENDING, BankAnswer.NOT_SEEN)) {
@@ -299,7 +306,8 @@ class DoubtsTest {
                 case "enrol" ->
                     Optional.of(
                         Collections.nCopies(
-                            ((List<?>) given[1]).size(), new Enrolment.Answer(true, List.of(), List.of(), fileBanks)));
+                            ((List<?>) given[1]).size(),
+                            new Enrolment.Answer(true, List.of(), List.of(), fileBanks)));
                 case "pending" -> notedPending.addAll((List<?>) given[1]);
                 case "settle" -> settled.addAll(((Settlements) given[1]).all());
                 default -> throw new AssertionError(method);

@@ -66,6 +66,12 @@ final class BankLine {
   /** For the gateways that start from now on. */
   String setup = "";
 
+  /** What running gateways learn of their setup later. */
+  String lateSetup = "";
+
+  /** What a gateway was last told. */
+  boolean agreed;
+
   private final String rail;
   private final Loop wire;
   private final Books books;
@@ -90,8 +96,13 @@ final class BankLine {
       }
 
       @Override
+      public void heedAgreement(boolean all) {
+        agreed = all;
+      }
+
+      @Override
       public String setup() {
-        return setupAtStart;
+        return setupAtStart + lateSetup;
       }
 
       @Override

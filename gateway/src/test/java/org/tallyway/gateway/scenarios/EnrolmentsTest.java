@@ -1,19 +1,20 @@
 package org.tallyway.gateway.scenarios;
-import org.tallyway.runtime.config.Role;
-import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
-import org.tallyway.ledgerapi.Enrolment;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.tallyway.gateway.pay.ServedBank;
+import org.tallyway.ledgerapi.Enrolment;
 import org.tallyway.protocol.decision.Kind;
 import org.tallyway.protocol.receipt.Receipt;
+import org.tallyway.runtime.config.Role;
 import org.tallyway.sandbox.bank.Books;
 import org.tallyway.spend.AttemptNumber;
 
@@ -47,7 +48,8 @@ class EnrolmentsTest {
   @Test
   void aGatewayLearnsOfAFileBankThatOnlyAnotherServes() {
     var east = new Enrolment("east", AttemptNumber.railOf(Enrolment.FILE_RAIL), false);
-    side.outside.execute(() -> side.ledgerAs("other", Role.GATEWAY).enrol(0, List.of(east), _ -> {}));
+    side.outside.execute(
+        () -> side.ledgerAs("other", Role.GATEWAY).enrol(0, List.of(east), _ -> {}));
     side.runFor(Duration.ofSeconds(1));
 
     CompletableFuture<Optional<List<String>>> unseen =
@@ -56,7 +58,8 @@ class EnrolmentsTest {
     assertThat(side.clock.await(unseen)).contains(List.of("east"));
   }
 
-  @Test void aBankWaitsForTheSealWhileAnyListedGatewaySaysSo() {
+  @Test
+  void aBankWaitsForTheSealWhileAnyListedGatewaySaysSo() {
     side.patientBanks.add("bank-0");
     side.startGateway(0);
     side.patientBanks.remove("bank-0");
@@ -95,11 +98,37 @@ class EnrolmentsTest {
 
     assertThat(List.of(side.pay(0, receipt), side.pay(1, receipt))).containsOnly("retry bank_down");
     assertThat(concerns(0)).singleElement().asString().contains("gateway-1", "directory");
+    assertThat(side.line("bank-0").agreed).isFalse();
     assertThat(side.pay(0, side.issue(Kind.PAY, "bank-1"))).isEqualTo("executed");
 
     side.loopOf(1).crash();
     side.runFor(Duration.ofSeconds(50));
+    assertThat(side.line("bank-0").agreed).isTrue();
     assertThat(side.pay(0, side.issue(Kind.PAY, "bank-0"))).isEqualTo("executed");
+  }
+
+  @Test
+  void aGatewayThatHasJustLearntItsSetupClaimsNothingUntilTheLedgerHasComparedIt() {
+    var other =
+        new Enrolment(
+            "bank-0",
+            Objects.requireNonNull(side.gateway(0).world().banks().get("bank-0")).desk().rail(),
+            false,
+            7);
+    Receipt receipt = side.issue(Kind.PAY, "bank-0");
+    side.listedGateways.add("other");
+    side.outside.execute(
+        () ->
+            IntStream.range(0, PaymentSide.SHARDS)
+                .forEach(
+                    shard ->
+                        side.ledgerAs("other", Role.GATEWAY)
+                            .enrol(shard, List.of(other), _ -> {})));
+    side.runFor(Duration.ofMillis(2500));
+
+    side.line("bank-0").lateSetup = "just mounted";
+
+    assertThat(side.pay(0, receipt)).isEqualTo("retry bank_down");
   }
 
   @Test

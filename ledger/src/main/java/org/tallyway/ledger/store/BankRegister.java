@@ -26,7 +26,7 @@ import org.tallyway.spend.AttemptNumber;
 public final class BankRegister {
   private static final long FILE_RAIL = AttemptNumber.railOf(Enrolment.FILE_RAIL);
 
-/** What one gateway says of its banks. */
+  /** What one gateway says of its banks. */
   public record Entry(String gateway, List<Enrolment> banks) implements Wire {
     @Override
     public void encode(Encoder out) {
@@ -86,8 +86,13 @@ public final class BankRegister {
   public Enrolment.Answer answer(Enrolment said) {
     Bank bank = Objects.requireNonNull(banks.get(said.bank()));
     return new Enrolment.Answer(
-        bank.rails().contains(said.rail()), List.copyOf(bank.waitingForSeal()), List.of(),
- banks.entrySet().stream().filter(each -> each.getValue().rails().contains(FILE_RAIL)).map(Map.Entry::getKey).toList());
+        bank.rails().contains(said.rail()),
+        List.copyOf(bank.waitingForSeal()),
+        List.of(),
+        banks.entrySet().stream()
+            .filter(each -> each.getValue().rails().contains(FILE_RAIL))
+            .map(Map.Entry::getKey)
+            .toList());
   }
 
   void writeTo(Batch batch) {

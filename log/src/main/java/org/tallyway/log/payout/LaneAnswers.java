@@ -58,6 +58,9 @@ final class LaneAnswers {
   /** For a caller that would rather have the book's word than wait long for the ledger's. */
   static final RpcMethod FIND_SOON = RpcMethod.of("log.payouts.findSoon", Role.LOG);
 
+  /** For a caller that acts on "paid", which only the ledger knows not to have come back. */
+  static final RpcMethod FIND_SURE = RpcMethod.of("log.payouts.findSure", Role.LOG);
+
   static final RpcMethod BAR = RpcMethod.of("log.payouts.bar", Role.LOG);
   static final RpcMethod LIST = RpcMethod.of("log.payouts.list", Role.LOG);
   static final RpcMethod EVENTS = RpcMethod.of("log.payouts.events", Role.LOG);
@@ -94,6 +97,7 @@ final class LaneAnswers {
     Loop loop = leaders.loop();
     leaders.serve(FIND, BoundedReads.ofList(loop, ids -> find(ids, FIND)));
     leaders.serve(FIND_SOON, BoundedReads.ofList(loop, ids -> find(ids, FIND_SOON)));
+    leaders.serve(FIND_SURE, BoundedReads.ofList(loop, ids -> find(ids, FIND_SURE)));
     leaders.serve(BAR, BoundedReads.ofList(loop, ids -> find(ids, BAR)));
     leaders.serve(LIST, new BoundedReads(loop, _ -> IN_PAGE, this::list));
     leaders.serve(EVENTS, new BoundedReads(loop, _ -> IN_PAGE, this::events));
@@ -142,7 +146,7 @@ final class LaneAnswers {
       List<IdKey> keys,
       List<OptionalInt> claims,
       RpcMethod method) {
-    Duration patience = method.equals(FIND_SOON) ? BRIEF_PATIENCE : Gateways.QUERY_PATIENCE;
+
     whenCurrent(
         request,
         _ -> true,
@@ -164,7 +168,7 @@ final class LaneAnswers {
                       stored ->
                           withOutcomes(
                               stored,
-                              patience,
+                              method,
                               payouts ->
                                   reply(
                                       request,
@@ -273,7 +277,7 @@ final class LaneAnswers {
           }
           withOutcomes(
               listed.stored(),
-              Gateways.QUERY_PATIENCE,
+              LIST,
               payouts -> {
                 if (!filter.needsPerson()
                     && payouts.stream()
@@ -342,7 +346,7 @@ final class LaneAnswers {
     return receipts.body(slot).map(body -> body.decrypt().id()).orElse("");
   }
 
-  private void withOutcomes(List<Stored> stored, Duration patience, Consumer<List<Payout>> done) {
+  private void withOutcomes(List<Stored> stored, RpcMethod method, Consumer<List<Payout>> done) {
     List<SlotId> slots =
         stored.stream().map(each -> new SlotId(lane.number(), each.slot())).toList();
     world
@@ -350,11 +354,12 @@ final class LaneAnswers {
         .reports(
             world.loop(),
             slots,
-            patience,
+            method.equals(FIND_SOON) ? BRIEF_PATIENCE : Gateways.QUERY_PATIENCE,
             outcomes ->
                 done.accept(
                     IntStream.range(0, stored.size())
-                        .mapToObj(i -> payout(stored.get(i), outcomes.get(i)))
+                        .mapToObj(
+                            i -> payout(stored.get(i), outcomes.get(i), method.equals(FIND_SURE)))
                         .toList()));
   }
 
@@ -368,7 +373,7 @@ final class LaneAnswers {
             || had.remarks().returnedMinor() > report.returnedMinor());
   }
 
-  private Payout payout(Stored stored, PaymentReport heard) {
+  private Payout payout(Stored stored, PaymentReport heard, boolean sure) {
     Optional<Tracked> tracked = stored.tracked();
     PaymentReport fromLedger =
         tracked.filter(had -> hasMoreBack(had, heard)).isPresent() ? PaymentReport.UNKNOWN : heard;
@@ -380,7 +385,9 @@ final class LaneAnswers {
             had ->
                 switch (had.outcome()) {
                   case PAID ->
-                      had.remarks().returnedMinor() == 0 && !Tracked.isFinal(fromLedger.outcome());
+                      had.remarks().returnedMinor() == 0
+                          && !(sure && heard.outcome() == PaymentOutcome.UNKNOWN)
+                          && !Tracked.isFinal(fromLedger.outcome());
                   case REJECTED, CANCELLED -> fromLedger.outcome() == PaymentOutcome.IN_DOUBT;
                   default -> false;
                 });

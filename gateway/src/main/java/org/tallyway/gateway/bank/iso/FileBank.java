@@ -1,5 +1,4 @@
 package org.tallyway.gateway.bank.iso;
-import org.tallyway.ledgerapi.Enrolment;
 
 import java.time.Duration;
 import java.time.Instant;
@@ -19,6 +18,7 @@ import org.tallyway.gateway.bank.BankAnswer;
 import org.tallyway.gateway.bank.BankNews;
 import org.tallyway.gateway.bank.RulingOn;
 import org.tallyway.gateway.bank.Transfer;
+import org.tallyway.ledgerapi.Enrolment;
 import org.tallyway.ledgerapi.Return;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.decision.Kind;
@@ -79,9 +79,12 @@ public final class FileBank implements Bank {
             offLoop(
                 _ -> {
                   long began = loop.nanoTime();
-                  exchange.sendWhatIsDue(
-                      Instant.ofEpochMilli(loop.utcMillis()),
-                      () -> loop.nanoTime() - began < SLICE_NANOS);
+                  // A joined file is paid from this gateway's account, whoever drafted its parts.
+                  if (exchange.isAgreedOn()) {
+                    exchange.sendWhatIsDue(
+                        Instant.ofEpochMilli(loop.utcMillis()),
+                        () -> loop.nanoTime() - began < SLICE_NANOS);
+                  }
                   exchange.collectReports();
                   return true;
                 },
@@ -127,6 +130,11 @@ public final class FileBank implements Bank {
     return exchange.setup();
   }
 
+  @Override
+  public void heedAgreement(boolean agreed) {
+    exchange.heedAgreement(agreed);
+  }
+
   /** A credit transfer can neither freeze money nor take it back. */
   @Override
   public boolean carries(Kind kind) {
@@ -160,7 +168,7 @@ public final class FileBank implements Bank {
 
   @Override
   public boolean holdsBack(Decision decision) {
-    return awaitsFunds() || !exchange.wasUsable();
+    return awaitsFunds() || exchange.setup().isEmpty();
   }
 
   @Override

@@ -61,10 +61,15 @@ public final class FileExchange {
   private final Gathering gathering;
   private final Set<String> warnings = new HashSet<>();
   private final SequencedSet<Attempt> heldBack = new LinkedHashSet<>();
+
+  /** False for the rest of an enquiry once the ledger has been silent. */
+  private boolean namesOldFiles;
+
   private volatile Optional<String> obstacle = Optional.empty();
   private volatile List<String> notes = List.of();
   private volatile List<Path> stuckFiles = List.of();
   private volatile String setup = "";
+  private volatile boolean agreed;
   private volatile boolean awaitsFunds;
   private volatile BankNews news = BankNews.UNHEARD;
 
@@ -118,16 +123,20 @@ public final class FileExchange {
     return found.isEmpty();
   }
 
-  /** Whether it could be used when it was last tried. Any thread may ask. */
-  boolean wasUsable() {
-    return obstacle.isEmpty();
-  }
-
   /**
    * See {@link org.tallyway.gateway.bank.Bank#setup}. As of the last collection, for any thread.
    */
   String setup() {
-    return wasUsable() ? setup : "";
+    return obstacle.isEmpty() ? setup : "";
+  }
+
+  /** Any thread may call. */
+  void heedAgreement(boolean all) {
+    agreed = all;
+  }
+
+  boolean isAgreedOn() {
+    return agreed;
   }
 
   /** The notes that wait for a person, as of the last collection. Any thread may ask. */
@@ -245,6 +254,7 @@ public final class FileExchange {
   }
 
   List<BankAnswer> enquire(List<Attempt> attempts, boolean fence) {
+    namesOldFiles = true;
     boolean readable = isUsable() && (!fence || fenced(attempts));
     Tracing tracing = tracing();
     return attempts.stream()
@@ -331,6 +341,9 @@ public final class FileExchange {
     try {
       Tracing.Trace trace = tracing.of(attempt, fence);
       BankAnswer answer = trace.answer();
+      if (namesOldFiles && trace.files().size() > 1 && answer.word().ending() == null) {
+        namesOldFiles = outbox.nameIfOld(trace.files().getLast());
+      }
       if (answer == BankAnswer.REJECTED) {
         trace.fault().ifPresent(why -> news.rejected(attempt.reference(), why.code(), why.words()));
       }

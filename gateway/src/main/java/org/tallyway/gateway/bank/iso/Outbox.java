@@ -17,6 +17,25 @@ record Outbox(Path folder, Records records, Register register) {
     return expected.keySet().stream().allMatch(attempt -> messageId.equals(names.get(attempt)));
   }
 
+  /**
+   * Has the ledger name a released file that release 0.2.0 joined. Otherwise its parts would seem
+   * never to have left, if a restore put them back.
+   *
+   * @return false if the ledger did not answer
+   */
+  boolean nameIfOld(FileReports joined) throws IOException {
+    String messageId = joined.messageId();
+    if (records.isForLedger(messageId)) {
+      return true;
+    }
+    boolean named =
+        register.nameFirst(joined.contents(), messageId).keySet().containsAll(joined.contents());
+    if (named) {
+      records.markForLedger(messageId);
+    }
+    return named;
+  }
+
   /** For a draft that is booked, and then released. */
   void put(String messageId) throws IOException {
     records.moveDraft(messageId, folder.resolve(messageId + ".xml"));

@@ -50,6 +50,7 @@ final class Records {
   private static final String CONTENTS = "contents";
   private static final String CHECKSUM = "checksum";
   private static final String DISOWNED = "disowned";
+  private static final String FOR_LEDGER = "for-ledger";
   private static final String RULINGS = "rulings";
 
   /** Attempts share a folder if their slots differ only in this many last digits. */
@@ -77,9 +78,19 @@ final class Records {
             .map(credit -> nameOf(credit.attempt()))
             .collect(Collectors.joining("\n"))
             .getBytes(UTF_8));
+    markForLedger(messageId);
     Marks.write(draftOf(messageId), xml);
     Marks.sync(folder.getParent());
     return messageId;
+  }
+
+  /** Notes that the ledger has a file's name if it is released. Losing this only costs a call. */
+  void markForLedger(String messageId) throws IOException {
+    Files.write(folderOf(messageId).resolve(FOR_LEDGER), new byte[0]);
+  }
+
+  boolean isForLedger(String messageId) throws IOException {
+    return Folders.has(folderOf(messageId).resolve(FOR_LEDGER));
   }
 
   /** Shows that a draft's gateway is still at work on it. */

@@ -92,7 +92,7 @@ public final class StripeAccount {
   }
 
   private static boolean isLasting(Response response) {
-    return response.status() < 500 && response.status() != 429;
+    return response.status() < 500 && response.status() != 429 && response.status() != 408;
   }
 
   private static Optional<String> accountIn(Response response) {

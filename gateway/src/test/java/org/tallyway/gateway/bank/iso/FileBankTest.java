@@ -61,4 +61,25 @@ class FileBankTest {
         .hasSize(3)
         .endsWith(BankAnswer.NOT_EXECUTED);
   }
+
+  @Test
+  void aStartingGatewayClaimsNothingUntilItKnowsItsSetupAndJoinsNothingUntilThatIsAgreed(
+      @TempDir Path directory) throws IOException {
+    var site = new BankSite(directory, new PaperRegister());
+    site.handOver(site.gateway(10), 1);
+    site.now = site.now.plusSeconds(1);
+    var clock = new SimulatedClock();
+    var bank = new FileBank("east", clock.newLoop(), Runnable::run, site.gateway(10));
+    Decision decision = BankSite.transfer(BankSite.attempt(2)).decision();
+    assertThat(bank.holdsBack(decision)).isTrue();
+
+    bank.startRounds();
+    clock.runFor(Duration.ofSeconds(2));
+    assertThat(bank.holdsBack(decision)).isFalse();
+    assertThat(site.fetch()).isEmpty();
+
+    bank.heedAgreement(true);
+    clock.runFor(Duration.ofSeconds(2));
+    assertThat(site.fetch()).hasSize(1);
+  }
 }

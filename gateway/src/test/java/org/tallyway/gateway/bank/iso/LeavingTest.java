@@ -146,6 +146,21 @@ class LeavingTest {
     assertThat(ask(gateway, 1)).containsOnly(NOT_SEEN);
   }
 
+  @Test
+  void aRestoredShareDoesNotSendAgainWhatLeftBeforeTheLedgerNamedFiles() throws IOException {
+    site.handOver(gateway, 1);
+    site.copyTo(home.resolve("backup"));
+    site.roundAfter(1, gateway);
+    Files.deleteIfExists(site.folderOf(site.fetch().getFirst()).resolve("for-ledger"));
+    ledger.forgetName(attempt(1));
+    assertThat(ask(site.gateway(10), 1)).containsOnly(PENDING);
+
+    site.restoreFrom(home.resolve("backup"));
+    site.roundAfter(20, site.gateway(10));
+
+    assertThat(site.fetch()).isEmpty();
+  }
+
   /** Expected to fail: the transport reads the outbox with no gateway in between. */
   @Test
   void aRestoredOutboxIsNotSentAgain() throws IOException {

@@ -23,6 +23,10 @@ final class PaperRegister implements Register {
     names.put(attempt, Departure.NEVER);
   }
 
+  synchronized void forgetName(Attempt attempt) {
+    names.remove(attempt);
+  }
+
   synchronized void spend(Attempt attempt) {
     names.put(attempt, Departure.SPENT);
   }

@@ -6,6 +6,8 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tallyway.runtime.http.HttpResult;
 import org.tallyway.runtime.http.Response;
 import org.tallyway.runtime.json.Json;
@@ -42,10 +44,11 @@ class StripeAccountTest {
     assertThat(railWith("three")).isNotEmpty().isNotEqualTo(old);
   }
 
-  @Test
-  void aNewKeyIsNotUsedUntilStripeHasAnsweredAboutIt() {
+  @ParameterizedTest
+  @ValueSource(ints = {408, 429, 503})
+  void aNewKeyIsNotUsedUntilStripeHasAnsweredAboutIt(int passing) {
     String old = railWith("one");
-    status = 503;
+    status = passing;
 
     assertThat(railWith("two")).isEqualTo(old);
     assertThat(account.key()).isEqualTo("one");

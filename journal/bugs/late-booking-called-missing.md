@@ -24,6 +24,14 @@ key opens it, so the ledger's format is unchanged.
 A new finding. A late payment is still `missing` if nothing on the statement shows the delay, and a ruled payment that a
 statement lacks is not missed.
 
+## Still open
+
+Take two payments of one day, and a statement of that day that lists only the first. If the bank has lost the second,
+the manual promises `missing` and exit 1. If it books it tomorrow, the statement, the log and the ledger are just the
+same. No rule on those can be right in both cases. Calling every such payment undecided would hide each lost one, since
+the next day's statement does not expect it. A fix needs the next statement: reconciling both days as one file is right.
+`ReconciliationTest.aPaymentIsNotMissingIfItsBankBooksOnlyThatOneADayLate` is expected to fail.
+
 ## Test
 
 `ReconciliationTest.whatABankThatBooksADayLateHasNotBookedYetIsNotMissing`,

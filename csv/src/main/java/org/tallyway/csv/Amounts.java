@@ -7,6 +7,7 @@ import java.math.BigDecimal;
 import java.util.Currency;
 import java.util.EnumMap;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
@@ -32,6 +33,7 @@ public final class Amounts {
 
   private static final Pattern MINUS =
       Pattern.compile("[-\u2212\u2013](.*)|(.*)[-\u2212\u2013]|\\((.*)\\)");
+  private static final Pattern SIGNS = Pattern.compile("[-+()\u2212\u2013\\p{Sc}]");
   private static final Map<DecimalMark, Pattern> FORMS =
       Map.of(
           DecimalMark.POINT, form(DecimalMark.POINT), DecimalMark.COMMA, form(DecimalMark.COMMA));
@@ -57,6 +59,30 @@ public final class Amounts {
   public static boolean isNegative(String cell) {
     Matcher parts = PARTS.matcher(Cells.word(cell));
     return cell.length() <= MAX_CHARS && parts.matches() && MINUS.matcher(around(parts)).matches();
+  }
+
+  /** Whether a cell is a number, with no word beside it but a currency's. */
+  public static boolean isNumber(String cell) {
+    return !values(cell).isEmpty();
+  }
+
+  /** The number in a cell, if it has just one reading. */
+  public static Optional<BigDecimal> number(String cell) {
+    List<BigDecimal> values = values(cell);
+    return values.size() == 1
+        ? Optional.of(isNegative(cell) ? values.getFirst().negate() : values.getFirst())
+        : Optional.empty();
+  }
+
+  private static List<BigDecimal> values(String cell) {
+    Matcher parts = PARTS.matcher(cell.length() <= MAX_CHARS ? Cells.word(cell) : "");
+    if (!parts.matches()) {
+      return List.of();
+    }
+    String unit = SIGNS.matcher(around(parts)).replaceAll("");
+    return unit.isEmpty() || Cells.isCurrency(unit)
+        ? readings(parts.group(2)).values().stream().distinct().toList()
+        : List.of();
   }
 
   public static boolean hasPlus(String cell) {

@@ -1,8 +1,11 @@
 package org.tallyway.csv;
 
 import java.text.Normalizer;
+import java.util.Currency;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.tallyway.protocol.wire.InvalidException;
 
 /** What typing and spreadsheets do to a cell's text. */
@@ -13,7 +16,17 @@ public final class Cells {
   private static final Pattern FORMULA_ERROR = Pattern.compile("#(N/A|[A-Z/0]+[!?])");
   private static final Pattern KEPT_AS_TEXT = Pattern.compile("'(.*)|=\"(.*)\"");
 
+  private static final Set<String> CURRENCIES =
+      Currency.getAvailableCurrencies().stream()
+          .map(Currency::getCurrencyCode)
+          .collect(Collectors.toSet());
+
   private Cells() {}
+
+  /** Whether a cell is a currency's code, in capitals. */
+  public static boolean isCurrency(String cell) {
+    return CURRENCIES.contains(word(cell));
+  }
 
   /** A keyword or number, with wide letters and no-break spaces made plain, and no padding. */
   public static String word(String cell) {

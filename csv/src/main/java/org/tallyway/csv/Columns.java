@@ -6,6 +6,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** The columns that a kind of table may have. */
 public interface Columns {
@@ -47,5 +49,22 @@ public interface Columns {
   default boolean isData(String line, long filled, long headings) {
     return filled >= Math.max(FEWEST, headings * 2 / 3)
         && line.chars().anyMatch(Character::isDigit);
+  }
+
+  /** Whether cells above the header are a row by what they hold, however few are filled. */
+  boolean isRow(List<String> headings, List<String> cells);
+
+  /** Whether a line within a quoted cell has values, as a row would, and is not just prose. */
+  boolean holdsValues(List<String> headings, List<String> cells);
+
+  /** The cells that stand under the headings of these columns. */
+  default Stream<String> under(List<String> headings, List<String> cells, List<String> columns) {
+    return IntStream.range(0, Math.min(headings.size(), cells.size()))
+        .filter(place -> named(headings.get(place)).filter(columns::contains).isPresent())
+        .mapToObj(cells::get);
+  }
+
+  static long filled(List<String> cells) {
+    return cells.stream().filter(cell -> !cell.isBlank()).count();
   }
 }

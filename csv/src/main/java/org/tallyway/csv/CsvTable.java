@@ -17,8 +17,9 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.regex.Pattern;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.commons.csv.CSVException;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
@@ -92,6 +93,10 @@ public final class CsvTable implements AutoCloseable {
     return places.getOrDefault(column, List.of());
   }
 
+  public int width() {
+    return headings.size();
+  }
+
   public String headingAt(int place) {
     return place < headings.size() ? headings.get(place) : "";
   }
@@ -113,6 +118,25 @@ public final class CsvTable implements AutoCloseable {
   }
 
   /**
+   * Whether another table's header has run into the row, as it does when files are joined and the
+   * first lacks its last line break.
+   *
+   * @param fewest how many headings to expect after the first, which is lost in the row's last cell
+   * @param fit what else must hold of them
+   */
+  public boolean endsWithHeader(int fewest, Predicate<List<String>> fit) {
+    List<String> surplus = cells.subList(Math.min(headings.size(), cells.size()), cells.size());
+    // A header with another separator stays within the last cell.
+    Stream<List<String>> within =
+        Layout.splits(cells.getLast())
+            .map(parts -> parts.subList(1, parts.size()))
+            .filter(parts -> columns.known(parts).size() >= fewest);
+    return Stream.concat(Stream.of(surplus), within)
+        .filter(parts -> Columns.filled(parts) >= fewest)
+        .anyMatch(parts -> parts.stream().noneMatch(Amounts::isNumber) && fit.test(parts));
+  }
+
+  /**
    * Refuses the file if the row's lines look like several rows. Two stray quotation marks make one
    * cell of all that stands between them.
    *
@@ -127,15 +151,14 @@ public final class CsvTable implements AutoCloseable {
     if (rows > (isAligned() || differsByLastSeparator() ? 1 : 0)) {
       throw new UnusableFileException(
           "the row at line " + line + " has a quoted cell that seems to hold other rows",
-          "Look for a stray quotation mark there. Put quotation marks around the whole cell, and double any inside it.");
+          "Look for a stray quotation mark there. If the cell is as you mean it, take out its line breaks.");
     }
   }
 
   private boolean isRow(String text, int fewestCells) {
-    List<String> parts = List.of(text.split(Pattern.quote(separator()), -1));
-    return text.chars().anyMatch(Character::isDigit)
-        && (parts.size() >= headings.size()
-            || parts.stream().filter(part -> !part.isBlank()).count() >= fewestCells);
+    List<String> parts = Layout.split(text, separator());
+    return (parts.size() >= headings.size() || Columns.filled(parts) >= fewestCells)
+        && columns.holdsValues(headings, parts);
   }
 
   private String separator() {

@@ -1,5 +1,7 @@
 package org.tallyway.csv;
 
+import static org.tallyway.csv.Columns.filled;
+
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -7,6 +9,7 @@ import java.util.Optional;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
@@ -24,6 +27,7 @@ record Layout(CSVFormat format, int offset, long line) {
   /** How far down the header may be. */
   static final int HEAD_CHARS = 64 << 10;
 
+  private static final int MAX_ROW_LINES = 100;
   private static final List<Character> SEPARATORS = List.of(',', ';', '\t', '|');
   private static final Pattern LINE = Pattern.compile("[^\\r\\n]*+(\\r\\n|\\r|\\n|$)");
   private static final Pattern VALUE = Pattern.compile("[0-9]{4}|[0-9][.,][0-9]");
@@ -45,8 +49,8 @@ record Layout(CSVFormat format, int offset, long line) {
     for (int at = 0; at < lines.size(); at++) {
       Optional<CSVFormat> format = headerFormat(lines.get(at), columns);
       if (format.isPresent() && !headsSummary(lines, at, format.get(), columns)) {
-        long named = filled(cells(lines.get(at), format.get()));
-        refuseData(lines.subList(0, at), format.get(), named, columns);
+        List<String> header = cells(lines.get(at), format.get());
+        refuseData(lines.subList(0, at), format.get(), header, columns);
         return new Layout(format.get(), found.get(at).start(), at + 1L);
       }
     }
@@ -130,18 +134,22 @@ record Layout(CSVFormat format, int offset, long line) {
 
   /** Sorting a sheet with its header moves rows above it. They must not pass for a title. */
   private static void refuseData(
-      List<String> above, CSVFormat format, long named, Columns columns) {
+      List<String> above, CSVFormat format, List<String> header, Columns columns) {
     List<String> headings = List.of();
     for (int i = 0; i < above.size(); i++) {
       String line = above.get(i);
-      List<String> cells = cells(line, format);
+      List<String> cells = rowAt(above, i, format);
       boolean otherRow = !headings.isEmpty() && columns.mayBeInOtherTable(headings, cells);
       if (filled(cells) <= 1) {
         headings = List.of();
       } else if (!VALUE.matcher(line).find()) {
         headings = columns.known(cells).isEmpty() ? List.of() : cells;
       }
-      if (!otherRow && columns.isData(line, filled(cells), named)) {
+      boolean data =
+          columns.isData(line, filled(cells), filled(header))
+              || columns.isRow(header, cells)
+              || splits(line).anyMatch(parts -> columns.isRow(header, parts));
+      if (data && !otherRow) {
         throw new UnusableFileException(
             "line " + (i + 1) + " looks like data, and stands above the header",
             "Move it below the header, or delete it.");
@@ -149,8 +157,27 @@ record Layout(CSVFormat format, int offset, long line) {
     }
   }
 
-  private static long filled(List<String> cells) {
-    return cells.stream().filter(cell -> !cell.isBlank()).count();
+  /** A quoted cell may run on into the next lines, or never end. */
+  private static List<String> rowAt(List<String> lines, int at, CSVFormat format) {
+    List<String> cells = cells(lines.get(at), format);
+    if (cells.isEmpty()) {
+      cells =
+          cells(
+              String.join("", lines.subList(at, Math.min(at + MAX_ROW_LINES, lines.size()))),
+              format);
+    }
+    return cells.isEmpty() ? split(lines.get(at), format.getDelimiterString()) : cells;
+  }
+
+  /** A line's parts at each usual separator that it has, whatever its quoting. */
+  static Stream<List<String>> splits(String line) {
+    return SEPARATORS.stream()
+        .filter(separator -> line.indexOf(separator) >= 0)
+        .map(separator -> split(line, separator.toString()));
+  }
+
+  static List<String> split(String line, String separator) {
+    return List.of(line.replace("\"", "").split(Pattern.quote(separator), -1));
   }
 
   private static List<String> cells(String line, CSVFormat format) {

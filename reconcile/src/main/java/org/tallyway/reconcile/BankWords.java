@@ -14,9 +14,9 @@ public final class BankWords {
       words(
           "book booked complete completed executed paid settled success successful succeeded processed posted cleared done ok acsc accc gebucht ausgeführt geboekt uitgevoerd comptabilisé exécuté ejecutado eseguito");
 
-  private static final Set<String> NOT_BOOKED =
-      words(
-          "pending pdng info futr scheduled rejected rjct declined failed cancelled canceled vorgemerkt");
+  private static final Set<String> WAITING = words("pending pdng info futr scheduled vorgemerkt");
+  private static final Set<String> FAILED =
+      words("rejected rjct declined failed cancelled canceled");
 
   private static final Set<String> DEBIT = words("d dr db dbit debit débit out outgoing s soll af");
   private static final Set<String> CREDIT =
@@ -66,7 +66,11 @@ public final class BankWords {
   }
 
   static boolean meanNotBooked(String status) {
-    return NOT_BOOKED.contains(Columns.key(status));
+    return WAITING.contains(Columns.key(status)) || meanFailed(status);
+  }
+
+  static boolean meanFailed(String status) {
+    return FAILED.contains(Columns.key(status));
   }
 
   /** Whether a cell is empty, or says no or zero. */

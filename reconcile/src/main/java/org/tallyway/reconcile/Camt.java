@@ -41,6 +41,7 @@ final class Camt {
   private final Consumer<Booking> bookings;
   private final CamtDates dates = new CamtDates();
   private boolean hasStatement;
+  private boolean wholeDays;
   private String ownAccount = "";
   private CamtFacts entry = new CamtFacts();
   private CamtFacts detail = new CamtFacts();
@@ -83,7 +84,7 @@ final class Camt {
               + Terminal.printable(String.valueOf(unreadable.getMessage())),
           "Give a camt.052, camt.053 or camt.054 as the bank sent it, or a CSV file.");
     }
-    return statement.dates.coverage();
+    return statement.dates.coverage(statement.wholeDays);
   }
 
   private void take(XmlWalk.Element element) {
@@ -93,6 +94,7 @@ final class Camt {
       return;
     }
     hasStatement = true;
+    wholeDays = statement.group().endsWith("/Stmt");
     String path = element.path().substring(statement.end());
     if (!NOT_BOOKED.contains(status)) {
       dates.take(path, element.text());

@@ -19,6 +19,9 @@ final class CamtDates {
   private Optional<Period> dated = Optional.empty();
   private Optional<Period> made = Optional.empty();
 
+  /** As {@link #dated}, without an opening balance's day, which may be the last statement's. */
+  private Optional<Period> booked = Optional.empty();
+
   // The rest are of the statement in hand.
   private String start = "";
   private @Nullable Period named;
@@ -46,8 +49,13 @@ final class CamtDates {
     }
   }
 
-  Coverage coverage() {
-    return new Coverage(stated, dated, made, Optional.empty());
+  /**
+   * @param wholeDays whether it is a statement. A report or notification may cover part of a day.
+   */
+  Coverage coverage(boolean wholeDays) {
+    Optional<Period> days = booked.or(() -> made).or(() -> Optional.of(Period.ALWAYS));
+    Optional<Period> listed = stated.or(() -> days.filter(_ -> wholeDays));
+    return new Coverage(stated, dated, listed, made, Optional.empty());
   }
 
   /** Banks write the last second that is covered, or the midnight after it, or one time twice. */
@@ -74,7 +82,8 @@ final class CamtDates {
       }
       // Many banks date a day's opening balance the evening before.
       if (named == null && opened != null && opened.plusDays(1).isBefore(date)) {
-        cover(opened);
+        dated = with(dated, day(opened));
+        booked = with(booked, day(opened.plusDays(1)));
       }
     }
   }
@@ -83,6 +92,7 @@ final class CamtDates {
     Period day = day(date);
     if (named == null) {
       dated = with(dated, day);
+      booked = with(booked, day);
     } else if (!named.overlaps(day)) {
       named = named.spanning(day);
     }

@@ -5,12 +5,14 @@ import static org.tallyway.protocol.wire.InvalidException.require;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.csv.Amounts;
+import org.tallyway.csv.Columns;
 import org.tallyway.csv.DecimalMark;
 import org.tallyway.protocol.wire.InvalidException;
 import org.tallyway.reconcile.Booking.Movement;
@@ -83,6 +85,11 @@ final class CamtFacts {
   private boolean reversal;
 
   private boolean undoesRepeat;
+
+  /** Whether its entry is of more transfers than this one. */
+  private boolean partOfEntry;
+
+  private String endToEndId = "";
   private String creditor = "";
   private String debtor = "";
   private String lastWordsPath = "";
@@ -90,7 +97,9 @@ final class CamtFacts {
   void take(String path, XmlWalk.Element element) {
     String text = element.text();
     var amount = new Amount(text, element.attributes().getOrDefault("Ccy", ""));
+    endToEndId = path.equals("Refs/EndToEndId") ? text : endToEndId;
     switch (path) {
+      case "NtryDtls/Btch/NbOfTxs" -> partOfEntry |= !text.equals("1");
       case "Amt" -> booked = amount;
       case "AmtDtls/TxAmt/Amt" -> {
         booked = booked == null ? amount : booked;
@@ -153,6 +162,7 @@ final class CamtFacts {
     if (booked != null) {
       stated.add(booked);
     }
+    partOfEntry = entry.partOfEntry || isLess(booked, entry.booked);
     stated.addAll(entry.stated);
     booked = entry.booked;
     instructed = instructed == null ? entry.instructed : instructed;
@@ -166,6 +176,14 @@ final class CamtFacts {
       allCharges = entry.allCharges;
       chargesAreIncluded = entry.chargesAreIncluded;
     }
+  }
+
+  private static boolean isLess(@Nullable Amount part, @Nullable Amount whole) {
+    return part != null
+        && whole != null
+        && part.in(whole.currency())
+            .flatMap(minor -> whole.in(whole.currency()).filter(all -> minor.compareTo(all) < 0))
+            .isPresent();
   }
 
   private void takeCodesOf(CamtFacts entry) {
@@ -195,15 +213,32 @@ final class CamtFacts {
     }
     if (codedAsFee
         || isExchanged()
+        || partOfEntry
         || undoesRepeat
         || BankWords.tellOfRepeat(words)
         || (!codedAsReturn && BankWords.tellOfFee(words))) {
       return Booking.Flow.UNSURE;
     }
-    if (!sentBack || reversal) {
+    if (!sentBack || reversal || mayBeOtherTransfer()) {
       return Booking.Flow.IN;
     }
     return undeliverable ? Booking.Flow.UNDELIVERABLE : Booking.Flow.RETURNED;
+  }
+
+  /** Free text may mention a payment that the return is not of. */
+  private boolean mayBeOtherTransfer() {
+    boolean otherId =
+        !endToEndId.isEmpty()
+            && !Columns.key(endToEndId).equals("notprovided")
+            && !StatementColumns.holdsReference(endToEndId);
+    return otherId
+        || Mentions.ANY_REFERENCE
+                .matcher(words)
+                .results()
+                .map(found -> found.group().toUpperCase(Locale.ROOT))
+                .distinct()
+                .count()
+            > 1;
   }
 
   /** A credit's instructed amount is the original order's, and does not show how much came back. */

@@ -8,12 +8,14 @@ import java.util.Optional;
  *
  * @param stated the period that it names
  * @param dated the days of its entries and balances
+ * @param listed the time for which it surely lists every booking
  * @param made the day on which it was written
  * @param unclear why its dates do not show its days, if they do not
  */
 public record Coverage(
     Optional<Period> stated,
     Optional<Period> dated,
+    Optional<Period> listed,
     Optional<Period> made,
     Optional<String> unclear) {
   /** A weekend and two holidays. */

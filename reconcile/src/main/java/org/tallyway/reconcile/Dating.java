@@ -10,6 +10,10 @@ public interface Dating {
     return given(Optional.empty()).stated();
   }
 
+  default Optional<Period> listed() {
+    return given(Optional.empty()).listed();
+  }
+
   /**
    * @param sealed the days on which the statement's payments were sealed
    */

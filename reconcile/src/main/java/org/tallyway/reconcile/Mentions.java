@@ -12,6 +12,9 @@ import org.tallyway.protocol.wire.Decoder;
 
 /** Finds this deployment's references in a bank's text, which may break a line anywhere. */
 final class Mentions {
+  /** Of any deployment, and unbroken. */
+  static final Pattern ANY_REFERENCE = Pattern.compile("(?i)TW[0-9A-F]{6}-[0-9]+-[0-9]+");
+
   private static final Pattern DASH = Pattern.compile("[\\p{Pd}\\u2212]");
   private static final Pattern GAP = Pattern.compile("\\s+");
 

@@ -57,13 +57,16 @@ final class MoneyBack {
   /**
    * Whether the bank itself says that this payment came back. Without its one debit in sight, the
    * credit may undo a repeat from another statement, unless its reason would stop both transfers.
+   *
+   * @param seesFirstDebit whether the statement lists all that was booked from the payment's seal
+   *     on, so that a sole debit is no repeat
    */
-  boolean isBanksWord() {
+  boolean isBanksWord(boolean seesFirstDebit) {
     return credits == 1
         && debits <= 1
         && strayDebits.signum() == 0
         && (lastCredit == Booking.Flow.UNDELIVERABLE
-            || (lastCredit == Booking.Flow.RETURNED && debits == 1));
+            || (lastCredit == Booking.Flow.RETURNED && debits == 1 && seesFirstDebit));
   }
 
   /**

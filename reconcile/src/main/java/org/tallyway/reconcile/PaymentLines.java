@@ -107,8 +107,12 @@ final class PaymentLines {
     }
   }
 
-  /** Call it after the last line. Gives what came back, if that is sure and new to the ledger. */
-  Optional<Return.Extent> finish() {
+  /**
+   * Call it after the last line. Gives what came back, if that is sure and new to the ledger.
+   *
+   * @param listed the time for which the statement surely lists every booking
+   */
+  Optional<Return.Extent> finish(Optional<Period> listed, StrayDebits strays) {
     if (decision == null || back == null) {
       return Optional.empty();
     }
@@ -124,7 +128,11 @@ final class PaymentLines {
           Finding.Type.ALTERED,
           "as money coming back, but its amount or direction does not show a return, so nothing is recorded");
     } else if (sure.isPresent()) {
-      return judge(decision, sure.getAsLong(), recorded, back.isBanksWord());
+      boolean seesFirstDebit =
+          listed.flatMap(time -> sealedAt().filter(time::contains)).isPresent();
+      boolean banksWord =
+          back.isBanksWord(seesFirstDebit) && !strays.castDoubtOn(credits.getFirst(), decision);
+      return judge(decision, sure.getAsLong(), recorded, banksWord);
     } else {
       matched++;
     }

@@ -42,6 +42,8 @@ public final class Reconciliation {
   /** Credits with no reference, by amount and account, until they are seen to mirror no payment. */
   private final Map<String, Booking> credits = new LinkedHashMap<>();
 
+  private final StrayDebits strays = new StrayDebits();
+
   private @Nullable PaymentLines current;
 
   public Reconciliation(
@@ -56,6 +58,9 @@ public final class Reconciliation {
 
   public void add(Booking booking) {
     List<SlotId> slots = mentions.in(booking.text()).stream().filter(this::isInALane).toList();
+    if (slots.isEmpty() && booking.movement() != Booking.Movement.FEE) {
+      strays.add(booking);
+    }
     if (booking.movement() == Booking.Movement.FEE) {
       String reference = slots.isEmpty() ? null : slots.getFirst().reference(genesis);
       String detail = booking.describe() + " is the bank's fee";
@@ -110,12 +115,13 @@ public final class Reconciliation {
    * Checks all that was added, and gives the days on which its payments were sealed.
    *
    * @param period as far as the statement or its reader has named one
+   * @param listed as {@link Coverage#listed}
    */
-  public Optional<Period> checkBookings(Period period) {
+  public Optional<Period> checkBookings(Period period, Optional<Period> listed) {
     bookings.forEach(
         (slot, booking) -> {
           if (current == null || !current.slot().equals(slot)) {
-            finishPayment();
+            finishPayment(listed);
             current = linesOf(slot, period, findings);
           }
           current.add(booking);
@@ -123,7 +129,7 @@ public final class Reconciliation {
             lookForReturnOf(booking);
           }
         });
-    finishPayment();
+    finishPayment(listed);
     credits.values().forEach(credit -> unreferenced(Finding.Type.CREDIT, credit, "has"));
     return days.or(() -> daysOfReturns);
   }
@@ -132,12 +138,14 @@ public final class Reconciliation {
     return new PaymentLines(slot, slot.reference(genesis), books, opener, period, sink);
   }
 
-  private void finishPayment() {
+  private void finishPayment(Optional<Period> listed) {
     PaymentLines payment = current;
     if (payment == null) {
       return;
     }
-    payment.finish().ifPresent(back -> returns.add(new Return(payment.slot(), back, "")));
+    payment
+        .finish(listed, strays)
+        .ifPresent(back -> returns.add(new Return(payment.slot(), back, "")));
     matched += payment.matched();
     Optional<Period> day = payment.sealedAt().map(Period::dayOf);
     if (payment.hasTransfer()) {

@@ -1,6 +1,5 @@
 package org.tallyway.reconcile;
 
-import java.util.Currency;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -9,8 +8,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.tallyway.csv.Amounts;
 import org.tallyway.csv.Cells;
 import org.tallyway.csv.Columns;
 
@@ -70,10 +69,10 @@ final class StatementColumns implements Columns {
   private static final Pattern UNIT =
       Pattern.compile("(?i)(?<![a-z])(?:in[ _])?([a-z]{3}|\\p{Sc})(?![a-z])");
 
-  private static final Set<String> CODES =
-      Currency.getAvailableCurrencies().stream()
-          .map(Currency::getCurrencyCode)
-          .collect(Collectors.toSet());
+  /** Not as in "Mandate" or "Update". */
+  private static final Pattern WORD_DATE = Pattern.compile("(?<!\\p{L})(?i:date)|Date");
+
+  private static final Pattern DECIMALS = Pattern.compile("[.,][0-9]");
 
   @Override
   public Optional<String> named(String heading) {
@@ -140,6 +139,31 @@ final class StatementColumns implements Columns {
             && !BankWords.tellOfBalance(line));
   }
 
+  /** An account's number may stand in the amount's place, and so may a balance. */
+  @Override
+  public boolean isRow(List<String> headings, List<String> cells) {
+    long filled = Columns.filled(cells);
+    boolean asWide = filled >= FEWEST && cells.size() >= Columns.filled(headings);
+    boolean nearlyFull = filled >= Columns.filled(headings) - 1;
+    return cells.stream().noneMatch(BankWords::tellOfBalance)
+        && under(headings, cells, AMOUNTS)
+            .filter(Amounts::isNumber)
+            .anyMatch(
+                amount ->
+                    Amounts.isNegative(amount) || (asWide && (nearlyFull || isMoney(amount))));
+  }
+
+  @Override
+  public boolean holdsValues(List<String> headings, List<String> cells) {
+    return under(headings, cells, AMOUNTS).anyMatch(Amounts::isNumber)
+        || cells.stream().anyMatch(StatementColumns::isMoney);
+  }
+
+  /** A number that is written as no count, code or account is. */
+  private static boolean isMoney(String cell) {
+    return Amounts.isNumber(cell) && (Amounts.isNegative(cell) || DECIMALS.matcher(cell).find());
+  }
+
   @Override
   public String example() {
     return "reference,amount,currency,account";
@@ -150,8 +174,9 @@ final class StatementColumns implements Columns {
     return OF_STATUS.matcher(Columns.key(heading)).matches();
   }
 
-  static boolean isCurrency(String cell) {
-    return CODES.contains(Cells.word(cell));
+  /** Whether the heading of a {@link #DATE} column says so in a word of its own. */
+  static boolean surelyNamesDate(String heading) {
+    return DATE.equals(BY_KEY.get(Columns.key(heading))) || WORD_DATE.matcher(heading).find();
   }
 
   static boolean holdsReference(String text) {
@@ -162,7 +187,7 @@ final class StatementColumns implements Columns {
   static Optional<String> currencyIn(String heading) {
     return unitIn(heading)
         .map(unit -> unit.group(1).toUpperCase(Locale.ROOT).replace("€", "EUR"))
-        .filter(CODES::contains);
+        .filter(Cells::isCurrency);
   }
 
   private static Optional<MatchResult> unitIn(String heading) {
@@ -171,7 +196,7 @@ final class StatementColumns implements Columns {
         .filter(
             unit ->
                 unit.group(1).length() == 1
-                    || CODES.contains(unit.group(1).toUpperCase(Locale.ROOT)))
+                    || Cells.isCurrency(unit.group(1).toUpperCase(Locale.ROOT)))
         .findFirst();
   }
 

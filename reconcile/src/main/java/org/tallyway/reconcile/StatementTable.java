@@ -26,6 +26,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.EnumMap;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
@@ -56,10 +57,15 @@ public final class StatementTable {
 
   /** The columns whose cells say nothing of the direction, unless by a sign. */
   private static final List<String> EXPLAINED =
-      Stream.concat(AMOUNTS.stream(), Stream.of(FEE, CURRENCY, ACCOUNT, COUNTERPARTY, BANK, DATE))
+      Stream.concat(AMOUNTS.stream(), Stream.of(FEE, CURRENCY, ACCOUNT, COUNTERPARTY, BANK))
           .toList();
 
-  private static final Pattern ONLY_REFERENCE = Pattern.compile("(?i)TW[0-9A-F]{6}-[0-9]+-[0-9]+");
+  /** A time of day, or a number that is too long to be a code. */
+  private static final Pattern TIME_OR_SERIAL =
+      Pattern.compile("(?i)[0-9]{1,2}:[0-9]{2}[0-9:.]*( ?[AP]M)?|[0-9]{5,}");
+
+  private static final Pattern BIC_HEADING = Pattern.compile("(?i)\\b(bic|swift)\\b");
+  private static final Pattern BIC = Pattern.compile("[A-Z]{6}[A-Z0-9]{2}([A-Z0-9]{3})?");
 
   /**
    * What the command line says of the statement.
@@ -72,6 +78,10 @@ public final class StatementTable {
   private final Terms terms;
   private final Amounts amounts;
   private final AccountColumn accounts;
+  private final BalanceRows balanceRows = new BalanceRows();
+
+  /** By their columns' places. */
+  private final Map<Integer, RunningBalance> runningBalances = new HashMap<>();
 
   private final String amountColumn;
 
@@ -102,6 +112,11 @@ public final class StatementTable {
     }
     amounts = new Amounts(terms.mark());
     accounts = new AccountColumn(whole);
+    for (int place = 0; place < whole.width(); place++) {
+      if (BankWords.tellOfBalance(whole.headingAt(place))) {
+        runningBalances.put(place, new RunningBalance());
+      }
+    }
     while (whole.advance()) {
       whole.requireOneRow(Integer.MAX_VALUE);
       if (whole.repeatsHeader()) {
@@ -112,6 +127,11 @@ public final class StatementTable {
         break;
       }
       accounts.observe(whole);
+      balanceRows.observe(whole);
+      if (!namesBalance(whole)) {
+        runningBalances.forEach(
+            (place, balance) -> balance.observe(whole.cell(amountColumn), whole.cellAt(place)));
+      }
       whole.placesOf(STATUS).stream()
           .filter(place -> !whole.cellAt(place).isBlank())
           .forEach(statuses::add);
@@ -150,7 +170,9 @@ public final class StatementTable {
           dates.take(rows, true);
         } else if (!statement.isPassedOver(rows)) {
           dates.take(rows, false);
-          bookings.accept(statement.booking(rows));
+          Booking booking = statement.booking(rows);
+          statement.balanceRows.add(rows, booking.cameBack());
+          bookings.accept(booking);
         }
       }
       return dates;
@@ -158,14 +180,38 @@ public final class StatementTable {
   }
 
   private static boolean isOtherHeader(CsvTable row) {
-    return row.cells().stream().flatMapToInt(String::chars).noneMatch(Character::isDigit)
-        && row.isHeader();
+    return row.endsWithHeader(Columns.FEWEST - 1, StatementTable::namesAmount)
+        || (row.cells().stream().noneMatch(Amounts::isNumber) && row.isHeader());
+  }
+
+  private static boolean namesAmount(List<String> cells) {
+    return COLUMNS.known(cells).stream().anyMatch(AMOUNTS::contains);
   }
 
   private boolean isPassedOver(CsvTable row) {
     return terms.otherBanks().contains(Cells.word(row.cell(BANK)).toLowerCase(Locale.ROOT))
         || row.repeatsHeader()
-        || isNotBooked(row);
+        || (isNotBooked(row) && !mayBeReturn(row));
+  }
+
+  /** A bank may give a return the status of the transfer that failed. */
+  private boolean mayBeReturn(CsvTable row) {
+    String amount = row.cell(amountColumn);
+    boolean cameIn =
+        directed(row).containsKey(Booking.Movement.CREDIT)
+            || (directed(row).isEmpty()
+                && !isZero(amount)
+                && (signed ? !Amounts.isNegative(amount) : hintsAtCredit(row)));
+    return cameIn
+        && cells(row, STATUS).anyMatch(BankWords::meanFailed)
+        && !Columns.key(row.cell(KIND)).equals(Kind.CLAWBACK.code())
+        && row.cells().stream()
+            .filter(cell -> !BankWords.meanFailed(cell))
+            .anyMatch(
+                cell ->
+                    StatementColumns.holdsReference(cell)
+                        || BankWords.tellOfReturn(cell)
+                        || ReasonCodes.inText(cell));
   }
 
   /** The transfer's own status must say so, and no other may say anything else. */
@@ -184,7 +230,7 @@ public final class StatementTable {
   private boolean isBalance(CsvTable row) {
     return accounts.cell(row).isBlank()
         && cells(row, PARTY).allMatch(String::isBlank)
-        && namesBalance(row);
+        && balanceRows.take(row);
   }
 
   private static boolean namesBalance(CsvTable row) {
@@ -200,7 +246,7 @@ public final class StatementTable {
     List<String> stated =
         Stream.concat(headed.stream(), cells(row, CURRENCY))
             .map(cell -> Cells.word(cell).toUpperCase(Locale.ROOT))
-            .filter(code -> headed.isEmpty() ? !code.isEmpty() : StatementColumns.isCurrency(code))
+            .filter(code -> headed.isEmpty() ? !code.isEmpty() : Cells.isCurrency(code))
             .distinct()
             .toList();
     require(stated.size() <= 1, "the row's currencies disagree: " + String.join(" and ", stated));
@@ -220,8 +266,7 @@ public final class StatementTable {
       banksOwnPlaces(row)
           .forEach(
               place -> requireNoStop(row.headingAt(place), withoutNames(row, row.cellAt(place))));
-      List<String> named =
-          banksOwnWords(row).filter(StatementColumns::isCurrency).map(Cells::word).toList();
+      List<String> named = banksOwnWords(row).filter(Cells::isCurrency).map(Cells::word).toList();
       require(
           named.isEmpty() || named.contains(currency) || currency.equals(NO_CURRENCY),
           "the amount is read as "
@@ -373,13 +418,24 @@ public final class StatementTable {
     return banksOwnPlaces(row)
         .filter(place -> !statuses.contains(place))
         .filter(place -> EXPLAINED.stream().noneMatch(known -> row.placesOf(known).contains(place)))
-        .mapToObj(row::cellAt)
-        .allMatch(
-            cell ->
-                Columns.key(ONLY_REFERENCE.matcher(cell).replaceAll("")).isEmpty()
-                    || BankWords.meanNothing(cell)
-                    || StatementColumns.isCurrency(cell)
-                    || TableDates.isDate(cell));
+        .allMatch(place -> marksNothing(row, place));
+  }
+
+  private boolean marksNothing(CsvTable row, int place) {
+    String cell = Cells.word(row.cellAt(place));
+    String heading = row.headingAt(place);
+    RunningBalance balance = runningBalances.get(place);
+    if (balance != null && Amounts.isNumber(cell)) {
+      return !balance.showsCredit();
+    }
+    return Columns.key(Mentions.ANY_REFERENCE.matcher(cell.replaceAll("\\s", "")).replaceAll(""))
+            .isEmpty()
+        || BankWords.meanNothing(cell)
+        || Cells.isCurrency(cell)
+        || TIME_OR_SERIAL.matcher(cell).matches()
+        || (BIC_HEADING.matcher(heading.replace('_', ' ')).find() && BIC.matcher(cell).matches())
+        || (row.placesOf(DATE).contains(place) && StatementColumns.surelyNamesDate(heading))
+        || TableDates.isDate(cell);
   }
 
   /** A row's kind never hides that its money went the other way, as a returned payment's does. */

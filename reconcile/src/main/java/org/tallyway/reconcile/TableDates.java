@@ -15,6 +15,7 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.tallyway.csv.Cells;
 import org.tallyway.csv.CsvTable;
 
@@ -36,11 +37,33 @@ final class TableDates implements Dating {
           "d MMM uuuu",
           "d MMM uu",
           "MMM d uuuu",
-          "d MMMM uuuu",
-          "MMMM d uuuu");
+          "EEE d MMM uuuu",
+          "EEEE d MMM uuuu",
+          "EEE MMM d uuuu",
+          "EEEE MMM d uuuu");
+
+  /** In English, German, French and Dutch, with the name that the forms read first. */
+  private static final List<List<String>> MONTHS =
+      Stream.of(
+              "jan january januar jänner janv janvier januari",
+              "feb february februar févr février februari",
+              "mar march mär mrz märz mars mrt maart",
+              "apr april avr avril",
+              "may mai mei",
+              "jun june juni juin",
+              "jul july juli juil juillet",
+              "aug august août augustus",
+              "sep sept september septembre",
+              "oct october okt oktober octobre",
+              "nov november novembre",
+              "dec december dez dezember déc décembre")
+          .map(names -> List.of(names.split(" ", -1)))
+          .toList();
 
   private static final List<Reading> ANY = FORMS.stream().map(Reading::new).toList();
-  private static final Pattern TIME = Pattern.compile("[T\\s]\\s*[0-9]{1,2}:[0-9]{2}.*");
+  private static final Pattern TIME =
+      Pattern.compile("[-+T\\s]\\s*[0-9]{1,2}:[0-9]{2}.*|(?<=[0-9])Z$");
+  private static final Pattern WORD = Pattern.compile("\\p{L}+");
   private static final Pattern PUNCTUATION = Pattern.compile("[\\s./,-]+");
 
   /** A reading further than this from the statement's own payments is not the bank's. */
@@ -141,6 +164,7 @@ final class TableDates implements Dating {
         Optional.empty(),
         left.stream().filter(_ -> clear).findFirst(),
         Optional.empty(),
+        Optional.empty(),
         clear ? Optional.empty() : Optional.of(example + fault));
   }
 
@@ -156,12 +180,25 @@ final class TableDates implements Dating {
         .filter(place -> isDate(row.cellAt(place)))
         .boxed()
         .findFirst()
-        .or(() -> headed.stream().findFirst())
+        .or(
+            () ->
+                headed.stream()
+                    .filter(place -> StatementColumns.surelyNamesDate(row.headingAt(place)))
+                    .findFirst())
         .orElse(-1);
   }
 
   private static String plain(String cell) {
     String date = TIME.matcher(Booking.shortened(Cells.word(cell))).replaceFirst("");
-    return PUNCTUATION.matcher(date).replaceAll(" ").strip();
+    String spaced = WORD.matcher(date).replaceAll(word -> " " + inEnglish(word.group()) + " ");
+    return PUNCTUATION.matcher(spaced).replaceAll(" ").strip();
+  }
+
+  private static String inEnglish(String word) {
+    return MONTHS.stream()
+        .filter(names -> names.contains(word.toLowerCase(Locale.ROOT)))
+        .map(List::getFirst)
+        .findFirst()
+        .orElse(word);
   }
 }

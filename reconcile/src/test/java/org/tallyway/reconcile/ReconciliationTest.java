@@ -67,6 +67,7 @@ class ReconciliationTest {
   private final Set<Long> holds = new HashSet<>();
   private final Set<Long> sealedOnTuesday = new HashSet<>();
   private Period period = Period.ALWAYS;
+  private Optional<Period> listed = Optional.empty();
   private boolean logLies;
 
   @TempDir Path directory;
@@ -474,6 +475,17 @@ class ReconciliationTest {
     assertThat(dated("1970-01-01")).containsExactly(Finding.Type.MISSING);
   }
 
+  /** Expected to fail: a bank that has lost the payment would send the same statement. */
+  @Test
+  void aPaymentIsNotMissingIfItsBankBooksOnlyThatOneADayLate() throws IOException {
+    execute(1, 2);
+    List<Finding.Type> found = dated("1970-01-01");
+
+    assertThatThrownBy(() -> assertThat(found).doesNotContain(Finding.Type.MISSING))
+        .as("a known issue; once it is fixed, assert this directly")
+        .isInstanceOf(AssertionError.class);
+  }
+
   private List<Finding.Type> dated(String day) throws IOException {
     var found = new ArrayList<Finding.Type>();
     var reconciliation =
@@ -481,7 +493,7 @@ class ReconciliationTest {
             GENESIS, KEY, new PaperBooks(), new MemoryKeyValue(), it -> found.add(it.finding()));
     Path file = save("Date,Text,Amount EUR,IBAN\n" + day + ",@1,-1,001");
     Dating dating = BankStatement.read(file, TERMS, reconciliation::add);
-    Optional<Period> sealed = reconciliation.checkBookings(Period.ALWAYS);
+    Optional<Period> sealed = reconciliation.checkBookings(Period.ALWAYS, dating.listed());
     Coverage coverage = dating.given(sealed);
     reconciliation.checkLedger(coverage.expected(sealed).orElseThrow(), coverage.due(sealed));
     return found;
@@ -805,6 +817,215 @@ class ReconciliationTest {
         .contains(new Period(Period.start("2027-01-" + start), Period.start("2027-01-" + end)));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"IBAN,Credit EUR,Text", "\nIBAN,Amount,Currency,Text 1"})
+  void aSecondHeaderIsSeenAtTheEndOfARowOrWithDigitsInIt(String header) throws IOException {
+    execute(1, 2, 3);
+    assertThat(csv("IBAN,Amount EUR,Text\n001,-1,@1\n003,-3,@3 " + header + "\n002,-2,@2"))
+        .anyMatch(finding -> finding.matches("unreadable . @2"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "1970-01-01,Cash withdrawal,,-5000.00,EUR",
+        ",Cash withdrawal,,5000.00,EUR",
+        ",Cash,,-5000",
+        "1970-01-01,\"Cash\nwithdrawal\",666,-5000.00,EUR",
+        "1970-01-01;Cash withdrawal;666;-5000,00;EUR"
+      })
+  void noDebitAboveTheHeaderPassesForATitle(String row) {
+    execute(1);
+    assertThatThrownBy(() -> csv(row + "\nDate,Text,Account,Amount,Currency\n,@1,001,-1,EUR"))
+        .hasMessageContaining("line 1 looks like data");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          Source | Balance | 1970-01-01,Balance,To card 4242,-50 | unbacked 3 null
+          Source | Balance | 1970-01-01,Balance,,-50             | unbacked 3 null
+          Source | Wallet  | 1970-01-01,Balance,To card 4242,-50 | unbacked 3 null
+          Name   | Ann     | ,TOTAL,Card payment,-50             | unbacked 3 null
+          Name   | Ann     | 1970-01-01,TOTAL,,-50               | unbacked 3 null
+          Name   | Ann     | 1970-01-01,,Total,-50               | unbacked 3 null
+          Name   | Ann     | 1970-01-01,Total,1 payment,-1       |
+          Name   | Ann     | ,Total,,-50                         |
+          Name   | Ann     | 1970-01-01,,Balance,-50             |
+          Name   | Ann     | 1970-01-01,Closing balance,Main,-50 |
+          """)
+  void aTransferIsNotTakenForABalanceOrATotal(
+      String heading, String ofPayment, String row, @Nullable String finding) throws IOException {
+    execute(1);
+    assertThat(
+            csv(
+                "Date,%s,Text,Amount EUR,IBAN\n1970-01-01,%s,@1,-1,001\n%s,"
+                    .formatted(heading, ofPayment, row)))
+        .isEqualTo(finding == null ? List.of() : List.of(finding));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          Debit,Credit | 1,   | @1,,1,Rejected              | unreadable 3 @1
+          Amount       | -1   | @1,1,Failed                 | unreadable 3 @1
+          Amount       | -1   | Return of wages,1,Failed    | unreadable 3 null
+          Amount,D/C   | 1,D  | @1,1,C,Cancelled            | unreadable 3 @1
+          Amount       | -1   | @1,1,Pending                |
+          Amount       | -1   | Top-up,500,Failed           |
+          Amount       | 1    | @2,2,Rejected               |
+          """)
+  void moneyThatCameBackIsNamedThoughItsStatusSaysFailed(
+      String columns, String paid, String row, @Nullable String finding) throws IOException {
+    execute(1);
+    assertThat(
+            csv(
+                "Ccy,IBAN,Text,%s,Status\nEUR,001,@1,%s,Completed\nEUR,001,%s"
+                    .formatted(columns, paid, row)))
+        .isEqualTo(finding == null ? List.of() : List.of(finding));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          Time           | 13:20:01    | 1:21 PM      | true
+          Balance        | 9000.00     | 8998.00      | true
+          Balance        | 8999        | 9000         | true
+          Balance        | 9000.00     | 9002.00      | false
+          Transaction ID | 900121      | 900122       | true
+          BIC            | COBADEFFXXX | ABNANL2A     | true
+          Info           | COBADEFFXXX | STORNATA     | false
+          Update         | ''          | Visszautalás | false
+          """)
+  void aListWithNoSignsMayHaveCellsThatCannotMarkAReturn(
+      String heading, String first, String second, boolean matches) throws IOException {
+    execute(1, 2);
+    String split = PREFIX.replace("-0-", "- 0-") + 2;
+    assertThat(
+            csv("Text,Amount EUR,IBAN,%s\n@1,1,001,%s\n%s,2,002,%s"
+                    .formatted(heading, first, split, second))
+                .isEmpty())
+        .isEqualTo(matches);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "Thu, 07 Jan 2027",
+        "Thursday, January 7, 2027",
+        "07JAN2027",
+        "7. Januar 2027",
+        "7 janv. 2027",
+        "7 januari 2027",
+        "2027-01-07+01:00",
+        "2027-01-07-05:00",
+        "2027-01-07Z"
+      })
+  void aDateIsReadAsBanksWriteIt(String date) throws IOException {
+    Path file = save("Date;Text;Amount EUR\n" + date + ";@1;-1");
+    assertThat(BankStatement.read(file, TERMS, _ -> {}).given(Optional.empty()).dated())
+        .contains(january("07", "08"));
+  }
+
+  @Test
+  void aMandateIsNoDate() throws IOException {
+    Path file = save("Mandate,Text,Amount EUR\nM-770,@1,-1");
+    assertThat(BankStatement.read(file, TERMS, _ -> {}).given(Optional.empty()).unclear())
+        .isEmpty();
+  }
+
+  @Test
+  void aDescriptionMayHaveLinesWithManyCommas() throws IOException {
+    execute(1);
+    assertThat(csv("Text,IBAN,Amount EUR\n\"Smith, John, 12 High St\n@1, week 1\",001,-1"))
+        .isEmpty();
+  }
+
+  /** The payment was sealed on the first of the month. */
+  @ParameterizedTest
+  @CsvSource({
+    "BkToCstmrStmt, Stmt, 01, 01, 2 whole",
+    "BkToCstmrStmt, Stmt, 02, 02,",
+    "BkToCstmrStmt, Stmt, 22, 22,",
+    "BkToCstmrStmt, Stmt, 01, 04,",
+    "BkToCstmrDbtCdtNtfctn, Ntfctn, 01, 01,"
+  })
+  void aDebitAndItsReturnMayBeOfARepeatUnlessTheStatementCoversTheSeal(
+      String message, String part, String opened, String day, @Nullable String recorded)
+      throws IOException {
+    execute(2);
+    String balance =
+        "<Bal><Tp><CdOrPrtry><Cd>%s</Cd></CdOrPrtry></Tp><Dt><Dt>1970-01-%s</Dt></Dt></Bal>";
+    String debit =
+        entry("2", "BOOK", detail(2, ""))
+            .replace("<Sts>", "<BookgDt><Dt>1970-01-" + day + "</Dt></BookgDt><Sts>");
+    camt(
+        message,
+        part,
+        balance.formatted("OPBD", opened)
+            + balance.formatted("CLBD", day)
+            + debit
+            + returned(debit.replace("DBIT", "CRDT"), "MS02"));
+    assertThat(returns).isEqualTo(recorded == null ? List.of() : List.of(recorded));
+    assertThat(offered).isEqualTo(recorded == null ? List.of("2 whole") : List.of());
+  }
+
+  /** Each letter is an entry, as in the test of the bank's codes. */
+  @ParameterizedTest
+  @CsvSource({
+    "DR, 2, '', '',",
+    "DA, 2, '', '',",
+    "DR, 50, '', '',",
+    "DA, 2, 002, <RvslInd>true</RvslInd>,",
+    "DA, 50, '', <RvslInd>true</RvslInd>,",
+    "DA, x, '', '',",
+    "DR, 2, 009, '', 2 whole",
+    "DR, 1, '', '', 2 whole",
+    "A, 50, '', '', 2 whole"
+  })
+  void aDebitWithNoReferenceMayBeARepeatOrUndoAReturn(
+      String entries, String amount, String account, String mark, @Nullable String recorded)
+      throws IOException {
+    execute(2);
+    String debit = entry("2", "BOOK", detail(2, ""));
+    String credit =
+        returned(debit.replace("DBIT", "CRDT"), entries.endsWith("A") ? "AC04" : "MS02");
+    String other = detail(2, "").replace("@2", "NOTPROVIDED").replace("002", account);
+    camt(
+        (entries.startsWith("D") ? debit : "")
+            + credit
+            + entry(amount, "BOOK", other).replace("<Sts>", mark + "<Sts>"));
+    assertThat(returns).isEqualTo(recorded == null ? List.of() : List.of(recorded));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "MANUAL-77, Sent by hand as @2 seemed lost, '', '',",
+    "@2, and @3, '', '',",
+    "NOTPROVIDED, @2 and @3, '', '',",
+    "@2, wages, 0.10, '',",
+    "@2, wages, '', <Btch><NbOfTxs>3</NbOfTxs></Btch>,",
+    "@2, wages @2, 2, <Btch><NbOfTxs>1</NbOfTxs></Btch>, 2 whole",
+    "NOTPROVIDED, wages @2, '', '', 2 whole"
+  })
+  void aReturnIsRecordedOnlyIfItIsOfThatTransferAlone(
+      String id, String text, String amount, String batch, @Nullable String recorded)
+      throws IOException {
+    execute(2);
+    String back =
+        detail(2, amount)
+            .replace("@2", id)
+            .replace("</TxDtls>", "<RmtInf><Ustrd>" + text + "</Ustrd></RmtInf></TxDtls>");
+    camt(returned(entry("2", "BOOK", batch + back), "AC04").replace("DBIT", "CRDT"));
+    assertThat(returns).isEqualTo(recorded == null ? List.of() : List.of(recorded));
+  }
+
   private static String lines(int slot, String first, String second) {
     return detail(slot, "")
         .replace("@" + slot, "NOTPROVIDED")
@@ -829,13 +1050,16 @@ class ReconciliationTest {
   }
 
   private List<String> camt(String entries) throws IOException {
+    return camt("BkToCstmrStmt", "Stmt", entries);
+  }
+
+  private List<String> camt(String message, String part, String entries) throws IOException {
     var bookings = new ArrayList<Booking>();
-    Camt.read(
+    Path file =
         save(
-            "<Document xmlns='urn:iso:std:iso:20022:tech:xsd:camt.053.001.08'><BkToCstmrStmt><Stmt>\n"
-                + entries
-                + "</Stmt></BkToCstmrStmt></Document>"),
-        bookings::add);
+            "<Document xmlns='urn:iso:std:iso:20022:tech:xsd:camt.053.001.08'><%s><%s>\n%s</%2$s></%1$s></Document>"
+                .formatted(message, part, entries));
+    listed = Camt.read(file, bookings::add).listed();
     return findings(bookings);
   }
 
@@ -854,7 +1078,7 @@ class ReconciliationTest {
     var reconciliation =
         new Reconciliation(GENESIS, KEY, new PaperBooks(), new MemoryKeyValue(), findings::add);
     bookings.forEach(reconciliation::add);
-    Period days = reconciliation.checkBookings(period).orElseThrow();
+    Period days = reconciliation.checkBookings(period, listed).orElseThrow();
     reconciliation.checkLedger(period.equals(Period.ALWAYS) ? days : period);
     returns =
         reconciliation.returns().stream()

@@ -51,6 +51,21 @@ final class DecisionTable implements Rows<Decision>, AutoCloseable {
         public String example() {
           return "id,worker,kind,amount,currency,bank,account";
         }
+
+        @Override
+        public boolean isRow(List<String> headings, List<String> cells) {
+          long filled = Columns.filled(cells);
+          return (filled >= FEWEST
+                  && under(headings, cells, List.of("kind")).anyMatch(DecisionTable::isKind))
+              || (filled > FEWEST
+                  && under(headings, cells, List.of(AMOUNT, AMOUNT_MINOR))
+                      .anyMatch(Amounts::isNumber));
+        }
+
+        @Override
+        public boolean holdsValues(List<String> headings, List<String> cells) {
+          return DecisionTable.holdsValues(cells);
+        }
       };
 
   /** A spreadsheet keeps 15 digits of a number, and writes zeros for the rest. */
@@ -125,17 +140,42 @@ final class DecisionTable implements Rows<Decision>, AutoCloseable {
 
   /** The rows below another header would be paid by the first one's columns and units. */
   private static void refuseOtherHeader(CsvTable row) {
-    if (hasDigit(row.cell(AMOUNT)) || hasDigit(row.cell(AMOUNT_MINOR)) || row.repeatsHeader()) {
-      return;
-    }
-    boolean onlyWords =
-        row.cells().stream().filter(cell -> !cell.isBlank()).count() > REQUIRED.size()
-            && row.cells().stream().noneMatch(DecisionTable::hasDigit);
-    if (onlyWords || row.isHeader()) {
+    if (isOtherHeader(row)) {
       throw new UnusableFileException(
           "line " + row.line() + " looks like a second header, which differs from the first",
           "Put each table in a file of its own.");
     }
+    if (row.endsWithHeader(REQUIRED.size(), parts -> !holdsValues(parts))) {
+      throw new UnusableFileException(
+          "line " + row.line() + " seems to end with a second header",
+          "Put each table in a file of its own, or put quotation marks around a cell that holds the separator.");
+    }
+  }
+
+  private static boolean isOtherHeader(CsvTable row) {
+    if (isCurrency(row.cell("currency")) || row.repeatsHeader()) {
+      return false;
+    }
+    return row.isHeader()
+        || (Columns.filled(row.cells()) > REQUIRED.size()
+            && !holdsValues(row.cells())
+            && Stream.of(AMOUNT, AMOUNT_MINOR).map(row::cell).noneMatch(Amounts::isNumber));
+  }
+
+  private static boolean isCurrency(String cell) {
+    return Cells.isCurrency(cell.toUpperCase(Locale.ROOT));
+  }
+
+  /** Whether cells have a kind, or an amount and a currency, in whatever places. */
+  private static boolean holdsValues(List<String> cells) {
+    return (cells.stream().anyMatch(DecisionTable::isCurrency)
+            && cells.stream().anyMatch(Amounts::isNumber))
+        || (cells.stream().anyMatch(DecisionTable::isKind)
+            && cells.stream().anyMatch(DecisionTable::hasDigit));
+  }
+
+  private static boolean isKind(String cell) {
+    return Stream.of(Kind.values()).map(Kind::code).anyMatch(Columns.key(cell)::equals);
   }
 
   private static boolean hasDigit(String cell) {

@@ -118,7 +118,8 @@ public final class ReconcileCommand extends Subcommand {
           new Reconciliation(
               trust.genesis(), key, LiveBooks.at(target, network, bank, keys), store, this::print);
       Dating dating = read(input.path(), reconciliation::add);
-      Optional<Period> sealed = reconciliation.checkBookings(period(dating.stated()));
+      Optional<Period> sealed =
+          reconciliation.checkBookings(period(dating.stated()), dating.listed());
       Coverage coverage = dating.given(sealed);
       Period period = period(coverage.expected(sealed));
       reconciliation.checkLedger(

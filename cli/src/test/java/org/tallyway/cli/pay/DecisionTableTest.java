@@ -189,6 +189,60 @@ class DecisionTableTest {
     assertUnreadable(joined.getBytes(UTF_8), "line 5 looks like a second header");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "id,worker,kind,amount_minor,currency,bank,account,reason",
+        "id;worker;kind;amount_minor;currency;bank;account",
+        "Nr,Fahrer,Art,Cent,Devise,Institut,Konto,Grund",
+        "\nid,worker,kind,amount (1/100),currency,bank,account,reason",
+        "\nid,worker,kind,amount 2027,currency,bank,account 2027,reason",
+        "\nNr,Fahrer,Art,Betrag x100,Devise,Institut,Konto,Grund"
+      })
+  void aSecondHeaderIsSeenAtTheEndOfARowOrWithDigitsInIt(String header) {
+    String joined = row("1", "EUR", "A1").strip() + header + "\nb,w,pay,2050,EUR,bank-0,A1,\n";
+    assertUnreadable(joined.getBytes(UTF_8), "second header");
+  }
+
+  @Test
+  void aRowWhoseCellsHaveSlippedIsNoHeader() throws IOException {
+    assertThat(refusals(CLEAN + "b,Smith, John,pay,12.50,EUR,bank-0,A1,new bank, account\n"))
+        .hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "a,w,pay,1,EUR,bank-0,A1,\"week 1\nand tips\"",
+        "a,\"Ann\nLee\",Py,\"1\n\",EUR,bank-0,A1,",
+        "a,w,pay,1,EUR,bank-0,A1,\"Harbour",
+        "a;w;pay;1;EUR;bank-0;A1;",
+        "a,w,pay,125.50,,,,",
+        "a,w,,125.50,EUR,,,"
+      })
+  void noRowAboveTheHeaderPassesForATitle(String row) {
+    assertUnreadable((row + "\n" + CLEAN).getBytes(UTF_8), "line 1 looks like data");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"\"Payouts\nweek 1\",,,", "Pay,2027", "Total,,,1234.50,EUR", "Week 1; a; b; c; d"})
+  void aTitleIsNoRow(String title) throws IOException {
+    assertThat(decisions(title + "\n" + CLEAN)).isEqualTo(decisions(CLEAN));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "Week 1\nFares 112,50, tips 8,00, tolls 3,20, bonus 1,80",
+        "Shifts:\n4 Jan, 5 Jan, 6 Jan, 7 Jan, 8 Jan, 9 Jan, 10 Jan"
+      })
+  void aReasonMayHaveLinesWithManyCommas(String reason) throws IOException {
+    assertThat(decisions(HEADER + "a,w,pay,1,EUR,bank-0,A1,\"" + reason + "\"\n"))
+        .map(Decision::reason)
+        .containsExactly(reason);
+  }
+
   @Test
   void theSameHeaderAgainIsPassedOver() throws IOException {
     assertThat(decisions(CLEAN + "\uFEFF" + row("1", "EUR", "A1"))).hasSize(4);

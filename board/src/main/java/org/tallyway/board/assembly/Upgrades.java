@@ -58,7 +58,7 @@ final class Upgrades {
   void tick(int level) {
     dueTicks = allWouldBack(level + 1) ? dueTicks + 1 : 0;
     if (level < Level.NEWEST_OF_BOARD && ticks++ % TICKS_PER_ROUND == 0) {
-      holdout.see(heard.values().stream().filter(its -> its.own() <= level).count());
+      holdout.see(heard.values().stream().filter(its -> its.own() < Level.NEWEST_OF_BOARD).count());
       peers.forEach(
           (party, peer) ->
               peer.call(

@@ -14,13 +14,15 @@ Reports were a set with no order, and only a kind of word that had not been said
 
 ## Fix
 
-Reports are numbered as they are filed. One that reverses the last word on a transfer leaves a note, unless the same bytes were
-filed before.
+Reports are numbered as they are filed. One that reverses the last word on a transfer leaves a note, unless the same bytes were filed before.
+If its status or code is new for that transfer, the ledger also records the return, or takes it back.
 
 ## Cost
 
-The outcome is left to the person, since reports can be delivered out of order. So `returned` stands until they undo it.
+A report that only repeats an older wording leaves the outcome to the person, since reports can be delivered out of order. So does a
+return that follows the bank's own undo.
 
 ## Test
 
-`LaterReportsTest.aThirdReportIsNotedIfItIsANewOneThatReversesTheSecond`.
+`LaterReportsTest.aThirdReportIsNotedIfItIsANewOneThatReversesTheSecond`, `theLedgerHearsOfAThirdWordUnlessItMayBeTheFirstAgain`,
+and `MoneyBackTest.aBankMayTakeItsReturnBackForGood` in the ledger.

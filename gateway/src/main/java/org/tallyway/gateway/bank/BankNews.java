@@ -17,7 +17,7 @@ public interface BankNews {
   void rejected(String reference, String code, String words);
 
   /**
-   * Some or all of an executed payment came back.
+   * Some or all of an executed payment came back, or a whole return is taken back.
    *
    * @param code the bank's own for the return, or empty
    * @param heard runs, on any thread, if this needs no more telling. Otherwise tell it again later.

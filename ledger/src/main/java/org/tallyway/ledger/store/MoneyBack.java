@@ -24,8 +24,8 @@ record MoneyBack(boolean whole, List<Return.Part> parts, String bankCode, Told t
 
     Told after(Return.Extent word) {
       return switch (word) {
-        case Return.Undo _ -> this;
-        case Return.Whole _ -> new Told(true, List.of());
+        // A bank takes back only a whole return, which another gateway may still be telling.
+        case Return.Undo _, Return.Whole _ -> new Told(true, List.of());
         case Return.Part part -> whole ? this : new Told(false, with(parts, part));
       };
     }
@@ -37,7 +37,7 @@ record MoneyBack(boolean whole, List<Return.Part> parts, String bankCode, Told t
   /** The first code stands until more money comes back, so that two tellers do not take turns. */
   MoneyBack after(Return word) {
     Told heard = word.bank().isEmpty() ? told : told.after(word.extent());
-    if (!word.bank().isEmpty() && heard.equals(told)) {
+    if (!word.bank().isEmpty() && heard.equals(told) && !(word.extent() instanceof Return.Undo)) {
       return this;
     }
     MoneyBack next =

@@ -18,6 +18,10 @@ import org.tallyway.spend.Settlement.Ending;
  */
 final class Disputes {
   private static final System.Logger LOG = System.getLogger(Disputes.class.getName());
+
+  /** Follows the reference of a payment whose return the bank has taken back. */
+  static final String TAKEN_BACK = ".undo";
+
   private static final String DAMAGED = "-damaged.txt";
 
   private final Path folder;
@@ -32,7 +36,7 @@ final class Disputes {
     lateExecutions = new Backlog(directory.resolve("records/late-executions"));
   }
 
-  /** The codes of payments that came back, by reference. */
+  /** The codes of payments that came back, by reference. See also {@link #TAKEN_BACK}. */
   Backlog returns() {
     return returns;
   }
@@ -63,13 +67,19 @@ final class Disputes {
               : Optional.empty();
       if (said.isContradictory() || ruled.filter(ruling -> contradicts(said, ruling)).isPresent()) {
         disputed.add(attempt.reference());
-        isNews |=
-            (said.callsUnpaid() && !earlier.callsUnpaid())
-                || (!isRepeat && reverses(latest, before.lastWordOn(attempt)));
-        if (latest.addsTo(earlier)) {
+        boolean reverses = !isRepeat && reverses(latest, before.lastWordOn(attempt));
+        isNews |= reverses || (said.callsUnpaid() && !earlier.callsUnpaid());
+        // Reports can come out of order, so one that only repeats an older word is left to a
+        // person.
+        boolean isNewTurn = reverses && before.lackWordingOf(newest, attempt);
+        if (latest.addsTo(earlier) || isNewTurn) {
           isNews = true;
           if (listed) {
             keepForLedger(attempt, newest.codeOf(attempt), latest, said, ruled);
+            if (isNewTurn && takesBackReturn(latest, attempt, before)) {
+              returns.remove(attempt.reference());
+              returns.add(attempt.reference() + TAKEN_BACK, "");
+            }
           }
         }
       } else if (accepts && wasCalledUnpaid(earlier, ruled)) {
@@ -121,7 +131,14 @@ final class Disputes {
         .orElseGet(() -> said.outcome().equals(Optional.of(BankAnswer.REJECTED)));
   }
 
-  /** Reports can come out of order, so a return to an earlier word is left to a person. */
+  private static boolean takesBackReturn(
+      TransferReports latest, Attempt attempt, FileReports before) {
+    return latest.words().contains(StatusReport.Word.SETTLED)
+        && !latest.callsUnpaid()
+        && before.on(attempt).hasSettlement()
+        && before.lastWordOn(attempt).filter(TransferReports::isSentBack).isPresent();
+  }
+
   private static boolean reverses(TransferReports latest, Optional<TransferReports> last) {
     return last.filter(
             its ->

@@ -113,7 +113,11 @@ public final class FileBank implements Bank {
               codes -> {
                 codes.forEach(
                     (each, code) ->
-                        listener.returned(each, Return.WHOLE, code, () -> heardReturns.add(each)));
+                        listener.returned(
+                            each.replace(Disputes.TAKEN_BACK, ""),
+                            each.endsWith(Disputes.TAKEN_BACK) ? Return.UNDO : Return.WHOLE,
+                            code,
+                            () -> heardReturns.add(each)));
                 startTellingOfReturns(listener);
               });
         });

@@ -102,6 +102,12 @@ final class FileReports {
         .findFirst();
   }
 
+  /** Whether a further report gives a transfer a status or code that none of these has. */
+  boolean lackWordingOf(StatusReport further, Attempt attempt) {
+    List<String> had = reports.stream().flatMap(report -> report.wordingsOn(attempt)).toList();
+    return further.wordingsOn(attempt).anyMatch(wording -> !had.contains(wording));
+  }
+
   private Set<Word> wordsOn(Attempt attempt) {
     var words = EnumSet.noneOf(Word.class);
     reports.forEach(report -> words.addAll(report.on(attempt, contents.size())));

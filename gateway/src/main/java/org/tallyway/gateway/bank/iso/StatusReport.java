@@ -209,6 +209,11 @@ final class StatusReport {
         .orElse(ofWhole.code());
   }
 
+  /** Each status and code that it gives a transfer by name. */
+  Stream<String> wordingsOn(Attempt attempt) {
+    return itemsOf(attempt).map(said -> said.status + " " + said.reasons.code());
+  }
+
   private Stream<Item> itemsOf(Attempt attempt) {
     return Stream.of(attempt.reference(), attempt.numberInHex().toUpperCase(Locale.ROOT))
         .flatMap(name -> itemsByName.getOrDefault(name, List.of()).stream());

@@ -158,4 +158,22 @@ class LaterReportsTest {
     assertThat(gateway.openDisputes()).isOne();
     assertThat(gateway.awaitsFunds()).isFalse();
   }
+
+  @ParameterizedTest
+  @CsvSource({
+    "RJCT AC01, ACSC, RJCT AC04, TW3FA91C-0-1",
+    "ACSC, RJCT AC04, ACCC, TW3FA91C-0-1.undo",
+    "RJCT AC01, ACSC, RJCT AC01, ''",
+    "ACSC, RJCT AC04, ACSC, TW3FA91C-0-1"
+  })
+  void theLedgerHearsOfAThirdWordUnlessItMayBeTheFirstAgain(
+      String first, String second, String third, String told) throws IOException {
+    String file = site.send(gateway, 1, 2);
+    site.report(gateway, file, "", "1 " + first);
+    site.report(gateway, file, "", "1 " + second);
+
+    site.report(gateway, file, "", "1 " + third, "2 ACSP");
+
+    assertThat(String.join(" ", gateway.returnsBut(List.of()).keySet())).isEqualTo(told);
+  }
 }

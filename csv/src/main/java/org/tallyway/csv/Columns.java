@@ -51,7 +51,7 @@ public interface Columns {
         && line.chars().anyMatch(Character::isDigit);
   }
 
-  /** Whether cells above the header are a row by what they hold, however few are filled. */
+  /** Whether cells are a row by what stands in each place, however few are filled. */
   boolean isRow(List<String> headings, List<String> cells);
 
   /** Whether a line within a quoted cell has values, as a row would, and is not just prose. */

@@ -157,7 +157,9 @@ public final class CsvTable implements AutoCloseable {
 
   private boolean isRow(String text, int fewestCells) {
     List<String> parts = Layout.split(text, separator());
-    return (parts.size() >= headings.size() || Columns.filled(parts) >= fewestCells)
+    return (parts.size() >= headings.size()
+            || Columns.filled(parts) >= fewestCells
+            || columns.isRow(headings, parts))
         && columns.holdsValues(headings, parts);
   }
 

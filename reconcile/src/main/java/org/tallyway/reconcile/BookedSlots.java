@@ -9,36 +9,69 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.tallyway.protocol.decision.BankKey;
+import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.payment.SlotId;
+import org.tallyway.runtime.text.Money;
 
 /**
- * The payments that a statement alone shows to be paid: those whose sole line is a clear debit. It
- * needs no key and no currency, and so compares no amount with a decision.
+ * The payments that a statement alone shows to be paid: those whose sole line is a clear debit of
+ * just what was decided.
  */
 public final class BookedSlots {
-  private record Transfer(String account, long amountMinor) {}
-
-  private record Debit(long line, Transfer transfer) {}
+  private record Transfer(String account, long amountMinor) {
+    Transfer(Booking line) {
+      this(line.account(), line.amountMinor());
+    }
+  }
 
   private final Mentions mentions;
-  private final SortedMap<SlotId, Debit> debits = new TreeMap<>();
+  private final Books books;
+  private final List<Opener> openers;
+  private final SortedMap<SlotId, Booking> debits = new TreeMap<>();
   private final SortedMap<SlotId, String> unclear = new TreeMap<>();
 
   /** The lines of money that came in with no reference. */
   private final Map<Transfer, Long> credits = new HashMap<>();
 
-  private BookedSlots(Genesis genesis) {
+  private BookedSlots(Genesis genesis, Books books, List<BankKey> keys) {
     mentions = new Mentions(genesis);
+    this.books = books;
+    openers = keys.stream().map(key -> new Opener(key, books)).toList();
   }
 
-  public static BookedSlots in(Path file, Genesis genesis) throws IOException {
-    var slots = new BookedSlots(genesis);
-    var terms = new StatementTable.Terms(Set.of(), StatementTable.NO_CURRENCY, Optional.empty());
-    BankStatement.read(file, terms, slots::add);
+  /**
+   * Rows that name no currency are read in that of the first decision among them.
+   *
+   * @param keys of the banks whose statement it may be
+   */
+  public static BookedSlots in(Path file, Genesis genesis, Books books, List<BankKey> keys)
+      throws IOException {
+    var slots = new BookedSlots(genesis, books, keys);
+    slots.read(file, StatementTable.NO_CURRENCY);
+    Optional<String> implied = slots.impliedCurrency();
+    if (implied.isPresent()) {
+      slots = new BookedSlots(genesis, books, keys);
+      slots.read(file, implied.get());
+    }
     slots.debits.forEach(slots::lookForReturn);
+    slots.debits.forEach(slots::compare);
     slots.debits.keySet().removeAll(slots.unclear.keySet());
     return slots;
+  }
+
+  private void read(Path file, String currency) throws IOException {
+    BankStatement.read(
+        file, new StatementTable.Terms(Set.of(), currency, Optional.empty()), this::add);
+  }
+
+  private Optional<String> impliedCurrency() {
+    return debits.entrySet().stream()
+        .filter(debit -> debit.getValue().currency().equals(StatementTable.NO_CURRENCY))
+        .flatMap(debit -> decision(debit.getKey(), debit.getValue()).stream())
+        .map(Decision::currency)
+        .findFirst();
   }
 
   public List<SlotId> paid() {
@@ -52,10 +85,9 @@ public final class BookedSlots {
 
   private void add(Booking booking) {
     List<SlotId> named = mentions.in(booking.text());
-    var transfer = new Transfer(booking.account(), booking.amountMinor());
     if (named.isEmpty()) {
       if (booking.cameBack() && !booking.account().isEmpty()) {
-        credits.putIfAbsent(transfer, booking.line());
+        credits.putIfAbsent(new Transfer(booking), booking.line());
       }
     } else if (booking.movement() != Booking.Movement.FEE) {
       Optional<String> doubt = doubtAbout(booking, named);
@@ -64,13 +96,13 @@ public final class BookedSlots {
         named.forEach(
             slot -> unclear.putIfAbsent(slot, "line " + booking.line() + ": " + doubt.get()));
       } else {
-        debits.put(named.getFirst(), new Debit(booking.line(), transfer));
+        debits.put(named.getFirst(), booking);
       }
     }
   }
 
   private Optional<String> doubtAbout(Booking booking, List<SlotId> named) {
-    Debit earlier = debits.get(named.getFirst());
+    Booking earlier = debits.get(named.getFirst());
     if (!booking.fault().isEmpty()) {
       return Optional.of(booking.fault());
     } else if (named.size() > 1) {
@@ -87,10 +119,46 @@ public final class BookedSlots {
         : Optional.empty();
   }
 
-  private void lookForReturn(SlotId slot, Debit debit) {
-    Long credit = credits.get(debit.transfer());
+  private void lookForReturn(SlotId slot, Booking debit) {
+    Long credit = credits.get(new Transfer(debit));
     if (credit != null) {
       unclear.putIfAbsent(slot, "line " + credit + ": the money may have come back");
     }
+  }
+
+  private void compare(SlotId slot, Booking debit) {
+    Decision decided = decision(slot, debit).orElse(null);
+    String line = "line " + debit.line() + ": ";
+    if (decided == null) {
+      unclear.putIfAbsent(
+          slot,
+          line
+              + (debit.account().isEmpty()
+                  ? "it has no account, and no key opens the decision"
+                  : "the decision is for another account, or no key opens it"));
+    } else if (!debit.movement().fits(decided.kind())
+        || !debit.currency().equals(decided.currency())
+        || !debit.isFor(decided.amountMinor())) {
+      unclear.putIfAbsent(
+          slot,
+          line
+              + "it is a debit of %s, and the decision is a %s of %s"
+                  .formatted(
+                      debit.describe(),
+                      decided.kind().code(),
+                      Money.words(decided.amountMinor(), decided.currency())));
+    }
+  }
+
+  private Optional<Decision> decision(SlotId slot, Booking line) {
+    if (slot.lane() >= books.lanes()
+        || !(books.logged(slot) instanceof Books.Logged.Sealed(var entry, var _))) {
+      return Optional.empty();
+    }
+    return entry.flatMap(
+        found ->
+            openers.stream()
+                .flatMap(opener -> opener.byLine(line, slot, found).stream())
+                .findFirst());
   }
 }

@@ -18,6 +18,11 @@ public record Opener(BankKey key, Books books) {
     return open(entry, key.passbook(account).bodyKey(entry.body().salt()));
   }
 
+  /** By the line's account, or by the log's key if it has none. */
+  Optional<Decision> byLine(Booking line, SlotId slot, Entry entry) {
+    return line.account().isEmpty() ? byLoggedKey(slot, entry) : byAccount(line.account(), entry);
+  }
+
   /** For a decision whose account the statement does not give. */
   public Optional<Decision> byLoggedKey(SlotId slot, Entry entry) {
     return books

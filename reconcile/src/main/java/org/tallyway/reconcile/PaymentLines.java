@@ -223,13 +223,7 @@ final class PaymentLines {
 
   private boolean isForThisBank(Booking line) {
     return books.logged(slot) instanceof Books.Logged.Sealed(var entry, var _)
-        && entry
-            .flatMap(
-                found ->
-                    line.account().isEmpty()
-                        ? opener.byLoggedKey(slot, found)
-                        : opener.byAccount(line.account(), found))
-            .isPresent();
+        && entry.flatMap(found -> opener.byLine(line, slot, found)).isPresent();
   }
 
   private Optional<Decision> open(Booking line, Entry entry) {

@@ -88,7 +88,7 @@ final class StatementColumns implements Columns {
         .or(() -> Optional.of(STATUS).filter(_ -> isOwnStatus(heading) || key.endsWith(STATUS)))
         .or(() -> Optional.of(RETURN).filter(_ -> BankWords.tellOfReturn(heading)))
         .or(() -> Optional.of(NAME).filter(_ -> key.endsWith(NAME)))
-        .or(() -> Optional.of(DATE).filter(_ -> key.endsWith(DATE)));
+        .or(() -> Optional.of(DATE).filter(_ -> key.endsWith(DATE) || key.endsWith("datum")));
   }
 
   @Override

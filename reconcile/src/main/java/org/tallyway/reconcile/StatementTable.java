@@ -97,6 +97,9 @@ public final class StatementTable {
   /** Whether debits are written with a minus, as some amount shows. */
   private boolean signed;
 
+  /** The columns in which some row with a minus says "debit". */
+  private final Set<Integer> debitMarks = new HashSet<>();
+
   /** The stated directions in which some amount has no minus. */
   private final Set<Booking.Movement> unsigned = EnumSet.noneOf(Booking.Movement.class);
 
@@ -142,6 +145,9 @@ public final class StatementTable {
       Stream.of(AMOUNT, DEBIT, CREDIT, GROSS, NET).map(whole::cell).forEach(amounts::observe);
       signed |=
           !isTwoSided() && Amounts.isNegative(whole.cell(amountColumn)) && !namesBalance(whole);
+      if (Amounts.isNegative(whole.cell(amountColumn))) {
+        debitMarksOf(whole).forEach(debitMarks::add);
+      }
       someRowIsAligned |=
           whole.isAligned() && whole.cells().stream().anyMatch(StatementColumns::holdsReference);
       directed(whole)
@@ -281,6 +287,11 @@ public final class StatementTable {
                       "the amount has a minus and others in its direction do not, so it may be a reversal; give it the direction that the money went"));
       String account = accounts.cell(row);
       Booking.Movement movement = movement(row, amount);
+      require(
+          movement != Booking.Movement.CREDIT
+              || StatementColumns.holdsReference(text)
+              || debitMarksOf(row).noneMatch(debitMarks::contains),
+          "it is marked as the debits are, and has no minus");
       if (movement != Booking.Movement.RETURN) {
         IntStream.range(0, row.cells().size())
             .filter(place -> !row.cellAt(place).equals(account))
@@ -404,6 +415,11 @@ public final class StatementTable {
     return !row.cell(KIND).isBlank() || saysDebit(row) || isBare(row)
         ? Booking.Flow.OUT
         : Booking.Flow.UNSURE;
+  }
+
+  private static IntStream debitMarksOf(CsvTable row) {
+    return banksOwnPlaces(row)
+        .filter(place -> BankWords.direction(row.cellAt(place)) == Booking.Movement.PAY);
   }
 
   /** Single letters stand for too many other things. */

@@ -424,9 +424,32 @@ class ReconciliationTest {
       String columns, String rows, @Nullable Long unclear) throws IOException {
     Path file = save("reference," + columns + "\n" + rows.replace(" / ", "\n"));
     assertThat(settled()).containsExactly(1L);
-    assertThat(BookedSlots.in(file, GENESIS).unclear().keySet())
+    assertThat(booked(file).unclear().keySet())
         .map(SlotId::slot)
         .isEqualTo(unclear == null ? List.of() : List.of(unclear));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          -2,EUR,002    | true
+          -2,EUR,       | true
+          -2,,002       | true
+          -0.30,EUR,    | false
+          -0.30,,002    | false
+          -2,USD,002    | false
+          -2,EUR,009    | false
+          """)
+  void onlyTheDecidedTransferSettlesAForgottenPayment(String row, boolean settles)
+      throws IOException {
+    holds.add(3L);
+    save("Text,Amount,Ccy,IBAN\n@1,-1,EUR,001\nSpesen @2," + row + "\n@3,-3,EUR,003");
+    assertThat(settled()).isEqualTo(settles ? List.of(1L, 2L) : List.of(1L));
+    save("Text,Amount,Ccy,IBAN\n@1,-1,EUR,001\n@2,-2,EUR,");
+    logLies = true;
+    assertThat(settled()).as("with no key and no account").containsExactly(1L);
   }
 
   @ParameterizedTest
@@ -524,11 +547,14 @@ class ReconciliationTest {
         "</TxDtls>", "<RtrInf><Rsn><Cd>" + reason + "</Cd></Rsn></RtrInf></TxDtls>");
   }
 
+  private BookedSlots booked(Path file) throws IOException {
+    var otherBank = new BankKey(new ReceiptPrinter(2).genesis().fingerprint());
+    return BookedSlots.in(file, GENESIS, new PaperBooks(), List.of(otherBank, KEY));
+  }
+
   /** What the statement that was saved last settles. */
   private List<Long> settled() throws IOException {
-    return BookedSlots.in(directory.resolve("statement"), GENESIS).paid().stream()
-        .map(SlotId::slot)
-        .toList();
+    return booked(directory.resolve("statement")).paid().stream().map(SlotId::slot).toList();
   }
 
   /** The repeat was on an earlier statement, and the worker still has the payment. */
@@ -931,6 +957,21 @@ class ReconciliationTest {
     Path file = save("Date;Text;Amount EUR\n" + date + ";@1;-1");
     assertThat(BankStatement.read(file, TERMS, _ -> {}).given(Optional.empty()).dated())
         .contains(january("07", "08"));
+  }
+
+  @Test
+  void aDateWithNoPunctuationIsReadUnderAHeadingForDates() throws IOException {
+    Path file = save("Transactiedatum,Text,Amount EUR\n20270107,@1,-1");
+    assertThat(BankStatement.read(file, TERMS, _ -> {}).given(Optional.empty()).dated())
+        .contains(january("07", "08"));
+  }
+
+  @Test
+  void aRowThatIsMarkedAsTheDebitsAreIsNoFunding() throws IOException {
+    execute(1);
+    String paid = "Text,IBAN,Amount EUR,Sens\n@1,001,-1,D\n";
+    assertThat(csv(paid + "Virement,666,5000,D")).containsExactly("unreadable 3 null");
+    assertThat(csv(paid + "Virement,666,5000,C")).containsExactly("credit 3 null");
   }
 
   @Test

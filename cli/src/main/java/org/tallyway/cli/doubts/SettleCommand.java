@@ -18,6 +18,7 @@ import java.util.stream.Gatherer;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.cli.pay.Lines;
+import org.tallyway.cli.reconcile.PaidOnStatement;
 import org.tallyway.cli.shell.Exit;
 import org.tallyway.cli.shell.Failure;
 import org.tallyway.cli.shell.InputFile;
@@ -79,7 +80,7 @@ public final class SettleCommand extends Subcommand {
       paramLabel = "FILE",
       order = 3,
       description =
-          "After a rollback, in place of all the above: a bank's statement, as `reconcile` takes it. Each forgotten payment whose sole line is a clear debit is recorded as executed.")
+          "After a rollback, in place of all the above: a bank's statement, as `reconcile` takes it. Each forgotten payment whose sole line is a clear debit of what was decided is recorded as executed. Needs the bank's key.")
   @Nullable String statement;
 
   @Option(
@@ -191,7 +192,7 @@ public final class SettleCommand extends Subcommand {
   private List<Held> booked(String file) throws IOException {
     String forgotten = HexFormat.of().toHexDigits(AttemptNumber.FORGOTTEN.bits());
     try (var input = new InputFile(file)) {
-      BookedSlots slots = BookedSlots.in(input.path(), target.trust().genesis());
+      BookedSlots slots = PaidOnStatement.read(input.path(), target);
       unclear = slots.unclear();
       if (slots.paid().isEmpty() && unclear.isEmpty()) {
         throw new Failure(

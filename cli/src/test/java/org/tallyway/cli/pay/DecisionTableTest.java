@@ -253,6 +253,7 @@ class DecisionTableTest {
       strings = {
         "a,w,pay,1,EUR,bank-0,A1,\"Harbour\nb,w,pay,2,EUR,bank-0,A2,screen 55\"\n",
         "a,w,pay,1,EUR,bank-0,A1,\"Harbour\rb,w,pay,2,EUR,bank-0,A2\"\r",
+        "a,w,pay,1,EUR,bank-0,A1,\"Harbour\nb,w,pay,2,EUR\"\n",
         "a,\"w,pay,1,EUR,bank-0,A1,\nb,w\",pay,2,EUR,bank-0,A2,\n",
         "a,w,pay,1,EUR,bank-0,A1,\"Harbour\nb,w\",pay,2,EUR,bank-0,A2,\n"
       })

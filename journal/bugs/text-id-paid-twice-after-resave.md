@@ -30,4 +30,4 @@ answers, and once a look-up has timed out the rest of the file is not sent. A lo
 ## Test
 
 `SlipsTest.anIdThatASpreadsheetWouldUnwrapIsASlipAndKeepsItsBytes`,
-`DecisionTableTest.aRowKeepsTheBytesThatEarlierReleasesPaid`, `ResavedRowsTest`
+`DecisionTableTest.aRowKeepsTheBytesThatEarlierReleasesPaid`, `ResavedRowsTest`, `ResavedTableTest`

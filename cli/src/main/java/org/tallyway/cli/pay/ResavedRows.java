@@ -48,8 +48,11 @@ final class ResavedRows implements Rows<Decision> {
   public Optional<Row<Decision>> next() throws IOException {
     if (ready.isEmpty()) {
       List<Row<Decision>> rows = new ArrayList<>();
-      for (Optional<Row<Decision>> row;
-          rows.size() < ROWS_AT_ONCE && (row = table.next()).isPresent(); ) {
+      while (rows.size() < ROWS_AT_ONCE) {
+        Optional<Row<Decision>> row = table.next();
+        if (row.isEmpty()) {
+          break;
+        }
         rows.add(row.get());
       }
       sift(rows);

@@ -64,7 +64,8 @@ public final class Founding {
 
   /** Whether the fingerprint covers the whole file. */
   static boolean isAsDerived(Trust trust) {
-    return hash(trust.parties(), trust.nodes(), trust.banks()).equals(trust.genesis().cardsHash());
+    return trust.certificatesFrom().isEmpty()
+        && hash(trust.parties(), trust.nodes(), trust.banks()).equals(trust.genesis().cardsHash());
   }
 
   /** Refuses a trust file that has another fingerprint, was edited, or misstates this card. */

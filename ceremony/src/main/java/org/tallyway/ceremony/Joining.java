@@ -217,8 +217,16 @@ public final class Joining {
   }
 
   private static void certify(PartyDirectory files, Trust trust, Authority authority, Node node) {
+    Credentials issued = authority.issue(node);
+    if (Credentials.startOf(issued.certificate())
+        < trust.certificatesFrom().getOrDefault(node.party(), 0L)) {
+      throw new ConfigException(
+          files.trust(),
+          "it retires the certificates that this machine would issue now",
+          "Check the date here. If the last rotation ran under a fast clock, wait until that time has passed.");
+    }
     Pin.write(files, node.name(), trust);
-    authority.issue(node).write(files.credentials(node.name()));
+    issued.write(files.credentials(node.name()));
   }
 
   private static Authority authority(PartyDirectory files) {

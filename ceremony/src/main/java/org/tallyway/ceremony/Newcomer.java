@@ -43,8 +43,9 @@ public final class Newcomer {
               : "the two copies differ in their parties or board nodes",
           "Have two board parties each run `tallyway amend fetch` and send you theirs. Give the second with --same-as.");
     }
-    PrivateFiles.publish(files.trust(), JsonFiles.text(trust));
-    Joining.installBoardNode(files, trust, node);
+    Trust vouched = secondCopy.map(trust::retiringOnlyWith).orElse(trust);
+    PrivateFiles.publish(files.trust(), JsonFiles.text(vouched));
+    Joining.installBoardNode(files, vouched, node);
     return node;
   }
 

@@ -201,6 +201,18 @@ class AmendingTest {
   }
 
   @Test
+  void noCertificateIsIssuedThatIsRetiredAlready() {
+    X509Certificate working = certificateOf("payments", "gateway-0");
+    long underAFastClock = Credentials.startOf(working) + 86_400;
+    PrivateFiles.publish(
+        party("payments").trust(), JsonFiles.text(trust.retiring("payments", underAFastClock)));
+
+    assertThatThrownBy(() -> Joining.renewCertificates(party("payments")))
+        .hasMessageContaining("fast clock");
+    assertThat(certificateOf("payments", "gateway-0")).isEqualTo(working);
+  }
+
+  @Test
   void aTrustFileWithAnAddressThatLacksItsPortIsRefused() {
     Path file = directory.resolve("edited.json");
     PrivateFiles.publish(

@@ -98,6 +98,11 @@ class CeremonyTest {
 
     assertRefused(() -> Founding.check(trust, "00", cards().getFirst()), "--fingerprint");
     assertRefused(() -> Founding.check(edited, trust.fingerprint(), cards().getFirst()), "changed");
+    assertRefused(
+        () ->
+            Founding.check(
+                trust.retiring("party-1", Long.MAX_VALUE), trust.fingerprint(), cards().getFirst()),
+        "changed");
     assertRefused(() -> Founding.check(trust, trust.fingerprint(), card), "this party's card");
   }
 

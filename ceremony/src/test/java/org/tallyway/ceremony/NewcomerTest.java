@@ -70,6 +70,16 @@ class NewcomerTest {
   }
 
   @Test
+  void oneCopyAloneRetiresNobodysCertificates() {
+    Trust forged = founded.retiring("party-1", Long.MAX_VALUE).retiring("party-2", Long.MAX_VALUE);
+    assertThatThrownBy(() -> join(forged, Optional.empty())).hasMessageContaining("--same-as");
+
+    join(forged, Optional.of(founded.retiring("party-2", 5)));
+
+    assertThat(Trust.read(files.trust())).isEqualTo(founded.retiring("party-2", 5));
+  }
+
+  @Test
   void aFurtherSeatsFolderHoldsNothingThatAPackWouldRefuse() throws IOException {
     join(founded, Optional.empty());
 

@@ -200,6 +200,18 @@ public record Trust(
   public Trust retiring(String party, long before) {
     Map<String, Long> from = new HashMap<>(certificatesFrom);
     from.merge(party, before, Math::max);
+    return withCertificatesFrom(from);
+  }
+
+  /** The same deployment, retiring only the certificates that the other file retires too. */
+  public Trust retiringOnlyWith(Trust other) {
+    Map<String, Long> from = new HashMap<>(certificatesFrom);
+    from.keySet().retainAll(other.certificatesFrom.keySet());
+    from.replaceAll((party, own) -> Math.min(own, other.certificatesFrom.getOrDefault(party, own)));
+    return withCertificatesFrom(from);
+  }
+
+  private Trust withCertificatesFrom(Map<String, Long> from) {
     return new Trust(version, fingerprint, charter, parties, nodes, banks, keyCertificate, from);
   }
 

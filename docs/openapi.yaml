@@ -362,7 +362,8 @@ paths:
       tags: [gateway]
       summary: Every change to what came back of one lane's payments, from a cursor on
       description: >-
-        A return, a further part and an undo are each a change. Those of one payment come in order, with rising numbers.
+        A return, a further part and an undo are each a change. So is a payment that its bank has settled after it was rejected,
+        freed or cancelled, which reads `paid`. Those of one payment come in order, with rising numbers.
         A ledger shard that is out of reach keeps its place in the cursor, and the answer is 503 only if all are.
       security: [gateway: []]
       parameters:

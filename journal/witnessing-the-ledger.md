@@ -104,7 +104,7 @@ Rollbacks are not combined with forged receipts. Of two receipts for a forgotten
 
 ## A window of seconds
 
-**This is open.** The promise check's `old-ledgers` plan (seed 7026, e5d47b43, 2,000 a second on an overloaded 8-core machine) had banks execute 248 receipts twice.
+**This has [since been fixed](bugs/old-ledger-unwitnessed.md).** The promise check's `old-ledgers` plan (seed 7026, e5d47b43, 2,000 a second on an overloaded 8-core machine) had banks execute 248 receipts twice.
 
 1. Every ledger replica was frozen for 5 s while its disk was copied. Both watches found shard 1's leader silent, and dropped their connections.
 2. The shard ran on for 5.7 s. The watches' logs show no connection to its leader in that time: it never answered their greeting. Why not was not traced. It must have gone on granting, since no grant waits for a witness.

@@ -1,12 +1,14 @@
 package org.tallyway.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.tallyway.ledgerapi.Return.Source.BANK;
 import static org.tallyway.ledgerapi.Return.Source.STATEMENT;
 import static org.tallyway.protocol.decision.PaymentOutcome.PAID;
 import static org.tallyway.protocol.decision.PaymentOutcome.REJECTED;
 import static org.tallyway.protocol.decision.PaymentOutcome.RETURNED;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
@@ -14,6 +16,7 @@ import org.tallyway.client.gateway.ReturnChanges.Change;
 import org.tallyway.ledger.store.Resumption;
 import org.tallyway.ledgerapi.Bundle;
 import org.tallyway.ledgerapi.ChangeQuery;
+import org.tallyway.ledgerapi.DoubtQuery;
 import org.tallyway.ledgerapi.Grounds;
 import org.tallyway.ledgerapi.HandOvers;
 import org.tallyway.ledgerapi.LedgerWire;
@@ -37,7 +40,8 @@ class ReturnsTest {
   private static final SlotId SLOT = new SlotId(0, 5);
   private static final long AMOUNT = 12_550;
 
-  private final Loop loop = new SimulatedClock().newLoop();
+  private final SimulatedClock clock = new SimulatedClock();
+  private final Loop loop = clock.newLoop();
   private final MemoryKeyValue files = new MemoryKeyValue();
   private LedgerMachine machine = open();
 
@@ -214,6 +218,21 @@ class ReturnsTest {
     assertThat(machine.store().returns().from(SlotId.FIRST, 10)).containsExactly(SLOT);
     assertThat(changes(1)).map(Change::after).containsExactly(PaymentReport.of(RETURNED));
     assertThat(machine.reporting().handOvers(query).items()).allMatch(HandOvers.Item::returned);
+  }
+
+  /** Expected to fail: the list holds only claims, and this one has ended. */
+  @Test
+  void suchAReturnIsInTheListOfDoubts() {
+    end(SLOT, Settlement.Ending.EXECUTED);
+    record(new Return(SLOT, true));
+    apply(Command.Type.RESUME, new Resumption(7, List.of(1L)).toBytes());
+    clock.runFor(Duration.ofMinutes(1));
+    assertThat(report().outcome()).isEqualTo(PaymentOutcome.IN_DOUBT);
+
+    var listed = machine.openClaims().doubts(new DoubtQuery(List.of(), SlotId.FIRST, 10));
+    assertThatThrownBy(() -> assertThat(listed).hasSize(1))
+        .as("a known issue; once it is fixed, assert this directly")
+        .isInstanceOf(AssertionError.class);
   }
 
   @Test

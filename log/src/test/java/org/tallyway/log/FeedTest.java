@@ -1,6 +1,7 @@
 package org.tallyway.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
 import java.time.Duration;
@@ -287,6 +288,23 @@ class FeedTest {
     rig.gateway.recordReturn(slot, PaymentReport.of(PaymentOutcome.PAID));
     rig.run(3);
     assertThat(engine.lookUp("x").outcome()).isEqualTo(PaymentOutcome.PAID);
+  }
+
+  /** Expected to fail: it looks like an undo that release 0.2.0 never passed on. */
+  @Test
+  void suchAReturnOutlastsAReplicasFirstLead() {
+    long slot = engine.pay(decision).issued().slot();
+    rig.gateway.recordReturn(slot, PaymentReport.of(PaymentOutcome.RETURNED));
+    rig.run(3);
+    rig.gateway.reports.put(slot, PaymentReport.of(PaymentOutcome.PAID));
+    rig.node(0).crash();
+    rig.node(1).lead();
+    rig.run(3);
+
+    PaymentOutcome last = engine.events().getLast().outcome();
+    assertThatThrownBy(() -> assertThat(last).isEqualTo(PaymentOutcome.RETURNED))
+        .as("a known issue; once it is fixed, assert this directly")
+        .isInstanceOf(AssertionError.class);
   }
 
   @Test

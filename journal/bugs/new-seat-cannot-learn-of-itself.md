@@ -9,6 +9,8 @@
 **Fix.** Each board node serves what it has saved. Without a certificate, `amend fetch` takes amendments up to a change of seats, if two nodes give the same and they are most of those that give any. If only one node knows of the
 change, the other five and the old node do not need the new one.
 
+**A slip on the way.** When the last certificate was still recent enough for one node's answer and not for the next, the command asked for what came after the change of seats, and found nothing. It now asks from the trust file on.
+
 **Cost.** One more public route on a board node.
 
 **Test.** `ReplacedPartyTest.aReplacementThatWasInterruptedIsFinishedByTheSameCommand`.

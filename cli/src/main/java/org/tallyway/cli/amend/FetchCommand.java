@@ -33,7 +33,7 @@ final class FetchCommand extends Subcommand {
           board.catchUp() && target.canvass().height().isPresent()
               ? target.trust()
               : board
-                  .recallSeatChange()
+                  .recallSeatChange(listed)
                   .orElseThrow(
                       () ->
                           new Failure(

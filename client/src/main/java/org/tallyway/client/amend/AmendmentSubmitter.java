@@ -81,10 +81,10 @@ public final class AmendmentSubmitter {
 
   /**
    * For a board that gives no certificate: what two of its nodes have saved, up to a change of
-   * seats that {@link #trust} lacks. After a power cut the board waits for that seat's new node.
+   * seats that {@code known} lacks. After a power cut the board waits for that seat's new node.
    */
-  public Optional<Trust> recallSeatChange() {
-    return Recollection.upToSeatChange(trust(), http);
+  public Optional<Trust> recallSeatChange(Trust known) {
+    return Recollection.upToSeatChange(known, http);
   }
 
   /** Tries until the amendment is in force or cannot be, or else gives the last try's result. */

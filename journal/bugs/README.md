@@ -4,19 +4,30 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 
 | Entry | What went wrong |
 | --- | --- |
+| [accepted-after-rejected-is-silent](accepted-after-rejected-is-silent.md) | Nobody heard when a file bank accepted a transfer that had been called unpaid |
 | [added-voter-unknown-to-followers](added-voter-unknown-to-followers.md) | `member add` gave a vote to a node that the followers could not reach |
 | [backup-from-before-rollback-pays-twice](backup-from-before-rollback-pays-twice.md) | A replica from before a rollback joined its shard with other contents, and paid twice |
+| [backup-of-010-pays-twice-beside-empty-watches](backup-of-010-pays-twice-beside-empty-watches.md) | A ledger restored from backups of 0.1.0 paid again beside watches that had lost their marks |
+| [backup-of-020-revives-undone-return](backup-of-020-revives-undone-return.md) | A return that was undone after the upgrade came back with a backup of 0.2.0 |
 | [backup-through-link-is-empty](backup-through-link-is-empty.md) | `backup` of a linked data directory copied nothing and succeeded |
+| [bar-hands-out-followers-receipt](bar-hands-out-followers-receipt.md) | After a resumption, a look-up gave the whole receipt of a claw-back that had never been sent |
 | [blocked-currency-account-rejects-payday](blocked-currency-account-rejects-payday.md) | A blocked account in one currency had its payday rejected |
+| [blocked-payer-in-single-reports](blocked-payer-in-single-reports.md) | A blocked payer had payments rejected or returned, one report at a time |
+| [blocked-payer-rejects-a-trickle](blocked-payer-rejects-a-trickle.md) | A blocked payer had every payout rejected if they came slowly |
 | [blocked-payer-rejects-or-returns-whole-file](blocked-payer-rejects-or-returns-whole-file.md) | A blocked payer's account rejected, or returned, a whole file |
 | [board-party-exhausts-watch-heap](board-party-exhausts-watch-heap.md) | One board party's endless answers halted every watch |
+| [booked-rows-are-passed-over](booked-rows-are-passed-over.md) | `reconcile` passed over rows that had moved money |
 | [camt-parser-exception](camt-parser-exception.md) | A DOCTYPE with a rare character crashed `reconcile` |
 | [cancelled-slot-leaves-its-twin-in-doubt](cancelled-slot-leaves-its-twin-in-doubt.md) | After a rollback, the second receipt for a cancelled slot stayed in doubt for ever |
+| [clawback-follows-unheard-return](clawback-follows-unheard-return.md) | A claw-back could follow a returned payment while the ledger was silent |
 | [clawback-leaves-after-return](clawback-leaves-after-return.md) | A claw-back left up to 25 s after its payment was recorded as returned |
 | [cold-shard-skips-unlisted-pinned-watch](cold-shard-skips-unlisted-pinned-watch.md) | A cold shard opened without a witness that its trust file lacked |
+| [counts-root-wrong-for-one-seal](counts-root-wrong-for-one-seal.md) | A counts root that is wrong for only one seal convicts nobody |
+| [crash-forgets-unknown-history](crash-forgets-unknown-history.md) | A crash made a replica forget that its state was of an unknown history |
 | [crowd-shuts-watch-desk](crowd-shuts-watch-desk.md) | One burst from a crowd shut every worker out of a watch's demand desk |
 | [csv-dates-ignored-missing-day-passes](csv-dates-ignored-missing-day-passes.md) | A CSV statement that lacked a whole day passed |
 | [cut-off-gateway-lists-half-the-ledger](cut-off-gateway-lists-half-the-ledger.md) | A gateway that had missed a new shard listed half the ledger |
+| [damaged-index-on-every-replica](damaged-index-on-every-replica.md) | Damage that every replica's writers met cost the bond |
 | [damaged-key-check-drops-bank](damaged-key-check-drops-bank.md) | A damaged key check in a trust file made the log drop a bank's key |
 | [damaged-report-blocks-inbox](damaged-report-blocks-inbox.md) | One damaged report blocked the whole inbox |
 | [damaged-trust-file-halts-nodes](damaged-trust-file-halts-nodes.md) | A damaged trust file halted the running nodes that read it |
@@ -27,9 +38,11 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [disk-low-though-quorum-has-room](disk-low-though-quorum-has-room.md) | Listing a new node stopped a lane with `disk_low` |
 | [disputes-hide-later-returns](disputes-hide-later-returns.md) | Returns that had to wait hid all later ones |
 | [doctype-in-inbox-halts-gateways](doctype-in-inbox-halts-gateways.md) | One report with a DOCTYPE halted every gateway |
+| [doubt-unlisted-after-cold-start](doubt-unlisted-after-cold-start.md) | The first list of doubts after a shard's restart left some out |
 | [down-host-skips-the-seal](down-host-skips-the-seal.md) | `down` skipped its seal while nodes without a vote were listed |
 | [dropped-answers-slash-honest-operator](dropped-answers-slash-honest-operator.md) | One board node that dropped answers had an honest operator slashed |
 | [duplicate-batch-reversal-returns-whole-payday](duplicate-batch-reversal-returns-whole-payday.md) | A duplicate batch that the bank took back was recorded as a payday of returns |
+| [dutch-dates-ignored](dutch-dates-ignored.md) | Dates such as 20270107 were ignored under a Dutch or German heading |
 | [early-grant-evidence-lost-with-leader](early-grant-evidence-lost-with-leader.md) | An early grant's evidence can be lost with its leader's disk |
 | [empty-return-column-returns-whole-payday](empty-return-column-returns-whole-payday.md) | `f` or `NULL` in a column about returns made a debit a return |
 | [endless-limit-hangs-call](endless-limit-hangs-call.md) | A call with an endless time limit never ended |
@@ -38,62 +51,92 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [evidence-saved-with-board-down-is-clean](evidence-saved-with-board-down-is-clean.md) | Evidence saved while the board was down verified as clean |
 | [executed-hold-reads-spendable](executed-hold-reads-spendable.md) | An executed hold was refused as spendable |
 | [expired-certificates-pass-status](expired-certificates-pass-status.md) | `status` found nothing wrong with expired certificates |
+| [false-count-takes-every-bond](false-count-takes-every-bond.md) | One false count, voided receipt or missing entry forfeited each later bond |
 | [fast-clock-withdraws-every-file](fast-clock-withdraws-every-file.md) | A gateway with a fast clock withdrew every other's file |
 | [feed-cursor-refused-after-restart](feed-cursor-refused-after-restart.md) | A true feed cursor got 400 after a restart |
 | [feed-events-without-id](feed-events-without-id.md) | The feed gave events with no id, and moved past them |
 | [file-status-overrides-its-counts](file-status-overrides-its-counts.md) | A file's status overrode the report's own counts |
 | [first-pack-with-own-disk-never-founds](first-pack-with-own-disk-never-founds.md) | Founders with a `data_dir` of their own never formed their group |
+| [five-voters-shrink-unremarked](five-voters-shrink-unremarked.md) | `member remove` took five voters down to three without a word |
+| [flawed-replicas-never-mend-each-other](flawed-replicas-never-mend-each-other.md) | Replicas that were damaged in different places never mended each other |
 | [flipped-bit-in-early-file-stops-replica](flipped-bit-in-early-file-stops-replica.md) | A flipped bit in an early file stopped a ledger replica for good |
+| [forced-lane-never-issues-again](forced-lane-never-issues-again.md) | A lane that is forced back to before a change of windows never issues again (open) |
 | [foreign-certificate-halts-log](foreign-certificate-halts-log.md) | Another party's certificate halted the log through its peer port |
+| [forgotten-transfer-freed-elsewhere](forgotten-transfer-freed-elsewhere.md) | A forgotten transfer could be freed while its file lay in an `outbox` |
 | [forgotten-transfer-sent-after-ruling](forgotten-transfer-sent-after-ruling.md) | A transfer that a rollback had forgotten was freed, and left twice |
 | [forgotten-unpaid-row-ruled-executed](forgotten-unpaid-row-ruled-executed.md) | `doubts settle --statement` ruled refused transfers executed |
 | [fourth-restart-stops-the-board](fourth-restart-stops-the-board.md) | With three board nodes down, the restart of a fourth stopped the board |
 | [free-convictions-hide-the-real-one](free-convictions-hide-the-real-one.md) | Free convictions hid the one about the account |
+| [free-convictions-outlast-a-statement](free-convictions-outlast-a-statement.md) | Thousands of convictions keep a statement from being complete on a slow link |
 | [frozen-stopping-replica-reopens-windows](frozen-stopping-replica-reopens-windows.md) | A stopping replica that froze let the lane reserve windows again |
 | [full-bucket-slashes-honest-operator](full-bucket-slashes-honest-operator.md) | 513 chosen accounts cost an honest operator every bond |
 | [future-certificate-is-taken-up](future-certificate-is-taken-up.md) | Nodes took up a certificate that was not valid yet |
 | [gateway-keeps-wrong-key-of-added-bank](gateway-keeps-wrong-key-of-added-bank.md) | A gateway kept the wrong key of an added bank |
 | [gateway-slashes-during-fork-alarm](gateway-slashes-during-fork-alarm.md) | A gateway had an honest operator slashed during a fork alarm |
 | [gateways-differ-on-wait-for-seal](gateways-differ-on-wait-for-seal.md) | One gateway paid unsealed receipts to a bank that waits for the seal |
+| [glued-header-pays-hundredfold](glued-header-pays-hundredfold.md) | A second header that was glued to a row, or had a digit, was not seen |
 | [green-after-conviction](green-after-conviction.md) | A conviction that came while the page loaded was missed |
 | [group-shrinks-to-one](group-shrinks-to-one.md) | `member remove` took a shard down to one voter |
 | [grouped-dinars-paid-a-thousandth](grouped-dinars-paid-a-thousandth.md) | `250.000` dinars were paid as 250 |
 | [holds-delay-backlog-of-pay](holds-delay-backlog-of-pay.md) | Waiting holds delayed a bank's ordinary payouts |
 | [id-not-found-under-missing-locale](id-not-found-under-missing-locale.md) | Under a locale that is not installed, an id with an accent was not found |
+| [join-takes-added-retirements](join-takes-added-retirements.md) | Whoever passed a founding trust file on could retire another party's certificates |
 | [key-rotate-believes-one-node](key-rotate-believes-one-node.md) | One board node made `key rotate` report a rotation that never happened |
 | [key-rotation-frees-false-receipt](key-rotation-frees-false-receipt.md) | A key rotation disowned a receipt in a window that was never reserved |
+| [lanes-added-beyond-a-watchs-heap](lanes-added-beyond-a-watchs-heap.md) | `add-lanes` was taken though a pinned watch had no room for them |
 | [large-total-fails-verify](large-total-fails-verify.md) | Evidence with a very large total failed `verify` |
 | [late-booking-called-missing](late-booking-called-missing.md) | Sound payments were called `missing` or `unbacked` |
+| [later-decision-passes-one-awaiting-its-ref](later-decision-passes-one-awaiting-its-ref.md) | Of two decisions with one id, the later won if the earlier waited for its `ref` |
 | [later-line-wins-after-outage](later-line-wins-after-outage.md) | The later of two lines with one id was paid if the earlier had timed out |
+| [later-repeat-sent-back-reads-returned](later-repeat-sent-back-reads-returned.md) | A payment was recorded as returned when only a repeat of it came back |
+| [leader-halves-board-time](leader-halves-board-time.md) | A lying leader could halve board time for ever |
+| [ledger-and-watches-go-back-together](ledger-and-watches-go-back-together.md) | A shard pays again if its watches go back to snapshots together with it |
 | [ledger-never-ready-under-unlisted-leader](ledger-never-ready-under-unlisted-leader.md) | A shard never became ready under a leader that the trust files left out |
 | [lines-with-receipts-not-sent](lines-with-receipts-not-sent.md) | `prove`, `pay` and `cancel` passed over lines that had receipts |
 | [listed-replicas-unpin-every-watch](listed-replicas-unpin-every-watch.md) | Listing new ledger replicas unpinned every watch |
+| [lists-show-returns-in-doubt](lists-show-returns-in-doubt.md) | The lists showed returns that a resumption had put in doubt |
 | [lone-ledger-halts-at-start](lone-ledger-halts-at-start.md) | A shard of one replica could halt as it started |
 | [lone-replica-slashed-by-init-node](lone-replica-slashed-by-init-node.md) | Listing a second node stopped a lane of one from sealing |
 | [look-up-of-unknown-lane-halts-gateway](look-up-of-unknown-lane-halts-gateway.md) | A look-up of a lane that does not exist halted a gateway |
 | [lost-entry-stops-the-lane-for-good](lost-entry-stops-the-lane-for-good.md) | One lost entry stops a lane's payments for good (open) |
 | [lost-transfer-never-resent-at-low-rate](lost-transfer-never-resent-at-low-rate.md) | A lost transfer was never sent again at a low rate limit |
+| [lower-case-code-is-final](lower-case-code-is-final.md) | A bank's code in another letter case was a final rejection |
+| [manual-contradicts-itself](manual-contradicts-itself.md) | The manual contradicted itself in nine places |
+| [marked-debit-taken-for-funding](marked-debit-taken-for-funding.md) | A row that was marked as a debit was taken for funding |
+| [new-seat-cannot-learn-of-itself](new-seat-cannot-learn-of-itself.md) | After a power cut, a seat's new node could not learn of its amendment |
 | [new-stripe-account-pays-again](new-stripe-account-pays-again.md) | Another Stripe account's key paid a transfer in doubt again |
 | [node-takes-wrong-tls-key](node-takes-wrong-tls-key.md) | A replica took up a damaged TLS key, or another node's |
+| [old-decision-not-cancelled-by-id](old-decision-not-cancelled-by-id.md) | A decision that 0.1.0 logged could not be cancelled by its id |
 | [old-ledger-unwitnessed](old-ledger-unwitnessed.md) | A copy of a shard that no watch had heard paid its receipts again |
 | [old-trust-file-stops-seals](old-trust-file-stops-seals.md) | An older trust file stopped the seals of a working lane |
+| [old-watch-hides-part-return](old-watch-hides-part-return.md) | A watch of 0.2.0 signed a payment as plainly paid, though a part had come back |
 | [one-bank-exhausts-gateway-heap](one-bank-exhausts-gateway-heap.md) | One bank's endless answers halted every gateway |
 | [one-bank-returns-another-banks-payment](one-bank-returns-another-banks-payment.md) | One bank's word returned another bank's payment |
 | [one-doubt-stops-a-rate-limited-bank](one-doubt-stops-a-rate-limited-bank.md) | One doubt stopped a bank with a low rate limit |
 | [one-minus-returns-whole-payday](one-minus-returns-whole-payday.md) | A negative balance made an unsigned list of payments read as returns |
 | [one-misdeed-takes-every-bond](one-misdeed-takes-every-bond.md) | One malformed leaf, already paid for, forfeited each later bond |
+| [one-node-refuses-a-tenure](one-node-refuses-a-tenure.md) | One board node's word refused a lane's tenure, or confirmed it against another's |
 | [one-node-refuses-twice](one-node-refuses-twice.md) | One lying board node could refuse twice, and be believed |
+| [one-party-holds-the-level-back](one-party-holds-the-level-back.md) | One party could keep the board at an old level for ever |
 | [one-refusal-drops-gateways](one-refusal-drops-gateways.md) | One payment that could not be carried dropped gateways for its bank |
 | [open-page-ticks-returned-payment](open-page-ticks-returned-payment.md) | An open page ticked a payment that had come back |
 | [orders-keep-evidence-out](orders-keep-evidence-out.md) | An operator that kept adding to its bond kept all evidence off the board |
+| [ordinary-files-now-refused](ordinary-files-now-refused.md) | Ordinary files were refused |
+| [other-debit-settles-unpaid-payment](other-debit-settles-unpaid-payment.md) | Any debit that mentioned a forgotten payment settled it |
 | [other-directory-frees-sent-transfer](other-directory-frees-sent-transfer.md) | A gateway with another directory freed a transfer that had left |
 | [other-status-column-hides-debits](other-status-column-hides-debits.md) | A `Pending` in any status column hid a booked debit |
 | [overdue-payout-paid-after-outage](overdue-payout-paid-after-outage.md) | A payout past its age limit was paid after an outage |
+| [overturned-rejection-reads-rejected](overturned-rejection-reads-rejected.md) | A payout that its bank had settled after all could still read `rejected` |
 | [pack-refuses-new-seat](pack-refuses-new-seat.md) | `init pack` refused a node that `init seat` had made |
 | [page-takes-other-end-of-demand](page-takes-other-end-of-demand.md) | The page took another case's proof for the end of a demand |
 | [paid-row-refused-after-line-ending-change](paid-row-refused-after-line-ending-change.md) | A paid row read `refused` after its line endings changed |
 | [paid-slot-of-added-lane-reads-404](paid-slot-of-added-lane-reads-404.md) | A paid slot of a new lane read 404 |
+| [part-of-a-wrong-amount](part-of-a-wrong-amount.md) | `returned --part X --of Y` took any Y |
+| [partly-accepted-file-reads-all-paid](partly-accepted-file-reads-all-paid.md) | A file that was accepted only in part read as all paid |
+| [party-floods-the-peer-port](party-floods-the-peer-port.md) | One board party's offers kept the log's seals off the board |
+| [party-squats-an-address](party-squats-an-address.md) | A party can block another's amendment by listing a node at its address |
 | [pasted-line-passes-unchecked](pasted-line-passes-unchecked.md) | `statement --reference` passed lines that it had not checked |
+| [pasted-line-ticked-with-leftovers](pasted-line-ticked-with-leftovers.md) | Wrong bank lines still passed, and most got the page's tick |
 | [pause-leaves-added-lane-running](pause-leaves-added-lane-running.md) | An added lane went on paying after a `pause` that had succeeded |
 | [pause-misses-added-lane](pause-misses-added-lane.md) | `pause` said that all was sealed while an added lane went on |
 | [payment-over-limit-pauses-bank](payment-over-limit-pauses-bank.md) | One payment over a limit kept its whole bank paused |
@@ -104,6 +147,9 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [recover-names-live-replica-as-absent](recover-names-live-replica-as-absent.md) | `recover` advised an empty node in place of the replica with the newest log |
 | [recover-twice-keeps-board-down](recover-twice-keeps-board-down.md) | A second `recover --force` on a board node took the first back |
 | [refusal-after-pending-skips-the-rule](refusal-after-pending-skips-the-rule.md) | A refusal that followed `pending` skipped the rule of whose fault it is |
+| [refused-after-file-settled-is-silent](refused-after-file-settled-is-silent.md) | Nobody heard when a file bank took back part of a settled file |
+| [refused-copy-pauses-bank](refused-copy-pauses-bank.md) | A refused copy of a settled file paused its bank with an empty note |
+| [refused-follower-is-paid-later](refused-follower-is-paid-later.md) | A decision that was refused for its `ref` could still be paid |
 | [refused-transfer-paid-by-file-status](refused-transfer-paid-by-file-status.md) | A transfer that was refused by name was paid by its file's status |
 | [refused-withdrawal-takes-effect-later](refused-withdrawal-takes-effect-later.md) | A refused `bond withdraw` could be handed in later, and suspend the operator |
 | [removed-replica-shown-catching-up](removed-replica-shown-catching-up.md) | `status` showed a removed replica as catching up |
@@ -116,12 +162,17 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [report-filed-with-another-file](report-filed-with-another-file.md) | A report that reused a name rejected another file's payouts |
 | [report-on-gathered-file-stalls-bank](report-on-gathered-file-stalls-bank.md) | A report on a gathered file stalled its bank |
 | [report-unread-after-its-mode-is-mended](report-unread-after-its-mode-is-mended.md) | A report stayed unread after its mode was mended |
+| [resend-books-no-room](resend-books-no-room.md) | Resends ignored a bank's `requests_at_once` |
 | [resend-passes-the-rollback-bar](resend-passes-the-rollback-bar.md) | A resumed shard sent an old attempt again |
 | [resending-proxy-pays-twice](resending-proxy-pays-twice.md) | A proxy that resent a request made a receipt pay twice |
+| [restart-outlasts-the-seal-deadline](restart-outlasts-the-seal-deadline.md) | With 90 million accounts, a restart can outlast the seal deadline (open) |
 | [restart-revives-undone-return](restart-revives-undone-return.md) | A restart of a gateway revived a return that was undone |
 | [restarted-candidate-forgets-twin](restarted-candidate-forgets-twin.md) | A copy that got its address back could vote away what its twin had confirmed |
+| [restarted-gateway-pays-from-other-account](restarted-gateway-pays-from-other-account.md) | A gateway that was restarted with another `debtor_account` paid from it |
 | [restarted-watches-miss-the-fork](restarted-watches-miss-the-fork.md) | A restarted watch raised no alarm when the board went back to its backups |
 | [restore-refused-after-init-node](restore-refused-after-init-node.md) | `restore` refused a sound group after `init node` |
+| [restored-outbox-is-sent-again](restored-outbox-is-sent-again.md) | A restored `outbox` is sent again (open) |
+| [restored-paused-lane-loses-bars](restored-paused-lane-loses-bars.md) | A lane restored from earlier in its pause paid an id that had been barred |
 | [restored-replica-outvotes-newer-disks](restored-replica-outvotes-newer-disks.md) | One restored disk overruled two newer ones |
 | [restored-share-sends-paid-transfer-again](restored-share-sends-paid-transfer-again.md) | A restored share sent a paid transfer again |
 | [resume-believes-old-status](resume-believes-old-status.md) | `doubts resume` barred too few windows |
@@ -131,42 +182,67 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [return-dropped-while-outcome-open](return-dropped-while-outcome-open.md) | A return was dropped while the ledger waited for the bank's answer |
 | [return-recorded-without-such-credit](return-recorded-without-such-credit.md) | Whole returns were recorded that the statement had not booked |
 | [returned-payment-of-010-reads-paid](returned-payment-of-010-reads-paid.md) | A returned payment of 0.1.0 got only the event `paid` |
+| [returns-in-doubt-are-on-no-list](returns-in-doubt-are-on-no-list.md) | A return that a resumption has put in doubt is on no list for a person |
+| [rollback-forgets-late-execution](rollback-forgets-late-execution.md) | After a rollback, a payment that its bank had settled after all read `rejected` again |
+| [rollback-revives-undone-part](rollback-revives-undone-part.md) | A part that had been undone was told again after a rollback |
 | [rollback-revives-undone-return](rollback-revives-undone-return.md) | A return that had been taken back read `returned` again after a rollback |
+| [rollback-turns-later-return-into-paid](rollback-turns-later-return-into-paid.md) | After a rollback, a return that came after the backup read `paid` |
 | [rollback-turns-return-into-paid](rollback-turns-return-into-paid.md) | A payment that had come back read `paid` after a rollback |
+| [row-above-header-vanishes](row-above-header-vanishes.md) | A row above the header vanished |
+| [saved-statement-loses-its-broken-receipt](saved-statement-loses-its-broken-receipt.md) | A saved statement still verified without its broken receipt |
 | [second-force-loses-confirmed-payments](second-force-loses-confirmed-payments.md) | A second `recover --force` lost confirmed payments |
 | [second-header-pays-hundredfold](second-header-pays-hundredfold.md) | Rows under a second header were paid by the first one |
 | [sent-after-ruled-rejected](sent-after-ruled-rejected.md) | A transfer left after it was ruled rejected |
 | [settled-after-rejected-stays-rejected](settled-after-rejected-stays-rejected.md) | The engine was told `rejected` after the bank had settled |
+| [shard-used-before-gateways-reach-it](shard-used-before-gateways-reach-it.md) | `use-shards` was taken though the gateways could not reach the new shards |
+| [share-from-before-upgrade-sends-again](share-from-before-upgrade-sends-again.md) | A transfer that left under 0.2.0 left again when the share was restored after the upgrade |
 | [short-batch-reconciles-clean](short-batch-reconciles-clean.md) | A batch that debited less than its transfers reconciled clean |
+| [short-row-swallowed-by-quotes](short-row-swallowed-by-quotes.md) | Two stray quotation marks still hid a short row |
+| [signed-leaf-hides-the-sealed-one](signed-leaf-hides-the-sealed-one.md) | A range demand ended without its malformed leaf, if the operator had reported a receipt for that slot |
 | [silent-first-node-stalls-commands](silent-first-node-stalls-commands.md) | One frozen node stalled a cancellation for 30 s |
+| [silent-lane-counts-as-upgraded](silent-lane-counts-as-upgraded.md) | `amend submit` counted a log node that it could not reach as upgraded |
 | [sleeping-gateway-sends-after-ruling](sleeping-gateway-sends-after-ruling.md) | A gateway whose machine had slept could send after a ruling |
 | [slow-clock-resends-expired-key](slow-clock-resends-expired-key.md) | A slow clock sent an expired idempotency key again |
 | [slow-share-never-sends-gathered-file](slow-share-never-sends-gathered-file.md) | On a slow share, a full gathered file never left |
-| [sound-ref-listed-as-awaiting](sound-ref-listed-as-awaiting.md) | A hold with a paid `ref` is listed as `awaiting_ref` (open) |
+| [sound-ref-listed-as-awaiting](sound-ref-listed-as-awaiting.md) | A hold whose `ref` was paid was listed as `awaiting_ref` |
 | [stalled-disk-slashes-the-operator](stalled-disk-slashes-the-operator.md) | A leader with a stalled disk kept the lead, and the lane missed its seals |
 | [stalled-disk-stops-the-shard](stalled-disk-stops-the-shard.md) | A leader with a stalled disk stopped its shard |
+| [started-gateway-slashes-during-fork-alarm](started-gateway-slashes-during-fork-alarm.md) | A gateway that had just started could have an honest operator slashed during a fork alarm |
 | [statement-complete-while-board-is-down](statement-complete-while-board-is-down.md) | With the board down, convictions counted as none |
 | [statement-complete-without-sealed-entry](statement-complete-without-sealed-entry.md) | A statement was complete without a sealed decision |
 | [statement-with-two-currency-columns-refused](statement-with-two-currency-columns-refused.md) | A statement with two currency columns was refused |
+| [status-believes-one-board-node](status-believes-one-board-node.md) | One board node made `status` call a slashed operator active, and `amend fetch` deny an amendment |
 | [status-content-while-no-payment-works](status-content-while-no-payment-works.md) | `status` found nothing wrong while an unlisted replica led the ledger |
+| [steady-load-keeps-long-list-out](steady-load-keeps-long-list-out.md) | A steady load could keep a long list out for ever |
+| [stolen-certificate-works-until-it-expires](stolen-certificate-works-until-it-expires.md) | A stolen certificate, and a removed gateway, worked for up to two years |
 | [stranded-file-reads-at-bank](stranded-file-reads-at-bank.md) | A file that never left read `at_bank` |
 | [stranger-fills-node-log](stranger-fills-node-log.md) | A stranger could fill a node's disk through its log |
 | [streamed-answer-with-charset-unreadable](streamed-answer-with-charset-unreadable.md) | A bank's streamed answer was unreadable if it named a charset |
 | [stripe-reversal-of-another-transfer](stripe-reversal-of-another-transfer.md) | The reversal of another Stripe transfer returned a payout |
 | [text-id-paid-twice-after-resave](text-id-paid-twice-after-resave.md) | A file with ids like `="000101"` was paid again after a spreadsheet saved it |
+| [third-report-is-ignored](third-report-is-ignored.md) | A file bank's second change of its word did nothing |
+| [time-out-splits-stripe-rail](time-out-splits-stripe-rail.md) | A 408 from Stripe could put one gateway on a rail of its own |
 | [true-receipt-called-forged](true-receipt-called-forged.md) | A true receipt was called forged after a change of keys |
+| [turned-away-copy-pays-twice](turned-away-copy-pays-twice.md) | A proxy's copy that the bank turned away made a receipt pay twice |
 | [two-banks-one-directory-wrong-payer](two-banks-one-directory-wrong-payer.md) | Transfers left from another bank's funding account |
+| [two-histories-of-020](two-histories-of-020.md) | A replica can join its group with another history, if release 0.2.0 wrote both |
 | [two-rails-share-a-mark-pay-twice](two-rails-share-a-mark-pay-twice.md) | Two rails with one mark paid a receipt twice |
 | [two-shards-grant-one-slot](two-shards-grant-one-slot.md) | Two shards granted one slot |
 | [two-stray-quotes-swallow-rows](two-stray-quotes-swallow-rows.md) | Two stray quotation marks dropped the rows between them |
 | [undo-of-020-stays-returned](undo-of-020-stays-returned.md) | A return that was undone under 0.2.0 stayed in the book |
+| [undone-part-reads-returned](undone-part-reads-returned.md) | A part that had been undone was told again while the ledger was silent |
 | [undone-return-reads-returned](undone-return-reads-returned.md) | A return that was undone read `returned` again |
+| [unknown-look-up-keeps-bank-down](unknown-look-up-keeps-bank-down.md) | A bank with keys stayed down if it answered a look-up of an unknown transfer with 400 or 404 |
 | [unknown-word-return-matched](unknown-word-return-matched.md) | In an export without signs, a return in unknown words was matched |
 | [unmounted-share-stops-all-banks](unmounted-share-stops-all-banks.md) | One unmounted share kept the gateways from starting |
+| [unpinned-watch-signs-for-an-hour](unpinned-watch-signs-for-an-hour.md) | An unpinned watch's outcomes verified for another hour |
+| [unpinned-witness-hides-restore](unpinned-witness-hides-restore.md) | A restored shard paid again if its only witness had been unpinned |
 | [unrecorded-founding-goes-unreported](unrecorded-founding-goes-unreported.md) | Nothing said that a shard from 0.1.0 was not yet on the board's record |
-| [url-without-port-fails-every-handshake](url-without-port-fails-every-handshake.md) | An address without a port fails every handshake (open) |
+| [unsent-follower-gives-its-receipt](unsent-follower-gives-its-receipt.md) | A payout with a `ref` gave away its whole receipt before any gateway had it |
+| [url-without-port-fails-every-handshake](url-without-port-fails-every-handshake.md) | An address without a port failed every handshake |
 | [verify-passes-statement-without-conviction](verify-passes-statement-without-conviction.md) | A conviction could be dropped from a saved statement |
 | [watch-pass-exhausts-log-heap](watch-pass-exhausts-log-heap.md) | A watch's pass lifted the limits on its connection |
+| [watch-write-waits-behind-the-public](watch-write-waits-behind-the-public.md) | A watch's write to the board waited among the public's, once it was relayed |
 | [windows-1252-return-matched-as-paid](windows-1252-return-matched-as-paid.md) | A return in a Windows-1252 statement was matched as paid |
 | [woken-leader-grants-after-rollback](woken-leader-grants-after-rollback.md) | A frozen leader woke among replicas on old disks, and granted at once |
 | [wrong-bank-line-gets-tick](wrong-bank-line-gets-tick.md) | A bank line of the wrong direction or currency got a tick |

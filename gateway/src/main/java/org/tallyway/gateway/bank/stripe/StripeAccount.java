@@ -82,7 +82,9 @@ public final class StripeAccount {
             known =
                 new Known(
                     key,
-                    name + " " + accountIn(response).orElse(standInFor(key)),
+                    name
+                        + " "
+                        + accountIn(response).map(id -> id + modeOf(key)).orElse(standInFor(key)),
                     response.status() == 401);
           } else {
             troubles.note("did not say which account its key opens, so that key is not used yet");
@@ -102,6 +104,11 @@ public final class StripeAccount {
     } catch (JsonException none) {
       return Optional.empty();
     }
+  }
+
+  /** An account's test mode has the same id, and transfers and idempotency keys of its own. */
+  private static String modeOf(String key) {
+    return key.matches("[a-z]+_test_.*") ? " test" : "";
   }
 
   /** A key that may not read its account is sure to open the same one only as itself. */

@@ -161,6 +161,25 @@ class LeavingTest {
     assertThat(site.fetch()).isEmpty();
   }
 
+  /** Expected to fail: a report is compared with the records, and not with the ledger. */
+  @Test
+  void aReportThatReversesOneThatARestoreHasLostIsNoted() throws IOException {
+    String file = site.send(site.gateway(0), 1, 2);
+    site.copyTo(home.resolve("backup"));
+    site.report(gateway, file, "", "1 RJCT AC04");
+    ledger.spend(attempt(1));
+    site.restoreFrom(home.resolve("backup"));
+    FileExchange restarted = site.gateway(0);
+
+    site.report(restarted, file, "", "1 ACSC");
+    site.roundAfter(1, restarted);
+    assertThat(site.list("inbox")).isEmpty();
+
+    assertThatThrownBy(() -> assertThat(restarted.openDisputes()).isOne())
+        .as("a known issue; once it is fixed, assert this directly")
+        .isInstanceOf(AssertionError.class);
+  }
+
   /** Expected to fail: the transport reads the outbox with no gateway in between. */
   @Test
   void aRestoredOutboxIsNotSentAgain() throws IOException {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.net.URI;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -72,6 +73,15 @@ class StripeAccountTest {
     status = 200;
     assertThat(railWith("two")).isEqualTo(old);
     assertThat(account.isInvalid("two")).isFalse();
+  }
+
+  @Test
+  void anAccountsTestModeIsAnotherRail() {
+    String live = railWith("sk_live_one");
+    String test = railWith("sk_test_one");
+    assertThat(test).isNotEqualTo(live);
+    assertThat(List.of(railWith("rk_test_two"), railWith("rk_live_two")))
+        .containsExactly(test, live);
   }
 
   private String railWith(String newKey) {

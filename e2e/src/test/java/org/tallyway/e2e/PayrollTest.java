@@ -252,6 +252,7 @@ class PayrollTest {
     String[] reject = {
       "doubts", "settle", "--list", "rows.txt", "--outcome", "rejected", "--overrule-bank"
     };
+    assertThat(cluster.run(free).err()).contains("has not left for the bank");
     assertThat(cluster.run(reject).err()).contains("has not left for the bank");
     FileTrees.delete(cluster.file("bank-8/outbox"));
     Files.createDirectory(cluster.file("bank-8/outbox"));

@@ -407,6 +407,22 @@ class RollbackTest {
   }
 
   @Test
+  void failoversAndRestartsThatNoWatchHearsLeaveTheShardWarm() {
+    down.addAll(pinned);
+    for (int turn = 0; turn < 6; turn++) {
+      group.elect(REPLICAS.get((turn + 1) % 3));
+      clock.runFor(Duration.ofMillis(5));
+      restart(REPLICAS.get(turn % 3));
+      clock.runFor(Duration.ofMillis(5));
+      assertThat(ledgers.values()).allMatch(ledger -> ledger.health().ready());
+    }
+
+    down.remove("west");
+    pause();
+    assertThat(claim(1)).isEqualTo(GRANTED);
+  }
+
+  @Test
   void aReceiptIsCalledUnpayableOnlyOnceAWitnessHasSeenThat() {
     assertThat(claim(2)).isEqualTo(GRANTED);
     assertThat(claim(3)).isEqualTo(GRANTED);

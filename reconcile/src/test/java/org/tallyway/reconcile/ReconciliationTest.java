@@ -222,6 +222,25 @@ class ReconciliationTest {
         .isEqualTo(finding == null ? List.of() : List.of(finding));
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "Text, Lohn, Rückgabe, altered",
+    "Text, Sent, SEPA received, altered",
+    "Causale, Bonifico, Bonifico respinto, unreadable",
+    "Details, Payout, Sent back by the bank, altered",
+    "Soort, Loon, Teruggestort, altered",
+    "Type, Transfer out, Transfer in, altered"
+  })
+  void norIsItWhereNoRowHasADirection(String column, String first, String second, String finding)
+      throws IOException {
+    execute(1, 2);
+    assertThat(
+            csv(
+                "reference,currency,account,amount,%s\n@1,EUR,001,1,%s\n@2,EUR,002,2,%s"
+                    .formatted(column, first, second)))
+        .containsExactly("unreadable 2 @1", finding + " 3 @2");
+  }
+
   @Test
   void aCamt053sReturnIsNotThePaymentWhateverItsDetailSays() throws IOException {
     execute(1);

@@ -29,6 +29,21 @@ class BacklogTest {
   }
 
   @Test
+  void grantsThatAWatchIsTooSlowToWitnessPayNothingAndStrandNothing() {
+    side.network.setConditions(Duration.ofMillis(600), Duration.ofMillis(601), 0);
+    var results = side.send(0, receipts);
+
+    assertThat(side.clock.runUntil(results::isDone, Duration.ofSeconds(8))).isTrue();
+    assertThat(results.join()).hasOnlyElementsOfType(PaymentResult.Retry.class);
+    assertThat(side.executed()).isEmpty();
+    side.network.setConditions(Duration.ZERO, Duration.ofMillis(1), 0);
+    side.runFor(Duration.ofSeconds(5));
+    assertThat(side.clock.await(side.send(0, receipts)))
+        .hasOnlyElementsOfType(PaymentResult.Executed.class);
+    assertThat(side.executed()).hasSize(PAYMENTS);
+  }
+
+  @Test
   void theWholeQueueLearnsAtOnceThatTheLedgerIsOutOfReach() {
     side.cutOff.add("gateway-0");
     var results = side.send(0, receipts);

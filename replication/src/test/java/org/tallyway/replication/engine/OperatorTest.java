@@ -163,6 +163,20 @@ class OperatorTest {
   }
 
   @Test
+  void aGroupThatHasItsQuorumMakesNoRemovalThatWouldCostIt() {
+    Rig rig = Rig.running(5, 5);
+    String leader = rig.awaitLeader().name;
+    List<String> followers = rig.followers();
+    followers.subList(0, 2).forEach(rig::kill);
+    rig.clock.runFor(Duration.ofSeconds(1));
+    assertThat(
+            rig.repeat(leader, (admin, done) -> admin.remove(followers.getLast(), done)).detail())
+        .contains("no quorum");
+    assertThat(rig.life(leader).replica.admin().members().all()).hasSize(5);
+    rig.commit(3);
+  }
+
+  @Test
   void withThreeOfSevenDeadARestartWaitsForTheOverrideAndLosesNothing() {
     Rig rig = Rig.running(7, 6);
     rig.commit(20);

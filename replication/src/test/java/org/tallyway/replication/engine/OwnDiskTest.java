@@ -127,6 +127,25 @@ class OwnDiskTest {
     assertThat(rig.life(restarted).metric("admitted")).isZero();
   }
 
+  @Test
+  void norAreFormerMembersThatMakeAMajorityOfTheOldGroupWithIt() {
+    Rig rig = running(5);
+    String leader = rig.awaitLeader().name;
+    List<String> former = rig.followers().subList(0, 2);
+    String restarted = rig.followers().getLast();
+    rig.isolate(former.getFirst(), former.getLast());
+    for (String node : former) {
+      var _ = rig.repeat(leader, (admin, done) -> admin.remove(node, done));
+    }
+    assertThat(rig.life(restarted).metric("voters")).isEqualTo(3);
+    rig.killProcess(restarted);
+    rig.isolate(former.getFirst(), former.getLast(), restarted);
+    rig.start(restarted);
+    rig.clock.runFor(Duration.ofSeconds(5));
+
+    assertThat(rig.life(restarted).metric("admitted")).isZero();
+  }
+
   private static Rig running(int size) {
     Rig rig = Rig.running(size, size);
     rig.commit(5);

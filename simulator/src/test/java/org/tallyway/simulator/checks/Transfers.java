@@ -49,7 +49,9 @@ public final class Transfers {
   private final Map<SlotId, RawEntry> audited = new HashMap<>();
 
   private final long[] vouchedWindows;
-  private boolean resumed;
+
+  /** How many windows of each lane the last resumption barred. */
+  private List<Long> barredWindows = List.of();
 
   Transfers(Deployment deployment, BoardHistory board, Receipts receipts, Journal journal) {
     this.deployment = deployment;
@@ -87,15 +89,15 @@ public final class Transfers {
     return Ruling.NOT_EXECUTED;
   }
 
-  public void noteResumption() {
-    resumed = true;
+  public void noteResumption(List<Long> reservedWindows) {
+    barredWindows = reservedWindows;
   }
 
-  /**
-   * Of two receipts for a paid slot, a shard that has resumed can speak only for the sealed one.
-   */
+  /** Of two receipts for a paid slot that a resumption barred, only the sealed one is known. */
   public boolean isUnknowable(Receipt receipt) {
-    return resumed
+    PublicPart part = receipt.publicPart();
+    return part.lane() < barredWindows.size()
+        && part.window() < barredWindows.get(part.lane())
         && receipt.open().id().endsWith("-forged")
         && executed.containsKey(receipts.reference(receipt));
   }

@@ -3,7 +3,6 @@ package org.tallyway.simulator.clients;
 import com.fasterxml.jackson.core.JsonGenerator;
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -17,11 +16,9 @@ import org.tallyway.client.payout.Payout;
 import org.tallyway.client.payout.PayoutEvent;
 import org.tallyway.client.payout.PayoutResult;
 import org.tallyway.client.payout.Priority;
-import org.tallyway.gateway.doubt.DoubtPage;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.decision.Kind;
 import org.tallyway.protocol.decision.PaymentOutcome;
-import org.tallyway.protocol.payment.SlotId;
 import org.tallyway.protocol.receipt.Receipt;
 import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.config.Node;
@@ -39,7 +36,6 @@ import org.tallyway.simulator.Promise;
 import org.tallyway.simulator.checks.Referee;
 import org.tallyway.simulator.cluster.Cluster;
 import org.tallyway.simulator.cluster.Deployment;
-import org.tallyway.spend.AttemptNumber;
 
 /**
  * An engine that uses the one-call API. Once a payout is acknowledged it only looks, so the log
@@ -51,12 +47,6 @@ public final class PayoutEngine {
   private static final Set<PaymentOutcome> FINAL =
       Set.of(PaymentOutcome.PAID, PaymentOutcome.REJECTED, PaymentOutcome.CANCELLED);
 
-  /** A tenth of the day for which the simulated bank keeps a key. */
-  private static final Duration KEY_YOUTH = Duration.ofMinutes(144);
-
-  private final Deployment deployment;
-  private final List<Node> gateways;
-  private final Set<String> misdated = new HashSet<>();
   private final Dice dice;
   private final Journal journal;
   private final Referee referee;
@@ -70,8 +60,6 @@ public final class PayoutEngine {
   private int cashOuts;
 
   public PayoutEngine(Cluster cluster, Dice dice, Journal journal, Referee referee) {
-    deployment = cluster.deployment();
-    gateways = deployment.trust().nodes(Role.GATEWAY);
     this.dice = dice;
     this.journal = journal;
     this.referee = referee;
@@ -179,41 +167,11 @@ public final class PayoutEngine {
         Promise.PAYOUTS_FINISH,
         () -> payout.id() + " is looked up with another receipt");
     judge(receipt, payout.outcome());
-    String bank = receipt.open().bank();
-    boolean inDoubt = payout.outcome() == PaymentOutcome.IN_DOUBT;
-    if (payout.needsPerson()) {
-      if (bank.equals(Deployment.UNFENCED_BANK) || (inDoubt && misdated.contains(payout.id()))) {
-        journal.note("payout left to a person", payout.id());
-        return true;
-      }
-      if (inDoubt && deployment.hasKeys(bank)) {
-        noteIfMisdated(receipt);
-      }
+    if (payout.needsPerson() && receipt.open().bank().equals(Deployment.UNFENCED_BANK)) {
+      journal.note("payout left to a person", payout.id());
+      return true;
     }
     return FINAL.contains(payout.outcome()) && fed.get(payout.id()) == payout.outcome();
-  }
-
-  /**
-   * A key that a wrong clock dated far out is never sent again, so a person must end its doubt. No
-   * other doubt at a bank with keys may stay.
-   */
-  private void noteIfMisdated(Receipt receipt) {
-    String reference = SlotId.of(receipt.publicPart()).reference(deployment.genesis());
-    http.send(
-        Request.get(dice.oneOf(gateways).url(), "/v1/doubts", TIMEOUT),
-        result -> {
-          if (result instanceof HttpResult.Answered(Response response)
-              && response.status() == 200
-              && DoubtPage.read(Json.parse(response.body())).doubts().stream()
-                  .anyMatch(listed -> listed.reference().equals(reference) && isMisdated(listed))) {
-            misdated.add(receipt.open().id());
-          }
-        });
-  }
-
-  private boolean isMisdated(DoubtPage.Listed listed) {
-    long age = new AttemptNumber(listed.doubt().attempt()).ageMinutes(loop.utcMillis());
-    return Math.abs(age) >= KEY_YOUTH.toMinutes();
   }
 
   private void judge(Receipt receipt, PaymentOutcome outcome) {

@@ -1,10 +1,12 @@
 package org.tallyway.simulator.cluster;
 
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.tallyway.ledgerapi.Witness;
 import org.tallyway.replication.GroupMarker;
 import org.tallyway.replication.Replica;
 import org.tallyway.replication.rig.Worlds;
@@ -222,6 +224,18 @@ public final class Host {
     if (restore && Files.exists(backup)) {
       restored = true;
       Worlds.copyTree(backup, dataDir);
+      if (cluster.hosts().stream().anyMatch(Host::wasRolledBack)) {
+        FileWork.orHalt("leave out the marks", this::deleteMarks);
+      }
+    }
+  }
+
+  /** As {@code tallyway restore} does. A watch's snapshot, marks and all, could hide a rollback. */
+  private void deleteMarks() throws IOException {
+    for (Path file : FileTrees.walk(dataDir)) {
+      if (dataDir.relativize(file).toString().startsWith(Witness.FILE_PREFIX)) {
+        Files.delete(file);
+      }
     }
   }
 
@@ -254,6 +268,11 @@ public final class Host {
 
   public boolean hasLostADisk() {
     return lostADisk;
+  }
+
+  /** Why it says that it is not ready. */
+  public String obstacle() {
+    return life == null ? "" : life.obstacle.get();
   }
 
   public boolean wasRestored() {

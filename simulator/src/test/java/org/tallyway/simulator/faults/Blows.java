@@ -64,10 +64,7 @@ final class Blows {
       return Blows::nothing;
     }
     host.crash(dice.oneIn(2));
-    // The manual forbids restoring a watch beside the ledger.
-    boolean wouldHideARollback =
-        host.node().role() == Role.WATCH && cluster.hosts().stream().anyMatch(Host::wasRolledBack);
-    host.replaceDisk(dice.oneIn(2) && !wouldHideARollback);
+    host.replaceDisk(dice.oneIn(2));
     journal.note("replaced a disk", host);
     return host::start;
   }

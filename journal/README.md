@@ -105,6 +105,7 @@ and the choice. An entry's figures compare options as the code then stood. The p
 | [a-first-reading](a-first-reading.md) | Where a reader who had never seen the project went wrong, and what was mended. |
 | [simulator](simulator.md) | The real cores under seeded faults: the bugs found, and the planted ones caught. |
 | [promise-check](promise-check.md) | A judge that sees only what clients see, and its runs. |
+| [changed-tests](changed-tests.md) | A second reading of each test that a fix changed, and the checks that were put back. |
 | [quick-ci](quick-ci.md) | One build, and jobs side by side on cores and ports of their own. |
 | [separate-machines](separate-machines.md) | Faults, power loss and scale-out on separate machines: every run, and the goals missed. |
 | [catching-up](catching-up.md) | Copies share a result, followers wait for a busy leader, and nodes warm up over sockets. |

@@ -33,7 +33,7 @@ public final class Merging {
       throw new ConfigException(file, "it gives " + sender + " a role not its own", ASK_AGAIN);
     }
     List<Node> merged = replaced(own.nodes(), sender, offered);
-    Rules.checkNodes(merged);
+    Rules.checkNodes(merged, own.nodes());
     try {
       Long from = theirs.certificatesFrom().get(sender);
       return (from == null ? own : own.retiring(sender, from)).withNodes(merged);

@@ -1,5 +1,6 @@
 package org.tallyway.ceremony;
 
+import org.tallyway.runtime.config.Address;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -90,6 +91,11 @@ final class Rules {
   }
 
   static void checkNodes(List<Node> nodes) {
+    checkNodes(nodes, List.of());
+  }
+
+  /** Two of the {@code known} nodes may share an address, as after a change of seats. */
+  static void checkNodes(List<Node> nodes, List<Node> known) {
     requireDistinct("node name", nodes.stream().map(Node::name));
     requireDistinct(
         "key",
@@ -98,10 +104,9 @@ final class Rules {
             .flatMap(node -> Stream.ofNullable(node.key())));
     requireDistinct(
         "address",
-        nodes.stream()
-            .flatMap(
-                node ->
-                    Stream.concat(Stream.of(node.httpAddress()), Stream.ofNullable(node.peer()))));
+        Stream.concat(
+            nodes.stream().filter(known::contains).flatMap(Rules::addresses).distinct(),
+            nodes.stream().filter(node -> !known.contains(node)).flatMap(Rules::addresses)));
     for (Node node : nodes) {
       require(
           (node.key() != null) == (node.role() == Role.BOARD || node.role() == Role.WATCH),
@@ -144,6 +149,10 @@ final class Rules {
 
   private static long runners(List<Party> parties, Role role) {
     return parties.stream().filter(party -> party.roles().contains(role)).count();
+  }
+
+  private static Stream<Address> addresses(Node node) {
+    return Stream.concat(Stream.of(node.httpAddress()), Stream.ofNullable(node.peer()));
   }
 
   private static void requireDistinct(String what, Stream<?> values) {

@@ -267,6 +267,25 @@ class AmendingTest {
         .isInstanceOf(Change.ReplaceParty.class);
   }
 
+  @Test
+  void anAddressThatASeatSharesWithASquatterBlocksNoOtherNode() {
+    squat("new.example:7000");
+    trust = trust.amendedBy(List.of(enacted(replacement("party-3", "newcomer"))));
+    PartyDirectory operator = party("operator");
+    PrivateFiles.publish(operator.trust(), JsonFiles.text(trust));
+    PrivateFiles.publish(party("payments").trust(), JsonFiles.text(trust));
+
+    Joining.addGroups(operator, List.of(Seat.parse("log-1-a=log.example:7110")), _ -> {});
+
+    assertThat(Merging.merge(party("payments"), operator.trust(), "operator").node("log-1-a"))
+        .isPresent();
+    assertThatThrownBy(
+            () ->
+                Joining.addGroups(
+                    operator, List.of(Seat.parse("log-2-a=new.example:7000")), _ -> {}))
+        .hasMessageContaining("given twice");
+  }
+
   /** Expected to fail: two parties at one address could take each other's tokens. */
   @Test
   void aNodeListedAtANewLanesAddressDoesNotBlockIt() {

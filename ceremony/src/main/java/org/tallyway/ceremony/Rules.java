@@ -1,12 +1,12 @@
 package org.tallyway.ceremony;
 
-import org.tallyway.runtime.config.Address;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.tallyway.protocol.genesis.Genesis;
+import org.tallyway.runtime.config.Address;
 import org.tallyway.runtime.config.ConfigException;
 import org.tallyway.runtime.config.KnownBank;
 import org.tallyway.runtime.config.Node;

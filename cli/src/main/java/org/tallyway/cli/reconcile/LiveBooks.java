@@ -47,6 +47,7 @@ final class LiveBooks implements Books {
 
   private final String bank;
   private final BoardApi board;
+  private final long leastHeight;
   private final ArchiveApi archive;
   private final GatewayQueries gateways;
   private final LoggedKeys keys;
@@ -61,15 +62,23 @@ final class LiveBooks implements Books {
   private int lanes;
 
   LiveBooks(
-      String bank, BoardApi board, ArchiveApi archive, GatewayQueries gateways, LoggedKeys keys) {
+      String bank,
+      BoardApi board,
+      long leastHeight,
+      ArchiveApi archive,
+      GatewayQueries gateways,
+      LoggedKeys keys) {
     this.keys = keys;
     this.bank = bank;
     this.board = board;
+    this.leastHeight = leastHeight;
     this.archive = archive;
     this.gateways = gateways;
   }
 
   static Books at(Target target, Network network, String bank, LoggedKeys keys) {
+    // One board node could hide a lane behind an old certificate.
+    long leastHeight = target.canvass().height().orElse(0);
     Trust trust = target.trust();
     // Watches come first, so that reading does not slow the log's receipts.
     List<URI> servers =
@@ -77,6 +86,7 @@ final class LiveBooks implements Books {
     return new LiveBooks(
         bank,
         BoardClient.overHttp(trust, network.loop(), network.http()),
+        leastHeight,
         new HttpArchive(network.http(), trust.charter(), _ -> servers),
         new GatewayQueries(network.http(), target.urls(Role.GATEWAY), target.token(Token.GATEWAY)),
         keys);
@@ -85,7 +95,7 @@ final class LiveBooks implements Books {
   @Override
   public int lanes() {
     if (lanes == 0) {
-      lanes = board.status(0, false).join().status().lanes().size();
+      lanes = board.status(leastHeight, false).join().status().lanes().size();
     }
     return lanes;
   }
@@ -142,7 +152,7 @@ final class LiveBooks implements Books {
 
   @Override
   public void forEachHandOver(int lane, Period period, Consumer<HandOvers.Item> visitor) {
-    Status status = board.status(0, false).join().status();
+    Status status = board.status(leastHeight, false).join().status();
     long sealed = status.lane(lane).sealedWindows();
     long from = Windows.firstSlot(firstSealedFrom(period.from(), lane, sealed));
     long endWindow = firstSealedFrom(period.to(), lane, sealed);

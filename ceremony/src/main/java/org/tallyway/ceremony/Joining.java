@@ -218,8 +218,7 @@ public final class Joining {
 
   private static void certify(PartyDirectory files, Trust trust, Authority authority, Node node) {
     Credentials issued = authority.issue(node);
-    if (Credentials.startOf(issued.certificate())
-        < trust.certificatesFrom().getOrDefault(node.party(), 0L)) {
+    if (trust.isTooOld(node.party(), issued.certificate())) {
       throw new ConfigException(
           files.trust(),
           "it retires the certificates that this machine would issue now",

@@ -384,7 +384,9 @@ public final class NodeContext implements AutoCloseable {
     return credentials;
   }
 
-  /** A certificate that peers would refuse for its dates must not replace one that works. */
+  /**
+   * A certificate that peers would refuse for its dates or its age must not replace one that works.
+   */
   private Credentials readCredentials() {
     Credentials read = config.credentials();
     if (credentials != null && !read.isValidAt(Instant.now())) {
@@ -392,6 +394,12 @@ public final class NodeContext implements AutoCloseable {
           config.files().credentials(config.name()),
           "its certificate has expired, or is not valid yet",
           "Run `tallyway rotate certificates` on a machine whose date is right.");
+    }
+    if (trust().isTooOld(config.self().party(), read.certificate())) {
+      throw new ConfigException(
+          config.files().credentials(config.name()),
+          "its certificate is retired",
+          "Copy the newest one from the party's directory.");
     }
     return read;
   }
@@ -434,6 +442,13 @@ public final class NodeContext implements AutoCloseable {
     if (!read.banks().containsAll(config.trust().banks())) {
       throw new ConfigException(
           file, "it lacks a bank, or has another key check for one", "Put the old one back.");
+    }
+    Reloaded<Credentials> own = credentials;
+    if (own != null && read.isTooOld(config.self().party(), own.get().certificate())) {
+      throw new ConfigException(
+          file,
+          "it retires the certificate that this node is using",
+          "Copy the node's newest tls.pem from the party's directory.");
     }
     // Refused now, a damaged key cannot halt the node where it is used.
     var _ = read.authorities();

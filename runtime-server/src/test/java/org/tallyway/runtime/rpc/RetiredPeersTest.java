@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -42,6 +45,55 @@ class RetiredPeersTest {
       assertThat(echo(open)).isNotInstanceOf(RpcResult.Reply.class);
       assertThat(echo(log.rpc().connect("ledger-0-a", log.loop())))
           .isInstanceOf(RpcResult.NotDone.class);
+    }
+  }
+
+  @Test
+  void aNodeTakesNeitherFileWhileTheOtherWouldCutItOff(@TempDir Path directory)
+      throws InterruptedException {
+    try (var deployment = new TestDeployment(directory)) {
+      NodeContext ledger = deployment.start("ledger-0-a");
+      NodeContext log = deployment.start("log-0-a");
+      ledger.rpc().serve(ECHO, ledger.loop(), call -> call.reply(call.body()));
+      assertThat(echo(log.rpc().connect("ledger-0-a", log.loop())))
+          .isInstanceOf(RpcResult.Reply.class);
+      String party = log.config().self().party();
+      Path file = log.config().files().credentials("log-0-a");
+      Credentials old = log.config().credentials();
+      // A certificate's start is in whole seconds.
+      Thread.sleep(1_100);
+      Credentials fresh = deployment.issue(party, "log-0-a");
+      Trust retired = deployment.trust().retiring(party, Credentials.startOf(fresh.certificate()));
+
+      PrivateFiles.publish(log.config().files().trust(), JsonFiles.text(retired));
+      awaitReloading(log, directory);
+      assertThat(log.trust()).isEqualTo(deployment.trust());
+
+      fresh.write(file);
+      reload(log, retired);
+      reload(ledger, retired);
+      old.write(file);
+      awaitReloading(log, directory);
+      assertThat(echo(log.rpc().connect("ledger-0-a", log.loop())))
+          .isInstanceOf(RpcResult.Reply.class);
+    }
+  }
+
+  /** Waits for two rounds of reloading to end, so that one has begun since the call. */
+  private static void awaitReloading(NodeContext node, Path directory) throws InterruptedException {
+    Path file = directory.resolve("last");
+    var reads = new Semaphore(0);
+    var _ =
+        node.reloaded(
+            file,
+            () -> {
+              reads.release();
+              return "";
+            });
+    for (String round : List.of("a", "bb")) {
+      reads.drainPermits();
+      PrivateFiles.write(file, round);
+      reads.acquire();
     }
   }
 

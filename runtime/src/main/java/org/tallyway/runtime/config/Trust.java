@@ -288,10 +288,15 @@ public record Trust(
    * replica that is published as gone may still have a vote, so its group decides about it.
    */
   public boolean hasRetired(Identity holder, X509Certificate certificate) {
-    return Credentials.startOf(certificate) < certificatesFrom.getOrDefault(holder.party(), 0L)
+    return isTooOld(holder.party(), certificate)
         || (holder.role() == Role.GATEWAY
             && node(holder.name()).isEmpty()
             && Amending.removed(charter, holder));
+  }
+
+  /** Whether the party has retired its certificates of that age. */
+  public boolean isTooOld(String party, X509Certificate certificate) {
+    return Credentials.startOf(certificate) < certificatesFrom.getOrDefault(party, 0L);
   }
 
   private static boolean issued(Party party, X509Certificate certificate) {

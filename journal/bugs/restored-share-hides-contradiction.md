@@ -1,4 +1,4 @@
-# After a restore, a file bank's word against an outcome is filed in silence (open)
+# After a restore, a file bank's word against an outcome was filed in silence
 
 ## Found by
 
@@ -11,22 +11,18 @@ it had settled. They still read `rejected` and `paid`, with no note.
 
 ## Cause
 
-A new report is compared only with the reports and rulings in `records`, and nobody asks again about a final outcome.
+A new report was compared only with the reports and rulings in `records`, and nobody asks again about a final outcome.
 
 ## Fix
 
-Not made yet. Each first final word on a transfer should go into a backlog, and be compared in batches with the ledger's outcome
-once that is final. `Register` cannot ask for outcomes so far.
-
-## What was weighed
-
-Asking the ledger before each report is filed needs no new call. But it holds the bank's one worker for a ledger round for each
-report, and some banks send one for each transfer. Nor does that answer tell a report that agrees from one that does not.
+Each outcome that a report gives is also compared with the ledger's, in batches (`OutcomeCheck`). A difference leaves a note, and a
+settlement makes the payment `paid`. A rejection returns nothing, since it may be the older word delivered again.
 
 ## Cost
 
-None.
+One read of the ledger a second while reports come. The comparisons wait in memory, 200,000 at most, so a gateway that dies just
+after filing a report skips that report's.
 
 ## Test
 
-`LeavingTest.aReportThatReversesOneThatARestoreHasLostIsNoted`, which is expected to fail.
+`LeavingTest.aReportThatReversesOneThatARestoreHasLostIsNoted`.

@@ -88,7 +88,7 @@ final class Disputes {
       }
     }
     if (isNews) {
-      note(all.messageId(), disputed);
+      note(all.messageId() + ".txt", all.messageId(), disputed);
     }
   }
 
@@ -165,7 +165,12 @@ final class Disputes {
     }
   }
 
-  private void note(String messageId, List<String> disputed) throws IOException {
+  /** For contradictions that the file's own note, which is written afresh, would not list. */
+  void noteApart(String messageId, List<String> disputed) throws IOException {
+    note(messageId + "-" + records.uniqueName() + ".txt", messageId, disputed);
+  }
+
+  private void note(String name, String messageId, List<String> disputed) throws IOException {
     String text =
         """
         These transfers have been called both settled or accepted, and rejected or cancelled, by the bank or in a person's ruling.
@@ -177,7 +182,7 @@ final class Disputes {
         %s
         """
             .formatted(records.folderOf(messageId), String.join("\n", disputed));
-    String name = messageId + ".txt";
+
     if (Folders.read(folder.resolve(name)).equals(Optional.of(text))) {
       return;
     }

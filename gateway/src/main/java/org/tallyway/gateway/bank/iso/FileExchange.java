@@ -53,6 +53,7 @@ public final class FileExchange {
   private final Inbox inbox;
   private final Outbox outbox;
   private final OutboxCheck outboxCheck;
+  private final OutcomeCheck outcomeCheck;
   private final Disputes disputes;
   private final LateExecutions lateExecutions;
   private final Shortages shortages;
@@ -102,7 +103,10 @@ public final class FileExchange {
             disputes.lateExecutions(), new Backlog(share.resolve("records/paid-late")), register);
     shortages = new Shortages(share.directory(), records);
     stuck = new StuckFiles(share.directory(), this::warn);
-    inbox = new Inbox(share.resolve("inbox"), records, disputes, shortages, reader, this::warn);
+    outcomeCheck = new OutcomeCheck(register, records, disputes);
+    inbox =
+        new Inbox(
+            share.resolve("inbox"), records, disputes, shortages, outcomeCheck, reader, this::warn);
     forgotten = new ForgottenAttempts(records, share.clock());
     outbox = new Outbox(share.resolve("outbox"), records, register);
     outboxCheck = new OutboxCheck(outbox, inbox, stuck);
@@ -246,6 +250,7 @@ public final class FileExchange {
   void tellOfLateExecutions() {
     try {
       if (isUsable()) {
+        outcomeCheck.compareSome(inbox);
         lateExecutions.tellSome();
       }
     } catch (IOException failure) {

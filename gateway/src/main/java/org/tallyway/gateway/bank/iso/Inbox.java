@@ -48,6 +48,7 @@ final class Inbox {
   private final Disputes disputes;
   private final Shortages shortages;
   private final BlockedAccounts blocked;
+  private final OutcomeCheck outcomeCheck;
   private final Reader reader;
   private final Consumer<String> warnings;
 
@@ -59,10 +60,12 @@ final class Inbox {
       Records records,
       Disputes disputes,
       Shortages shortages,
+      OutcomeCheck outcomeCheck,
       Reader reader,
       Consumer<String> warnings) {
     this.shortages = shortages;
     this.disputes = disputes;
+    this.outcomeCheck = outcomeCheck;
     this.directory = directory;
     this.records = records;
     blocked = new BlockedAccounts(records.blockedFolder());
@@ -185,6 +188,7 @@ final class Inbox {
     Marks.sync(folder);
     FileReports all = reportsOn(report.messageId());
     disputes.look(report, before, all);
+    outcomeCheck.filed(before, all);
     if (all.reports().size() > with.reports().size()) {
       shortages.look(report, before, all);
     }

@@ -1,6 +1,7 @@
 package org.tallyway.gateway.bank.iso;
 
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -14,11 +15,14 @@ import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.tallyway.gateway.bank.Attempt;
+import org.tallyway.gateway.doubt.LedgerOutcomes;
 import org.tallyway.ledgerapi.Departure;
 import org.tallyway.ledgerapi.HeldAttempt;
 import org.tallyway.ledgerapi.LateExecution;
 import org.tallyway.ledgerapi.LedgerApi;
 import org.tallyway.ledgerapi.Retelling;
+import org.tallyway.protocol.decision.PaymentOutcome;
+import org.tallyway.protocol.decision.PaymentReport;
 import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.payment.SlotId;
 import org.tallyway.protocol.receipt.Reference;
@@ -118,6 +122,28 @@ public record LedgerRegister(Loop loop, LedgerApi ledger, Genesis genesis, Strin
             retell(shard, generation, own, done);
           } else {
             done.run();
+          }
+        });
+  }
+
+  @Override
+  public void findOutcomes(List<Attempt> attempts, Consumer<List<PaymentOutcome>> found) {
+    List<Optional<SlotId>> slots = attempts.stream().map(this::slotOf).toList();
+    List<SlotId> own = slots.stream().flatMap(Optional::stream).toList();
+    Consumer<List<PaymentReport>> heard =
+        reports -> {
+          Iterator<PaymentReport> each = reports.iterator();
+          found.accept(
+              slots.stream()
+                  .map(slot -> slot.isPresent() ? each.next().outcome() : PaymentOutcome.NOT_SENT)
+                  .toList());
+        };
+    loop.execute(
+        () -> {
+          if (own.isEmpty()) {
+            heard.accept(List.of());
+          } else {
+            LedgerOutcomes.read(ledger, own, heard);
           }
         });
   }

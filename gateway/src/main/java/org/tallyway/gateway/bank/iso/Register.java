@@ -5,10 +5,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.tallyway.gateway.bank.Attempt;
 import org.tallyway.ledgerapi.Departure;
+import org.tallyway.protocol.decision.PaymentOutcome;
 
 /**
  * What the ledger keeps for one bank's files, since a directory can be restored, copied or mistaken
@@ -38,6 +40,9 @@ public interface Register {
    * @param attempts all that the bank has paid after all, as listed since the shard asked
    */
   void retell(int shard, long generation, List<Attempt> attempts);
+
+  /** Returns at once. Later gives, on any thread, each attempt's payment's outcome, in order. */
+  void findOutcomes(List<Attempt> attempts, Consumer<List<PaymentOutcome>> found);
 
   /** Names a file for those that have none yet. */
   default Map<Attempt, String> nameFirst(Collection<Attempt> attempts, String file) {

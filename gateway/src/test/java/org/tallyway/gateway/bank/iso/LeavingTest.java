@@ -27,6 +27,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tallyway.gateway.bank.Attempt;
+import org.tallyway.protocol.decision.PaymentOutcome;
 import org.tallyway.runtime.store.FileTrees;
 import org.tallyway.spend.Settlement.Ending;
 
@@ -161,23 +162,33 @@ class LeavingTest {
     assertThat(site.fetch()).isEmpty();
   }
 
-  /** Expected to fail: a report is compared with the records, and not with the ledger. */
-  @Test
-  void aReportThatReversesOneThatARestoreHasLostIsNoted() throws IOException {
+  @ParameterizedTest
+  @CsvSource({
+    "RJCT AC04, REJECTED, ACSC, 1, true",
+    "ACSC, PAID, RJCT AC04, 1, false",
+    "ACSC, PAID, ACSC, 0, false",
+    "RJCT AC04, REJECTED, RJCT AC04, 0, false"
+  })
+  void aReportThatReversesOneThatARestoreHasLostIsNoted(
+      String lost, PaymentOutcome recorded, String later, int notes, boolean paid)
+      throws IOException {
     String file = site.send(site.gateway(0), 1, 2);
     site.copyTo(home.resolve("backup"));
-    site.report(gateway, file, "", "1 RJCT AC04");
-    ledger.spend(attempt(1));
+    site.report(gateway, file, "", "1 " + lost);
+    ledger.outcomes.put(attempt(1), recorded);
     site.restoreFrom(home.resolve("backup"));
     FileExchange restarted = site.gateway(0);
 
-    site.report(restarted, file, "", "1 ACSC");
-    site.roundAfter(1, restarted);
-    assertThat(site.list("inbox")).isEmpty();
+    site.report(restarted, file, "", "1 " + later);
+    for (int round = 0; round < 3; round++) {
+      ledger.silent = round == 0;
+      restarted.tellOfLateExecutions();
+    }
+    restarted.collectReports();
 
-    assertThatThrownBy(() -> assertThat(restarted.openDisputes()).isOne())
-        .as("a known issue; once it is fixed, assert this directly")
-        .isInstanceOf(AssertionError.class);
+    assertThat(restarted.openDisputes()).isEqualTo(notes);
+    assertThat(ledger.executedLate.contains(attempt(1))).isEqualTo(paid);
+    assertThat(restarted.returnsBut(List.of())).isEmpty();
   }
 
   /** Expected to fail: the transport reads the outbox with no gateway in between. */

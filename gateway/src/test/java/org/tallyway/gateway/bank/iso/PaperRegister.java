@@ -6,13 +6,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.tallyway.gateway.bank.Attempt;
 import org.tallyway.ledgerapi.Departure;
+import org.tallyway.protocol.decision.PaymentOutcome;
 
 /** A ledger that holds every attempt until it is told otherwise. */
 final class PaperRegister implements Register {
   final Set<Attempt> executedLate = new HashSet<>();
   private final Map<Attempt, String> names = new HashMap<>();
+  final Map<Attempt, PaymentOutcome> outcomes = new HashMap<>();
   boolean silent;
   boolean awaitsRetelling;
 
@@ -55,6 +58,18 @@ final class PaperRegister implements Register {
   public Set<Attempt> executeLate(List<Attempt> attempts) {
     executedLate.addAll(attempts);
     return Set.copyOf(attempts);
+  }
+
+  @Override
+  public void findOutcomes(List<Attempt> attempts, Consumer<List<PaymentOutcome>> found) {
+    found.accept(
+        attempts.stream()
+            .map(
+                each ->
+                    silent
+                        ? PaymentOutcome.UNKNOWN
+                        : outcomes.getOrDefault(each, PaymentOutcome.AT_BANK))
+            .toList());
   }
 
   /** Forgets every late execution, and resumes. */

@@ -1,0 +1,101 @@
+package org.tallyway.gateway.bank.iso;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.TreeMap;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.tallyway.gateway.bank.Attempt;
+import org.tallyway.gateway.bank.BankAnswer;
+import org.tallyway.protocol.decision.PaymentOutcome;
+
+/**
+ * Compares each outcome that a report gives with the ledger's. A restore may have lost the report
+ * or ruling that it contradicts, and nobody asks again about a final outcome. Calls block.
+ */
+final class OutcomeCheck {
+  private static final int AT_ONCE = 2000;
+  private static final int MOST_WAITING = 200_000;
+
+  private record Said(String messageId, Attempt attempt, BankAnswer outcome) {
+    boolean differsFrom(PaymentOutcome recorded) {
+      return outcome == BankAnswer.EXECUTED
+          ? recorded == PaymentOutcome.REJECTED || recorded == PaymentOutcome.CANCELLED
+          : recorded == PaymentOutcome.PAID;
+    }
+  }
+
+  private final Register register;
+  private final Records records;
+  private final Disputes disputes;
+  private final Queue<Said> unchecked = new LinkedBlockingQueue<>(MOST_WAITING);
+  private final Queue<Said> differing = new LinkedBlockingQueue<>();
+
+  OutcomeCheck(Register register, Records records, Disputes disputes) {
+    this.register = register;
+    this.records = records;
+    this.disputes = disputes;
+  }
+
+  /** Takes a file's reports without and with one that has just been filed. */
+  void filed(FileReports before, FileReports all) {
+    for (Attempt attempt : all.contents()) {
+      all.on(attempt)
+          .outcome()
+          .filter(_ -> before.on(attempt).outcome().isEmpty())
+          .ifPresent(outcome -> unchecked.offer(new Said(all.messageId(), attempt, outcome)));
+    }
+  }
+
+  /** Acts on what the ledger has answered so far, and asks about some more. */
+  void compareSome(Inbox inbox) throws IOException {
+    Map<String, List<Said>> byFile = new TreeMap<>();
+    List<Said> found = List.copyOf(differing);
+    found.forEach(
+        said -> byFile.computeIfAbsent(said.messageId(), _ -> new ArrayList<>()).add(said));
+    for (var each : byFile.entrySet()) {
+      actOn(inbox.reportsOn(each.getKey()), each.getValue());
+    }
+    found.forEach(_ -> differing.remove());
+
+    var asked = new ArrayList<Said>();
+    while (asked.size() < AT_ONCE && !unchecked.isEmpty()) {
+      asked.add(unchecked.remove());
+    }
+    if (!asked.isEmpty()) {
+      register.findOutcomes(asked.stream().map(Said::attempt).toList(), all -> heard(asked, all));
+    }
+  }
+
+  private void heard(List<Said> asked, List<PaymentOutcome> recorded) {
+    for (int i = 0; i < asked.size(); i++) {
+      if (recorded.get(i) == PaymentOutcome.UNKNOWN) {
+        unchecked.offer(asked.get(i));
+      } else if (asked.get(i).differsFrom(recorded.get(i))) {
+        differing.add(asked.get(i));
+      }
+    }
+  }
+
+  /** A later report or a ruling may account for the difference, and has then had its own note. */
+  private void actOn(FileReports file, List<Said> found) throws IOException {
+    var disputed = new ArrayList<String>();
+    for (Said said : found) {
+      Attempt attempt = said.attempt();
+      if (file.on(attempt).outcome().equals(Optional.of(said.outcome()))
+          && records.rulingOn(attempt).isEmpty()) {
+        disputed.add(attempt.reference());
+        // A rejection may be the older word, delivered again, so it returns nothing.
+        if (said.outcome() == BankAnswer.EXECUTED) {
+          disputes.lateExecutions().add(Records.nameOf(attempt), "");
+        }
+      }
+    }
+    if (!disputed.isEmpty()) {
+      disputes.noteApart(file.messageId(), disputed);
+    }
+  }
+}

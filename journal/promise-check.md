@@ -671,3 +671,30 @@ Each run had an 8-core machine to itself, at 2,000 a second unless it says other
 | `doubts`, `old-ledgers`, `lost-disks-behind`, `pay-anew-short`: a cancelled payout read `in_doubt` | A new ledger leader does not know what the watches have seen, and called every unpaid end a doubt until they called. | Look-ups now say `unknown`. A gateway that waits over 1.3 s for a witness still says `in_doubt`, so this can recur. Replicating the witnessed index would end it. |
 | `doubts`: one lost transfer was not in the first of two listings | It was claimed 0.6 s before that listing, long after the fault, and so was too young to list. | The check assumes a cluster that keeps up. It is unchanged. |
 | `growth`: no receipts for 120 s after every node was killed | The log answered `disk_low`, on a disk of 8 GB. The plan ended before its last steps, and its other violations were not traced. | It needs a run with more disk. |
+
+## Since every grant waits for a witness
+
+All ran on 8 cores of a busy machine, mostly beside builds or a second cluster. All but the first had `TALLYWAY_JAVA_OPTS=-XX:TieredStopAtLevel=1`,
+which spares the cores the optimising compiler. "Later" is a build just after 07ef1c8e. No plan was changed.
+
+| Plan | Seed | Commit | Rate offered | Result |
+| --- | --- | --- | --- | --- |
+| `old-ledgers` | 7026 | 148c211f | 6,000 | **stalled** after the second fault, and was stopped before the judge |
+| `old-ledgers` | 7026 | 148c211f | 6,000, of which 613 were carried | passed |
+| `old-ledgers` | 8101, 8102 | 148c211f | 600 | passed |
+| `old-ledgers` | 8103, 8104, 8105, 8107, 8108, 8109 | later | 200 | passed |
+| `old-ledgers` | 8106, 8110 | later | 200 | stopped unfinished, for lack of time |
+| `pause:ledger-all`, five times | 3 | 148c211f | 600 | passed |
+| `doubts` | 8201 | 148c211f | 600 | **failed**: [two doubts were unlisted](bugs/doubt-unlisted-after-cold-start.md) |
+| `doubts` | 8201 | later | 600 | passed |
+| `lag:bank` | 8202 | 148c211f | 1,000 | **failed**: 7 payments were fenced while their gateways waited. The simulator had the same cores. It was not traced or repeated. All 3,768 slow payments kept to 15 s. |
+| `payday` | 9149 | 148c211f | 600 | passed |
+| `upgrade` from 0.2.0 | 8203 | 148c211f | 600 | passed |
+| `mix` | 8301 | later | 200 | passed. A first start failed for lack of `nft`. |
+
+**Why 7026 stalled.** With no idle time on any core, copying the disks kept the ledger frozen for 4.3 s, so the watches dropped their links. One shard's
+freshly started leader had not taken them up again when it was killed 5.1 s later. No watch had a later mark, so no grant had left, and the copy rightly served.
+The disks that the plan then put back were the old ones, and were rightly refused. With some idle time, a mark came within 1.0 s of each of five freezes
+of up to 5.5 s, so the redial is not at fault. The plan assumes that each shard gets a mark in the 5 to 8 s after the freeze, and needs the cores for that.
+
+The judge of `doubts` again excuses no bank, and a payment to a slow bank again has 15 s. Both had been loosened, and these runs had them as they were.

@@ -235,6 +235,20 @@ class ReturnsTest {
         .isInstanceOf(AssertionError.class);
   }
 
+  /** Expected to fail: the copy has neither the bank's first word nor a person's undo of it. */
+  @Test
+  void aBanksWordThatMayRepeatAnUndoneOneIsInDoubtAfterARollback() {
+    end(SLOT, Settlement.Ending.EXECUTED);
+    apply(Command.Type.RESUME, new Resumption(7, List.of(1L)).toBytes());
+
+    record(new Return(SLOT, Return.WHOLE, "", "bank-0"));
+
+    PaymentOutcome outcome = report().outcome();
+    assertThatThrownBy(() -> assertThat(outcome).isEqualTo(PaymentOutcome.IN_DOUBT))
+        .as("a known issue; once it is fixed, assert this directly")
+        .isInstanceOf(AssertionError.class);
+  }
+
   @Test
   void aPartFromBeforeARollbackIsInDoubtUntilAPersonGivesTheTotal() {
     end(SLOT, Settlement.Ending.EXECUTED);

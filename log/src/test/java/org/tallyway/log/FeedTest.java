@@ -23,6 +23,7 @@ import org.tallyway.client.payout.PayoutFilter;
 import org.tallyway.client.payout.PayoutResult;
 import org.tallyway.client.payout.Priority;
 import org.tallyway.client.payout.Remarks;
+import org.tallyway.log.book.Note;
 import org.tallyway.log.state.Banks;
 import org.tallyway.log.state.Command;
 import org.tallyway.log.state.LaneMachine;
@@ -290,9 +291,23 @@ class FeedTest {
     assertThat(engine.lookUp("x").outcome()).isEqualTo(PaymentOutcome.PAID);
   }
 
-  /** Expected to fail: it looks like an undo that release 0.2.0 never passed on. */
   @Test
   void suchAReturnOutlastsAReplicasFirstLead() {
+    assertThat(lastEventOfALostReturnUnderANewLeader()).isEqualTo(PaymentOutcome.RETURNED);
+  }
+
+  /** Expected to fail: it looks like an undo that release 0.2.0 never passed on. */
+  @Test
+  void soItDoesInALaneThatHasReturnsOfTheLastRelease() {
+    returnAsTheLastReleaseDid(Rig.decision("old"));
+
+    PaymentOutcome last = lastEventOfALostReturnUnderANewLeader();
+    assertThatThrownBy(() -> assertThat(last).isEqualTo(PaymentOutcome.RETURNED))
+        .as("a known issue; once it is fixed, assert this directly")
+        .isInstanceOf(AssertionError.class);
+  }
+
+  private PaymentOutcome lastEventOfALostReturnUnderANewLeader() {
     long slot = engine.pay(decision).issued().slot();
     rig.gateway.recordReturn(slot, PaymentReport.of(PaymentOutcome.RETURNED));
     rig.run(3);
@@ -300,11 +315,19 @@ class FeedTest {
     rig.node(0).crash();
     rig.node(1).lead();
     rig.run(3);
+    return engine.events().getLast().outcome();
+  }
 
-    PaymentOutcome last = engine.events().getLast().outcome();
-    assertThatThrownBy(() -> assertThat(last).isEqualTo(PaymentOutcome.RETURNED))
-        .as("a known issue; once it is fixed, assert this directly")
-        .isInstanceOf(AssertionError.class);
+  private long returnAsTheLastReleaseDid(Decision paid) {
+    long slot = engine.pay(paid).issued().slot();
+    rig.gateway.reports.put(slot, PaymentReport.of(PaymentOutcome.RETURNED));
+    rig.run(3);
+    var notes =
+        new Command.TakeUndatedNotes(
+            List.of(new Note(slot, PaymentOutcome.RETURNED, Note.Next.NO_CHANGE)));
+    rig.clock.await(rig.node(0).core.lane().replica().submit(notes.toBytes()));
+    rig.run(3);
+    return slot;
   }
 
   @Test
@@ -320,9 +343,7 @@ class FeedTest {
 
   @Test
   void anUndoThatTheLedgerListsNoChangeForIsFoundAndGetsItsEvent() {
-    long slot = engine.pay(decision).issued().slot();
-    rig.gateway.recordReturn(slot, PaymentReport.of(PaymentOutcome.RETURNED));
-    rig.run(3);
+    long slot = returnAsTheLastReleaseDid(decision);
     rig.gateway.reports.put(slot, PaymentReport.of(PaymentOutcome.PAID));
     // This replica has never led, and so has compared none of its returns.
     rig.node(0).crash();

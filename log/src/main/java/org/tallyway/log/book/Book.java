@@ -20,6 +20,9 @@ import org.tallyway.runtime.store.KeyValue;
  * keeps the index of the last news that it took, and passes over any up to that.
  */
 public final class Book {
+  /** For {@link #uncheckedFrom}. A book that format version 2 told of no return starts so. */
+  public static final long ALL_CHECKED = Long.MAX_VALUE;
+
   /** About 1.5 MB. */
   private static final int MAX_CHANGED_PAGES = 256;
 

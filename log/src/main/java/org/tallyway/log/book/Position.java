@@ -14,7 +14,7 @@ import org.tallyway.protocol.wire.Wire;
  */
 record Position(long appliedIndex, long events, String returns, long uncheckedFrom, boolean grouped)
     implements Wire {
-  static final Position START = new Position(0, 0, "", 0, true);
+  static final Position START = new Position(0, 0, "", Book.ALL_CHECKED, true);
 
   static Position decode(Decoder in) {
     long appliedIndex = in.number();

@@ -21,7 +21,6 @@ import org.tallyway.protocol.payment.SlotId;
  */
 record OldReturns(PayoutWorld world, Lane lane, Notes notes) implements Errand {
   private static final int AT_ONCE = 2048;
-  private static final long ALL_CHECKED = Long.MAX_VALUE;
 
   private record Read(String cursor, StoredBook.Found found) {}
 
@@ -33,7 +32,7 @@ record OldReturns(PayoutWorld world, Lane lane, Notes notes) implements Errand {
   }
 
   private static Optional<Read> read(Book book) {
-    return book.uncheckedFrom() == ALL_CHECKED
+    return book.uncheckedFrom() == Book.ALL_CHECKED
         ? Optional.empty()
         : Optional.of(
             new Read(book.returnsCursor(), book.written().returned(book.uncheckedFrom(), AT_ONCE)));
@@ -62,7 +61,7 @@ record OldReturns(PayoutWorld world, Lane lane, Notes notes) implements Errand {
           }
           return words.contains(PaymentReport.UNKNOWN)
               ? NOTHING
-              : goOn(read.found().next().orElse(ALL_CHECKED));
+              : goOn(read.found().next().orElse(Book.ALL_CHECKED));
         });
   }
 
@@ -70,7 +69,7 @@ record OldReturns(PayoutWorld world, Lane lane, Notes notes) implements Errand {
     Function<Book, Step> advance =
         book -> {
           book.checkedBelow(slot);
-          return new Step(false, slot != ALL_CHECKED);
+          return new Step(false, slot != Book.ALL_CHECKED);
         };
     return lane.consult(advance, (_, step) -> step, world.loop())
         .thenApply(step -> step.orElse(new Step(false, false)));

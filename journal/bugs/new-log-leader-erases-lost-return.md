@@ -1,0 +1,15 @@
+# After a rollback of the ledger, a new log leader turned a returned payment into `paid`
+
+**Found by** independent testing of the recent fixes to payments.
+
+**How it showed.** The lane's leader restarted before a person had recorded the lost return again. The feed said `paid`, and a waiting claw-back was executed.
+
+**Cause.** Each replica compares its returns with the ledger when it first leads, for [the undos that 0.2.0 never passed on](undo-of-020-stays-returned.md). It did so even in a lane that 0.2.0 had never run.
+
+**Fix.** A new book starts with nothing to compare. Only a book or a note of format version 2 asks for it.
+
+**Still open.** A lane that has such a return still compares all of its returns on each replica. The book would have to record which release each came from.
+
+**Cost.** None.
+
+**Test.** `FeedTest.suchAReturnOutlastsAReplicasFirstLead`. `anUndoThatTheLedgerListsNoChangeForIsFoundAndGetsItsEvent` had the same steps and the opposite result, and now logs its return as 0.2.0 did. `soItDoesInALaneThatHasReturnsOfTheLastRelease` is expected to fail.

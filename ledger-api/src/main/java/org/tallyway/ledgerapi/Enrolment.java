@@ -31,19 +31,21 @@ public record Enrolment(String bank, long rail, boolean waitsForSeal, long setup
    * @param waitingForSeal the gateways that last said that the bank waits for the seal
    * @param differing the running gateways that have another setup for the bank
    * @param fileBanks all the banks that any gateway has ever served by files
+   * @param otherRails those by which running gateways serve the bank
    */
   public record Answer(
       boolean mayUseRail,
       List<String> waitingForSeal,
       List<String> differing,
-      List<String> fileBanks)
+      List<String> fileBanks,
+      List<Long> otherRails)
       implements Wire {
     public Answer(boolean mayUseRail, List<String> waitingForSeal) {
-      this(mayUseRail, waitingForSeal, List.of(), List.of());
+      this(mayUseRail, waitingForSeal, List.of(), List.of(), List.of());
     }
 
-    public Answer with(List<String> others) {
-      return new Answer(mayUseRail, waitingForSeal, others, fileBanks);
+    public Answer with(List<String> others, List<Long> rails) {
+      return new Answer(mayUseRail, waitingForSeal, others, fileBanks, rails);
     }
 
     @Override
@@ -51,7 +53,8 @@ public record Enrolment(String bank, long rail, boolean waitsForSeal, long setup
       out.bool(mayUseRail)
           .list(waitingForSeal, Encoder::text)
           .list(differing, Encoder::text)
-          .list(fileBanks, Encoder::text);
+          .list(fileBanks, Encoder::text)
+          .list(otherRails, Encoder::i64);
     }
 
     static Answer decode(Decoder in) {
@@ -59,7 +62,8 @@ public record Enrolment(String bank, long rail, boolean waitsForSeal, long setup
           in.bool(),
           in.list(LedgerWire.MAX_ITEMS, from -> from.text(from.remaining())),
           in.list(LedgerWire.MAX_ITEMS, from -> from.text(from.remaining())),
-          in.list(LedgerWire.MAX_ITEMS, from -> from.text(from.remaining())));
+          in.list(LedgerWire.MAX_ITEMS, from -> from.text(from.remaining())),
+          in.list(LedgerWire.MAX_ITEMS, Decoder::i64));
     }
   }
 

@@ -535,7 +535,11 @@ public final class Ledger implements AutoCloseable {
                     banks.stream()
                         .map(
                             bank ->
-                                state.store().banks().answer(bank).with(setups.differingFrom(bank)))
+                                state
+                                    .store()
+                                    .banks()
+                                    .answer(bank)
+                                    .with(setups.differingFrom(bank), setups.railsBeside(bank)))
                         .toList());
     if (machine != null && machine.store().banks().has(entry)) {
       answer.run();

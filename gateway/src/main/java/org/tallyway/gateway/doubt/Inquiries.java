@@ -277,6 +277,8 @@ public final class Inquiries {
           } else if (reachOf(held) == RulingRule.Reach.OWN_RAIL) {
             ServedBank bank = requireNonNull(world.bankFor(held.bank(), held.slot()));
             admit(List.of(bank), settlement, overruleBank, record, declined);
+          } else if (overruleBank && ruled != Ending.EXECUTED) {
+            unlessItsRailRuns(held, record, declined);
           } else if (overruleBank) {
             record.run();
           } else {
@@ -339,6 +341,30 @@ public final class Inquiries {
               });
     }
     answered.run();
+  }
+
+  /** Only a gateway on the attempt's own rail can see whether it may still reach the bank. */
+  private void unlessItsRailRuns(OpenClaim held, Runnable record, Consumer<String> declined) {
+    ServedBank bank = requireNonNull(world.bankFor(held.bank(), held.slot()));
+    var number = new AttemptNumber(held.attempt());
+    String reference = attemptOf(held).reference();
+    world
+        .enrolments()
+        .otherRails(
+            bank,
+            world.ledger().shardOf(held.slot()),
+            rails -> {
+              if (rails.isEmpty()) {
+                declined.accept("This gateway cannot reach the ledger's quorum.");
+              } else if (rails.get().stream().noneMatch(rail -> number.isFor(rail, reference))) {
+                record.run();
+              } else {
+                declined.accept(
+                    "Only a gateway that has "
+                        + held.bank()
+                        + "'s old settings takes this ruling, and only once that transfer can no longer leave or arrive.");
+              }
+            });
   }
 
   /** Only a gateway with the bank's directory can keep a ruling for later reports to contradict. */

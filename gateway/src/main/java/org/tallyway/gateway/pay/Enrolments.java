@@ -33,7 +33,8 @@ public final class Enrolments {
       long setup,
       boolean mayUseRail,
       List<String> waitingForSeal,
-      List<String> differing) {}
+      List<String> differing,
+      List<Long> otherRails) {}
 
   private static final class Shard {
     final Map<String, Said> banks = new HashMap<>();
@@ -101,6 +102,17 @@ public final class Enrolments {
                     .map(all -> all.stream().filter(name -> !servesByFiles(name)).toList())));
   }
 
+  /** Asks a shard by which other rails running gateways serve a bank. */
+  public void otherRails(ServedBank bank, int shard, Consumer<Optional<List<Long>>> done) {
+    renew(
+        shard,
+        answered ->
+            done.accept(
+                Optional.ofNullable(said(bank, shard))
+                    .filter(_ -> answered)
+                    .map(Said::otherRails)));
+  }
+
   private boolean servesByFiles(String name) {
     ServedBank bank = banks.get(name);
     return bank != null && bank.desk().rail() == AttemptNumber.railOf(Enrolment.FILE_RAIL);
@@ -152,7 +164,8 @@ public final class Enrolments {
               own.get(i).setup(),
               answer.mayUseRail(),
               answer.waitingForSeal().stream().filter(listed::contains).toList(),
-              answer.differing().stream().filter(listed::contains).toList()));
+              answer.differing().stream().filter(listed::contains).toList(),
+              answer.otherRails()));
     }
     banks.values().forEach(bank -> bank.desk().heedAgreement(isAgreedOn(bank)));
     concerns =

@@ -43,6 +43,7 @@ import org.tallyway.protocol.decision.Kind;
 import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.payment.SlotId;
 import org.tallyway.runtime.Loop;
+import org.tallyway.spend.AttemptNumber;
 import org.tallyway.spend.Deadlines;
 import org.tallyway.spend.OpenClaim;
 import org.tallyway.spend.Settlement;
@@ -67,6 +68,7 @@ class DoubtsTest {
   private String file = Departure.UNNAMED;
   private Optional<String> objection = Optional.empty();
   private List<String> fileBanks = List.of();
+  private List<Long> otherRails = List.of();
   private String servedRail = RAIL;
   private boolean fences;
   private boolean overruleBank;
@@ -156,6 +158,18 @@ class DoubtsTest {
     rule(serving(BankAnswer.NOT_SEEN, "east"), ruling);
     assertSettledAs(null);
     assertThat(declined).containsExactly("It has not left.");
+  }
+
+  @Test
+  void noOtherRailOverrulesTheBankWhileAGatewayRunsOnTheAttemptsOwn() {
+    overruleBank = true;
+    hold("old", 1);
+    otherRails = List.of(AttemptNumber.railOf("old"));
+
+    rule(serving(BankAnswer.NOT_SEEN, "east"), Settlement.Ending.REJECTED);
+
+    assertSettledAs(null);
+    assertThat(declined).singleElement().asString().contains("old settings");
   }
 
   @Test
@@ -307,7 +321,8 @@ class DoubtsTest {
                     Optional.of(
                         Collections.nCopies(
                             ((List<?>) given[1]).size(),
-                            new Enrolment.Answer(true, List.of(), List.of(), fileBanks)));
+                            new Enrolment.Answer(
+                                true, List.of(), List.of(), fileBanks, otherRails)));
                 case "pending" -> notedPending.addAll((List<?>) given[1]);
                 case "settle" -> settled.addAll(((Settlements) given[1]).all());
                 default -> throw new AssertionError(method);

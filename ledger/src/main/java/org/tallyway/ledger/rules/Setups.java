@@ -15,7 +15,7 @@ public final class Setups {
   /** Longer than even 300 gateways take between two enrolments. */
   private static final long REMEMBERED_NANOS = TimeUnit.SECONDS.toNanos(45);
 
-  private record Heard(Map<String, Long> byBank, long at) {}
+  private record Heard(List<Enrolment> banks, Map<String, Long> byBank, long at) {}
 
   private final Map<String, Heard> gateways = new TreeMap<>();
 
@@ -25,7 +25,17 @@ public final class Setups {
         banks.stream()
             .filter(bank -> bank.setup() != Enrolment.ANY_SETUP)
             .collect(Collectors.toMap(Enrolment::bank, Enrolment::setup, (first, _) -> first));
-    gateways.put(gateway, new Heard(byBank, now));
+    gateways.put(gateway, new Heard(banks, byBank, now));
+  }
+
+  /** The other rails by which running gateways serve this bank. */
+  public List<Long> railsBeside(Enrolment own) {
+    return gateways.values().stream()
+        .flatMap(heard -> heard.banks().stream())
+        .filter(other -> other.bank().equals(own.bank()) && other.rail() != own.rail())
+        .map(Enrolment::rail)
+        .distinct()
+        .toList();
   }
 
   /** The gateways that have this bank set up otherwise. */

@@ -92,7 +92,8 @@ public final class BankRegister {
         banks.entrySet().stream()
             .filter(each -> each.getValue().rails().contains(FILE_RAIL))
             .map(Map.Entry::getKey)
-            .toList());
+            .toList(),
+        List.of());
   }
 
   void writeTo(Batch batch) {

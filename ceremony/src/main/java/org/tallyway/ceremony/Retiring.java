@@ -1,10 +1,12 @@
 package org.tallyway.ceremony;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.tallyway.runtime.config.Credentials;
 import org.tallyway.runtime.config.JsonFiles;
 import org.tallyway.runtime.config.Node;
@@ -31,12 +33,18 @@ public final class Retiring {
         oldest.merge(node.party(), Credentials.startOf(own.certificate()), Math::min);
       }
     }
-    for (PartyDirectory files : parties) {
-      Trust trust = Joining.pinnedTrust(files);
+    // A rehearsal has a copy above its parties' directories, which later changes copy over theirs.
+    for (Path file :
+        Stream.concat(parties.stream(), Stream.of(new PartyDirectory(directory)))
+            .map(PartyDirectory::trust)
+            .distinct()
+            .filter(Files::exists)
+            .toList()) {
+      Trust trust = Trust.read(file);
       for (var party : oldest.entrySet()) {
         trust = trust.retiring(party.getKey(), party.getValue());
       }
-      PrivateFiles.publish(files.trust(), JsonFiles.text(trust));
+      PrivateFiles.publish(file, JsonFiles.text(trust));
     }
     return oldest.keySet();
   }

@@ -201,6 +201,15 @@ class AmendingTest {
   }
 
   @Test
+  void aRehearsalsOwnTrustFileRetiresCertificatesToo() {
+    Retiring.olderCertificates(directory);
+
+    assertThat(Trust.read(directory.resolve("trust.json")))
+        .isEqualTo(Trust.read(party("payments").trust()))
+        .isNotEqualTo(trust);
+  }
+
+  @Test
   void noCertificateIsIssuedThatIsRetiredAlready() {
     X509Certificate working = certificateOf("payments", "gateway-0");
     long underAFastClock = Credentials.startOf(working) + 86_400;

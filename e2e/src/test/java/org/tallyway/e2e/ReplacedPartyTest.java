@@ -99,6 +99,15 @@ class ReplacedPartyTest {
     Files.writeString(old, founding);
     cluster.run("amend", "fetch", "--trust", "old-trust.json").expect(0);
     assertThat(Trust.read(old).node("board-7")).isPresent();
+    Web.until(
+        "it says that the list may be short",
+        () -> {
+          PrivateFiles.publish(old, founding);
+          return cluster
+              .run("amend", "fetch", "--trust", "old-trust.json")
+              .out()
+              .contains("may be missing");
+        });
 
     cluster.kill(cluster.node("board-1"));
     Files.writeString(old, founding);

@@ -21,16 +21,21 @@ import picocli.CommandLine.Mixin;
     },
     footer = "  tallyway amend fetch --trust trust.json")
 final class FetchCommand extends Subcommand {
+  private static final String MAY_BE_BEHIND =
+      "\nThe board is out of reach, so later amendments may be missing. Run this again once it is back.";
+
   @Mixin private Target target = new Target();
 
   @Override
   protected Exit run() {
+    boolean certified;
     try (var loops = EventLoops.upTo(1)) {
       Trust listed = target.trust();
       var board = new AmendmentSubmitter(listed, loops.newLoop("network"));
       // Catching up refuses a file whose amendments are not the board's, but asks only one node.
+      certified = board.catchUp() && target.canvass().height().isPresent();
       Trust fetched =
-          board.catchUp() && target.canvass().height().isPresent()
+          certified
               ? target.trust()
               : board
                   .recallSeatChange(listed)
@@ -48,10 +53,12 @@ final class FetchCommand extends Subcommand {
     List<Description> all =
         trust.charter().amendments().stream().map(each -> Description.of(each, trust)).toList();
     report(
-        Map.of("amendments", all),
+        Map.of("amendments", all, "up_to_date", certified),
         all.isEmpty()
             ? "The deployment is as it was founded."
-            : all.stream().map(Description::headline).collect(Collectors.joining("\n")));
+            : all.stream()
+                .map(Description::headline)
+                .collect(Collectors.joining("\n", "", certified ? "" : MAY_BE_BEHIND)));
     return Exit.DONE;
   }
 }

@@ -681,6 +681,7 @@ which spares the cores the optimising compiler. "Later" is a build just after 07
 | --- | --- | --- | --- | --- |
 | `old-ledgers` | 7026 | 148c211f | 6,000 | **stalled** after the second fault, and was stopped before the judge |
 | `old-ledgers` | 7026 | 148c211f | 6,000, of which 613 were carried | passed |
+| `old-ledgers` | 7026 | b059070f, on 14 cores and with the usual compiler | 6,000, of which 2,484 were carried | passed |
 | `old-ledgers` | 8101, 8102 | 148c211f | 600 | passed |
 | `old-ledgers` | 8103, 8104, 8105, 8107, 8108, 8109 | later | 200 | passed |
 | `old-ledgers` | 8106, 8110 | later | 200 | stopped unfinished, for lack of time |

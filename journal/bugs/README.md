@@ -15,12 +15,14 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [blocked-payer-in-single-reports](blocked-payer-in-single-reports.md) | A blocked payer had payments rejected or returned, one report at a time |
 | [blocked-payer-rejects-a-trickle](blocked-payer-rejects-a-trickle.md) | A blocked payer had every payout rejected if they came slowly |
 | [blocked-payer-rejects-or-returns-whole-file](blocked-payer-rejects-or-returns-whole-file.md) | A blocked payer's account rejected, or returned, a whole file |
+| [board-health-under-slow-callers](board-health-under-slow-callers.md) | A board node once answered `/health` with 503 under a crowd |
 | [board-party-exhausts-watch-heap](board-party-exhausts-watch-heap.md) | One board party's endless answers halted every watch |
 | [booked-rows-are-passed-over](booked-rows-are-passed-over.md) | `reconcile` passed over rows that had moved money |
 | [camt-parser-exception](camt-parser-exception.md) | A DOCTYPE with a rare character crashed `reconcile` |
 | [cancelled-slot-leaves-its-twin-in-doubt](cancelled-slot-leaves-its-twin-in-doubt.md) | After a rollback, the second receipt for a cancelled slot stayed in doubt for ever |
 | [clawback-follows-unheard-return](clawback-follows-unheard-return.md) | A claw-back could follow a returned payment while the ledger was silent |
 | [clawback-leaves-after-return](clawback-leaves-after-return.md) | A claw-back left up to 25 s after its payment was recorded as returned |
+| [cold-cluster-on-starved-cores](cold-cluster-on-starved-cores.md) | A cold cluster on starved cores pays little while it is flooded |
 | [cold-shard-skips-unlisted-pinned-watch](cold-shard-skips-unlisted-pinned-watch.md) | A cold shard opened without a witness that its trust file lacked |
 | [counts-root-wrong-for-one-seal](counts-root-wrong-for-one-seal.md) | A counts root that is wrong for only one seal convicts nobody |
 | [crash-forgets-unknown-history](crash-forgets-unknown-history.md) | A crash made a replica forget that its state was of an unknown history |
@@ -55,6 +57,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [fast-clock-withdraws-every-file](fast-clock-withdraws-every-file.md) | A gateway with a fast clock withdrew every other's file |
 | [feed-cursor-refused-after-restart](feed-cursor-refused-after-restart.md) | A true feed cursor got 400 after a restart |
 | [feed-events-without-id](feed-events-without-id.md) | The feed gave events with no id, and moved past them |
+| [fetch-stops-short-in-silence](fetch-stops-short-in-silence.md) | While the board was down, `amend fetch` gave a part of the amendments as all of them |
 | [file-status-overrides-its-counts](file-status-overrides-its-counts.md) | A file's status overrode the report's own counts |
 | [first-pack-with-own-disk-never-founds](first-pack-with-own-disk-never-founds.md) | Founders with a `data_dir` of their own never formed their group |
 | [five-voters-shrink-unremarked](five-voters-shrink-unremarked.md) | `member remove` took five voters down to three without a word |
@@ -95,6 +98,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [lines-with-receipts-not-sent](lines-with-receipts-not-sent.md) | `prove`, `pay` and `cancel` passed over lines that had receipts |
 | [listed-replicas-unpin-every-watch](listed-replicas-unpin-every-watch.md) | Listing new ledger replicas unpinned every watch |
 | [lists-show-returns-in-doubt](lists-show-returns-in-doubt.md) | The lists showed returns that a resumption had put in doubt |
+| [log-memory-never-shown-to-level-off](log-memory-never-shown-to-level-off.md) | The log's resident memory had not been shown to level off |
 | [lone-ledger-halts-at-start](lone-ledger-halts-at-start.md) | A shard of one replica could halt as it started |
 | [lone-replica-slashed-by-init-node](lone-replica-slashed-by-init-node.md) | Listing a second node stopped a lane of one from sealing |
 | [look-up-of-unknown-lane-halts-gateway](look-up-of-unknown-lane-halts-gateway.md) | A look-up of a lane that does not exist halted a gateway |
@@ -103,8 +107,11 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [lower-case-code-is-final](lower-case-code-is-final.md) | A bank's code in another letter case was a final rejection |
 | [manual-contradicts-itself](manual-contradicts-itself.md) | The manual contradicted itself in nine places |
 | [marked-debit-taken-for-funding](marked-debit-taken-for-funding.md) | A row that was marked as a debit was taken for funding |
+| [new-log-leader-erases-lost-return](new-log-leader-erases-lost-return.md) | After a rollback of the ledger, a new log leader turned a returned payment into `paid` |
+| [new-rail-overrules-old-rails-guard](new-rail-overrules-old-rails-guard.md) | A gateway on a bank's new rail ruled a transfer `rejected` that could still leave by the old one |
 | [new-seat-cannot-learn-of-itself](new-seat-cannot-learn-of-itself.md) | After a power cut, a seat's new node could not learn of its amendment |
 | [new-stripe-account-pays-again](new-stripe-account-pays-again.md) | Another Stripe account's key paid a transfer in doubt again |
+| [node-takes-files-that-retire-it](node-takes-files-that-retire-it.md) | A running node took up files that retired its own certificate, and the bond was lost |
 | [node-takes-wrong-tls-key](node-takes-wrong-tls-key.md) | A replica took up a damaged TLS key, or another node's |
 | [old-decision-not-cancelled-by-id](old-decision-not-cancelled-by-id.md) | A decision that 0.1.0 logged could not be cancelled by its id |
 | [old-ledger-unwitnessed](old-ledger-unwitnessed.md) | A copy of a shard that no watch had heard paid its receipts again |
@@ -174,6 +181,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [restored-outbox-is-sent-again](restored-outbox-is-sent-again.md) | A restored `outbox` is sent again (open) |
 | [restored-paused-lane-loses-bars](restored-paused-lane-loses-bars.md) | A lane restored from earlier in its pause paid an id that had been barred |
 | [restored-replica-outvotes-newer-disks](restored-replica-outvotes-newer-disks.md) | One restored disk overruled two newer ones |
+| [restored-share-hides-contradiction](restored-share-hides-contradiction.md) | After a restore, a file bank's word against an outcome was filed in silence |
 | [restored-share-sends-paid-transfer-again](restored-share-sends-paid-transfer-again.md) | A restored share sent a paid transfer again |
 | [resume-believes-old-status](resume-believes-old-status.md) | `doubts resume` barred too few windows |
 | [resumed-shard-pays-twice-at-keyed-bank](resumed-shard-pays-twice-at-keyed-bank.md) | A resumed shard paid twice at a bank with keys |
@@ -184,11 +192,13 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [returned-payment-of-010-reads-paid](returned-payment-of-010-reads-paid.md) | A returned payment of 0.1.0 got only the event `paid` |
 | [returns-in-doubt-are-on-no-list](returns-in-doubt-are-on-no-list.md) | A return that a resumption has put in doubt is on no list for a person |
 | [rollback-forgets-late-execution](rollback-forgets-late-execution.md) | After a rollback, a payment that its bank had settled after all read `rejected` again |
+| [rollback-revives-banks-undone-return](rollback-revives-banks-undone-return.md) | A rollback forgets a bank's return and its undo, and the payout reads `returned` again (open) |
 | [rollback-revives-undone-part](rollback-revives-undone-part.md) | A part that had been undone was told again after a rollback |
 | [rollback-revives-undone-return](rollback-revives-undone-return.md) | A return that had been taken back read `returned` again after a rollback |
 | [rollback-turns-later-return-into-paid](rollback-turns-later-return-into-paid.md) | After a rollback, a return that came after the backup read `paid` |
 | [rollback-turns-return-into-paid](rollback-turns-return-into-paid.md) | A payment that had come back read `paid` after a rollback |
 | [row-above-header-vanishes](row-above-header-vanishes.md) | A row above the header vanished |
+| [sandbox-forgets-retirement](sandbox-forgets-retirement.md) | On a local cluster, `key rotate` undid `rotate certificates --retire` |
 | [saved-statement-loses-its-broken-receipt](saved-statement-loses-its-broken-receipt.md) | A saved statement still verified without its broken receipt |
 | [second-force-loses-confirmed-payments](second-force-loses-confirmed-payments.md) | A second `recover --force` lost confirmed payments |
 | [second-header-pays-hundredfold](second-header-pays-hundredfold.md) | Rows under a second header were paid by the first one |
@@ -205,6 +215,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [slow-clock-resends-expired-key](slow-clock-resends-expired-key.md) | A slow clock sent an expired idempotency key again |
 | [slow-share-never-sends-gathered-file](slow-share-never-sends-gathered-file.md) | On a slow share, a full gathered file never left |
 | [sound-ref-listed-as-awaiting](sound-ref-listed-as-awaiting.md) | A hold whose `ref` was paid was listed as `awaiting_ref` |
+| [squatter-blocks-all-growth](squatter-blocks-all-growth.md) | After a replacement at a squatted address, nobody could merge or add a node |
 | [stalled-disk-slashes-the-operator](stalled-disk-slashes-the-operator.md) | A leader with a stalled disk kept the lead, and the lane missed its seals |
 | [stalled-disk-stops-the-shard](stalled-disk-stops-the-shard.md) | A leader with a stalled disk stopped its shard |
 | [started-gateway-slashes-during-fork-alarm](started-gateway-slashes-during-fork-alarm.md) | A gateway that had just started could have an honest operator slashed during a fork alarm |
@@ -219,6 +230,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [stranger-fills-node-log](stranger-fills-node-log.md) | A stranger could fill a node's disk through its log |
 | [streamed-answer-with-charset-unreadable](streamed-answer-with-charset-unreadable.md) | A bank's streamed answer was unreadable if it named a charset |
 | [stripe-reversal-of-another-transfer](stripe-reversal-of-another-transfer.md) | The reversal of another Stripe transfer returned a payout |
+| [stripe-test-key-pays-twice](stripe-test-key-pays-twice.md) | A Stripe account's test key made a live transfer pay twice |
 | [text-id-paid-twice-after-resave](text-id-paid-twice-after-resave.md) | A file with ids like `="000101"` was paid again after a spreadsheet saved it |
 | [third-report-is-ignored](third-report-is-ignored.md) | A file bank's second change of its word did nothing |
 | [time-out-splits-stripe-rail](time-out-splits-stripe-rail.md) | A 408 from Stripe could put one gateway on a rail of its own |

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -99,15 +100,15 @@ class ReplacedPartyTest {
     Files.writeString(old, founding);
     cluster.run("amend", "fetch", "--trust", "old-trust.json").expect(0);
     assertThat(Trust.read(old).node("board-7")).isPresent();
-    Web.until(
-        "it says that the list may be short",
-        () -> {
-          PrivateFiles.publish(old, founding);
-          return cluster
-              .run("amend", "fetch", "--trust", "old-trust.json")
-              .out()
-              .contains("may be missing");
-        });
+    // A node may still hand out its last certificate for a moment, which makes the list a whole
+    // one.
+    long deadline = System.nanoTime() + Duration.ofMinutes(1).toNanos();
+    String said;
+    do {
+      Files.writeString(old, founding);
+      said = cluster.run("amend", "fetch", "--trust", "old-trust.json").expect(0).out();
+    } while (!said.contains("may be missing") && System.nanoTime() - deadline < 0);
+    assertThat(said).contains("may be missing");
 
     cluster.kill(cluster.node("board-1"));
     Files.writeString(old, founding);

@@ -1,6 +1,7 @@
 package org.tallyway.board.rules;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.Optional;
@@ -90,6 +91,21 @@ class OneBondTest {
 
     assertThat(chain.convictions()).hasSize(2);
     assertThat(bondsLost()).isEqualTo(level == Level.SECOND ? 2 : 1);
+  }
+
+  /** Expected to fail: nothing shows that both entries are missing through one false count. */
+  @Test
+  void aCountThatIsTooHighByTwoCostsOneBond() {
+    chain.at(Level.THIRD);
+    for (long ordinal : new long[] {4, 5}) {
+      miss(TAG, ordinal);
+      postBond();
+    }
+
+    long lost = bondsLost();
+    assertThatThrownBy(() -> assertThat(lost).isOne())
+        .as("a known issue; once it is fixed, assert this directly")
+        .isInstanceOf(AssertionError.class);
   }
 
   @Test

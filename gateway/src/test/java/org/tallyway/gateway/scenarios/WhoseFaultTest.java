@@ -2,6 +2,7 @@ package org.tallyway.gateway.scenarios;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.net.URI;
 import java.time.Duration;
@@ -269,6 +270,22 @@ class WhoseFaultTest {
     failures.put("GET /orders", ofUnknown);
     keepPresenting(receipts, 15);
     assertThat(outcomes(receipts)).containsOnly(PaymentOutcome.PAID);
+  }
+
+  /** Expected to fail: nothing tells the first refusals from those of blocked payees. */
+  @Test
+  void aBlockedPayerHasNoneOfATrickleRejected() {
+    start(Adapter.HTTP);
+    rule = _ -> rejection("AC06");
+    var results = new ArrayList<String>();
+    for (int i = 0; i < 6; i++) {
+      results.addAll(keepPresenting(issue(1), 5));
+    }
+    assertThat(payerFaults()).hasSize(1);
+
+    assertThatThrownBy(() -> assertThat(results).doesNotContain(REJECTED))
+        .as("a known issue; once it is fixed, assert this directly")
+        .isInstanceOf(AssertionError.class);
   }
 
   @ParameterizedTest

@@ -1,6 +1,7 @@
 package org.tallyway.gateway.bank.iso;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.tallyway.gateway.bank.BankAnswer.DISPUTED;
 import static org.tallyway.gateway.bank.BankAnswer.EXECUTED;
 import static org.tallyway.gateway.bank.BankAnswer.REJECTED;
@@ -34,6 +35,21 @@ class LaterReportsTest {
   void open() throws IOException {
     site = new BankSite(home, new PaperRegister());
     gateway = site.gateway(0);
+  }
+
+  /** Expected to fail: the ledger cannot put an ended payment back in doubt. */
+  @Test
+  void aRejectionThatTheBankTakesBackIsNoLongerGiven() throws IOException {
+    String file = site.send(gateway, 1, 2);
+    site.report(gateway, file, "", "1 RJCT AC01");
+    assertThat(ask(gateway, 1)).containsExactly(REJECTED);
+
+    site.report(gateway, file, "", "1 ACSP");
+
+    var answers = ask(gateway, 1);
+    assertThatThrownBy(() -> assertThat(answers).doesNotContain(REJECTED))
+        .as("a known issue; once it is fixed, assert this directly")
+        .isInstanceOf(AssertionError.class);
   }
 
   @ParameterizedTest

@@ -147,6 +147,24 @@ class LeavingTest {
     assertThat(ask(gateway, 1)).containsOnly(NOT_SEEN);
   }
 
+  /** Expected to fail: nothing yet knows that the file left. */
+  @Test
+  void aShareThatIsRestoredBeforeAnUpgradedGatewayHasRunSendsNothingAgain() throws IOException {
+    site.handOver(gateway, 1);
+    site.copyTo(home.resolve("backup"));
+    site.roundAfter(1, gateway);
+    assertThat(site.fetch()).hasSize(1);
+    ledger.forgetName(attempt(1));
+
+    site.restoreFrom(home.resolve("backup"));
+    site.roundAfter(20, site.gateway(10));
+
+    List<String> again = site.fetch();
+    assertThatThrownBy(() -> assertThat(again).isEmpty())
+        .as("a known issue; once it is fixed, assert this directly")
+        .isInstanceOf(AssertionError.class);
+  }
+
   @Test
   void aRestoredShareDoesNotSendAgainWhatLeftBeforeTheLedgerNamedFiles() throws IOException {
     site.handOver(gateway, 1);

@@ -42,3 +42,10 @@ No check that was put back found a bug in the system.
 - The promise check's judges, `SlowBanksTest` and `AtEachLevel` became stricter.
 
 One limit has stayed longer than in 0.2.0: `ClonedLaneTest` gives a lane 3 s more after all its replicas crash, the time it takes to tell itself from a copy.
+
+## The timer of cash-outs
+
+`GrowthTest.withNoFaultNoStepDelaysACashOut` in the simulator failed with a wait of 1.1 s, after an unrelated fix had moved the random stream. The trace showed
+that cash-out executed 5 ms after it was sent. It had shared its request with a payout to the bank that waits for seals, and the simulated network gives
+a request's results all at once, where a real server streams them. So the timer had measured the other payout. Such a cash-out is now timed until it is
+executed, and every other until its answer. The limit, the seed and the load are the same.

@@ -111,7 +111,8 @@ class GrowthTest {
   @Test
   void withNoFaultNoStepDelaysACashOut() {
     var calm = new Calm();
-    Simulation.Result result = Simulation.runPlanted(1, calm, Duration.ofSeconds(30), _ -> {});
+    Simulation.Result result =
+        Simulation.runPlanted(1, calm, Duration.ofSeconds(30), calm.timer::hear);
 
     assertThat(result.breaches()).isEmpty();
     assertThat(result.counts())

@@ -46,6 +46,7 @@ One limit has stayed longer than in 0.2.0: `ClonedLaneTest` gives a lane 3 s mor
 ## The timer of cash-outs
 
 `GrowthTest.withNoFaultNoStepDelaysACashOut` in the simulator failed with a wait of 1.1 s, after an unrelated fix had moved the random stream. The trace showed
-that cash-out executed 5 ms after it was sent. It had shared its request with a payout to the bank that waits for seals, and the simulated network gives
-a request's results all at once, where a real server streams them. So the timer had measured the other payout. Such a cash-out is now timed until it is
-executed, and every other until its answer. The limit, the seed and the load are the same.
+that cash-out executed 5 ms after it was sent. It had shared its request with a payout to the bank that waits for seals. A server streams each result
+when it is known, but the timer's own wrapper dropped the pieces, and so measured the other payout. It now passes them on, and stops at the cash-out's own result.
+The limit, the seed and the load are the same. A first replacement blamed the simulated network, and timed such a cash-out only as far as its bank. A second
+reader found that looser, and named the true cause.

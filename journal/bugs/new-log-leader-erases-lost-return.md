@@ -6,7 +6,7 @@
 
 **Cause.** Each replica compares its returns with the ledger when it first leads, for [the undos that 0.2.0 never passed on](undo-of-020-stays-returned.md). It did so even in a lane that 0.2.0 had never run.
 
-**Fix.** A new book starts with nothing to compare. Only a book or a note of format version 2 asks for it.
+**Fix.** A new book starts with nothing to compare. Only a book or a note of format version 2 asks for it. At first only a note that followed `paid` did, which a second reader caught.
 
 **Still open.** A lane that has such a return still compares all of its returns on each replica. The book would have to record which release each came from.
 

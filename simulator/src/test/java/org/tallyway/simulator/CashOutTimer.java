@@ -4,58 +4,88 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.http.HttpClient;
 import org.tallyway.runtime.http.HttpResult;
 import org.tallyway.runtime.http.Request;
-import org.tallyway.simulator.cluster.Deployment;
+import org.tallyway.runtime.http.Response;
 
-/**
- * Times each request for a cash-out, until its answer. The simulated network streams no answers, so
- * one that shares its request with a payout that waits for a seal is timed until it is executed.
- */
+/** Times each request for a cash-out, until the caller has the results of its cash-outs. */
 final class CashOutTimer {
-  private static final Pattern ID = Pattern.compile("\"id\":\"(c[0-9]+)\"");
-  private static final Pattern WAITS_FOR_SEAL =
-      Pattern.compile("\"kind\":\"(hold|clawback)\"|\"bank\":\"" + Deployment.PATIENT_BANK + "\"");
-  private static final Pattern EXECUTED = Pattern.compile("([0-9]+) ms executed: (c[0-9]+) .*");
+  private static final Pattern ID = Pattern.compile("\"id\":\"c[0-9]+\"");
 
   private final List<Duration> waits = new ArrayList<>();
-  private final Map<String, Duration> executedAt = new HashMap<>();
 
   /** In the order of their answers. */
   List<Duration> waits() {
     return waits;
   }
 
-  /** Takes a line of the run's trace. Without those, every wait lasts until its answer. */
-  void hear(String line) {
-    Matcher executed = EXECUTED.matcher(line);
-    if (executed.matches()) {
-      executedAt.put(executed.group(2), Duration.ofMillis(Long.parseLong(executed.group(1)) + 1));
-    }
+  /** The same client, timed. Its answers are still streamed. */
+  HttpClient timing(HttpClient client) {
+    return new HttpClient() {
+      @Override
+      public void send(Request request, Consumer<HttpResult> done) {
+        CashOutTimer.this.send(client, request, done);
+      }
+
+      @Override
+      public void send(
+          Request request,
+          BooleanSupplier wanted,
+          Consumer<Response> parts,
+          Consumer<HttpResult> done) {
+        var wait = new Wait(client.loop(), request);
+        client.send(request, wanted, parts.andThen(wait::heard), done.andThen(_ -> wait.end()));
+      }
+
+      @Override
+      public Loop loop() {
+        return client.loop();
+      }
+
+      @Override
+      public void close() {}
+    };
   }
 
   void send(HttpClient client, Request request, Consumer<HttpResult> done) {
-    String body = request.path().startsWith("/v1/payouts") ? new String(request.body(), UTF_8) : "";
-    List<String> ids = ID.matcher(body).results().map(id -> id.group(1)).toList();
-    Duration sentAt = Duration.ofNanos(client.loop().nanoTime());
-    client.send(
-        request,
-        result -> {
-          Duration now = Duration.ofNanos(client.loop().nanoTime());
-          boolean heldUp = WAITS_FOR_SEAL.matcher(body).find();
-          ids.stream()
-              .map(id -> heldUp ? executedAt.getOrDefault(id, now) : now)
-              .max(Comparator.naturalOrder())
-              .ifPresent(end -> waits.add(end.minus(sentAt)));
-          done.accept(result);
-        });
+    var wait = new Wait(client.loop(), request);
+    client.send(request, done.andThen(_ -> wait.end()));
+  }
+
+  private final class Wait {
+    private final Loop loop;
+    private final long sentAt;
+    private final Set<String> unheard = new HashSet<>();
+
+    Wait(Loop loop, Request request) {
+      this.loop = loop;
+      sentAt = loop.nanoTime();
+      if (request.path().startsWith("/v1/payouts")) {
+        ID.matcher(new String(request.body(), UTF_8))
+            .results()
+            .forEach(id -> unheard.add(id.group()));
+      }
+    }
+
+    void heard(Response part) {
+      String text = new String(part.body(), UTF_8);
+      if (unheard.removeIf(text::contains) && unheard.isEmpty()) {
+        waits.add(Duration.ofNanos(loop.nanoTime() - sentAt));
+      }
+    }
+
+    void end() {
+      if (!unheard.isEmpty()) {
+        waits.add(Duration.ofNanos(loop.nanoTime() - sentAt));
+      }
+    }
   }
 }

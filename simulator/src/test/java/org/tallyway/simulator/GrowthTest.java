@@ -111,8 +111,7 @@ class GrowthTest {
   @Test
   void withNoFaultNoStepDelaysACashOut() {
     var calm = new Calm();
-    Simulation.Result result =
-        Simulation.runPlanted(1, calm, Duration.ofSeconds(30), calm.timer::hear);
+    Simulation.Result result = Simulation.runPlanted(1, calm, Duration.ofSeconds(30), _ -> {});
 
     assertThat(result.breaches()).isEmpty();
     assertThat(result.counts())
@@ -134,7 +133,7 @@ class GrowthTest {
 
     @Override
     public HttpClient http(String host, HttpClient client) {
-      return DefectsTest.around(client, (request, done) -> timer.send(client, request, done));
+      return timer.timing(client);
     }
   }
 

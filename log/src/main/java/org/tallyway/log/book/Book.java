@@ -124,7 +124,7 @@ public final class Book {
         boolean cameBack =
             note.outcome() == PaymentOutcome.RETURNED
                 && outcomeOf(note.slot()) == PaymentOutcome.PAID;
-        uncheckedFrom = cameBack ? 0 : uncheckedFrom;
+        uncheckedFrom = note.outcome() == PaymentOutcome.RETURNED ? 0 : uncheckedFrom;
         Optional<Change> change =
             cameBack
                 ? page.finish(new Change(note.slot(), note.outcome()))

@@ -251,4 +251,13 @@ class BookTest {
 
     assertThat(feed()).containsExactly(new Change(7, PaymentOutcome.PAID), back);
   }
+
+  @Test
+  void anyReturnThatTheLastReleaseNotedIsToBeComparedWithTheLedger() {
+    assertThat(book.uncheckedFrom()).isEqualTo(Book.ALL_CHECKED);
+
+    book.takeUndated(99, List.of(note(0, PaymentOutcome.RETURNED)));
+
+    assertThat(book.uncheckedFrom()).isZero();
+  }
 }

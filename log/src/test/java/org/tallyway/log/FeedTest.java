@@ -62,6 +62,19 @@ class FeedTest {
   }
 
   @Test
+  void aCancelledPayoutIsNotCalledInDoubtWhileTheLedgerIsSilent() {
+    rig.gateway.bankDown = true;
+    long slot = engine.pay(decision).issued().slot();
+    rig.gateway.reports.put(slot, PaymentReport.of(PaymentOutcome.CANCELLED));
+    rig.gateway.ledgerDown = true;
+    int before = rig.gateway.presented;
+    rig.gateway.script = _ -> Optional.of(new PaymentReply(new PaymentResult.InDoubt("r")));
+
+    assertThat(engine.pay(decision).outcome()).isEqualTo(PaymentOutcome.UNKNOWN);
+    assertThat(rig.gateway.presented).isGreaterThan(before);
+  }
+
+  @Test
   void aPayoutsOutcomeIsReplicatedOnce() {
     var commands = new AtomicInteger();
     rig.commands =

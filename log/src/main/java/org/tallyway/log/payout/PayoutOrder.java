@@ -107,7 +107,14 @@ final class PayoutOrder implements Courier.Listener {
 
   private void update(int load, Delivered delivered) {
     PayoutResult.Logged before = untold.get(load);
-    if (before != null && (delivered.isTaken() || !perhapsSent.get(load))) {
+    if (before == null) {
+      return;
+    }
+    // A gateway that is silent or in doubt does not show that a payout has not ended.
+    boolean mayHaveEnded =
+        before.outcome() == PaymentOutcome.UNKNOWN
+            && delivered.outcome() == PaymentOutcome.IN_DOUBT;
+    if (!mayHaveEnded && (delivered.isTaken() || !perhapsSent.get(load))) {
       untold.set(load, before.with(delivered.outcome(), delivered.remarks(), delivered.refusal()));
     }
   }

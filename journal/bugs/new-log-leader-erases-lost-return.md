@@ -8,8 +8,8 @@
 
 **Fix.** A new book starts with nothing to compare. Only a book or a note of format version 2 asks for it. At first only a note that followed `paid` did, which a second reader caught.
 
-**Still open.** A lane that has such a return still compares all of its returns on each replica. The book would have to record which release each came from.
+That left a lane with one such return comparing all of them. So the book now marks each return that it hears of after the upgrade, and compares only the rest. The upgraded ledger lists every return that it has, so the rest are those that it already lacked at the upgrade. Of these, one that a rollback under 0.2.0 lost, and that nobody recorded again, cannot be told from an undone one.
 
-**Cost.** None.
+**Cost.** An empty record in the book for each return.
 
-**Test.** `FeedTest.suchAReturnOutlastsAReplicasFirstLead`. `anUndoThatTheLedgerListsNoChangeForIsFoundAndGetsItsEvent` had the same steps and the opposite result, and now logs its return as 0.2.0 did. `soItDoesInALaneThatHasReturnsOfTheLastRelease` is expected to fail.
+**Test.** `FeedTest.suchAReturnOutlastsAReplicasFirstLead`. `anUndoThatTheLedgerListsNoChangeForIsFoundAndGetsItsEvent` had the same steps and the opposite result, and now logs its return as 0.2.0 did. `soItDoesInALaneThatHasReturnsOfTheLastRelease` and the test after it hold the rest.

@@ -1,9 +1,13 @@
-# A return that a resumption has put in doubt is on no list for a person
+# A return that a resumption had put in doubt was on no list for a person
 
-**Open. No fix was tried, for lack of time.** Found by independent testing of the core, in a recorded run with rollbacks.
+**Found by** independent testing of the core, in a recorded run with rollbacks.
 
-**How it shows.** The payment reads `in_doubt`, and is in neither `doubts` nor the log's lists. Only `doubts settle --statement` and `reconcile` name it, and only if their statement has the payment.
+**How it showed.** The payment read `in_doubt`, and was in neither `doubts` nor the log's lists. Only `doubts settle --statement` and `reconcile` named it, and only if their statement had the payment.
 
-**Cause.** The list of doubts holds claims, and this claim has ended. An entry for it would need another remedy than a ruling on an attempt.
+**Cause.** The list of doubts held claims, and this claim had ended.
 
-**Test.** `ReturnsTest.suchAReturnIsInTheListOfDoubts`, which is expected to fail.
+**Fix.** A person's list now has these returns, marked `came_back`, and `doubts` names their remedy. They count in the gauge of doubts, so its alert fires. A gateway's sweep does not get them.
+
+**Cost.** After a rollback, a replica reads its returns once, and keeps those in doubt in memory.
+
+**Test.** `ReturnsTest.suchAReturnIsInTheListOfDoubts`.

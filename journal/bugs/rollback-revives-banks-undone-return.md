@@ -1,4 +1,4 @@
-# A rollback forgets a bank's return and its undo, and the payout reads `returned` again (open)
+# A rollback forgets a bank's return and its undo, and the payout reads `returned` again
 
 **Found by** independent testing of the recent fixes to payments.
 
@@ -6,8 +6,10 @@
 
 **Cause.** A gateway that starts reads its bank's list of returns from the beginning. The ledger has nothing for the slot, so it takes the word as news.
 
-**Fix.** None was tried yet. A bank's return of a payment from before the last resumption should be in doubt until a person confirms it. That first needs [such returns to be on a list for a person](returns-in-doubt-are-on-no-list.md), or every true return of an older payment would wait in silence.
+**Fix.** A bank's word that more came back of a payment from before the last resumption puts the return in doubt, and [on a person's list](returns-in-doubt-are-on-no-list.md). That holds even if a person has undone it again since, because the gateway's repeat may come later. Once the ledger has heard the word, repeats change nothing.
 
-**Cost.** None.
+A bank's own undo of a return in doubt made the payment `paid` with no event. It now has one.
 
-**Test.** `ReturnsTest.aBanksWordThatMayRepeatAnUndoneOneIsInDoubtAfterARollback`, which is expected to fail.
+**Cost.** After a rollback, a true return of an older payment needs a person, and so does one that was lost and that the bank tells again.
+
+**Test.** `ReturnsTest.aBanksWordThatMayRepeatAnUndoneOneIsInDoubtAfterARollback` and the two after it.

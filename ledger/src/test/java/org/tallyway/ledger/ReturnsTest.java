@@ -1,17 +1,17 @@
 package org.tallyway.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.tallyway.ledgerapi.Return.Source.BANK;
 import static org.tallyway.ledgerapi.Return.Source.STATEMENT;
 import static org.tallyway.protocol.decision.PaymentOutcome.PAID;
 import static org.tallyway.protocol.decision.PaymentOutcome.REJECTED;
 import static org.tallyway.protocol.decision.PaymentOutcome.RETURNED;
 
-import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tallyway.client.gateway.ReturnChanges.Change;
 import org.tallyway.ledger.store.Resumption;
 import org.tallyway.ledgerapi.Bundle;
@@ -27,9 +27,11 @@ import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.decision.PaymentOutcome;
 import org.tallyway.protocol.decision.PaymentReport;
 import org.tallyway.protocol.payment.SlotId;
+import org.tallyway.protocol.window.Windows;
 import org.tallyway.protocol.wire.Encoder;
 import org.tallyway.protocol.wire.Wire;
 import org.tallyway.runtime.Loop;
+import org.tallyway.spend.OpenClaim;
 import org.tallyway.spend.Presentation;
 import org.tallyway.spend.Settlement;
 import org.tallyway.testkit.MemoryKeyValue;
@@ -220,33 +222,86 @@ class ReturnsTest {
     assertThat(machine.reporting().handOvers(query).items()).allMatch(HandOvers.Item::returned);
   }
 
-  /** Expected to fail: the list holds only claims, and this one has ended. */
   @Test
   void suchAReturnIsInTheListOfDoubts() {
-    end(SLOT, Settlement.Ending.EXECUTED);
-    record(new Return(SLOT, true));
+    var later = new SlotId(0, 7);
+    for (SlotId slot : List.of(SLOT, SLOT.next(), later)) {
+      end(slot, Settlement.Ending.EXECUTED);
+    }
+    part(STATEMENT, "a", 500);
+    reopen();
+    record(new Return(later, true));
+    assertThat(doubts(SlotId.FIRST, 10)).isEmpty();
     apply(Command.Type.RESUME, new Resumption(7, List.of(1L)).toBytes());
-    clock.runFor(Duration.ofMinutes(1));
-    assertThat(report().outcome()).isEqualTo(PaymentOutcome.IN_DOUBT);
 
-    var listed = machine.openClaims().doubts(new DoubtQuery(List.of(), SlotId.FIRST, 10));
-    assertThatThrownBy(() -> assertThat(listed).hasSize(1))
-        .as("a known issue; once it is fixed, assert this directly")
-        .isInstanceOf(AssertionError.class);
+    OpenClaim first = OpenClaim.ofReturn(SLOT, "bank-0");
+    OpenClaim second = OpenClaim.ofReturn(later, "bank-0");
+    assertThat(doubts(SlotId.FIRST, 1)).containsExactly(first);
+    assertThat(doubts(SLOT.next(), 10)).containsExactly(second);
+    assertThat(machine.openClaims().countOverdue()).isEqualTo(2);
+    assertThat(machine.openClaims().doubts(new DoubtQuery(List.of("bank-0"), SlotId.FIRST, 10)))
+        .as("what a sweep would fence")
+        .isEmpty();
+
+    record(new Return(SLOT, false));
+    assertThat(doubts(SlotId.FIRST, 10)).containsExactly(second);
+    reopen();
+    assertThat(doubts(SlotId.FIRST, 10)).containsExactly(second);
+    record(new Return(later, true));
+    assertThat(doubts(SlotId.FIRST, 10)).isEmpty();
   }
 
-  /** Expected to fail: the copy has neither the bank's first word nor a person's undo of it. */
-  @Test
-  void aBanksWordThatMayRepeatAnUndoneOneIsInDoubtAfterARollback() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aBanksWordThatMayRepeatAnUndoneOneIsInDoubtAfterARollback(boolean undoneAgainFirst) {
     end(SLOT, Settlement.Ending.EXECUTED);
     apply(Command.Type.RESUME, new Resumption(7, List.of(1L)).toBytes());
+    if (undoneAgainFirst) {
+      record(new Return(SLOT, false));
+    }
+    assertThat(doubts(SlotId.FIRST, 10)).isEmpty();
+    var banks = new Return(SLOT, Return.WHOLE, "", "bank-0");
 
+    record(banks);
+
+    assertThat(report().outcome()).isEqualTo(PaymentOutcome.IN_DOUBT);
+    assertThat(doubts(SlotId.FIRST, 10)).map(OpenClaim::slot).containsExactly(SLOT);
+    reopen();
+    assertThat(report().outcome()).isEqualTo(PaymentOutcome.IN_DOUBT);
+    record(new Return(SLOT, false));
+    record(banks);
+    assertThat(report().outcome()).isEqualTo(PAID);
+    assertThat(changes(0)).map(Change::after).containsOnly(PaymentReport.of(PAID));
+  }
+
+  @Test
+  void aBanksWordIsNotDoubtedIfAPersonHasSaidAsMuchOrThePaymentIsNewer() {
+    var newer = new SlotId(0, Windows.firstSlot(1));
+    end(SLOT, Settlement.Ending.EXECUTED);
+    apply(Command.Type.RESUME, new Resumption(7, List.of(1L)).toBytes());
+    end(newer, Settlement.Ending.EXECUTED);
+    record(new Return(SLOT, true));
+
+    record(new Return(SLOT, Return.WHOLE, "AC04", "bank-0"));
+    record(new Return(newer, Return.WHOLE, "", "bank-0"));
+
+    assertThat(machine.store().returns().from(SlotId.FIRST, 10)).containsExactly(SLOT, newer);
+    assertThat(doubts(SlotId.FIRST, 10)).isEmpty();
+  }
+
+  @Test
+  void aBanksUndoOfAReturnInDoubtIsListed() {
+    end(SLOT, Settlement.Ending.EXECUTED);
     record(new Return(SLOT, Return.WHOLE, "", "bank-0"));
+    apply(Command.Type.RESUME, new Resumption(7, List.of(1L)).toBytes());
 
-    PaymentOutcome outcome = report().outcome();
-    assertThatThrownBy(() -> assertThat(outcome).isEqualTo(PaymentOutcome.IN_DOUBT))
-        .as("a known issue; once it is fixed, assert this directly")
-        .isInstanceOf(AssertionError.class);
+    record(new Return(SLOT, Return.UNDO, "", "bank-0"));
+
+    assertThat(changes(1)).map(Change::after).containsExactly(PaymentReport.of(PAID));
+  }
+
+  private List<OpenClaim> doubts(SlotId from, int limit) {
+    return machine.openClaims().doubts(new DoubtQuery(List.of(), from, limit));
   }
 
   @Test

@@ -1,7 +1,6 @@
 package org.tallyway.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
 import java.time.Duration;
@@ -309,21 +308,30 @@ class FeedTest {
     assertThat(lastEventOfALostReturnUnderANewLeader()).isEqualTo(PaymentOutcome.RETURNED);
   }
 
-  /** Expected to fail: it looks like an undo that release 0.2.0 never passed on. */
   @Test
   void soItDoesInALaneThatHasReturnsOfTheLastRelease() {
     returnAsTheLastReleaseDid(Rig.decision("old"));
 
-    PaymentOutcome last = lastEventOfALostReturnUnderANewLeader();
-    assertThatThrownBy(() -> assertThat(last).isEqualTo(PaymentOutcome.RETURNED))
-        .as("a known issue; once it is fixed, assert this directly")
-        .isInstanceOf(AssertionError.class);
+    assertThat(lastEventOfALostReturnUnderANewLeader()).isEqualTo(PaymentOutcome.RETURNED);
+  }
+
+  @Test
+  void andSoDoesAReturnOfTheLastReleaseThatTheUpgradedLedgerHasListed() {
+    long slot = returnAsTheLastReleaseDid(decision);
+    rig.gateway.recordReturn(slot, PaymentReport.of(PaymentOutcome.RETURNED));
+    rig.run(3);
+
+    assertThat(lastEventUnderANewLeaderOnceLost(slot)).isEqualTo(PaymentOutcome.RETURNED);
   }
 
   private PaymentOutcome lastEventOfALostReturnUnderANewLeader() {
     long slot = engine.pay(decision).issued().slot();
     rig.gateway.recordReturn(slot, PaymentReport.of(PaymentOutcome.RETURNED));
     rig.run(3);
+    return lastEventUnderANewLeaderOnceLost(slot);
+  }
+
+  private PaymentOutcome lastEventUnderANewLeaderOnceLost(long slot) {
     rig.gateway.reports.put(slot, PaymentReport.of(PaymentOutcome.PAID));
     rig.node(0).crash();
     rig.node(1).lead();

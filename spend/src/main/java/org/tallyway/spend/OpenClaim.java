@@ -31,7 +31,9 @@ public record OpenClaim(SlotId slot, String bank, long attempt, long ageMillis, 
     /** Its gateway seems to be lost, so a payer who is waiting may fence it. */
     UNATTENDED,
     /** It is in doubt. */
-    OVERDUE;
+    OVERDUE,
+    /** Only in a person's list: it was executed, and what is in doubt is its return. */
+    CAME_BACK;
 
     public static Attention after(long silenceMillis) {
       if (silenceMillis >= UNATTENDED_MILLIS) {
@@ -39,6 +41,15 @@ public record OpenClaim(SlotId slot, String bank, long attempt, long ageMillis, 
       }
       return silenceMillis >= UNATTENDED_MILLIS / 2 ? FADING : ATTENDED;
     }
+  }
+
+  /** A payment whose return a person must confirm or take back after a rollback. */
+  public static OpenClaim ofReturn(SlotId slot, String bank) {
+    return new OpenClaim(slot, bank, AttemptNumber.FORGOTTEN.bits(), 0, Attention.CAME_BACK);
+  }
+
+  public boolean cameBack() {
+    return attention == Attention.CAME_BACK;
   }
 
   public boolean isForgotten() {

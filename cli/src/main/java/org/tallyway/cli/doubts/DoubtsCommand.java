@@ -41,6 +41,7 @@ public final class DoubtsCommand extends Subcommand {
   @Mixin Target target;
 
   private long listed;
+  private boolean anyCameBack;
 
   @Override
   protected Exit run() {
@@ -70,6 +71,11 @@ public final class DoubtsCommand extends Subcommand {
           .println(
               listed
                   + " in doubt. Do not issue them anew. If one stays, ask its bank and run `tallyway doubts settle`.");
+      if (anyCameBack) {
+        out()
+            .println(
+                "For one that is said to have come back, confirm that with `tallyway returned`, or take it back with --undo.");
+      }
     }
     return listed == 0 || atBank ? Exit.DONE : Exit.UNKNOWN;
   }
@@ -87,8 +93,11 @@ public final class DoubtsCommand extends Subcommand {
               doubt.reference(),
               doubt.doubt().bank().isEmpty() ? "-" : doubt.doubt().bank(),
               doubt.attempt(),
-              Duration.ofMillis(doubt.doubt().ageMillis()).toSeconds() + " s");
+              doubt.doubt().cameBack()
+                  ? "said to have come back"
+                  : Duration.ofMillis(doubt.doubt().ageMillis()).toSeconds() + " s");
     }
+    anyCameBack |= doubt.doubt().cameBack();
     listed++;
   }
 }

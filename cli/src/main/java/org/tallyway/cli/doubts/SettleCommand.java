@@ -231,7 +231,7 @@ public final class SettleCommand extends Subcommand {
       case CANCELLED -> "cancelled. The payment may be issued anew.";
       case UNCLAIMED -> "not executed. Pay the same receipt again, or cancel it.";
       case IN_DOUBT ->
-          "still in doubt: another attempt holds it, this one is under 10 s old, or the bank has it or does not answer (see --overrule-bank). Run `tallyway doubts` again. If that does not list it after a rollback, the old ledger has a return of it: confirm that with `tallyway returned`, or take it back with --undo.";
+          "still in doubt: another attempt holds it, this one is under 10 s old, or the bank has it or does not answer (see --overrule-bank). Run `tallyway doubts` again. If that says that it came back, confirm that with `tallyway returned`, or take it back with --undo.";
     };
   }
 }

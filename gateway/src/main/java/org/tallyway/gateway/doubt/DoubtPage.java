@@ -17,6 +17,7 @@ import org.tallyway.spend.OpenClaim;
  * @param more whether others may follow the last one
  */
 public record DoubtPage(List<Listed> doubts, boolean more) {
+  private static final String CAME_BACK = "came_back";
 
   /** A doubt, with the reference that its bank knows it by. */
   public record Listed(OpenClaim doubt, String reference) {
@@ -31,6 +32,9 @@ public record DoubtPage(List<Listed> doubts, boolean more) {
       out.writeStringField("bank", doubt.bank());
       out.writeStringField("attempt", attempt());
       out.writeNumberField("age_ms", doubt.ageMillis());
+      if (doubt.cameBack()) {
+        out.writeBooleanField(CAME_BACK, true);
+      }
     }
 
     private static Listed read(JsonValue json) {
@@ -38,7 +42,13 @@ public record DoubtPage(List<Listed> doubts, boolean more) {
       long attempt = PaymentReply.requiredAttempt(json);
       return new Listed(
           new OpenClaim(
-              slot, json.text("bank"), attempt, json.number("age_ms"), OpenClaim.Attention.OVERDUE),
+              slot,
+              json.text("bank"),
+              attempt,
+              json.number("age_ms"),
+              json.has(CAME_BACK) && json.bool(CAME_BACK)
+                  ? OpenClaim.Attention.CAME_BACK
+                  : OpenClaim.Attention.OVERDUE),
           json.text("reference"));
     }
   }

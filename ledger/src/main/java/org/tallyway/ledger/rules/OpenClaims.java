@@ -1,6 +1,7 @@
 package org.tallyway.ledger.rules;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -9,6 +10,7 @@ import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiPredicate;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.tallyway.ledger.store.ClaimStore;
 import org.tallyway.ledger.store.StoredSlot;
 import org.tallyway.ledger.store.WholeClaim;
@@ -62,14 +64,25 @@ public final class OpenClaims {
         told -> pendingByBank.values().forEach(pending -> pending.remove(told.slot())));
   }
 
-  /** The claims that a query asks for, of those whose grace is over. */
+  /**
+   * The claims that a query asks for, of those whose grace is over. A person also gets the returns
+   * in doubt.
+   */
   public List<OpenClaim> doubts(DoubtQuery query) {
     long now = nanoTime.getAsLong();
     forgetUnswept(now);
     if (query.banks().isEmpty()) {
-      return held(query, (slot, claim) -> isOverdue(slot, claim) && !isPending(slot, claim.bank()))
-          .stream()
-          .map(this::forAPerson)
+      Stream<OpenClaim> claims =
+          held(query, (slot, claim) -> isOverdue(slot, claim) && !isPending(slot, claim.bank()))
+              .stream()
+              .map(this::forAPerson);
+      Stream<OpenClaim> returns =
+          store.returns().inDoubt().tailSet(query.from()).stream()
+              .limit(query.limit())
+              .map(slot -> OpenClaim.ofReturn(slot, store.bankOf(slot)));
+      return Stream.concat(claims, returns)
+          .sorted(Comparator.comparing(OpenClaim::slot))
+          .limit(query.limit())
           .toList();
     }
     // A sweep names its banks, and fences an orphan at once.
@@ -100,11 +113,12 @@ public final class OpenClaims {
   public long countOverdue() {
     long now = nanoTime.getAsLong();
     forgetUnswept(now);
-    return store.heldSince(
-        now - TimeUnit.MILLISECONDS.toNanos(OpenClaim.GRACE_MILLIS),
-        attendance::knows,
-        run -> pendingByBank.values().stream().mapToInt(pending -> pending.countIn(run)).sum(),
-        (slot, claim) -> !isPending(slot, claim.bank()) && isOverdue(slot, claim));
+    return store.returns().inDoubt().size()
+        + store.heldSince(
+            now - TimeUnit.MILLISECONDS.toNanos(OpenClaim.GRACE_MILLIS),
+            attendance::knows,
+            run -> pendingByBank.values().stream().mapToInt(pending -> pending.countIn(run)).sum(),
+            (slot, claim) -> !isPending(slot, claim.bank()) && isOverdue(slot, claim));
   }
 
   OpenClaim describe(SlotId slot, WholeClaim claim) {

@@ -105,11 +105,8 @@ public final class Reporting {
         : HandOvers.Item.executed(slot.slot(), report);
   }
 
-  /** A claim that the first release shrank has no bank. */
   private boolean isOfItsBank(Return word) {
-    Page page = store.page(word.slot().run());
-    WholeClaim claim = page.whole(word.slot().offset());
-    String paidAt = claim == null ? page.shrunkBank(word.slot().offset()) : claim.bank();
+    String paidAt = store.bankOf(word.slot());
     return word.bank().isEmpty() || paidAt.isEmpty() || paidAt.equals(word.bank());
   }
 

@@ -84,7 +84,7 @@ public final class ClaimStore {
     open = new OpenPages(store, nanoTime.getAsLong());
     history = new History(store, this::appliedIndex);
     bar = new Bar(store);
-    returns = new Returns(store, history);
+    returns = new Returns(store, history, bar);
     earmarks = new Earmarks(store);
     rejections = new Rejections(store);
     banks = new BankRegister(store);
@@ -172,6 +172,13 @@ public final class ClaimStore {
       }
     }
     return page;
+  }
+
+  /** Empty text if it is not known, as for a claim that the first release shrank. */
+  public String bankOf(SlotId slot) {
+    Page page = page(slot.run());
+    WholeClaim claim = page.whole(slot.offset());
+    return claim == null ? page.shrunkBank(slot.offset()) : claim.bank();
   }
 
   /** The first pages that hold anything, from one run up to another, leaving the cache as it is. */

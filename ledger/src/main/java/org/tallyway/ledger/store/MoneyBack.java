@@ -67,6 +67,11 @@ record MoneyBack(boolean whole, List<Return.Part> parts, String bankCode, Told t
     return one.source() == other.source() && one.id().equals(other.id());
   }
 
+  boolean isAsMuchAs(MoneyBack other) {
+    return report().outcome() == other.report().outcome()
+        && report().returnedMinor() == other.report().returnedMinor();
+  }
+
   PaymentReport report() {
     long paid = parts.stream().mapToLong(Return.Part::paidMinor).max().orElse(Long.MAX_VALUE);
     long[] sums = new long[Return.Source.values().length];

@@ -1,13 +1,16 @@
 package org.tallyway.ledger.store;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.tallyway.client.gateway.ReturnChanges.Change;
@@ -37,13 +40,20 @@ public final class Returns {
 
   private final KeyValue store;
   private final History history;
+  private final Bar bar;
   private final UnnumberedReturns unnumbered;
   private final Map<Run, Map<Integer, MoneyBack>> unwritten = new TreeMap<>();
   private final Map<Integer, List<Change>> unwrittenChanges = new TreeMap<>();
   private final Map<SlotId, Long> unwrittenGenerations = new TreeMap<>();
   private long lastNumber;
 
-  Returns(KeyValue store, History history) {
+  /** The returns in doubt in {@link #doubtsGeneration}, so that counting them reads no disk. */
+  private final NavigableSet<SlotId> doubts = new TreeSet<>();
+
+  private long doubtsGeneration;
+
+  Returns(KeyValue store, History history, Bar bar) {
+    this.bar = bar;
     this.store = store;
     this.history = history;
     unnumbered = new UnnumberedReturns(store);
@@ -78,29 +88,60 @@ public final class Returns {
       run.compute(slot.offset(), (_, _) -> after.equals(MoneyBack.NONE) ? null : after);
       unwritten.put(slot.run(), run);
     }
-    // After a rollback, a log may hold a change that the shard has lost, so a person's word is
-    // news.
-    boolean isNews =
-        (isFromBeforeARollback(slot) && settles(word, after))
-            || (!mayHaveBeenUndone(slot, before.report())
-                && !after.report().equals(before.report()));
-    if (isNews) {
+    if (mayRepeatAnUndoneWord(word, before, after)) {
+      unwrittenGenerations.put(slot, 0L);
+    } else if (isNews(word, before, after)) {
       announce(slot, after.report());
       if (history.generation() > 0) {
         unwrittenGenerations.put(slot, history.generation());
       }
     }
+    if (mayHaveBeenUndone(slot, after.report())) {
+      doubts.add(slot);
+    } else {
+      doubts.remove(slot);
+    }
+  }
+
+  /** Gateways go on repeating a bank's word, and a rollback may have lost it and its undo. */
+  private boolean mayRepeatAnUndoneWord(Return word, MoneyBack before, MoneyBack after) {
+    return !word.bank().isEmpty()
+        && !(word.extent() instanceof Return.Undo)
+        && !before.isAsMuchAs(after)
+        && bar.covers(word.slot());
+  }
+
+  /** After a rollback, a log may hold a change that the shard has lost. */
+  private boolean isNews(Return word, MoneyBack before, MoneyBack after) {
+    return (isFromBeforeARollback(word.slot()) && settles(word, after))
+        || (!mayHaveBeenUndone(word.slot(), before.report())
+            && !after.report().equals(before.report()));
   }
 
   /** Whether a word shows by itself how much is back, whatever was recorded before a rollback. */
   private static boolean settles(Return word, MoneyBack after) {
-    PaymentReport alone = MoneyBack.NONE.after(word).report();
-    return word.bank().isEmpty()
-        && alone.outcome() == after.report().outcome()
-        && alone.returnedMinor() == after.report().returnedMinor();
+    return (word.bank().isEmpty() || word.extent() instanceof Return.Undo)
+        && MoneyBack.NONE.after(word).isAsMuchAs(after);
   }
 
-  /** Whether a report tells of money back from before a rollback, which may have lost its undo. */
+  /** The payments whose return {@link #mayHaveBeenUndone}, in order. */
+  public NavigableSet<SlotId> inDoubt() {
+    if (doubtsGeneration != history.generation()) {
+      BiConsumer<Run, Map<Integer, MoneyBack>> add =
+          (run, all) ->
+              all.forEach(
+                  (offset, back) -> {
+                    if (mayHaveBeenUndone(run.slot(offset), back.report())) {
+                      doubts.add(run.slot(offset));
+                    }
+                  });
+      forEachRun(Keys.RETURNS.first(), Keys.RETURNS.end(), add, () -> true);
+      doubtsGeneration = history.generation();
+    }
+    return Collections.unmodifiableNavigableSet(doubts);
+  }
+
+  /** Whether a report tells of money back whose undo a rollback may have lost. */
   public boolean mayHaveBeenUndone(SlotId slot, PaymentReport report) {
     boolean cameBack = report.outcome() == PaymentOutcome.RETURNED || report.returnedMinor() > 0;
     return cameBack && isFromBeforeARollback(slot);
@@ -170,17 +211,30 @@ public final class Returns {
                 .map(each -> run.slot(each.getKey()))
                 .filter(slot -> slot.lane() == first.lane() && slot.compareTo(first) >= 0)
                 .forEach(found::add);
-    store.scan(
+    forEachRun(
         Keys.RETURNS.of(first.run()),
         Keys.RETURNS.of(first.lane() + 1, 0),
+        add,
+        () -> found.size() < limit);
+    return found.stream().limit(limit).toList();
+  }
+
+  /** Visits the stored runs between two keys while more are wanted, and then all unwritten ones. */
+  private void forEachRun(
+      byte[] from,
+      byte[] end,
+      BiConsumer<Run, Map<Integer, MoneyBack>> visitor,
+      BooleanSupplier wantsMore) {
+    store.scan(
+        from,
+        end,
         (key, stored) -> {
           if (!unwritten.containsKey(Keys.runOf(key))) {
-            add.accept(Keys.runOf(key), parse(stored));
+            visitor.accept(Keys.runOf(key), parse(stored));
           }
-          return found.size() < limit;
+          return wantsMore.getAsBoolean();
         });
-    unwritten.forEach(add);
-    return found.stream().limit(limit).toList();
+    unwritten.forEach(visitor);
   }
 
   private Map<Integer, MoneyBack> in(Run run) {

@@ -108,6 +108,7 @@ public final class Book {
     if (isNew(index)) {
       List<Change> changes = new ArrayList<>();
       notes.forEach(note -> toChange(note.slot()).take(note, utcMs).ifPresent(changes::add));
+      changes.forEach(this::follow);
       publish(changes);
     }
   }
@@ -144,7 +145,15 @@ public final class Book {
       returns = to;
       List<Change> changes = new ArrayList<>();
       news.forEach(change -> takeReturn(change, changes));
+      news.forEach(this::follow);
       publish(changes);
+    }
+  }
+
+  /** The ledger will list this return's undo, so if it only lacks the return, it has lost it. */
+  private void follow(Change change) {
+    if (change.outcome() == PaymentOutcome.RETURNED) {
+      unwritten.put(Keys.FOLLOWED_RETURN.of(change.slot()), NOTHING);
     }
   }
 

@@ -18,6 +18,8 @@ enum Keys {
   GROUPS('q'),
   /** By the number of the event after the last in the record. */
   CHANGES('e'),
+  /** By slot. Empty, and present if news of its return came after format version 2. */
+  FOLLOWED_RETURN('r'),
   /** One record, the {@link Position}. */
   POSITION('b');
 

@@ -47,8 +47,8 @@ public final class StoredBook {
     return search(pages, page -> page.unfinished(fromSlot).filter(wanted), limit);
   }
 
-  /** Up to {@code limit} decisions that came back, from a slot on. */
-  public Found returned(long fromSlot, int limit) {
+  /** Up to {@code limit} returns that only format version 2 told of, from a slot on. */
+  public Found oldReturns(long fromSlot, int limit) {
     List<Long> pages = new ArrayList<>();
     Keys.PAGE.scan(
         store,
@@ -59,6 +59,7 @@ public final class StoredBook {
         page ->
             page.returned()
                 .filter(slot -> slot >= fromSlot)
+                .filter(slot -> store.get(Keys.FOLLOWED_RETURN.of(slot)) == null)
                 .mapToObj(page::get)
                 .flatMap(Optional::stream),
         limit);

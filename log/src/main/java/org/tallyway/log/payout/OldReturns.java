@@ -16,8 +16,9 @@ import org.tallyway.protocol.decision.PaymentReport;
 import org.tallyway.protocol.payment.SlotId;
 
 /**
- * Goes once through the book's returns, and corrects those that the ledger does not have. Release
- * 0.2.0 told the book of no undo, and the ledger lists no change for one.
+ * Goes once through the returns that the book has from release 0.2.0 alone, and corrects those that
+ * the ledger does not have. That release told the book of no undo, and the ledger lists no change
+ * for one.
  */
 record OldReturns(PayoutWorld world, Lane lane, Notes notes) implements Errand {
   private static final int AT_ONCE = 2048;
@@ -35,7 +36,8 @@ record OldReturns(PayoutWorld world, Lane lane, Notes notes) implements Errand {
     return book.uncheckedFrom() == Book.ALL_CHECKED
         ? Optional.empty()
         : Optional.of(
-            new Read(book.returnsCursor(), book.written().returned(book.uncheckedFrom(), AT_ONCE)));
+            new Read(
+                book.returnsCursor(), book.written().oldReturns(book.uncheckedFrom(), AT_ONCE)));
   }
 
   private CompletableFuture<Step> check(Read read) {

@@ -1327,7 +1327,7 @@ components:
             source: {enum: [bank, statement, person]}
             id: {type: string, description: "At most 256 bytes."}
             amount_minor: {type: integer, minimum: 1}
-            paid_minor: {type: integer, minimum: 1, description: "The payment's own amount."}
+            paid_minor: {type: integer, minimum: 1, description: "The payment's own amount. Another gets 400, and a gateway that cannot read it from the log answers 503."}
     ReturnState:
       type: object
       required: [reference, outcome]

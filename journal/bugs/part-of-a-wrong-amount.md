@@ -15,13 +15,14 @@ The ledger knows no amounts, and the command passed on what was typed.
 
 ## Fix
 
-The command opens the sealed decision as `reconcile` does, and refuses another amount.
+The gateway opens the sealed decision as `reconcile` does, and refuses another amount (`AmountCheck`). The first fix did that in the
+command, which left the HTTP route unchecked.
 
 ## Cost
 
-A part cannot be recorded while the log is out of reach. Without the bank's key, or for a decision of release 0.1.0, the command
-says that it has not checked. The HTTP route still takes `paid_minor` as given, since a gateway may not have that bank's key.
+A part waits for its payment's seal, and cannot be recorded while the log is out of reach, or by a gateway without that bank's key.
+The log has no key to a decision of release 0.1.0, so its amount is still taken as given.
 
 ## Test
 
-`PayoutsTest` in `e2e`, in its test of a part that came back.
+`PartsTest`, and `PayoutsTest` in `e2e`, in its test of a part that came back.

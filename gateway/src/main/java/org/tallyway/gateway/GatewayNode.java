@@ -1,6 +1,7 @@
 package org.tallyway.gateway;
 
 import java.net.URI;
+import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -20,6 +21,7 @@ import org.tallyway.client.watch.WatchApi;
 import org.tallyway.gateway.bank.RecentRejections;
 import org.tallyway.gateway.board.BoardFollower;
 import org.tallyway.gateway.board.VouchFeed;
+import org.tallyway.gateway.doubt.LogKeys;
 import org.tallyway.gateway.pay.PaymentsUnderWay;
 import org.tallyway.gateway.pay.WarmUp;
 import org.tallyway.gateway.pay.World;
@@ -36,6 +38,7 @@ import org.tallyway.runtime.config.Node;
 import org.tallyway.runtime.config.NodeConfig;
 import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.config.Token;
+import org.tallyway.runtime.config.Tokens;
 import org.tallyway.runtime.config.Trust;
 import org.tallyway.runtime.config.WatchTeam;
 import org.tallyway.runtime.http.HttpClient;
@@ -128,8 +131,16 @@ public final class GatewayNode implements RunningNode {
     context.serveHttp(
         Token.GATEWAY,
         this::health,
-        new GatewayRoutes(cores, all.subList(fronts, loops), context.metrics())::addTo,
+        new GatewayRoutes(cores, all.subList(fronts, loops), logKeys(), context.metrics())::addTo,
         all.subList(0, fronts));
+  }
+
+  private LogKeys logKeys() {
+    Path token = context.config().files().token(Token.GATEWAY);
+    return new LogKeys(
+        context.httpClient(context.loop(), HttpClient.Settings.forNodes(context::trust)),
+        lane -> context.trust().group(Role.LOG, lane).stream().map(Node::url).toList(),
+        context.reloaded(token, () -> Tokens.read(token).newest()));
   }
 
   /** Even a small machine keeps bulk work off the loops that cash-outs use. */

@@ -23,11 +23,13 @@ import org.tallyway.client.gateway.ReportJson;
 import org.tallyway.client.gateway.ReturnChanges;
 import org.tallyway.client.gateway.ReturnState;
 import org.tallyway.client.payout.Priority;
+import org.tallyway.gateway.doubt.AmountCheck;
 import org.tallyway.gateway.doubt.CurrentStatus;
 import org.tallyway.gateway.doubt.DoubtPage;
 import org.tallyway.gateway.doubt.Inquiries;
 import org.tallyway.gateway.doubt.Issuance;
 import org.tallyway.gateway.doubt.LedgerOutcomes;
+import org.tallyway.gateway.doubt.LogKeys;
 import org.tallyway.gateway.doubt.ReturnFeed;
 import org.tallyway.gateway.doubt.Ruling;
 import org.tallyway.gateway.pay.Payments;
@@ -100,6 +102,7 @@ public final class GatewayRoutes {
 
   private final Map<Loop, Gateway> cores;
   private final List<Loop> bulkLoops;
+  private final LogKeys logKeys;
   private final AtomicInteger longLists = new AtomicInteger();
   private final ListRequest.Form<Presented, PaymentReply> paymentForm;
   private final ListRequest.Form<Presented, PaymentReply> cancellationForm;
@@ -107,7 +110,9 @@ public final class GatewayRoutes {
   /**
    * {@code bulkLoops} are those of {@code cores} that take long lists in turn. There may be none.
    */
-  public GatewayRoutes(Map<Loop, Gateway> cores, List<Loop> bulkLoops, Metrics metrics) {
+  public GatewayRoutes(
+      Map<Loop, Gateway> cores, List<Loop> bulkLoops, LogKeys logKeys, Metrics metrics) {
+    this.logKeys = logKeys;
     this.cores = cores;
     this.bulkLoops = bulkLoops;
     paymentForm =
@@ -361,14 +366,38 @@ public final class GatewayRoutes {
 
   private void returned(Exchange call, SlotId slot) {
     Return word = Return.read(slot, call.json());
+    if (word.extent() instanceof Return.Part part) {
+      LedgerOutcomes.read(
+          core(call).world().ledger(),
+          List.of(slot),
+          reports -> recordPart(call, word, part, reports.getFirst()));
+    } else {
+      record(call, word);
+    }
+  }
+
+  /** A slot that was not paid may have no amount to check. */
+  private void recordPart(Exchange call, Return word, Return.Part part, PaymentReport before) {
+    switch (before.outcome()) {
+      case UNKNOWN -> answer(call, Optional.empty());
+      case NOT_SENT, REJECTED, CANCELLED -> answer(call, word, Optional.of(before));
+      case AT_BANK, IN_DOUBT, PAID, RETURNED ->
+          new AmountCheck(core(call).world(), logKeys)
+              .of(word.slot(), part.paidMinor())
+              .thenAccept(
+                  objection ->
+                      objection.ifPresentOrElse(
+                          problem -> call.respond(problem.response()), () -> record(call, word)));
+    }
+  }
+
+  private void record(Exchange call, Return word) {
+    core(call).world().ledger().returned(word, report -> answer(call, word, report));
+  }
+
+  private void answer(Exchange call, Return word, Optional<PaymentReport> report) {
     String reference = word.slot().reference(core(call).world().genesis());
-    core(call)
-        .world()
-        .ledger()
-        .returned(
-            word,
-            outcome ->
-                answer(call, outcome.map(its -> new ReturnState(reference, its)::writeFields)));
+    answer(call, report.map(its -> new ReturnState(reference, its)::writeFields));
   }
 
   private static void answer(Exchange call, Optional<Json.Fields> fields) {

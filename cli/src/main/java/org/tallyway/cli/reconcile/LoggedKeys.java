@@ -50,7 +50,7 @@ final class LoggedKeys {
 
   Optional<Hash> of(SlotId slot) {
     if (held(slot).isEmpty() && !silent.contains(slot.lane())) {
-      String path = LockedKeys.PATH + "?lane=" + slot.lane() + "&slot=" + slot.slot();
+      String path = LockedKeys.path(slot);
       try {
         keys =
             LockedKeys.read(

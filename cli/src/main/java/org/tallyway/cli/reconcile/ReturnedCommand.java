@@ -4,8 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.tallyway.protocol.wire.InvalidException.require;
 
 import java.util.List;
-import java.util.Optional;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.cli.doubts.GatewayQueries;
 import org.tallyway.cli.shell.Exit;
@@ -15,20 +13,13 @@ import org.tallyway.cli.shell.Subcommand;
 import org.tallyway.cli.shell.Target;
 import org.tallyway.client.gateway.ReturnState;
 import org.tallyway.ledgerapi.Return;
-import org.tallyway.protocol.decision.BankKey;
-import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.decision.PaymentOutcome;
 import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.payment.SlotId;
-import org.tallyway.protocol.receipt.Entry;
 import org.tallyway.protocol.receipt.Reference;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.InvalidException;
-import org.tallyway.reconcile.Books;
-import org.tallyway.reconcile.Opener;
-import org.tallyway.runtime.config.ConfigException;
 import org.tallyway.runtime.config.Role;
-import org.tallyway.runtime.config.Token;
 import org.tallyway.runtime.http.Problem;
 import org.tallyway.runtime.json.Json;
 import org.tallyway.runtime.text.Terminal;
@@ -86,9 +77,6 @@ public final class ReturnedCommand extends Subcommand {
     Exit exit = Exit.DONE;
     try (var network = new Network(target::trust)) {
       var gateways = new GatewayQueries(network.http(), target.urls(Role.GATEWAY), token);
-      if (part != null) {
-        requireAmount(slots.getFirst(), part.paidMinor, network);
-      }
       for (SlotId slot : slots) {
         ReturnState state = gateways.returned(new Return(slot, extent, ""));
         boolean recorded =
@@ -109,62 +97,6 @@ public final class ReturnedCommand extends Subcommand {
         + ": "
         + state.outcome().code()
         + (back == 0 ? "" : ", of which " + back + " in minor units came back");
-  }
-
-  /** The ledger knows no amounts, and takes a part that reaches this one for the whole. */
-  private void requireAmount(SlotId slot, long paidMinor, Network network) {
-    Optional<Long> logged = loggedAmount(slot, network);
-    if (logged.isEmpty()) {
-      err()
-          .println(
-              "--of was not checked. That takes the bank's key, the gateway token, and a decision that was logged after release 0.1.0.");
-    } else if (logged.get() != paidMinor) {
-      throw new Failure(
-          Exit.USAGE,
-          "that payment was of " + logged.get() + " in minor units, so nothing was recorded",
-          "Check the reference, and give its amount as --of.");
-    }
-  }
-
-  private Optional<Long> loggedAmount(SlotId slot, Network network) {
-    List<BankKey> bankKeys =
-        target.trust().bankNames().stream()
-            .flatMap(bank -> ifHeld(() -> target.bankKey(bank)).stream())
-            .toList();
-    if (bankKeys.isEmpty() || ifHeld(() -> target.token(Token.GATEWAY)).isEmpty()) {
-      return Optional.empty();
-    }
-    LoggedKeys keys = LoggedKeys.at(target, network);
-    Books books = LiveBooks.at(target, network, "", keys);
-    if (slot.lane() >= books.lanes()) {
-      return Optional.empty();
-    }
-    Books.Logged logged = books.logged(slot);
-    Optional<Long> amount =
-        (logged instanceof Books.Logged.Sealed sealed ? sealed.entry() : Optional.<Entry>empty())
-            .stream()
-                .flatMap(
-                    entry ->
-                        bankKeys.stream()
-                            .flatMap(
-                                key -> new Opener(key, books).byLoggedKey(slot, entry).stream()))
-                .map(Decision::amountMinor)
-                .findFirst();
-    if (logged instanceof Books.Logged.NotSealed || keys.someLaneWasSilent()) {
-      throw new Failure(
-          Exit.UNKNOWN,
-          "that payment's amount cannot be read from the log for now, so nothing was recorded",
-          "Check the reference, see `tallyway status`, and run this again.");
-    }
-    return amount;
-  }
-
-  private static <T> Optional<T> ifHeld(Supplier<T> secret) {
-    try {
-      return Optional.of(secret.get());
-    } catch (Failure | ConfigException absent) {
-      return Optional.empty();
-    }
   }
 
   private Return.Extent extent() {

@@ -1,6 +1,7 @@
 package org.tallyway.gateway.doubt;
 
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.tallyway.gateway.board.BoardView;
@@ -8,6 +9,8 @@ import org.tallyway.gateway.pay.World;
 import org.tallyway.protocol.archive.LeavesRequest;
 import org.tallyway.protocol.board.Status;
 import org.tallyway.protocol.payment.SlotId;
+import org.tallyway.protocol.receipt.Entry;
+import org.tallyway.protocol.window.WindowRecord;
 import org.tallyway.protocol.window.Windows;
 import org.tallyway.runtime.Loop;
 
@@ -45,9 +48,43 @@ public final class Issuance {
               if (rose && isBeyondReserved(world.outlook(), slot)) {
                 found.complete(Finding.NEVER_ISSUED);
               } else {
-                prove(world, slot, found);
+                whenSealed(
+                    world,
+                    slot,
+                    found,
+                    window ->
+                        found.complete(
+                            isUsed(slot, window) ? Finding.ISSUED : Finding.NEVER_ISSUED));
               }
             });
+  }
+
+  /** The slot's sealed entry, if it has one and that can be had within a few seconds. */
+  static CompletableFuture<Optional<Entry>> entry(World world, SlotId slot) {
+    var found = new CompletableFuture<Optional<Entry>>();
+    Loop.Timer deadline = world.loop().schedule(PATIENCE, () -> found.complete(Optional.empty()));
+    whenSealed(
+        world,
+        slot,
+        found,
+        window -> {
+          if (isUsed(slot, window)) {
+            world
+                .archive()
+                .entries(window, Windows.indexOf(slot.slot()), 1)
+                .thenAccept(
+                    page ->
+                        found.complete(
+                            page.flatMap(one -> one.entries().getFirst().wellFormed(slot.slot()))));
+          } else {
+            found.complete(Optional.empty());
+          }
+        });
+    return found.whenCompleteAsync((_, _) -> deadline.cancel(), world.loop());
+  }
+
+  private static boolean isUsed(SlotId slot, WindowRecord window) {
+    return Windows.indexOf(slot.slot()) < window.used();
   }
 
   private static boolean isBeyondReserved(BoardView board, SlotId slot) {
@@ -57,7 +94,8 @@ public final class Issuance {
             || Windows.windowOf(slot.slot()) >= status.lane(slot.lane()).reservedWindows());
   }
 
-  private static void prove(World world, SlotId slot, CompletableFuture<Finding> found) {
+  private static void whenSealed(
+      World world, SlotId slot, CompletableFuture<?> found, Consumer<WindowRecord> sealed) {
     if (found.isDone()) {
       return;
     }
@@ -67,10 +105,9 @@ public final class Issuance {
         .thenAcceptAsync(
             proof -> {
               if (proof.isPresent()) {
-                boolean used = Windows.indexOf(slot.slot()) < proof.get().window().used();
-                found.complete(used ? Finding.ISSUED : Finding.NEVER_ISSUED);
+                sealed.accept(proof.get().window());
               } else {
-                world.loop().schedule(PAUSE, () -> prove(world, slot, found));
+                world.loop().schedule(PAUSE, () -> whenSealed(world, slot, found, sealed));
               }
             },
             world.loop());

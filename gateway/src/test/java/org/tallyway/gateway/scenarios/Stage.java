@@ -4,7 +4,10 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -94,6 +97,7 @@ final class Stage implements BoardApi, ArchiveApi, WatchApi {
   private final List<WindowRecord> sealed = new ArrayList<>();
   private final List<Vouch.Span> excluded = new ArrayList<>();
   private List<Signed<Vouch>> vouches = List.of();
+  private final Map<Long, Receipt> issued = new HashMap<>();
   private long height;
   private int decisions;
 
@@ -127,6 +131,7 @@ final class Stage implements BoardApi, ArchiveApi, WatchApi {
   List<Receipt> issue(List<Decision> batch) {
     List<Receipt> receipts = sign(batch, nextSlot(), reserved.getLast().blockHash());
     receipts.forEach(receipt -> leaves.getLast().add(receipt.publicPart().leafBytes()));
+    receipts.forEach(receipt -> issued.put(receipt.publicPart().slot(), receipt));
     return receipts;
   }
 
@@ -383,7 +388,11 @@ final class Stage implements BoardApi, ArchiveApi, WatchApi {
   @Override
   public CompletableFuture<Optional<EntryPage>> entries(
       WindowRecord window, int firstIndex, int limit) {
-    return notForGateways();
+    Receipt receipt = Objects.requireNonNull(issued.get(window.firstSlot() + firstIndex));
+    var placed = new WindowProof.Placed(firstIndex, receipt.publicPart().leafBytes());
+    WindowProof proof = WindowProof.of(List.of(placed), window.used(), tree((int) window.window()));
+    return CompletableFuture.completedFuture(
+        Optional.of(new EntryPage(proof, List.of(Optional.of(receipt.body().published())))));
   }
 
   @Override

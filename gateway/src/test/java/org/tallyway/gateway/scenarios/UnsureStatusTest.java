@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.tallyway.gateway.GatewayRoutes;
+import org.tallyway.gateway.doubt.LogKeys;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.decision.Kind;
 import org.tallyway.protocol.receipt.Receipt;
@@ -24,7 +25,8 @@ class UnsureStatusTest {
   private final SimulatedHttp http = new SimulatedHttp(side.network);
 
   UnsureStatusTest() {
-    new GatewayRoutes(Map.of(side.loopOf(0), side.gateway(0)), List.of(), new Metrics())
+    var noLog = new LogKeys(http.client("gateway", side.loopOf(0)), _ -> List.of(), () -> "");
+    new GatewayRoutes(Map.of(side.loopOf(0), side.gateway(0)), List.of(), noLog, new Metrics())
         .addTo(http.listen("routes", side.loopOf(0)));
   }
 

@@ -18,8 +18,8 @@ import org.tallyway.runtime.http.Routes;
  * Gives the payment side the keys to decisions, each locked with its bank's key. It asks for the
  * gateways' token, so that a bank's key alone still opens only the accounts that its holder knows.
  */
-record LockedKeyRoute(Lane lane, Executor readers) {
-  void addTo(Routes routes) {
+public record LockedKeyRoute(Lane lane, Executor readers) {
+  public void addTo(Routes routes) {
     routes.get(LockedKeys.PATH, Routes.Access.GATEWAY, this::give);
   }
 

@@ -42,6 +42,7 @@ import org.tallyway.gateway.bank.keyed.Standing;
 import org.tallyway.gateway.board.BoardFollower;
 import org.tallyway.gateway.board.BoardView;
 import org.tallyway.gateway.board.VouchFeed;
+import org.tallyway.gateway.doubt.LogKeys;
 import org.tallyway.gateway.pay.PaymentsUnderWay;
 import org.tallyway.gateway.pay.ServedBank;
 import org.tallyway.gateway.pay.World;
@@ -53,6 +54,7 @@ import org.tallyway.ledgerapi.LedgerClient;
 import org.tallyway.ledgerapi.ShardWitnesses;
 import org.tallyway.ledgerapi.Witness;
 import org.tallyway.log.LogCore;
+import org.tallyway.log.node.LockedKeyRoute;
 import org.tallyway.log.node.LogRoutes;
 import org.tallyway.log.state.Operator;
 import org.tallyway.log.store.Bookkeeper;
@@ -195,6 +197,7 @@ final class Shells {
                 life.metrics));
     Routes routes = life.listen(() -> core.lane().machine().isPresent());
     LogRoutes.addTo(routes, core, operator);
+    new LockedKeyRoute(core.lane(), threads.readers()).addTo(routes);
     serveArchives(
         life, routes, core::boardNow, number -> core.lane().archive().filter(_ -> number == lane));
   }
@@ -272,7 +275,12 @@ final class Shells {
             new PaymentsUnderWay(PAYMENTS_IN_HAND),
             new RecentRejections());
     core.sweepDoubts(1);
-    new GatewayRoutes(Map.of(life.loop, core), List.of(), life.metrics)
+    var logKeys =
+        new LogKeys(
+            http,
+            lane -> life.host.heard().group(Role.LOG, lane).stream().map(Node::url).toList(),
+            () -> "");
+    new GatewayRoutes(Map.of(life.loop, core), List.of(), logKeys, life.metrics)
         .addTo(life.listen(boardFollower::isReady));
   }
 

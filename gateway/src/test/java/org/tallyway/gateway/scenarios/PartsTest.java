@@ -1,0 +1,126 @@
+package org.tallyway.gateway.scenarios;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.net.URI;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.tallyway.client.gateway.ReturnState;
+import org.tallyway.client.log.LockedKeys;
+import org.tallyway.gateway.GatewayRoutes;
+import org.tallyway.gateway.doubt.LogKeys;
+import org.tallyway.ledgerapi.Return;
+import org.tallyway.protocol.crypto.Hash;
+import org.tallyway.protocol.decision.BankKey;
+import org.tallyway.protocol.decision.Body;
+import org.tallyway.protocol.decision.Kind;
+import org.tallyway.protocol.decision.PaymentOutcome;
+import org.tallyway.protocol.decision.PaymentReport;
+import org.tallyway.protocol.payment.SlotId;
+import org.tallyway.protocol.receipt.Receipt;
+import org.tallyway.runtime.http.HttpResult;
+import org.tallyway.runtime.http.Problem;
+import org.tallyway.runtime.http.Request;
+import org.tallyway.runtime.http.Response;
+import org.tallyway.runtime.http.Routes;
+import org.tallyway.runtime.json.Json;
+import org.tallyway.runtime.metrics.Metrics;
+import org.tallyway.testkit.SimulatedHttp;
+
+/** Recording over HTTP that a part of a payment of 100 came back. */
+class PartsTest {
+  private static final List<String> LOG = List.of("log-0", "log-1");
+
+  private final PaymentSide side = new PaymentSide(1);
+  private final SimulatedHttp http = new SimulatedHttp(side.network);
+  private final Map<String, List<Hash>> keys = new HashMap<>();
+  private final Receipt receipt = side.issue(Kind.PAY, "bank-0");
+  private final SlotId slot = SlotId.of(receipt.publicPart());
+
+  PartsTest() {
+    for (String node : LOG) {
+      http.listen(node, side.outside)
+          .get(
+              LockedKeys.PATH,
+              Routes.Access.GATEWAY,
+              call ->
+                  call.respond(
+                      Response.json(
+                          new LockedKeys(keys.getOrDefault(node, List.of()))::writeFields)));
+    }
+    var logKeys =
+        new LogKeys(
+            http.client("gateway", side.loopOf(0)),
+            _ -> LOG.stream().map(node -> URI.create("http://" + node)).toList(),
+            () -> "");
+    new GatewayRoutes(Map.of(side.loopOf(0), side.gateway(0)), List.of(), logKeys, new Metrics())
+        .addTo(http.listen("routes", side.loopOf(0)));
+    assertThat(side.pay(0, receipt)).isEqualTo("executed");
+    side.runFor(Duration.ofSeconds(1));
+  }
+
+  @Test
+  void aPartOfAnotherAmountIsRefusedThoughOneLogNodeLags() {
+    lockWith(side.stage.bankKey);
+    side.sealAndAudit();
+
+    assertThat(Problem.from(part(slot, 5, 5)).detail()).contains("was of 100");
+    assertThat(part(slot, 200, 300).status()).isEqualTo(400);
+    assertThat(report(part(slot, 4, 100))).isEqualTo(PaymentReport.of(PaymentOutcome.PAID, 4, ""));
+  }
+
+  @Test
+  void aPartWaitsForItsPaymentsSeal() {
+    lockWith(side.stage.bankKey);
+    assertThat(part(slot, 5, 5).status()).isEqualTo(503);
+
+    side.outside.schedule(Duration.ofSeconds(2), side.stage::seal);
+    assertThat(report(part(slot, 4, 100)).returnedMinor()).isEqualTo(4);
+  }
+
+  @Test
+  void aGatewayWithoutTheBanksKeyRecordsNoPart() {
+    lockWith(new BankKey(Hash.ZERO));
+    side.sealAndAudit();
+
+    assertThat(part(slot, 5, 5).status()).isEqualTo(503);
+  }
+
+  @Test
+  void onlyAllLogNodesCanSayThatADecisionHasNoKey() {
+    side.sealAndAudit();
+    assertThat(report(part(slot, 4, 100)).returnedMinor()).isEqualTo(4);
+
+    http.close(LOG.getLast());
+    assertThat(part(slot, 5, 100).status()).isEqualTo(503);
+  }
+
+  @Test
+  void aSlotThatWasNotPaidNeedsNoAmount() {
+    assertThat(report(part(slot.next(), 5, 5)).outcome()).isEqualTo(PaymentOutcome.NOT_SENT);
+  }
+
+  private void lockWith(BankKey key) {
+    Body body = receipt.body().published();
+    keys.put(LOG.getLast(), List.of(key.lock(receipt.body().key(), body.commitment())));
+  }
+
+  private Response part(SlotId of, long minor, long paidMinor) {
+    var word = new Return(of, new Return.Part(Return.Source.PERSON, "", minor, paidMinor), "");
+    Request request =
+        Request.post(
+            URI.create("http://routes"),
+            ReturnState.PATH + "/" + of.lane() + "/" + of.slot(),
+            Json.object(word::writeFields),
+            Duration.ofSeconds(30));
+    return ((HttpResult.Answered) side.clock.await(http.client("test", side.outside).send(request)))
+        .response();
+  }
+
+  private static PaymentReport report(Response response) {
+    return ReturnState.read(Json.parse(response.body())).report();
+  }
+}

@@ -1,16 +1,23 @@
-# One lost entry stops a lane's payments for good (open)
+# One lost entry stopped a lane's payments for good
 
 **Found by** independent testing of the board.
 
 **How it showed.** One sealed decision was damaged on every replica before any watch had it. After the conviction and a new bond, both audits still waited at that window.
 
-**Cause.** `Audit.pump` waits for ever on the download.
+**Cause.** `Audit.pump` waited for ever on the download. Excluding the window is not enough: without the leaf, a mirror can rebuild no later counts root, and the account's next ordinal looks skipped.
 
-**Fix.** None yet. Excluding the window is not enough. Without the leaf, a mirror can rebuild no later counts root, and the account's next ordinal looks skipped, which would convict under every new bond. It needs an archive that can hold a gap, and counts that are learnt again through demands.
+**Fix.** Once its range demand has convicted, `watch clear` lets a watch put stand-ins in the slots that no source gives. It reads on to the newest seal without saving, and the search for a wrong count
+finds the accounts whose count is higher than its own. It takes at most one lost ordinal for each lost slot, and never a lower count. When the roots agree, it opens the mirror again at the last save, and
+audits the same windows with those ordinals counted. So only the window with the loss is excluded, and the counts stay under audit.
 
-**Not taken.** Skipping the entry on `watch clear`, and vouching by ordinals alone until the lost account is paid again. Payments would flow, but for the price of one bond an operator could
-switch off the audit of a lane's counts for good. The watch's census would also leave the lost leaf out, so a statement could be called complete without it. That trades a wait for a wrong answer.
+A lost leaf may be anyone's, since a crooked operator could have reused an ordinal in it. So the watch's census stops before that window for good, and no statement in the lane is complete. No fix is possible for that.
+The ledger keeps the claims in lost slots whole, and later ones are checked as before.
 
-**Cost.** None.
+Any other range around the lost slot would have taken each new bond. See [false-count-takes-every-bond](false-count-takes-every-bond.md).
 
-**Test.** `known-issues/lost-entry-stops-the-lane-for-good.py`, which is expected to fail.
+**Not taken.** Vouching by ordinals alone: for one bond, an operator could switch off the audit of a lane's counts. Giving up without a person: the entries may yet be restored.
+Reading once only: the windows until the counts are learnt, ten minutes of decisions at least, would all be excluded.
+
+**Cost.** About ten count demands for each lost entry, one after another, so a whole busy window takes hours. The windows since the loss are fetched twice. Release 0.2.0 cannot open a mirror that lacks an entry.
+
+**Test.** `LostEntryTest`, and `WitnessedStatementTest.aLostEntryMayBeAnyonesSoNoStatementIsCompleteThoughTheWatchGoesOn`.

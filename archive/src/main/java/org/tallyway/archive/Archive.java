@@ -178,6 +178,22 @@ public final class Archive implements AutoCloseable {
   }
 
   /**
+   * Says that some slots from here on hold stand-ins. A skipped ordinal is then not indexed, since
+   * the index outlasts a crash, after which the true entries may come. Take no census beyond here.
+   */
+  public void lackEntries() {
+    writer.lackEntries();
+  }
+
+  /**
+   * Raises a tag's count to {@code last} if it is {@code after}, for entries that are not held.
+   * Close the window before persisting.
+   */
+  public void countLost(Hash tag, long after, long last) {
+    writer.countLost(tag, after, last);
+  }
+
+  /**
    * Opens the next window at once, and seals this one in the background. Seals complete in order.
    * Each waiting window holds about 150 bytes an entry, so do not run many ahead of them.
    */
@@ -193,6 +209,11 @@ public final class Archive implements AutoCloseable {
    */
   public CompletableFuture<Void> persist(byte[] marker) {
     return save(marker, () -> {});
+  }
+
+  /** Completes once no seal, persist or export is running. It saves nothing. */
+  public CompletableFuture<Void> idle() {
+    return CompletableFuture.allOf(sealing, saving);
   }
 
   /** Persists, then hard-links that point's files into a directory on the same file system. */

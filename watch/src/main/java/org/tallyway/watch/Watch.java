@@ -9,7 +9,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executor;
 import java.util.function.DoubleSupplier;
-import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.function.IntSupplier;
@@ -168,21 +167,21 @@ public final class Watch {
     world.loop().execute(() -> listeners.add(listener));
   }
 
-  /** A person's word that vouching may go on. Call it on the loop; completes once it is durable. */
-  public CompletableFuture<Void> clear() {
+  /** A person's word that vouching may go on. Call it on the loop. Gives whether it was held up. */
+  public CompletableFuture<Boolean> clear() {
+    CompletableFuture<Boolean> stopped = CompletableFuture.completedFuture(alarm.isRaised());
     alarm.clear();
-    return forAllLanes(LaneWatch::clear);
+    for (LaneWatch lane : lanes.values()) {
+      stopped = stopped.thenCombine(lane.clear(), Boolean::logicalOr);
+    }
+    return stopped;
   }
 
   /** Stops following the board, and completes once the mirrors are saved. */
   public CompletableFuture<Void> stop() {
     feed.close();
-    return forAllLanes(LaneWatch::stop);
-  }
-
-  private CompletableFuture<Void> forAllLanes(Function<LaneWatch, CompletableFuture<Void>> step) {
     return CompletableFuture.allOf(
-        lanes.values().stream().map(step).toArray(CompletableFuture[]::new));
+        lanes.values().stream().map(LaneWatch::stop).toArray(CompletableFuture[]::new));
   }
 
   /** The mirror of a lane that was just added is empty, and opens at once. */

@@ -1,5 +1,7 @@
 package org.tallyway.watch;
 
+import java.util.HashSet;
+import java.util.Set;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,6 +37,9 @@ final class PaperLog {
 
   /** Whether it answers demands. */
   boolean answering = true;
+
+  /** It answers no demand with one of these entries. */
+  final Set<Long> lostSlots = new HashSet<>();
 
   /** The entries as the sealed counts tell of them. */
   private final Archive books;
@@ -117,11 +122,17 @@ final class PaperLog {
     return new Answer.Count(lane, newest, books.countProof(tag, newest).orElseThrow());
   }
 
+  private boolean holdsLost(Answer answer) {
+    return answer instanceof Answer.Entries given
+        && given.entries().stream().anyMatch(entry -> lostSlots.contains(entry.leaf().slot()));
+  }
+
   void answerDemands() {
     for (OpenDemand open : board.open()) {
       if (answering && open.demand().lane() == lane) {
         new Answerer(archive)
             .answer(open)
+            .filter(answer -> !holdsLost(answer))
             .or(
                 () ->
                     open.demand() instanceof Demand.NthEntry asked

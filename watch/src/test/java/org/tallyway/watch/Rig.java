@@ -1,5 +1,6 @@
 package org.tallyway.watch;
 
+import org.tallyway.protocol.receipt.Entry;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -114,6 +115,12 @@ final class Rig {
       log.seal();
       run(1);
     }
+  }
+
+  /** From now on, nobody can give this entry. */
+  void lose(Entry entry) {
+    log.lostSlots.add(entry.leaf().slot());
+    servers.forEach(server -> server.lostSlots.add(entry.leaf().slot()));
   }
 
   void run(int seconds) {

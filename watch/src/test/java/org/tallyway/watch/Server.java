@@ -1,5 +1,7 @@
 package org.tallyway.watch;
 
+import java.util.TreeSet;
+import java.util.NavigableSet;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.Optional;
@@ -26,6 +28,9 @@ class Server implements ArchiveApi {
   /** No page that holds this slot is given. */
   long withheldSlot = -1;
 
+  /** Nor is one that holds any of these. */
+  final NavigableSet<Long> lostSlots = new TreeSet<>();
+
   int longestPage = EntryPage.MAX_ENTRIES;
 
   Server(Supplier<Archive> archive) {
@@ -40,6 +45,7 @@ class Server implements ArchiveApi {
             archive
                 .get()
                 .prove(prover -> prover.entries(slot, Math.min(limit, longestPage)))
+                .filter(page -> lostSlots.subSet(slot, slot + page.bodies().size()).isEmpty())
                 .filter(
                     page -> withheldSlot < slot || withheldSlot >= slot + page.bodies().size())));
   }

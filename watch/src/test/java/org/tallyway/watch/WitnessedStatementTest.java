@@ -253,6 +253,24 @@ class WitnessedStatementTest {
     assertEquals(1, verdict.convictions().unread(), "a known issue; once it is fixed, expect 0");
   }
 
+  @Test
+  void aLostEntryMayBeAnyonesSoNoStatementIsCompleteThoughTheWatchGoesOn() throws IOException {
+    seal(0);
+    Entry hidden = rig.log.entry(WORKER, -1);
+    rig.log.put(RawEntry.of(hidden));
+    rig.lose(hidden);
+    for (int second = 0; second < 60; second++) {
+      rig.log.seal();
+      rig.run(1);
+      var _ = rig.watch.clear();
+    }
+    rig.crashWatch();
+    rig.run(2);
+
+    assertTrue(rig.vouchesFor(rig.board.sealedWindows(0) - 1));
+    assertEquals(List.of(0), fetch(new Honest(KEY)).watched().unconfirmedLanes());
+  }
+
   /** Seals a leaf of the worker's that is malformed in each way, with a sound one after each. */
   private void sealMalformed() {
     Body other = rig.log.entry(WORKER + 2, -1).body();

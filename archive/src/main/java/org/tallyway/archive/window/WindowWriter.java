@@ -34,6 +34,7 @@ public final class WindowWriter {
   private OpenWindow open;
   private Batch anchors = new Batch();
   private boolean hasUnheld;
+  private boolean lacksEntries;
 
   /**
    * Takes up the window that was open at a mark, by reading its entries again.
@@ -116,6 +117,17 @@ public final class WindowWriter {
     hasUnheld = true;
   }
 
+  public void lackEntries() {
+    lacksEntries = true;
+  }
+
+  public void countLost(Hash tag, long after, long last) {
+    Latest before = tally.get(tag);
+    if (before.count() == after) {
+      tally.set(tag, last, before.link());
+    }
+  }
+
   /** Ends the open window, and opens the next. */
   public Closed close() {
     var closed = new Closed(window(), tally.close(), anchors);
@@ -139,7 +151,9 @@ public final class WindowWriter {
   /** Counts a leaf that is stored at a position, and returns where its tag stood before. */
   private Latest count(Leaf leaf, long position) {
     Latest before = tally.get(leaf.tag());
-    MisnumberedIndex.note(anchors, leaf, before.count());
+    if (!lacksEntries || leaf.ordinal() <= before.count()) {
+      MisnumberedIndex.note(anchors, leaf, before.count());
+    }
     if (leaf.ordinal() > before.count()) {
       long link = StoredEntry.linkTo(position);
       tally.set(leaf.tag(), leaf.ordinal(), link);

@@ -23,7 +23,7 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "clear",
     description = {
-      "Let a watch vouch again after it found a wrong root or a forked board.",
+      "Let a watch vouch again after it found a wrong root, lost entries or a forked board.",
       "Windows that failed stay out of its vouches. If the fault remains, it stops again."
     },
     footer = "  tallyway watch clear watch-0 --dir payments")

@@ -1,5 +1,6 @@
 package org.tallyway.watch.audit;
 
+import org.tallyway.archive.window.Misnumbered;
 import java.lang.System.Logger;
 import java.lang.System.Logger.Level;
 import java.util.List;
@@ -37,6 +38,8 @@ final class Audit {
   private final Steps steps;
   private final Archive archive;
   private final Consumer<LaneReport> publish;
+  private final Loss loss;
+  private final Runnable reopen;
   private final Findings findings;
   private final Download download;
   private final SuspectCases cases;
@@ -47,17 +50,23 @@ final class Audit {
   private int saving;
   private boolean pumping;
   private boolean resumed;
+  private boolean goingBack;
 
-  Audit(AuditWorld world, Steps steps, Archive archive, Consumer<LaneReport> publish) {
+  /**
+   * @param reopen stops this audit, and starts another from the last save with the same loss
+   */
+  Audit(AuditWorld world, Steps steps, Archive archive, Loss loss, Runnable reopen, Consumer<LaneReport> publish) {
+    this.loss = loss;
+    this.reopen = reopen;
     this.world = world;
     this.steps = steps;
     this.archive = archive;
     this.publish = publish;
     findings = Findings.read(archive.marker());
     download =
-        new Download(world.loop(), world.sources(), world.prosecutor(), archive, this::pumpSoon);
+        new Download(world.loop(), world.sources(), world.prosecutor(), loss.slots, archive, this::pumpSoon);
     cases = new SuspectCases(world.prosecutor(), steps, archive, findings);
-    probe = new CountProbe(world, steps, archive);
+    probe = new CountProbe(world, steps, archive, loss);
     mirrored =
         world
             .metrics()
@@ -100,18 +109,27 @@ final class Audit {
     compareUpTo(archive.sealedWindows() - 1);
   }
 
-  /** Lets vouching go on, and completes once that is durable. */
-  CompletableFuture<Void> clear() {
+  long wholeWindows() {
+    return findings.wholeWindows();
+  }
+
+  /**
+   * Lets vouching go on, and completes with whether anything held it up. Giving up lost entries is
+   * durable only once the audit has passed them.
+   */
+  CompletableFuture<Boolean> clear() {
+    boolean gaveUp = download.giveUp();
+    boolean stopped = gaveUp || findings.stoppedAt().isPresent();
     findings.clear();
     probe.cleared();
-    return save();
+    return (loss.isUnderWay() ? archive.idle() : save()).thenApply(_ -> stopped);
   }
 
   /** Stops writing, and completes once the archive is saved and idle. */
   CompletableFuture<Void> stop() {
     steps.end();
     download.abandon();
-    return archive.persist(findings.toBytes());
+    return loss.isUnderWay() ? archive.idle() : archive.persist(findings.toBytes());
   }
 
   private void advance() {
@@ -137,17 +155,23 @@ final class Audit {
 
   private void append(Download.Chunk chunk) {
     long slot = archive.nextSlot();
+    boolean whole = !loss.slots.anyIn(archive.openWindow());
+    if (!whole) {
+      findings.lacksEntries(archive.openWindow());
+      archive.lackEntries();
+    }
     for (RawEntry entry : chunk.entries()) {
-      if (Leaf.wellFormed(entry.leaf(), slot).isEmpty()) {
+      if (whole && Leaf.wellFormed(entry.leaf(), slot).isEmpty()) {
         findings.suspect(Suspect.malformed(slot));
       }
       slot++;
     }
     if (!chunk.entries().isEmpty()) {
-      archive.append(chunk.entries()).forEach(found -> findings.suspect(Suspect.of(found)));
+      archive.append(chunk.entries()).forEach(found -> misnumbered(found, whole));
       mirrored.add(chunk.entries().size());
     }
     if (chunk.endsWindow()) {
+      loss.countIn(archive);
       // Seals finish in order, but their futures' callbacks need not reach the loop in order.
       steps.after(
           archive.closeWindow(),
@@ -160,25 +184,57 @@ final class Audit {
     pumpSoon();
   }
 
+  private void misnumbered(Misnumbered found, boolean inWholeWindow) {
+    long window = archive.openWindow();
+    Leaf leaf = found.leaf();
+    if (loss.explains(window, leaf.tag(), found.previousCount(), leaf.ordinal() - 1)) {
+      return;
+    }
+    // Nothing can be proven in a window that lacks an entry, or against a leaf that is lost.
+    if (inWholeWindow
+        && (leaf.ordinal() > found.previousCount() || found.previousSlot().isPresent())) {
+      findings.suspect(Suspect.of(found));
+    } else {
+      findings.exclude(window);
+    }
+  }
+
   private void compareUpTo(long window) {
-    while (findings.checkedWindows() <= window) {
+    while (findings.checkedWindows() <= window && !goingBack) {
       compare(archive.seal(findings.checkedWindows()));
     }
   }
 
   private void compare(Seal rebuilt) {
     WindowRecord sealed = record(rebuilt.window());
-    if (!rebuilt.root().equals(sealed.root())) {
+    long window = sealed.window();
+    if (!rebuilt.root().equals(sealed.root()) && !loss.slots.anyIn(window)) {
       // Every entry was proven against that root on arrival, so the fault is this watch's own.
       throw new DamagedException(
           "The mirrored leaves do not give the root they were proven under.");
     }
     boolean countsAgree = rebuilt.countsRoot().equals(sealed.countsRoot());
-    if (!countsAgree) {
-      stopAt(sealed.window(), "the sealed counts root is wrong");
-    }
     findings.checked(countsAgree);
-    probe.checked(sealed.window(), countsAgree);
+    if (loss.isLearningAt(window)) {
+      probe.checked(window, countsAgree);
+      if (countsAgree && !loss.slots.anyAfter(window)) {
+        loss.learnt(window);
+        goingBack = true;
+        reopen.run();
+      }
+    } else if (!loss.slots.anyUpTo(window)) {
+      judge(window, countsAgree);
+    } else if (!loss.isStillRereadAfter(window)) {
+      judge(window, countsAgree);
+      saveIfIdle();
+    }
+  }
+
+  private void judge(long window, boolean countsAgree) {
+    if (!countsAgree) {
+      stopAt(window, "the sealed counts root is wrong");
+    }
+    probe.checked(window, countsAgree);
   }
 
   private void stopAt(long window, String why) {
@@ -192,7 +248,7 @@ final class Audit {
   }
 
   private void saveIfIdle() {
-    if (saving == 0 && durableWindows < archive.openWindow()) {
+    if (saving == 0 && !loss.isUnderWay() && durableWindows < archive.openWindow()) {
       var _ = save();
     }
   }

@@ -36,6 +36,7 @@ final class CountProbe {
   private final AuditWorld world;
   private final Steps steps;
   private final Archive archive;
+  private final Loss loss;
 
   /** The mirror's proof for the tag under each seal that the answer may name, however late. */
   private final NavigableMap<Long, CountProof> ownProofs = new TreeMap<>();
@@ -44,11 +45,16 @@ final class CountProbe {
   private @Nullable Runnable afterNextWindow;
   private long newestWindow;
   private long firstWrongWindow;
+
+  /** The first window in which the mirror counts the last ordinals that were found lost. */
+  private long mendedWindow;
+
   private boolean newestIsWrong;
   private boolean searching;
   private boolean convicted;
 
-  CountProbe(AuditWorld world, Steps steps, Archive archive) {
+  CountProbe(AuditWorld world, Steps steps, Archive archive, Loss loss) {
+    this.loss = loss;
     this.world = world;
     this.steps = steps;
     this.archive = archive;
@@ -75,7 +81,7 @@ final class CountProbe {
   }
 
   private void searchIfWrong() {
-    if (newestIsWrong && !searching && !convicted && world.prosecutor().canDemand()) {
+    if (newestIsWrong && newestWindow >= mendedWindow && !searching && !convicted && world.prosecutor().canDemand()) {
       searching = true;
       askCount(likelyVictim(), CountsTree.DEPTH);
     }
@@ -138,7 +144,11 @@ final class CountProbe {
 
   private void accuse(Witness.SealedCount theirs, long ownCount) {
     Hash about = theirs.proof().tag();
-    if (theirs.proof().count() > ownCount) {
+    if (loss.explains(theirs.window(), about, ownCount, theirs.proof().count())) {
+      mendedWindow = archive.openWindow();
+      tag = null;
+      searching = false;
+    } else if (theirs.proof().count() > ownCount) {
       // The entry does not exist, and a lower count would contradict this one.
       demand(
           about,

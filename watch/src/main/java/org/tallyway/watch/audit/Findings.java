@@ -23,6 +23,7 @@ final class Findings implements Wire {
   private final List<Suspect> suspects = new ArrayList<>();
   private long checkedWindows;
   private OptionalLong stoppedAt = OptionalLong.empty();
+  private volatile long wholeWindows = Long.MAX_VALUE;
 
   /** The findings in an archive's marker, which is empty for a new archive. */
   static Findings read(byte[] marker) {
@@ -35,6 +36,7 @@ final class Findings implements Wire {
     findings.stoppedAt = in.bool() ? OptionalLong.of(in.number()) : OptionalLong.empty();
     findings.excluded.addAll(in.list(Vouch.MAX_EXCLUDED, Vouch.Span::decode));
     findings.suspects.addAll(in.list(MAX_SUSPECTS, Suspect::decode));
+    findings.wholeWindows = in.remaining() > 0 ? in.number() : Long.MAX_VALUE;
     return findings;
   }
 
@@ -43,6 +45,9 @@ final class Findings implements Wire {
     out.number(checkedWindows).bool(stoppedAt.isPresent());
     stoppedAt.ifPresent(out::number);
     out.list(excluded).list(suspects);
+    if (wholeWindows < Long.MAX_VALUE) {
+      out.number(wholeWindows);
+    }
   }
 
   /** How many windows have had their roots compared with the board's. */
@@ -53,6 +58,16 @@ final class Findings implements Wire {
   /** The first window with a wrong root that no person has cleared. */
   OptionalLong stoppedAt() {
     return stoppedAt;
+  }
+
+  /** The windows before the first that lacks an entry, if any does. Any thread may ask. */
+  long wholeWindows() {
+    return wholeWindows;
+  }
+
+  void lacksEntries(long window) {
+    wholeWindows = Math.min(wholeWindows, window);
+    exclude(window);
   }
 
   List<Suspect> suspects() {
@@ -93,7 +108,7 @@ final class Findings implements Wire {
     stoppedAt = OptionalLong.empty();
   }
 
-  private void exclude(long window) {
+  void exclude(long window) {
     excluded.add(new Vouch.Span(window, window));
     excluded.sort(Comparator.comparingLong(Vouch.Span::first));
     for (int i = excluded.size() - 1; i > 0; i--) {

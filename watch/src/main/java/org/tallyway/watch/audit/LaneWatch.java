@@ -40,7 +40,7 @@ public final class LaneWatch {
         world
             .metrics()
             .counter("tallyway_watch_mirrors_discarded_total", "Damaged mirrors copied afresh.");
-    running = open();
+    running = open(new Loss());
   }
 
   /** The mirror as it is now. Ask again for each use. */
@@ -57,6 +57,13 @@ public final class LaneWatch {
       damaged(archive, damage);
       return Optional.empty();
     }
+  }
+
+  /**
+   * How many windows come before the first that lacks an entry, if any does. Ask it during a read.
+   */
+  public long wholeWindows() {
+    return running.audit().wholeWindows();
   }
 
   public LaneReport report() {
@@ -77,8 +84,8 @@ public final class LaneWatch {
     running.steps().run(() -> running.audit().mirror(certificate, checkpoint, records));
   }
 
-  /** Lets vouching go on after a wrong root, and completes once that is durable. */
-  public CompletableFuture<Void> clear() {
+  /** Lets vouching go on after a wrong root or lost entries, and says whether it was held up. */
+  public CompletableFuture<Boolean> clear() {
     return CompletableFuture.supplyAsync(() -> running.audit().clear(), world.loop())
         .thenCompose(saved -> saved);
   }
@@ -109,8 +116,7 @@ public final class LaneWatch {
     return sealedWindows - report.mirroredWindows() > FAR_BEHIND_WINDOWS;
   }
 
-  private Running open() {
-    caughtUp = false;
+  private Running open(Loss loss) {
     Archive archive;
     try {
       archive = store.open();
@@ -119,22 +125,34 @@ public final class LaneWatch {
       archive = store.open();
     }
     var steps = new Steps(world.loop(), this::startAfresh);
-    return new Running(archive, steps, new Audit(world, steps, archive, this::publish));
+    return new Running(archive, steps, new Audit(world, steps, archive, loss, () -> reopen(loss), this::publish));
+  }
+
+  private void reopen(Loss loss) {
+    replace(
+        () -> {
+          archive().close();
+          running = open(loss);
+        });
   }
 
   private void startAfresh(DamagedException damage) {
     publish(LaneReport.NONE);
-    Runnable replace =
+    replace(
         () -> {
           discard(damage);
-          running = open();
-        };
-    var _ = running.audit().stop().whenComplete((_, _) -> world.loop().execute(replace));
+          running = open(new Loss());
+        });
+  }
+
+  private void replace(Runnable onceIdle) {
+    var _ = running.audit().stop().whenComplete((_, _) -> world.loop().execute(onceIdle));
   }
 
   private void discard(DamagedException damage) {
     LOG.log(Level.ERROR, "A mirror is damaged, and will be copied afresh: " + damage.getMessage());
     discarded.increment();
+    caughtUp = false;
     store.discard();
   }
 

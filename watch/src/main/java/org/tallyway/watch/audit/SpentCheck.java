@@ -126,11 +126,16 @@ public final class SpentCheck {
   }
 
   private CompletableFuture<?> file(List<PublicPart> contradicted) {
-    return read(archive -> contradicted.stream().map(part -> evidence(archive, part)).toList())
+    return read(archive -> contradicted.stream().filter(part -> isWhole(archive, part.window())).map(part -> evidence(archive, part)).toList())
         .thenCompose(
             all ->
                 CompletableFuture.allOf(
                     all.stream().map(prosecutor::report).toArray(CompletableFuture[]::new)));
+  }
+
+  /** A window that lacks entries proves nothing. The ledger keeps such claims whole. */
+  private static boolean isWhole(Archive archive, long window) {
+    return archive.seal(window).root().equals(archive.record(window).orElseThrow().root());
   }
 
   private static Evidence evidence(Archive archive, PublicPart part) {

@@ -44,9 +44,10 @@ final class SuspectCases {
         switch (suspect.flaw()) {
           case MALFORMED -> prosecutor.report(new Evidence.MalformedLeaf(leaf));
           case REUSED_ORDINAL ->
-              prosecutor.report(
-                  new Evidence.OrdinalMisuse(
-                      Witnesses.leaf(archive, suspect.otherSlot()).orElseThrow(), leaf));
+              Witnesses.leaf(archive, suspect.otherSlot())
+                  .map(earlier -> prosecutor.report(new Evidence.OrdinalMisuse(earlier, leaf)))
+                  .orElseGet(
+                      () -> completedFuture(new Progress.Refused("the earlier window lacks entries")));
           case SKIPPED_ORDINAL -> demandSkipped(leaf);
         };
     steps.after(

@@ -1,5 +1,7 @@
 package org.tallyway.watch.mirror;
 
+import java.lang.System.Logger.Level;
+import java.lang.System.Logger;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -27,6 +29,8 @@ import org.tallyway.watch.board.Prosecutor;
  * Every entry that it takes has been proven against the certified root.
  */
 final class ChunkFetch {
+  private static final Logger LOG = System.getLogger(ChunkFetch.class.getName());
+
   /** A source that has not answered by now is raced by the next. */
   private static final Duration HEDGE_AFTER = Duration.ofSeconds(1);
 
@@ -43,9 +47,13 @@ final class ChunkFetch {
 
   private static final int ROUNDS_BEFORE_SHRINKING = 5;
 
+  /** Stands in the mirror for a lost entry. */
+  private static final RawEntry STAND_IN = new RawEntry(Windows.VOID_LEAF, Optional.empty());
+
   private final Loop loop;
   private final Sources sources;
   private final Prosecutor prosecutor;
+  private final LostSlots lost;
   private final WindowRecord window;
   private final int first;
   private final int end;
@@ -59,18 +67,21 @@ final class ChunkFetch {
   private long attempt;
 
   private boolean abandoned;
+  private boolean missed;
   private @Nullable CompletableFuture<Certified<Progress>> demand;
 
   ChunkFetch(
       Loop loop,
       Sources sources,
       Prosecutor prosecutor,
+      LostSlots lost,
       WindowRecord window,
       int first,
       Runnable onDone) {
     this.loop = loop;
     this.sources = sources;
     this.prosecutor = prosecutor;
+    this.lost = lost;
     this.window = window;
     this.first = first;
     this.onDone = onDone;
@@ -88,6 +99,15 @@ final class ChunkFetch {
   void abandon() {
     abandoned = true;
     stopDemanding();
+  }
+
+  /** If the operator has missed its demand, goes on without what no source gives, and says so. */
+  boolean giveUp() {
+    boolean stuck = missed && isWanted();
+    if (stuck) {
+      lost.giveUp(window.window());
+    }
+    return stuck;
   }
 
   boolean isDone() {
@@ -118,13 +138,20 @@ final class ChunkFetch {
     return !abandoned && !isDone();
   }
 
+  private long nextSlot() {
+    return window.firstSlot() + next();
+  }
+
   private void ask() {
+    while (isWanted() && lost.next(nextSlot()) == nextSlot()) {
+      take(next(), List.of(STAND_IN));
+    }
     if (!isWanted()) {
       return;
     }
     long thisAttempt = ++attempt;
     int from = next();
-    int wanted = Math.min(limit, end - from);
+    int wanted = (int) Math.min(Math.min(limit, end - from), lost.next(nextSlot()) - nextSlot());
     Loop.Timer hedge = loop.schedule(HEDGE_AFTER, this::askAnother);
     BiConsumer<Optional<EntryPage>, Boolean> ended =
         (page, newest) -> {
@@ -155,7 +182,9 @@ final class ChunkFetch {
       askAnother();
     } else {
       int rounds = failures / sources.size();
-      if (rounds >= ROUNDS_BEFORE_SHRINKING) {
+      if (limit == 1 && isWanted() && lost.isGivenUp(window.window())) {
+        lost.add(nextSlot());
+      } else if (rounds >= ROUNDS_BEFORE_SHRINKING) {
         limit = limit == 1 ? EntryPage.MAX_ENTRIES : Math.max(1, wanted / SHRINK);
       }
       Duration pause = FIRST_PAUSE.multipliedBy((long) rounds * rounds);
@@ -185,7 +214,7 @@ final class ChunkFetch {
   }
 
   private void demandBelow(int index) {
-    if (isWanted() && prosecutor.canDemand()) {
+    if (isWanted() && prosecutor.canDemand() && !lost.isGivenUp(window.window())) {
       int from = next();
       int count = Math.min(Demand.Range.MAX_SLOTS, (index > from ? index : end) - from);
       demand = prosecutor.demand(new Demand.Range(window.lane(), window.firstSlot() + from, count));
@@ -216,6 +245,12 @@ final class ChunkFetch {
         take(index, List.of(new RawEntry(leaf.leafBytes(), Optional.empty())));
       }
       demandBelow(index);
+    } else if (settled instanceof Progress.Convicted && isWanted()) {
+      missed = true;
+      LOG.log(
+          Level.ERROR,
+          "Lane %s, window %s: nobody gives some entries, so the audit waits. If they are lost for good, run `tallyway watch clear`."
+              .formatted(window.lane(), window.window()));
     } else if (settled instanceof Progress.Refused) {
       loop.schedule(DEMAND_AFTER, this::demandNext);
     }

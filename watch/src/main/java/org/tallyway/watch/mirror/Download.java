@@ -21,6 +21,7 @@ public final class Download {
   private final Loop loop;
   private final Sources sources;
   private final Prosecutor prosecutor;
+  private final LostSlots lost;
   private final Archive archive;
   private final Runnable onReady;
   private final Deque<ChunkFetch> ahead = new ArrayDeque<>();
@@ -29,10 +30,11 @@ public final class Download {
 
   /** Starts where the archive ends. {@code onReady} runs when {@link #poll} may have more. */
   public Download(
-      Loop loop, Sources sources, Prosecutor prosecutor, Archive archive, Runnable onReady) {
+      Loop loop, Sources sources, Prosecutor prosecutor, LostSlots lost, Archive archive, Runnable onReady) {
     this.loop = loop;
     this.sources = sources;
     this.prosecutor = prosecutor;
+    this.lost = lost;
     this.archive = archive;
     this.onReady = onReady;
     nextWindow = archive.openWindow();
@@ -50,6 +52,15 @@ public final class Download {
     return Optional.of(new Chunk(done.window(), done.entries(), done.endsWindow()));
   }
 
+  /** Stops waiting for the entries whose demands were missed, and says whether there are any. */
+  public boolean giveUp() {
+    boolean any = false;
+    for (ChunkFetch fetch : ahead) {
+      any |= fetch.giveUp();
+    }
+    return any;
+  }
+
   public void abandon() {
     ahead.forEach(ChunkFetch::abandon);
   }
@@ -57,7 +68,7 @@ public final class Download {
   private void fetchAhead() {
     while (ahead.size() < CHUNKS_AHEAD && nextWindow < archive.mirroredWindows()) {
       WindowRecord window = archive.record(nextWindow).orElseThrow();
-      var fetch = new ChunkFetch(loop, sources, prosecutor, window, nextIndex, onReady);
+      var fetch = new ChunkFetch(loop, sources, prosecutor, lost, window, nextIndex, onReady);
       ahead.add(fetch);
       nextWindow += fetch.endsWindow() ? 1 : 0;
       nextIndex = fetch.endsWindow() ? 0 : fetch.end();

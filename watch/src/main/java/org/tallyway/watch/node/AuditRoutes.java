@@ -141,21 +141,20 @@ public final class AuditRoutes {
   }
 
   private void clear(Exchange exchange) {
-    boolean stopped =
-        watch.alarm().isRaised()
-            || watch.lanes().stream().anyMatch(lane -> lane.report().stoppedAt().isPresent());
-    if (stopped) {
-      LOG.log(Level.WARNING, "A person has cleared this watch's stop.");
-    }
     var _ =
         watch
             .clear()
             .whenComplete(
-                (_, failure) ->
-                    exchange.respond(
-                        failure == null
-                            ? Response.json(out -> out.writeBooleanField("was_stopped", stopped))
-                            : Problem.unavailable("The mirror is damaged. Try again.").response()));
+                (stopped, failure) -> {
+                  if (failure != null) {
+                    exchange.respond(Problem.unavailable("The mirror is damaged. Try again.").response());
+                    return;
+                  }
+                  if (stopped) {
+                    LOG.log(Level.WARNING, "A person has cleared this watch's stop.");
+                  }
+                  exchange.respond(Response.json(out -> out.writeBooleanField("was_stopped", stopped)));
+                });
   }
 
   private Response report(Map<Integer, LaneReport> lanes) {

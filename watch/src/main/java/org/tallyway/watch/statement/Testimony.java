@@ -89,7 +89,7 @@ public final class Testimony {
         asked.lane(),
         prover ->
             prover
-                .census(tag, asked.windows())
+                .census(tag, Math.min(asked.windows(), wholeWindows(asked.lane())))
                 .map(
                     census ->
                         new CensusPage(
@@ -110,6 +110,11 @@ public final class Testimony {
     return CompletableFuture.supplyAsync(() -> askLedger(leaves.get()), loop)
         .thenCompose(items -> items)
         .thenApply(items -> sign(lane, board.get(), items));
+  }
+
+  /** A lost entry may be anyone's, so no census reaches beyond it. */
+  private long wholeWindows(int lane) {
+    return watch.lane(lane).map(LaneWatch::wholeWindows).orElse(0L);
   }
 
   private static Optional<List<OutcomeQuery>> sealed(

@@ -1,0 +1,176 @@
+package org.tallyway.watch;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.tallyway.protocol.archive.RawEntry;
+import org.tallyway.protocol.crypto.Hash;
+import org.tallyway.protocol.demand.Demand;
+import org.tallyway.protocol.evidence.Offence;
+import org.tallyway.protocol.receipt.Entry;
+import org.tallyway.protocol.receipt.Leaf;
+import org.tallyway.protocol.window.Vouch;
+import org.tallyway.protocol.window.Windows;
+
+/** Entries of window 3 are lost everywhere, and a person gives them up after the conviction. */
+class LostEntryTest {
+  /** Accounts from here on get no decisions by chance. */
+  private static final int QUIET = Rig.ACCOUNTS;
+
+  private static final RawEntry VOID = new RawEntry(Windows.VOID_LEAF, Optional.empty());
+
+  private static Rig rig(long seed) {
+    var rig = new Rig(seed);
+    rig.log.decide(QUIET + 1);
+    rig.runHonestly(3);
+    return rig;
+  }
+
+  private static void convictAndClear(Rig rig) {
+    rig.runHonestly(30);
+    assertEquals(List.of(Offence.MISSED_DEMAND), rig.board.offences());
+    assertEquals(3, rig.report().auditedWindows());
+    assertTrue(rig.clock.await(rig.watch.clear()));
+  }
+
+  private static void assertVouchesForAllBut(Rig rig, Vouch.Span... excluded) {
+    assertEquals(rig.board.sealedWindows(0), rig.report().auditedWindows());
+    assertEquals(List.of(excluded), rig.report().vouch().orElseThrow().message().excluded());
+    assertEquals(List.of(), rig.board.groundless);
+    assertTrue(
+        rig.board.convictions.stream()
+            .allMatch(each -> each.facts().demand().orElseThrow().demand() instanceof Demand.Range),
+        "the loss is charged for nothing else");
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4})
+  void everyLaterWindowIsVouchedFor(long seed) {
+    Rig rig = rig(seed);
+    rig.decide(50);
+    // A new account, an old one twice, one that comes again in this window, and a busy one.
+    for (int account : List.of(QUIET, QUIET + 1, QUIET + 1, QUIET + 2, 0)) {
+      rig.lose(rig.log.decide(account));
+    }
+    rig.log.decide(QUIET + 2);
+    convictAndClear(rig);
+    rig.runHonestly(90);
+    assertVouchesForAllBut(rig, new Vouch.Span(3, 3));
+
+    rig.crashWatch();
+    rig.log.decide(QUIET);
+    rig.log.decide(QUIET + 1);
+    rig.runHonestly(3);
+
+    assertVouchesForAllBut(rig, new Vouch.Span(3, 3));
+  }
+
+  @Test
+  void lossesInTwoWindowsAreGivenUpTogether() {
+    Rig rig = rig(1);
+    rig.lose(rig.log.decide(QUIET));
+    rig.runHonestly(1);
+    rig.lose(rig.log.decide(QUIET + 1));
+    convictAndClear(rig);
+    rig.runHonestly(60);
+
+    assertVouchesForAllBut(rig, new Vouch.Span(3, 4));
+  }
+
+  @Test
+  void nothingIsGivenUpBeforeTheConviction() {
+    Rig rig = rig(1);
+    rig.lose(rig.log.decide(QUIET));
+    rig.runHonestly(10);
+
+    assertFalse(rig.clock.await(rig.watch.clear()));
+    rig.runHonestly(60);
+
+    assertEquals(3, rig.report().auditedWindows());
+  }
+
+  @Test
+  void aCrashMeanwhileLeavesTheMirrorReadyForTheTrueEntries() {
+    Rig rig = rig(1);
+    rig.lose(rig.log.decide(QUIET));
+    rig.lose(rig.log.decide(QUIET + 1));
+    rig.runHonestly(1);
+    Hash tag = rig.log.decide(QUIET + 1).leaf().tag();
+    convictAndClear(rig);
+    rig.run(10);
+    assertTrue(rig.watch.lanes().getFirst().archive().sealedWindows() > 4);
+
+    rig.servers.forEach(server -> server.lostSlots.clear());
+    rig.crashWatch();
+    rig.runHonestly(5);
+
+    assertVouchesForAllBut(rig);
+    var lane = rig.watch.lanes().getFirst();
+    assertEquals(Long.MAX_VALUE, lane.wholeWindows());
+    assertEquals(3, lane.archive().prove(prover -> prover.census(tag, 9)).orElseThrow().leaves());
+  }
+
+  @Test
+  void theCountsAreStillAuditedAfterwards() {
+    Rig rig = rig(1);
+    rig.lose(rig.log.decide(QUIET));
+    convictAndClear(rig);
+    rig.runHonestly(40);
+    long window = rig.board.sealedWindows(0);
+
+    rig.log.put(RawEntry.of(rig.log.entry(QUIET + 2, 0)), VOID);
+    rig.runHonestly(20);
+
+    assertEquals(OptionalLong.of(window), rig.report().stoppedAt());
+    assertTrue(rig.board.offences().contains(Offence.COUNT_TOO_LOW));
+  }
+
+  @Test
+  void aLossExcusesNoUndercountWhileTheWatchLearns() {
+    Rig rig = rig(1);
+    rig.lose(rig.log.decide(QUIET));
+    rig.runHonestly(1);
+    rig.log.put(RawEntry.of(rig.log.entry(QUIET + 2, 0)), VOID);
+    convictAndClear(rig);
+    rig.runHonestly(60);
+
+    assertTrue(rig.board.offences().contains(Offence.COUNT_TOO_LOW));
+    assertEquals(3, rig.report().auditedWindows());
+  }
+
+  @Test
+  void oneLostSlotExcusesOnlyOneOrdinal() {
+    Rig rig = rig(1);
+    Entry skipping = rig.log.entry(QUIET, 1);
+    rig.log.put(RawEntry.of(skipping));
+    rig.lose(skipping);
+    convictAndClear(rig);
+    rig.runHonestly(60);
+
+    assertEquals(3, rig.report().auditedWindows());
+  }
+
+  @Test
+  void spentReceiptsAreCheckedBeyondTheLoss() {
+    Rig rig = rig(1);
+    Entry lost = rig.log.decide(QUIET);
+    rig.lose(lost);
+    rig.ledger.unchecked.put(lost.leaf().slot(), rig.log.receipt(lost.leaf()));
+    convictAndClear(rig);
+    long slot = rig.log.decide(QUIET + 1).leaf().slot();
+    rig.ledger.unchecked.put(slot, rig.log.receipt(new Leaf(slot, Hash.ZERO, 9, Hash.ZERO)));
+    rig.runHonestly(60);
+
+    assertEquals(Map.of(), rig.ledger.unchecked);
+    assertTrue(rig.board.offences().contains(Offence.RECEIPT_CONTRADICTS_SEAL));
+    assertEquals(List.of(), rig.board.groundless);
+  }
+}

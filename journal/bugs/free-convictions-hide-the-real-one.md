@@ -18,7 +18,7 @@ It was mended with the change that made a statement speak of one certified momen
 
 ## Cost
 
-A statement is not complete if its convictions take over 10 s to read.
+A statement is not complete if its convictions [cannot be read](free-convictions-outlast-a-statement.md).
 
 ## Test
 

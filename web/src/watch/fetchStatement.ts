@@ -57,9 +57,8 @@ export async function fetchRecord(watches: Watches): Promise<OperatorRecord> {
     const convictions = last.status.convictions.size === 0 ? [] : undefined;
     return { certificate: last, boardSilent: true, convictions };
   }
-  const deadline = performance.now() + CONVICTIONS_PATIENCE_MS;
   const convictions = await watches
-    .first((watch) => watch.convictions(0, certificate.status.convictions.size, deadline))
+    .first((watch) => watch.convictions(0, certificate.status.convictions.size))
     .catch(noAnswer);
   return { certificate, boardSilent: false, convictions };
 }
@@ -123,17 +122,20 @@ async function fetchCounts(watches: Watches, passbook: Passbook, statement: Stat
  * statement has every one that any of its certificates shows.
  */
 async function fetchNewerConvictions(watches: Watches, statement: Statement): Promise<void> {
-  const deadline = performance.now() + CONVICTIONS_PATIENCE_MS;
   const inTurn = () => statement.convictions.filter(({ proven }, at) => proven.index === at).length;
   const newer = await watches.first((watch) => watch.convictionsFrom(inTurn())).catch(noAnswer);
   noteConvictions(statement, newer ?? []);
+  let fewestUnread = Infinity;
+  let deadline = Infinity;
   for (;;) {
     const held = inTurn();
     const { size } = latestStatus(statement).convictions;
     if (held >= size) return;
-    const more = await watches
-      .first((watch) => watch.convictions(held, size, deadline))
-      .catch(noAnswer);
+    if (size - held < fewestUnread) {
+      fewestUnread = size - held;
+      deadline = performance.now() + CONVICTIONS_PATIENCE_MS;
+    } else if (performance.now() > deadline) return;
+    const more = await watches.first((watch) => watch.convictions(held, size)).catch(noAnswer);
     if (!more) return;
     noteConvictions(statement, more);
   }

@@ -24,6 +24,12 @@ const TIMEOUT_MS = 15_000;
 const BUSY = 429;
 const WAITS_WHEN_BUSY_MS = [250, 500, 1000, 2000];
 const CONVICTIONS_A_CALL = 200;
+const CONVICTIONS_IN_FIRST_CALL = 25;
+const CONVICTIONS_PATIENCE_MS = 10_000;
+/** Even a slow link carries more than five a second. A watch that drips them loses its turn. */
+const PATIENCE_FOR_EACH_CONVICTION_MS = 200;
+/** They are all held in memory, so a longer list gets no more time. */
+const MOST_CONVICTIONS_AWAITED = 100_000;
 
 /** The watch did not answer. Unlike `Invalid`, this says nothing against anyone. */
 export class Unreachable extends Error {
@@ -113,12 +119,19 @@ export class Watch {
   }
 
   /** The convictions numbered from `from` up to `to`, with none left out. */
-  async convictions(from: number, to: number, deadline = Infinity): Promise<CertifiedConviction[]> {
+  async convictions(from: number, to: number): Promise<CertifiedConviction[]> {
     const found: CertifiedConviction[] = [];
+    const eachMs = to <= MOST_CONVICTIONS_AWAITED ? PATIENCE_FOR_EACH_CONVICTION_MS : 0;
+    const started = performance.now();
+    let most = CONVICTIONS_IN_FIRST_CALL;
     for (let next = from; next < to; next = from + found.length) {
-      const page = await this.convictionsFrom(next, to - next);
+      const asked = performance.now();
+      if (asked - started > CONVICTIONS_PATIENCE_MS + found.length * eachMs)
+        throw new Unreachable();
+      const page = await this.convictionsFrom(next, Math.min(most, to - next));
+      if (performance.now() - asked < TIMEOUT_MS / 5) most = Math.min(2 * most, CONVICTIONS_A_CALL);
       // A board node that is a block behind has not heard of the newest one.
-      if (page.length === 0 || performance.now() > deadline) throw new Unreachable();
+      if (page.length === 0) throw new Unreachable();
       found.push(...page);
     }
     return found;

@@ -1,5 +1,6 @@
 package org.tallyway.watch;
 
+import java.util.concurrent.TimeoutException;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.time.Duration;
@@ -74,6 +75,9 @@ final class PaperBoard implements BoardApi, BoardFacts {
   final List<Demand> demanded = new ArrayList<>();
 
   final List<Evidence> groundless = new ArrayList<>();
+
+  /** A longer page of convictions times out. */
+  int longestPage = MAX_ITEMS;
 
   private final SimulatedLoop loop;
   private final List<Lane> lanes;
@@ -363,6 +367,9 @@ final class PaperBoard implements BoardApi, BoardFacts {
 
   @Override
   public CompletableFuture<Certified<List<Proven<Conviction>>>> convictions(long from, int max) {
+    if (Math.min(max, convictions.size() - from) > longestPage) {
+      return CompletableFuture.failedFuture(new TimeoutException());
+    }
     return completedFuture(
         new Certified<>(
             certificate(),

@@ -1,5 +1,6 @@
 package org.tallyway.watch;
 
+import org.tallyway.protocol.evidence.Evidence;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -230,7 +231,6 @@ class WitnessedStatementTest {
         });
   }
 
-  /** Expected to fail: a statement must read every conviction, and stops after 10 s. */
   @Test
   void aSlowListOfOtherPeoplesConvictionsLeavesAStatementComplete() throws IOException {
     for (int other = WORKER + 2; other <= WORKER + 3; other++) {
@@ -250,7 +250,46 @@ class WitnessedStatementTest {
 
     Verdict verdict = fetch(new Honest(KEY));
 
-    assertEquals(1, verdict.convictions().unread(), "a known issue; once it is fixed, expect 0");
+    assertEquals(List.of(), verdict.faults());
+  }
+
+  @Test
+  void aLinkThatCarriesOnlyShortPagesOfConvictionsLeavesAStatementComplete() throws IOException {
+    seal(0);
+    for (int i = 0; i < 200; i++) {
+      convictForNothing();
+    }
+    rig.board.longestPage = 40;
+
+    Verdict verdict = fetch(new Honest(KEY));
+
+    assertEquals(List.of(), verdict.faults());
+    assertEquals(rig.board.convictions.size(), verdict.convictions().others().size());
+  }
+
+  private void convictForNothing() {
+    long slot = Windows.firstSlot(99) + rig.board.convictions.size();
+    var stray = rig.log.receipt(new Leaf(slot, Hash.ZERO, 1, Hash.ZERO));
+    rig.board.judge(new Evidence.ReceiptOutsideWindow(stray));
+  }
+
+  /** Expected to fail: only the whole list shows that no conviction concerns the account. */
+  @Test
+  void convictionsThatComeFasterThanTheyAreReadLeaveAStatementComplete() throws IOException {
+    seal(0);
+    ConvictionSource quick = convictions;
+    convictions =
+        index -> {
+          for (int i = 0; i < 2; i++) {
+            convictForNothing();
+          }
+          new CompletableFuture<Void>().completeOnTimeout(null, 1, TimeUnit.SECONDS).join();
+          return quick.from(index).subList(0, 1);
+        };
+
+    Verdict verdict = fetch(new Honest(KEY));
+
+    assertTrue(verdict.convictions().unread() > 0, "a known issue; once it is fixed, expect 0");
   }
 
   @Test

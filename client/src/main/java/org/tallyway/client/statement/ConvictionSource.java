@@ -1,7 +1,6 @@
 package org.tallyway.client.statement;
 
 import java.util.List;
-import java.util.Optional;
 import org.tallyway.client.board.BoardApi;
 
 /** Somewhere to read the board's list of convictions. Nothing that it gives is trusted. */
@@ -12,14 +11,6 @@ public interface ConvictionSource {
   List<CertifiedConviction> from(long index);
 
   static ConvictionSource of(BoardApi board) {
-    return index ->
-        Optional.ofNullable(
-                board.convictions(index, BoardApi.MAX_ITEMS).exceptionally(_ -> null).join())
-            .stream()
-            .flatMap(
-                page ->
-                    page.value().stream()
-                        .map(proven -> new CertifiedConviction(page.certificate(), proven)))
-            .toList();
+    return new BoardConvictions(board);
   }
 }

@@ -34,8 +34,14 @@ import org.tallyway.protocol.wire.InvalidException;
 public final class StatementFetcher {
   private static final Duration RETRY_PAUSE = Duration.ofMillis(50);
 
-  /** An operator that has lost its bond can add convictions for nothing, and without end. */
+  /**
+   * How long convictions are read while ever more are unread. An operator that has lost its bond can
+   * add them for nothing, and without end.
+   */
   private static final Duration CONVICTIONS_PATIENCE = Duration.ofSeconds(10);
+
+  /** They are all held in memory, so a longer list gets no more time. */
+  private static final long MOST_CONVICTIONS_AWAITED = 100_000;
 
   /**
    * Where one lane's history can be had.
@@ -154,6 +160,7 @@ public final class StatementFetcher {
   private void readConvictions(ConvictionSource source, AccountHistory history) {
     long deadlineNanos = System.nanoTime() + CONVICTIONS_PATIENCE.toNanos();
     long read = 0;
+    long fewestUnread = Long.MAX_VALUE;
     while ((history.unreadConvictions() > 0 || read == 0)
         && System.nanoTime() - deadlineNanos < 0) {
       List<CertifiedConviction> page = source.from(read);
@@ -166,6 +173,11 @@ public final class StatementFetcher {
         return;
       }
       read += page.size();
+      long unread = history.unreadConvictions();
+      if (unread < fewestUnread && read + unread <= MOST_CONVICTIONS_AWAITED) {
+        fewestUnread = unread;
+        deadlineNanos = System.nanoTime() + CONVICTIONS_PATIENCE.toNanos();
+      }
     }
   }
 

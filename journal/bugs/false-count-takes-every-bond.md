@@ -12,7 +12,7 @@ claim has a sealed leaf, which still convicts. A demand for an entry that has co
 
 **Rejected.** Settling a whole account with one conviction would let one bond buy every later lie about that worker.
 
-**What remains.** Each missing entry can cost one bond, so a gap of several ordinals can cost several. A bond that was forfeited below level 3 is not remembered, so its misdeed can cost one more.
+**What remains.** A gap of several ordinals was [mended later](one-gap-takes-a-bond-for-each-ordinal.md). A bond that was forfeited below level 3 is not remembered, so its misdeed can cost one more.
 
 **Cost.** Two more kinds of record in the board's state. `slash` needs the sealed leaf for such a case, and now prefers it.
 

@@ -13,7 +13,7 @@ audits the same windows with those ordinals counted. So only the window with the
 A lost leaf may be anyone's, since a crooked operator could have reused an ordinal in it. So the watch's census stops before that window for good, and no statement in the lane is complete. No fix is possible for that.
 The ledger keeps the claims in lost slots whole, and later ones are checked as before.
 
-Any other range around the lost slot would have taken each new bond. See [false-count-takes-every-bond](false-count-takes-every-bond.md).
+Any other range around the lost slot would have taken each new bond. See [lost-slot-takes-every-bond](lost-slot-takes-every-bond.md).
 
 **Not taken.** Vouching by ordinals alone: for one bond, an operator could switch off the audit of a lane's counts. Giving up without a person: the entries may yet be restored.
 Reading once only: the windows until the counts are learnt, ten minutes of decisions at least, would all be excluded.

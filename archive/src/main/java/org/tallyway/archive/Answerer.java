@@ -10,6 +10,7 @@ import org.tallyway.protocol.demand.Demand;
 import org.tallyway.protocol.demand.OpenDemand;
 import org.tallyway.protocol.receipt.Entry;
 import org.tallyway.protocol.receipt.PublicPart;
+import org.tallyway.protocol.statement.ProvenEntry;
 import org.tallyway.protocol.window.Windows;
 
 /** Builds the answers to one lane's demands. It reads the disk, so keep it off a loop. */
@@ -20,7 +21,10 @@ public final class Answerer {
     this.archive = archive;
   }
 
-  /** An answer that the board will take, unless the archive cannot give one now. */
+  /**
+   * An answer that the board will take, unless the archive cannot give one now. For an ordinal that
+   * was skipped under an earlier bond it gives the next entry, lest one gap cost a second bond.
+   */
   public Optional<Answer> answer(OpenDemand open) {
     return archive.prove(prover -> answer(prover, open));
   }
@@ -35,7 +39,21 @@ public final class Answerer {
           case Demand.NthEntry asked -> entry(prover, asked).or(() -> count(prover, asked));
           case Demand.Range asked -> range(prover, asked);
         };
-    return answer.filter(built -> built.answers(open));
+    return answer.filter(built -> built.answers(open)).or(() -> afterGap(prover, open));
+  }
+
+  private Optional<Answer> afterGap(Prover prover, OpenDemand open) {
+    return open.demand() instanceof Demand.NthEntry asked && asked.ordinal() > 0
+        ? prover
+            .entryAfter(asked.tag(), asked.ordinal())
+            .filter(next -> next.window().reserved().bond() < open.bond())
+            .map(this::answerOf)
+        : Optional.empty();
+  }
+
+  private Answer answerOf(ProvenEntry entry) {
+    return new Answer.Entries(
+        archive.lane(), entry.window().window(), entry.sealed().proof(), List.of(entry.body()));
   }
 
   private Optional<Answer> leaf(Prover prover, long slot) {
@@ -48,13 +66,7 @@ public final class Answerer {
   private Optional<Answer> entry(Prover prover, Demand.NthEntry asked) {
     return prover.entries(asked.tag(), asked.ordinal(), asked.ordinal()).stream()
         .findFirst()
-        .map(
-            entry ->
-                new Answer.Entries(
-                    archive.lane(),
-                    entry.window().window(),
-                    entry.sealed().proof(),
-                    List.of(entry.body())));
+        .map(this::answerOf);
   }
 
   private Optional<Answer> count(Prover prover, Demand.NthEntry asked) {

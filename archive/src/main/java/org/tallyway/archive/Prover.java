@@ -158,6 +158,13 @@ public final class Prover {
     return proven(byOrdinal.entries(tag, first, last));
   }
 
+  /** The tag's first entry above this ordinal, if that is provable. */
+  Optional<ProvenEntry> entryAfter(Hash tag, long ordinal) {
+    return byOrdinal
+        .ordinalAfter(tag, ordinal)
+        .flatMap(next -> entries(tag, next, next).stream().findFirst());
+  }
+
   /** This archive's own count of a tag's leaves, in as many of the first windows as it has. */
   public Optional<Census> census(Hash tag, long wantedWindows) {
     return byTag.census(tag, Math.min(wantedWindows, provableWindows));

@@ -6,6 +6,7 @@ import static org.tallyway.archive.TestLane.tag;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.tallyway.protocol.archive.RawEntry;
 import org.tallyway.protocol.demand.Answer;
 import org.tallyway.protocol.demand.Demand;
 import org.tallyway.protocol.demand.OpenDemand;
@@ -71,6 +72,22 @@ class AnswererTest {
     assertThat(answerer.answer(open(inclusion(lane.entries.getLast()), 2))).isEmpty();
     assertThat(answerer.answer(open(new Demand.NthEntry(0, tag(77), 1, 3), 3))).isEmpty();
     assertThat(answerer.answer(open(new Demand.NthEntry(1, tag(0), 1, 2), 2))).isEmpty();
+  }
+
+  @Test
+  void anOrdinalThatWasSkippedUnderAnEarlierBondGetsTheNextEntry() {
+    long slot = lane.archive.nextSlot();
+    lane.archive.append(
+        List.of(
+            RawEntry.of(TestLane.entry(slot, tag(77), 1)),
+            RawEntry.of(TestLane.entry(slot + 1, tag(77), 70)),
+            RawEntry.of(TestLane.entry(slot + 2, tag(77), 71))));
+    lane.seal();
+    var skipped = new Demand.NthEntry(0, tag(77), 2, 3);
+
+    assertThat(answerer.answer(open(skipped, 3))).isEmpty();
+    var next = (Answer.Entries) answerer.answer(new OpenDemand(skipped, 2, 3, 0, 0)).orElseThrow();
+    assertThat(next.entries().getFirst().leaf().ordinal()).isEqualTo(70);
   }
 
   private Answer accepted(Demand demand) {

@@ -1,11 +1,11 @@
 package org.tallyway.watch;
 
-import java.util.HashSet;
-import java.util.Set;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.tallyway.archive.Answerer;
 import org.tallyway.archive.Archive;
 import org.tallyway.protocol.archive.RawEntry;

@@ -1,6 +1,5 @@
 package org.tallyway.watch;
 
-import org.tallyway.protocol.receipt.Entry;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -10,6 +9,7 @@ import org.tallyway.archive.Archive;
 import org.tallyway.client.archive.ArchiveApi;
 import org.tallyway.ledgerapi.ClaimAudit;
 import org.tallyway.protocol.crypto.SigningKey;
+import org.tallyway.protocol.receipt.Entry;
 import org.tallyway.runtime.metrics.Metrics;
 import org.tallyway.testkit.MemoryAppendFile;
 import org.tallyway.testkit.MemoryDirectory;

@@ -1,10 +1,10 @@
 package org.tallyway.watch;
 
-import java.util.TreeSet;
-import java.util.NavigableSet;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;

@@ -1,6 +1,5 @@
 package org.tallyway.watch;
 
-import org.tallyway.protocol.evidence.Evidence;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -51,6 +50,7 @@ import org.tallyway.protocol.decision.Body;
 import org.tallyway.protocol.decision.Passbook;
 import org.tallyway.protocol.decision.PaymentOutcome;
 import org.tallyway.protocol.decision.PaymentReport;
+import org.tallyway.protocol.evidence.Evidence;
 import org.tallyway.protocol.payment.SlotId;
 import org.tallyway.protocol.receipt.Entry;
 import org.tallyway.protocol.receipt.Leaf;

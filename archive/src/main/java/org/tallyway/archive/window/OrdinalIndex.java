@@ -2,6 +2,7 @@ package org.tallyway.archive.window;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.tallyway.archive.counts.CountsMap;
 import org.tallyway.archive.counts.Latest;
 import org.tallyway.protocol.crypto.Hash;
@@ -53,6 +54,22 @@ public final class OrdinalIndex {
       link = leaf.ordinal() > first ? stored.previous() : 0;
     }
     return found.reversed();
+  }
+
+  /** The lowest sealed ordinal above this one that has an entry. */
+  public Optional<Long> ordinalAfter(Hash tag, long ordinal) {
+    Latest latest = counts.latest(tag);
+    Optional<Long> lowest = Optional.empty();
+    long link = ordinal >= latest.count() ? 0 : linkAtOrAfter(tag, ordinal + 1, latest);
+    while (link != 0) {
+      StoredEntry stored = windows.follow(link);
+      if (stored.leaf().ordinal() <= ordinal) {
+        break;
+      }
+      lowest = Optional.of(stored.leaf().ordinal());
+      link = stored.previous();
+    }
+    return lowest;
   }
 
   /**

@@ -17,8 +17,13 @@ sealed interface Stake {
    */
   static Optional<Stake> of(WriteKind kind, Bytes item, BoardState state) {
     if (kind == WriteKind.ANSWERS) {
-      Hash id = Decoder.parse(item.array(), DemandAnswer::decode).demandId();
-      return state.openDemand(id).map(open -> new OfDemand(id, open.deadlineMs()));
+      DemandAnswer given = Decoder.parse(item.array(), DemandAnswer::decode);
+      Hash id = given.demandId();
+      // A later entry than the one asked for leaves the demand open.
+      return state
+          .openDemand(id)
+          .filter(given.answer()::answers)
+          .map(open -> new OfDemand(id, open.deadlineMs()));
     }
     if (kind == WriteKind.WINDOWS
         && Decoder.parse(item.array(), WindowItem::decode) instanceof WindowItem.Close(var seal)

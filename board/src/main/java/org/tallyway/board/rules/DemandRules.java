@@ -14,6 +14,7 @@ import org.tallyway.protocol.demand.Filing;
 import org.tallyway.protocol.demand.OpenDemand;
 import org.tallyway.protocol.evidence.Evidence;
 import org.tallyway.protocol.evidence.Judge;
+import org.tallyway.protocol.evidence.Misdeeds;
 import org.tallyway.protocol.evidence.Witness;
 import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.receipt.PublicPart;
@@ -75,6 +76,11 @@ record DemandRules(BoardState state, Genesis genesis, Allowance allowance, Evide
         holdsNoMoreThanAsked(answer, open.demand()),
         "the answer holds more than the demand asks for");
     answer.check(state.sealed(answer.lane(), answer.window()));
+    if (state.level() >= Level.THIRD
+        && open.demand() instanceof Demand.NthEntry asked
+        && answer.passes(asked)) {
+      return backdate(id, open, asked, answer.window());
+    }
     require(answer.answers(open), "that is not the answer to this demand");
     boolean isConfession = open.demand() instanceof Demand.Range && answer instanceof Answer.Leaves;
     require(
@@ -98,6 +104,31 @@ record DemandRules(BoardState state, Genesis genesis, Allowance allowance, Evide
           if (answer instanceof Answer.Count && state.level() >= Level.SECOND) {
             allowance.chargeExcess(open.demand(), answer);
           }
+        });
+  }
+
+  /**
+   * A later entry of the account shows that the one asked for was due by that window. If a missing
+   * entry of the account has cost that window's bond or a later one, this one is part of the same
+   * gap. The demand stays open, backed by the bond that was paid.
+   */
+  private Ruling backdate(Hash id, OpenDemand open, Demand.NthEntry asked, long window) {
+    Hash account = Misdeeds.ofAccount(asked);
+    long paid = new Precedents(state).bondChargedFor(account).orElse(0L);
+    require(
+        state.sealed(asked.lane(), window).reserved().bond() <= paid,
+        "that is not the answer to this demand");
+    if (open.bond() <= paid) {
+      return Ruling.REPEATED;
+    }
+    return new Ruling.Accepted(
+        () -> {
+          state.settle(
+              Misdeeds.ofMissing(asked).orElseThrow(), state.convictionOf(account).orElseThrow());
+          var backed =
+              new OpenDemand(
+                  asked, paid, open.sealedWindows(), open.deadlineMs(), open.deadlineHeight());
+          state.dockets().file(id, backed, state.timeMs());
         });
   }
 

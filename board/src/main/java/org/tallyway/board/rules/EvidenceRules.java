@@ -33,6 +33,11 @@ record EvidenceRules(BoardState state, Genesis genesis) {
     require(
         !new Precedents(state).revivesLostBond(report.evidence(), conviction.charge()),
         "only a sealed leaf from under a forfeited bond counts against a later one");
+    // Any other conviction for it, being free, could stand in for a real offence in that slot.
+    require(
+        report.evidence() instanceof Evidence.ReceiptOutsideWindow
+            || !new Precedents(state).chargesStrayAgain(conviction),
+        "that receipt lies in no window, and has convicted the operator under an earlier bond");
     // A reward for reporting itself would give the operator part of its bond back.
     boolean isConfession =
         state.level() >= Level.SECOND && genesis.operator().account().equals(report.reporter());
@@ -43,8 +48,7 @@ record EvidenceRules(BoardState state, Genesis genesis) {
   boolean wouldForfeit(Evidence evidence) {
     return state.treasury().bond() > 0
         && new Precedents(state).convictionOf(evidence).isEmpty()
-        && new Judge(factsFor(evidence), genesis).judge(evidence).bond()
-            == state.treasury().bondNumber();
+        && costOf(judge(evidence)) > 0;
   }
 
   /** Convicts, unless the misdeed has its conviction, and gives that conviction's index. */
@@ -80,13 +84,20 @@ record EvidenceRules(BoardState state, Genesis genesis) {
     return Conviction.of(evidence, factsFor(evidence), state.now().utcMs(), genesis);
   }
 
+  private long costOf(Conviction conviction) {
+    return conviction.charge().bond() == state.bondNumber()
+            && !new Precedents(state).chargesStrayAgain(conviction)
+        ? state.treasury().bond()
+        : 0;
+  }
+
   /**
    * A charge on a bond that is gone takes nothing, but is recorded, so each victim has a
    * certificate.
    */
   private long sentence(Conviction conviction, @Nullable String reporter) {
     Treasury treasury = state.treasury();
-    long forfeited = conviction.charge().bond() == treasury.bondNumber() ? treasury.bond() : 0;
+    long forfeited = costOf(conviction);
     if (forfeited > 0) {
       treasury.forfeit(Optional.ofNullable(reporter).map(name -> Funds.position(name, genesis)));
     }

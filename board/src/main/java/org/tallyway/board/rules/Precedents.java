@@ -60,13 +60,29 @@ public record Precedents(BoardState state) {
         .filter(docket -> state.level() < Level.SECOND || !givesWay(docket));
   }
 
-  /** The bond that backs a demand filed now. An entry that has cost a bond costs no other. */
+  /**
+   * The bond that backs a demand filed now. An entry or window that has cost a bond costs no other.
+   */
   long bondFor(Demand demand) {
-    return Misdeeds.ofMissingEntry(demand)
-        .flatMap(state::convictionOf)
+    return Misdeeds.ofMissing(demand).flatMap(this::bondChargedFor).orElse(state.bondNumber());
+  }
+
+  /** The bond that the case's conviction charged, if it has one by now. */
+  Optional<Long> bondChargedFor(Hash caseId) {
+    return state
+        .convictionOf(caseId)
         .filter(index -> index < state.convictions().size())
-        .map(index -> state.convictions().get(index).charge().bond())
-        .orElse(state.bondNumber());
+        .map(index -> state.convictions().get(index).charge().bond());
+  }
+
+  /**
+   * Whether the conviction rests on a receipt outside every window that was charged to an earlier
+   * bond. No gateway pays such a receipt, so it is one misdeed, whatever is sealed there later.
+   */
+  boolean chargesStrayAgain(Conviction conviction) {
+    return Misdeeds.ofStrayBatches(conviction.evidence(), conviction.facts()).stream()
+        .flatMap(id -> bondChargedFor(id).stream())
+        .anyMatch(bond -> bond < conviction.charge().bond());
   }
 
   /**

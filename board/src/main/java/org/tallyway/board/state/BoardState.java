@@ -173,22 +173,32 @@ public final class BoardState implements BoardFacts {
   /** Returns the conviction's index. */
   public long record(Conviction conviction) {
     long index = convictions.append(conviction);
-    Wire place = out -> out.number(index);
     List<Hash> ids =
         level < Level.SECOND
             ? List.of(conviction.evidence().caseId())
             : Misdeeds.settledBy(conviction);
-    ids.forEach(id -> draft.put(Table.CASES.key(id), place.toBytes()));
+    ids.forEach(id -> settle(id, index));
+    if (level >= Level.THIRD) {
+      Misdeeds.ofStrayBatches(conviction.evidence(), conviction.facts()).stream()
+          .filter(id -> convictionOf(id).isEmpty())
+          .forEach(id -> settle(id, index));
+    }
     if (level >= Level.THIRD && conviction.forfeited() > 0) {
       Wire bond = out -> out.number(conviction.charge().bond());
       draft.put(Table.LOST_BOND.key(0), bond.toBytes());
       conviction
           .facts()
           .demand()
-          .flatMap(missed -> Misdeeds.ofMissingEntry(missed.demand()))
-          .ifPresent(id -> draft.put(Table.CASES.key(id), place.toBytes()));
+          .ifPresent(
+              missed -> Misdeeds.paidForBy(missed.demand()).forEach(id -> settle(id, index)));
     }
     return index;
+  }
+
+  /** Has the conviction at that index stand for this case too. */
+  public void settle(Hash caseId, long index) {
+    Wire place = out -> out.number(index);
+    draft.put(Table.CASES.key(caseId), place.toBytes());
   }
 
   /** The number of the last bond that was forfeited at the third level, or 0. */

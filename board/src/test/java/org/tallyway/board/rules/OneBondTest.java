@@ -1,7 +1,6 @@
 package org.tallyway.board.rules;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.Optional;
@@ -12,18 +11,28 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.tallyway.board.Cast;
 import org.tallyway.board.block.WriteKind;
 import org.tallyway.board.lead.Chain;
+import org.tallyway.client.board.DemandAnswer;
 import org.tallyway.protocol.board.AccountOrder;
 import org.tallyway.protocol.counts.CountProof;
 import org.tallyway.protocol.counts.CountsTree;
 import org.tallyway.protocol.crypto.Hash;
+import org.tallyway.protocol.decision.Body;
 import org.tallyway.protocol.demand.Answer;
 import org.tallyway.protocol.demand.Demand;
+import org.tallyway.protocol.demand.Filing;
 import org.tallyway.protocol.evidence.Evidence;
 import org.tallyway.protocol.evidence.Witness;
+import org.tallyway.protocol.genesis.Signed;
 import org.tallyway.protocol.genesis.Timing;
+import org.tallyway.protocol.merkle.Frontier;
+import org.tallyway.protocol.merkle.MemoryTree;
 import org.tallyway.protocol.merkle.Merkle;
+import org.tallyway.protocol.receipt.Leaf;
 import org.tallyway.protocol.receipt.PublicPart;
 import org.tallyway.protocol.window.ReservedWindow;
+import org.tallyway.protocol.window.Seal;
+import org.tallyway.protocol.window.WindowProof;
+import org.tallyway.protocol.window.Windows;
 import org.tallyway.protocol.wire.Bytes;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.Encoder;
@@ -93,19 +102,113 @@ class OneBondTest {
     assertThat(bondsLost()).isEqualTo(level == Level.SECOND ? 2 : 1);
   }
 
-  /** Expected to fail: nothing shows that both entries are missing through one false count. */
   @Test
-  void aCountThatIsTooHighByTwoCostsOneBond() {
+  void aCountThatIsTooHighByTwoCostsOneBondOnceItIsPutRight() {
     chain.at(Level.THIRD);
-    for (long ordinal : new long[] {4, 5}) {
-      miss(TAG, ordinal);
+    Witness.SealedCount high = sealCount(TAG, 5);
+    miss(TAG, 4);
+    postBond();
+    var other = new Demand.NthEntry(0, TAG, 5, high.window() + 1);
+    chain.send(WriteKind.DEMANDS, cast.byUnion(other));
+
+    Witness.SealedCount right = sealCount(TAG, 3);
+    var answer = new Answer.Count(0, right.window(), right.proof());
+    assertThat(chain.send(WriteKind.ANSWERS, new DemandAnswer(other.id(), answer))).isEmpty();
+    chain.report(new Evidence.CountTooLow(right, high));
+
+    assertThat(chain.status().openDemands()).isZero();
+    assertThat(bondsLost()).isOne();
+  }
+
+  /** Such a count cannot be put right, since the sealed leaf would then convict. */
+  @ParameterizedTest
+  @ValueSource(ints = {Level.SECOND, Level.THIRD})
+  void aLeafThatSkipsSeveralOrdinalsCostsOneBond(int level) {
+    chain.at(level);
+    Answer sixth = sealEntry(TAG, 6);
+    for (long ordinal : new long[] {4, 5, 3}) {
+      missShowing(sixth, TAG, ordinal);
       postBond();
     }
+    assertThat(chain.convictions()).hasSize(3);
+    assertThat(bondsLost()).isEqualTo(level == Level.SECOND ? 3 : 1);
+  }
 
-    long lost = bondsLost();
-    assertThatThrownBy(() -> assertThat(lost).isOne())
-        .as("a known issue; once it is fixed, assert this directly")
-        .isInstanceOf(AssertionError.class);
+  @Test
+  void aGapThatIsPaidForFreesNoLaterGapAndNoOtherAccount() {
+    chain.at(Level.THIRD);
+    Hash other = new Hash(0, 0, 0, 2);
+    Answer sixth = sealEntry(TAG, 6);
+    Answer others = sealEntry(other, 6);
+    miss(TAG, 4);
+    postBond();
+
+    missShowing(sealEntry(TAG, 9), TAG, 8);
+    postBond();
+    missShowing(sixth, TAG, 7);
+    postBond();
+    missShowing(others, TAG, 5);
+    postBond();
+    missShowing(others, other, 5);
+
+    assertThat(bondsLost()).isEqualTo(5);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {Level.SECOND, Level.THIRD})
+  void aWindowWithLostSlotsCostsOneBondHoweverTheyAreAskedFor(int level) {
+    Cast.Filled window = chain.at(level).sealedWindow(40);
+    for (Filing filing :
+        List.of(
+            cast.byUnion(new Demand.Range(0, 0, 32)),
+            cast.byUnion(new Demand.Range(0, 7, 1)),
+            window.demand(7))) {
+      miss(filing);
+      postBond();
+    }
+    assertThat(chain.convictions()).hasSize(3);
+    assertThat(bondsLost()).isEqualTo(level == Level.SECOND ? 3 : 1);
+  }
+
+  @Test
+  void aMissedRangeFreesNoOtherWindowAndAMissedReceiptFreesNoOtherSlot() {
+    chain.at(Level.THIRD).sealedWindow(1);
+    Cast.Filled next = chain.sealedWindow(2);
+    for (Filing filing :
+        List.of(cast.byUnion(new Demand.Range(0, 0, 1)), next.demand(0), next.demand(1))) {
+      miss(filing);
+      postBond();
+    }
+    assertThat(bondsLost()).isEqualTo(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {Level.SECOND, Level.THIRD})
+  void aReceiptForAnUnreservedWindowCostsNotTheBondThatReservesIt(int level) {
+    PublicPart stray = stray();
+    chain.at(level).report(new Evidence.ReceiptOutsideWindow(stray));
+    postBond();
+    Witness.SealedCount none = sealCount(stray.leaf().tag(), 0);
+
+    chain.report(new Evidence.ReceiptContradictsSeal(stray, Optional.empty()));
+    chain.report(new Evidence.CountTooLow(none, new Witness.SignedLeaf(stray)));
+
+    assertThat(bondsLost()).isEqualTo(level == Level.SECOND ? 2 : 1);
+  }
+
+  @Test
+  void twoSuchReceiptsForOneSlotCostOneBond() {
+    PublicPart first = stray();
+    PublicPart second = stray();
+    chain.at(Level.THIRD).report(new Evidence.DoubleReceipt(first, second));
+    postBond();
+
+    chain.report(new Evidence.ReceiptOutsideWindow(first));
+    chain.send(WriteKind.DEMANDS, Filing.ofReceipt(second));
+    chain.report(new Evidence.DoubleReceipt(cast.fill(chain.reserve(), 1).receipt(0), second));
+
+    assertThat(chain.convictions()).as("each holder has a certificate").hasSize(3);
+    assertThat(bondsLost()).isOne();
   }
 
   @Test
@@ -121,12 +224,47 @@ class OneBondTest {
 
   /** Lets a new demand for the entry run out, and asks again meanwhile, as its filer does. */
   private void miss(Hash tag, long ordinal) {
-    var demand = new Demand.NthEntry(0, tag, ordinal, sealCount(tag, 5).window() + 1);
+    miss(entryDemand(tag, ordinal));
+  }
+
+  private void miss(Filing filing) {
     for (int i = 0; i < 12; i++) {
-      assertThat(chain.send(WriteKind.DEMANDS, cast.byUnion(demand))).isEmpty();
+      assertThat(chain.send(WriteKind.DEMANDS, filing)).isEmpty();
       chain.idle(1, 500);
     }
-    assertThat(chain.report(new Evidence.MissedDemand(demand.id()))).isEmpty();
+    assertThat(chain.report(new Evidence.MissedDemand(filing.demand().id()))).isEmpty();
+  }
+
+  private void missShowing(Answer later, Hash tag, long ordinal) {
+    Filing filing = entryDemand(tag, ordinal);
+    chain.send(WriteKind.DEMANDS, filing);
+    for (int i = 0; i < 2; i++) {
+      chain.send(WriteKind.ANSWERS, new DemandAnswer(filing.demand().id(), later));
+    }
+    assertThat(chain.status().openDemands()).isOne();
+    miss(filing);
+  }
+
+  private Filing entryDemand(Hash tag, long ordinal) {
+    return cast.byUnion(new Demand.NthEntry(0, tag, ordinal, sealCount(tag, 5).window() + 1));
+  }
+
+  /** For the first slot of window 0, under a block that never was. */
+  private PublicPart stray() {
+    var window = new ReservedWindow(0, 0, Hash.ZERO, cast.signing.publicKey(), 1, 0, 0);
+    return cast.fill(window, 1).receipt(0);
+  }
+
+  /** Seals a window of one entry, and gives its proof. */
+  private Answer sealEntry(Hash tag, long ordinal) {
+    long window = chain.reserve().window();
+    var body = new Body(Hash.ZERO, Bytes.wrap(new byte[Body.SALT_BYTES]), Bytes.wrap(new byte[40]));
+    var leaf = new Leaf(Windows.firstSlot(window), tag, ordinal, body.commitment());
+    MemoryTree tree = new MemoryTree().add(leaf.hash());
+    var seal = new Seal(0, window, Frontier.of(1, tree), CountsTree.EMPTY_ROOT);
+    assertThat(chain.seal(Signed.sign(seal, cast.genesis, cast.signing))).isEmpty();
+    var proof = WindowProof.of(List.of(new WindowProof.Placed(0, leaf.bytes())), 1, tree);
+    return new Answer.Entries(0, window, proof, List.of(body));
   }
 
   private void postBond() {

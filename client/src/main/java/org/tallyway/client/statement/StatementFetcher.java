@@ -35,8 +35,8 @@ public final class StatementFetcher {
   private static final Duration RETRY_PAUSE = Duration.ofMillis(50);
 
   /**
-   * How long convictions are read while ever more are unread. An operator that has lost its bond can
-   * add them for nothing, and without end.
+   * How long convictions are read while ever more are unread. An operator that has lost its bond
+   * can add them for nothing, and without end.
    */
   private static final Duration CONVICTIONS_PATIENCE = Duration.ofSeconds(10);
 

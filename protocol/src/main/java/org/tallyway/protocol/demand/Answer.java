@@ -40,6 +40,15 @@ public sealed interface Answer extends Wire {
   /** Whether this, once checked, is what the demand asked for. */
   boolean answers(OpenDemand open);
 
+  /** Whether this, once checked, is one entry of that account with a higher ordinal. */
+  default boolean passes(Demand.NthEntry asked) {
+    return lane() == asked.lane()
+        && this instanceof Entries given
+        && given.entries().stream()
+            .map(Entry::leaf)
+            .allMatch(leaf -> leaf.tag().equals(asked.tag()) && leaf.ordinal() > asked.ordinal());
+  }
+
   /**
    * Sealed leaves, for any number of inclusion demands in one window. One malformed leaf also ends
    * a range demand, since no entries could.

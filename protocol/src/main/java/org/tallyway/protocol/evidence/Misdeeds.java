@@ -6,8 +6,10 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import org.tallyway.protocol.crypto.Domain;
 import org.tallyway.protocol.crypto.Hash;
+import org.tallyway.protocol.demand.BoardFacts;
 import org.tallyway.protocol.demand.Demand;
 import org.tallyway.protocol.receipt.PublicPart;
+import org.tallyway.protocol.window.Windows;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.Encoder;
 
@@ -35,16 +37,66 @@ public final class Misdeeds {
   }
 
   /**
-   * Equal for all demands for one entry, whichever seal they name. Empty for a demand that only a
-   * count can answer, since a count is always to be had.
+   * What a missed demand settles if it costs a bond: a range its whole window, and an entry itself.
+   * The entry's account is noted too, which alone settles nothing.
    */
-  public static Optional<Hash> ofMissingEntry(Demand demand) {
-    return demand instanceof Demand.NthEntry(int lane, Hash tag, long ordinal, _)
-            && ordinal < Decoder.MAX_NUMBER
-        ? Optional.of(
-            Domain.CASE.hash(
-                new Encoder().u8(0xfd).number(lane).put(tag).number(ordinal).toArray()))
-        : Optional.empty();
+  public static List<Hash> paidForBy(Demand missed) {
+    return switch (missed) {
+      case Demand.Inclusion _ -> List.of();
+      case Demand.Range _ -> ofMissing(missed).stream().toList();
+      case Demand.NthEntry asked ->
+          ofMissing(asked).map(entry -> List.of(entry, ofAccount(asked))).orElse(List.of());
+    };
+  }
+
+  public static Hash ofAccount(Demand.NthEntry asked) {
+    return Domain.CASE.hash(new Encoder().u8(0xfb).number(asked.lane()).put(asked.tag()).toArray());
+  }
+
+  /** One id for each batch that the evidence rests on, and that lies in no reservation. */
+  public static List<Hash> ofStrayBatches(Evidence evidence, BoardFacts board) {
+    Stream<PublicPart> parts =
+        switch (evidence) {
+          case Evidence.MissedSeal _, Evidence.MissedDemand _ -> Stream.empty();
+          case Evidence.DoubleReceipt(var first, var second) -> Stream.of(first, second);
+          case Evidence.ReceiptContradictsSeal(var part, _) -> Stream.of(part);
+          case Evidence.ReceiptOutsideWindow(var part) -> Stream.of(part);
+          case Evidence.MalformedLeaf(var leaf) -> signed(leaf);
+          case Evidence.OrdinalMisuse(var earlier, var later) ->
+              Stream.concat(signed(earlier), signed(later));
+          case Evidence.CountTooLow(_, var higher) -> signed(higher);
+        };
+    return parts
+        .filter(part -> Judge.isOutside(part, board.window(part.lane(), part.window())))
+        .map(part -> Domain.CASE.hash(new Encoder().u8(0xfa).put(part.header()).toArray()))
+        .toList();
+  }
+
+  private static Stream<PublicPart> signed(Witness witness) {
+    return witness instanceof Witness.SignedLeaf(PublicPart part)
+        ? Stream.of(part)
+        : Stream.empty();
+  }
+
+  /**
+   * Equal for all demands for one entry, whichever seal they name, and for all that ask for slots
+   * of one window. Empty for a demand that only a count can answer, since that is always to be had.
+   */
+  public static Optional<Hash> ofMissing(Demand demand) {
+    Optional<Encoder> id =
+        switch (demand) {
+          case Demand.Inclusion(PublicPart part) -> Optional.of(window(part.lane(), part.window()));
+          case Demand.Range(int lane, long firstSlot, _) ->
+              Optional.of(window(lane, Windows.windowOf(firstSlot)));
+          case Demand.NthEntry(int lane, Hash tag, long ordinal, _) ->
+              Optional.of(new Encoder().u8(0xfd).number(lane).put(tag).number(ordinal))
+                  .filter(_ -> ordinal < Decoder.MAX_NUMBER);
+        };
+    return id.map(its -> Domain.CASE.hash(its.toArray()));
+  }
+
+  private static Encoder window(int lane, long window) {
+    return new Encoder().u8(0xfc).number(lane).number(window);
   }
 
   private static List<Hash> ids(Evidence evidence, boolean byWindow) {

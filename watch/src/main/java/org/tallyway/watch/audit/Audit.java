@@ -1,6 +1,5 @@
 package org.tallyway.watch.audit;
 
-import org.tallyway.archive.window.Misnumbered;
 import java.lang.System.Logger;
 import java.lang.System.Logger.Level;
 import java.util.List;
@@ -10,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.tallyway.archive.Archive;
+import org.tallyway.archive.window.Misnumbered;
 import org.tallyway.client.demand.Overdue;
 import org.tallyway.protocol.archive.RawEntry;
 import org.tallyway.protocol.board.Certificate;
@@ -55,7 +55,13 @@ final class Audit {
   /**
    * @param reopen stops this audit, and starts another from the last save with the same loss
    */
-  Audit(AuditWorld world, Steps steps, Archive archive, Loss loss, Runnable reopen, Consumer<LaneReport> publish) {
+  Audit(
+      AuditWorld world,
+      Steps steps,
+      Archive archive,
+      Loss loss,
+      Runnable reopen,
+      Consumer<LaneReport> publish) {
     this.loss = loss;
     this.reopen = reopen;
     this.world = world;
@@ -64,7 +70,8 @@ final class Audit {
     this.publish = publish;
     findings = Findings.read(archive.marker());
     download =
-        new Download(world.loop(), world.sources(), world.prosecutor(), loss.slots, archive, this::pumpSoon);
+        new Download(
+            world.loop(), world.sources(), world.prosecutor(), loss.slots, archive, this::pumpSoon);
     cases = new SuspectCases(world.prosecutor(), steps, archive, findings);
     probe = new CountProbe(world, steps, archive, loss);
     mirrored =

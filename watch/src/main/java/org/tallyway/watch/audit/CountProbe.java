@@ -81,7 +81,11 @@ final class CountProbe {
   }
 
   private void searchIfWrong() {
-    if (newestIsWrong && newestWindow >= mendedWindow && !searching && !convicted && world.prosecutor().canDemand()) {
+    if (newestIsWrong
+        && newestWindow >= mendedWindow
+        && !searching
+        && !convicted
+        && world.prosecutor().canDemand()) {
       searching = true;
       askCount(likelyVictim(), CountsTree.DEPTH);
     }

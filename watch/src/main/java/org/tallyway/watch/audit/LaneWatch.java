@@ -125,7 +125,8 @@ public final class LaneWatch {
       archive = store.open();
     }
     var steps = new Steps(world.loop(), this::startAfresh);
-    return new Running(archive, steps, new Audit(world, steps, archive, loss, () -> reopen(loss), this::publish));
+    return new Running(
+        archive, steps, new Audit(world, steps, archive, loss, () -> reopen(loss), this::publish));
   }
 
   private void reopen(Loss loss) {

@@ -126,7 +126,11 @@ public final class SpentCheck {
   }
 
   private CompletableFuture<?> file(List<PublicPart> contradicted) {
-    return read(archive -> contradicted.stream().filter(part -> isWhole(archive, part.window())).map(part -> evidence(archive, part)).toList())
+    return read(archive ->
+            contradicted.stream()
+                .filter(part -> isWhole(archive, part.window()))
+                .map(part -> evidence(archive, part))
+                .toList())
         .thenCompose(
             all ->
                 CompletableFuture.allOf(

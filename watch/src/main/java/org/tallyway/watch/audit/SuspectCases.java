@@ -47,7 +47,9 @@ final class SuspectCases {
               Witnesses.leaf(archive, suspect.otherSlot())
                   .map(earlier -> prosecutor.report(new Evidence.OrdinalMisuse(earlier, leaf)))
                   .orElseGet(
-                      () -> completedFuture(new Progress.Refused("the earlier window lacks entries")));
+                      () ->
+                          completedFuture(
+                              new Progress.Refused("the earlier window lacks entries")));
           case SKIPPED_ORDINAL -> demandSkipped(leaf);
         };
     steps.after(

@@ -30,7 +30,12 @@ public final class Download {
 
   /** Starts where the archive ends. {@code onReady} runs when {@link #poll} may have more. */
   public Download(
-      Loop loop, Sources sources, Prosecutor prosecutor, LostSlots lost, Archive archive, Runnable onReady) {
+      Loop loop,
+      Sources sources,
+      Prosecutor prosecutor,
+      LostSlots lost,
+      Archive archive,
+      Runnable onReady) {
     this.loop = loop;
     this.sources = sources;
     this.prosecutor = prosecutor;

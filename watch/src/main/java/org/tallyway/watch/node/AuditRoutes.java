@@ -147,13 +147,15 @@ public final class AuditRoutes {
             .whenComplete(
                 (stopped, failure) -> {
                   if (failure != null) {
-                    exchange.respond(Problem.unavailable("The mirror is damaged. Try again.").response());
+                    exchange.respond(
+                        Problem.unavailable("The mirror is damaged. Try again.").response());
                     return;
                   }
                   if (stopped) {
                     LOG.log(Level.WARNING, "A person has cleared this watch's stop.");
                   }
-                  exchange.respond(Response.json(out -> out.writeBooleanField("was_stopped", stopped)));
+                  exchange.respond(
+                      Response.json(out -> out.writeBooleanField("was_stopped", stopped)));
                 });
   }
 

@@ -17,11 +17,16 @@ Only a settlement counted as a contradiction.
 
 An acceptance of that transfer, or of a file from which it was not singled out, now leaves a note in `attention`.
 
+The note alone left the payout `rejected`, which invites paying anew. So the acceptance now reaches the ledger by the way of a late
+settlement, and is told again after a rollback. The slot stays spent, and the ledger withholds its ending and lists it in `doubts`
+(`LateAcceptances`). If the ledger has not had the rejection yet, the gateway no longer gives it.
+
 ## Cost
 
-An acceptance that is delivered after its own rejection leaves a needless note. The payout reads `rejected` until the bank settles
-it, since the ledger cannot put an ended payment back in doubt.
+An acceptance that is delivered after its own rejection leaves a needless note, and needs a ruling unless its `CreDtTm` is earlier.
+The feed's `rejected` event has gone out by then, and the next is `paid`, if it comes to that.
 
 ## Test
 
-`LaterReportsTest.aPersonHearsOfAnyWordAgainstAnOutcome` and `aPersonHearsOfAnyWordAgainstARuling`.
+`LaterReportsTest.aPersonHearsOfAnyWordAgainstAnOutcome`, `aPersonHearsOfAnyWordAgainstARuling` and
+`aRejectionThatTheBankTakesBackIsNoLongerGiven`; `FileBanksTest.whatItsBankAcceptsAfterAllIsInDoubtUntilItIsSettledOrRuledOn`.

@@ -195,7 +195,7 @@ public final class Ledger implements AutoCloseable {
 
     gauge(
         "tallyway_ledger_payments_in_doubt",
-        "Claims with no outcome that no gateway has attended for 2 s, and returns in doubt.",
+        "Claims with no outcome that no gateway has attended for 2 s, and ended payments that are in doubt again.",
         _ -> inDoubt());
     gauge(
         "tallyway_ledger_unchecked_runs",

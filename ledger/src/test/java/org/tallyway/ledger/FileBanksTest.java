@@ -14,6 +14,7 @@ import org.tallyway.ledgerapi.Bundle;
 import org.tallyway.ledgerapi.ChangeQuery;
 import org.tallyway.ledgerapi.Check;
 import org.tallyway.ledgerapi.Departure;
+import org.tallyway.ledgerapi.DoubtQuery;
 import org.tallyway.ledgerapi.HandOvers;
 import org.tallyway.ledgerapi.HeldAttempt;
 import org.tallyway.ledgerapi.LateExecution;
@@ -26,6 +27,7 @@ import org.tallyway.protocol.decision.PaymentReport;
 import org.tallyway.protocol.payment.Fate;
 import org.tallyway.protocol.payment.SlotId;
 import org.tallyway.runtime.Loop;
+import org.tallyway.spend.OpenClaim;
 import org.tallyway.spend.Presentation;
 import org.tallyway.spend.Settlement;
 import org.tallyway.spend.Settlement.Ending;
@@ -103,11 +105,47 @@ class FileBanksTest {
         .containsExactly(new Change(1, SLOT.slot(), PaymentReport.of(PaymentOutcome.PAID)));
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "REJECTED, settled",
+    "REJECTED, EXECUTED",
+    "REJECTED, REJECTED",
+    "RELEASED, EXECUTED",
+    "RELEASED, REJECTED"
+  })
+  void whatItsBankAcceptsAfterAllIsInDoubtUntilItIsSettledOrRuledOn(Ending first, String end) {
+    present(new Presentation.Claim(BANK, 2));
+    assertThat(tellLate(BANK, false)).as("its ending may be on its way").isFalse();
+    settle(2, first);
+    present(new Presentation.Cancel());
+    long ruling = Settlement.ofForgotten(SLOT, first).attempt();
+    SlotState unpaid = machine.spending().look(SLOT);
+
+    assertThat(tellLate(BANK, false)).isTrue();
+    reopen();
+    settle(ruling, Ending.RELEASED);
+    assertThat(machine.spending().look(SLOT)).isInstanceOf(SlotState.NotYet.class);
+    assertThat(doubts()).map(OpenClaim::slot).containsExactly(SLOT);
+    assertThat(machine.openClaims().countOverdue()).isOne();
+
+    if (end.equals("settled")) {
+      executeLate(BANK);
+    } else {
+      settle(ruling, Ending.valueOf(end));
+    }
+    reopen();
+    boolean paid = !end.equals("REJECTED");
+    assertThat(machine.spending().look(SLOT)).isEqualTo(paid ? EXECUTED : unpaid);
+    assertThat(machine.store().returns().changes(new ChangeQuery(0, 0), 10)).hasSize(paid ? 1 : 0);
+    assertThat(doubts()).isEmpty();
+  }
+
   @Test
   void anotherBanksWordCorrectsNothing() {
     present(new Presentation.Claim(BANK, 2));
     settle(2, Ending.REJECTED);
     executeLate("west");
+    tellLate("west", false);
     assertThat(machine.spending().look(SLOT)).isEqualTo(new SlotState.Settled(Fate.REJECTED));
   }
 
@@ -126,7 +164,8 @@ class FileBanksTest {
         .allMatch(item -> item.fate().isEmpty());
 
     long asked = retell(Retelling.offer(BANK));
-    List<LateExecution> words = paidLate ? List.of(new LateExecution(SLOT, 2, BANK)) : List.of();
+    List<LateExecution> words =
+        paidLate ? List.of(new LateExecution(SLOT, 2, BANK, true)) : List.of();
     assertThat(retell(new Retelling(BANK, words, asked))).isEqualTo(Retelling.NONE);
     reopen();
     assertThat(machine.spending().look(SLOT))
@@ -190,7 +229,15 @@ class FileBanksTest {
   }
 
   private boolean executeLate(String bank) {
-    byte[] word = LedgerWire.LATE_EXECUTION.encode(new LateExecution(SLOT, 2, bank));
+    return tellLate(bank, true);
+  }
+
+  private List<OpenClaim> doubts() {
+    return machine.openClaims().doubts(new DoubtQuery(List.of(), SlotId.FIRST, 10));
+  }
+
+  private boolean tellLate(String bank, boolean settled) {
+    byte[] word = LedgerWire.LATE_EXECUTION.encode(new LateExecution(SLOT, 2, bank, settled));
     return LedgerWire.YES_OR_NO.decode(apply(Command.Type.EXECUTE_LATE, word));
   }
 

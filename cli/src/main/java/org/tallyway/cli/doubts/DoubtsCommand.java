@@ -25,7 +25,7 @@ import picocli.CommandLine.Option;
     description = {
       "List payments whose outcome at the bank is not known.",
       "Gateways settle these by themselves once the bank answers. One that stays listed needs a person: ask the bank, then use `doubts settle`. Exits 3 if any is listed.",
-      "An attempt of all zeros stands for whatever a rolled-back ledger has forgotten."
+      "An attempt of all zeros stands for whatever a rolled-back ledger has forgotten, or for a transfer that its bank has accepted after it was rejected."
     },
     footer = "  tallyway doubts",
     subcommands = {SettleCommand.class, ResumeShardCommand.class})

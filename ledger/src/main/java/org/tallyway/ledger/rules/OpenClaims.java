@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiPredicate;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.tallyway.ledger.store.ClaimStore;
@@ -65,8 +66,8 @@ public final class OpenClaims {
   }
 
   /**
-   * The claims that a query asks for, of those whose grace is over. A person also gets the returns
-   * in doubt.
+   * The claims that a query asks for, of those whose grace is over. A person also gets the ended
+   * payments that are in doubt again.
    */
   public List<OpenClaim> doubts(DoubtQuery query) {
     long now = nanoTime.getAsLong();
@@ -80,7 +81,8 @@ public final class OpenClaims {
           store.returns().inDoubt().tailSet(query.from()).stream()
               .limit(query.limit())
               .map(slot -> OpenClaim.ofReturn(slot, store.bankOf(slot)));
-      return Stream.concat(claims, returns)
+      return Stream.of(claims, returns, reopened(query.from()).limit(query.limit()))
+          .flatMap(Function.identity())
           .sorted(Comparator.comparing(OpenClaim::slot))
           .limit(query.limit())
           .toList();
@@ -113,7 +115,8 @@ public final class OpenClaims {
   public long countOverdue() {
     long now = nanoTime.getAsLong();
     forgetUnswept(now);
-    return store.returns().inDoubt().size()
+    return reopened(SlotId.FIRST).count()
+        + store.returns().inDoubt().size()
         + store.heldSince(
             now - TimeUnit.MILLISECONDS.toNanos(OpenClaim.GRACE_MILLIS),
             attendance::knows,
@@ -154,6 +157,20 @@ public final class OpenClaims {
     if (pending != null) {
       pending.remove(settlement.slot());
     }
+  }
+
+  /** No attempt is held, so a ruling is on the slot. */
+  private Stream<OpenClaim> reopened(SlotId from) {
+    return store.lateAcceptances().all().tailSet(from).stream()
+        .filter(slot -> new StoredSlot(store, slot, 0).isReopened())
+        .map(
+            slot ->
+                new OpenClaim(
+                    slot,
+                    store.bankOf(slot),
+                    AttemptNumber.FORGOTTEN.bits(),
+                    0,
+                    OpenClaim.Attention.OVERDUE));
   }
 
   /** Under the bar, the first question is what else became of the slot. */

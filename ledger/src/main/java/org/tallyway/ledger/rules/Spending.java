@@ -118,6 +118,9 @@ public final class Spending {
     StoredSlot slot = at(settlements.all().getFirst().slot());
     for (Settlement given : settlements.all()) {
       WholeClaim before = slot.moveTo(given.slot()).whole();
+      if (given.isOfForgotten() && slot.isReopened()) {
+        ruleOnReopened(slot, given.ending());
+      }
       Settlement settlement = heedsBar ? LedgerRule.underBar(slot, given) : given;
       boolean ended =
           settlement.isOfForgotten()
@@ -137,22 +140,42 @@ public final class Spending {
     }
   }
 
-  /** Takes a bank's word that it has paid after all, and says whether that is dealt with. */
+  /** The receipt is spent either way, so nothing frees it. */
+  private void ruleOnReopened(StoredSlot slot, Settlement.Ending ruled) {
+    switch (ruled) {
+      case EXECUTED -> correct(slot, store.bankOf(slot.id()));
+      case REJECTED -> store.lateAcceptances().set(slot.id(), false);
+      case RELEASED -> {}
+    }
+  }
+
+  /** Takes a bank's word that it pays after all, and says whether that is dealt with. */
   public boolean executeLate(LateExecution word) {
     StoredSlot slot = at(word.slot());
     if (!LedgerRule.mayCorrect(slot, word.attempt())) {
       return false;
     }
-    WholeClaim before = slot.whole();
-    if (slot.mayBeOf(word.bank()) && LedgerRule.executeLate(slot, word.bank())) {
-      if (before != null && before.isHeld()) {
-        openClaims.ended(
-            new Settlement(word.slot(), before.attempt(), Settlement.Ending.EXECUTED), before);
+    if (slot.mayBeOf(word.bank())) {
+      if (word.settled()) {
+        correct(slot, word.bank());
+      } else {
+        store.lateAcceptances().set(word.slot(), slot.state() != ClaimState.EXECUTED);
       }
-      store.departures().forget(word.slot());
-      store.returns().announcePaid(word.slot());
     }
     return true;
+  }
+
+  private void correct(StoredSlot slot, String bank) {
+    WholeClaim before = slot.whole();
+    store.lateAcceptances().set(slot.id(), false);
+    if (LedgerRule.executeLate(slot, bank)) {
+      if (before != null && before.isHeld()) {
+        openClaims.ended(
+            new Settlement(slot.id(), before.attempt(), Settlement.Ending.EXECUTED), before);
+      }
+      store.departures().forget(slot.id());
+      store.returns().announcePaid(slot.id());
+    }
   }
 
   /** Takes late executions again, and gives the generation in which more are awaited. */
@@ -162,15 +185,19 @@ public final class Spending {
     return store.latePayers().askOf(told.bank());
   }
 
-  /** Whether a slot reads as ended unpaid, and a rollback may have taken a late execution away. */
+  /**
+   * Whether a slot reads as ended unpaid, and its bank is at work on it, or a rollback may have
+   * taken a late execution away.
+   */
   boolean mayHaveBeenPaidLate(SlotId id) {
     return mayHaveBeenPaidLate(at(id));
   }
 
   private boolean mayHaveBeenPaidLate(StoredSlot slot) {
-    return slot.state().hasEndedUnpaid()
-        && store.latePayers().awaited().stream().anyMatch(slot::mayBeOf)
-        && slot.isBarred();
+    return slot.isReopened()
+        || (slot.state().hasEndedUnpaid()
+            && store.latePayers().awaited().stream().anyMatch(slot::mayBeOf)
+            && slot.isBarred());
   }
 
   /** Lets any gateway send a held attempt, and says whether that is now so. */

@@ -53,6 +53,7 @@ public final class ClaimStore {
   private final BankRegister banks;
   private final Departures departures;
   private final LatePayers latePayers;
+  private final LateAcceptances lateAcceptances;
   private final LinkedHashMap<Run, Page> cache = new LinkedHashMap<>(16, 0.75f, true);
   private final NavigableMap<Run, Page> changed = new TreeMap<>();
 
@@ -90,6 +91,7 @@ public final class ClaimStore {
     banks = new BankRegister(store);
     departures = new Departures(store);
     latePayers = new LatePayers(store, history);
+    lateAcceptances = new LateAcceptances(store);
   }
 
   public long appliedIndex() {
@@ -134,6 +136,10 @@ public final class ClaimStore {
 
   public LatePayers latePayers() {
     return latePayers;
+  }
+
+  public LateAcceptances lateAcceptances() {
+    return lateAcceptances;
   }
 
   public BankRegister banks() {
@@ -311,6 +317,7 @@ public final class ClaimStore {
     banks.writeTo(batch);
     departures.writeTo(batch);
     latePayers.writeTo(batch);
+    lateAcceptances.writeTo(batch);
     var position = new Encoder().u8(Wire.VERSION).number(appliedIndex);
     for (int lane = 0; lane < Genesis.MAX_LANES; lane++) {
       position.number(begunWindows[lane]).number(checkedRuns[lane]);

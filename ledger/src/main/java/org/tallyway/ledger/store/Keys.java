@@ -28,6 +28,8 @@ enum Keys {
   BANKS('l'),
   /** The shard map, once the ledger has grown. */
   MAP('m'),
+  /** See {@link LateAcceptances}. */
+  LATE_ACCEPTANCE('y'),
   /** See {@link LatePayers}. */
   LATE_PAYERS('n'),
   /** A note on a page that is unchecked or has held claims, so that no start reads every page. */

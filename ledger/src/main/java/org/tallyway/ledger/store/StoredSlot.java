@@ -100,6 +100,11 @@ public final class StoredSlot implements Slot {
     }
   }
 
+  /** Whether it has ended unpaid, and its bank has accepted one of its attempts after all. */
+  public boolean isReopened() {
+    return state().hasEndedUnpaid() && store.lateAcceptances().has(id);
+  }
+
   /** False if the slot is known to be another bank's. */
   public boolean mayBeOf(String bank) {
     WholeClaim claim = whole();

@@ -41,7 +41,10 @@ final class Disputes {
     return returns;
   }
 
-  /** The attempts that were settled after a rejection or a ruling, by {@link Records#nameOf}. */
+  /**
+   * The attempts that were settled or accepted after a rejection or a ruling, by {@link
+   * LateWord#name}.
+   */
   Backlog lateExecutions() {
     return lateExecutions;
   }
@@ -85,6 +88,11 @@ final class Disputes {
       } else if (accepts && wasCalledUnpaid(earlier, ruled)) {
         disputed.add(attempt.reference());
         isNews |= !isRepeat;
+        if (listed && !isRepeat && (!said.hasFault() || said.isTakenBack())) {
+          lateExecutions.add(new LateWord(attempt, false).name(), "");
+        }
+      } else if (earlier.isTakenBack() && !said.isTakenBack()) {
+        lateExecutions.remove(new LateWord(attempt, false).name());
       }
     }
     if (isNews) {
@@ -161,7 +169,7 @@ final class Disputes {
     boolean calledUnpaid =
         said.hasFault() || ruled.filter(ruling -> ruling != Ending.EXECUTED).isPresent();
     if (calledUnpaid && said.isSettled() && latest.hasSettlement() && !latest.hasRejection()) {
-      lateExecutions.add(Records.nameOf(attempt), "");
+      lateExecutions.add(new LateWord(attempt, true).name(), "");
     }
   }
 

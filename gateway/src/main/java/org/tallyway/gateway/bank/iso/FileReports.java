@@ -1,6 +1,7 @@
 package org.tallyway.gateway.bank.iso;
 
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
@@ -10,12 +11,16 @@ import java.util.stream.Stream;
 import org.tallyway.gateway.bank.Attempt;
 import org.tallyway.gateway.bank.iso.StatusReport.Word;
 
-/** The reports on one file, read together. Their order decides no outcome. */
+/**
+ * The reports on one file, read together. Their order can withhold a rejection, and decides no
+ * other outcome.
+ */
 final class FileReports {
   private final String messageId;
   private final List<Attempt> contents;
   private final Set<Attempt> members;
   private final List<StatusReport> reports;
+  private final List<StatusReport> distinct = new ArrayList<>();
   private final List<Path> damaged;
   private final boolean refusesUnnamed;
 
@@ -30,6 +35,11 @@ final class FileReports {
     this.contents = contents;
     members = new HashSet<>(contents);
     this.reports = reports;
+    for (StatusReport report : reports) {
+      if (distinct.stream().noneMatch(report::isCopyOf)) {
+        distinct.add(report);
+      }
+    }
     this.damaged = damaged;
     int refused =
         reports.stream().mapToInt(report -> report.refusals(contents.size())).max().orElse(0);
@@ -86,7 +96,31 @@ final class FileReports {
         words.add(Word.DROPPED);
       }
     }
+    if (isAcceptedAfterRejection(attempt, new TransferReports(words))) {
+      words.add(Word.TAKEN_BACK);
+    }
     return new TransferReports(words);
+  }
+
+  /**
+   * Reports can come out of order, or twice, so the order of filing counts only if no time tells.
+   */
+  private boolean isAcceptedAfterRejection(Attempt attempt, TransferReports all) {
+    if (!all.hasFault()) {
+      return false;
+    }
+    List<StatusReport> rejections =
+        distinct.stream().filter(report -> in(report, attempt).hasFault()).toList();
+    return distinct.stream()
+        .filter(report -> in(report, attempt).isAcceptance(all))
+        .anyMatch(
+            acceptance ->
+                rejections.stream().allMatch(rejection -> follows(acceptance, rejection)));
+  }
+
+  private boolean follows(StatusReport one, StatusReport other) {
+    return other.isOlderThan(one)
+        || (!one.isOlderThan(other) && distinct.indexOf(one) > distinct.indexOf(other));
   }
 
   /** What one report on this file says by itself. */

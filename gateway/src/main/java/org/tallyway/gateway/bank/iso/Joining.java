@@ -179,6 +179,10 @@ final class Joining {
       }
     } else if (isStale.test(part)) {
       stick(part, "is too old to be sent unasked. ");
+    } else if (!records.isForLedger(part.messageId()) && part.wasPutBack()) {
+      stick(
+          part,
+          "is not sent, since it was restored or copied, and release 0.2.0 may have sent it. ");
     } else {
       tools.stuck().remove(part.messageId());
       parts.add(part);

@@ -1,16 +1,14 @@
 package org.tallyway.gateway.bank.iso;
 
 import java.io.IOException;
-import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import org.tallyway.gateway.bank.Attempt;
 
 /**
- * Tells the ledger what the bank has paid after all. What it has heard is kept, to be told again to
- * a shard that resumes after a rollback. Calls block.
+ * Tells the ledger what the bank has paid or accepted after all. What it has heard is kept, to be
+ * told again to a shard that resumes after a rollback. Calls block.
  */
 final class LateExecutions {
   private final Backlog untold;
@@ -31,18 +29,14 @@ final class LateExecutions {
       // In the order in which they move, so that none slips past.
       var all = new LinkedHashSet<>(untold.names());
       all.addAll(told.names());
-      register.retell(shard.getKey(), shard.getValue(), attemptsIn(all));
+      register.retell(shard.getKey(), shard.getValue(), LateWord.named(all));
     }
-    List<Attempt> next = attemptsIn(untold.next().keySet());
+    List<LateWord> next = LateWord.named(untold.next().keySet());
     if (!next.isEmpty()) {
-      for (Attempt heard : register.executeLate(next)) {
-        told.add(Records.nameOf(heard), "");
-        untold.remove(Records.nameOf(heard));
+      for (LateWord heard : register.executeLate(next)) {
+        told.add(heard.name(), "");
+        untold.remove(heard.name());
       }
     }
-  }
-
-  private static List<Attempt> attemptsIn(Collection<String> names) {
-    return Records.attemptsIn(String.join("\n", names));
   }
 }

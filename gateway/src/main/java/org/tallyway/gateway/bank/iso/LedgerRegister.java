@@ -65,24 +65,21 @@ public record LedgerRegister(Loop loop, LedgerApi ledger, Genesis genesis, Strin
   }
 
   @Override
-  public Set<Attempt> executeLate(List<Attempt> attempts) {
-    Set<Attempt> heard = ConcurrentHashMap.newKeySet();
+  public Set<LateWord> executeLate(List<LateWord> words) {
+    Set<LateWord> heard = ConcurrentHashMap.newKeySet();
     await(
         done -> {
-          Runnable answered = Countdown.of(attempts.size() + 1, done);
-          for (Attempt attempt : attempts) {
+          Runnable answered = Countdown.of(words.size() + 1, done);
+          for (LateWord word : words) {
             Consumer<Boolean> told =
                 enough -> {
                   if (enough) {
-                    heard.add(attempt);
+                    heard.add(word);
                   }
                   answered.run();
                 };
-            slotOf(attempt)
-                .ifPresentOrElse(
-                    slot ->
-                        ledger.executeLate(new LateExecution(slot, attempt.number(), bank), told),
-                    () -> told.accept(true));
+            forLedger(word)
+                .ifPresentOrElse(late -> ledger.executeLate(late, told), () -> told.accept(true));
           }
           answered.run();
         });
@@ -104,15 +101,8 @@ public record LedgerRegister(Loop loop, LedgerApi ledger, Genesis genesis, Strin
   }
 
   @Override
-  public void retell(int shard, long generation, List<Attempt> attempts) {
-    List<LateExecution> words =
-        attempts.stream()
-            .flatMap(
-                attempt ->
-                    slotOf(attempt)
-                        .map(slot -> new LateExecution(slot, attempt.number(), bank))
-                        .stream())
-            .toList();
+  public void retell(int shard, long generation, List<LateWord> all) {
+    List<LateExecution> words = all.stream().flatMap(word -> forLedger(word).stream()).toList();
     await(
         done -> {
           // An old map could leave out a word of this shard's.
@@ -181,6 +171,11 @@ public record LedgerRegister(Loop loop, LedgerApi ledger, Genesis genesis, Strin
     var over = new CompletableFuture<Boolean>();
     loop.execute(() -> calls.accept(() -> over.complete(true)));
     over.completeOnTimeout(false, PATIENCE_SECONDS, TimeUnit.SECONDS).join();
+  }
+
+  private Optional<LateExecution> forLedger(LateWord word) {
+    return slotOf(word.attempt())
+        .map(slot -> new LateExecution(slot, word.attempt().number(), bank, word.settled()));
   }
 
   private Optional<SlotId> slotOf(Attempt attempt) {

@@ -90,7 +90,7 @@ final class OutcomeCheck {
         disputed.add(attempt.reference());
         // A rejection may be the older word, delivered again, so it returns nothing.
         if (said.outcome() == BankAnswer.EXECUTED) {
-          disputes.lateExecutions().add(Records.nameOf(attempt), "");
+          disputes.lateExecutions().add(new LateWord(attempt, true).name(), "");
         }
       }
     }

@@ -25,8 +25,11 @@ public interface Register {
    */
   Map<Attempt, String> name(Map<Attempt, String> expected, String file);
 
-  /** Says that the bank has paid these after all, and gives those that need no more telling. */
-  Set<Attempt> executeLate(List<Attempt> attempts);
+  /**
+   * Says that the bank has paid or accepted these after all, and gives those that need no more
+   * telling.
+   */
+  Set<LateWord> executeLate(List<LateWord> words);
 
   /**
    * Returns at once. Later gives, on any thread, each shard that has resumed and waits to hear of
@@ -37,9 +40,9 @@ public interface Register {
   /**
    * Tells a shard which of these are its own.
    *
-   * @param attempts all that the bank has paid after all, as listed since the shard asked
+   * @param words all that the bank has paid or accepted after all, as listed since the shard asked
    */
-  void retell(int shard, long generation, List<Attempt> attempts);
+  void retell(int shard, long generation, List<LateWord> words);
 
   /** Returns at once. Later gives, on any thread, each attempt's payment's outcome, in order. */
   void findOutcomes(List<Attempt> attempts, Consumer<List<PaymentOutcome>> found);

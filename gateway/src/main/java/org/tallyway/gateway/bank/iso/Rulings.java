@@ -208,7 +208,8 @@ final class Rulings {
     for (Trace trace : traces) {
       records.keepRuling(trace.attempt(), ruling.ending());
       // The person has had the bank's word since that report.
-      lateExecutions.remove(Records.nameOf(trace.attempt()));
+      lateExecutions.remove(new LateWord(trace.attempt(), true).name());
+      lateExecutions.remove(new LateWord(trace.attempt(), false).name());
     }
   }
 

@@ -13,6 +13,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
+import javax.xml.datatype.DatatypeConstants;
+import javax.xml.datatype.DatatypeFactory;
 import org.tallyway.gateway.bank.Attempt;
 import org.tallyway.gateway.bank.Fault;
 import org.tallyway.protocol.crypto.Hash;
@@ -38,6 +40,8 @@ final class StatusReport {
     ACCEPTED,
     /** Comes with that, if it is said of this very transfer. */
     ACCEPTED_BY_NAME,
+    /** Accepted after it was rejected for a fault. Only several reports together say this. */
+    TAKEN_BACK,
     /** Rejected by itself, for a fault. */
     REJECTED,
     /** The same, for one that the payee's bank can find after settlement. */
@@ -86,6 +90,7 @@ final class StatusReport {
   private final Reasons ofWhole = new Reasons(Fault::ofWhole);
   private Item item = new Item();
   private String messageId = "";
+  private String created = "";
   private String groupStatus = "";
   private String batchStatus = "";
   private boolean someItemIsDuplicate;
@@ -120,6 +125,19 @@ final class StatusReport {
 
   boolean isCopyOf(StatusReport other) {
     return digest.equals(other.digest);
+  }
+
+  /** Whether the bank's own times show that it made this one first. */
+  boolean isOlderThan(StatusReport other) {
+    DatatypeFactory times = DatatypeFactory.newDefaultInstance();
+    try {
+      return times
+              .newXMLGregorianCalendar(created)
+              .compare(times.newXMLGregorianCalendar(other.created))
+          == DatatypeConstants.LESSER;
+    } catch (IllegalArgumentException noTime) {
+      return false;
+    }
   }
 
   /** From now on takes a blocked account that could be either party's to be the payer's. */
@@ -337,6 +355,7 @@ final class StatusReport {
     (element.below(ITEM).isPresent() ? item.reasons : ofWhole).take(element.path(), element.text());
     StatusCounts counts = element.below(BATCH).isPresent() ? batchCounts : groupCounts;
     switch (element.path()) {
+      case "/Document/CstmrPmtStsRpt/GrpHdr/CreDtTm" -> created = text;
       case GROUP + "/OrgnlMsgId" -> messageId = text;
       case GROUP + "/GrpSts" -> groupStatus = text;
       case BATCH + "/PmtInfSts" -> batchStatus = text;

@@ -7,13 +7,14 @@ import java.util.Set;
 import org.tallyway.gateway.bank.BankAnswer;
 import org.tallyway.gateway.bank.iso.StatusReport.Word;
 
-/** All that a bank's reports say of one transfer. Their order does not matter. */
+/** All that a bank's reports say of one transfer. */
 record TransferReports(Set<Word> words) {
   private static final Set<Word> SETTLEMENTS = EnumSet.of(Word.SETTLED, Word.SETTLED_WITH_ALL);
   private static final Set<Word> FAULTS =
       EnumSet.of(Word.REJECTED, Word.SENT_BACK, Word.REJECTED_WITH_ALL);
   private static final Set<Word> ASIDES =
-      EnumSet.of(Word.ACCEPTED, Word.ACCEPTED_BY_NAME, Word.SINGLED_OUT, Word.DROPPED);
+      EnumSet.of(
+          Word.ACCEPTED, Word.ACCEPTED_BY_NAME, Word.TAKEN_BACK, Word.SINGLED_OUT, Word.DROPPED);
 
   TransferReports and(TransferReports more) {
     var all = EnumSet.noneOf(Word.class);
@@ -29,7 +30,11 @@ record TransferReports(Set<Word> words) {
     }
     boolean byName = words.contains(Word.REJECTED) || words.contains(Word.SENT_BACK);
     return Optional.of(BankAnswer.REJECTED)
-        .filter(_ -> byName || (hasFault() && !words.contains(Word.ACCEPTED)));
+        .filter(_ -> !isTakenBack() && (byName || (hasFault() && !words.contains(Word.ACCEPTED))));
+  }
+
+  boolean isTakenBack() {
+    return words.contains(Word.TAKEN_BACK);
   }
 
   /** Whether some report settles it or its file. */

@@ -1,7 +1,6 @@
 package org.tallyway.gateway.bank.iso;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.tallyway.gateway.bank.BankAnswer.DISPUTED;
 import static org.tallyway.gateway.bank.BankAnswer.EXECUTED;
 import static org.tallyway.gateway.bank.BankAnswer.REJECTED;
@@ -37,19 +36,57 @@ class LaterReportsTest {
     gateway = site.gateway(0);
   }
 
-  /** Expected to fail: the ledger cannot put an ended payment back in doubt. */
-  @Test
-  void aRejectionThatTheBankTakesBackIsNoLongerGiven() throws IOException {
+  @ParameterizedTest
+  @CsvSource({"'', 1 RJCT AC01, '', 1 ACSP", "RJCT FF01, '', ACSP, ''"})
+  void aRejectionThatTheBankTakesBackIsNoLongerGiven(
+      String whole, String named, String laterWhole, String laterNamed) throws IOException {
     String file = site.send(gateway, 1, 2);
-    site.report(gateway, file, "", "1 RJCT AC01");
+    site.report(gateway, file, whole, named);
     assertThat(ask(gateway, 1)).containsExactly(REJECTED);
 
+    site.report(gateway, file, laterWhole, laterNamed);
+    site.report(gateway, file, whole, named);
+    gateway.tellOfLateExecutions();
+
+    assertThat(ask(gateway, 1)).containsExactly(DISPUTED);
+    assertThat(site.register.acceptedLate).contains(attempt(1));
+    site.register.rollBack();
+    gateway.tellOfLateExecutions();
+    assertThat(site.register.acceptedLate).as("told again").contains(attempt(1));
+    assertThat(site.register.executedLate).isEmpty();
+  }
+
+  @Test
+  void aRejectionStandsAgainstAnAcceptanceThatTheBankMadeEarlier() throws IOException {
+    String file = site.send(gateway, 1, 2);
+    site.report(gateway, file, "", "1 RJCT AC01");
+
+    site.deliver(
+        "late.xml",
+        Iso20022.report(file, "", "TW3FA91C-0-1 ACSP").replace("T09:00:00Z", "T09:30:00+01:00"));
+
+    assertThat(ask(gateway, 1)).containsExactly(REJECTED);
+    gateway.tellOfLateExecutions();
+    assertThat(site.register.acceptedLate).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theLedgerIsNotToldOfAnAcceptanceThatANewRejectionOrARulingHasOvertaken(boolean ruled)
+      throws IOException {
+    String file = site.send(gateway, 1, 2);
+    site.report(gateway, file, "", "1 RJCT AC01");
     site.report(gateway, file, "", "1 ACSP");
 
-    var answers = ask(gateway, 1);
-    assertThatThrownBy(() -> assertThat(answers).doesNotContain(REJECTED))
-        .as("a known issue; once it is fixed, assert this directly")
-        .isInstanceOf(AssertionError.class);
+    if (ruled) {
+      assertThat(rule(gateway, attempt(1), Ending.REJECTED, false)).isEmpty();
+    } else {
+      site.report(gateway, file, "", "1 RJCT AC04");
+      assertThat(ask(gateway, 1)).containsExactly(REJECTED);
+    }
+
+    gateway.tellOfLateExecutions();
+    assertThat(site.register.acceptedLate).isEmpty();
   }
 
   @ParameterizedTest
@@ -93,6 +130,8 @@ class LaterReportsTest {
     site.report(gateway, file, "", "1 " + later);
 
     assertThat(gateway.openDisputes()).isEqualTo(notes);
+    gateway.tellOfLateExecutions();
+    assertThat(site.register.acceptedLate).hasSize(ruled == Ending.EXECUTED ? 0 : 1);
   }
 
   @ParameterizedTest

@@ -18,8 +18,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -34,6 +36,9 @@ import org.tallyway.spend.Settlement.Ending;
 /** A transfer leaves once at most, and never after it was called unsent. */
 @SuppressWarnings("NullAway.Init")
 class LeavingTest {
+  /** A test cannot set a file's time of change, so a part that is made then looks untouched. */
+  private static final Instant AFTER_ANY_COPY = Instant.now().plus(Duration.ofDays(1));
+
   private static final Attempt FORGOTTEN = new Attempt(attempt(1).reference(), 0);
 
   @TempDir Path home;
@@ -147,22 +152,43 @@ class LeavingTest {
     assertThat(ask(gateway, 1)).containsOnly(NOT_SEEN);
   }
 
-  /** Expected to fail: nothing yet knows that the file left. */
   @Test
   void aShareThatIsRestoredBeforeAnUpgradedGatewayHasRunSendsNothingAgain() throws IOException {
-    site.handOver(gateway, 1);
-    site.copyTo(home.resolve("backup"));
-    site.roundAfter(1, gateway);
-    assertThat(site.fetch()).hasSize(1);
-    ledger.forgetName(attempt(1));
+    assertThat(sentAgainFromAPartOfTheLastRelease(Instant.now().minusSeconds(60))).isEmpty();
+    assertThat(site.list("waiting")).hasSize(1);
+  }
 
-    site.restoreFrom(home.resolve("backup"));
-    site.roundAfter(20, site.gateway(10));
-
-    List<String> again = site.fetch();
+  /** Expected to fail: a snapshot also puts back the time at which a file was last changed. */
+  @Test
+  void norDoesOneThatIsPutBackToASnapshot() throws IOException {
+    List<String> again = sentAgainFromAPartOfTheLastRelease(AFTER_ANY_COPY);
     assertThatThrownBy(() -> assertThat(again).isEmpty())
         .as("a known issue; once it is fixed, assert this directly")
         .isInstanceOf(AssertionError.class);
+  }
+
+  @Test
+  void aPartThatTheLastReleaseLeftWaitingIsSent() throws IOException {
+    leaveWaitingAsTheLastReleaseDid(AFTER_ANY_COPY);
+    site.roundAfter(20, site.gateway(10));
+    assertThat(site.fetch()).hasSize(1);
+  }
+
+  private List<String> sentAgainFromAPartOfTheLastRelease(Instant made) throws IOException {
+    leaveWaitingAsTheLastReleaseDid(made);
+    site.copyTo(home.resolve("backup"));
+    // That release sends it, and tells the ledger nothing.
+    site.restoreFrom(home.resolve("backup"));
+    site.roundAfter(20, site.gateway(10));
+    return site.fetch();
+  }
+
+  private void leaveWaitingAsTheLastReleaseDid(Instant made) throws IOException {
+    site.now = made;
+    site.handOver(gateway, 1);
+    try (Stream<Path> files = Files.walk(site.directory)) {
+      Files.delete(files.filter(file -> file.endsWith("for-ledger")).findFirst().orElseThrow());
+    }
   }
 
   @Test

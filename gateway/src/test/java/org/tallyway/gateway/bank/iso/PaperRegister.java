@@ -14,6 +14,7 @@ import org.tallyway.protocol.decision.PaymentOutcome;
 /** A ledger that holds every attempt until it is told otherwise. */
 final class PaperRegister implements Register {
   final Set<Attempt> executedLate = new HashSet<>();
+  final Set<Attempt> acceptedLate = new HashSet<>();
   private final Map<Attempt, String> names = new HashMap<>();
   final Map<Attempt, PaymentOutcome> outcomes = new HashMap<>();
   boolean silent;
@@ -55,9 +56,9 @@ final class PaperRegister implements Register {
   }
 
   @Override
-  public Set<Attempt> executeLate(List<Attempt> attempts) {
-    executedLate.addAll(attempts);
-    return Set.copyOf(attempts);
+  public Set<LateWord> executeLate(List<LateWord> words) {
+    words.forEach(word -> (word.settled() ? executedLate : acceptedLate).add(word.attempt()));
+    return Set.copyOf(words);
   }
 
   @Override
@@ -75,6 +76,7 @@ final class PaperRegister implements Register {
   /** Forgets every late execution, and resumes. */
   void rollBack() {
     executedLate.clear();
+    acceptedLate.clear();
     awaitsRetelling = true;
   }
 
@@ -86,8 +88,8 @@ final class PaperRegister implements Register {
   }
 
   @Override
-  public void retell(int shard, long generation, List<Attempt> attempts) {
-    executedLate.addAll(attempts);
+  public void retell(int shard, long generation, List<LateWord> words) {
+    var _ = executeLate(words);
     awaitsRetelling = false;
   }
 }

@@ -195,6 +195,7 @@ final class BankAdapters {
                     outside(bank, loop),
                     url,
                     account::rail,
+                    account::railOfKey,
                     account::key,
                     account::isInvalid,
                     options));

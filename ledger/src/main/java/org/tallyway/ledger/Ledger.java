@@ -23,6 +23,7 @@ import org.tallyway.ledger.store.ClaimStore;
 import org.tallyway.ledger.store.LatePayers;
 import org.tallyway.ledger.store.Origin.Rank;
 import org.tallyway.ledgerapi.EarlyClient;
+import org.tallyway.ledgerapi.Enrolment;
 import org.tallyway.ledgerapi.LedgerApi;
 import org.tallyway.ledgerapi.LedgerMethods;
 import org.tallyway.ledgerapi.LedgerWire;
@@ -535,11 +536,9 @@ public final class Ledger implements AutoCloseable {
                     banks.stream()
                         .map(
                             bank ->
-                                state
-                                    .store()
-                                    .banks()
-                                    .answer(bank)
-                                    .with(setups.differingFrom(bank), setups.railsBeside(bank)))
+                                new Enrolment.Answer(
+                                    state.store().banks().recorded(bank.bank()),
+                                    setups.beside(bank)))
                         .toList());
     if (machine != null && machine.store().banks().has(entry)) {
       answer.run();

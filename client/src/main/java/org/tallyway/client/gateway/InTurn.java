@@ -4,6 +4,7 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.function.Function;
 import org.tallyway.runtime.http.HttpClient;
@@ -36,10 +37,12 @@ public final class InTurn {
   }
 
   /**
-   * Throws a {@link Problem} if a node refuses the request, or the last one's if none can answer.
+   * Throws a {@link Problem} if a node refuses the request, or with every node's reason if none can
+   * answer.
    */
   public JsonValue ask(Function<URI, Request> request, String ifSilent) {
     Problem last = Problem.unavailable(ifSilent);
+    var reasons = new LinkedHashSet<String>();
     var order = new ArrayList<>(nodes);
     Collections.rotate(order, -first);
     for (int turn = 0; turn < order.size(); turn++) {
@@ -59,6 +62,9 @@ public final class InTurn {
         if (response.status() < 500) {
           break;
         }
+        reasons.add(last.detail());
+        last =
+            new Problem(last.status(), last.reason(), String.join(" Another node says: ", reasons));
       }
     }
     throw last;

@@ -1,6 +1,7 @@
 package org.tallyway.client.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.net.URI;
 import java.time.Duration;
@@ -12,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.http.HttpClient;
 import org.tallyway.runtime.http.HttpResult;
+import org.tallyway.runtime.http.Problem;
 import org.tallyway.runtime.http.Request;
 import org.tallyway.runtime.http.Response;
 
@@ -20,6 +22,7 @@ class InTurnTest {
   private static final URI B = URI.create("http://127.0.0.1:2");
 
   private final List<String> unanswered = new ArrayList<>();
+  private boolean declines;
 
   @Test
   void aFrozenNodeCostsOneSecondOnceAndIsLeftNoRequest() {
@@ -38,6 +41,14 @@ class InTurnTest {
     assertThat(unanswered).containsExactly("/health PT1S", "/health PT1S");
   }
 
+  @Test
+  void noNodesReasonIsLost() {
+    declines = true;
+
+    assertThatThrownBy(() -> cancel(nodes((_, _) -> true)))
+        .hasMessageContainingAll(A.toString(), B.toString());
+  }
+
   private static void cancel(InTurn nodes) {
     nodes.ask(node -> Request.post(node, "/cancel", new byte[0], Duration.ofSeconds(30)), "none");
   }
@@ -48,7 +59,11 @@ class InTurnTest {
           @Override
           public void send(Request request, Consumer<HttpResult> done) {
             if (answers.test(request.server(), request.timeout())) {
-              done.accept(new HttpResult.Answered(Response.json(_ -> {})));
+              done.accept(
+                  new HttpResult.Answered(
+                      declines
+                          ? Problem.unavailable(request.server().toString()).response()
+                          : Response.json(_ -> {})));
             } else {
               unanswered.add(request.path() + " " + request.timeout());
               done.accept(new HttpResult.Unknown("timed out"));

@@ -24,6 +24,11 @@ public interface Bank {
    */
   String rail();
 
+  /** Another name that a gateway may have had for the same records. */
+  default Optional<String> railAlias() {
+    return Optional.empty();
+  }
+
   /**
    * What every gateway of this bank must have alike, or nothing. Where two differ, neither pays.
    */

@@ -69,6 +69,7 @@ public final class BankDesk {
   private final Bank bank;
   private String railName = "";
   private long rail;
+  private List<Long> acceptedRails = List.of();
   private String setupText = "";
   private long setup = Enrolment.ANY_SETUP;
   private final BankHealth bankHealth;
@@ -109,6 +110,11 @@ public final class BankDesk {
       setup = text.isEmpty() ? Enrolment.ANY_SETUP : Sha256.of(text.getBytes(UTF_8)).w0();
     }
     return setup;
+  }
+
+  /** Takes the rails whose marks the ledger has given to no other of this bank's. */
+  public void heedRails(List<Long> accepted) {
+    acceptedRails = accepted;
   }
 
   /** See {@link Bank#heedAgreement}. */
@@ -180,9 +186,16 @@ public final class BankDesk {
     return bank.resends().filter(resends -> isOwn(attempt) && resends.areOpenFor(attempt));
   }
 
-  /** How long a request for one of this rail's attempts may still reach the bank under its key. */
-  public Duration untilLastArrival(Attempt attempt) {
-    return bank.resends().map(resends -> resends.untilLastArrival(attempt)).orElse(Duration.ZERO);
+  /** Zero at a bank without keys. */
+  public Duration keyLife() {
+    return bank.resends().map(Resends::keyLife).orElse(Duration.ZERO);
+  }
+
+  /** See {@link Resends#untilLastArrival}. */
+  public Duration untilLastArrival(Attempt attempt, Duration keyLife) {
+    return bank.resends()
+        .map(resends -> resends.untilLastArrival(attempt, keyLife))
+        .orElse(Duration.ZERO);
   }
 
   public boolean hasKeys() {
@@ -195,7 +208,13 @@ public final class BankDesk {
 
   /** Whether an attempt was made for the rail that this desk uses, by any gateway. */
   public boolean isOwn(Attempt attempt) {
-    return new AttemptNumber(attempt.number()).isFor(rail(), attempt.reference());
+    var number = new AttemptNumber(attempt.number());
+    return number.isFor(rail(), attempt.reference())
+        || bank.railAlias()
+            .map(AttemptNumber::railOf)
+            .filter(
+                alias -> acceptedRails.contains(alias) && number.isFor(alias, attempt.reference()))
+            .isPresent();
   }
 
   /**

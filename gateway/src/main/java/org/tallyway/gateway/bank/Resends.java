@@ -14,8 +14,15 @@ public interface Resends {
   /** Whether some gateway may still send this attempt again. */
   boolean areOpenFor(Attempt attempt);
 
-  /** How long a request that some gateway sent, or may yet send, can still be acted on. */
-  Duration untilLastArrival(Attempt attempt);
+  /** For how long this gateway takes the bank to keep a key. */
+  Duration keyLife();
+
+  /**
+   * How long a request that some gateway sent, or may yet send, can still be acted on.
+   *
+   * @param keyLife the longest by which any gateway may have sent it
+   */
+  Duration untilLastArrival(Attempt attempt, Duration keyLife);
 
   /**
    * Whether the bank has been left in peace for long enough about an attempt that it could not

@@ -15,12 +15,14 @@ import org.tallyway.client.gateway.ReturnPage;
 import org.tallyway.gateway.bank.Attempt;
 import org.tallyway.gateway.bank.BankAnswer;
 import org.tallyway.gateway.bank.RulingOn;
+import org.tallyway.gateway.pay.Enrolments;
 import org.tallyway.gateway.pay.ServedBank;
 import org.tallyway.gateway.pay.Settler;
 import org.tallyway.gateway.pay.WitnessWait;
 import org.tallyway.gateway.pay.World;
 import org.tallyway.ledgerapi.Departure;
 import org.tallyway.ledgerapi.DoubtQuery;
+import org.tallyway.ledgerapi.Enrolment;
 import org.tallyway.ledgerapi.HandOvers;
 import org.tallyway.ledgerapi.HeldAttempt;
 import org.tallyway.ledgerapi.LedgerApi;
@@ -179,11 +181,15 @@ public final class Inquiries {
                 }
               } else if (reply.orElse(null) instanceof SlotState.Held(OpenClaim held)
                   && (onTheSlot || held.attempt() == ruling.attempt())) {
-                Duration wait = untilLastArrival(held);
-                RulingRule.beforeAsking(ruling.ending(), held, reachOf(held), wait)
-                    .ifPresentOrElse(
-                        obstacle -> inWords(obstacle, held, wait).ifPresentOrElse(declined, answer),
-                        () -> apply(ruling, overruleBank, held, done, declined));
+                untilLastArrival(
+                    held,
+                    declined,
+                    wait ->
+                        RulingRule.beforeAsking(ruling.ending(), held, reachOf(held), wait)
+                            .ifPresentOrElse(
+                                obstacle ->
+                                    inWords(obstacle, held, wait).ifPresentOrElse(declined, answer),
+                                () -> apply(ruling, overruleBank, held, done, declined)));
               } else {
                 answer.run();
               }
@@ -224,9 +230,34 @@ public final class Inquiries {
         : RulingRule.Reach.OTHER_RAIL;
   }
 
-  private Duration untilLastArrival(OpenClaim held) {
+  /** Another gateway, or this one before, may have resent it by a longer life of its key. */
+  private void untilLastArrival(
+      OpenClaim held, Consumer<String> declined, Consumer<Duration> done) {
     ServedBank bank = world.bankFor(held.bank(), held.slot());
-    return bank == null ? Duration.ZERO : bank.desk().untilLastArrival(attemptOf(held));
+    if (bank == null || !bank.desk().hasKeys()) {
+      done.accept(Duration.ZERO);
+      return;
+    }
+    askShard(
+        bank,
+        held,
+        declined,
+        answer -> {
+          Duration longest = Duration.ofSeconds(answer.recorded().longestKeyLifeSeconds());
+          done.accept(bank.desk().untilLastArrival(attemptOf(held), longest));
+        });
+  }
+
+  private void askShard(
+      ServedBank bank, OpenClaim held, Consumer<String> declined, Consumer<Enrolment.Answer> done) {
+    world
+        .enrolments()
+        .ask(
+            bank,
+            world.ledger().shardOf(held.slot()),
+            answer ->
+                answer.ifPresentOrElse(
+                    done, () -> declined.accept("This gateway cannot reach the ledger's quorum.")));
   }
 
   /** Empty for an obstacle that may pass in a moment, so that a list of rulings goes on. */
@@ -304,18 +335,34 @@ public final class Inquiries {
         .unseenFileBanks(
             world.ledger().shardOf(ruling.slot()),
             unseen -> {
-              if (overruleBank || unseen.filter(List::isEmpty).isPresent()) {
-                admit(List.copyOf(world.banks().values()), ruling, overruleBank, record, declined);
-              } else if (unseen.isEmpty()) {
+              if (unseen.isEmpty()) {
                 declined.accept(
                     "This gateway cannot learn from the ledger which banks take files.");
-              } else {
-                declined.accept(
-                    "That transfer may be in a file for "
-                        + unseen.get().getFirst()
-                        + ", whose directory this gateway does not have. Give one gateway every bank that takes files. If no gateway has that directory any more, overrule the bank.");
+                return;
               }
+              unseen.get().stream()
+                  .filter(each -> each.served() || !overruleBank)
+                  .findFirst()
+                  .map(Inquiries::inWords)
+                  .ifPresentOrElse(
+                      declined,
+                      () ->
+                          admit(
+                              List.copyOf(world.banks().values()),
+                              ruling,
+                              overruleBank,
+                              record,
+                              declined));
             });
+  }
+
+  private static String inWords(Enrolments.Unseen unseen) {
+    return "That transfer may be in a file for "
+        + unseen.bank()
+        + ", whose directory this gateway does not have. "
+        + (unseen.served()
+            ? "Only a gateway that has every bank that takes files can take this ruling."
+            : "Give one gateway every bank that takes files. If no gateway has that directory any more, overrule the bank.");
   }
 
   /** Goes on only if none of these banks' rails objects. */
@@ -348,23 +395,21 @@ public final class Inquiries {
     ServedBank bank = requireNonNull(world.bankFor(held.bank(), held.slot()));
     var number = new AttemptNumber(held.attempt());
     String reference = attemptOf(held).reference();
-    world
-        .enrolments()
-        .otherRails(
-            bank,
-            world.ledger().shardOf(held.slot()),
-            rails -> {
-              if (rails.isEmpty()) {
-                declined.accept("This gateway cannot reach the ledger's quorum.");
-              } else if (rails.get().stream().noneMatch(rail -> number.isFor(rail, reference))) {
-                record.run();
-              } else {
-                declined.accept(
-                    "Only a gateway that has "
-                        + held.bank()
-                        + "'s old settings takes this ruling, and only once that transfer can no longer leave or arrive.");
-              }
-            });
+    askShard(
+        bank,
+        held,
+        declined,
+        answer -> {
+          if (answer.running().otherRails().stream()
+              .noneMatch(rail -> number.isFor(rail, reference))) {
+            record.run();
+          } else {
+            declined.accept(
+                "Only a gateway that has "
+                    + held.bank()
+                    + "'s old settings takes this ruling, and only once that transfer can no longer leave or arrive.");
+          }
+        });
   }
 
   /** Only a gateway with the bank's directory can keep a ruling for later reports to contradict. */

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -31,14 +32,24 @@ public final class Enrolments {
   private record Said(
       long rail,
       long setup,
-      boolean mayUseRail,
       List<String> waitingForSeal,
       List<String> differing,
-      List<Long> otherRails) {}
+      Enrolment.Answer whole) {
+    boolean mayUseRail() {
+      return whole.recorded().rails().contains(rail);
+    }
+  }
+
+  /**
+   * A bank that takes files through a directory that this gateway does not have.
+   *
+   * @param served whether a running gateway has it
+   */
+  public record Unseen(String bank, boolean served) {}
 
   private static final class Shard {
     final Map<String, Said> banks = new HashMap<>();
-    Optional<List<String>> fileBanks = Optional.empty();
+    Optional<Enrolment.Answer> last = Optional.empty();
     final List<Consumer<Boolean>> waiting = new ArrayList<>();
   }
 
@@ -90,27 +101,26 @@ public final class Enrolments {
   }
 
   /** Asks a shard which banks take files through a directory that this gateway does not have. */
-  public void unseenFileBanks(int shard, Consumer<Optional<List<String>>> done) {
+  public void unseenFileBanks(int shard, Consumer<Optional<List<Unseen>>> done) {
     renew(
         shard,
-        answered ->
-            done.accept(
-                shards
-                    .get(shard)
-                    .fileBanks
-                    .filter(_ -> answered)
-                    .map(all -> all.stream().filter(name -> !servesByFiles(name)).toList())));
+        answered -> done.accept(shards.get(shard).last.filter(_ -> answered).map(this::unseen)));
   }
 
-  /** Asks a shard by which other rails running gateways serve a bank. */
-  public void otherRails(ServedBank bank, int shard, Consumer<Optional<List<Long>>> done) {
+  private List<Unseen> unseen(Enrolment.Answer answer) {
+    return answer.recorded().fileBanks().stream()
+        .filter(name -> !servesByFiles(name))
+        .map(name -> new Unseen(name, answer.running().fileBanks().contains(name)))
+        .toList();
+  }
+
+  /** Asks a shard what it knows of a bank now. */
+  public void ask(ServedBank bank, int shard, Consumer<Optional<Enrolment.Answer>> done) {
     renew(
         shard,
         answered ->
             done.accept(
-                Optional.ofNullable(said(bank, shard))
-                    .filter(_ -> answered)
-                    .map(Said::otherRails)));
+                Optional.ofNullable(said(bank, shard)).filter(_ -> answered).map(Said::whole)));
   }
 
   private boolean servesByFiles(String name) {
@@ -131,7 +141,11 @@ public final class Enrolments {
             .map(
                 bank ->
                     new Enrolment(
-                        bank.name(), bank.desk().rail(), bank.waitForSeal(), bank.desk().setup()))
+                        bank.name(),
+                        bank.desk().rail(),
+                        bank.waitForSeal(),
+                        bank.desk().setup(),
+                        bank.desk().keyLife().toSeconds()))
             .toList();
     ledger.enrol(
         number,
@@ -156,18 +170,20 @@ public final class Enrolments {
     Set<String> listed = Set.copyOf(gateways.get());
     for (int i = 0; i < own.size(); i++) {
       Enrolment.Answer answer = answers.get(i);
-      shard.fileBanks = Optional.of(answer.fileBanks());
+      shard.last = Optional.of(answer);
       shard.banks.put(
           own.get(i).bank(),
           new Said(
               own.get(i).rail(),
               own.get(i).setup(),
-              answer.mayUseRail(),
-              answer.waitingForSeal().stream().filter(listed::contains).toList(),
-              answer.differing().stream().filter(listed::contains).toList(),
-              answer.otherRails()));
+              answer.recorded().waitingForSeal().stream().filter(listed::contains).toList(),
+              answer.running().differing().stream().filter(listed::contains).toList(),
+              answer));
     }
-    banks.values().forEach(bank -> bank.desk().heedAgreement(isAgreedOn(bank)));
+    for (ServedBank bank : banks.values()) {
+      bank.desk().heedAgreement(isAgreedOn(bank));
+      bank.desk().heedRails(acceptedRails(bank));
+    }
     concerns =
         banks.values().stream()
             .flatMap(
@@ -177,6 +193,16 @@ public final class Enrolments {
             .flatMap(Optional::stream)
             .distinct()
             .toList();
+  }
+
+  /** The bank's rails whose marks are theirs at every shard that has answered. */
+  private List<Long> acceptedRails(ServedBank bank) {
+    return IntStream.range(0, ledger.shards())
+        .mapToObj(shard -> said(bank, shard))
+        .filter(Objects::nonNull)
+        .map(said -> said.whole().recorded().rails())
+        .reduce((some, others) -> some.stream().filter(others::contains).toList())
+        .orElse(List.of());
   }
 
   private boolean isAgreedOn(ServedBank bank) {

@@ -72,6 +72,7 @@ class DoubtsTest {
   private String servedRail = RAIL;
   private boolean fences;
   private boolean overruleBank;
+  private List<String> servedFileBanks = List.of();
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
@@ -205,6 +206,19 @@ class DoubtsTest {
   }
 
   @Test
+  void aForgottenAttemptIsNotOverruledWhileAnotherGatewayHasAFileBanksDirectory() {
+    held.add(new OpenClaim(new SlotId(0, 1), "", 0, 0, OpenClaim.Attention.OVERDUE));
+    fileBanks = List.of("east");
+    servedFileBanks = fileBanks;
+    overruleBank = true;
+
+    rule(serving(BankAnswer.NOT_SEEN, "west"), Settlement.Ending.RELEASED);
+
+    assertThat(settled).isEmpty();
+    assertThat(declined).singleElement().asString().contains("east").doesNotContain("overrule");
+  }
+
+  @Test
   void aSlotIsNotRuledRejectedWhileTheBankHasTheAttemptThatItHolds() {
     hold(RAIL, 1);
     var ruling = new Settlement(held.getFirst().slot(), 0, Settlement.Ending.REJECTED);
@@ -322,7 +336,13 @@ class DoubtsTest {
                         Collections.nCopies(
                             ((List<?>) given[1]).size(),
                             new Enrolment.Answer(
-                                true, List.of(), List.of(), fileBanks, otherRails)));
+                                new Enrolment.Recorded(
+                                    ((List<Enrolment>) given[1])
+                                        .stream().map(Enrolment::rail).toList(),
+                                    List.of(),
+                                    fileBanks,
+                                    0),
+                                new Enrolment.Running(List.of(), otherRails, servedFileBanks))));
                 case "pending" -> notedPending.addAll((List<?>) given[1]);
                 case "settle" -> settled.addAll(((Settlements) given[1]).all());
                 default -> throw new AssertionError(method);

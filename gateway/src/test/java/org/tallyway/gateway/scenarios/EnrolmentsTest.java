@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.tallyway.gateway.pay.Enrolments;
 import org.tallyway.gateway.pay.ServedBank;
 import org.tallyway.ledgerapi.Enrolment;
 import org.tallyway.protocol.decision.Kind;
@@ -52,10 +53,10 @@ class EnrolmentsTest {
         () -> side.ledgerAs("other", Role.GATEWAY).enrol(0, List.of(east), _ -> {}));
     side.runFor(Duration.ofSeconds(1));
 
-    CompletableFuture<Optional<List<String>>> unseen =
+    CompletableFuture<Optional<List<Enrolments.Unseen>>> unseen =
         side.on(0, (core, done) -> core.world().enrolments().unseenFileBanks(0, done));
 
-    assertThat(side.clock.await(unseen)).contains(List.of("east"));
+    assertThat(side.clock.await(unseen)).contains(List.of(new Enrolments.Unseen("east", true)));
   }
 
   @Test
@@ -114,7 +115,8 @@ class EnrolmentsTest {
             "bank-0",
             Objects.requireNonNull(side.gateway(0).world().banks().get("bank-0")).desk().rail(),
             false,
-            7);
+            7,
+            0);
     Receipt receipt = side.issue(Kind.PAY, "bank-0");
     side.listedGateways.add("other");
     side.outside.execute(

@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -66,6 +67,11 @@ final class KeyedSide {
 
   String rail = "keys";
 
+  Optional<String> railAlias = Optional.empty();
+
+  /** For the gateways that start from now on. */
+  Duration keyLife;
+
   private final Books books = new Books(new MemoryAppendFile(), new MemoryKeyValue(), side.outside);
   private final SimulatedHttp http = new SimulatedHttp(side.network);
   final BankNews news =
@@ -88,9 +94,10 @@ final class KeyedSide {
         new Standing(BANK, news, () -> perSecond, this::boardUtcMillis, side.clock.nanoTime());
     new BankRoutes(List.of(BANK), books, new MemoryAppendFile(), side.outside)
         .addTo(http.listen("bank", side.outside));
-    var terms = new Provider.Terms("keys", EnumSet.allOf(Kind.class), keyLife);
+    this.keyLife = keyLife;
     side.line(BANK).substitute =
         loop -> {
+          var terms = new Provider.Terms("keys", EnumSet.allOf(Kind.class), this.keyLife);
           var bank =
               new KeyedBank(
                   loop,
@@ -142,6 +149,11 @@ final class KeyedSide {
       @Override
       public Terms terms() {
         return new Terms(rail, real.terms().kinds(), real.terms().keyLife());
+      }
+
+      @Override
+      public Optional<String> railAlias() {
+        return railAlias;
       }
 
       @Override

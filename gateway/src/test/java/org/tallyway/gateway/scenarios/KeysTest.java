@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -196,6 +197,33 @@ class KeysTest {
     setClocksAhead(DAY.dividedBy(10).plusMinutes(92));
     assertThat(rule(ruled))
         .isEqualTo(ruled == Settlement.Ending.RELEASED ? "UNCLAIMED" : "BANK_REJECTED");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 1", "1, 3", "3, 1", "3, 3"})
+  void aRulingWaitsByTheLongestKeyLifeThatAnyGatewayHad(int hours, int changed) {
+    var _ = lostOnTheWay();
+    keyed.keyLife = Duration.ofHours(hours);
+    IntStream.range(PaymentSide.GATEWAYS - changed, PaymentSide.GATEWAYS)
+        .forEach(keyed.side::startGateway);
+    keyed.side.runFor(Duration.ofSeconds(15));
+
+    setClocksAhead(DAY.dividedBy(10).plusMinutes(89));
+    assertThat(rule(Settlement.Ending.RELEASED)).contains("may still reach bank-0");
+    setClocksAhead(DAY.dividedBy(10).plusMinutes(92));
+    assertThat(rule(Settlement.Ending.RELEASED)).isEqualTo("UNCLAIMED");
+  }
+
+  @Test
+  void whatIsInDoubtIsSentAgainOnceItsRailIsKnownByAnotherName() {
+    Receipt receipt = lostOnTheWay();
+    keyed.railAlias = Optional.of(keyed.rail);
+    keyed.rail = "its account";
+    keyed.side.runFor(Duration.ofSeconds(3));
+    payAll(List.of(receipt), 10);
+
+    assertThat(keyed.executions()).isOne();
+    assertThat(outcome(receipt)).isEqualTo(PaymentOutcome.PAID);
   }
 
   private String rule(Settlement.Ending ruled) {

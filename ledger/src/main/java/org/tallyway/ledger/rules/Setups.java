@@ -5,7 +5,9 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.tallyway.ledgerapi.Enrolment;
+import org.tallyway.spend.AttemptNumber;
 
 /**
  * How each running gateway has its banks set up. No claim's safety rests on this, so it is neither
@@ -28,18 +30,27 @@ public final class Setups {
     gateways.put(gateway, new Heard(banks, byBank, now));
   }
 
-  /** The other rails by which running gateways serve this bank. */
-  public List<Long> railsBeside(Enrolment own) {
-    return gateways.values().stream()
-        .flatMap(heard -> heard.banks().stream())
+  public Enrolment.Running beside(Enrolment own) {
+    long files = AttemptNumber.railOf(Enrolment.FILE_RAIL);
+    return new Enrolment.Running(
+        differingFrom(own),
+        railsBeside(own),
+        all().filter(bank -> bank.rail() == files).map(Enrolment::bank).distinct().toList());
+  }
+
+  private Stream<Enrolment> all() {
+    return gateways.values().stream().flatMap(heard -> heard.banks().stream());
+  }
+
+  private List<Long> railsBeside(Enrolment own) {
+    return all()
         .filter(other -> other.bank().equals(own.bank()) && other.rail() != own.rail())
         .map(Enrolment::rail)
         .distinct()
         .toList();
   }
 
-  /** The gateways that have this bank set up otherwise. */
-  public List<String> differingFrom(Enrolment own) {
+  private List<String> differingFrom(Enrolment own) {
     if (own.setup() == Enrolment.ANY_SETUP) {
       return List.of();
     }

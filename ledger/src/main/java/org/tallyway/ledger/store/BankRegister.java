@@ -19,9 +19,9 @@ import org.tallyway.runtime.store.KeyValue;
 import org.tallyway.spend.AttemptNumber;
 
 /**
- * The rails by which each bank has been served, and the gateways that have it wait for the seal. An
- * attempt's number has room for only a short mark of its rail, so each mark belongs for ever to the
- * first rail that enrols with it.
+ * The rails by which each bank has been served, the longest life of its keys, and the gateways that
+ * have it wait for the seal. An attempt's number has room for only a short mark of its rail, so
+ * each mark belongs for ever to the first rail that enrols with it.
  */
 public final class BankRegister {
   private static final long FILE_RAIL = AttemptNumber.railOf(Enrolment.FILE_RAIL);
@@ -38,7 +38,15 @@ public final class BankRegister {
     }
   }
 
-  private record Bank(List<Long> rails, SortedSet<String> waitingForSeal) {
+  private record Bank(List<Long> rails, SortedSet<String> waitingForSeal, long keyLifeSeconds) {
+    static Bank unknown() {
+      return new Bank(new ArrayList<>(), new TreeSet<>(), 0);
+    }
+
+    Bank withKeyLife(long seconds) {
+      return new Bank(rails, waitingForSeal, Math.max(keyLifeSeconds, seconds));
+    }
+
     Optional<Long> ownerOfMark(long rail) {
       return rails.stream().filter(own -> AttemptNumber.shareAMark(own, rail)).findFirst();
     }
@@ -62,6 +70,7 @@ public final class BankRegister {
               Bank bank = banks.get(said.bank());
               return bank != null
                   && bank.ownerOfMark(said.rail()).isPresent()
+                  && bank.keyLifeSeconds() >= said.keyLifeSeconds()
                   && bank.waitingForSeal().contains(entry.gateway()) == said.waitsForSeal();
             });
   }
@@ -70,7 +79,8 @@ public final class BankRegister {
     changed = true;
     for (Enrolment said : entry.banks()) {
       Bank bank =
-          banks.computeIfAbsent(said.bank(), _ -> new Bank(new ArrayList<>(), new TreeSet<>()));
+          banks.getOrDefault(said.bank(), Bank.unknown()).withKeyLife(said.keyLifeSeconds());
+      banks.put(said.bank(), bank);
       if (bank.ownerOfMark(said.rail()).isEmpty()) {
         bank.rails().add(said.rail());
       }
@@ -82,18 +92,17 @@ public final class BankRegister {
     }
   }
 
-  /** For an enrolment that is recorded. */
-  public Enrolment.Answer answer(Enrolment said) {
-    Bank bank = Objects.requireNonNull(banks.get(said.bank()));
-    return new Enrolment.Answer(
-        bank.rails().contains(said.rail()),
+  /** For a bank whose enrolment is recorded. */
+  public Enrolment.Recorded recorded(String name) {
+    Bank bank = Objects.requireNonNull(banks.get(name));
+    return new Enrolment.Recorded(
+        List.copyOf(bank.rails()),
         List.copyOf(bank.waitingForSeal()),
-        List.of(),
         banks.entrySet().stream()
             .filter(each -> each.getValue().rails().contains(FILE_RAIL))
             .map(Map.Entry::getKey)
             .toList(),
-        List.of());
+        bank.keyLifeSeconds());
   }
 
   void writeTo(Batch batch) {
@@ -105,7 +114,8 @@ public final class BankRegister {
                   (to, bank) ->
                       to.text(bank.getKey())
                           .list(bank.getValue().rails(), Encoder::i64)
-                          .list(List.copyOf(bank.getValue().waitingForSeal()), Encoder::text));
+                          .list(List.copyOf(bank.getValue().waitingForSeal()), Encoder::text)
+                          .number(bank.getValue().keyLifeSeconds()));
       batch.put(Keys.BANKS.first(), all.toBytes());
       changed = false;
     }
@@ -117,7 +127,8 @@ public final class BankRegister {
         name,
         new Bank(
             new ArrayList<>(in.list(Integer.MAX_VALUE, Decoder::i64)),
-            new TreeSet<>(in.list(Integer.MAX_VALUE, from -> from.text(from.remaining())))));
+            new TreeSet<>(in.list(Integer.MAX_VALUE, from -> from.text(from.remaining()))),
+            in.number()));
     return name;
   }
 }

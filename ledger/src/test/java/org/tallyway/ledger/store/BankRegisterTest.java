@@ -20,7 +20,27 @@ class BankRegisterTest {
     BankRegister banks = new ClaimStore(files, () -> 0).banks();
     banks.record(new BankRegister.Entry("other", List.of(twin)));
 
-    assertThat(banks.answer(first).mayUseRail()).isTrue();
-    assertThat(banks.answer(twin)).isEqualTo(new Enrolment.Answer(false, List.of("one")));
+    assertThat(banks.recorded("bank"))
+        .isEqualTo(new Enrolment.Recorded(List.of(first.rail()), List.of("one"), List.of(), 0));
+  }
+
+  @Test
+  void theLongestKeyLifeStaysAcrossARestart() {
+    var files = new MemoryKeyValue();
+    var store = new ClaimStore(files, () -> 0);
+    store.banks().record(withKeyLife(3600));
+    assertThat(store.banks().has(withKeyLife(86_400))).isFalse();
+    store.banks().record(withKeyLife(86_400));
+    store.writeBack();
+
+    BankRegister banks = new ClaimStore(files, () -> 0).banks();
+    banks.record(withKeyLife(3600));
+
+    assertThat(banks.recorded("bank").longestKeyLifeSeconds()).isEqualTo(86_400);
+  }
+
+  private static BankRegister.Entry withKeyLife(long seconds) {
+    return new BankRegister.Entry(
+        "one", List.of(new Enrolment("bank", 7, false, Enrolment.ANY_SETUP, seconds)));
   }
 }

@@ -10,6 +10,7 @@ import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.client.payout.Priority;
 import org.tallyway.gateway.bank.Attempt;
@@ -113,6 +114,11 @@ public final class KeyedBank implements Bank, Resends {
   }
 
   @Override
+  public Optional<String> railAlias() {
+    return provider.railAlias();
+  }
+
+  @Override
   public boolean carries(Kind kind) {
     return provider.terms().kinds().contains(kind);
   }
@@ -176,10 +182,16 @@ public final class KeyedBank implements Bank, Resends {
   }
 
   @Override
-  public Duration untilLastArrival(Attempt attempt) {
+  public Duration keyLife() {
+    return provider.terms().keyLife();
+  }
+
+  @Override
+  public Duration untilLastArrival(Attempt attempt, Duration keyLife) {
     return standing.boardUtcMillis.get().isEmpty()
         ? WAIT_FOR_BOARD
-        : keys.untilLastArrival(attempt.number(), Math.min(boardUtcMillis(), loop.utcMillis()));
+        : new KeyRule(Deadlines.STANDARD, keyLife)
+            .untilLastArrival(attempt.number(), Math.min(boardUtcMillis(), loop.utcMillis()));
   }
 
   /** No transfer leaves while it is not known, and once it is, it stays so. */
@@ -293,8 +305,9 @@ public final class KeyedBank implements Bank, Resends {
 
   /** The rail can change while a transfer waits, and the new one would not know its key. */
   private boolean isOfRail(Attempt attempt) {
-    return new AttemptNumber(attempt.number())
-        .isFor(AttemptNumber.railOf(rail()), attempt.reference());
+    var number = new AttemptNumber(attempt.number());
+    Predicate<String> isFor = rail -> number.isFor(AttemptNumber.railOf(rail), attempt.reference());
+    return isFor.test(rail()) || railAlias().filter(isFor).isPresent();
   }
 
   private void request(

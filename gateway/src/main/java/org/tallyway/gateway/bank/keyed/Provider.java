@@ -45,6 +45,11 @@ public interface Provider {
 
   Terms terms();
 
+  /** See {@link org.tallyway.gateway.bank.Bank#railAlias}. */
+  default Optional<String> railAlias() {
+    return Optional.empty();
+  }
+
   /** See {@link Bank#obstacleTo}. */
   default Optional<String> obstacleTo(Decision decision) {
     return Optional.empty();

@@ -26,7 +26,12 @@ public final class StripeAccount {
   private static final Duration REVIEW = Duration.ofMillis(250);
   private static final Duration PAUSE_AFTER_FAILURE = Duration.ofSeconds(1);
 
-  private record Known(String key, String rail, boolean invalid) {}
+  private static final Duration UNTIL_ASKED_AGAIN = Duration.ofMinutes(1);
+
+  /**
+   * @param hearsay whether the answer named no account, and so may have been a front's
+   */
+  private record Known(String key, String rail, boolean invalid, boolean hearsay, long at) {}
 
   private final HttpClient http;
   private final URI url;
@@ -54,6 +59,11 @@ public final class StripeAccount {
     return now == null ? "" : now.rail();
   }
 
+  /** The rail of a gateway that had the same key, and was not told its account. */
+  public Optional<String> railOfKey() {
+    return Optional.ofNullable(known).map(now -> name + " " + standInFor(now.key()));
+  }
+
   public String key() {
     Known now = known;
     return now == null ? newestKey.get() : now.key();
@@ -71,7 +81,7 @@ public final class StripeAccount {
   private void review() {
     String key = newestKey.get();
     Known now = known;
-    if (now != null && now.key().equals(key) && !now.invalid()) {
+    if (now != null && now.key().equals(key) && stands(now)) {
       http.loop().schedule(REVIEW, this::review);
       return;
     }
@@ -85,12 +95,19 @@ public final class StripeAccount {
                     name
                         + " "
                         + accountIn(response).map(id -> id + modeOf(key)).orElse(standInFor(key)),
-                    response.status() == 401);
-          } else {
+                    response.status() == 401,
+                    accountIn(response).isEmpty(),
+                    http.loop().nanoTime());
+          } else if (now == null || !now.key().equals(key) || now.invalid()) {
             troubles.note("did not say which account its key opens, so that key is not used yet");
           }
           http.loop().schedule(PAUSE_AFTER_FAILURE, this::review);
         });
+  }
+
+  private boolean stands(Known now) {
+    return !now.invalid()
+        && (!now.hearsay() || http.loop().nanoTime() - now.at() < UNTIL_ASKED_AGAIN.toNanos());
   }
 
   private static boolean isLasting(Response response) {

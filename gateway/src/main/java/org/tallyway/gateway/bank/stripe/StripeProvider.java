@@ -93,6 +93,7 @@ public final class StripeProvider implements Provider {
   private final HttpClient http;
   private final URI url;
   private final Supplier<String> rail;
+  private final Supplier<Optional<String>> railAlias;
   private final Supplier<String> secretKey;
 
   private final Predicate<String> isInvalid;
@@ -110,6 +111,7 @@ public final class StripeProvider implements Provider {
       HttpClient http,
       URI url,
       Supplier<String> rail,
+      Supplier<Optional<String>> railAlias,
       Supplier<String> secretKey,
       Predicate<String> isInvalid,
       Options options) {
@@ -119,12 +121,18 @@ public final class StripeProvider implements Provider {
     this.http = http;
     this.url = URI.create(url.toString().replaceAll("/$", ""));
     this.rail = rail;
+    this.railAlias = railAlias;
     this.secretKey = secretKey;
   }
 
   @Override
   public Terms terms() {
     return new Terms(rail.get(), Set.of(Kind.PAY), KEY_LIFE);
+  }
+
+  @Override
+  public Optional<String> railAlias() {
+    return railAlias.get();
   }
 
   @Override

@@ -84,6 +84,20 @@ class StripeAccountTest {
         .containsExactly(test, live);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {400, 403, 404})
+  void aPassingErrorLeavesARailThatTheSameKeyStillOwns(int passing) {
+    status = passing;
+    String standIn = railWith("one");
+    status = 200;
+    clock.runFor(Duration.ofMinutes(1));
+
+    assertThat(account.rail()).contains(id);
+    assertThat(account.railOfKey()).contains(standIn);
+    var _ = railWith("two");
+    assertThat(account.railOfKey()).get().isNotEqualTo(standIn);
+  }
+
   private String railWith(String newKey) {
     key = newKey;
     clock.runFor(Duration.ofSeconds(2));

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -32,6 +33,7 @@ class StripeProviderTest {
           http,
           stripe.url(),
           () -> "stripe",
+          Optional::empty,
           () -> secret,
           "revoked"::equals,
           new StripeProvider.Options(false, false));
@@ -145,6 +147,7 @@ class StripeProviderTest {
             http,
             stripe.url(),
             () -> "stripe",
+            Optional::empty,
             () -> secret,
             _ -> false,
             new StripeProvider.Options(true, false));
@@ -158,6 +161,7 @@ class StripeProviderTest {
             http,
             stripe.url(),
             () -> "stripe",
+            Optional::empty,
             () -> "rk_live_madeup",
             _ -> false,
             new StripeProvider.Options(true, false));

@@ -16,11 +16,13 @@ Whose account is meant was judged within one report.
 ## Fix
 
 The records keep the payments that were refused like that since the last settlement, for a day (`BlockedAccounts`). From the third
-such report on, the account is taken for the payer's, as at the HTTP banks.
+such report on, the account is taken for the payer's, as at the HTTP banks. The first two stay in doubt, unless something
+else in their file has gone through.
 
 ## Cost
 
-The first two are still rejected or returned, since nothing tells them from a blocked payee. Three blocked payees in a row pause the
+A blocked payee who is alone in a file needs a ruling. In a settled file, the first two still count as returned, since nothing tells
+them from the payee's bank's word. Three blocked payees in a row pause the
 bank until a person has looked.
 
 ## Test

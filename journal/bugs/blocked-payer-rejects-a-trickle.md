@@ -16,10 +16,22 @@ The count of payees in a row was dropped whenever no payment waited, and each wa
 
 The count ends only after an execution, or after an hour without a refusal.
 
+That still rejected the first two at each gateway, since nothing tells them from a blocked payee. So a blocked account is now the
+payee's only once the bank has executed a later transfer of the same kind and currency from that gateway. If outcomes follow
+`pending`, other gateways find them and know no currency, so any execution that is found 25 s later counts.
+
+## Still open
+
+Stripe's `resource_missing` keeps the older rule. A mistyped payee is an everyday refusal, which an engine needs promptly, and a key
+of another account draws the very same answers. No rule can reject the one and hold the other, and waiting for a later payment
+would leave each typing error at a quiet gateway to a person. The two rejections are true: no money moved.
+
 ## Cost
 
-Each gateway still rejects the first two of a trickle, since nothing tells them from a blocked payee.
+A payout to a blocked payee waits for another payment to go through the same gateway. At a quiet bank it stays `pending`, named in
+`status`, until it is cancelled or reaches the age limit.
 
 ## Test
 
-`WhoseFaultTest.payeesAreRefusedInARowHoweverSlowlyTheyComeUnlessOthersArePaid`.
+`WhoseFaultTest.payeesAreRefusedInARowHoweverSlowlyTheyComeUnlessOthersArePaid`, `aBlockedPayerHasNoneOfATrickleRejected` and
+`aBlockedAccountIsThePayeesOnceAnotherIsPaidInItsCurrency`. `norHasAKeyOfAnotherStripeAccount` is expected to fail.

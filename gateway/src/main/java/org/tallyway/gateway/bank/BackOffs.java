@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 
 /**
  * A wait for each thing that has failed, which doubles while it keeps failing. No promise rests on
@@ -19,7 +20,7 @@ public final class BackOffs<K> {
 
   private static final long MOMENT_NANOS = Duration.ofSeconds(5).toNanos();
 
-  private record Wait(long nanos, long until) {}
+  private record Wait(long since, long nanos, long until) {}
 
   private final long firstNanos;
   private final long longestNanos;
@@ -37,7 +38,7 @@ public final class BackOffs<K> {
     if (!isWaiting(key, now)) {
       Wait last = waits.get(key);
       long nanos = last == null ? firstNanos : Math.min(2 * last.nanos(), longestNanos);
-      waits.putLast(key, new Wait(nanos, now + nanos));
+      waits.putLast(key, new Wait(last == null ? now : last.since(), nanos, now + nanos));
       if (waits.size() > MOST_REMEMBERED) {
         waits.pollFirstEntry();
       }
@@ -54,6 +55,12 @@ public final class BackOffs<K> {
   public synchronized boolean remembers(K key, long now) {
     forgetTheOld(now);
     return waits.containsKey(key);
+  }
+
+  /** When the first of its present failures was. */
+  public synchronized OptionalLong failingSince(K key) {
+    Wait wait = waits.get(key);
+    return wait == null ? OptionalLong.empty() : OptionalLong.of(wait.since());
   }
 
   public synchronized boolean isEmpty(long now) {
@@ -75,7 +82,7 @@ public final class BackOffs<K> {
 
   /** Lets everything be tried at once. What fails again waits longer than it last did. */
   public synchronized void endWaits(long now) {
-    waits.replaceAll((_, wait) -> new Wait(wait.nanos(), now));
+    waits.replaceAll((_, wait) -> new Wait(wait.since(), wait.nanos(), now));
   }
 
   private void forgetTheOld(long now) {

@@ -21,11 +21,10 @@ public enum Fault {
   COPY("AM05|DUPL|DU0[1-5]|RF01"),
   /** It came at the wrong time, which is also what a second copy of a paid file does. */
   TIMING("DT[0-9]{2}|TM01|CH03|CH04|CH19"),
-  /**
-   * An account is blocked or unknown, and the code does not say whose. A key of another Stripe
-   * account knows none of the payees.
-   */
-  EITHER_ACCOUNT("AC06|AG01|resource_missing|account_invalid|transfers_not_allowed"),
+  /** An account is blocked, and the code does not say whose. */
+  EITHER_ACCOUNT("AC06|AG01|account_invalid|transfers_not_allowed"),
+  /** The payee is mistyped, or the key is of another Stripe account, which knows none of them. */
+  UNKNOWN_PAYEE("resource_missing"),
   /** The payee or their bank cannot take it. */
   PAYEE(
       "AC01|AC03|AC04|AC07|AC14|BE01|BE06|CNOR|MD07|RR03|RR04"
@@ -74,7 +73,7 @@ public enum Fault {
 
   /** Whether the payee's bank can find it after the payer's bank has settled the payment. */
   public boolean mayFollowSettlement() {
-    return this == PAYEE || this == EITHER_ACCOUNT;
+    return this == PAYEE || this == EITHER_ACCOUNT || this == UNKNOWN_PAYEE;
   }
 
   /** Whether it is for the payer to mend. */

@@ -207,11 +207,12 @@ public final class HttpBank implements Bank {
           request.withHeader("idempotency-key", first.reference() + "." + first.numberInHex());
     }
     int count = transfers.size();
+    long sentAt = http.loop().nanoTime();
     var answers =
         new ListAnswer<Said>(
             count,
             HttpBank::readSaid,
-            (index, said) -> each.accept(heed(transfers.get(index), said), index));
+            (index, said) -> each.accept(heed(transfers.get(index), sentAt, said), index));
     send(
         ListAnswer.streamed(request),
         transfers.getFirst().priority(),
@@ -381,7 +382,7 @@ public final class HttpBank implements Bank {
     return Collections.nCopies(count, BankAnswer.UNKNOWN);
   }
 
-  private BankAnswer heed(Transfer transfer, Said said) {
+  private BankAnswer heed(Transfer transfer, long sentAt, Said said) {
     long now = http.loop().nanoTime();
     if (said.answer() == BankAnswer.REJECTED) {
       Fault fault = Fault.ofRejection(said.code());
@@ -391,7 +392,7 @@ public final class HttpBank implements Bank {
           refusals.ofTransfer(transfer.decision(), fault, said.text(), now));
     }
     if (said.answer() == BankAnswer.EXECUTED) {
-      refusals.accepted(transfer.decision(), now);
+      refusals.accepted(transfer.decision(), sentAt, now);
     } else if (said.answer() == BankAnswer.PENDING) {
       refusals.sent(transfer, true, now);
     }

@@ -88,6 +88,9 @@ public final class Refusals {
 
   private final Map<Purse, Streak> streaks = new HashMap<>();
 
+  /** When the latest transfer was sent that the bank has executed while some payment waited. */
+  private final Map<Purse, Long> lastGoodSending = new HashMap<>();
+
   /** Keeps an ordinary payment off the lock. */
   private volatile boolean calm = true;
 
@@ -107,7 +110,7 @@ public final class Refusals {
       payments.forget(refused.id());
       return ofThePayment(fault);
     }
-    if (fault == Fault.EITHER_ACCOUNT && isThePayees(refused.id(), Purse.of(refused), now)) {
+    if (isThePayees(refused.id(), Purse.of(refused), fault, now)) {
       payments.forget(refused.id());
       return BankAnswer.REJECTED;
     }
@@ -154,12 +157,14 @@ public final class Refusals {
   public synchronized void executed(Attempt attempt, long now) {
     Sent sent = undecided.remove(attempt);
     if (sent == null) {
+      // Another gateway sent it, and an enquiry finds an outcome within this long.
+      lastGoodSending.put(Purse.UNKNOWN, now - Bank.PATIENCE.toNanos());
       Optional.ofNullable(streaks.get(Purse.UNKNOWN)).ifPresent(its -> its.interrupted = true);
       return;
     }
     Streak streak = streaks.get(Purse.of(sent.decision()));
     if (streak == null || sent.at() - streak.suspectedSince.orElse(sent.at()) >= 0) {
-      accepted(sent.decision(), now);
+      accepted(sent.decision(), sent.at(), now);
     }
   }
 
@@ -167,8 +172,7 @@ public final class Refusals {
    * Another gateway sent it, so its reference must stand for its payee, and nothing for its amount.
    */
   private BankAnswer ofReference(String reference, Fault fault, String said, long now) {
-    if (isOfThePayment(fault)
-        || (fault == Fault.EITHER_ACCOUNT && isThePayees(reference, Purse.UNKNOWN, now))) {
+    if (isOfThePayment(fault) || isThePayees(reference, Purse.UNKNOWN, fault, now)) {
       payments.forget(reference);
       return ofThePayment(fault);
     }
@@ -197,10 +201,10 @@ public final class Refusals {
     }
   }
 
-  /** The bank has executed a transfer, so the payer is in order. */
-  public void accepted(Decision decision, long now) {
+  /** The bank has executed a transfer, so the payer was in order at some time since it was sent. */
+  public void accepted(Decision decision, long sentAt, long now) {
     if (!calm) {
-      mended(decision, now);
+      mended(decision, sentAt, now);
     }
   }
 
@@ -261,12 +265,25 @@ public final class Refusals {
   }
 
   /** The wait since its first refusal has shown whether others are refused too. */
-  private boolean isThePayees(String payment, Purse purse, long now) {
+  private boolean isThePayees(String payment, Purse purse, Fault fault, long now) {
+    if (fault != Fault.UNKNOWN_PAYEE
+        && !(fault == Fault.EITHER_ACCOUNT && hasPaidSinceRefusing(payment, purse))) {
+      return false;
+    }
     boolean suspected =
         streaks.entrySet().stream()
             .anyMatch(
                 each -> each.getKey().mayBe(purse) && each.getValue().suspectedSince.isPresent());
     return !suspected && payments.remembers(payment, now) && !payments.isWaiting(payment, now);
+  }
+
+  private boolean hasPaidSinceRefusing(String payment, Purse purse) {
+    return payments.failingSince(payment).stream()
+        .anyMatch(
+            refusedAt ->
+                lastGoodSending.entrySet().stream()
+                    .anyMatch(
+                        each -> each.getKey().mayBe(purse) && each.getValue() - refusedAt >= 0));
   }
 
   private void waitForFunds(Decision refused, long now) {
@@ -325,7 +342,9 @@ public final class Refusals {
     }
   }
 
-  private synchronized void mended(Decision accepted, long now) {
+  private synchronized void mended(Decision accepted, long sentAt, long now) {
+    lastGoodSending.merge(
+        Purse.of(accepted), sentAt, (one, other) -> one - other > 0 ? one : other);
     endPause(now);
     payments.forget(accepted.id());
     if (reachesShortage(accepted)) {

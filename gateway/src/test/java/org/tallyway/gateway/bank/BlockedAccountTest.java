@@ -18,15 +18,25 @@ class BlockedAccountTest {
   @Test
   void aSlowAnswerFromBeforeThePayerWasBlockedRejectsNothing() {
     refuseAllAt(0);
-    refusals.accepted(decision("earlier", Kind.PAY), nanos(2));
+    refusals.accepted(decision("earlier", Kind.PAY), nanos(-1), nanos(2));
 
     assertThat(refuseAllAt(4)).containsOnly(BankAnswer.NOT_EXECUTED);
   }
 
   @Test
+  void norDoesItIfOnlyOnePaymentIsRefused() {
+    Decision only = payday.getFirst();
+    refusals.ofTransfer(only, Fault.of("AC06"), "AC06", nanos(0));
+    refusals.accepted(decision("earlier", Kind.PAY), nanos(-1), nanos(2));
+
+    assertThat(refusals.ofTransfer(only, Fault.of("AC06"), "AC06", nanos(4)))
+        .isEqualTo(BankAnswer.NOT_EXECUTED);
+  }
+
+  @Test
   void aHoldThatIsTakenSaysNothingOfThePayersAccount() {
     refuseAllAt(0);
-    refusals.accepted(decision("hold", Kind.HOLD), nanos(40));
+    refusals.accepted(decision("hold", Kind.HOLD), nanos(40), nanos(40));
 
     assertThat(refuseAllAt(41)).containsOnly(BankAnswer.NOT_EXECUTED);
   }
@@ -34,7 +44,7 @@ class BlockedAccountTest {
   @Test
   void aPaymentThatIsSentAfterwardsAndTakenShowsThatTheAccountsAreThePayees() {
     refuseAllAt(0);
-    refusals.accepted(decision("later", Kind.PAY), nanos(40));
+    refusals.accepted(decision("later", Kind.PAY), nanos(40), nanos(40));
 
     assertThat(refuseAllAt(41)).containsOnly(BankAnswer.REJECTED);
   }
@@ -44,9 +54,9 @@ class BlockedAccountTest {
     var dollars = new Decision("usd", "w", Kind.PAY, 1000, "USD", "bank-0", "A1", null, null, null);
     for (Decision each : payday) {
       refusals.ofTransfer(each, Fault.of("AC06"), "AC06", nanos(0));
-      refusals.accepted(dollars, nanos(0));
+      refusals.accepted(dollars, nanos(0), nanos(0));
     }
-    refusals.accepted(dollars, nanos(40));
+    refusals.accepted(dollars, nanos(40), nanos(40));
 
     assertThat(refuseAllAt(41)).containsOnly(BankAnswer.NOT_EXECUTED);
   }

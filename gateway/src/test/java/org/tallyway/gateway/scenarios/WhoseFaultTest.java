@@ -116,9 +116,13 @@ class WhoseFaultTest {
   void oneBlockedPayeeIsRejectedThoughPendingCameFirst(Adapter adapter) {
     start(adapter);
     answersLater = true;
-    rule = _ -> rejection("AC06");
+    rule = transfer -> transfer.number("amount_minor") == 1000 ? rejection("AC06") : EXECUTED;
+    List<Receipt> blocked = issue(1);
+    for (int i = 0; i < 12; i++) {
+      keepPresenting(List.of(blocked.getFirst(), issue(5, "EUR")), 5);
+    }
 
-    assertThat(keepPresenting(issue(1), 60)).containsExactly(REJECTED);
+    assertThat(present(blocked)).containsExactly(REJECTED);
   }
 
   @Test
@@ -178,9 +182,26 @@ class WhoseFaultTest {
 
   @ParameterizedTest
   @EnumSource
-  void aBlockedAccountIsThePayeesIfOthersAreNotRefused(Adapter adapter) {
+  void aBlockedAccountIsThePayeesOnceAnotherIsPaidInItsCurrency(Adapter adapter) {
     start(adapter);
-    rule = _ -> rejection("AC06");
+    rule = transfer -> transfer.number("amount_minor") == 1000 ? rejection("AC06") : EXECUTED;
+    List<Receipt> blocked = issue(1);
+    present(blocked);
+    assertThat(present(List.of(issue(5, "USD")))).containsExactly("executed");
+    assertThat(keepPresenting(blocked, 5)).containsExactly(WAITS);
+    assertThat(payerFaults()).hasSize(1);
+
+    assertThat(present(List.of(issue(5, "EUR")))).containsExactly("executed");
+
+    assertThat(keepPresenting(blocked, 5)).containsExactly(REJECTED);
+    assertThat(payerFaults()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void anUnknownPayeeIsRejectedIfOthersAreNotRefused(Adapter adapter) {
+    start(adapter);
+    rule = _ -> rejection("resource_missing");
     assertThat(keepPresenting(issue(1), 5)).containsExactly(REJECTED);
     assertThat(payerFaults()).isEmpty();
   }
@@ -272,20 +293,34 @@ class WhoseFaultTest {
     assertThat(outcomes(receipts)).containsOnly(PaymentOutcome.PAID);
   }
 
-  /** Expected to fail: nothing tells the first refusals from those of blocked payees. */
+  @ParameterizedTest
+  @EnumSource
+  void aBlockedPayerHasNoneOfATrickleRejected(Adapter adapter) {
+    start(adapter);
+    assertThat(present(issue(1))).containsExactly("executed");
+
+    assertThat(trickleThatIsRefusedWith("AC06")).containsOnly(WAITS);
+  }
+
+  /** Expected to fail: nothing tells the first refusals from those of mistyped payees. */
   @Test
-  void aBlockedPayerHasNoneOfATrickleRejected() {
-    start(Adapter.HTTP);
-    rule = _ -> rejection("AC06");
+  void norHasAKeyOfAnotherStripeAccount() {
+    start(Adapter.BARE_REFUSALS);
+    List<String> results = trickleThatIsRefusedWith("resource_missing");
+
+    assertThatThrownBy(() -> assertThat(results).doesNotContain(REJECTED))
+        .as("a known issue; once it is fixed, assert this directly")
+        .isInstanceOf(AssertionError.class);
+  }
+
+  private List<String> trickleThatIsRefusedWith(String code) {
+    rule = _ -> rejection(code);
     var results = new ArrayList<String>();
     for (int i = 0; i < 6; i++) {
       results.addAll(keepPresenting(issue(1), 5));
     }
     assertThat(payerFaults()).hasSize(1);
-
-    assertThatThrownBy(() -> assertThat(results).doesNotContain(REJECTED))
-        .as("a known issue; once it is fixed, assert this directly")
-        .isInstanceOf(AssertionError.class);
+    return results;
   }
 
   @ParameterizedTest
@@ -293,7 +328,9 @@ class WhoseFaultTest {
   void payeesAreRefusedInARowHoweverSlowlyTheyComeUnlessOthersArePaid(
       Adapter adapter, boolean others, int rejected) {
     start(adapter);
-    rule = transfer -> transfer.number("amount_minor") == 1000 ? rejection("AC06") : EXECUTED;
+    rule =
+        transfer ->
+            transfer.number("amount_minor") == 1000 ? rejection("resource_missing") : EXECUTED;
     var results = new ArrayList<String>();
     for (int i = 0; i < 6; i++) {
       results.addAll(keepPresenting(issue(1), 5));

@@ -8,7 +8,6 @@ import java.time.Instant;
 import java.util.List;
 import org.tallyway.gateway.bank.Attempt;
 import org.tallyway.gateway.bank.Refusals;
-import org.tallyway.gateway.bank.iso.StatusReport.Word;
 
 /**
  * The payments that the bank has refused in a row for an account, without saying whose. A bank may
@@ -27,15 +26,7 @@ record BlockedAccounts(Path folder) {
     }
     List<Attempt> all = before.contents();
     List<Attempt> refused = all.stream().filter(each -> report.blocks(each, all.size())).toList();
-    // An acceptance by itself may come before the bank has looked at the account.
-    boolean someGoesThrough =
-        all.stream()
-            .map(each -> before.in(report, each))
-            .anyMatch(
-                said ->
-                    said.hasSettlement()
-                        || (!refused.isEmpty() && said.words().contains(Word.ACCEPTED)));
-    if (someGoesThrough) {
+    if (before.letsSomeThrough(report)) {
       forgetBefore(Instant.MAX);
       return false;
     }

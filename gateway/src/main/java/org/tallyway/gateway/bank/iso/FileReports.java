@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.tallyway.gateway.bank.Attempt;
 import org.tallyway.gateway.bank.iso.StatusReport.Word;
 
@@ -23,6 +24,7 @@ final class FileReports {
   private final List<StatusReport> distinct = new ArrayList<>();
   private final List<Path> damaged;
   private final boolean refusesUnnamed;
+  private @Nullable Boolean payerInOrder;
 
   /**
    * @param contents empty for a file that an older release drafted
@@ -99,6 +101,9 @@ final class FileReports {
     if (isAcceptedAfterRejection(attempt, new TransferReports(words))) {
       words.add(Word.TAKEN_BACK);
     }
+    if (new TransferReports(words).hasFault() && isOnlyBlocked(attempt) && !showsPayerInOrder()) {
+      words.add(Word.MAY_BE_THE_PAYERS);
+    }
     return new TransferReports(words);
   }
 
@@ -116,6 +121,29 @@ final class FileReports {
         .anyMatch(
             acceptance ->
                 rejections.stream().allMatch(rejection -> follows(acceptance, rejection)));
+  }
+
+  private boolean isOnlyBlocked(Attempt attempt) {
+    return reports.stream()
+        .filter(report -> in(report, attempt).hasFault())
+        .allMatch(report -> report.blocks(attempt, contents.size()));
+  }
+
+  private boolean showsPayerInOrder() {
+    if (payerInOrder == null) {
+      payerInOrder = reports.stream().anyMatch(this::letsSomeThrough);
+    }
+    return payerInOrder;
+  }
+
+  /** An acceptance by itself may come before the bank has looked at the account. */
+  boolean letsSomeThrough(StatusReport report) {
+    List<Attempt> all = transfers();
+    boolean blocksSome = all.stream().anyMatch(each -> report.blocks(each, contents.size()));
+    return all.stream()
+        .map(each -> in(report, each))
+        .anyMatch(
+            said -> said.hasSettlement() || (blocksSome && said.words().contains(Word.ACCEPTED)));
   }
 
   private boolean follows(StatusReport one, StatusReport other) {

@@ -42,6 +42,11 @@ final class StatusReport {
     ACCEPTED_BY_NAME,
     /** Accepted after it was rejected for a fault. Only several reports together say this. */
     TAKEN_BACK,
+    /**
+     * Rejected for an account, and nothing in its file shows that the payer's is in order.
+     * Likewise.
+     */
+    MAY_BE_THE_PAYERS,
     /** Rejected by itself, for a fault. */
     REJECTED,
     /** The same, for one that the payee's bank can find after settlement. */

@@ -14,7 +14,12 @@ record TransferReports(Set<Word> words) {
       EnumSet.of(Word.REJECTED, Word.SENT_BACK, Word.REJECTED_WITH_ALL);
   private static final Set<Word> ASIDES =
       EnumSet.of(
-          Word.ACCEPTED, Word.ACCEPTED_BY_NAME, Word.TAKEN_BACK, Word.SINGLED_OUT, Word.DROPPED);
+          Word.ACCEPTED,
+          Word.ACCEPTED_BY_NAME,
+          Word.TAKEN_BACK,
+          Word.MAY_BE_THE_PAYERS,
+          Word.SINGLED_OUT,
+          Word.DROPPED);
 
   TransferReports and(TransferReports more) {
     var all = EnumSet.noneOf(Word.class);
@@ -30,7 +35,8 @@ record TransferReports(Set<Word> words) {
     }
     boolean byName = words.contains(Word.REJECTED) || words.contains(Word.SENT_BACK);
     return Optional.of(BankAnswer.REJECTED)
-        .filter(_ -> !isTakenBack() && (byName || (hasFault() && !words.contains(Word.ACCEPTED))));
+        .filter(_ -> !isTakenBack() && !words.contains(Word.MAY_BE_THE_PAYERS))
+        .filter(_ -> byName || (hasFault() && !words.contains(Word.ACCEPTED)));
   }
 
   boolean isTakenBack() {

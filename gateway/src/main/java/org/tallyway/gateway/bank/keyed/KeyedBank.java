@@ -217,6 +217,7 @@ public final class KeyedBank implements Bank, Resends {
 
   @Override
   public void handOver(List<Transfer> transfers, Consumer<List<BankAnswer>> answers) {
+    long sentAt = loop.nanoTime();
     ClockReading handedAt = ClockReading.on(loop);
     each(
         transfers,
@@ -228,19 +229,20 @@ public final class KeyedBank implements Bank, Resends {
                 () ->
                     PayerRule.mayLeave(ClockReading.on(loop).nanosSince(handedAt))
                         && keys.mayLeave(transfer.attempt().number(), boardUtcMillis()),
-                word -> done.accept(ofTransfer(transfer, word))),
+                word -> done.accept(ofTransfer(transfer, sentAt, word))),
         answers);
   }
 
   /** It uses no grant, so only its key's age limits how long it may wait for a turn. */
   @Override
   public void send(Transfer transfer, Consumer<BankAnswer> done) {
+    long sentAt = loop.nanoTime();
     transmit(
         transfer,
         standing.requests::takePatiently,
         () -> areOpenFor(transfer.attempt()),
         word -> {
-          BankAnswer answer = forAllSenders(word, ofTransfer(transfer, word));
+          BankAnswer answer = forAllSenders(word, ofTransfer(transfer, sentAt, word));
           if (answer == BankAnswer.UNKNOWN && !word.equals(NO_TURN)) {
             standing.resent.failed(unshared(transfer.attempt()), loop.nanoTime());
           }
@@ -385,8 +387,7 @@ public final class KeyedBank implements Bank, Resends {
   }
 
   /** Holds only if no other gateway has sent the key. If any may have, the ledger ignores it. */
-  private BankAnswer ofTransfer(Transfer transfer, Word word) {
-
+  private BankAnswer ofTransfer(Transfer transfer, long sentAt, Word word) {
     Decision decision = transfer.decision();
     BankAnswer ofOneCopy =
         answerTo(
@@ -399,7 +400,7 @@ public final class KeyedBank implements Bank, Resends {
       troubled |= repeatsLastFailure(word);
     }
     if (answer == BankAnswer.EXECUTED) {
-      refusals.accepted(decision, loop.nanoTime());
+      refusals.accepted(decision, sentAt, loop.nanoTime());
     } else if (answer == BankAnswer.PENDING || answer == BankAnswer.UNKNOWN) {
       refusals.sent(
           new Transfer(unshared(transfer.attempt()), decision),

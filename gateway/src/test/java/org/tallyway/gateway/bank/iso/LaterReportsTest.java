@@ -186,7 +186,7 @@ class LaterReportsTest {
           slot + " RJCT AC06");
     }
 
-    assertThat(ask(site.gateway(0), 1, 2, 3)).containsExactly(REJECTED, REJECTED, UNFUNDED);
+    assertThat(ask(site.gateway(0), 1, 2, 3)).containsExactly(DISPUTED, DISPUTED, UNFUNDED);
     assertThat(gateway.awaitsFunds()).isTrue();
   }
 

@@ -32,7 +32,7 @@ import org.tallyway.runtime.xml.XmlWalk;
 final class Camt {
   private static final Pattern STATEMENT =
       Pattern.compile(
-          "/Document/BkToCstmr(?:Stmt\\w*/Stmt|AcctRpt\\w*/Rpt|DbtCdtNtfctn\\w*/Ntfctn)(?=/|$)");
+          "/Document/BkToCstmr(?=(Stmt|AcctRpt|Dbt))(?:Stmt\\w*/Stmt|AcctRpt\\w*/Rpt|DbtCdtNtfctn\\w*/Ntfctn)(?=/|$)");
   private static final String ENTRY = "/Ntry";
   private static final String DETAIL = ENTRY + "/NtryDtls/TxDtls";
   private static final String BOOKED = "BOOK";
@@ -41,7 +41,7 @@ final class Camt {
   private final Consumer<Booking> bookings;
   private final CamtDates dates = new CamtDates();
   private boolean hasStatement;
-  private boolean wholeDays;
+  private CamtListing.Document document = CamtListing.Document.STATEMENT;
   private String ownAccount = "";
   private CamtFacts entry = new CamtFacts();
   private CamtFacts detail = new CamtFacts();
@@ -84,7 +84,7 @@ final class Camt {
               + Terminal.printable(String.valueOf(unreadable.getMessage())),
           "Give a camt.052, camt.053 or camt.054 as the bank sent it, or a CSV file.");
     }
-    return statement.dates.coverage(statement.wholeDays);
+    return statement.dates.coverage(statement.document);
   }
 
   private void take(XmlWalk.Element element) {
@@ -94,7 +94,12 @@ final class Camt {
       return;
     }
     hasStatement = true;
-    wholeDays = statement.group().endsWith("/Stmt");
+    document =
+        switch (statement.group(1)) {
+          case "Stmt" -> CamtListing.Document.STATEMENT;
+          case "AcctRpt" -> CamtListing.Document.REPORT;
+          default -> CamtListing.Document.NOTIFICATION;
+        };
     String path = element.path().substring(statement.end());
     if (!NOT_BOOKED.contains(status)) {
       dates.take(path, element.text());

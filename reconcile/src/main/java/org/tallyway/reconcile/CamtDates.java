@@ -19,10 +19,12 @@ final class CamtDates {
   private Optional<Period> dated = Optional.empty();
   private Optional<Period> made = Optional.empty();
 
+  private final CamtListing listing = new CamtListing();
+
+  // The rest are of the statement in hand.
   /** As {@link #dated}, without an opening balance's day, which may be the last statement's. */
   private Optional<Period> booked = Optional.empty();
 
-  // The rest are of the statement in hand.
   private String start = "";
   private @Nullable Period named;
   private ZoneOffset zone = ZoneOffset.UTC;
@@ -30,6 +32,7 @@ final class CamtDates {
   private @Nullable LocalDate opened;
 
   void takeHeader(String path, String text) {
+    listing.take(path, text);
     if (path.endsWith("/GrpHdr/CreDtTm")) {
       made = Optional.of(Period.dayOf(Period.start(text)));
     }
@@ -37,6 +40,7 @@ final class CamtDates {
 
   /** Takes an element by its path below the statement. */
   void take(String path, String text) {
+    listing.take(path, text);
     switch (path) {
       case "/FrToDt/FrDtTm" -> start = text;
       case "/FrToDt/ToDtTm" -> name(text);
@@ -49,13 +53,8 @@ final class CamtDates {
     }
   }
 
-  /**
-   * @param wholeDays whether it is a statement. A report or notification may cover part of a day.
-   */
-  Coverage coverage(boolean wholeDays) {
-    Optional<Period> days = booked.or(() -> made).or(() -> Optional.of(Period.ALWAYS));
-    Optional<Period> listed = stated.or(() -> days.filter(_ -> wholeDays));
-    return new Coverage(stated, dated, listed, made, Optional.empty());
+  Coverage coverage(CamtListing.Document document) {
+    return new Coverage(stated, dated, listing.listed(document, made), made, Optional.empty());
   }
 
   /** Banks write the last second that is covered, or the midnight after it, or one time twice. */
@@ -102,6 +101,8 @@ final class CamtDates {
     if (named != null) {
       stated = with(stated, named);
     }
+    listing.endStatement(Optional.ofNullable(named), booked);
+    booked = Optional.empty();
     named = null;
     opened = null;
     zone = ZoneOffset.UTC;

@@ -26,6 +26,8 @@ public record Period(Instant from, Instant to) {
   /** ISO 8601's other name for the next midnight. */
   private static final Pattern END_OF_DAY = Pattern.compile("T24:00(:00(\\.0+)?)?(?![0-9:.])");
 
+  private static final Pattern WITH_OFFSET = Pattern.compile("T.*[Z+-]");
+
   /** The UTC day of a moment. */
   static Period dayOf(Instant moment) {
     Instant midnight = moment.truncatedTo(ChronoUnit.DAYS);
@@ -41,6 +43,13 @@ public record Period(Instant from, Instant to) {
   static OffsetDateTime moment(String text) {
     Matcher endOfDay = END_OF_DAY.matcher(text);
     return endOfDay.find() ? parse(endOfDay.replaceFirst("T00:00")).plusDays(1) : parse(text);
+  }
+
+  /** The offset that a time is written with. */
+  static Optional<ZoneOffset> offsetIn(String text) {
+    return WITH_OFFSET.matcher(text).find()
+        ? Optional.of(moment(text).getOffset())
+        : Optional.empty();
   }
 
   /** The day that a date or time is written under. */

@@ -1021,7 +1021,7 @@ class ReconciliationTest {
       throws IOException {
     execute(2);
     String balance =
-        "<Bal><Tp><CdOrPrtry><Cd>%s</Cd></CdOrPrtry></Tp><Dt><Dt>1970-01-%s</Dt></Dt></Bal>";
+        "<Bal><Tp><CdOrPrtry><Cd>%s</Cd></CdOrPrtry></Tp><Dt><DtTm>1970-01-%sT12:00:00Z</DtTm></Dt></Bal>";
     String debit =
         entry("2", "BOOK", detail(2, ""))
             .replace("<Sts>", "<BookgDt><Dt>1970-01-" + day + "</Dt></BookgDt><Sts>");

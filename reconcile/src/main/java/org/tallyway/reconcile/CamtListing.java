@@ -1,0 +1,89 @@
+package org.tallyway.reconcile;
+
+import java.time.Duration;
+import java.time.ZoneOffset;
+import java.util.Optional;
+import java.util.Set;
+
+/** Works out the time for which a {@link Camt} surely lists every booking. */
+final class CamtListing {
+  enum Document {
+    STATEMENT,
+    /** It may cover part of a day. */
+    REPORT,
+    /** It lists only what it is about. */
+    NOTIFICATION
+  }
+
+  /** How long after UTC's a bank's day may begin. */
+  private static final Duration FURTHEST_WEST = Duration.ofHours(12);
+
+  private static final Set<String> YES = Set.of("true", "1");
+
+  private Optional<Period> named = Optional.empty();
+  private Optional<Period> days = Optional.empty();
+  private Optional<Duration> behindUtc = Optional.empty();
+  private boolean namedWithoutZone;
+  private boolean onePageOfSeveral;
+
+  /** Takes an element of the header or of a statement. */
+  void take(String path, String text) {
+    if (path.endsWith("Pgntn/PgNb")) {
+      onePageOfSeveral |= !text.matches("0*1");
+    } else if (path.endsWith("Pgntn/LastPgInd")) {
+      onePageOfSeveral |= !YES.contains(text);
+    } else if (path.endsWith("/FrDtTm")) {
+      namedWithoutZone |= Period.offsetIn(text).isEmpty();
+    } else if (path.endsWith("/CreDtTm")) {
+      // Computers anywhere stamp their files in UTC.
+      Period.offsetIn(text).filter(zone -> !zone.equals(ZoneOffset.UTC)).ifPresent(this::note);
+    } else if (path.equals("/Bal/Dt/DtTm") || path.equals("/Ntry/BookgDt/DtTm")) {
+      Period.offsetIn(text).ifPresent(this::note);
+    }
+  }
+
+  void endStatement(Optional<Period> itsPeriod, Optional<Period> itsDays) {
+    named = unbroken(named, itsPeriod);
+    days = unbroken(days, itsDays);
+  }
+
+  /**
+   * @param made the day on which it was written, for one that has no other date
+   */
+  Optional<Period> listed(Document document, Optional<Period> made) {
+    if (onePageOfSeveral || document == Document.NOTIFICATION) {
+      return Optional.empty();
+    }
+    if (named.isPresent()) {
+      return namedWithoutZone ? named.map(this::inBanksZone) : named;
+    }
+    return days.or(() -> made)
+        .map(this::inBanksZone)
+        .or(() -> Optional.of(Period.ALWAYS))
+        .filter(_ -> document == Document.STATEMENT);
+  }
+
+  private void note(ZoneOffset zone) {
+    var behind = Duration.ofSeconds(Math.max(0, -zone.getTotalSeconds()));
+    behindUtc =
+        behindUtc.filter(known -> known.compareTo(behind) > 0).or(() -> Optional.of(behind));
+  }
+
+  private Period inBanksZone(Period asUtc) {
+    Duration behind = behindUtc.orElse(FURTHEST_WEST);
+    return new Period(asUtc.from().plus(behind), asUtc.to().plus(behind));
+  }
+
+  /** Of two with a gap between them it keeps the later, since the gap may have had bookings. */
+  private static Optional<Period> unbroken(Optional<Period> one, Optional<Period> other) {
+    if (one.isPresent() && other.isPresent()) {
+      if (one.get().to().isBefore(other.get().from())) {
+        return other;
+      }
+      if (other.get().to().isBefore(one.get().from())) {
+        return one;
+      }
+    }
+    return Period.spanning(one, other);
+  }
+}

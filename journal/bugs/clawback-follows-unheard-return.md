@@ -19,7 +19,7 @@ The rule asks in a way that needs the ledger's word.
 
 ## Cost
 
-Followers wait while their `ref`'s shard is out of reach. A look-up still says `paid` meanwhile, which was true and invites nothing.
+Followers wait while their `ref`'s shard is out of reach. Look-ups [now need that word too](returned-payment-reads-paid-in-outage.md).
 
 ## Test
 

@@ -261,6 +261,17 @@ class FeedTest {
     assertThat(engine.pay(decision).isReturned()).as("a repeat, within its wait").isFalse();
   }
 
+  @Test
+  void withoutTheLedgerNoPayoutReadsPaidSinceItMayHaveComeBackUnheard() {
+    long slot = engine.pay(decision).issued().slot();
+    rig.run(3);
+    rig.gateway.reports.put(slot, PaymentReport.of(PaymentOutcome.RETURNED));
+    rig.gateway.ledgerDown = true;
+
+    assertThat(engine.lookUp("x").outcome()).isEqualTo(PaymentOutcome.UNKNOWN);
+    assertThat(engine.pay(decision).isExecuted()).as("a repeat").isFalse();
+  }
+
   @ParameterizedTest
   @EnumSource(names = {"REJECTED", "CANCELLED"})
   void withoutTheLedgerNoPayoutReadsUnpaidForGoodSinceItsBankMayHaveSettledIt(PaymentOutcome end) {

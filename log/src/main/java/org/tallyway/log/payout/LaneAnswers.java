@@ -55,11 +55,8 @@ import org.tallyway.runtime.rpc.RpcRequest;
 final class LaneAnswers {
   static final RpcMethod FIND = RpcMethod.of("log.payouts.find", Role.LOG);
 
-  /** For a caller that would rather have the book's word than wait long for the ledger's. */
+  /** For a caller that would rather hear "unknown" than wait long for the ledger. */
   static final RpcMethod FIND_SOON = RpcMethod.of("log.payouts.findSoon", Role.LOG);
-
-  /** For a caller that acts on "paid", which only the ledger knows not to have come back. */
-  static final RpcMethod FIND_SURE = RpcMethod.of("log.payouts.findSure", Role.LOG);
 
   static final RpcMethod BAR = RpcMethod.of("log.payouts.bar", Role.LOG);
   static final RpcMethod LIST = RpcMethod.of("log.payouts.list", Role.LOG);
@@ -97,7 +94,6 @@ final class LaneAnswers {
     Loop loop = leaders.loop();
     leaders.serve(FIND, BoundedReads.ofList(loop, ids -> find(ids, FIND)));
     leaders.serve(FIND_SOON, BoundedReads.ofList(loop, ids -> find(ids, FIND_SOON)));
-    leaders.serve(FIND_SURE, BoundedReads.ofList(loop, ids -> find(ids, FIND_SURE)));
     leaders.serve(BAR, BoundedReads.ofList(loop, ids -> find(ids, BAR)));
     leaders.serve(LIST, new BoundedReads(loop, _ -> IN_PAGE, this::list));
     leaders.serve(EVENTS, new BoundedReads(loop, _ -> IN_PAGE, this::events));
@@ -358,8 +354,7 @@ final class LaneAnswers {
             outcomes ->
                 done.accept(
                     IntStream.range(0, stored.size())
-                        .mapToObj(
-                            i -> payout(stored.get(i), outcomes.get(i), method.equals(FIND_SURE)))
+                        .mapToObj(i -> payout(stored.get(i), outcomes.get(i)))
                         .toList()));
   }
 
@@ -373,11 +368,12 @@ final class LaneAnswers {
             || had.remarks().returnedMinor() > report.returnedMinor());
   }
 
-  private Payout payout(Stored stored, PaymentReport heard, boolean sure) {
+  private Payout payout(Stored stored, PaymentReport heard) {
     Optional<Tracked> tracked = stored.tracked();
     PaymentReport fromLedger =
         tracked.filter(had -> hasMoreBack(had, heard)).isPresent() ? PaymentReport.UNKNOWN : heard;
     // The ledger hears of an execution a moment after the log does, and of a return before it.
+    // So "paid" needs at least its word that nothing has come back.
     // An engine pays anew on every other ending, and an undo or a bank's late settlement can
     // overturn those. So only the ledger may tell of one, unless a rollback has made it forget.
     Optional<Tracked> ahead =
@@ -386,7 +382,7 @@ final class LaneAnswers {
                 switch (had.outcome()) {
                   case PAID ->
                       had.remarks().returnedMinor() == 0
-                          && !(sure && heard.outcome() == PaymentOutcome.UNKNOWN)
+                          && heard.outcome() != PaymentOutcome.UNKNOWN
                           && !Tracked.isFinal(fromLedger.outcome());
                   case REJECTED, CANCELLED -> fromLedger.outcome() == PaymentOutcome.IN_DOUBT;
                   default -> false;

@@ -38,7 +38,7 @@ record RefLookUp(Questions questions, Operator operator, Loop loop) {
     Stream<String> refs = followers.stream().map(each -> Objects.requireNonNull(each.ref()));
     return questions
         .search()
-        .inAnyForm(LaneAnswers.FIND_SURE, Stream.concat(refs, beside.stream()).toList())
+        .inAnyForm(Stream.concat(refs, beside.stream()).toList())
         .handle((found, _) -> verdicts(followers, Optional.ofNullable(found)));
   }
 

@@ -1,17 +1,15 @@
-# An early grant's evidence can be lost with its leader's disk
+# An early grant's evidence could be lost with its leader's disk
 
-**Found by** a reading of the project's own records. It is still open. The fixes below were designed, and none was built.
+**Found by** a reading of the project's own records.
 
-**How it shows.** The operator signs a receipt that its seal contradicts, and it is paid in one round. The shard's leader and its disk are lost before the claim reaches a quorum. The slot is paid only once, but no signed copy of that receipt is left to file.
+**How it showed.** The operator signs a receipt that its seal contradicts, and it is paid in one round. The shard's leader and its disk are lost before the claim reaches a quorum. The slot is paid only once, but no signed copy of that receipt was left to file.
 
-**Cause.** Until the claim is replicated, only the leader's `early/` holds the receipt.
+**Cause.** Until the claim was replicated, only the leader's `early/` held the receipt.
 
-**What a fix would take.** The receipt must be on a second disk before the grant.
+**Fix.** Before it calls the bank, the gateway sends the receipt to every replica, and tries again for 15 s or more. It does not wait for them. A replica that has not got the claim a second later keeps the copy as a stray, which the watches already collect.
 
-| Where | Why it was not done |
-| --- | --- |
-| another replica | That is the round trip between sites which the early grant exists to save. The guess cannot carry the receipt, since nothing is signed until the log's quorum has answered. |
-| the gateway, which then hands it on | It has no disk, and in the test it is lost too. |
-| a pinned watch on the same site | This would work unless the whole site is lost. But a watch has no peer port, one of 0.2.0 could not take part, and one process may not audit that lane. So it needs a second long call, a store at the watch, and a way to hand receipts back to the next leader. There was no time to test that. |
+**Still open.** The evidence is lost if the gateway goes too before any copy has arrived, as when a whole site is destroyed. No fix is possible within one round: nothing is signed until the log's quorum has answered, so a copy on another site before the grant is the very round trip that the early grant saves. A watch on the same site would be lost with it.
 
-**Test.** `EarlyGrantsTest.aContradictedPaymentYieldsEvidenceThoughItsLeadersDiskIsLost`, which is expected to fail.
+**Cost.** One more call from a gateway to each replica for each batch of early grants, off the payment's path. A replica that lags by over a second writes the copies to its disk.
+
+**Test.** `EarlyGrantsTest.aContradictedPaymentYieldsEvidenceThoughItsLeadersDiskIsLost` and the three after it. `andIfTheWholeSiteIsLost` is expected to fail.

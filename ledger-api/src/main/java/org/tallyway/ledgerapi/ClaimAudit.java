@@ -1,4 +1,6 @@
 package org.tallyway.ledgerapi;
+import java.util.HashSet;
+import java.util.Set;
 
 import java.io.IOException;
 import java.util.ArrayList;
@@ -63,12 +65,18 @@ public final class ClaimAudit {
    */
   public void checkStrays(int lane, long windows, SealedLeaves sealed, Contradictions evidence) {
     EarlyApi early = ledger.early();
+    // Several replicas may have the same one.
+    Set<PublicPart> seen = new HashSet<>();
     for (int i = 0; i < ledger.shards(); i++) {
       int shard = i;
       early.strays(
           shard,
           new Check.Begin(lane, windows),
-          strays -> {
+          found -> {
+            List<PublicPart> strays = found.stream().filter(seen::add).toList();
+            if (strays.isEmpty()) {
+              return;
+            }
             var _ =
                 sealed
                     .hashes(strays.stream().mapToLong(PublicPart::slot).toArray())

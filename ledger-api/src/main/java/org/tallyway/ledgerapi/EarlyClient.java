@@ -1,4 +1,7 @@
 package org.tallyway.ledgerapi;
+import org.tallyway.spend.Presentation;
+import java.util.Iterator;
+import java.util.ArrayList;
 
 import java.util.List;
 import java.util.Optional;
@@ -17,6 +20,9 @@ public final class EarlyClient implements EarlyApi {
   public static final RpcMethod EARMARK = RpcMethod.of("ledger.earmark", Role.GATEWAY);
   public static final RpcMethod CLAIM = RpcMethod.of("ledger.claimEarly", Role.GATEWAY);
 
+  /** Gives every replica the claims that were granted early. */
+  public static final RpcMethod COPY = RpcMethod.of("ledger.copyEarly", Role.GATEWAY);
+
   /** Answered by every replica, like the next. */
   public static final RpcMethod STRAYS = RpcMethod.of("ledger.strays", Role.WATCH);
 
@@ -24,6 +30,8 @@ public final class EarlyClient implements EarlyApi {
 
   public static final LedgerWire.Format<List<Earmark>> EARMARKS =
       new LedgerWire.Format<Earmark>(Earmark::encode, Earmark::decode).list();
+
+  private static final int TRIES_TO_COPY = 10;
 
   private final PerShard<LeaderCalls> shards;
 
@@ -46,6 +54,7 @@ public final class EarlyClient implements EarlyApi {
             (result, otherCopy) -> {
               if (result instanceof RpcResult.Reply(byte[] bytes)) {
                 List<SlotState> states = LedgerWire.STATES.decode(bytes);
+                copy(shard, bundles, states);
                 done.ended(
                     Optional.of(
                         otherCopy ? states.stream().map(EarlyClient::overdue).toList() : states),
@@ -54,6 +63,26 @@ public final class EarlyClient implements EarlyApi {
                 done.ended(Optional.empty(), !(result instanceof RpcResult.NotDone));
               }
             });
+  }
+
+  /** So that the evidence of a payment outlasts the disk of the leader that granted it. */
+  private void copy(int shard, List<Bundle> bundles, List<SlotState> states) {
+    var granted = new ArrayList<Bundle>();
+    Iterator<SlotState> each = states.iterator();
+    for (Bundle bundle : bundles) {
+      var early = new ArrayList<Presentation>();
+      for (Presentation presented : bundle.presentations()) {
+        if (each.next() instanceof SlotState.GrantedEarly) {
+          early.add(presented);
+        }
+      }
+      if (!early.isEmpty()) {
+        granted.add(new Bundle(early, bundle.receipts()));
+      }
+    }
+    if (!granted.isEmpty()) {
+      shards.get(shard).deliverToEach(COPY, LedgerWire.BUNDLES.encode(granted), TRIES_TO_COPY);
+    }
   }
 
   /** The holder may be a copy of this very call, whose early grant was lost on its way here. */

@@ -1,4 +1,6 @@
 package org.tallyway.ledger;
+import org.tallyway.runtime.store.DamagedException;
+import java.time.Duration;
 
 import java.util.List;
 import java.util.Optional;
@@ -32,6 +34,9 @@ final class EarlyDesk implements EarlyGrants.Shard {
 
   private static final byte[] DONE = LedgerWire.DONE.encode(true);
 
+  /** By then a claim has reached every replica that keeps up. */
+  private static final Duration REPLICATION_TIME = Duration.ofSeconds(1);
+
   private final Ledger.World world;
   private final Supplier<Optional<ClaimStore>> store;
   private final Supplier<Boolean> granting;
@@ -57,6 +62,7 @@ final class EarlyDesk implements EarlyGrants.Shard {
                 "Claims granted without a second wait for a quorum.");
     grants = new EarlyGrants(world.loop(), this, receipts, world.random(), granted::increment);
 
+    world.rpc().serve(EarlyClient.COPY, world.loop(), this::takeCopies);
     serveWatches(
         EarlyClient.STRAYS,
         request ->
@@ -141,6 +147,28 @@ final class EarlyDesk implements EarlyGrants.Shard {
     var command = new Command(Command.Type.WITHDRAW, LedgerWire.SLOTS.encode(slots));
     if (!queue.offer(command, _ -> ended.run())) {
       ended.run();
+    }
+  }
+
+  private void takeCopies(RpcRequest request) {
+    List<Bundle> granted = LedgerWire.BUNDLES.decode(request.body());
+    request.reply(DONE);
+    world.loop().schedule(REPLICATION_TIME, () -> adoptUnreplicated(granted));
+  }
+
+  private void adoptUnreplicated(List<Bundle> granted) {
+    List<byte[]> lacking = granted.stream().filter(this::lacks).map(Bundle::receipts).toList();
+    if (!lacking.isEmpty()) {
+      receipts.adopt(lacking);
+    }
+  }
+
+  private boolean lacks(Bundle granted) {
+    try {
+      return store.get().filter(claims -> claims.accountsFor(granted)).isEmpty();
+    } catch (DamagedException damage) {
+      // The replica's own reads report it.
+      return true;
     }
   }
 

@@ -1,4 +1,8 @@
 package org.tallyway.gateway.scenarios;
+import org.tallyway.runtime.config.Role;
+import org.tallyway.ledgerapi.Check;
+import org.tallyway.protocol.receipt.PublicPart;
+import java.util.ArrayList;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -161,18 +165,64 @@ class EarlyGrantsTest {
     assertThat(side.executed()).doesNotContain(receipt.open().id());
   }
 
-  /** Expected to fail: only the lost leader's disk has the signed receipt. */
   @Test
   void aContradictedPaymentYieldsEvidenceThoughItsLeadersDiskIsLost() {
     payEarlyAndLoseBoth(rival);
+
+    assertThat(evidenceWithoutTheOldLeader()).containsOnly(rival.publicPart());
+  }
+
+  @Test
+  void soItDoesIfItsGatewayReachesTheOtherReplicasOnlyLater() {
+    payEarlyOutOfTheFollowersReach();
+    side.runFor(Duration.ofSeconds(3));
+    side.cutOff.clear();
+    loseLeader();
+
+    assertThat(evidenceWithoutTheOldLeader()).containsOnly(rival.publicPart());
+  }
+
+  /** Expected to fail: in one round, nothing that is signed can have left the site. */
+  @Test
+  void andIfTheWholeSiteIsLost() {
+    payEarlyOutOfTheFollowersReach();
+    side.startGateway(1);
+    side.runFor(MOMENT);
+    side.cutOff.clear();
+    loseLeader();
+
+    List<PublicPart> evidence = evidenceWithoutTheOldLeader();
+    assertThatThrownBy(() -> assertThat(evidence).containsOnly(rival.publicPart()))
+        .as("a known issue; once it is fixed, assert this directly")
+        .isInstanceOf(AssertionError.class);
+  }
+
+  @Test
+  void noReplicaKeepsACopyOfAClaimThatReachedIt() {
+    guess(receipt);
+    assertThat(payAtOnce(1, receipt)).isEqualTo("executed");
+    side.runFor(Duration.ofSeconds(2));
+
+    var strays = new ArrayList<PublicPart>();
+    side.ledgerAs("watch", Role.WATCH).early().strays(shard, new Check.Begin(0, 1), strays::addAll);
+    side.runFor(Duration.ofSeconds(1));
+    assertThat(strays).isEmpty();
+  }
+
+  private void payEarlyOutOfTheFollowersReach() {
+    guess(rival);
+    group.stall();
+    side.cutOff.addAll(List.of(PaymentSide.replica(shard, 1), PaymentSide.replica(shard, 2)));
+    assertThat(payAtOnce(1, rival)).isEqualTo("executed");
+  }
+
+  private List<PublicPart> evidenceWithoutTheOldLeader() {
     side.cutOff.add(PaymentSide.replica(shard, 0));
+    side.runFor(Duration.ofSeconds(5));
     assertThat(side.pay(2, receipt)).isEqualTo("refused slot_conflict, never spendable");
     side.sealAndAudit();
     assertThat(side.executed()).contains(rival.open().id()).doesNotContain(receipt.open().id());
-
-    assertThatThrownBy(() -> assertThat(side.contradicted).containsExactly(rival.publicPart()))
-        .as("a known issue; once it is fixed, assert this directly")
-        .isInstanceOf(AssertionError.class);
+    return side.contradicted;
   }
 
   @Test

@@ -111,6 +111,13 @@ public final class EarlyReceipts {
     writes.add(new Write(packed, synced));
   }
 
+  /** Keeps as strays what some leader granted early, if there is room. */
+  public void adopt(List<byte[]> packed) {
+    if (hasRoom()) {
+      keep(packed, kept -> kept.strand(packed));
+    }
+  }
+
   /** Some of the strays in a lane's first windows, in slot order. */
   public List<PublicPart> strays(Check.Begin sealed) {
     return strays.keySet().stream()

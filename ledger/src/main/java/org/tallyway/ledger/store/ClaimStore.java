@@ -1,4 +1,7 @@
 package org.tallyway.ledger.store;
+import org.tallyway.spend.Presentation;
+import org.tallyway.ledgerapi.Bundle;
+import java.util.Collections;
 
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -165,6 +168,14 @@ public final class ClaimStore {
 
   public ClaimedReceipts receipts() {
     return receipts;
+  }
+
+  /** Whether it has the receipts of these claims, or a watch has found that none is needed. */
+  public boolean accountsFor(Bundle claims) {
+    List<SlotId> slots = claims.presentations().stream().map(Presentation::slot).toList();
+    return isChecked(claims.run())
+        ? slots.stream().allMatch(slot -> page(slot.run()).whole(slot.offset()) == null)
+        : receipts.has(Collections.min(slots), claims.receipts());
   }
 
   /** A run's page. Whoever changes it calls {@link #changed} before asking for another. */

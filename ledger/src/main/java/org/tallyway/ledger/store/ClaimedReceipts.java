@@ -1,4 +1,5 @@
 package org.tallyway.ledger.store;
+import java.util.Arrays;
 
 import java.lang.System.Logger.Level;
 import java.util.ArrayList;
@@ -57,6 +58,16 @@ public final class ClaimedReceipts {
     if (unwrittenBytes > UNWRITTEN_BYTES_LIMIT) {
       write();
     }
+  }
+
+  /** Whether it keeps this very bundle. */
+  boolean has(SlotId lowestNewClaim, byte[] packed) {
+    byte[] key = Keys.BUNDLE.of(lowestNewClaim.lane(), lowestNewClaim.slot());
+    Kept kept = unwritten.get(lowestNewClaim.run());
+    return (kept != null
+            && kept.bundles.reversed().stream()
+                .anyMatch(put -> Arrays.equals(put.key(), key) && Arrays.equals(put.value(), packed)))
+        || Arrays.equals(store.get(key), packed);
   }
 
   /** Forgets the unwritten bundles of a lane's runs below {@code endRun}, which are checked. */

@@ -379,9 +379,8 @@ public final class GatewayRoutes {
   /** A slot that was not paid may have no amount to check. */
   private void recordPart(Exchange call, Return word, Return.Part part, PaymentReport before) {
     switch (before.outcome()) {
-      case UNKNOWN -> answer(call, Optional.empty());
       case NOT_SENT, REJECTED, CANCELLED -> answer(call, word, Optional.of(before));
-      case AT_BANK, IN_DOUBT, PAID, RETURNED ->
+      case UNKNOWN, AT_BANK, IN_DOUBT, PAID, RETURNED ->
           new AmountCheck(core(call).world(), logKeys)
               .of(word.slot(), part.paidMinor())
               .thenAccept(

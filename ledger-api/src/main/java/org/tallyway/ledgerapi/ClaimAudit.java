@@ -1,10 +1,10 @@
 package org.tallyway.ledgerapi;
-import java.util.HashSet;
-import java.util.Set;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;

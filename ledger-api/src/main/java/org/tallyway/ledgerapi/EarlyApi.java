@@ -13,12 +13,14 @@ public interface EarlyApi {
 
   /**
    * As {@link LedgerApi#present}, for claims. If any fits an earmark, those that do are {@link
-   * SlotState.GrantedEarly}, and the others are {@link SlotState.Open} and must be presented again. Every replica gets a copy of the early ones' receipts.
+   * SlotState.GrantedEarly}, and the others are {@link SlotState.Open} and must be presented again.
+   * Every replica gets a copy of the early ones' receipts.
    */
   void claim(int shard, List<Bundle> bundles, LedgerApi.Ending<List<SlotState>> done);
 
   /**
-   * For pinned watches. Asks every replica for the receipts in these windows that were granted early and that it never saw a quorum store. Calls back for each replica that has some.
+   * For pinned watches. Asks every replica for the receipts in these windows that were granted
+   * early and that it never saw a quorum store. Calls back for each replica that has some.
    */
   void strays(int shard, Check.Begin windows, Consumer<List<PublicPart>> found);
 

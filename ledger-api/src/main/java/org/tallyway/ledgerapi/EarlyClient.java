@@ -1,8 +1,7 @@
 package org.tallyway.ledgerapi;
-import org.tallyway.spend.Presentation;
-import java.util.Iterator;
-import java.util.ArrayList;
 
+import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -13,6 +12,7 @@ import org.tallyway.runtime.rpc.RpcMethod;
 import org.tallyway.runtime.rpc.RpcResult;
 import org.tallyway.spend.Earmark;
 import org.tallyway.spend.OpenClaim;
+import org.tallyway.spend.Presentation;
 import org.tallyway.spend.SlotState;
 
 /** Makes the calls of {@link EarlyApi} over the peer network. */

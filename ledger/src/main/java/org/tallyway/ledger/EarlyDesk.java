@@ -1,7 +1,6 @@
 package org.tallyway.ledger;
-import org.tallyway.runtime.store.DamagedException;
-import java.time.Duration;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -18,6 +17,7 @@ import org.tallyway.protocol.wire.InvalidException;
 import org.tallyway.runtime.metrics.Counter;
 import org.tallyway.runtime.rpc.RpcMethod;
 import org.tallyway.runtime.rpc.RpcRequest;
+import org.tallyway.runtime.store.DamagedException;
 import org.tallyway.spend.Earmark;
 import org.tallyway.spend.SlotState;
 

@@ -264,10 +264,12 @@ class ReturnsTest {
 
     record(banks);
 
-    assertThat(report().outcome()).isEqualTo(PaymentOutcome.IN_DOUBT);
+    assertThat(report())
+        .as("which a log's own 'paid' does not outweigh")
+        .isEqualTo(PaymentReport.UNKNOWN);
     assertThat(doubts(SlotId.FIRST, 10)).map(OpenClaim::slot).containsExactly(SLOT);
     reopen();
-    assertThat(report().outcome()).isEqualTo(PaymentOutcome.IN_DOUBT);
+    assertThat(report()).isEqualTo(PaymentReport.UNKNOWN);
     record(new Return(SLOT, false));
     record(banks);
     assertThat(report().outcome()).isEqualTo(PAID);

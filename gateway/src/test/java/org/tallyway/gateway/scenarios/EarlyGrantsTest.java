@@ -1,13 +1,10 @@
 package org.tallyway.gateway.scenarios;
-import org.tallyway.runtime.config.Role;
-import org.tallyway.ledgerapi.Check;
-import org.tallyway.protocol.receipt.PublicPart;
-import java.util.ArrayList;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -16,13 +13,16 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tallyway.client.gateway.PaymentResult;
 import org.tallyway.client.gateway.PaymentState;
+import org.tallyway.ledgerapi.Check;
 import org.tallyway.ledgerapi.OutcomeQuery;
 import org.tallyway.protocol.amendment.ShardMap;
 import org.tallyway.protocol.decision.Kind;
 import org.tallyway.protocol.decision.PaymentOutcome;
 import org.tallyway.protocol.decision.PaymentReport;
 import org.tallyway.protocol.payment.SlotId;
+import org.tallyway.protocol.receipt.PublicPart;
 import org.tallyway.protocol.receipt.Receipt;
+import org.tallyway.runtime.config.Role;
 import org.tallyway.spend.OpenClaim;
 import org.tallyway.testkit.replication.MemoryGroup;
 

@@ -41,11 +41,17 @@ public final class Reporting {
         .toList();
   }
 
-  /** Whoever reads "returned" pays anew. */
+  /**
+   * Whoever reads "returned" pays anew. A log that has a payment as paid tells that despite "in
+   * doubt", and sends its claw-back.
+   */
   private PaymentReport unlessUndone(SlotId slot, PaymentReport report) {
-    return store.returns().mayHaveBeenUndone(slot, report)
-        ? PaymentReport.of(PaymentOutcome.IN_DOUBT)
-        : report;
+    if (!store.returns().mayHaveBeenUndone(slot, report)) {
+      return report;
+    }
+    return store.returns().isOnABanksWord(slot)
+        ? PaymentReport.UNKNOWN
+        : PaymentReport.of(PaymentOutcome.IN_DOUBT);
   }
 
   /**

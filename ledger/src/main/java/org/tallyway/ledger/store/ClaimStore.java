@@ -1,9 +1,7 @@
 package org.tallyway.ledger.store;
-import org.tallyway.spend.Presentation;
-import org.tallyway.ledgerapi.Bundle;
-import java.util.Collections;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -20,6 +18,7 @@ import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.tallyway.ledgerapi.Bundle;
 import org.tallyway.protocol.amendment.ShardMap;
 import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.payment.Run;
@@ -29,6 +28,7 @@ import org.tallyway.protocol.wire.Encoder;
 import org.tallyway.protocol.wire.Wire;
 import org.tallyway.runtime.store.Batch;
 import org.tallyway.runtime.store.KeyValue;
+import org.tallyway.spend.Presentation;
 
 /**
  * One shard's claims. Changes collect in cached pages, and all changed pages are written together

@@ -1,8 +1,8 @@
 package org.tallyway.ledger.store;
-import java.util.Arrays;
 
 import java.lang.System.Logger.Level;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
@@ -66,7 +66,8 @@ public final class ClaimedReceipts {
     Kept kept = unwritten.get(lowestNewClaim.run());
     return (kept != null
             && kept.bundles.reversed().stream()
-                .anyMatch(put -> Arrays.equals(put.key(), key) && Arrays.equals(put.value(), packed)))
+                .anyMatch(
+                    put -> Arrays.equals(put.key(), key) && Arrays.equals(put.value(), packed)))
         || Arrays.equals(store.get(key), packed);
   }
 

@@ -36,6 +36,9 @@ public final class Returns {
   /** Each resumption after a rollback starts above every number that may have been given out. */
   private static final long NUMBERS_IN_GENERATION = 1L << 36;
 
+  /** In place of a generation. None is stored for the first, so this one is free. */
+  private static final long ON_A_BANKS_WORD = 0;
+
   private static final PaymentReport PAID = PaymentReport.of(PaymentOutcome.PAID);
 
   private final KeyValue store;
@@ -89,7 +92,7 @@ public final class Returns {
       unwritten.put(slot.run(), run);
     }
     if (mayRepeatAnUndoneWord(word, before, after)) {
-      unwrittenGenerations.put(slot, 0L);
+      unwrittenGenerations.put(slot, ON_A_BANKS_WORD);
     } else if (isNews(word, before, after)) {
       announce(slot, after.report());
       if (history.generation() > 0) {
@@ -147,16 +150,23 @@ public final class Returns {
     return cameBack && isFromBeforeARollback(slot);
   }
 
+  /** Whether such a doubt began after the rollback, so that no log has heard of the return. */
+  public boolean isOnABanksWord(SlotId slot) {
+    return generationOf(slot).equals(Optional.of(ON_A_BANKS_WORD));
+  }
+
   private boolean isFromBeforeARollback(SlotId slot) {
-    if (history.generation() == 0 || unnumbered.contains(slot)) {
-      return false;
-    }
-    Long recorded = unwrittenGenerations.get(slot);
-    if (recorded == null) {
-      byte[] stored = store.get(Keys.RETURN_GENERATION.of(slot.lane(), slot.slot()));
-      recorded = stored == null ? 0L : Decoder.parse(stored, Decoder::number);
-    }
-    return recorded < history.generation();
+    return history.generation() > 0
+        && !unnumbered.contains(slot)
+        && generationOf(slot).orElse(0L) < history.generation();
+  }
+
+  private Optional<Long> generationOf(SlotId slot) {
+    return Optional.ofNullable(unwrittenGenerations.get(slot))
+        .or(
+            () ->
+                Optional.ofNullable(store.get(Keys.RETURN_GENERATION.of(slot.lane(), slot.slot())))
+                    .map(stored -> Decoder.parse(stored, Decoder::number)));
   }
 
   /** Lists a payment that was executed after all, since nobody asks again about a final outcome. */

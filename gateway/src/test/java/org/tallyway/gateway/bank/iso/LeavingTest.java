@@ -37,7 +37,7 @@ import org.tallyway.spend.Settlement.Ending;
 @SuppressWarnings("NullAway.Init")
 class LeavingTest {
   /** A test cannot set a file's time of change, so a part that is made then looks untouched. */
-  private static final Instant AFTER_ANY_COPY = Instant.now().plus(Duration.ofDays(1));
+  private static final Instant AFTER_ANY_COPY = Instant.parse("2099-01-01T00:00:00Z");
 
   private static final Attempt FORGOTTEN = new Attempt(attempt(1).reference(), 0);
 

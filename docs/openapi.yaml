@@ -363,7 +363,7 @@ paths:
       summary: Every change to what came back of one lane's payments, from a cursor on
       description: >-
         A return, a further part and an undo are each a change. So is a payment that its bank has settled after it was rejected,
-        freed or cancelled, which reads `paid`. Those of one payment come in order, with rising numbers.
+        freed or cancelled, or one that is found executed after a rollback; both read `paid`. Those of one payment come in order, with rising numbers.
         A ledger shard that is out of reach keeps its place in the cursor, and the answer is 503 only if all are.
       security: [gateway: []]
       parameters:
@@ -1351,6 +1351,7 @@ components:
               outcome: {enum: [paid, returned]}
               returned_minor: {$ref: "#/components/schemas/Count"}
               bank_code: {type: string}
+              execution_only: {type: boolean, description: "The news is only that it was executed, which undoes no return."}
         next: {type: string}
         more: {type: boolean, description: "Whether others are already waiting."}
     SlotAddress:

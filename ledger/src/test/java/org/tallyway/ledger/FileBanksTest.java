@@ -102,7 +102,7 @@ class FileBanksTest {
     assertThat(machine.spending().look(SLOT)).isEqualTo(EXECUTED);
     assertThat(depart(3, BANK, UNNAMED, "a")).isEqualTo(Departure.SPENT);
     assertThat(machine.store().returns().changes(new ChangeQuery(0, 0), 10))
-        .containsExactly(new Change(1, SLOT.slot(), PaymentReport.of(PaymentOutcome.PAID)));
+        .containsExactly(new Change(1, SLOT.slot(), PaymentReport.of(PaymentOutcome.PAID), true));
   }
 
   @ParameterizedTest
@@ -202,6 +202,23 @@ class FileBanksTest {
 
     settle(Settlement.ofForgotten(SLOT, Ending.REJECTED).attempt(), Ending.REJECTED);
     assertThat(machine.spending().look(SLOT)).isEqualTo(new SlotState.Settled(Fate.REJECTED));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, true", "true, true", "true, false"})
+  void anExecutionUnderTheBarIsListedOnce(boolean held, boolean ruled) {
+    if (held) {
+      present(new Presentation.Claim(BANK, 2));
+    }
+    resume();
+
+    long attempt = ruled ? Settlement.ofForgotten(SLOT, Ending.EXECUTED).attempt() : 2;
+    settle(attempt, Ending.EXECUTED);
+    settle(attempt, Ending.EXECUTED);
+
+    assertThat(machine.store().returns().changes(new ChangeQuery(0, 0), 10))
+        .singleElement()
+        .matches(Change::executionOnly);
   }
 
   @Test

@@ -44,7 +44,7 @@ class ReturnsTest {
 
   private final SimulatedClock clock = new SimulatedClock();
   private final Loop loop = clock.newLoop();
-  private final MemoryKeyValue files = new MemoryKeyValue();
+  private MemoryKeyValue files = new MemoryKeyValue();
   private LedgerMachine machine = open();
 
   @Test
@@ -101,6 +101,25 @@ class ReturnsTest {
     apply(Command.Type.RESUME, new Resumption(1, List.of(0L)).toBytes());
     record(new Return(SLOT, true));
     assertThat(changes(forgottenChanges)).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void norDoesOneFromResumptionsThatEveryWatchHasForgotten(int forgotten) {
+    end(SLOT, Settlement.Ending.EXECUTED);
+    for (int era = 0; era < forgotten; era++) {
+      apply(Command.Type.RESUME, new Resumption(era, List.of(100L)).toBytes());
+    }
+    record(new Return(SLOT, true));
+    long cursor = changes(0).getLast().number();
+
+    files = new MemoryKeyValue();
+    machine = open();
+    end(SLOT, Settlement.Ending.EXECUTED);
+    apply(Command.Type.RESUME, new Resumption(9, List.of(130L)).toBytes());
+    record(new Return(SLOT, true));
+
+    assertThat(changes(cursor)).hasSize(1);
   }
 
   @Test

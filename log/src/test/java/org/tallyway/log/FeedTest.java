@@ -12,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.tallyway.client.gateway.PaymentReply;
 import org.tallyway.client.gateway.PaymentResult;
@@ -312,6 +313,26 @@ class FeedTest {
     rig.gateway.recordReturn(slot, PaymentReport.of(PaymentOutcome.PAID));
     rig.run(3);
     assertThat(engine.lookUp("x").outcome()).isEqualTo(PaymentOutcome.PAID);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"REJECTED, PAID", "CANCELLED, PAID", "RETURNED, RETURNED"})
+  void anExecutionThatIsFoundAfterARollbackOverturnsAnEndingButNoReturn(
+      PaymentOutcome had, PaymentOutcome last) {
+    rig.gateway.bankDown = true;
+    long slot = engine.pay(decision).issued().slot();
+    if (had == PaymentOutcome.RETURNED) {
+      rig.gateway.recordReturn(slot, PaymentReport.of(had));
+    } else {
+      rig.gateway.reports.put(slot, PaymentReport.of(had));
+    }
+    rig.run(3);
+    assertThat(engine.events().getLast().outcome()).isEqualTo(had);
+
+    rig.gateway.recordExecution(slot);
+    rig.run(3);
+
+    assertThat(engine.events().getLast().outcome()).isEqualTo(last);
   }
 
   @Test

@@ -56,7 +56,13 @@ final class StandInGateway {
   /** Changes what came back of a payment in the first lane. */
   void recordReturn(long slot, PaymentReport after) {
     reports.put(slot, after);
-    returns.add(new ReturnChanges.Change(returns.size() + 1, slot, after));
+    returns.add(new ReturnChanges.Change(returns.size() + 1, slot, after, false));
+  }
+
+  void recordExecution(long slot) {
+    var paid = PaymentReport.of(PaymentOutcome.PAID);
+    reports.put(slot, paid);
+    returns.add(new ReturnChanges.Change(returns.size() + 1, slot, paid, true));
   }
 
   Gateways forNode() {

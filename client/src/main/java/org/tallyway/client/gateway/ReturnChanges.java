@@ -28,15 +28,20 @@ public record ReturnChanges(List<Change> changes, String next, boolean more) {
    *
    * @param number is higher for each later change to the same payment
    * @param after what the ledger said of the payment just afterwards
+   * @param executionOnly whether the news is only that it was executed. That undoes no return,
+   *     though a rollback may have lost one.
    */
-  public record Change(long number, long slot, PaymentReport after) implements Wire {
+  public record Change(long number, long slot, PaymentReport after, boolean executionOnly)
+      implements Wire {
+    private static final String EXECUTION_ONLY = "execution_only";
+
     @Override
     public void encode(Encoder out) {
-      out.number(number).number(slot).put(after);
+      out.number(number).number(slot).put(after).bool(executionOnly);
     }
 
     public static Change decode(Decoder in) {
-      return new Change(in.number(), in.number(), PaymentReport.decode(in));
+      return new Change(in.number(), in.number(), PaymentReport.decode(in), in.bool());
     }
 
     private static void write(JsonGenerator out, Change change) throws IOException {
@@ -44,11 +49,18 @@ public record ReturnChanges(List<Change> changes, String next, boolean more) {
       out.writeNumberField("number", change.number);
       out.writeNumberField("slot", change.slot);
       ReportJson.writeFields(out, change.after);
+      if (change.executionOnly) {
+        out.writeBooleanField(EXECUTION_ONLY, true);
+      }
       out.writeEndObject();
     }
 
     private static Change read(JsonValue json) {
-      return new Change(json.number("number"), json.number("slot"), ReportJson.read(json));
+      return new Change(
+          json.number("number"),
+          json.number("slot"),
+          ReportJson.read(json),
+          json.has(EXECUTION_ONLY) && json.bool(EXECUTION_ONLY));
     }
   }
 

@@ -129,6 +129,13 @@ public final class Spending {
       if (ended && before != null && !settlement.isOfForgotten()) {
         openClaims.ended(settlement, before);
       }
+      if (ended
+          && heedsBar
+          && settlement.ending() == Settlement.Ending.EXECUTED
+          && slot.isBarred()) {
+        // A log may have another ending, which the rollback took away.
+        store.returns().announcePaid(settlement.slot());
+      }
       if (ended && settlement.ending() == Settlement.Ending.REJECTED) {
         refusals.ended(settlement.slot());
       }

@@ -41,6 +41,11 @@ public final class Bar {
         && (newlyRaised || store.get(keyOf(slot)) == null);
   }
 
+  /** Over all lanes. */
+  long windows() {
+    return Arrays.stream(windows).sum();
+  }
+
   public void free(SlotId slot) {
     newlyFreed.add(slot);
   }

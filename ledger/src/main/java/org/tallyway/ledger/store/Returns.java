@@ -33,8 +33,16 @@ import org.tallyway.runtime.store.KeyValue;
  * few, so they are kept apart from the pages.
  */
 public final class Returns {
-  /** Each resumption after a rollback starts above every number that may have been given out. */
-  private static final long NUMBERS_IN_GENERATION = 1L << 36;
+  /**
+   * A resumption starts above every number that may have been given out. Its generation can repeat
+   * if the watches have lost their marks, so the windows that it bars count too.
+   */
+  private static final long NUMBERS_IN_GENERATION = 1L << 24;
+
+  private static final long NUMBERS_IN_WINDOW = 1L << 20;
+
+  /** Over a century of windows, which keeps a mistaken order's numbers in range. */
+  private static final long MOST_WINDOWS = 1L << 32;
 
   /** In place of a generation. None is stored for the first, so this one is free. */
   private static final long ON_A_BANKS_WORD = 0;
@@ -94,7 +102,7 @@ public final class Returns {
     if (mayRepeatAnUndoneWord(word, before, after)) {
       unwrittenGenerations.put(slot, ON_A_BANKS_WORD);
     } else if (isNews(word, before, after)) {
-      announce(slot, after.report());
+      announce(slot, after.report(), false);
       if (history.generation() > 0) {
         unwrittenGenerations.put(slot, history.generation());
       }
@@ -171,14 +179,17 @@ public final class Returns {
 
   /** Lists a payment that was executed after all, since nobody asks again about a final outcome. */
   public void announcePaid(SlotId slot) {
-    announce(slot, PAID);
+    announce(slot, PAID, true);
   }
 
-  private void announce(SlotId slot, PaymentReport report) {
-    lastNumber = Math.max(lastNumber, history.generation() * NUMBERS_IN_GENERATION) + 1;
+  private void announce(SlotId slot, PaymentReport report, boolean executionOnly) {
+    long first =
+        history.generation() * NUMBERS_IN_GENERATION
+            + Math.min(bar.windows(), MOST_WINDOWS) * NUMBERS_IN_WINDOW;
+    lastNumber = Math.max(lastNumber, first) + 1;
     unwrittenChanges
         .computeIfAbsent(slot.lane(), _ -> new ArrayList<>())
-        .add(new Change(lastNumber, slot.slot(), report));
+        .add(new Change(lastNumber, slot.slot(), report, executionOnly));
   }
 
   public void numberAll() {

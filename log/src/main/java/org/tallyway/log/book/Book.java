@@ -108,7 +108,6 @@ public final class Book {
     if (isNew(index)) {
       List<Change> changes = new ArrayList<>();
       notes.forEach(note -> toChange(note.slot()).take(note, utcMs).ifPresent(changes::add));
-      changes.forEach(this::follow);
       publish(changes);
     }
   }
@@ -144,7 +143,13 @@ public final class Book {
     if (isNew(index) && from.equals(returns)) {
       returns = to;
       List<Change> changes = new ArrayList<>();
-      news.forEach(change -> takeReturn(change, changes));
+      for (Change change : news) {
+        if (change.isExecution()) {
+          takeExecution(change.slot(), changes);
+        } else {
+          takeReturn(change, changes);
+        }
+      }
       news.forEach(this::follow);
       publish(changes);
     }
@@ -154,6 +159,15 @@ public final class Book {
   private void follow(Change change) {
     if (change.outcome() == PaymentOutcome.RETURNED) {
       unwritten.put(Keys.FOLLOWED_RETURN.of(change.slot()), NOTHING);
+    }
+  }
+
+  /** A return that the book has stands, since a rollback may have made the ledger lose it. */
+  private void takeExecution(long slot, List<Change> changes) {
+    switch (outcomeOf(slot)) {
+      case UNKNOWN, PAID, RETURNED -> {}
+      case NOT_SENT, AT_BANK, IN_DOUBT, REJECTED, CANCELLED ->
+          takeReturn(new Change(slot, PaymentOutcome.PAID), changes);
     }
   }
 

@@ -14,6 +14,17 @@ public record Change(long slot, PaymentOutcome outcome, Remarks remarks) {
     this(slot, outcome, Remarks.NONE);
   }
 
+  /**
+   * The ledger's news that a payment was executed, with no word on what came back. It is no event.
+   */
+  public static Change executionOf(long slot) {
+    return new Change(slot, PaymentOutcome.UNKNOWN);
+  }
+
+  boolean isExecution() {
+    return outcome == PaymentOutcome.UNKNOWN;
+  }
+
   /** Reads to the end of the bytes. Format version 2 ends before the remarks. */
   public static List<Change> decodeAll(Decoder in) {
     PaymentOutcome[] outcomes = PaymentOutcome.values();

@@ -36,7 +36,11 @@ record Returns(PayoutWorld world, Lane lane, Notes notes) implements Errand {
   private CompletableFuture<Step> enter(String from, ReturnChanges page) {
     List<Change> changes =
         page.changes().stream()
-            .map(each -> new Change(each.slot(), each.after().outcome(), Remarks.of(each.after())))
+            .map(
+                each ->
+                    each.executionOnly()
+                        ? Change.executionOf(each.slot())
+                        : new Change(each.slot(), each.after().outcome(), Remarks.of(each.after())))
             .toList();
     return changes.isEmpty()
         ? NOTHING

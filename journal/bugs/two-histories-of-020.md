@@ -1,15 +1,22 @@
-# A replica can join its group with another history, if release 0.2.0 wrote both
+# A replica could join its group with another history, if release 0.2.0 wrote both
 
-**Partly fixed.** Found by reading the fix for [two histories](backup-from-before-rollback-pays-twice.md), and shown in tests only.
+**Found by** reading the fix for [two histories](backup-from-before-rollback-pays-twice.md), and shown in tests only.
 
-**How it shows.** A group was rolled back under 0.2.0, and used its terms and indexes a second time. A disk of the lost history is put in later. If the terms agree where its log ends, it joins with its other contents.
+**How it showed.** A group was rolled back under 0.2.0, and used its terms and indexes a second time. A disk of the lost history was put in later. If the terms agreed where its log ended, it joined with its other contents.
 
 **Cause.** Those entries carry no era's name.
 
-**Fixed: it pays nothing twice in a shard that resumed.** The witnesses were meant to be the guard, and were not. Such a replica shares its group's later eras, so `History.covers` took the watches' marks for its own, although they were of a later generation. It now refuses those. As leader it grants nothing, and says that it was rolled back. Start that node empty. Resuming is safe too.
+**Fix.** A replica whose log ends with no name keeps checksums of its last 256 entries as it reads them. It rejects a leader's entries until the leader has sent those again, and halts if one differs.
+A leader that no longer has them offers a jump, and the replica then asks for half as many. If none can be compared, its state is replaced by a peer's. No message or format is new, so a board's older leader takes part unchanged.
 
-**Open.** The replica still joins, in a lane or a shard, and a shard that was rolled back unnoticed has no later generation. The logs of 0.2.0 hold nothing to compare but their contents, which are trimmed. What is left is to have every replica copy its leader's state at the upgrade. That would not fit in the pause, and would spread the wrong history if its holder led. It was not tried.
+**An earlier guard, which stays.** Such a replica shares its group's later eras, so `History.covers` took the watches' marks of a later generation for its own. It now refuses those.
 
-**Cost.** None.
+**A wrong guess.** It had been written off because logs are trimmed. But a leader whose log does not reach a replica's end makes it copy anyway, so the harm needs an overlap, and that can be compared.
 
-**Test.** `HistoryTest`. `TwoHistoriesTest.norDoesOneIfNeitherHistoryHasNames` is expected to fail.
+**Not taken.** Having every replica that lags at the upgrade copy its leader. The first one stopped always lags.
+
+**Not covered.** A replica that 0.2.0 itself let join, and that followed its group for over 256 entries since. Its log then ends like the others'.
+
+**Cost.** One or a few more round trips at a replica's first start after the upgrade, and at each start of a board node that is still on Raft.
+
+**Test.** `TwoHistoriesTest.norDoesOneIfNeitherHistoryHasNames`, `suchADiskHaltsOrIsReplacedHoweverMuchOfTheLogIsLeft` and `aReplicaThatLagsAtTheUpgradeNeedsNoCopy`; `HistoryTest`.

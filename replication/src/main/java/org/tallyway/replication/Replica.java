@@ -96,6 +96,12 @@ public interface Replica<R> extends AutoCloseable {
   default void reportMended() {}
 
   /**
+   * Closes the machine without persisting it, opens the same files again, and applies what they
+   * lack. On the loop.
+   */
+  default void reopen() {}
+
+  /**
    * Tells a leader that this much work has come from a caller, so that the lead can move nearer to
    * it. Any thread.
    *

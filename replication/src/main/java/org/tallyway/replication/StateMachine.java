@@ -37,6 +37,12 @@ public interface StateMachine<R> extends AutoCloseable {
    */
   CompletableFuture<Void> export(Path target);
 
+  /**
+   * Says that the machine is about to be closed without a persist. One that has been holding back a
+   * persist or export must now let it end.
+   */
+  default void abandon() {}
+
   /** Releases the files, without having to persist. No persist or export is running. */
   @Override
   void close();

@@ -5,6 +5,7 @@ import java.util.OptionalLong;
 import org.tallyway.replication.consensus.Consensus;
 import org.tallyway.replication.log.GroupLog;
 import org.tallyway.replication.log.Outline;
+import org.tallyway.replication.log.UnnamedEnd;
 import org.tallyway.replication.machine.Applier;
 import org.tallyway.replication.model.Anchor;
 import org.tallyway.replication.model.Entry;
@@ -57,6 +58,10 @@ final class Follower {
     }
     if (!log.blank()) {
       compareHistories(append);
+      if (log.outline().holds(append.previous()) && !compareUnnamedEnd(append)) {
+        outbox.send(from, new Message.Reject(term, append.serial(), log.unnamedEnd().first() - 1));
+        return;
+      }
     }
     Consensus consensus = voter.consensus();
     if (consensus == null) {
@@ -86,6 +91,10 @@ final class Follower {
       return;
     }
     requireSameHistory(!log.isOtherHistory(anchor));
+    if (log.unnamedEnd().askForLess()) {
+      return;
+    }
+    disownIfInDoubt();
     if (anchor.index() < log.commitIndex()) {
       return;
     }
@@ -138,6 +147,23 @@ final class Follower {
     requireSameHistory(!log.isOtherHistory(theirs));
     if (own.at(theirs.index()).term() == theirs.term()) {
       voter.cutAfter(Math.max(log.commitIndex(), own.eraStart(theirs.index()) - 1));
+    }
+  }
+
+  /** Returns false if the leader must first send earlier entries. */
+  private boolean compareUnnamedEnd(Message.Append append) {
+    UnnamedEnd end = log.unnamedEnd();
+    if (end.isSkippedBy(append.previous())) {
+      return false;
+    }
+    append.entries().forEach(entry -> requireSameHistory(end.compare(entry, log.outline())));
+    disownIfInDoubt();
+    return true;
+  }
+
+  private void disownIfInDoubt() {
+    if (log.unnamedEnd().endedInDoubt() && applier.applied() > 0) {
+      applier.disown();
     }
   }
 

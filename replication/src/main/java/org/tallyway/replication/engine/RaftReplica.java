@@ -216,6 +216,13 @@ public final class RaftReplica<R> implements Replica<R> {
     world.loop().execute(applier::forgetFlaw);
   }
 
+  @Override
+  public void reopen() {
+    if (!stopped) {
+      applier.reopen();
+    }
+  }
+
   /** The damage that this replica works around, if any. */
   Optional<String> flaw() {
     return applier.flaw();

@@ -38,6 +38,7 @@ public final class GroupLog {
   private final Counter damage;
   private final boolean namesEras;
   private final RecentEntries recent = new RecentEntries();
+  private final UnnamedEnd unnamedEnd = new UnnamedEnd();
   private volatile @Nullable Outline outline;
   private LongConsumer onCut = _ -> {};
   private long commit;
@@ -59,6 +60,7 @@ public final class GroupLog {
     if (log.outline != null && log.outline.base().index() > log.commit) {
       // Damage took the entries before an uncommitted one, so the rest cannot be trusted.
       log.outline = null;
+      log.unnamedEnd.recovered(Position.START, 0);
       intact = false;
     }
     if (!intact) {
@@ -75,10 +77,14 @@ public final class GroupLog {
 
   private void replay(Frame frame) {
     frame.start().ifPresent(this::replayStart);
-    frame.entries().forEach(this::remember);
+    for (Entry entry : frame.entries()) {
+      remember(entry);
+      unnamedEnd.recovered(entry, last().era());
+    }
     wal.save(frame.ballot());
     commit = Math.min(Math.max(commit, frame.commit()), last().index());
     recent.shrink(commit, 0);
+    unnamedEnd.recovered(last(), commit);
   }
 
   private void replayStart(Anchor start) {
@@ -88,6 +94,7 @@ public final class GroupLog {
     } else {
       outline = new Outline(start);
       recent.cutAfter(0);
+      unnamedEnd.recovered(Position.START, 0);
     }
   }
 
@@ -164,6 +171,10 @@ public final class GroupLog {
   public boolean agreesWith(Eras eras, long lastIndex) {
     long shared = Math.min(commit, lastIndex);
     return outline == null || !outline.erasThrough(shared).differsFrom(eras, shared);
+  }
+
+  public UnnamedEnd unnamedEnd() {
+    return unnamedEnd;
   }
 
   /** False for a board: its parties upgrade one at a time, and an older node cannot read a name. */

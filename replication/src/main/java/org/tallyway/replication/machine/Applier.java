@@ -119,8 +119,8 @@ public final class Applier<R> {
     }
   }
 
-  /** The log is about to change, and after a crash it would seem to vouch for the machine. */
-  private void disown() {
+  /** For when the log is about to change, and after a crash would seem to vouch for the machine. */
+  public void disown() {
     FileWork.orHalt("disown the state", () -> directories.disown(world.disk()));
     reportDamage(OF_UNKNOWN_HISTORY);
   }
@@ -213,13 +213,25 @@ public final class Applier<R> {
 
   /** Closes the machine, puts the incoming files in its place, and opens them. */
   public void replaceFiles(Runnable done) {
-    // The role must stop reading a machine that still works.
-    damaged = true;
-    changed.run();
+    abandon();
     chore(
         () -> {
           closeMachine();
           world.mover().execute(() -> swapThen(done));
+        });
+  }
+
+  /** Closes a machine that works and opens it again. One that is due to be replaced is left. */
+  public void reopen() {
+    if (!whole()) {
+      return;
+    }
+    abandon();
+    chore(
+        () -> {
+          closeMachine();
+          open();
+          choreDone();
         });
   }
 
@@ -231,6 +243,15 @@ public final class Applier<R> {
           closeMachine();
           done.run();
         });
+  }
+
+  /** The role must stop reading a machine that still works. */
+  private void abandon() {
+    damaged = true;
+    changed.run();
+    if (machine != null) {
+      machine.abandon();
+    }
   }
 
   private void applyNext() {

@@ -2,6 +2,7 @@ package org.tallyway.replication.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -42,25 +43,71 @@ class TwoHistoriesTest {
     assertThat(back.replica.serving()).isFalse();
   }
 
-  /** Expected to fail. A board's group names no eras, like any group of release 0.2.0. */
-  @Test
-  void norDoesOneIfNeitherHistoryHasNames() {
-    rig = new Rig(Role.BOARD, 3, 1);
-    rig.listed.forEach(rig::start);
-    rig.awaitAllServing();
+  /** A board's group names no eras, like any group of release 0.2.0. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void norDoesOneIfNeitherHistoryHasNames(boolean upgraded) {
+    startWithoutNames();
     Map<String, Path> tuesday = loseTuesday(20);
     rig.commit(30);
+    if (upgraded) {
+      upgrade();
+      rig.listed.forEach(rig::start);
+      rig.awaitAllServing();
+    }
     String odd = rig.followers().getFirst();
     rig.kill(odd);
     putBack(odd, tuesday);
-    Life back = rig.start(odd);
-    rig.awaitAllServing();
 
-    Life other = rig.life(odd.equals("n0") ? "n1" : "n0");
-    assertThatThrownBy(() -> assertThat(back.tape().numbers()).isEqualTo(other.tape().numbers()))
-        .as("a known issue; once it is fixed, assert this directly")
-        .isInstanceOf(AssertionError.class);
-    assertThat(back.tape().appliedIndex()).isEqualTo(other.tape().appliedIndex());
+    Life back = rig.start(odd);
+
+    assertThatThrownBy(() -> rig.clock.runFor(Duration.ofSeconds(3))).hasMessageContaining(HALT);
+    assertThat(back.replica.serving()).isFalse();
+  }
+
+  /** Whatever part of the lost history's end the leader's log still reaches. */
+  @ParameterizedTest
+  @ValueSource(ints = {5, 20, 40, 60, 75, 100, 150, 400})
+  void suchADiskHaltsOrIsReplacedHoweverMuchOfTheLogIsLeft(int commands) {
+    startWithoutNames();
+    Map<String, Path> tuesday = loseTuesday(commands);
+    rig.commit(commands + 10);
+    rig.clock.runFor(Duration.ofSeconds(2));
+    String odd = rig.followers().getFirst();
+    rig.kill(odd);
+    putBack(odd, tuesday);
+    rig.start(odd);
+
+    Throwable ended = catchThrowable(rig::assertAllHoldEverything);
+
+    assertThat(ended == null ? HALT : ended.getMessage()).contains(HALT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 5, 40, 60, 75, 100, 150, 400})
+  void aReplicaThatLagsAtTheUpgradeNeedsNoCopy(int commands) {
+    startWithoutNames();
+    rig.commit(commands);
+    rig.clock.runFor(Duration.ofSeconds(2));
+    rig.kill(rig.followers().getFirst());
+    rig.commit(3);
+    upgrade();
+
+    rig.listed.forEach(rig::start);
+
+    rig.assertAllHoldEverything();
+    assertThat(rig.lives.values()).allMatch(life -> life.metric("copies_total") == 0);
+  }
+
+  private void startWithoutNames() {
+    rig = new Rig(Role.BOARD, 3, 1);
+    rig.listed.forEach(rig::start);
+    rig.awaitAllServing();
+  }
+
+  private void upgrade() {
+    List.copyOf(rig.lives.keySet()).forEach(rig::kill);
+    rig.role = Role.LOG;
   }
 
   @Test

@@ -54,6 +54,9 @@ public final class Rig {
   /** Each number that a submitter was told is applied, by its index. */
   public final NavigableMap<Long, Long> confirmed = new TreeMap<>();
 
+  /** The role of each life that starts. Only a board names no eras. */
+  public Role role;
+
   /** Asked for each life that starts. */
   public Supplier<Tuning> tunings = () -> Worlds.SMALL;
 
@@ -61,7 +64,6 @@ public final class Rig {
   private final Path root = Worlds.memoryDirectory();
   private final Worlds.NoSync machines = new Worlds.NoSync();
   private final Map<String, Path> moved = new HashMap<>();
-  private final Role role;
   private long nextNumber;
   private int backups;
 

@@ -13,9 +13,8 @@ seals, copies and goes on.
 
 **Not taken.** Turning RocksDB's `paranoid_checks` off. By its documentation the compaction would fail for ever, so in time the writes would stall, and the seals with them.
 
-**What is open.** With the index damaged on every replica, the bond is safe but the lane stays stopped. The archive cannot rebuild it, since ids are encrypted for the worker.
-Merging the replicas' readable keys could, and was not built. Damage that a replica meets as it opens its files, or while it applies a command, still takes it out at once.
+**Mended later.** The lane [stayed stopped](damaged-index-stops-the-lane.md) if every replica had the damage, and [damage met at opening](damage-at-opening-costs-the-bond.md) still cost the bond.
 
 **Cost.** A damaged replica starts its copy up to half a second later. A replica's report has one more kind of shortage.
 
-**Test.** `DamageTest`. Its `suchALaneIssuesAgain` is expected to fail.
+**Test.** `DamageTest`.

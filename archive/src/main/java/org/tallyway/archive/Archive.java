@@ -63,7 +63,10 @@ public final class Archive implements AutoCloseable {
   private static final int SPARE_COUNT_WINDOWS = 2;
 
   private final int lane;
+  private final Directory directory;
   private final KeyValue index;
+  private final boolean keepsSpare;
+  private final Optional<String> mended;
   private final Executor background;
   private final Bytes marker;
   private final WindowStore windows;
@@ -81,14 +84,27 @@ public final class Archive implements AutoCloseable {
   private final ReadWriteLock inUse = new ReentrantReadWriteLock();
   private boolean closed;
 
+  /** The number of the last save that has a {@link Spare}. */
+  private long saves;
+
   /** Set once the index has refused a window's anchors. Seals need none, but all else does. */
   private volatile @Nullable DamagedException lostAnchors;
 
   private CompletableFuture<?> sealing = CompletableFuture.completedFuture(null);
   private CompletableFuture<?> saving = CompletableFuture.completedFuture(null);
 
-  private Archive(int lane, Directory directory, KeyValue index, Executor background) {
+  private Archive(
+      int lane,
+      Directory directory,
+      KeyValue index,
+      Executor background,
+      boolean keepsSpare,
+      Optional<String> mended) {
     this.lane = lane;
+    this.directory = directory;
+    this.keepsSpare = keepsSpare;
+    this.mended = mended;
+    saves = Manifest.numberIn(index);
     this.index = index;
     this.background = background;
     Manifest manifest = Manifest.load(lane, index, directory);
@@ -118,8 +134,18 @@ public final class Archive implements AutoCloseable {
 
   /** Opens or creates an archive, which takes over the store and closes it. */
   public static Archive open(int lane, Directory directory, KeyValue index, Executor background) {
+    return open(lane, directory, index, background, false, Optional.empty());
+  }
+
+  static Archive open(
+      int lane,
+      Directory directory,
+      KeyValue index,
+      Executor background,
+      boolean keepsSpare,
+      Optional<String> mended) {
     try {
-      return new Archive(lane, directory, index, background);
+      return new Archive(lane, directory, index, background, keepsSpare, mended);
     } catch (DamagedException | InvalidException unusable) {
       index.close();
       throw unusable;
@@ -138,6 +164,20 @@ public final class Archive implements AutoCloseable {
   /** The marker of the point at which the archive was opened. It is empty for a new archive. */
   public byte[] marker() {
     return marker.array();
+  }
+
+  /** The damage that {@link Salvage} mended to open this archive, if any. */
+  public Optional<String> mended() {
+    return mended;
+  }
+
+  /** See {@link KeyValue#setDamageAside}. */
+  public void setDamageAside() {
+    index.setDamageAside();
+  }
+
+  public boolean hasDamageAside() {
+    return index.hasDamageAside();
   }
 
   /** The source of ordinals for a log. It goes on from the entries that the archive opened with. */
@@ -414,13 +454,22 @@ public final class Archive implements AutoCloseable {
                 (manifest, _) -> {
                   requireAnchors();
                   stored.forEach(Stored::sync);
-                  manifest.save(index);
+                  record(manifest);
                   journal.dropBefore(manifest.counts());
                   then.run();
                 },
                 background);
     saving = saved;
     return saved;
+  }
+
+  private void record(Manifest manifest) {
+    if (keepsSpare) {
+      manifest.save(index, ++saves);
+      new Spare(saves, manifest, windows.neededToOpen(manifest.windows())).save(directory);
+    } else {
+      manifest.save(index);
+    }
   }
 
   /** A failure fails every later step too, so nothing is ever sealed or saved on top of one. */

@@ -28,6 +28,15 @@ record Manifest(
 
   private static final byte[] KEY = {'m'};
 
+  /** Holds the number of the save, so that a {@link Spare} shows if the index has fallen back. */
+  private static final byte[] NUMBER_KEY = {'n'};
+
+  /** The number of the index's last numbered save, or 0. */
+  static long numberIn(KeyValue index) {
+    byte[] stored = index.get(NUMBER_KEY);
+    return stored == null ? 0 : new Decoder(stored).i64();
+  }
+
   /** The stored manifest. A new archive gets one before it has any file. */
   static Manifest load(int lane, KeyValue index, Directory directory) {
     byte[] stored = index.get(KEY);
@@ -52,8 +61,24 @@ record Manifest(
 
   /** Blocks until this manifest, and all that was written to the index before it, is durable. */
   void save(KeyValue index) {
-    index.write(new Batch().put(KEY, toBytes()));
+    save(index, new Batch());
+  }
+
+  void save(KeyValue index, long number) {
+    save(index, new Batch().put(NUMBER_KEY, new Encoder().i64(number).toArray()));
+  }
+
+  private void save(KeyValue index, Batch write) {
+    index.write(write.put(KEY, toBytes()));
     index.flush();
+  }
+
+  Manifest with(CountsJournal.Mark otherCounts) {
+    return new Manifest(lane, windows, otherCounts, mirror, marker);
+  }
+
+  Manifest with(Mirror.Mark otherMirror) {
+    return new Manifest(lane, windows, counts, otherMirror, marker);
   }
 
   @Override
@@ -61,7 +86,7 @@ record Manifest(
     out.number(lane).put(windows).put(counts).put(mirror).bytes(marker);
   }
 
-  private static Manifest decode(Decoder in) {
+  static Manifest decode(Decoder in) {
     return new Manifest(
         Genesis.decodeLane(in),
         WindowStore.Mark.decode(in),

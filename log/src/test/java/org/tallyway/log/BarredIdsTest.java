@@ -17,6 +17,8 @@ import org.tallyway.client.log.DecisionResult.Issued;
 import org.tallyway.client.log.DecisionResult.Refused;
 import org.tallyway.client.payout.Payout;
 import org.tallyway.client.payout.PayoutResult;
+import org.tallyway.log.ids.IdKey;
+import org.tallyway.log.state.LaneMachine;
 import org.tallyway.protocol.decision.PaymentOutcome;
 import org.tallyway.runtime.store.Batch;
 
@@ -218,7 +220,14 @@ class BarredIdsTest {
     rig.node(2).persist();
     rig.node(2).crash();
 
-    assertThatThrownBy(rig.node(2)::restart).hasMessageContaining("lacks ids that were barred");
+    rig.node(2).group.allowFlaws();
+    rig.node(2).restart();
+
+    rig.run(2);
+    LaneMachine machine = rig.node(2).core.lane().machine().orElseThrow();
+    assertThatThrownBy(() -> machine.store().ids().find(List.of(new IdKey(1, 2)), Long.MAX_VALUE))
+        .hasMessageContaining("lacks ids that were barred");
+    assertThatThrownBy(rig.node(2)::persist).hasMessageContaining("files are damaged");
   }
 
   private RigNode anyNode() {

@@ -22,33 +22,105 @@ class DamageTest {
   void aLaneWhoseWritersAllMeetADamagedIndexSealsEveryReceiptAndStops(boolean ofIds) {
     rig.nodes.forEach(node -> node.idsDamaged = ofIds);
     rig.nodes.forEach(node -> node.archiveIndexDamaged = !ofIds);
+    rig.nodes.forEach(node -> node.damageRecurs = true);
     for (int i = 0; i < 40; i++) {
       var _ = rig.decide(Rig.decision("id-" + i));
     }
-    var saves = rig.nodes.stream().map(DamageTest::save).toList();
+    var openAtLeaving = rig.nodes.stream().map(this::openWindowsAtLeaving).toList();
     for (int i = 0; i < 40; i++) {
       var _ = rig.decide(Rig.decision("id-" + (i + 20)));
+      rig.nodes.forEach(DamageTest::save);
       rig.run(1);
     }
 
-    assertThat(saves).noneMatch(save -> save.isDone());
+    assertThat(openAtLeaving).allMatch(open -> open.getNow(0) == 0);
     assertThat(rig.decide(Rig.decision("late"))).isNotInstanceOf(Issued.class);
     assertThat(rig.board.lanes.getFirst().open()).isEmpty();
     rig.assertSealsMatchReceipts();
   }
 
-  /** Expected to fail: nothing rebuilds an index that no replica has whole. */
+  /** The rig's stores take writes again once the damage is set aside, as RocksDB's do. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void suchALaneIssuesAgain(boolean ofIds) {
+    rig.nodes.forEach(node -> node.idsDamaged = ofIds);
+    rig.nodes.forEach(node -> node.archiveIndexDamaged = !ofIds);
+    var first = (Issued) rig.decide(Rig.decision("x"));
+    var _ = rig.nodes.stream().map(DamageTest::save).toList();
+    rig.run(4);
+    assertThat(rig.decide(Rig.decision("y"))).isNotInstanceOf(Issued.class);
+
+    rig.run(20);
+
+    assertThat(rig.decide(Rig.decision("y"))).isInstanceOf(Issued.class);
+    assertThat(((Issued) rig.decide(Rig.decision("x"))).slot()).isEqualTo(first.slot());
+    rig.assertSealsMatchReceipts();
+  }
+
   @Test
-  void suchALaneIssuesAgain() {
-    rig.nodes.forEach(node -> node.idsDamaged = true);
-    assertThat(rig.decide(Rig.decision("x"))).isInstanceOf(Issued.class);
-    rig.run(5);
-    rig.nodes.forEach(node -> node.idsDamaged = false);
+  void aLaneWhoseIdIndexesAllFailToOpenSealsEveryReceiptAndStops() {
+    crashWithWindowsOpen();
+    rig.nodes.forEach(node -> node.idsUnopenable = true);
+
+    restartAll();
+    rig.run(40);
+
+    assertThat(rig.decide(Rig.decision("id-0"))).isNotInstanceOf(Issued.class);
+    assertThat(rig.board.lanes.getFirst().open()).isEmpty();
+    rig.assertSealsMatchReceipts();
+  }
+
+  /** Expected to fail: ids are kept nowhere else, and without them one could be paid twice. */
+  @Test
+  void aLaneWhoseIdIndexesAllFailToOpenIssuesAgain() {
+    crashWithWindowsOpen();
+    rig.nodes.forEach(node -> node.idsUnopenable = true);
+    restartAll();
     rig.run(60);
 
     assertThatThrownBy(() -> assertThat(rig.decide(Rig.decision("y"))).isInstanceOf(Issued.class))
         .as("a known issue; once it is fixed, assert this directly")
         .isInstanceOf(AssertionError.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"index", "counts", "entries", "windows", "records-ends", "roots-tier0"})
+  void aLaneWhoseArchivesAreAllDamagedAsTheyOpenSealsAndGoesOn(String part) {
+    crashWithWindowsOpen();
+    for (RigNode node : rig.nodes) {
+      node.archiveIndexUnopenable = part.equals("index");
+      if (!node.archiveIndexUnopenable) {
+        var file = node.files.open(part + "-0000000000000000.seg");
+        file.damage(file.size() - 3);
+      }
+    }
+
+    restartAll();
+    rig.run(10);
+
+    assertThat(archive(0).mended()).isPresent();
+    assertThat(rig.decide(Rig.decision("id-0"))).isInstanceOf(Issued.class);
+    assertThat(rig.decide(Rig.decision("new"))).isInstanceOf(Issued.class);
+    rig.assertSealsMatchReceipts();
+  }
+
+  /** The last commands were looked up before the durable point, and are applied after it. */
+  private void crashWithWindowsOpen() {
+    for (int i = 0; i < 40; i++) {
+      assertThat(rig.decide(Rig.decision("id-" + i))).isInstanceOf(Issued.class);
+      rig.run(0.1);
+    }
+    assertThat(rig.decide(Rig.decision("saved"))).isInstanceOf(Issued.class);
+    rig.nodes.forEach(RigNode::persist);
+    assertThat(rig.decide(Rig.decision("unsaved"))).isInstanceOf(Issued.class);
+    rig.nodes.forEach(RigNode::crash);
+    rig.nodes.forEach(node -> node.files = node.files.afterCrash());
+  }
+
+  private void restartAll() {
+    rig.node(0).group.allowFlaws();
+    rig.nodes.forEach(RigNode::restart);
+    rig.node(0).lead();
   }
 
   @Test
@@ -98,8 +170,13 @@ class DamageTest {
   }
 
   private int openWindowsWhenItLeaves(RigNode node) {
-    return rig.clock.await(
-        save(node).thenApply(_ -> -1).exceptionally(_ -> rig.board.lanes.getFirst().open().size()));
+    return rig.clock.await(openWindowsAtLeaving(node));
+  }
+
+  private CompletableFuture<Integer> openWindowsAtLeaving(RigNode node) {
+    return save(node)
+        .thenApply(_ -> -1)
+        .exceptionally(_ -> rig.board.lanes.getFirst().open().size());
   }
 
   private Archive archive(int node) {

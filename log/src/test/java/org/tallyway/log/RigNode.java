@@ -6,6 +6,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.function.Function;
 import org.tallyway.archive.Archive;
+import org.tallyway.archive.Salvage;
 import org.tallyway.log.book.PayoutRules;
 import org.tallyway.log.payout.PayoutWorld;
 import org.tallyway.log.state.Operator;
@@ -42,6 +43,9 @@ final class RigNode {
   boolean diskLow;
   boolean idsDamaged;
   boolean archiveIndexDamaged;
+  boolean damageRecurs;
+  boolean idsUnopenable;
+  boolean archiveIndexUnopenable;
   Duration maxPayoutAge = MAX_PAYOUT_AGE;
   Duration wallClockError = Duration.ZERO;
   long accountLimit = Long.MAX_VALUE;
@@ -143,6 +147,49 @@ final class RigNode {
     return write;
   }
 
+  private KeyValue mendable(KeyValue store, Runnable mend) {
+    return Tampering.before(
+        KeyValue.class,
+        store,
+        "setDamageAside",
+        _ -> {
+          if (!damageRecurs) {
+            mend.run();
+          }
+        });
+  }
+
+  private KeyValue openIds() {
+    if (idsUnopenable) {
+      throw new DamagedException("its manifest fails a checksum");
+    }
+    return Tampering.<KeyValue, Batch>with(
+        KeyValue.class,
+        mendable(ids, () -> idsDamaged = false),
+        "write",
+        write -> rig.indexWrites.apply(unless(idsDamaged, write)));
+  }
+
+  private final class ArchiveIndex implements Salvage.IndexPlace {
+    @Override
+    public KeyValue open() {
+      if (archiveIndexUnopenable) {
+        throw new DamagedException("its manifest fails a checksum");
+      }
+      return Tampering.<KeyValue, Batch>with(
+          KeyValue.class,
+          mendable(archiveIndex, () -> archiveIndexDamaged = false),
+          "write",
+          write -> unless(archiveIndexDamaged, write));
+    }
+
+    @Override
+    public void clear() {
+      archiveIndex = new MemoryKeyValue();
+      archiveIndexUnopenable = false;
+    }
+  }
+
   private LogCore boot() {
     return new LogCore(
         new LogCore.World(
@@ -155,21 +202,8 @@ final class RigNode {
             seat(),
             _ ->
                 new LaneStore(
-                    Tampering.<KeyValue, Batch>with(
-                        KeyValue.class,
-                        ids,
-                        "write",
-                        write -> rig.indexWrites.apply(unless(idsDamaged, write))),
-                    sealers ->
-                        Archive.open(
-                            lane,
-                            files,
-                            Tampering.<KeyValue, Batch>with(
-                                KeyValue.class,
-                                archiveIndex,
-                                "write",
-                                write -> unless(archiveIndexDamaged, write)),
-                            sealers),
+                    this::openIds,
+                    sealers -> Salvage.open(lane, files, new ArchiveIndex(), sealers),
                     bookkeeper,
                     new LaneStore.Writers(writers, writers, writers)),
             RECENT_IDS,

@@ -25,8 +25,69 @@ class KeyValueTest {
 
   @Test
   void theStoreInMemoryAnswersAsTheRealOneDoes(@TempDir Path directory) {
-    var random = new Random(1);
+    assertSameAnswers(directory, new MemoryKeyValue(), new Random(1));
+  }
+
+  @Test
+  void soDoesOneOfSeveralLayers(@TempDir Path directory) throws IOException {
     var memory = new MemoryKeyValue();
+    var random = new Random(3);
+    Path top = directory;
+    for (int layer = 0; layer < 3; layer++) {
+      assertSameAnswers(directory, memory, random);
+      top = Files.createDirectory(top.resolve("newer"));
+    }
+  }
+
+  @Test
+  @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void aStoreWhoseCompactionMetDamageTakesWritesOnceThatIsSetAside(@TempDir Path directory)
+      throws IOException {
+    Path live = directory.resolve("live");
+    byte[] sound = {2};
+    try (KeyValue store = RocksKeyValue.open(live)) {
+      store.write(new Batch().put(KEY, new byte[10_000]).put(sound, KEY));
+    }
+    flipBitInTable(live);
+    KeyValue refusing = RocksKeyValue.open(live);
+    assertThatThrownBy(() -> flushOverlappingTables(refusing, Integer.MAX_VALUE))
+        .isInstanceOf(DamagedException.class);
+
+    refusing.setDamageAside();
+    refusing.close();
+
+    try (KeyValue store = RocksKeyValue.open(live)) {
+      flushOverlappingTables(store, 50);
+      store.checkpoint(directory.resolve("copy"));
+    }
+    try (KeyValue copy = RocksKeyValue.open(directory.resolve("copy"))) {
+      assertThat(copy.hasDamageAside()).isTrue();
+      assertThat(copy.get(sound)).isEqualTo(KEY);
+      assertThat(copy.get(new byte[] {3})).containsExactly(49);
+      assertThatThrownBy(() -> copy.get(KEY)).isInstanceOf(DamagedException.class);
+      assertThatThrownBy(() -> copy.scan(KEY, sound, (_, _) -> true))
+          .isInstanceOf(DamagedException.class);
+      assertThatThrownBy(copy::verify).isInstanceOf(DamagedException.class);
+    }
+  }
+
+  private static void flipBitInTable(Path directory) throws IOException {
+    try (Stream<Path> files = Files.list(directory)) {
+      Path table = files.filter(file -> file.toString().endsWith(".sst")).findFirst().orElseThrow();
+      byte[] bytes = Files.readAllBytes(table);
+      bytes[500] ^= 1;
+      Files.write(table, bytes);
+    }
+  }
+
+  private static void flushOverlappingTables(KeyValue store, int count) {
+    for (int i = 0; i < count; i++) {
+      store.write(new Batch().put(new byte[] {0}, KEY).put(new byte[] {3}, new byte[] {(byte) i}));
+      store.flush();
+    }
+  }
+
+  private static void assertSameAnswers(Path directory, KeyValue memory, Random random) {
     try (KeyValue real = RocksKeyValue.open(directory)) {
       for (int step = 0; step < 500; step++) {
         int first = random.nextInt(250);
@@ -119,12 +180,7 @@ class KeyValueTest {
     try (KeyValue store = RocksKeyValue.open(directory)) {
       store.write(new Batch().put(KEY, new byte[1000]));
     }
-    try (Stream<Path> files = Files.list(directory)) {
-      Path table = files.filter(file -> file.toString().endsWith(".sst")).findFirst().orElseThrow();
-      byte[] bytes = Files.readAllBytes(table);
-      bytes[500] ^= 1;
-      Files.write(table, bytes);
-    }
+    flipBitInTable(directory);
     try (KeyValue store = RocksKeyValue.open(directory)) {
       assertThatThrownBy(() -> store.get(KEY)).isInstanceOf(DamagedException.class);
       assertThatThrownBy(() -> store.getAll(List.of(new byte[] {0}, KEY)))

@@ -4,8 +4,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.tallyway.archive.store.Excerpt;
 import org.tallyway.archive.store.SegmentedFile;
 import org.tallyway.archive.store.Stored;
 import org.tallyway.archive.store.Table;
@@ -16,6 +19,7 @@ import org.tallyway.protocol.window.Windows;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.Encoder;
 import org.tallyway.protocol.wire.Wire;
+import org.tallyway.runtime.store.DamagedException;
 import org.tallyway.runtime.store.Directory;
 
 /**
@@ -103,6 +107,29 @@ public final class WindowStore implements Stored {
     sealed.append(List.of(result.toRow()));
     unsealed.remove(window);
     return result;
+  }
+
+  /** The records that an archive must read to open at a mark, unless they are very many. */
+  public List<Excerpt> neededToOpen(Mark mark) {
+    long rowSpan = SegmentedFile.span(SealedWindow.BYTES);
+    long rowsEnd = mark.sealedWindows() * rowSpan;
+    return Stream.of(
+            Excerpt.of(entries, mark.openAt(), mark.entriesSize()),
+            Excerpt.of(sealed.files().getFirst(), Math.max(0, rowsEnd - rowSpan), rowsEnd))
+        .flatMap(Optional::stream)
+        .toList();
+  }
+
+  /**
+   * Reads those records.
+   *
+   * @throws DamagedException if one is bad
+   */
+  public void checkNeededToOpen(Mark mark) {
+    for (long position = mark.openAt(); position < mark.entriesSize(); ) {
+      position += SegmentedFile.span(entries.read(position).length);
+    }
+    var _ = sealed.get(Math.max(0, mark.sealedWindows() - 1), mark.sealedWindows());
   }
 
   @Override

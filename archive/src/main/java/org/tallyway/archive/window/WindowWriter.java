@@ -19,10 +19,7 @@ import org.tallyway.protocol.wire.Bytes;
 import org.tallyway.runtime.Halt;
 import org.tallyway.runtime.store.Batch;
 
-/**
- * Fills the open window, on one thread. It takes any bytes. A tag's count is its highest ordinal in
- * a well-formed leaf, and only a leaf that raises the count joins the tag's chain.
- */
+/** Fills the open window, on one thread. It takes any bytes. */
 public final class WindowWriter {
   /** What a closed window leaves for the thread that seals. */
   public record Closed(long window, Changes counts, Batch anchors) {}
@@ -31,10 +28,9 @@ public final class WindowWriter {
 
   private final WindowStore store;
   private final Tally tally;
+  private final Counting counting;
   private OpenWindow open;
-  private Batch anchors = new Batch();
   private boolean hasUnheld;
-  private boolean lacksEntries;
 
   /**
    * Takes up the window that was open at a mark, by reading its entries again.
@@ -45,17 +41,12 @@ public final class WindowWriter {
       WindowStore store, Tally tally, WindowStore.Mark mark, Consumer<Leaf> replayed) {
     this.store = store;
     this.tally = tally;
+    counting = new Counting(tally);
     open = store.open(tally.window(), mark.openAt());
     for (long position = mark.openAt(); position < mark.entriesSize(); ) {
       byte[] record = store.entries.read(position);
       Bytes bytes = StoredEntry.parse(record).raw().leaf();
-      Optional<Leaf> leaf = Leaf.wellFormed(bytes, nextSlot());
-      if (leaf.isPresent()) {
-        count(leaf.get(), position);
-        replayed.accept(leaf.get());
-      } else {
-        noteMalformed(bytes, nextSlot());
-      }
+      counting.countAny(bytes, nextSlot(), position).ifPresent(replayed);
       open.add(Merkle.leaf(bytes.array()), SegmentedFile.span(record.length));
       position += SegmentedFile.span(record.length);
     }
@@ -86,13 +77,13 @@ public final class WindowWriter {
       long previous = 0;
       Optional<Leaf> leaf = leaves.get(records.size());
       if (leaf.isPresent()) {
-        Latest before = count(leaf.get(), position);
+        Latest before = counting.count(leaf.get(), position);
         previous = before.link();
         if (leaf.get().ordinal() != before.count() + 1) {
           suspects.add(new Suspect(leaf.get(), before));
         }
       } else {
-        noteMalformed(entry.leaf(), nextSlot() + records.size());
+        counting.noteMalformed(entry.leaf(), nextSlot() + records.size());
       }
       byte[] record = new StoredEntry(previous, entry).toRecord();
       records.add(record);
@@ -118,7 +109,7 @@ public final class WindowWriter {
   }
 
   public void lackEntries() {
-    lacksEntries = true;
+    counting.lackEntries();
   }
 
   public void countLost(Hash tag, long after, long last) {
@@ -130,9 +121,8 @@ public final class WindowWriter {
 
   /** Ends the open window, and opens the next. */
   public Closed close() {
-    var closed = new Closed(window(), tally.close(), anchors);
+    Closed closed = counting.close();
     open = store.open(window(), store.entries.size());
-    anchors = new Batch();
     hasUnheld = false;
     return closed;
   }
@@ -146,26 +136,6 @@ public final class WindowWriter {
     long openAt = open.start();
     long entriesSize = store.entries.size();
     return () -> store.mark(openAt, entriesSize);
-  }
-
-  /** Counts a leaf that is stored at a position, and returns where its tag stood before. */
-  private Latest count(Leaf leaf, long position) {
-    Latest before = tally.get(leaf.tag());
-    if (!lacksEntries || leaf.ordinal() <= before.count()) {
-      MisnumberedIndex.note(anchors, leaf, before.count());
-    }
-    if (leaf.ordinal() > before.count()) {
-      long link = StoredEntry.linkTo(position);
-      tally.set(leaf.tag(), leaf.ordinal(), link);
-      if (leaf.ordinal() % OrdinalIndex.ANCHOR_EVERY == 0) {
-        OrdinalIndex.anchor(anchors, leaf, link);
-      }
-    }
-    return before;
-  }
-
-  private void noteMalformed(Bytes bytes, long slot) {
-    Leaf.tagged(bytes, slot).ifPresent(leaf -> MisnumberedIndex.note(anchors, leaf, 0));
   }
 
   private Misnumbered describe(Suspect suspect) {

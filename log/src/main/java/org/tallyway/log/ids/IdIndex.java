@@ -2,6 +2,7 @@ package org.tallyway.log.ids;
 
 import java.util.ArrayDeque;
 import java.util.List;
+import org.tallyway.protocol.window.Windows;
 
 /**
  * Knows which ids have a slot or are barred. Used on the replica's loop.
@@ -19,10 +20,14 @@ public final class IdIndex {
    */
   private record Generation(long firstSlot, long barsBefore, IdTable ids) {}
 
+  /** A command's look-up is seldom older than this, and then its ids are read from the store. */
+  private static final long OLDEST_LOOK_UP_SLOTS = 32L * Windows.SIZE;
+
   private final StoredIds stored;
   private final int generationSize;
   private final ArrayDeque<Generation> generations = new ArrayDeque<>();
 
+  private final IdRing newest;
   private long bars;
 
   /** Written only so that the compiler keeps the reads. */
@@ -31,9 +36,21 @@ public final class IdIndex {
 
   /** {@code generationSize} is a power of two. At least that many ids stay in memory. */
   public IdIndex(StoredIds stored, int generationSize) {
+    this(stored, generationSize, RecentIds.none(stored.completeBelow()));
+  }
+
+  /** Goes on from what {@link #recent} gave at the point where the store opened. */
+  public IdIndex(StoredIds stored, int generationSize, RecentIds recent) {
     this.stored = stored;
     this.generationSize = generationSize;
-    generations.add(new Generation(stored.completeBelow(), 0, new IdTable(generationSize)));
+    newest = new IdRing(Math.min(generationSize, RecentIds.MAX_COUNT), recent.firstSlot());
+    generations.add(new Generation(recent.firstSlot(), 0, new IdTable(generationSize)));
+    recent.ids().forEach(id -> remember(id, stored.completeBelow()));
+  }
+
+  /** The ids to keep with a durable point, whose next slot is given. */
+  public RecentIds recent(long nextSlot) {
+    return newest.since(nextSlot - OLDEST_LOOK_UP_SLOTS, nextSlot);
   }
 
   /** Makes {@link #claim} quicker for these ids, by fetching their memory all at once. */
@@ -76,6 +93,7 @@ public final class IdIndex {
       generations.add(new Generation(slot, bars, emptyTable()));
     }
     generations.getLast().ids().add(id, slot);
+    newest.add(id, slot);
   }
 
   /**

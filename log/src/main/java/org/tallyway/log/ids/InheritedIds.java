@@ -39,9 +39,22 @@ public final class InheritedIds {
   private volatile Bookmark bookmark;
 
   public InheritedIds(KeyValue store) {
+    this(store, bookmarkIn(store));
+  }
+
+  private InheritedIds(KeyValue store, Bookmark bookmark) {
     this.store = store;
+    this.bookmark = bookmark;
+  }
+
+  /** For a store that cannot be read. It claims to know nothing. */
+  public static InheritedIds lost(KeyValue store) {
+    return new InheritedIds(store, Bookmark.startOf(0));
+  }
+
+  private static Bookmark bookmarkIn(KeyValue store) {
     byte[] stored = store.get(BOOKMARK_KEY);
-    bookmark = stored == null ? Bookmark.startOf(0) : Decoder.parse(stored, Bookmark::decode);
+    return stored == null ? Bookmark.startOf(0) : Decoder.parse(stored, Bookmark::decode);
   }
 
   /** Read it before {@link #holders}, which then knows all that it covers. */

@@ -12,6 +12,7 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.tallyway.archive.Archive;
 import org.tallyway.archive.ArchiveCheck;
+import org.tallyway.archive.Salvage;
 import org.tallyway.archive.serve.ArchiveRoutes;
 import org.tallyway.client.board.BoardApi;
 import org.tallyway.client.board.BoardClient;
@@ -41,8 +42,6 @@ import org.tallyway.runtime.config.NodeConfig;
 import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.config.Token;
 import org.tallyway.runtime.http.Routes;
-import org.tallyway.runtime.store.DamagedException;
-import org.tallyway.runtime.store.KeyValue;
 import org.tallyway.runtime.store.RocksKeyValue;
 
 /** One replica of one lane, as a process. */
@@ -239,22 +238,11 @@ public final class LogNode {
             context.newWorker("log-archive"),
             context.newWorkers("log-seal", 2));
     int lane = context.config().group();
-    return directory -> {
-      KeyValue index = null;
-      try {
-        index = RocksKeyValue.open(directory.resolve(LaneStore.IDS), RocksKeyValue.Memory.LARGE);
-        Path archive = directory.resolve(LaneStore.ARCHIVE);
-        return new LaneStore(
-            index,
-            sealers -> Archive.openOnDisk(lane, archive, sealers),
+    return directory ->
+        new LaneStore(
+            () -> RocksKeyValue.open(directory.resolve(LaneStore.IDS), RocksKeyValue.Memory.LARGE),
+            sealers -> Salvage.openOnDisk(lane, directory.resolve(LaneStore.ARCHIVE), sealers),
             parts::bookkeeper,
             writers);
-      } catch (DamagedException damage) {
-        if (index != null) {
-          index.close();
-        }
-        throw damage;
-      }
-    };
   }
 }

@@ -45,9 +45,25 @@ public final class Lane {
               var machine = new LaneMachine(store, recentIds);
               formerCession = cession();
               newest = machine;
+              loop.execute(() -> reportOpening(store));
               return machine;
             },
             Replica.Listener.NONE);
+  }
+
+  private void reportOpening(LaneStore store) {
+    // A flaw that is mended at once is still counted, so that someone checks the disk.
+    store
+        .archive()
+        .mended()
+        .ifPresent(
+            damage -> {
+              replica.reportFlaw(damage);
+              replica.reportMended();
+            });
+    if (store.hasDamageAside()) {
+      replica.reportFlaw("a part of an index cannot be read");
+    }
   }
 
   public int number() {
@@ -127,6 +143,16 @@ public final class Lane {
   /** See {@link LaneStore#giveUpIfImpaired}. Any thread. */
   public void giveUpIfImpaired() {
     Optional.ofNullable(newest).ifPresent(machine -> machine.store().giveUpIfImpaired());
+  }
+
+  /** Has a serving replica go on from its durable point, with damage set aside. On the loop. */
+  public void reopen() {
+    machine()
+        .ifPresent(
+            machine -> {
+              machine.store().setDamageAside();
+              replica.reopen();
+            });
   }
 
   /** Has this replica's files replaced by a peer's. Any thread. */

@@ -4,6 +4,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -11,6 +12,7 @@ import org.tallyway.log.book.Book;
 import org.tallyway.log.book.Handling;
 import org.tallyway.log.ids.IdIndex;
 import org.tallyway.log.ids.IdKey;
+import org.tallyway.log.ids.RecentIds;
 import org.tallyway.log.store.LaneStore;
 import org.tallyway.log.store.Run;
 import org.tallyway.protocol.receipt.BatchHeader;
@@ -44,7 +46,8 @@ public final class LaneMachine implements StateMachine<List<Fate>> {
       Cession cession,
       Terms terms,
       long barrings,
-      long tenureOwed)
+      long tenureOwed,
+      Optional<RecentIds> recent)
       implements Wire {
     static Marker decode(Decoder in) {
       long appliedIndex = in.number();
@@ -58,13 +61,23 @@ public final class LaneMachine implements StateMachine<List<Fate>> {
       Terms terms = in.remaining() == 0 ? Terms.NONE : Terms.decode(in);
       long barrings = in.remaining() == 0 ? 0 : in.number();
       long tenureOwed = in.remaining() == 0 ? 0 : in.number();
+      Optional<RecentIds> recent =
+          in.remaining() == 0 ? Optional.empty() : Optional.of(RecentIds.decode(in));
       return new Marker(
-          appliedIndex, schedule, level, tenure, cession, terms, barrings, tenureOwed);
+          appliedIndex, schedule, level, tenure, cession, terms, barrings, tenureOwed, recent);
     }
 
     static Marker atFirstLevel(long appliedIndex, Schedule schedule) {
       return new Marker(
-          appliedIndex, schedule, Level.FIRST, Tenure.NONE, Cession.NONE, Terms.NONE, 0, 0);
+          appliedIndex,
+          schedule,
+          Level.FIRST,
+          Tenure.NONE,
+          Cession.NONE,
+          Terms.NONE,
+          0,
+          0,
+          Optional.empty());
     }
 
     @Override
@@ -72,6 +85,7 @@ public final class LaneMachine implements StateMachine<List<Fate>> {
       out.number(appliedIndex).put(schedule);
       out.number(level).put(tenure).put(cession);
       out.put(terms).number(barrings).number(tenureOwed);
+      recent.ifPresent(out::put);
     }
   }
 
@@ -90,7 +104,6 @@ public final class LaneMachine implements StateMachine<List<Fate>> {
 
   LaneMachine(LaneStore store, int recentIds) {
     this.store = store;
-    ids = new IdIndex(store.ids(), recentIds);
     Marker marker =
         store
             .marker()
@@ -105,6 +118,7 @@ public final class LaneMachine implements StateMachine<List<Fate>> {
     barrings = marker.barrings();
     tenureOwed = marker.tenureOwed();
     nextSlot = store.archive().nextSlot();
+    ids = new IdIndex(store.ids(), recentIds, marker.recent().orElse(RecentIds.none(nextSlot)));
     store.requireBarrings(barrings);
   }
 
@@ -287,8 +301,22 @@ public final class LaneMachine implements StateMachine<List<Fate>> {
   }
 
   private byte[] marker() {
-    return new Marker(appliedIndex, schedule, level, tenure, cession, terms, barrings, tenureOwed)
+    return new Marker(
+            appliedIndex,
+            schedule,
+            level,
+            tenure,
+            cession,
+            terms,
+            barrings,
+            tenureOwed,
+            Optional.of(ids.recent(nextSlot)))
         .toBytes();
+  }
+
+  @Override
+  public void abandon() {
+    store.abandon();
   }
 
   @Override

@@ -69,15 +69,15 @@ public final class LaneStore {
   public record Writers(Executor index, Executor archive, Executor sealers) {}
 
   private final Archive archive;
-  private final KeyValue index;
+  private final GuardedIndex index;
   private final Bookkeeper bookkeeper;
   private final Pipeline pipeline;
   private final StoredIds ids;
   private final InheritedIds inherited;
   private final StoredHandlings handlings;
 
-  /** Used by the index's writer alone. */
-  private final Book book;
+  /** Used by the index's writer alone. Absent only in a store that was impaired as it opened. */
+  private final Optional<Book> book;
 
   private final AtomicInteger unwrittenBarrings = new AtomicInteger();
   private final Semaphore room = new Semaphore(MAX_UNWRITTEN);
@@ -92,31 +92,43 @@ public final class LaneStore {
   private long indexedWindow = -1;
 
   /**
-   * Takes over the index, and opens the archive.
+   * Opens the index and the archive. Without a usable index, the store is impaired from the start.
    *
    * @param openArchive is given the archive's background executor
    */
   public LaneStore(
-      KeyValue index,
+      Supplier<KeyValue> openIndex,
       Function<Executor, Archive> openArchive,
       Function<Archive, Bookkeeper> bookkeepers,
       Writers writers) {
-    this.index = index;
     pipeline = new Pipeline(writers.index(), writers.archive());
     archive = openArchive.apply(pipeline.whileOpen(writers.sealers()));
+    index = GuardedIndex.open(openIndex);
     openWindow = archive.openWindow();
     nextSlot = archive.nextSlot();
     ids = new StoredIds(index, nextSlot);
     handlings = new StoredHandlings(index);
-    try {
-      requireIndexAsNewAsArchive();
-      book = new Book(index);
-      inherited = new InheritedIds(index);
-    } catch (DamagedException damage) {
-      close();
-      throw damage;
-    }
+    book =
+        orCondemnIndex(
+            () -> {
+              requireIndexAsNewAsArchive();
+              return new Book(index);
+            });
+    inherited =
+        orCondemnIndex(() -> new InheritedIds(index)).orElseGet(() -> InheritedIds.lost(index));
     bookkeeper = bookkeepers.apply(archive);
+  }
+
+  private <T> Optional<T> orCondemnIndex(Supplier<T> opening) {
+    try {
+      return Optional.of(opening.get());
+    } catch (DamagedException damage) {
+      if (!pipeline.isImpaired()) {
+        index.condemn(damage);
+        pipeline.impair(damage);
+      }
+      return Optional.empty();
+    }
   }
 
   /**
@@ -135,16 +147,16 @@ public final class LaneStore {
     }
   }
 
-  /** The same for bars, which move no slot on. It closes the store if it throws. */
+  /** The same for bars, which move no slot on. */
   public void requireBarrings(long count) {
-    try {
-      if (ids.lastBarring() < count) {
-        throw new DamagedException("The id index lacks ids that were barred.");
-      }
-    } catch (DamagedException damage) {
-      close();
-      throw damage;
-    }
+    var _ =
+        orCondemnIndex(
+            () -> {
+              if (ids.lastBarring() < count) {
+                throw new DamagedException("The id index lacks ids that were barred.");
+              }
+              return count;
+            });
   }
 
   /** The listeners run on any thread. Damage stops the writers; a flaw has only failed a read. */
@@ -162,6 +174,23 @@ public final class LaneStore {
   /** From now on, an impaired store reports its damage and stops sealing. Any thread. */
   public void giveUpIfImpaired() {
     pipeline.spare();
+  }
+
+  /** Gives up without a report, which could be taken for one about the next store. */
+  public void abandon() {
+    pipeline.listen(_ -> {}, _ -> {});
+    pipeline.spare();
+  }
+
+  /** See {@link KeyValue#setDamageAside}. */
+  public void setDamageAside() {
+    index.setDamageAside();
+    archive.setDamageAside();
+  }
+
+  /** Whether an index has a part that cannot be read, and works all the same. */
+  public boolean hasDamageAside() {
+    return index.hasDamageAside() || archive.hasDamageAside();
   }
 
   public Archive archive() {
@@ -227,7 +256,7 @@ public final class LaneStore {
    */
   public void whenWritten(Runnable task) {
     writeLot();
-    pipeline.barrier(book::writeOut, _ -> task.run());
+    pipeline.barrier(this::writeOutBook, _ -> task.run());
   }
 
   /**
@@ -257,7 +286,7 @@ public final class LaneStore {
   /** Changes the book, after all that was added. */
   public void enter(Consumer<Book> change) {
     writeLot();
-    pipeline.add(() -> change.accept(book), () -> {}, _ -> {});
+    pipeline.add(() -> change.accept(book.orElseThrow()), () -> {}, _ -> {});
   }
 
   /**
@@ -269,7 +298,7 @@ public final class LaneStore {
     var found = new AtomicReference<T>();
     var answer = new CompletableFuture<Optional<T>>();
     pipeline.add(
-        () -> found.set(query.apply(book)),
+        () -> found.set(query.apply(book.orElseThrow())),
         () -> {},
         read -> answer.complete(Optional.ofNullable(found.get()).filter(_ -> read)));
     return answer;
@@ -286,7 +315,7 @@ public final class LaneStore {
         () -> {
           Optional<T> found = read(() -> query.apply(new StoredBook(index)));
           // By now the book may name slots that the archive has yet to take.
-          pipeline.barrier(book::writeOut, sound -> answer.complete(found.filter(_ -> sound)));
+          pipeline.barrier(this::writeOutBook, sound -> answer.complete(found.filter(_ -> sound)));
         };
     whenWritten(() -> reader.execute(ask));
     return answer;
@@ -384,7 +413,7 @@ public final class LaneStore {
       }
       ids.add(run.firstSlot(), run.ids());
       if (!run.handlings().isEmpty()) {
-        book.add(run.firstSlot(), run.handlings(), run.utcMs());
+        book.orElseThrow().add(run.firstSlot(), run.handlings(), run.utcMs());
       }
     }
   }
@@ -399,6 +428,10 @@ public final class LaneStore {
     bookkeeper.append(entries);
   }
 
+  private void writeOutBook() {
+    book.orElseThrow().writeOut();
+  }
+
   private void noteIndexed() {
     ids.completedBelow(archive.nextSlot());
   }
@@ -411,7 +444,7 @@ public final class LaneStore {
     pipeline.add(
         () -> {
           ids.writeOut();
-          book.writeOut();
+          writeOutBook();
           index.write(mark);
           onIndex.run();
         },

@@ -174,7 +174,7 @@ final class Pipeline {
     return use(running, ifDamaged).isPresent();
   }
 
-  private void impair(DamagedException damage) {
+  void impair(DamagedException damage) {
     LOG.log(System.Logger.Level.WARNING, "An index is damaged, so this replica only seals", damage);
     impaired = true;
     spared.thenRun(() -> damaged(damage));

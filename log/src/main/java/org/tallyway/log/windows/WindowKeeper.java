@@ -85,6 +85,7 @@ public final class WindowKeeper implements AutoCloseable {
   private final Peers peers;
   private final Relay relay;
   private final TenureCheck tenureCheck;
+  private final Impairment impairment;
   private volatile Loop.Timer reviews = () -> {};
   private boolean steering;
   private long closingBelow;
@@ -97,8 +98,6 @@ public final class WindowKeeper implements AutoCloseable {
   private long windDownEndsAtNanos;
   private long rivalSinceNanos;
   private boolean rivalled;
-  private long impairedSinceNanos;
-  private boolean impaired;
 
   public WindowKeeper(Lane lane, Operator operator, Surroundings around) {
     this.lane = lane;
@@ -109,6 +108,7 @@ public final class WindowKeeper implements AutoCloseable {
     relay =
         new Relay(lane.number(), loop, operator, peers, around.board()::write, lane::reportDamage);
     tenureCheck = new TenureCheck(lane, operator, loop, around.random(), this::bid);
+    impairment = new Impairment(lane, loop, peers);
     askedAtNanos = loop.nanoTime();
     windDownEndsAtNanos = loop.nanoTime();
   }
@@ -195,28 +195,8 @@ public final class WindowKeeper implements AutoCloseable {
     outlook().ifPresent(seen -> tenureCheck.observe(seen.status()));
     lane.replica().setUnfit(unfitness());
     lane.machine().ifPresent(this::review);
-    reviewImpairment();
-  }
-
-  /**
-   * An impaired replica leaves service for a copy only once no seal depends on it. Of two that are
-   * impaired, the later always hears of the earlier, since it goes by answers that it got
-   * afterwards.
-   */
-  private void reviewImpairment() {
-    if (!impaired) {
-      impairedSinceNanos = loop.nanoTime();
-    }
-    impaired = lane.isImpaired();
-    if (!impaired) {
-      return;
-    }
-    long sound = peers.sound(impairedSinceNanos);
-    boolean sealsNothing = lane.machine().isEmpty() || allSealed();
-    if (peers.isQuorum(sound) || (sealsNothing && (sound > 0 || peers.none()))) {
-      lane.giveUpIfImpaired();
-    }
-    if (isCensusDue()) {
+    impairment.review(this::allSealed);
+    if (lane.isImpaired() && isCensusDue()) {
       askPeers();
     }
   }

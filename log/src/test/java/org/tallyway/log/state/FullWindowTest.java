@@ -83,17 +83,26 @@ class FullWindowTest {
     Path late = directory.resolve("late");
 
     FileTrees.delete(late.resolve(LaneStore.IDS));
-    assertThatThrownBy(() -> open(late)).isInstanceOf(DamagedException.class);
+    assertThatItsIdsAreNotUsed(open(late));
 
     FileTrees.delete(late.resolve(LaneStore.IDS));
     Files.move(directory.resolve("early").resolve(LaneStore.IDS), late.resolve(LaneStore.IDS));
-    assertThatThrownBy(() -> open(late)).isInstanceOf(DamagedException.class);
+    assertThatItsIdsAreNotUsed(open(late));
+  }
+
+  private static void assertThatItsIdsAreNotUsed(LaneMachine machine) {
+    assertThat(machine.store().isImpaired()).isTrue();
+    assertThatThrownBy(() -> machine.store().ids().find(List.of(new IdKey(1, 2)), Long.MAX_VALUE))
+        .isInstanceOf(DamagedException.class);
+    machine.store().giveUpIfImpaired();
+    assertThat(machine.persist()).isCompletedExceptionally();
+    machine.close();
   }
 
   private static LaneMachine open(Path directory) {
     var store =
         new LaneStore(
-            RocksKeyValue.open(directory.resolve(LaneStore.IDS)),
+            () -> RocksKeyValue.open(directory.resolve(LaneStore.IDS)),
             sealers -> Archive.openOnDisk(0, directory.resolve(LaneStore.ARCHIVE), sealers),
             Bookkeeper::of,
             new LaneStore.Writers(Runnable::run, Runnable::run, Runnable::run));

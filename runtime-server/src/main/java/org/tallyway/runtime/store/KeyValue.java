@@ -48,6 +48,17 @@ public interface KeyValue extends AutoCloseable {
   /** Reads everything stored, and throws {@link DamagedException} if a checksum fails. */
   void verify();
 
+  /**
+   * For a store that no sound copy can replace. If damage has made it refuse writes, it will take
+   * them again once it is next opened, and only reads of the damaged part will fail.
+   */
+  default void setDamageAside() {}
+
+  /** Whether it was opened after {@link #setDamageAside} had found damage. */
+  default boolean hasDamageAside() {
+    return false;
+  }
+
   /** Flushes and closes. */
   @Override
   void close();

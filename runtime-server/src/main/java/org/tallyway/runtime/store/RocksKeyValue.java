@@ -68,15 +68,19 @@ public final class RocksKeyValue implements KeyValue {
   private final StampedLock inUse = new StampedLock();
 
   private boolean closed;
+  private volatile boolean refusesWrites;
 
-  private RocksKeyValue(Path directory, Memory memory) {
+  private RocksKeyValue(Path directory, Memory memory, boolean compacts) {
     this.directory = directory;
     try {
       Files.createDirectories(directory);
       // RocksDB syncs its own directory, but not that directory's name.
       DiskAppendFile.syncDirectory(Objects.requireNonNull(directory.toAbsolutePath().getParent()));
       RocksManifests.check(directory);
-      db = own(RocksDB.open(options(memory), directory.toString()));
+      db =
+          own(
+              RocksDB.open(
+                  options(memory).setDisableAutoCompactions(!compacts), directory.toString()));
     } catch (RocksDBException failure) {
       owned.forEach(AbstractNativeReference::close);
       throw damageOrHalt(failure);
@@ -90,7 +94,17 @@ public final class RocksKeyValue implements KeyValue {
 
   /** Opens the store in a directory, or creates it there. It may throw {@link DamagedException}. */
   public static KeyValue open(Path directory, Memory memory) {
-    return new RocksKeyValue(directory, memory);
+    Path newer = directory.resolve(LayeredKeyValue.NEWER);
+    if (!Files.isDirectory(newer)) {
+      return new RocksKeyValue(directory, memory, true);
+    }
+    var damaged = new RocksKeyValue(directory, memory, false);
+    try {
+      return new LayeredKeyValue(damaged, open(newer, memory));
+    } catch (DamagedException damage) {
+      damaged.close();
+      throw damage;
+    }
   }
 
   public static KeyValue open(Path directory) {
@@ -165,7 +179,7 @@ public final class RocksKeyValue implements KeyValue {
 
   @Override
   public void write(Batch batch) {
-    use(
+    change(
         () -> {
           try (var out = new WriteBatch(roomFor(batch))) {
             for (Batch.Change change : batch.changes()) {
@@ -195,7 +209,7 @@ public final class RocksKeyValue implements KeyValue {
 
   @Override
   public void flush() {
-    use(
+    change(
         () -> {
           try (var waiting = new FlushOptions().setWaitForFlush(true)) {
             db.flush(waiting);
@@ -225,6 +239,15 @@ public final class RocksKeyValue implements KeyValue {
         });
   }
 
+  @Override
+  public void setDamageAside() {
+    if (refusesWrites) {
+      FileWork.orHalt(
+          "begin a store above " + directory,
+          () -> Files.createDirectories(directory.resolve(LayeredKeyValue.NEWER)));
+    }
+  }
+
   /** RocksDB flushes writes that have no log as it closes. */
   @Override
   public void close() {
@@ -239,6 +262,16 @@ public final class RocksKeyValue implements KeyValue {
     } finally {
       owned.forEach(AbstractNativeReference::close);
       inUse.unlockWrite(stamp);
+    }
+  }
+
+  /** Once a compaction has met a bad block, RocksDB refuses every change. */
+  private void change(Operation<Boolean> operation) {
+    try {
+      use(operation);
+    } catch (DamagedException damage) {
+      refusesWrites = true;
+      throw damage;
     }
   }
 

@@ -183,7 +183,7 @@ final class Shells {
                 life.replication(),
                 directory ->
                     new LaneStore(
-                        life.disk.keyValue(directory.resolve(LaneStore.IDS)),
+                        () -> life.disk.keyValue(directory.resolve(LaneStore.IDS)),
                         sealers ->
                             openArchive(life, lane, directory.resolve(LaneStore.ARCHIVE), sealers),
                         Bookkeeper::of,

@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.replication.Outcome;
 import org.tallyway.replication.Replica;
@@ -35,6 +36,7 @@ public final class MemoryGroup {
   private boolean stalled;
   private Duration distance = Duration.ZERO;
   private boolean refusing;
+  private boolean flawsAllowed;
   private long lives;
 
   public MemoryGroup(Executor loop) {
@@ -53,7 +55,7 @@ public final class MemoryGroup {
     return new Replication() {
       @Override
       public <R> Replica<R> open(StateMachine.Factory<R> machines, Replica.Listener listener) {
-        var seat = new Seat<>(name, machines.open(directory), listener);
+        var seat = new Seat<>(name, () -> machines.open(directory), listener);
         if (!outsiders.contains(name)) {
           loop.execute(seat::start);
         }
@@ -107,6 +109,11 @@ public final class MemoryGroup {
     refusing = true;
   }
 
+  /** From now on a seat may report a flaw, which otherwise fails the test. */
+  public void allowFlaws() {
+    flawsAllowed = true;
+  }
+
   /** Leaves the group without a leader. */
   public void depose() {
     leader = null;
@@ -119,17 +126,19 @@ public final class MemoryGroup {
 
   private final class Seat<R> implements Replica<R> {
     private final String name;
-    private final StateMachine<R> machine;
+    private final Supplier<StateMachine<R>> opening;
     private final Listener listener;
     private final Map<Long, CompletableFuture<Outcome<R>>> waiting = new LinkedHashMap<>();
     private final long life = ++lives;
+    private StateMachine<R> machine;
     private long applied;
     private volatile boolean leading;
     private volatile boolean serving;
 
-    Seat(String name, StateMachine<R> machine, Listener listener) {
+    Seat(String name, Supplier<StateMachine<R>> opening, Listener listener) {
       this.name = name;
-      this.machine = machine;
+      this.opening = opening;
+      this.machine = opening.get();
       this.listener = listener;
       this.applied = machine.appliedIndex();
     }
@@ -245,6 +254,27 @@ public final class MemoryGroup {
     @Override
     public void reportDamage(String detail) {
       throw new IllegalStateException(name + " reported damage: " + detail);
+    }
+
+    @Override
+    public void reportFlaw(String detail) {
+      if (!flawsAllowed) {
+        reportDamage(detail);
+      }
+    }
+
+    @Override
+    public void reopen() {
+      serving = false;
+      stepDown();
+      machine.abandon();
+      loop.execute(
+          () -> {
+            machine.close();
+            machine = opening.get();
+            applied = machine.appliedIndex();
+            start();
+          });
     }
 
     @Override

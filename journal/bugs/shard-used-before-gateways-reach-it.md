@@ -8,6 +8,8 @@
 
 **Fix.** A gateway tries each shard that is listed and not in use, twice a second, and says how many it reaches. `submit` refuses while one that answers reaches too few.
 
+**What failed first.** It also refused for a gateway that was cut off from the board, and so had not heard of the shards. One such gateway blocked growth, with advice about ports that were open. It now counts as down.
+
 **Cost.** Those calls, between the two amendments.
 
 **Test.** `ShardReachTest` and `ObstaclesTest`.

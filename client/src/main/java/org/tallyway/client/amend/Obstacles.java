@@ -39,7 +39,17 @@ final class Obstacles {
             "Raise -Xmx, or add a process, for these watches: " + String.join(", ", full) + ".");
       }
     } else if (amendment.change() instanceof Change.UseShards(int shards)) {
-      List<String> cutOff = servingFewer(shards, Role.GATEWAY, trust, nodes);
+      // One that is cut off from the board has not tried the shards, and so counts as down.
+      long needed = amendment.amendment().number();
+      List<String> behind =
+          named(
+              nodes,
+              (_, its) ->
+                  its instanceof NodeReadiness.Following(long known, _, _) && known < needed);
+      List<String> cutOff =
+          servingFewer(shards, Role.GATEWAY, trust, nodes).stream()
+              .filter(name -> !behind.contains(name))
+              .toList();
       if (!cutOff.isEmpty()) {
         found.add(
             "Start the new shards, and open their peer ports to "

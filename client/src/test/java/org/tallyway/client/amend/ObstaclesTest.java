@@ -40,6 +40,7 @@ class ObstaclesTest {
           node("gateway-0", Role.GATEWAY, "payments"),
           node("watch-0", Role.WATCH, "payments"),
           node("watch-1", Role.WATCH, "union"));
+  private long number;
 
   @Test
   void theFirstAmendmentWaitsForALaneThatMayRunTheFirstRelease() {
@@ -66,6 +67,13 @@ class ObstaclesTest {
   }
 
   @Test
+  void aGatewayThatHasNotHeardOfTheShardsDelaysNothing() {
+    number = 1;
+
+    assertThat(obstacles(new Change.UseShards(3), Map.of("gateway-0", serving(2)))).isEmpty();
+  }
+
+  @Test
   void lanesAreAddedOnlyIfThePaymentSidesWatchesHaveRoom() {
     Map<String, NodeReadiness> said = Map.of("watch-0", serving(2), "watch-1", serving(0));
 
@@ -76,7 +84,7 @@ class ObstaclesTest {
   private String obstacles(Change change, Map<String, NodeReadiness> unusual) {
     Map<Node, NodeReadiness> said = new LinkedHashMap<>();
     nodes.forEach(node -> said.put(node, unusual.getOrDefault(node.name(), serving(32))));
-    var amendment = SignedAmendment.propose(0, 0, change, Listing.EMPTY.toBytes());
+    var amendment = SignedAmendment.propose(number, 0, change, Listing.EMPTY.toBytes());
     return String.join(" ", Obstacles.to(amendment, trust(), said));
   }
 

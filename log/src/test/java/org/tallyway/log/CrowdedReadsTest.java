@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -60,6 +61,38 @@ class CrowdedReadsTest {
 
     assertThat(pages.stream().map(CrowdedReadsTest::status).distinct())
         .containsExactlyInAnyOrder(200, 429);
+  }
+
+  @Test
+  void ofACrowdOfLongCancellationsSomeSucceedAndTheRestAreRefusedAndOtherWorkGoesOn() {
+    engine.pay(Rig.decision("paid"));
+    List<String> ids = IntStream.range(0, 1000).mapToObj(i -> "absent " + i).toList();
+    rig.node(0).group.stall();
+    List<CompletableFuture<List<PaymentResult>>> crowd =
+        Stream.generate(() -> engine.lookUps().cancel(rig.node(1).loop, ids)).limit(100).toList();
+    rig.run(0.2);
+    rig.node(0).group.flow();
+
+    assertThat(engine.lookUp("paid").outcome()).isEqualTo(PaymentOutcome.PAID);
+    assertThat(engine.pay(Rig.decision("meanwhile")).isExecuted()).isTrue();
+    rig.run(5);
+
+    assertThat(crowd).allMatch(CompletableFuture::isDone);
+    assertThat(crowd.stream().map(CrowdedReadsTest::status).distinct())
+        .containsExactlyInAnyOrder(200, 429);
+  }
+
+  @Test
+  void aLongPollOfTheFeedEndsWhenItsCallerLeaves() {
+    var left = new AtomicBoolean();
+    CompletableFuture<EventPage> poll = engine.lookUps().poll(Duration.ofSeconds(60), left::get);
+    rig.run(5);
+    assertThat(poll).isNotDone();
+
+    left.set(true);
+    rig.run(0.5);
+
+    assertThat(poll).isDone();
   }
 
   private static int status(CompletableFuture<?> answer) {

@@ -43,7 +43,18 @@ public final class BoundedReads implements Consumer<RpcRequest> {
 
   /** For a question that is one list, however long its items are. */
   public static BoundedReads ofList(Loop loop, Consumer<RpcRequest> handler) {
-    return new BoundedReads(loop, list -> new Decoder(list).number(Integer.MAX_VALUE), handler);
+    return new BoundedReads(loop, BoundedReads::lengthOf, handler);
+  }
+
+  /** The list's count follows the version. The handler declines a question that has none. */
+  private static int lengthOf(byte[] question) {
+    try {
+      var in = new Decoder(question);
+      var _ = in.u8();
+      return in.number(Integer.MAX_VALUE);
+    } catch (InvalidException malformed) {
+      return 1;
+    }
   }
 
   /** Whether this reply says that the leader had no room, and did nothing. */

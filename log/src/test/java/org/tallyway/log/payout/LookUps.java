@@ -45,6 +45,10 @@ public record LookUps(Payouts payouts) {
     return payouts.questions().lookUp(id);
   }
 
+  public CompletableFuture<EventPage> poll(Duration wait, BooleanSupplier abandoned) {
+    return payouts.questions().events(Optional.empty(), wait, abandoned);
+  }
+
   public CompletableFuture<EventPage> events(Optional<String> cursor) {
     return payouts.questions().events(cursor, Duration.ZERO, () -> false);
   }

@@ -50,3 +50,33 @@ that cash-out executed 5 ms after it was sent. It had shared its request with a 
 when it is known, but the timer's own wrapper dropped the pieces, and so measured the other payout. It now passes them on, and stops at the cash-out's own result.
 The limit, the seed and the load are the same. A first replacement blamed the simulated network, and timed such a cash-out only as far as its bank. A second
 reader found that looser, and named the true cause.
+
+A further reader compared it with the timer of 148c211f, and finds it as strict about cash-outs. The limit of 1 s, the seed, the run's length and the count of over 50 are
+unchanged. Every request that holds a cash-out is still timed once, from its sending until the last of its cash-outs has a result, or else until it ends. Neither timer looks at
+what the result says. Two things differ: another payout in the same request is no longer timed, and the client now streams and hears of abandoned requests, as the real one does.
+
+## The tests that 4103e8c5 changed
+
+A reader who wrote none of it read every removed or changed line in the older Java tests, the promise check and the page's tests, and in the rigs of `e2e`, `log`, the
+gateway's scenarios and the simulator. Most only follow renamed types, or add cases.
+
+| Test | What was lost | Now |
+| --- | --- | --- |
+| `BookTest.aSearchPassesOverPages…` | It was deleted when the book got groups, though a search still skips pages by their age. | It is back, for the new book. |
+| `MixedBanksTest.aPaymentIsAtItsBankAtOnce…` | It had to be on the list of those at their bank after 3 s. Then it only had to be there once, and could drop off early. | It must be paid when it leaves that list. |
+| `GrowingApartTest` | The engine had 2 s to learn of a gateway. It now waits for the gateway's first payment. | `TrustFeedTest` holds the library's feed to 0.6 s, in simulated time. The sleep is not back. |
+
+Two changes could not be put back. Each was tried, and fails only because the run no longer reaches its event.
+
+| Test | The change | With the old form today |
+| --- | --- | --- |
+| `SimulationTest.everyPromiseHoldsOnTheFixedSeeds` | Its 14 kinds of event had to occur in 30 seeds, and [now have 300](quick-ci.md#a-test-that-rested-on-luck). That limit is looser. The same 30 seeds still run, and every promise is checked on all that follow. | No promise is broken, and no seed reaches a ruling of `executed`. |
+| Simulator, `GrowthTest.aGatewayThatClaimsByAnOlderMap…` | Each request for payment is repeated at every gateway, so that the planted fault shows. A sound twin runs the same load. | The planted fault breaks "paid once", but not by the two grants that the test names. |
+
+These are rightly different:
+
+- `SenderTest` lost a fallback for gateways of 0.1.0, and the promise check's upgrade lost its mixed groups. The log, the ledger and the gateways [now upgrade together](upgrading-together.md).
+- `BankStandingsTest` lost the 5 s in which a bank was closing, since a retirement is in the lane's log.
+- `WitnessedStatementTest` expects an incomplete statement with unknown outcomes, and not a refusal, when [its watch has left](one-certified-moment.md#watches-that-have-left).
+- `SeparatePartiesTest` makes its old assertions with `--offline`, and `FoundingsTest` asks every party, as a ledger does.
+- `DoubtsTest` and `ReconciliationTest` expect fewer rulings and returns to be recorded. `FrozenDataTest` counts the same payments, beside new frozen payouts.

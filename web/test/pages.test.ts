@@ -529,8 +529,10 @@ test("5,000 entries can be searched, cut to dates with their totals, and exporte
   const issued = await cluster.decide("BUSY", trips);
   await cluster.present("pay", [issued[7], issued[4007], issued[4999]]);
   const busyLink = await cluster.link("BUSY");
-  // Far from UTC, so that a day cut in the wrong zone would show.
-  const page = await newPage({ timezoneId: "Pacific/Kiritimati" });
+  // On another date than UTC at any hour, so that a day cut in the wrong zone would show.
+  const [timezoneId, hoursAhead] =
+    new Date().getUTCHours() >= 10 ? ["Pacific/Kiritimati", 14] : ["Pacific/Pago_Pago", -11];
+  const page = await newPage({ timezoneId });
   await page.goto(OFFLINE_FILE);
   const started = performance.now();
   await pasteLink(page, busyLink);
@@ -553,7 +555,7 @@ test("5,000 entries can be searched, cut to dates with their totals, and exporte
 
   const hour = 3_600_000;
   const dayOf = (row: string | undefined, days: number) =>
-    new Date(Date.parse(row?.split('"')[1] ?? "") + (14 + 24 * days) * hour)
+    new Date(Date.parse(row?.split('"')[1] ?? "") + (hoursAhead + 24 * days) * hour)
       .toISOString()
       .slice(0, 10);
   const [first, last] = [rows[0], rows.at(-1)];

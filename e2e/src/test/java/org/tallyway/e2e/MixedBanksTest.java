@@ -155,6 +155,9 @@ class MixedBanksTest {
     String reference = result.text("reference");
     Web.until("it is listed as at its bank", () -> isListedAtItsBank(reference));
     Web.until("it leaves that list", () -> !isListedAtItsBank(reference));
+    assertThat(cluster.run("payout", "--id", "later").expect(0).json().text("outcome"))
+        .as("what became of it when it left that list")
+        .isEqualTo("paid");
 
     Web.until("it is paid", () -> fed("paid").contains("later"));
     order("/v1/faults/returns", SETTLES_LATER, "'reference': '" + reference + "'");

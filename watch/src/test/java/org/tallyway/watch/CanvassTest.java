@@ -25,7 +25,7 @@ import org.tallyway.runtime.rpc.RpcResult;
 
 /** What a reader with the founding trust file learns of the board, whoever answers it. */
 class CanvassTest {
-  private static final PaperMoments WORLD = new PaperMoments();
+  static final PaperMoments WORLD = new PaperMoments();
   private static final Certificate OLD = WORLD.snapshots.getFirst().certificate();
   private static final Certificate NEW = WORLD.snapshots.getLast().certificate();
   private static final Certificate FORGED = WORLD.forged.getFirst();
@@ -75,7 +75,7 @@ class CanvassTest {
         _ -> {});
   }
 
-  private static byte[] amendmentsUnder(Certificate certificate, byte[] request) {
+  static byte[] amendmentsUnder(Certificate certificate, byte[] request) {
     int from = (int) BoardCalls.AMENDMENTS.asked().parse(request).request().from();
     List<Enacted> all =
         WORLD.charter.amendments().subList(0, (int) certificate.status().amendments().count());
@@ -88,7 +88,7 @@ class CanvassTest {
     return BoardCalls.AMENDMENTS.answered().toBytes(new Certified<>(certificate, page));
   }
 
-  private static Trust founding() {
+  static Trust founding() {
     Genesis genesis = WORLD.board.genesis;
     var watch =
         new Node(

@@ -130,6 +130,22 @@ class BookTest {
   }
 
   @Test
+  void aSearchPassesOverPagesThatAreAllTooNewAndOverNoOther() {
+    book.add(0, List.of(ASKED), 10);
+    book.add(1, List.of(ASKED), 500_000);
+    book.add(1024, List.of(ASKED), 500_000);
+    book.add(2048, List.of(ASKED), 20);
+    assertThat(onOldPages()).containsExactly(0L, 1L, 2048L);
+
+    take(1, note(0, PaymentOutcome.PAID), note(1, PaymentOutcome.PAID));
+    assertThat(onOldPages()).containsExactly(2048L);
+
+    reopen();
+    book.add(2049, List.of(OTHER_BANK), 600_000);
+    assertThat(onOldPages()).containsExactly(2048L);
+  }
+
+  @Test
   void theGroupsAgreeWithThePagesWhateverNewsComes() {
     var random = new SplittableRandom(7);
     for (long page = 0; page < 4; page++) {
@@ -203,6 +219,13 @@ class BookTest {
       from = found.next();
     }
     return slots;
+  }
+
+  private List<Long> onOldPages() {
+    var group = new Group("a", Stage.IN_HAND, Optional.empty());
+    return book.in(group, 0, share -> share.sinceUtcMs() < 100, _ -> true, 10).items().stream()
+        .map(Tracked::slot)
+        .toList();
   }
 
   private List<Tracked> unfinished() {

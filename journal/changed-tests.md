@@ -79,4 +79,12 @@ These are rightly different:
 - `BankStandingsTest` lost the 5 s in which a bank was closing, since a retirement is in the lane's log.
 - `WitnessedStatementTest` expects an incomplete statement with unknown outcomes, and not a refusal, when [its watch has left](one-certified-moment.md#watches-that-have-left).
 - `SeparatePartiesTest` makes its old assertions with `--offline`, and `FoundingsTest` asks every party, as a ledger does.
-- `DoubtsTest` and `ReconciliationTest` expect fewer rulings and returns to be recorded. `FrozenDataTest` counts the same payments, beside new frozen payouts.
+- `DoubtsTest` and `ReconciliationTest` expect fewer rulings and returns to be recorded, and closing another rail's attempt takes `overrule_bank`. `FrozenDataTest` counts the same payments, beside new frozen payouts.
+
+## Three later changes
+
+The same reader finds each as strict.
+
+- `ReconciliationTest.aDebitAndItsReturnMayBeOfARepeat…` gives its balances a zone, and expects the same five results. `CamtListingTest` has the dates with no zone.
+- `BankRegisterTest` compares the bank's whole record, which holds the first rail alone. `EnrolmentsTest.aRailThatLooksLikeAnEarlierOneFreesAndPaysNothing` still shows the twin refused.
+- In `DoubtsTest`, 76fbd2a8 added a case and changed the stand-in, which still lets every rail be used.

@@ -119,6 +119,7 @@ public final class Ledger implements AutoCloseable {
   private final Reach reach;
   private final EarlyDesk early;
   private final Setups setups = new Setups();
+  private final UnsentGrants unsentGrants = new UnsentGrants();
   private final CompletableFuture<Void> served = new CompletableFuture<>();
   private @Nullable LedgerMachine machine;
   private @Nullable Long firstServedAt;
@@ -293,6 +294,7 @@ public final class Ledger implements AutoCloseable {
     if (isGranting()) {
       recordMap(requireNonNull(machine));
       numberReturns(requireNonNull(machine));
+      requireNonNull(machine).openClaims().noteAttended(unsentGrants.slots());
     }
     early.review();
   }
@@ -392,7 +394,10 @@ public final class Ledger implements AutoCloseable {
         Command.Type.PRESENT,
         request,
         reply -> {
-          if (LedgerWire.STATES.decode(reply).contains(new SlotState.Granted())) {
+          List<SlotState> states = LedgerWire.STATES.decode(reply);
+          if (states.contains(new SlotState.Granted())) {
+            Runnable sent = unsentGrants.add(request.body(), states);
+            guard.whenWitnessed(_ -> sent.run());
             replyOnceWitnessed(request, reply);
           } else {
             request.reply(reply);

@@ -63,6 +63,18 @@ class SlowBanksTest {
   }
 
   @Test
+  void aRepeatAlsoWaitsWhileTheFirstAttemptsGrantWaitsForAWitness() {
+    bank.transferDelay = Duration.ofSeconds(3);
+    side.network.setLinkDelay(
+        (from, to) -> Duration.ofMillis(to.equals("watch") ? 700 : 0));
+    var first = side.send(0, List.of(receipt));
+    side.runFor(Duration.ofMillis(100));
+    assertThat(side.pay(1, receipt)).isEqualTo("already_spent");
+    assertThat(describe(first)).isEqualTo("executed");
+    assertThat(bank.lists).hasSize(1);
+  }
+
+  @Test
   void aFrozenGatewaysPaymentTakesUnderASecondMoreThanItsBank() {
     bank.transferDelay = Duration.ofSeconds(3);
     side.send(0, List.of(receipt));

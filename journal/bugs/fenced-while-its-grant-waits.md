@@ -1,0 +1,1 @@
+# A payment was fenced while its grant waited for a witness

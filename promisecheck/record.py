@@ -224,6 +224,7 @@ class Run:
     first_conviction: int
     passbooks: list[list[Json]]
     """For each client, the `bank`, `account` and `passbook` of the accounts whose statements it reads."""
+    keyed_banks: list[str]
 
     def save(self, record: Record) -> None:
         record.run.write_text(json.dumps(vars(self), indent=1))

@@ -89,7 +89,8 @@ class Load:
                 for client in range(clients)
             ]
         first_transfer, first_conviction = asyncio.run(self._starting_point())
-        run = Run(name, self.seed, self.rate, clients, first_transfer, first_conviction, passbooks)
+        keyed = sorted(self.deployment.banks_with_adapter("sandbox_keys"))
+        run = Run(name, self.seed, self.rate, clients, first_transfer, first_conviction, passbooks, keyed)
         run.save(self.record)
         return run
 

@@ -98,7 +98,9 @@ class _ClientJudge:
             history, self._sealed, timeline, facts.run.passbooks[number], facts.growth.may_refuse, findings
         )
         self._stories = self._receipts.stories
-        self._payments = Payments(history.genesis, timeline, self._stories, findings)
+        self._payments = Payments(
+            history.genesis, timeline, self._stories, facts.run.keyed_banks, facts.bank_clock, findings
+        )
         self._words = OutcomeWords()
         self._payouts = Payouts(history.genesis, self._stories, self._words, facts.upgrade.ended_at, findings)
         self._watch_words = WatchWords(

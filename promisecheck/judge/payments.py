@@ -1,23 +1,36 @@
 """Judges what the gateways answered to one client against what the banks did."""
 
-from collections.abc import Iterable
+from collections import defaultdict
+from collections.abc import Collection, Iterable
 
 from promisecheck.formats.board import Genesis
 from promisecheck.formats.merkle import WINDOW_SLOTS
 from promisecheck.judge.findings import Findings, Promise
 from promisecheck.judge.observations import Timeline
+from promisecheck.judge.priority import BankClock
 from promisecheck.judge.story import Story, transfer_digest
 from promisecheck.record import Exchange, Json
 
 PAID = ("executed", "already_spent")
+RESENT_AFTER_S = 2.0
+"""A claim's attempt is sent again only once nobody has attended it for this long."""
 
 
 class Payments:
     def __init__(
-        self, genesis: Genesis, timeline: Timeline, stories: dict[str, Story], findings: Findings
+        self,
+        genesis: Genesis,
+        timeline: Timeline,
+        stories: dict[str, Story],
+        keyed_banks: Collection[str],
+        bank_clock: BankClock,
+        findings: Findings,
     ) -> None:
         self._genesis, self._timeline, self._stories, self._check = genesis, timeline, stories, findings.check
+        self._keyed_banks, self._bank_clock = keyed_banks, bank_clock
         self._cancelled: dict[str, float] = {}
+        self._unowned: dict[str, list[tuple[str, float, float]]] = defaultdict(list)
+        """At banks with keys, the status, start and end of each request that owned to no attempt."""
 
     def on_spend(self, exchange: Exchange, sent: Json, result: Json) -> None:
         """An answer to a request to pay or to cancel."""
@@ -27,6 +40,8 @@ class Payments:
             story.cancel_sent = True
         elif status in ("executed", "in_doubt", "unknown"):
             story.may_be_paid = True
+        elif story.bank in self._keyed_banks and not story.may_be_paid:
+            self._unowned[name].append((status, exchange.start, exchange.end))
         if "reference" in result:
             right = result["reference"] == self._genesis.reference(story.lane, story.slot)
             self._check(Promise.TRUE_ANSWERS, right, when, "%s was given another's reference", name)
@@ -83,6 +98,17 @@ class Payments:
         for name, story in self._stories.items():
             self._finish_story(name, story)
 
+    def _may_have_been_resent(self, name: str, story: Story) -> bool:
+        """A request that sends the attempt of one that was told `retry` is told `already_spent`."""
+        requests = self._unowned.get(name, [])
+        claimed_at = min((start for status, start, _ in requests if status == "retry"), default=float("inf"))
+        return any(
+            status == "already_spent"
+            and end >= claimed_at + RESENT_AFTER_S
+            and story.number >= self._bank_clock.count_at(start)
+            for status, start, end in requests
+        )
+
     def _finish_story(self, name: str, story: Story) -> None:
         check, when, executed = self._check, story.due, story.transfers > 0
         check(
@@ -95,7 +121,8 @@ class Payments:
         )
         if executed:
             problem = "the bank executed %s, though no request to pay it can have done so"
-            check(Promise.AT_MOST_ONCE, story.may_be_paid, when, problem, name)
+            has_cause = story.may_be_paid or self._may_have_been_resent(name, story)
+            check(Promise.AT_MOST_ONCE, has_cause, when, problem, name)
         if story.paid_at:
             check(
                 Promise.TRUE_ANSWERS,

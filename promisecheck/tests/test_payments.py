@@ -6,6 +6,7 @@ from promisecheck.formats.board import Genesis
 from promisecheck.judge.findings import Findings, Promise
 from promisecheck.judge.observations import Timeline
 from promisecheck.judge.payments import Payments
+from promisecheck.judge.priority import BankClock
 from promisecheck.judge.story import Story, transfer_digest
 from promisecheck.record import Exchange, Json
 
@@ -21,10 +22,22 @@ def broken(answers: list[Json], transfers: list[Json], unvouched_at: float | Non
     story = Story(1.0, transfer_digest(TRANSFER), "b", unvouched_at is None, closed=False, lane=0, slot=7)
     findings, timeline = Findings(), Timeline(1, ["watch"])
     timeline.vouched[0]["watch"].saw(0, unvouched_at or 0.0)
-    payments = Payments(GENESIS, timeline, {"a": story}, findings)
+    payments = Payments(GENESIS, timeline, {"a": story}, [], BankClock([]), findings)
     for answer in answers:
         payments.on_spend(Exchange("pay", "gateway", 1.0, ANSWERED_AT), {"id": "a"}, answer)
     payments.finish(transfer | {"number": n} for n, transfer in enumerate(transfers))
+    return set(findings.violations)
+
+
+def broken_with_keys(requests: list[tuple[Json, float]], listed_at: float) -> set[Promise]:
+    """Each request begins at its time, and takes 0.2 s. The bank is first seen with it at `listed_at`."""
+    story = Story(1.0, transfer_digest(TRANSFER), "b", True, closed=False, lane=0, slot=7)
+    clock = BankClock([Exchange("bank_count", "bank", listed_at, listed_at, code=200, got={"next": 1})])
+    findings = Findings()
+    payments = Payments(GENESIS, Timeline(1, []), {"a": story}, ["b"], clock, findings)
+    for answer, start in requests:
+        payments.on_spend(Exchange("pay", "gateway", start, start + 0.2), {"id": "a"}, answer)
+    payments.finish([TRANSFER | {"number": 0}])
     return set(findings.violations)
 
 
@@ -41,6 +54,16 @@ class PaymentsTest(unittest.TestCase):
     def test_a_transfer_that_no_request_can_have_caused_is_caught(self) -> None:
         self.assertEqual({Promise.AT_MOST_ONCE}, broken([], [TRANSFER]))
         self.assertEqual({Promise.AT_MOST_ONCE}, broken([RETRY, SPENT], [TRANSFER]))
+
+    def test_a_bank_with_keys_may_get_an_abandoned_attempt_from_a_later_request(self) -> None:
+        self.assertEqual(set(), broken_with_keys([(RETRY, 1), (SPENT, 4)], listed_at=4.1))
+        self.assertEqual(set(), broken_with_keys([(SPENT, 4), (RETRY, 1)], listed_at=4.1))
+
+    def test_a_transfer_that_no_such_request_can_have_caused_is_caught(self) -> None:
+        caught = {Promise.AT_MOST_ONCE}
+        self.assertEqual(caught, broken_with_keys([(RETRY, 1), (SPENT, 4)], listed_at=3.9))
+        self.assertEqual(caught, broken_with_keys([(RETRY, 1), (SPENT, 2)], listed_at=2.1))
+        self.assertEqual(caught, broken_with_keys([(SPENT, 1), (SPENT, 4)], listed_at=4.1))
 
     def test_an_altered_transfer_is_caught(self) -> None:
         self.assertEqual({Promise.AS_LOGGED}, broken([EXECUTED], [TRANSFER | {"amount_minor": 6}]))

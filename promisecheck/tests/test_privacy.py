@@ -17,7 +17,7 @@ from promisecheck.tests.test_formats import VECTORS
 
 KEY, TOKEN, PASSBOOK = bytes(range(100, 132)), "Zq3-token_of_the_sandbox", VECTORS["subject"]["passbook"]
 RECEIPT: str = VECTORS["receipts"][0]["receipt"]
-RUN = Run("R0A1B2C", 1, 1, 1, 0, 0, [[{"account": "X", "passbook": PASSBOOK}]])
+RUN = Run("R0A1B2C", 1, 1, 1, 0, 0, [[{"account": "X", "passbook": PASSBOOK}]], [])
 TEXTS = [
     *(to64(KEY), KEY.hex(), TOKEN, PASSBOOK, to64(Passbook(PASSBOOK).token), RECEIPT),
     *("CLOSEDR0A1B2CC0A499", str(MARKED_AMOUNT), "73918462.05", "7.391846205E9", "Zelma Quarrington"),

@@ -65,8 +65,7 @@ class SlowBanksTest {
   @Test
   void aRepeatAlsoWaitsWhileTheFirstAttemptsGrantWaitsForAWitness() {
     bank.transferDelay = Duration.ofSeconds(3);
-    side.network.setLinkDelay(
-        (from, to) -> Duration.ofMillis(to.equals("watch") ? 700 : 0));
+    side.network.setLinkDelay((from, to) -> Duration.ofMillis(to.equals("watch") ? 700 : 0));
     var first = side.send(0, List.of(receipt));
     side.runFor(Duration.ofMillis(100));
     assertThat(side.pay(1, receipt)).isEqualTo("already_spent");

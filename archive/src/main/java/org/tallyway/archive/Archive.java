@@ -425,9 +425,17 @@ public final class Archive implements AutoCloseable {
       lostAnchors = damage;
     }
     SealedWindow sealed = windows.seal(counts.seal(ended.counts()));
-    withProver(Prover::countedWindow)
-        .ifPresent(window -> counts.forgetBefore(window - SPARE_COUNT_WINDOWS));
+    oldestCountsInUse().ifPresent(counts::forgetBefore);
     return sealOf(ended.window(), sealed);
+  }
+
+  /** It reads history, which no seal may depend on. */
+  private Optional<Long> oldestCountsInUse() {
+    try {
+      return withProver(Prover::countedWindow).map(window -> window - SPARE_COUNT_WINDOWS);
+    } catch (DamagedException nowAmongTheFlaws) {
+      return Optional.empty();
+    }
   }
 
   private void requireAnchors() {

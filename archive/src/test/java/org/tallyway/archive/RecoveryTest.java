@@ -1,6 +1,7 @@
 package org.tallyway.archive;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.tallyway.archive.TestLane.tag;
 
@@ -157,6 +158,29 @@ class RecoveryTest {
         .isInstanceOf(DamagedException.class);
     assertThatThrownBy(() -> Archive.open(1, directory, index, Runnable::run))
         .hasMessageContaining("lane 0");
+  }
+
+  @Test
+  void sealsAndTheMirrorGoOnPastAFlippedBitAtTheEndOfAnyFile() {
+    var names = new MemoryDirectory();
+    sealWindows(new TestLane(Archive.open(0, names, new MemoryKeyValue(), Runnable::run), 4), 34);
+    assertThat(names.names()).hasSizeGreaterThan(8);
+    for (String name : names.names()) {
+      var directory = new MemoryDirectory();
+      var lane = new TestLane(Archive.open(0, directory, new MemoryKeyValue(), Runnable::run), 4);
+      sealWindows(lane, 34);
+      directory.open(name).damage(directory.open(name).size() - 3);
+
+      assertThatCode(() -> sealWindows(lane, 32)).as(name).doesNotThrowAnyException();
+      assertThat(lane.archive.record(65)).as(name).isPresent();
+    }
+  }
+
+  private static void sealWindows(TestLane lane, int count) {
+    for (int window = 0; window < count; window++) {
+      lane.fill(3, 500);
+      lane.seal();
+    }
   }
 
   @Test

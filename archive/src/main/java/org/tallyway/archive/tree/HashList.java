@@ -2,11 +2,13 @@ package org.tallyway.archive.tree;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.tallyway.archive.store.SegmentedFile;
 import org.tallyway.archive.store.Stored;
 import org.tallyway.archive.store.Table;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.merkle.Frontier;
+import org.tallyway.protocol.merkle.Merkle;
 import org.tallyway.protocol.merkle.Subtrees;
 import org.tallyway.runtime.store.Directory;
 
@@ -42,17 +44,30 @@ public final class HashList implements Stored {
     return next;
   }
 
+  /** It reads nothing, so no damage can stop it half-way. */
   public void append(List<Hash> leaves) {
-    long size = size() + leaves.size();
-    tiers.getFirst().append(leaves.stream().map(Hash::raw).toList());
-    for (int tier = 1; tier < TIERS; tier++) {
-      var roots = new ArrayList<byte[]>();
-      for (long tile = tiers.get(tier).size(); tile < inTier(size, tier); tile++) {
-        roots.add(load(tier - 1, tile, size).root().raw());
+    List<List<byte[]>> rows = Stream.<List<byte[]>>generate(ArrayList::new).limit(TIERS).toList();
+    Frontier edge = frontier;
+    for (Hash leaf : leaves) {
+      long size = edge.size() + 1;
+      for (int tier = 0; tier <= Long.numberOfTrailingZeros(size) / Tile.HEIGHT; tier++) {
+        rows.get(tier).add(subtreeEndingIn(leaf, tier * Tile.HEIGHT, edge).raw());
       }
-      tiers.get(tier).append(roots);
+      edge = edge.with(leaf);
     }
-    frontier = frontierWith(leaves);
+    for (int tier = 0; tier < TIERS; tier++) {
+      tiers.get(tier).append(rows.get(tier));
+    }
+    frontier = edge;
+  }
+
+  /** The root of the whole subtree that a leaf completes, from the edge before it. */
+  private static Hash subtreeEndingIn(Hash leaf, int height, Frontier before) {
+    Hash root = leaf;
+    for (Hash left : before.hashes().reversed().subList(0, height)) {
+      root = Merkle.node(left, root);
+    }
+    return root;
   }
 
   /** The tree of the first {@code size} leaves, for one thread. */

@@ -235,13 +235,13 @@ final class BankAdapters {
       case "iso20022" -> {
         FileExchange exchange = exchange(bank);
         Executor worker = context.newWorker("files-" + bank.name());
-        var keeper = new FileBank(bank.name(), context.loop(), worker, exchange);
+        var keeper = new FileBank(bank.name(), context.loop(), worker, exchange, boardUtcMillis);
         context.loop().execute(keeper::startRounds);
         exchange.tellRejectionsTo(news);
         context.loop().execute(() -> keeper.startTellingOfReturns(news));
         disputes.put(bank.name(), exchange::openDisputes);
         context.reportConcerns(() -> exchange.concerns(bank.name()));
-        yield loop -> new FileBank(bank.name(), loop, worker, exchange);
+        yield loop -> new FileBank(bank.name(), loop, worker, exchange, boardUtcMillis);
       }
       default -> {
         BankAdapter adapter = fromJar(bank);

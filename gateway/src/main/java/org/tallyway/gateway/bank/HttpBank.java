@@ -321,7 +321,7 @@ public final class HttpBank implements Bank {
               && response.status() == TOO_MANY_REQUESTS) {
             Loop loop = http.loop();
             requestPacer.pause(
-                RequestPacer.pauseIn(response.header("retry-after"), loop.utcMillis()),
+                RequestPacer.pauseIn(response, loop.utcMillis()),
                 loop.nanoTime());
           }
           troubleOf(result).ifPresent(troubles::note);

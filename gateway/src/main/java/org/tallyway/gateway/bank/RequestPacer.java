@@ -1,4 +1,6 @@
 package org.tallyway.gateway.bank;
+import org.tallyway.runtime.http.Response;
+import java.util.Objects;
 
 import io.netty.handler.codec.DateFormatter;
 import java.time.Duration;
@@ -60,16 +62,20 @@ public final class RequestPacer {
     pausedUntil = now;
   }
 
-  /** The pause that a {@code Retry-After} header asks for, in seconds or as a date. */
-  public static Duration pauseIn(@Nullable String retryAfter, long utcMillis) {
-    String text = retryAfter == null ? "" : retryAfter.strip();
+  /** The pause that a {@code Retry-After} header asks for, in seconds or as a date.
+   *
+   * @param utcMillis stands in for the bank's own clock, if the answer has no {@code Date}
+   */
+  public static Duration pauseIn(Response response, long utcMillis) {
+    String text = Objects.requireNonNullElse(response.header("retry-after"), "").strip();
     if (text.matches("[0-9]{1,9}")) {
       return Duration.ofSeconds(Long.parseLong(text));
     }
     Date until = DateFormatter.parseHttpDate(text);
+    Date sent = DateFormatter.parseHttpDate(Objects.requireNonNullElse(response.header("date"), ""));
     return until == null
         ? USUAL_PAUSE
-        : Duration.between(Instant.ofEpochMilli(utcMillis), until.toInstant());
+        : Duration.ofMillis(until.getTime() - (sent == null ? utcMillis : sent.getTime()));
   }
 
   /** Tells the loop when a request may leave, or that it may not. It may do so inside the call. */

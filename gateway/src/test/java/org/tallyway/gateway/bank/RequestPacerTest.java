@@ -1,4 +1,5 @@
 package org.tallyway.gateway.bank;
+import org.tallyway.runtime.http.Response;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -14,10 +15,20 @@ class RequestPacerTest {
   @Test
   void retryAfterIsReadAsSecondsOrAsADate() {
     long now = Instant.parse("2027-01-05T10:00:00Z").toEpochMilli();
-    assertThat(RequestPacer.pauseIn("7", now)).hasSeconds(7);
-    assertThat(RequestPacer.pauseIn("Tue, 05 Jan 2027 10:02:00 GMT", now)).hasMinutes(2);
-    assertThat(RequestPacer.pauseIn("soon", now)).hasSeconds(1);
-    assertThat(RequestPacer.pauseIn(null, now)).hasSeconds(1);
+    assertThat(RequestPacer.pauseIn(limited("7"), now)).hasSeconds(7);
+    assertThat(RequestPacer.pauseIn(limited("Tue, 05 Jan 2027 10:02:00 GMT"), now)).hasMinutes(2);
+    assertThat(RequestPacer.pauseIn(limited("soon"), now)).hasSeconds(1);
+    assertThat(RequestPacer.pauseIn(Response.json(429, new byte[0]), now)).hasSeconds(1);
+  }
+
+  @Test
+  void aDateCountsFromTheBanksOwnClock() {
+    Response answer = limited("Tue, 05 Jan 2027 10:00:05 GMT").withHeader("date", "Tue, 05 Jan 2027 10:00:00 GMT");
+    assertThat(RequestPacer.pauseIn(answer, 0)).hasSeconds(5);
+  }
+
+  private static Response limited(String retryAfter) {
+    return Response.json(429, new byte[0]).withHeader("retry-after", retryAfter);
   }
 
   @Test

@@ -1,4 +1,6 @@
 package org.tallyway.gateway.bank.iso;
+import java.util.function.Supplier;
+import java.util.OptionalLong;
 
 import java.time.Duration;
 import java.time.Instant;
@@ -51,6 +53,7 @@ public final class FileBank implements Bank {
   private final Loop loop;
   private final Executor worker;
   private final FileExchange exchange;
+  private final Supplier<OptionalLong> boardUtcMillis;
   private final List<String> heardReturns = new ArrayList<>();
   private final Conveyor<Asked> rulings;
   private int queued;
@@ -58,8 +61,10 @@ public final class FileBank implements Bank {
 
   /**
    * @param worker one thread, shared by all who use this exchange
+   * @param boardUtcMillis the calendar time by the board's clocks, if it is known. Any thread may ask.
    */
-  public FileBank(String name, Loop loop, Executor worker, FileExchange exchange) {
+  public FileBank(String name, Loop loop, Executor worker, FileExchange exchange, Supplier<OptionalLong> boardUtcMillis) {
+    this.boardUtcMillis = boardUtcMillis;
     this.name = name;
     this.loop = loop;
     this.worker = worker;
@@ -82,7 +87,7 @@ public final class FileBank implements Bank {
                   // A joined file is paid from this gateway's account, whoever drafted its parts.
                   if (exchange.isAgreedOn()) {
                     exchange.sendWhatIsDue(
-                        Instant.ofEpochMilli(loop.utcMillis()),
+calendarTime(),
                         () -> loop.nanoTime() - began < SLICE_NANOS);
                   }
                   exchange.collectReports();
@@ -196,7 +201,7 @@ public final class FileBank implements Bank {
           () -> answers.accept(Collections.nCopies(transfers.size(), BankAnswer.NOT_EXECUTED)));
       return;
     }
-    Instant now = Instant.ofEpochMilli(loop.utcMillis());
+    Instant now = calendarTime();
     offLoop(
         inTime -> exchange.handOver(transfers, now, inTime),
         Collections.nCopies(transfers.size(), BankAnswer.UNKNOWN),
@@ -274,5 +279,10 @@ public final class FileBank implements Bank {
                 once.accept(result);
               });
         });
+  }
+
+  /** A file asks to be executed on this day, so it must not rest on one gateway's clock. */
+  private Instant calendarTime() {
+    return Instant.ofEpochMilli(boardUtcMillis.get().orElseGet(loop::utcMillis));
   }
 }

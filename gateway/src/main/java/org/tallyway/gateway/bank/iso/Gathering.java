@@ -71,7 +71,7 @@ final class Gathering {
   /**
    * Sends all that waits if a period has passed since that was last done, and else only full files.
    *
-   * @param now by this gateway's clock, which dates a file
+   * @param now the calendar time, which dates a file
    * @param inTime false once the rest must be left to the next call
    */
   void sendWhatIsDue(Instant now, BooleanSupplier inTime) throws IOException {

@@ -1,4 +1,5 @@
 package org.tallyway.gateway.bank.iso;
+import org.tallyway.ledgerapi.Departure;
 
 import java.io.IOException;
 import java.util.ArrayList;
@@ -23,8 +24,14 @@ final class OutcomeCheck {
   private record Said(String messageId, Attempt attempt, BankAnswer outcome) {
     boolean differsFrom(PaymentOutcome recorded) {
       return outcome == BankAnswer.EXECUTED
-          ? recorded == PaymentOutcome.REJECTED || recorded == PaymentOutcome.CANCELLED
+          ? recorded == PaymentOutcome.REJECTED || recorded == PaymentOutcome.CANCELLED || recorded == PaymentOutcome.NOT_SENT
           : recorded == PaymentOutcome.PAID;
+    }
+
+    /** The attempt that is under way may be this one's successor. */
+    boolean mayDifferFrom(PaymentOutcome recorded) {
+      return outcome == BankAnswer.EXECUTED
+          && (recorded == PaymentOutcome.AT_BANK || recorded == PaymentOutcome.IN_DOUBT);
     }
   }
 
@@ -32,6 +39,7 @@ final class OutcomeCheck {
   private final Records records;
   private final Disputes disputes;
   private final Queue<Said> unchecked = new LinkedBlockingQueue<>(MOST_WAITING);
+  private final Queue<Said> underWay = new LinkedBlockingQueue<>(MOST_WAITING);
   private final Queue<Said> differing = new LinkedBlockingQueue<>();
 
   OutcomeCheck(Register register, Records records, Disputes disputes) {
@@ -52,6 +60,7 @@ final class OutcomeCheck {
 
   /** Acts on what the ledger has answered so far, and asks about some more. */
   void compareSome(Inbox inbox) throws IOException {
+    findSuperseded();
     Map<String, List<Said>> byFile = new TreeMap<>();
     List<Said> found = List.copyOf(differing);
     found.forEach(
@@ -61,13 +70,35 @@ final class OutcomeCheck {
     }
     found.forEach(_ -> differing.remove());
 
-    var asked = new ArrayList<Said>();
-    while (asked.size() < AT_ONCE && !unchecked.isEmpty()) {
-      asked.add(unchecked.remove());
-    }
+    List<Said> asked = takeSome(unchecked);
     if (!asked.isEmpty()) {
       register.findOutcomes(asked.stream().map(Said::attempt).toList(), all -> heard(asked, all));
     }
+  }
+
+  private void findSuperseded() {
+    List<Said> asked = takeSome(underWay);
+    if (asked.isEmpty()) {
+      return;
+    }
+    Map<Attempt, String> names =
+        register.nameFirst(asked.stream().map(Said::attempt).toList(), Departure.UNNAMED);
+    for (Said said : asked) {
+      String name = names.get(said.attempt());
+      if (name == null) {
+        unchecked.offer(said);
+      } else if (name.equals(Departure.NEVER)) {
+        differing.add(said);
+      }
+    }
+  }
+
+  private static List<Said> takeSome(Queue<Said> waiting) {
+    var taken = new ArrayList<Said>();
+    while (taken.size() < AT_ONCE && !waiting.isEmpty()) {
+      taken.add(waiting.remove());
+    }
+    return taken;
   }
 
   private void heard(List<Said> asked, List<PaymentOutcome> recorded) {
@@ -76,6 +107,8 @@ final class OutcomeCheck {
         unchecked.offer(asked.get(i));
       } else if (asked.get(i).differsFrom(recorded.get(i))) {
         differing.add(asked.get(i));
+      } else if (asked.get(i).mayDifferFrom(recorded.get(i))) {
+        underWay.offer(asked.get(i));
       }
     }
   }

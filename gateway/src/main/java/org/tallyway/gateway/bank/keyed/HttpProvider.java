@@ -123,7 +123,7 @@ public final class HttpProvider implements Provider {
       case HttpResult.Answered(Response response) -> {
         int status = response.status();
         if (status == 429) {
-          yield new Word.Limited(RequestPacer.pauseIn(response.header("retry-after"), utcMillis));
+          yield new Word.Limited(RequestPacer.pauseIn(response, utcMillis));
         }
         String why = "answered HTTP " + status;
         if (HttpBank.deniesTheKey(response)) {

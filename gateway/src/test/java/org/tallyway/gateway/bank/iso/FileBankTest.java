@@ -1,4 +1,9 @@
 package org.tallyway.gateway.bank.iso;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.tallyway.testkit.Iso20022;
+import java.time.Instant;
+import java.util.OptionalLong;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -36,7 +41,7 @@ class FileBankTest {
             Duration.ZERO,
             new PaperRegister(),
             new SplittableRandom(1));
-    var bank = new FileBank("bank", clock.newLoop(), hung::add, exchange);
+    var bank = new FileBank("bank", clock.newLoop(), hung::add, exchange, OptionalLong::empty);
     var attempt = new Attempt("TW3FA91C-0-1", 1);
     var decision = Decision.of("id", "w", Kind.PAY, 1, "EUR", "bank-0", "2", null, null, null);
     var answers = new ArrayList<BankAnswer>();
@@ -62,6 +67,23 @@ class FileBankTest {
         .endsWith(BankAnswer.NOT_EXECUTED);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 10})
+  void aFileIsDatedByTheBoardsCalendar(int gatherSeconds, @TempDir Path directory) throws IOException {
+    var site = new BankSite(directory, new PaperRegister());
+    var clock = new SimulatedClock();
+    var board = OptionalLong.of(Instant.parse("2031-03-04T09:00:00Z").toEpochMilli());
+    var bank = new FileBank("east", clock.newLoop(), Runnable::run, site.gateway(gatherSeconds), () -> board);
+    bank.heedAgreement(true);
+    bank.startRounds();
+
+    bank.handOver(List.of(BankSite.transfer(BankSite.attempt(1))), _ -> {});
+    site.now = site.now.plusSeconds(1);
+    clock.runFor(Duration.ofSeconds(2));
+
+    assertThat(Iso20022.texts(site.fetch().getFirst(), "ReqdExctnDt/Dt")).containsExactly("2031-03-04");
+  }
+
   @Test
   void aStartingGatewayClaimsNothingUntilItKnowsItsSetupAndJoinsNothingUntilThatIsAgreed(
       @TempDir Path directory) throws IOException {
@@ -69,7 +91,7 @@ class FileBankTest {
     site.handOver(site.gateway(10), 1);
     site.now = site.now.plusSeconds(1);
     var clock = new SimulatedClock();
-    var bank = new FileBank("east", clock.newLoop(), Runnable::run, site.gateway(10));
+    var bank = new FileBank("east", clock.newLoop(), Runnable::run, site.gateway(10), OptionalLong::empty);
     Decision decision = BankSite.transfer(BankSite.attempt(2)).decision();
     assertThat(bank.holdsBack(decision)).isTrue();
 

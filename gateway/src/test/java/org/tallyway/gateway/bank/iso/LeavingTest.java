@@ -235,6 +235,48 @@ class LeavingTest {
     assertThat(restarted.returnsBut(List.of())).isEmpty();
   }
 
+  @ParameterizedTest
+  @CsvSource({"NOT_SENT, true", "AT_BANK, true", "IN_DOUBT, true", "AT_BANK, false"})
+  void soIsTheSettlementOfATransferThatWasFreed(PaymentOutcome recorded, boolean freed) throws IOException {
+    if (freed) {
+      assertThat(notesOnTheSettlementOfAFreedTransfer(recorded)).isOne();
+    } else {
+      assertThat(notesOnTheSettlementOf(site.send(site.gateway(0), 1), recorded)).isZero();
+    }
+    assertThat(ledger.executedLate.contains(attempt(1))).isEqualTo(freed);
+  }
+
+  /** Expected to fail: the ledger does not keep which attempt was paid. */
+  @Test
+  void andOfOneThatHasBeenPaidAgainSince() throws IOException {
+    int notes = notesOnTheSettlementOfAFreedTransfer(PaymentOutcome.PAID);
+    assertThatThrownBy(() -> assertThat(notes).isOne())
+        .as("a known issue; once it is fixed, assert this directly")
+        .isInstanceOf(AssertionError.class);
+  }
+
+  private int notesOnTheSettlementOfAFreedTransfer(PaymentOutcome recorded) throws IOException {
+    String file = site.send(site.gateway(0), 1);
+    site.copyTo(home.resolve("backup"));
+    site.report(gateway, file, "RJCT AM04");
+    assertThat(rule(gateway, attempt(1), Ending.RELEASED, false)).isEmpty();
+    ledger.end(attempt(1));
+    site.restoreFrom(home.resolve("backup"));
+    return notesOnTheSettlementOf(file, recorded);
+  }
+
+  private int notesOnTheSettlementOf(String file, PaymentOutcome recorded) {
+    ledger.outcomes.put(attempt(1), recorded);
+    FileExchange restarted = site.gateway(0);
+    site.report(restarted, file, "ACSC");
+    for (int round = 0; round < 4; round++) {
+      ledger.silent = round == 1;
+      restarted.tellOfLateExecutions();
+    }
+    restarted.collectReports();
+    return restarted.openDisputes();
+  }
+
   /** Expected to fail: the transport reads the outbox with no gateway in between. */
   @Test
   void aRestoredOutboxIsNotSentAgain() throws IOException {

@@ -829,6 +829,7 @@ paths:
               required: [reserved_windows]
               properties:
                 reserved_windows: {type: array, items: {type: integer, minimum: 0}}
+                board_height: {type: integer, minimum: 0, description: "That status's height. Without it, the feed can miss returns if the watches have lost their disks."}
                 even_if_serving: {type: boolean}
             example: {reserved_windows: [12]}
       responses:

@@ -6,10 +6,8 @@
 
 **Cause.** Changes were numbered from the generation, which only the watches' marks keep from repeating. The log's cursor was already past the new numbers.
 
-**Fix.** The first number after a resumption also rises with the windows that the board had reserved, which no restore takes back. A window outweighs a million changes, and 16 windows outweigh a forgotten generation.
+**Fix.** `doubts resume` gives the board's height, which no restore takes back, and the new generation is at least that. The first fix counted the reserved windows, which stand still while the log is paused. They still count, for an order that gives no height.
 
-**What is left.** The numbers still repeat if the marks are lost and every lane stays paused from the one resumption to the next. The board's height would cover that, but an order to resume does not carry it, and an order without it would then lower the numbers.
-
-**Cost.** None.
+**Cost.** A field in the order and in its command.
 
 **Test.** `ReturnsTest.norDoesOneFromResumptionsThatEveryWatchHasForgotten`.

@@ -13,6 +13,7 @@ public enum ShardState {
   ROLLED_BACK;
 
   public static final String PATH = "/v1/shard";
+  public static final String BOARD_HEIGHT = "board_height";
   public static final String RESUME_PATH = "/v1/shard/resume";
 
   /** The field by which an order to resume bars a shard that nothing has stopped. */

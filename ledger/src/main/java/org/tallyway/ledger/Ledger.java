@@ -245,8 +245,8 @@ public final class Ledger implements AutoCloseable {
   }
 
   /** Only while there is a {@link #shardState}. */
-  void resume(List<Long> reservedWindows, Consumer<Boolean> done) {
-    guard.resume(reservedWindows, done);
+  void resume(List<Long> reservedWindows, long boardHeight, Consumer<Boolean> done) {
+    guard.resume(reservedWindows, boardHeight, done);
   }
 
   /** Blocks, so not on the loop. */

@@ -273,10 +273,10 @@ final class RollbackGuard {
   }
 
   /** Goes on from the present state, and bars these windows. Says whether that is now durable. */
-  void resume(List<Long> reservedWindows, Consumer<Boolean> done) {
+  void resume(List<Long> reservedWindows, long boardHeight, Consumer<Boolean> done) {
     Spell former = spell;
     List<Holding> running = replica.holdings();
-    var order = new Resumption(world.random().nextLong(), reservedWindows);
+    var order = new Resumption(world.random().nextLong(), reservedWindows, boardHeight);
     commit(
         // Returns that were numbered afterwards would pass for confirmed.
         List.of(Command.numberReturns(), new Command(Command.Type.RESUME, order.toBytes())),

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntSupplier;
+import org.tallyway.ledger.store.Resumption;
 import org.tallyway.ledgerapi.ShardState;
 import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.window.Windows;
@@ -22,7 +23,9 @@ public record ShardRoutes(Ledger ledger, IntSupplier lanes) {
   }
 
   private void resume(Exchange call) {
-    JsonValue order = call.json().only(Set.of("reserved_windows", ShardState.EVEN_IF_SERVING));
+    JsonValue order =
+        call.json()
+            .only(Set.of("reserved_windows", ShardState.BOARD_HEIGHT, ShardState.EVEN_IF_SERVING));
     boolean evenIfServing =
         order.has(ShardState.EVEN_IF_SERVING) && order.bool(ShardState.EVEN_IF_SERVING);
     List<Long> windows = order.list("reserved_windows", JsonValue::number);
@@ -31,6 +34,10 @@ public record ShardRoutes(Ledger ledger, IntSupplier lanes) {
         || windows.stream().anyMatch(count -> count < 0 || count > Windows.MAX_WINDOW)) {
       throw Problem.badRequest("'reserved_windows' must give the board's count for each lane.");
     }
+    long height = order.has(ShardState.BOARD_HEIGHT) ? order.number(ShardState.BOARD_HEIGHT) : 0;
+    if (height < 0 || height > Resumption.MAX_HEIGHT) {
+      throw Problem.badRequest("'board_height' must be the height of the board's status.");
+    }
     Optional<ShardState> before = ledger.shardState();
     if (before.isEmpty() || (before.get() == ShardState.SERVING && !evenIfServing)) {
       respond(call, before);
@@ -38,6 +45,7 @@ public record ShardRoutes(Ledger ledger, IntSupplier lanes) {
     }
     ledger.resume(
         windows,
+        height,
         resumed -> {
           if (resumed) {
             respond(call, ledger.shardState());

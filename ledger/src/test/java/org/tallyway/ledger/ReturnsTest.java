@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tallyway.client.gateway.ReturnChanges.Change;
 import org.tallyway.ledger.store.Resumption;
@@ -104,11 +105,12 @@ class ReturnsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 2})
-  void norDoesOneFromResumptionsThatEveryWatchHasForgotten(int forgotten) {
+  @CsvSource({"1, 500, 100, 501", "2, 500, 100, 510", "1, 0, 130, 0", "2, 0, 130, 0"})
+  void norDoesOneFromResumptionsThatEveryWatchHasForgotten(
+      int forgotten, long height, long laterWindows, long laterHeight) {
     end(SLOT, Settlement.Ending.EXECUTED);
     for (int era = 0; era < forgotten; era++) {
-      apply(Command.Type.RESUME, new Resumption(era, List.of(100L)).toBytes());
+      apply(Command.Type.RESUME, new Resumption(era, List.of(100L), height).toBytes());
     }
     record(new Return(SLOT, true));
     long cursor = changes(0).getLast().number();
@@ -116,7 +118,7 @@ class ReturnsTest {
     files = new MemoryKeyValue();
     machine = open();
     end(SLOT, Settlement.Ending.EXECUTED);
-    apply(Command.Type.RESUME, new Resumption(9, List.of(130L)).toBytes());
+    apply(Command.Type.RESUME, new Resumption(9, List.of(laterWindows), laterHeight).toBytes());
     record(new Return(SLOT, true));
 
     assertThat(changes(cursor)).hasSize(1);

@@ -784,7 +784,7 @@ class RollbackTest {
 
   private void resume() {
     var done = new CompletableFuture<Boolean>();
-    shardLoop.execute(() -> leader().resume(List.of(1L), done::complete));
+    shardLoop.execute(() -> leader().resume(List.of(1L), 0, done::complete));
     assertThat(clock.await(done)).isTrue();
     pause();
   }

@@ -92,13 +92,14 @@ public final class ResumeShardCommand extends Subcommand {
 
   private void resume(Network network, List<Node> replicas) throws InterruptedException {
     BoardApi board = BoardClient.overHttp(target.trust(), network.loop(), network.http());
-    List<Long> reserved =
-        currentStatus(network).lanes().stream().map(LaneStatus::reservedWindows).toList();
+    Status status = currentStatus(network);
+    List<Long> reserved = status.lanes().stream().map(LaneStatus::reservedWindows).toList();
     byte[] order =
         Json.object(
             out -> {
               Json.writeList(
                   out, "reserved_windows", reserved, (list, count) -> list.writeNumber(count));
+              out.writeNumberField(ShardState.BOARD_HEIGHT, status.height());
               // It may have opened since it was asked, and the report below must still be true.
               out.writeBooleanField(ShardState.EVEN_IF_SERVING, true);
             });

@@ -320,9 +320,7 @@ public final class HttpBank implements Bank {
           if (result instanceof HttpResult.Answered(Response response)
               && response.status() == TOO_MANY_REQUESTS) {
             Loop loop = http.loop();
-            requestPacer.pause(
-                RequestPacer.pauseIn(response, loop.utcMillis()),
-                loop.nanoTime());
+            requestPacer.pause(RequestPacer.pauseIn(response, loop.utcMillis()), loop.nanoTime());
           }
           troubleOf(result).ifPresent(troubles::note);
           done.accept(result);

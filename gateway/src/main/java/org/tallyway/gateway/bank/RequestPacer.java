@@ -1,17 +1,16 @@
 package org.tallyway.gateway.bank;
-import org.tallyway.runtime.http.Response;
-import java.util.Objects;
 
 import io.netty.handler.codec.DateFormatter;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.Date;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.DoubleSupplier;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.client.payout.Priority;
 import org.tallyway.runtime.Loop;
+import org.tallyway.runtime.http.Response;
 
 /**
  * Spaces one gateway's requests to one bank, and keeps them back while the bank has asked for a
@@ -62,7 +61,8 @@ public final class RequestPacer {
     pausedUntil = now;
   }
 
-  /** The pause that a {@code Retry-After} header asks for, in seconds or as a date.
+  /**
+   * The pause that a {@code Retry-After} header asks for, in seconds or as a date.
    *
    * @param utcMillis stands in for the bank's own clock, if the answer has no {@code Date}
    */
@@ -72,7 +72,8 @@ public final class RequestPacer {
       return Duration.ofSeconds(Long.parseLong(text));
     }
     Date until = DateFormatter.parseHttpDate(text);
-    Date sent = DateFormatter.parseHttpDate(Objects.requireNonNullElse(response.header("date"), ""));
+    Date sent =
+        DateFormatter.parseHttpDate(Objects.requireNonNullElse(response.header("date"), ""));
     return until == null
         ? USUAL_PAUSE
         : Duration.ofMillis(until.getTime() - (sent == null ? utcMillis : sent.getTime()));

@@ -1,5 +1,4 @@
 package org.tallyway.gateway.bank;
-import org.tallyway.runtime.http.Response;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,6 +8,7 @@ import java.util.ArrayList;
 import org.junit.jupiter.api.Test;
 import org.tallyway.client.payout.Priority;
 import org.tallyway.runtime.Loop;
+import org.tallyway.runtime.http.Response;
 import org.tallyway.testkit.SimulatedClock;
 
 class RequestPacerTest {
@@ -23,7 +23,9 @@ class RequestPacerTest {
 
   @Test
   void aDateCountsFromTheBanksOwnClock() {
-    Response answer = limited("Tue, 05 Jan 2027 10:00:05 GMT").withHeader("date", "Tue, 05 Jan 2027 10:00:00 GMT");
+    Response answer =
+        limited("Tue, 05 Jan 2027 10:00:05 GMT")
+            .withHeader("date", "Tue, 05 Jan 2027 10:00:00 GMT");
     assertThat(RequestPacer.pauseIn(answer, 0)).hasSeconds(5);
   }
 

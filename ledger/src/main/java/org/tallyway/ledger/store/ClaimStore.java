@@ -159,7 +159,7 @@ public final class ClaimStore {
 
   /** A forgotten check may have begun in any barred window, so each needs proofs from now on. */
   public void resume(Resumption order) {
-    history.resume(order.era());
+    history.resume(order.era(), order.boardHeight());
     bar.raise(order.reservedWindows());
     for (int lane = 0; lane < order.reservedWindows().size(); lane++) {
       begin(lane, order.reservedWindows().get(lane));

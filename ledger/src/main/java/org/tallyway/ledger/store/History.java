@@ -114,8 +114,9 @@ public final class History {
     noteWitnessed();
   }
 
-  void resume(long era) {
-    generation = Math.max(generation, highestGenerationSeen) + 1;
+  /** The board's height keeps a generation from repeating once every watch has lost its mark. */
+  void resume(long era, long boardHeight) {
+    generation = Math.max(Math.max(generation, highestGenerationSeen) + 1, boardHeight);
     rolledBack = false;
     beginEra(era);
   }

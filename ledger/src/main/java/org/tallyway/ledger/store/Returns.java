@@ -33,16 +33,11 @@ import org.tallyway.runtime.store.KeyValue;
  * few, so they are kept apart from the pages.
  */
 public final class Returns {
-  /**
-   * A resumption starts above every number that may have been given out. Its generation can repeat
-   * if the watches have lost their marks, so the windows that it bars count too.
-   */
-  private static final long NUMBERS_IN_GENERATION = 1L << 24;
+  /** All numbers from before the first resumption are below this. */
+  private static final long FIRST_AFTER_A_ROLLBACK = 1L << 36;
 
-  private static final long NUMBERS_IN_WINDOW = 1L << 20;
-
-  /** Over a century of windows, which keeps a mistaken order's numbers in range. */
-  private static final long MOST_WINDOWS = 1L << 32;
+  /** More changes than can be made while the board adds a block, or reserves a window. */
+  private static final long NUMBERS_IN_STEP = 1L << 18;
 
   /** In place of a generation. None is stored for the first, so this one is free. */
   private static final long ON_A_BANKS_WORD = 0;
@@ -183,13 +178,19 @@ public final class Returns {
   }
 
   private void announce(SlotId slot, PaymentReport report, boolean executionOnly) {
-    long first =
-        history.generation() * NUMBERS_IN_GENERATION
-            + Math.min(bar.windows(), MOST_WINDOWS) * NUMBERS_IN_WINDOW;
-    lastNumber = Math.max(lastNumber, first) + 1;
+    lastNumber = Math.max(lastNumber, numbersBefore()) + 1;
     unwrittenChanges
         .computeIfAbsent(slot.lane(), _ -> new ArrayList<>())
         .add(new Change(lastNumber, slot.slot(), report, executionOnly));
+  }
+
+  /**
+   * A resumption starts above every number that may have been given out. If its order gave no
+   * height, the generation says nothing of the time that has passed, and the barred windows do.
+   */
+  private long numbersBefore() {
+    long steps = history.generation() + Math.min(bar.windows(), Resumption.MAX_HEIGHT / 2);
+    return history.generation() == 0 ? 0 : FIRST_AFTER_A_ROLLBACK + steps * NUMBERS_IN_STEP;
   }
 
   public void numberAll() {

@@ -13,7 +13,7 @@ class HistoryTest {
   void aReplicaThatMissedItsGroupsResumptionCoversNoMarkOfTheEraThatBothShare() {
     var resumed = new History(new MemoryKeyValue(), index::get);
     var lost = new History(new MemoryKeyValue(), index::get);
-    resumed.resume(1);
+    resumed.resume(1, 0);
     lost.beginEra(2);
     index.set(10);
     resumed.beginEra(3);

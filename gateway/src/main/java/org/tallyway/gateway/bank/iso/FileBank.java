@@ -1,6 +1,4 @@
 package org.tallyway.gateway.bank.iso;
-import java.util.function.Supplier;
-import java.util.OptionalLong;
 
 import java.time.Duration;
 import java.time.Instant;
@@ -9,11 +7,13 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.tallyway.gateway.bank.Attempt;
 import org.tallyway.gateway.bank.Bank;
 import org.tallyway.gateway.bank.BankAnswer;
@@ -61,9 +61,15 @@ public final class FileBank implements Bank {
 
   /**
    * @param worker one thread, shared by all who use this exchange
-   * @param boardUtcMillis the calendar time by the board's clocks, if it is known. Any thread may ask.
+   * @param boardUtcMillis the calendar time by the board's clocks, if it is known. Any thread may
+   *     ask.
    */
-  public FileBank(String name, Loop loop, Executor worker, FileExchange exchange, Supplier<OptionalLong> boardUtcMillis) {
+  public FileBank(
+      String name,
+      Loop loop,
+      Executor worker,
+      FileExchange exchange,
+      Supplier<OptionalLong> boardUtcMillis) {
     this.boardUtcMillis = boardUtcMillis;
     this.name = name;
     this.loop = loop;
@@ -87,8 +93,7 @@ public final class FileBank implements Bank {
                   // A joined file is paid from this gateway's account, whoever drafted its parts.
                   if (exchange.isAgreedOn()) {
                     exchange.sendWhatIsDue(
-calendarTime(),
-                        () -> loop.nanoTime() - began < SLICE_NANOS);
+                        calendarTime(), () -> loop.nanoTime() - began < SLICE_NANOS);
                   }
                   exchange.collectReports();
                   return true;

@@ -1,5 +1,4 @@
 package org.tallyway.gateway.bank.iso;
-import org.tallyway.ledgerapi.Departure;
 
 import java.io.IOException;
 import java.util.ArrayList;
@@ -11,6 +10,7 @@ import java.util.TreeMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.tallyway.gateway.bank.Attempt;
 import org.tallyway.gateway.bank.BankAnswer;
+import org.tallyway.ledgerapi.Departure;
 import org.tallyway.protocol.decision.PaymentOutcome;
 
 /**
@@ -24,7 +24,9 @@ final class OutcomeCheck {
   private record Said(String messageId, Attempt attempt, BankAnswer outcome) {
     boolean differsFrom(PaymentOutcome recorded) {
       return outcome == BankAnswer.EXECUTED
-          ? recorded == PaymentOutcome.REJECTED || recorded == PaymentOutcome.CANCELLED || recorded == PaymentOutcome.NOT_SENT
+          ? recorded == PaymentOutcome.REJECTED
+              || recorded == PaymentOutcome.CANCELLED
+              || recorded == PaymentOutcome.NOT_SENT
           : recorded == PaymentOutcome.PAID;
     }
 

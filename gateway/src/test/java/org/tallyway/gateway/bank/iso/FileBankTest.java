@@ -1,9 +1,4 @@
 package org.tallyway.gateway.bank.iso;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.tallyway.testkit.Iso20022;
-import java.time.Instant;
-import java.util.OptionalLong;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,18 +6,23 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.time.InstantSource;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tallyway.gateway.bank.Attempt;
 import org.tallyway.gateway.bank.BankAnswer;
 import org.tallyway.gateway.bank.Transfer;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.decision.Kind;
+import org.tallyway.testkit.Iso20022;
 import org.tallyway.testkit.SimulatedClock;
 
 class FileBankTest {
@@ -69,11 +69,14 @@ class FileBankTest {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 10})
-  void aFileIsDatedByTheBoardsCalendar(int gatherSeconds, @TempDir Path directory) throws IOException {
+  void aFileIsDatedByTheBoardsCalendar(int gatherSeconds, @TempDir Path directory)
+      throws IOException {
     var site = new BankSite(directory, new PaperRegister());
     var clock = new SimulatedClock();
     var board = OptionalLong.of(Instant.parse("2031-03-04T09:00:00Z").toEpochMilli());
-    var bank = new FileBank("east", clock.newLoop(), Runnable::run, site.gateway(gatherSeconds), () -> board);
+    var bank =
+        new FileBank(
+            "east", clock.newLoop(), Runnable::run, site.gateway(gatherSeconds), () -> board);
     bank.heedAgreement(true);
     bank.startRounds();
 
@@ -81,7 +84,8 @@ class FileBankTest {
     site.now = site.now.plusSeconds(1);
     clock.runFor(Duration.ofSeconds(2));
 
-    assertThat(Iso20022.texts(site.fetch().getFirst(), "ReqdExctnDt/Dt")).containsExactly("2031-03-04");
+    assertThat(Iso20022.texts(site.fetch().getFirst(), "ReqdExctnDt/Dt"))
+        .containsExactly("2031-03-04");
   }
 
   @Test
@@ -91,7 +95,8 @@ class FileBankTest {
     site.handOver(site.gateway(10), 1);
     site.now = site.now.plusSeconds(1);
     var clock = new SimulatedClock();
-    var bank = new FileBank("east", clock.newLoop(), Runnable::run, site.gateway(10), OptionalLong::empty);
+    var bank =
+        new FileBank("east", clock.newLoop(), Runnable::run, site.gateway(10), OptionalLong::empty);
     Decision decision = BankSite.transfer(BankSite.attempt(2)).decision();
     assertThat(bank.holdsBack(decision)).isTrue();
 

@@ -237,7 +237,8 @@ class LeavingTest {
 
   @ParameterizedTest
   @CsvSource({"NOT_SENT, true", "AT_BANK, true", "IN_DOUBT, true", "AT_BANK, false"})
-  void soIsTheSettlementOfATransferThatWasFreed(PaymentOutcome recorded, boolean freed) throws IOException {
+  void soIsTheSettlementOfATransferThatWasFreed(PaymentOutcome recorded, boolean freed)
+      throws IOException {
     if (freed) {
       assertThat(notesOnTheSettlementOfAFreedTransfer(recorded)).isOne();
     } else {

@@ -42,6 +42,12 @@ No check that was put back found a bug in the system.
 - The promise check's judges, `SlowBanksTest` and `AtEachLevel` became stricter.
 
 One limit has stayed longer than in 0.2.0: `ClonedLaneTest` gives a lane 3 s more after all its replicas crash, the time it takes to tell itself from a copy.
+That is the [fix's](cloned-lane.md#a-snapshot-of-a-lane-that-keeps-running) cost, and cannot be had back. With the old limit, 9 of its 45 cases fail on time. With the lane's wait taken out too, those pass, and in 11 others a copy of a running lane issues.
+
+Three checks changed when a lane learnt to seal despite [damage at opening](bugs/damage-at-opening-costs-the-bond.md):
+
+- `FullWindowTest` and `BarredIdsTest` had an index that is too old throw as it opens. It now opens impaired, so they check that every look-up in it fails and that nothing is made durable.
+- `DamageTest` had no replica of a wholly damaged lane ever leave service. They now do, to reopen, so it checks that no window is open by then.
 
 ## The timer of cash-outs
 

@@ -10,4 +10,4 @@
 
 **What remains.** Accounts that come later can still fill a watch's heap. `status` names such a watch.
 
-**Test.** `ObstaclesTest`.
+**Test.** `ObstaclesTest.lanesAreAddedOnlyIfThePaymentSidesWatchesHaveRoom`, which fails with the check taken out.

@@ -13,4 +13,4 @@ change, the other five and the old node do not need the new one.
 
 **Cost.** One more public route on a board node.
 
-**Test.** `ReplacedPartyTest.aReplacementThatWasInterruptedIsFinishedByTheSameCommand`.
+**Test.** `ReplacedPartyTest.aReplacementThatWasInterruptedIsFinishedByTheSameCommand`. With the fallback taken out, it fails at `amend fetch`.

@@ -12,4 +12,4 @@
 
 **Cost.** Those calls, between the two amendments.
 
-**Test.** `ShardReachTest` and `ObstaclesTest`.
+**Test.** `ShardReachTest` and `ObstaclesTest.shardsAreUsedOnlyOnceTheGatewaysReachThem`. Each fails with its half of the fix taken out.

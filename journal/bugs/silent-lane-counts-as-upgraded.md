@@ -10,4 +10,4 @@
 
 **Cost.** The first amendment waits for a lane that is down.
 
-**Test.** `ObstaclesTest`.
+**Test.** `ObstaclesTest.theFirstAmendmentWaitsForALaneThatMayRunTheFirstRelease`, which fails with the check taken out.

@@ -8,8 +8,8 @@
 
 **Fix.** They ask every node, take the newest answer, and need two. Every command that brings its trust file up to date now asks every node too.
 
-`reconcile` took the number of lanes in the same way, by reading. It now asks for a status no older than the nodes have shown it. That has no test of its own.
+`reconcile` took the number of lanes in the same way, by reading. It now asks for a status no older than the nodes have shown it. Writing the test for that showed that it still took any status if only one node answered. It now exits 3 then.
 
 **Cost.** They take a second longer while a node is frozen.
 
-**Test.** `OperatorViewTest.oneBoardNodeAloneIsNotBelieved`.
+**Test.** `OperatorViewTest.oneBoardNodeAloneIsNotBelieved` and `LiveBooksTest`.

@@ -131,6 +131,9 @@ class CeremonyTest {
                 .mapToObj(lane -> WatchTeam.holder(nodes.get(1), lane, with).name()))
         .containsExactly("watch-u", "watch-u-part-1", "watch-u");
     assertThat(WatchTeam.of(nodes.getLast(), with).processes()).containsExactly(nodes.getLast());
+    assertThat(nodes.stream().map(node -> WatchTeam.of(node, with).lanesUntil(node, 2)))
+        .as("the lanes that a log may have, if each process has room for two")
+        .containsExactly(4, 5, 2);
 
     Node impostor = seats.get(1).node("union", nodes.getFirst().key());
     assertRefused(() -> Rules.checkNodes(List.of(nodes.getFirst(), impostor)), "given twice");

@@ -6,6 +6,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -61,24 +62,32 @@ final class LiveBooks implements Books {
   private boolean sealsAreLate;
   private int lanes;
 
+  /**
+   * @param shownHeight by enough board nodes, since one could hide a lane behind an old certificate
+   */
   LiveBooks(
       String bank,
       BoardApi board,
-      long leastHeight,
+      OptionalLong shownHeight,
       ArchiveApi archive,
       GatewayQueries gateways,
       LoggedKeys keys) {
     this.keys = keys;
     this.bank = bank;
     this.board = board;
-    this.leastHeight = leastHeight;
+    leastHeight =
+        shownHeight.orElseThrow(
+            () ->
+                new Failure(
+                    Exit.UNKNOWN,
+                    "too few board nodes answer",
+                    "See `tallyway status`, then run this again."));
     this.archive = archive;
     this.gateways = gateways;
   }
 
   static Books at(Target target, Network network, String bank, LoggedKeys keys) {
-    // One board node could hide a lane behind an old certificate.
-    long leastHeight = target.canvass().height().orElse(0);
+    OptionalLong shownHeight = target.canvass().height();
     Trust trust = target.trust();
     // Watches come first, so that reading does not slow the log's receipts.
     List<URI> servers =
@@ -86,7 +95,7 @@ final class LiveBooks implements Books {
     return new LiveBooks(
         bank,
         BoardClient.overHttp(trust, network.loop(), network.http()),
-        leastHeight,
+        shownHeight,
         new HttpArchive(network.http(), trust.charter(), _ -> servers),
         new GatewayQueries(network.http(), target.urls(Role.GATEWAY), target.token(Token.GATEWAY)),
         keys);

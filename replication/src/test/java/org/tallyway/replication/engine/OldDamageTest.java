@@ -102,6 +102,23 @@ class OldDamageTest {
     assertThat(rig.lives.values()).allMatch(life -> life.replica.flaw().isEmpty());
   }
 
+  @Test
+  void nodesThatAllReopenTheirFilesAmidCommandsLoseNothingAndCopyNothing() {
+    rig.commit(20);
+    rig.clock.runFor(Duration.ofSeconds(1));
+    rig.commit(5);
+    List<Tape> before = rig.lives.values().stream().map(Life::tape).toList();
+    var _ = rig.submit(rig.awaitLeader());
+
+    rig.lives.values().forEach(life -> life.loop.execute(life.replica::reopen));
+    rig.clock.runFor(Duration.ofSeconds(1));
+
+    rig.assertAllHoldEverything();
+    assertThat(rig.lives.values())
+        .noneMatch(life -> before.contains(life.tape()))
+        .allMatch(life -> life.metric("copied_bytes_total") == 0);
+  }
+
   private void notice(Life life) {
     Tape.rot(state(life.name));
     life.replica.reportFlaw("an old record fails its checksum");

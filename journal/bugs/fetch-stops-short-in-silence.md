@@ -6,10 +6,10 @@
 
 **Cause.** A change of seats that is recalled from a stopped board was reported like a certified list.
 
-**Fix.** The command says that later amendments may be missing, and its JSON has `up_to_date`. It still exits 0, since the new node must start before the board can.
+**Fix.** The command saves the change of seats, says that later amendments may be missing, and exits 3. Its JSON has `up_to_date`. So exit 0 again means the whole list, as in 0.2.0.
 
-**What remains.** A second run during the same outage exits 3.
+**A fix that failed.** At first it only said so, and exited 0 so that a new node could start after it. A script reads no warning.
 
-**Cost.** None.
+**Cost.** During an outage, `amend fetch && tallyway node …` does not start the new node. A person does.
 
 **Test.** `ReplacedPartyTest`

@@ -97,18 +97,15 @@ class ReplacedPartyTest {
                 .map(node -> Web.get(cluster.node(node).node().url(), "/health", ""))
                 .allMatch(health -> health.status() == 503));
     Path old = cluster.file("old-trust.json");
-    Files.writeString(old, founding);
-    cluster.run("amend", "fetch", "--trust", "old-trust.json").expect(0);
-    assertThat(Trust.read(old).node("board-7")).isPresent();
-    // A node may still hand out its last certificate for a moment, which makes the list a whole
-    // one.
+    // A node may still hand out its last certificate for a moment, which makes the list whole.
     long deadline = System.nanoTime() + Duration.ofMinutes(1).toNanos();
-    String said;
+    Shell.Output fetched;
     do {
       Files.writeString(old, founding);
-      said = cluster.run("amend", "fetch", "--trust", "old-trust.json").expect(0).out();
-    } while (!said.contains("may be missing") && System.nanoTime() - deadline < 0);
-    assertThat(said).contains("may be missing");
+      fetched = cluster.run("amend", "fetch", "--trust", "old-trust.json");
+      assertThat(Trust.read(old).node("board-7")).isPresent();
+    } while (!fetched.out().contains("may be missing") && System.nanoTime() - deadline < 0);
+    assertThat(fetched.expect(3).out()).contains("may be missing");
 
     cluster.kill(cluster.node("board-1"));
     Files.writeString(old, founding);

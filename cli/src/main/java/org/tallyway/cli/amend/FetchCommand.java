@@ -22,7 +22,7 @@ import picocli.CommandLine.Mixin;
     footer = "  tallyway amend fetch --trust trust.json")
 final class FetchCommand extends Subcommand {
   private static final String MAY_BE_BEHIND =
-      "\nThe board is out of reach, so later amendments may be missing. Run this again once it is back.";
+      "\nThe board is out of reach, so later amendments may be missing. A new board node can start. Run this again once the board is back.";
 
   @Mixin private Target target = new Target();
 
@@ -59,6 +59,6 @@ final class FetchCommand extends Subcommand {
             : all.stream()
                 .map(Description::headline)
                 .collect(Collectors.joining("\n", "", certified ? "" : MAY_BE_BEHIND)));
-    return Exit.DONE;
+    return certified ? Exit.DONE : Exit.UNKNOWN;
   }
 }

@@ -48,11 +48,15 @@ class FloodingPartyTest {
     flood(leader, "board.offer-public");
     rig.clock.runFor(Duration.ofMillis(50));
 
-    var result = new CompletableFuture<RpcResult>();
-    leader.call(
-        RpcMethod.of("board.offer-node"), offer(0, 1), Duration.ofSeconds(5), result::complete);
+    assertThat(relay(leader, "board.offer-public")).isInstanceOf(RpcResult.NotDone.class);
+    assertThat(relay(leader, "board.offer-node")).isInstanceOf(RpcResult.Reply.class);
+  }
 
-    assertThat(rig.clock.await(result)).isInstanceOf(RpcResult.Reply.class);
+  /** As large as the flood's largest, since a caller's small request displaces its own large one. */
+  private RpcResult relay(RpcPeer leader, String method) {
+    var result = new CompletableFuture<RpcResult>();
+    leader.call(RpcMethod.of(method), offer(0, 30_000), Duration.ofSeconds(5), result::complete);
+    return rig.clock.await(result);
   }
 
   @ParameterizedTest

@@ -1,5 +1,7 @@
 package org.tallyway.board.http;
 
+import org.tallyway.board.RigNode;
+import org.tallyway.runtime.http.Requester;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -41,9 +43,15 @@ class BoardRoutesTest {
   private final Map<String, Consumer<Exchange>> handlers = new HashMap<>();
   private final ReservedWindow reserved = rig.reserve(0);
   private final Cast.Filled window = rig.cast.fill(reserved, 5);
+  private Requester requester = new Requester("127.0.0.1", false);
 
   @BeforeEach
-  void serveFromAFollower() {
+  void sealAWindow() {
+    serveFromAFollower();
+    rig.seal(window.seal());
+  }
+
+  private void serveFromAFollower() {
     new BoardRoutes(rig.nodes.get(3).core().service(), rig.cast.genesis)
         .addTo(
             new Routes() {
@@ -57,7 +65,6 @@ class BoardRoutesTest {
                 handlers.put("POST " + path, handler);
               }
             });
-    rig.seal(window.seal());
   }
 
   @Test
@@ -152,6 +159,19 @@ class BoardRoutesTest {
         .containsKey("POST " + BoardCalls.ANSWER.path());
   }
 
+  @Test
+  void aFollowerRelaysAWatchsDemandApartFromThePublics() {
+    rig.nodes.get(3).transport = rpc -> RigNode.neverCalling(rpc, "board.offer-public");
+    rig.crash(3);
+    rig.clock.runFor(Duration.ofSeconds(5));
+    serveFromAFollower();
+    requester = new Requester("union/watch", true);
+    String body = "{\"demands\": [%s]}".formatted(item(window.receipt(2)));
+
+    assertThat(statuses("POST /v1/demands", body)).containsExactly("queued");
+    assertThat(statuses("POST /v1/demands", body)).containsExactly("open");
+  }
+
   private static String item(PublicPart part) {
     return "{\"receipt\": \"" + part + "\"}";
   }
@@ -174,13 +194,13 @@ class BoardRoutesTest {
   }
 
   private Response send(String route, String body, Map<String, String> parameters) {
-    var exchange = new Call(rig.loop, body.getBytes(UTF_8), parameters, new CompletableFuture<>());
+    var exchange = new Call(rig.loop, requester, body.getBytes(UTF_8), parameters, new CompletableFuture<>());
     requireNonNull(handlers.get(route)).accept(exchange);
     return rig.clock.await(exchange.response());
   }
 
   private record Call(
-      Loop loop, byte[] body, Map<String, String> parameters, CompletableFuture<Response> response)
+      Loop loop, Requester requester, byte[] body, Map<String, String> parameters, CompletableFuture<Response> response)
       implements Exchange {
     @Override
     public @Nullable String parameter(String name) {

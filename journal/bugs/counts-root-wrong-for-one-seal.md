@@ -6,11 +6,14 @@
 
 **Cause.** Only the operator can prove a count under its false root, and a demand cannot name a seal.
 
-**Not fixed.** A demand that names a seal was designed, and would cost honest operators the bond:
+**No fix is possible** while logs and verifiers of 0.2.0 must keep working. The false root may be bytes for which nobody knows a map, so only two things could convict: the board working the true root out, or the operator's silence.
 
-- The board's level rises whatever release the log runs, and a log or watch of 0.2.0 could not read such a demand.
-- An archive proves counts for its last 64 windows, and for none before a restart. The search takes up to 21 demands of 10 minutes each, so a log would need hours of old maps, for any seal that a crowd names.
+| Way | Fails because |
+| --- | --- |
+| Evidence from which the board rebuilds the root | It needs every leaf of the window and every bucket that they touch. A block holds 64 KiB, and the operator chooses how full the window is. Verifiers of 0.2.0 could not read the conviction either, so none of their statements would be complete. |
+| A demand that names a seal | An honest log would lose its bond. An archive proves counts for a few recent windows, and for none before a restart, while a search may take 21 demands of 10 minutes each. The board's level rises whatever release the log runs, and if the log had to opt in, a crooked one would not. |
+| Taking only the count under the seal that was newest at the filing | The operator sends the false seal and the next true one in one block, so the false one never is. |
 
-A proof without the operator would have to put a whole window on the board. Meanwhile the cheat gains little: a worker who is shown the false count holds the evidence, and no watch vouches for that window.
+None of these was built. The cheat gains little: a worker who is shown the false count holds the evidence, no watch vouches for that window, and every watch stops until a person has looked.
 
 **Test.** `CheatTest.aCountsRootThatIsWrongForOneSealConvicts` is expected to fail.

@@ -8,7 +8,15 @@
 
 **Fix, in part.** A change of seats ignores the addresses that other parties have published by themselves. So a liar cannot stave off its replacement.
 
-**Still open** for lanes, shards and lists of nodes. Refusing clashes only within a party is unsafe: a client believes any node that is listed at the address it dialled, so a squatter on the network path could take an engine's
-token. Believing only the later or the weightier node would let the operator silence a watch by taking its address. A fix needs every HTTP call to name its node.
+**Still open** for lanes, shards and lists of nodes. The refusal now names the way round: any other port, or another host name for the same socket. A party's lists hold 1 MiB in all, so it cannot take
+every one. No rule that takes the amendment as it stands is safe, since nothing on the board shows who really holds an address:
 
-**Test.** `AmendingTest.aNodeListedAtTheNewcomersAddressBlocksNoReplacement`. `aNodeListedAtANewLanesAddressDoesNotBlockIt` shows what is open.
+| Rule | Fails because |
+| --- | --- |
+| Both nodes stay listed | A client believes any node that is listed at the address it dialled, so a squatter on the network path could take an engine's token. Clients of 0.2.0 follow amendments and do the same, so having new ones name their node does not help. |
+| The later or the weightier list wins | The operator and the payment side could then silence an honest watch by naming its address, and a statement could be complete without it. Between two parties' own lists, the squatter need only come later. |
+| Board nodes ask the address who it is | They need not reach a party's network, and a new lane is listed before it runs. |
+
+So a refusal that costs a change of address is the safe answer.
+
+**Test.** `AmendingTest.aNodeListedAtTheNewcomersAddressBlocksNoReplacement`. `aNodeListedAtANewLanesAddressDoesNotBlockIt` shows what is open. `aLaneWhoseAddressWasTakenIsAddedUnderAnotherNameForItsHost` shows the way round.

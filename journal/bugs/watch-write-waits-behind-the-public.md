@@ -12,4 +12,4 @@ The same record says that the public and token holders share the log's socket lo
 
 **Cost.** One more round trip for such items while a 0.2.0 node leads.
 
-**Test.** `FloodingPartyTest.whatItRelaysForThePublicLeavesRoomForWhatItRelaysForAWatch`. Before the fix it fails only because the call is unknown.
+**Test.** `FloodingPartyTest.whatItRelaysForThePublicLeavesRoomForWhatItRelaysForAWatch`. Its first version passed even when the two calls shared a line, because a caller's small request displaces its own large one. `BoardRoutesTest.aFollowerRelaysAWatchsDemandApartFromThePublics` holds the follower's half.

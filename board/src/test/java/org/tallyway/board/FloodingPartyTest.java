@@ -52,7 +52,9 @@ class FloodingPartyTest {
     assertThat(relay(leader, "board.offer-node")).isInstanceOf(RpcResult.Reply.class);
   }
 
-  /** As large as the flood's largest, since a caller's small request displaces its own large one. */
+  /**
+   * As large as the flood's largest, since a caller's small request displaces its own large one.
+   */
   private RpcResult relay(RpcPeer leader, String method) {
     var result = new CompletableFuture<RpcResult>();
     leader.call(RpcMethod.of(method), offer(0, 30_000), Duration.ofSeconds(5), result::complete);

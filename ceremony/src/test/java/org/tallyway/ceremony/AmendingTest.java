@@ -310,6 +310,20 @@ class AmendingTest {
         .hasMessageContaining("another node's address");
   }
 
+  @Test
+  void aLaneWhoseAddressWasTakenIsAddedUnderAnotherNameForItsHost() {
+    squat("log.example:7110");
+    PrivateFiles.publish(party("operator").trust(), JsonFiles.text(trust));
+
+    Proposal lane =
+        Proposal.addGroups(
+            Joining.addGroups(
+                party("operator"), List.of(Seat.parse("log-1-a=alias.log.example:7110")), _ -> {}),
+            Role.LOG);
+
+    assertThat(lane.numbered(trust, 0).change()).isInstanceOf(Change.AddLanes.class);
+  }
+
   private void squat(String address) {
     Node moved =
         Seat.parse("watch-1=" + address).node("union", trust.node("watch-1").orElseThrow().key());

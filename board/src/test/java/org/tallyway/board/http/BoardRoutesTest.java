@@ -1,7 +1,5 @@
 package org.tallyway.board.http;
 
-import org.tallyway.board.RigNode;
-import org.tallyway.runtime.http.Requester;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -17,6 +15,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.tallyway.board.BoardRig;
 import org.tallyway.board.Cast;
+import org.tallyway.board.RigNode;
 import org.tallyway.client.board.wire.BoardCalls;
 import org.tallyway.protocol.board.Certificate;
 import org.tallyway.protocol.board.Checkpoint;
@@ -32,6 +31,7 @@ import org.tallyway.protocol.window.Windows;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.http.Exchange;
+import org.tallyway.runtime.http.Requester;
 import org.tallyway.runtime.http.Response;
 import org.tallyway.runtime.http.Routes;
 import org.tallyway.runtime.http.Routes.Access;
@@ -194,13 +194,18 @@ class BoardRoutesTest {
   }
 
   private Response send(String route, String body, Map<String, String> parameters) {
-    var exchange = new Call(rig.loop, requester, body.getBytes(UTF_8), parameters, new CompletableFuture<>());
+    var exchange =
+        new Call(rig.loop, requester, body.getBytes(UTF_8), parameters, new CompletableFuture<>());
     requireNonNull(handlers.get(route)).accept(exchange);
     return rig.clock.await(exchange.response());
   }
 
   private record Call(
-      Loop loop, Requester requester, byte[] body, Map<String, String> parameters, CompletableFuture<Response> response)
+      Loop loop,
+      Requester requester,
+      byte[] body,
+      Map<String, String> parameters,
+      CompletableFuture<Response> response)
       implements Exchange {
     @Override
     public @Nullable String parameter(String name) {

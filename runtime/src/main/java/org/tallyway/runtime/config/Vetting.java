@@ -209,7 +209,9 @@ public final class Vetting {
         staying.stream().flatMap(Vetting::addresses).collect(Collectors.toCollection(HashSet::new));
     for (Node node : listing.nodes()) {
       require(names.add(node.name()), node.name() + " is listed twice");
-      require(addresses(node).allMatch(taken::add), node.name() + " has another node's address");
+      require(
+          addresses(node).allMatch(taken::add),
+          node.name() + " has another node's address, and needs another port or host name");
     }
   }
 

@@ -19,10 +19,28 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [board-party-exhausts-watch-heap](board-party-exhausts-watch-heap.md) | One board party's endless answers halted every watch |
 | [booked-rows-are-passed-over](booked-rows-are-passed-over.md) | `reconcile` passed over rows that had moved money |
 | [camt-parser-exception](camt-parser-exception.md) | A DOCTYPE with a rare character crashed `reconcile` |
+| [camt-without-the-first-debit-records-return](camt-without-the-first-debit-records-return.md) | A payment was recorded as returned from a camt that need not hold its first debit |
+| [cancel-collapse](cancel-collapse.md) | A crowd of long cancellations stopped all other work |
 | [cancelled-reads-in-doubt](cancelled-reads-in-doubt.md) | A repeat of a cancelled payout read `in_doubt` |
 | [cancelled-slot-leaves-its-twin-in-doubt](cancelled-slot-leaves-its-twin-in-doubt.md) | After a rollback, the second receipt for a cancelled slot stayed in doubt for ever |
+| [cheats-skip-payouts](cheats-skip-payouts.md) | An armed cheat never fired on `/v1/payouts` |
+| [check-empty-file](check-empty-file.md) | A file with no rows passed `--check` |
+| [check-execution-date](check-execution-date.md) | A pain.001 asked for a day that was over at its bank |
+| [check-false-return](check-false-return.md) | `reconcile` recorded a good payment as returned, for its payee's name |
+| [check-late-copy](check-late-copy.md) | A late copy of a settled file made its payout `returned` |
+| [check-partial-return](check-partial-return.md) | 5.00 back of 125.50 made a payout `returned` |
+| [check-provider-exports](check-provider-exports.md) | `reconcile` refused or misread payment providers' exports |
+| [check-stripe-file-check](check-stripe-file-check.md) | `payout --check` called every Stripe account an error |
+| [check-stripe-kept-500](check-stripe-kept-500.md) | Twenty stored 500s used up a bank's rate limit |
+| [check-stripe-key-lacks-right](check-stripe-key-lacks-right.md) | A key that lacked one right gave wrong outcomes, in silence |
+| [check-stripe-platform-refusal](check-stripe-platform-refusal.md) | A wrong key rejected a whole payday for good |
+| [check-stripe-short-currency](check-stripe-short-currency.md) | One payout that could not be funded stalled its whole bank |
+| [check-unicode-id](check-unicode-id.md) | One id, composed and decomposed, was paid twice |
+| [check-zipped-statement](check-zipped-statement.md) | A ZIP archive was called "not UTF-8 text" |
 | [clawback-follows-unheard-return](clawback-follows-unheard-return.md) | A claw-back could follow a returned payment while the ledger was silent |
 | [clawback-leaves-after-return](clawback-leaves-after-return.md) | A claw-back left up to 25 s after its payment was recorded as returned |
+| [clawback-of-money-never-paid](clawback-of-money-never-paid.md) | A claw-back took 80.00 after its payment was cancelled |
+| [clock-step-strands-payouts](clock-step-strands-payouts.md) | After a forward step of the leader's clock, a payout was neither paid nor listed |
 | [cold-cluster-on-starved-cores](cold-cluster-on-starved-cores.md) | A cold cluster on starved cores pays little while it is flooded |
 | [cold-shard-skips-unlisted-pinned-watch](cold-shard-skips-unlisted-pinned-watch.md) | A cold shard opened without a witness that its trust file lacked |
 | [counts-root-wrong-for-one-seal](counts-root-wrong-for-one-seal.md) | A counts root that is wrong for only one seal convicts nobody |
@@ -30,10 +48,14 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [crowd-shuts-watch-desk](crowd-shuts-watch-desk.md) | One burst from a crowd shut every worker out of a watch's demand desk |
 | [csv-dates-ignored-missing-day-passes](csv-dates-ignored-missing-day-passes.md) | A CSV statement that lacked a whole day passed |
 | [cut-off-gateway-lists-half-the-ledger](cut-off-gateway-lists-half-the-ledger.md) | A gateway that had missed a new shard listed half the ledger |
+| [damage-at-opening-costs-the-bond](damage-at-opening-costs-the-bond.md) | Damage that every log replica met as it opened its files cost the bond |
 | [damaged-index-on-every-replica](damaged-index-on-every-replica.md) | Damage that every replica's writers met cost the bond |
+| [damaged-index-stops-the-lane](damaged-index-stops-the-lane.md) | A lane whose index was damaged on every replica stayed stopped |
 | [damaged-key-check-drops-bank](damaged-key-check-drops-bank.md) | A damaged key check in a trust file made the log drop a bank's key |
+| [damaged-newest-window-stops-seals](damaged-newest-window-stops-seals.md) | A flipped bit in the newest window's records took a replica out at its next seal |
 | [damaged-report-blocks-inbox](damaged-report-blocks-inbox.md) | One damaged report blocked the whole inbox |
 | [damaged-trust-file-halts-nodes](damaged-trust-file-halts-nodes.md) | A damaged trust file halted the running nodes that read it |
+| [dashboard-hides-the-cause](dashboard-hides-the-cause.md) | The dashboard gave the wrong cause of two faults |
 | [debit-under-first-header-is-skipped](debit-under-first-header-is-skipped.md) | A lone debit above a second header was passed over |
 | [demand-says-answered-for-voided-receipt](demand-says-answered-for-voided-receipt.md) | One board node made `demand` say `answered` for a voided receipt |
 | [demand-stays-open-for-ever](demand-stays-open-for-ever.md) | One board node kept `demand` waiting for ever |
@@ -46,7 +68,8 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [dropped-answers-slash-honest-operator](dropped-answers-slash-honest-operator.md) | One board node that dropped answers had an honest operator slashed |
 | [duplicate-batch-reversal-returns-whole-payday](duplicate-batch-reversal-returns-whole-payday.md) | A duplicate batch that the bank took back was recorded as a payday of returns |
 | [dutch-dates-ignored](dutch-dates-ignored.md) | Dates such as 20270107 were ignored under a Dutch or German heading |
-| [early-grant-evidence-lost-with-leader](early-grant-evidence-lost-with-leader.md) | An early grant's evidence can be lost with its leader's disk |
+| [early-grant-evidence-lost-with-leader](early-grant-evidence-lost-with-leader.md) | An early grant's evidence could be lost with its leader's disk |
+| [empty-account-misleads](empty-account-misleads.md) | An account with no decisions got a puzzling line under a green tick |
 | [empty-return-column-returns-whole-payday](empty-return-column-returns-whole-payday.md) | `f` or `NULL` in a column about returns made a debit a return |
 | [endless-limit-hangs-call](endless-limit-hangs-call.md) | A call with an endless time limit never ended |
 | [enquiries-ignore-the-longest-list](enquiries-ignore-the-longest-list.md) | Enquiries were longer than the bank allows |
@@ -54,29 +77,37 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [evidence-saved-with-board-down-is-clean](evidence-saved-with-board-down-is-clean.md) | Evidence saved while the board was down verified as clean |
 | [executed-hold-reads-spendable](executed-hold-reads-spendable.md) | An executed hold was refused as spendable |
 | [expired-certificates-pass-status](expired-certificates-pass-status.md) | `status` found nothing wrong with expired certificates |
+| [export-disagrees-with-the-screen](export-disagrees-with-the-screen.md) | The page's export had other dates and sums than its screen |
+| [failed-fetch-shown-as-gap](failed-fetch-shown-as-gap.md) | A lost connection was shown as missing decisions |
 | [false-count-takes-every-bond](false-count-takes-every-bond.md) | One false count, voided receipt or missing entry forfeited each later bond |
 | [fast-clock-withdraws-every-file](fast-clock-withdraws-every-file.md) | A gateway with a fast clock withdrew every other's file |
 | [feed-cursor-refused-after-restart](feed-cursor-refused-after-restart.md) | A true feed cursor got 400 after a restart |
 | [feed-events-without-id](feed-events-without-id.md) | The feed gave events with no id, and moved past them |
+| [feed-lags-behind-backlog](feed-lags-behind-backlog.md) | One bank's backlog delayed another bank's events |
+| [fenced-while-its-grant-waits](fenced-while-its-grant-waits.md) | A payment was fenced while its grant waited for a witness |
 | [fetch-stops-short-in-silence](fetch-stops-short-in-silence.md) | While the board was down, `amend fetch` gave a part of the amendments as all of them |
 | [file-status-overrides-its-counts](file-status-overrides-its-counts.md) | A file's status overrode the report's own counts |
+| [file-waits-for-limited-bank](file-waits-for-limited-bank.md) | A rate-limited bank held up the other banks in a file |
+| [filters-and-cursors-ignored](filters-and-cursors-ignored.md) | A filter was ignored, and an invented cursor skipped events |
 | [first-pack-with-own-disk-never-founds](first-pack-with-own-disk-never-founds.md) | Founders with a `data_dir` of their own never formed their group |
 | [five-voters-shrink-unremarked](five-voters-shrink-unremarked.md) | `member remove` took five voters down to three without a word |
 | [flawed-replicas-never-mend-each-other](flawed-replicas-never-mend-each-other.md) | Replicas that were damaged in different places never mended each other |
 | [flipped-bit-in-early-file-stops-replica](flipped-bit-in-early-file-stops-replica.md) | A flipped bit in an early file stopped a ledger replica for good |
 | [forced-lane-never-issues-again](forced-lane-never-issues-again.md) | A lane that is forced back to before a change of windows never issues again (open) |
 | [foreign-certificate-halts-log](foreign-certificate-halts-log.md) | Another party's certificate halted the log through its peer port |
+| [forgotten-overruling-passes-to-next-gateway](forgotten-overruling-passes-to-next-gateway.md) | An overruling freed a forgotten transfer that lay in another gateway's `outbox` |
 | [forgotten-transfer-freed-elsewhere](forgotten-transfer-freed-elsewhere.md) | A forgotten transfer could be freed while its file lay in an `outbox` |
 | [forgotten-transfer-sent-after-ruling](forgotten-transfer-sent-after-ruling.md) | A transfer that a rollback had forgotten was freed, and left twice |
 | [forgotten-unpaid-row-ruled-executed](forgotten-unpaid-row-ruled-executed.md) | `doubts settle --statement` ruled refused transfers executed |
 | [fourth-restart-stops-the-board](fourth-restart-stops-the-board.md) | With three board nodes down, the restart of a fourth stopped the board |
 | [free-convictions-hide-the-real-one](free-convictions-hide-the-real-one.md) | Free convictions hid the one about the account |
-| [free-convictions-outlast-a-statement](free-convictions-outlast-a-statement.md) | Thousands of convictions keep a statement from being complete on a slow link |
+| [free-convictions-outlast-a-statement](free-convictions-outlast-a-statement.md) | Thousands of convictions kept a statement from being complete on a slow link |
 | [frozen-stopping-replica-reopens-windows](frozen-stopping-replica-reopens-windows.md) | A stopping replica that froze let the lane reserve windows again |
 | [full-bucket-slashes-honest-operator](full-bucket-slashes-honest-operator.md) | 513 chosen accounts cost an honest operator every bond |
 | [future-certificate-is-taken-up](future-certificate-is-taken-up.md) | Nodes took up a certificate that was not valid yet |
 | [gateway-keeps-wrong-key-of-added-bank](gateway-keeps-wrong-key-of-added-bank.md) | A gateway kept the wrong key of an added bank |
 | [gateway-slashes-during-fork-alarm](gateway-slashes-during-fork-alarm.md) | A gateway had an honest operator slashed during a fork alarm |
+| [gateways-differ-on-key-life](gateways-differ-on-key-life.md) | A gateway with a shorter key life freed a transfer that another was still sending |
 | [gateways-differ-on-wait-for-seal](gateways-differ-on-wait-for-seal.md) | One gateway paid unsealed receipts to a bank that waits for the seal |
 | [glued-header-pays-hundredfold](glued-header-pays-hundredfold.md) | A second header that was glued to a row, or had a digit, was not seen |
 | [green-after-conviction](green-after-conviction.md) | A conviction that came while the page loaded was missed |
@@ -84,9 +115,11 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [grouped-dinars-paid-a-thousandth](grouped-dinars-paid-a-thousandth.md) | `250.000` dinars were paid as 250 |
 | [holds-delay-backlog-of-pay](holds-delay-backlog-of-pay.md) | Waiting holds delayed a bank's ordinary payouts |
 | [id-not-found-under-missing-locale](id-not-found-under-missing-locale.md) | Under a locale that is not installed, an id with an accent was not found |
+| [in-doubt-not-listed](in-doubt-not-listed.md) | Payouts needed a person by their look-up, and the list was empty |
 | [join-takes-added-retirements](join-takes-added-retirements.md) | Whoever passed a founding trust file on could retire another party's certificates |
 | [key-rotate-believes-one-node](key-rotate-believes-one-node.md) | One board node made `key rotate` report a rotation that never happened |
 | [key-rotation-frees-false-receipt](key-rotation-frees-false-receipt.md) | A key rotation disowned a receipt in a window that was never reserved |
+| [keyless-node-refuses-paid-payout](keyless-node-refuses-paid-payout.md) | A log node that lacked a bank's key called a paid payout `invalid` |
 | [lanes-added-beyond-a-watchs-heap](lanes-added-beyond-a-watchs-heap.md) | `add-lanes` was taken though a pinned watch had no room for them |
 | [large-total-fails-verify](large-total-fails-verify.md) | Evidence with a very large total failed `verify` |
 | [late-booking-called-missing](late-booking-called-missing.md) | Sound payments were called `missing` or `unbacked` |
@@ -94,20 +127,31 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [later-line-wins-after-outage](later-line-wins-after-outage.md) | The later of two lines with one id was paid if the earlier had timed out |
 | [later-repeat-sent-back-reads-returned](later-repeat-sent-back-reads-returned.md) | A payment was recorded as returned when only a repeat of it came back |
 | [leader-halves-board-time](leader-halves-board-time.md) | A lying leader could halve board time for ever |
+| [leader-records-false-founding](leader-records-false-founding.md) | A lying board leader could stop the ledger from ever growing |
+| [leader-sets-the-date](leader-sets-the-date.md) | One board leader's clock dated every statement |
+| [leaders-wrong-address-blames-the-node](leaders-wrong-address-blames-the-node.md) | `up` blamed a board node for its leader's wrong address |
 | [ledger-and-watches-go-back-together](ledger-and-watches-go-back-together.md) | A shard pays again if its watches go back to snapshots together with it |
 | [ledger-never-ready-under-unlisted-leader](ledger-never-ready-under-unlisted-leader.md) | A shard never became ready under a leader that the trust files left out |
 | [lines-with-receipts-not-sent](lines-with-receipts-not-sent.md) | `prove`, `pay` and `cancel` passed over lines that had receipts |
+| [list-burst-with-one-replica-down](list-burst-with-one-replica-down.md) | A burst of requests for a list convicted an honest operator |
 | [listed-replicas-unpin-every-watch](listed-replicas-unpin-every-watch.md) | Listing new ledger replicas unpinned every watch |
 | [lists-show-returns-in-doubt](lists-show-returns-in-doubt.md) | The lists showed returns that a resumption had put in doubt |
 | [log-memory-never-shown-to-level-off](log-memory-never-shown-to-level-off.md) | The log's resident memory had not been shown to level off |
 | [lone-ledger-halts-at-start](lone-ledger-halts-at-start.md) | A shard of one replica could halt as it started |
 | [lone-replica-slashed-by-init-node](lone-replica-slashed-by-init-node.md) | Listing a second node stopped a lane of one from sealing |
+| [long-lists-weigh-one-item](long-lists-weigh-one-item.md) | A lane's leader admitted a list of 10,000 ids as one item |
+| [look-up-behind-the-answer](look-up-behind-the-answer.md) | A look-up said `at_bank` just after a final outcome was told |
 | [look-up-of-unknown-lane-halts-gateway](look-up-of-unknown-lane-halts-gateway.md) | A look-up of a lane that does not exist halted a gateway |
-| [lost-entry-stops-the-lane-for-good](lost-entry-stops-the-lane-for-good.md) | One lost entry stops a lane's payments for good (open) |
+| [lost-entry-stops-the-lane-for-good](lost-entry-stops-the-lane-for-good.md) | One lost entry stopped a lane's payments for good |
+| [lost-priority](lost-priority.md) | On three lanes or more, a whole file was treated as cash-outs |
+| [lost-slot-takes-every-bond](lost-slot-takes-every-bond.md) | One lost slot could take every later bond |
 | [lost-transfer-never-resent-at-low-rate](lost-transfer-never-resent-at-low-rate.md) | A lost transfer was never sent again at a low rate limit |
 | [lower-case-code-is-final](lower-case-code-is-final.md) | A bank's code in another letter case was a final rejection |
+| [mangled-link-shows-json](mangled-link-shows-json.md) | A link that had lost its `#` showed raw JSON |
 | [manual-contradicts-itself](manual-contradicts-itself.md) | The manual contradicted itself in nine places |
 | [marked-debit-taken-for-funding](marked-debit-taken-for-funding.md) | A row that was marked as a debit was taken for funding |
+| [mended-replica-garbles-its-mirror](mended-replica-garbles-its-mirror.md) | A mended log replica never proved a new window again |
+| [new-lane-reference-called-mistyped](new-lane-reference-called-mistyped.md) | A reference from a newly added lane was called mistyped |
 | [new-log-leader-erases-lost-return](new-log-leader-erases-lost-return.md) | After a rollback of the ledger, a new log leader turned a returned payment into `paid` |
 | [new-rail-overrules-old-rails-guard](new-rail-overrules-old-rails-guard.md) | A gateway on a bank's new rail ruled a transfer `rejected` that could still leave by the old one |
 | [new-seat-cannot-learn-of-itself](new-seat-cannot-learn-of-itself.md) | After a power cut, a seat's new node could not learn of its amendment |
@@ -121,6 +165,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [one-bank-exhausts-gateway-heap](one-bank-exhausts-gateway-heap.md) | One bank's endless answers halted every gateway |
 | [one-bank-returns-another-banks-payment](one-bank-returns-another-banks-payment.md) | One bank's word returned another bank's payment |
 | [one-doubt-stops-a-rate-limited-bank](one-doubt-stops-a-rate-limited-bank.md) | One doubt stopped a bank with a low rate limit |
+| [one-gap-takes-a-bond-for-each-ordinal](one-gap-takes-a-bond-for-each-ordinal.md) | One gap of several ordinals cost a bond for each |
 | [one-minus-returns-whole-payday](one-minus-returns-whole-payday.md) | A negative balance made an unsigned list of payments read as returns |
 | [one-misdeed-takes-every-bond](one-misdeed-takes-every-bond.md) | One malformed leaf, already paid for, forfeited each later bond |
 | [one-node-refuses-a-tenure](one-node-refuses-a-tenure.md) | One board node's word refused a lane's tenure, or confirmed it against another's |
@@ -130,19 +175,26 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [open-page-ticks-returned-payment](open-page-ticks-returned-payment.md) | An open page ticked a payment that had come back |
 | [orders-keep-evidence-out](orders-keep-evidence-out.md) | An operator that kept adding to its bond kept all evidence off the board |
 | [ordinary-files-now-refused](ordinary-files-now-refused.md) | Ordinary files were refused |
+| [orphan-makes-lists-fail](orphan-makes-lists-fail.md) | One orphan whose bank was down made the lists of payouts answer 503 |
 | [other-debit-settles-unpaid-payment](other-debit-settles-unpaid-payment.md) | Any debit that mentioned a forgotten payment settled it |
 | [other-directory-frees-sent-transfer](other-directory-frees-sent-transfer.md) | A gateway with another directory freed a transfer that had left |
 | [other-status-column-hides-debits](other-status-column-hides-debits.md) | A `Pending` in any status column hid a booked debit |
 | [overdue-payout-paid-after-outage](overdue-payout-paid-after-outage.md) | A payout past its age limit was paid after an outage |
 | [overturned-rejection-reads-rejected](overturned-rejection-reads-rejected.md) | A payout that its bank had settled after all could still read `rejected` |
 | [pack-refuses-new-seat](pack-refuses-new-seat.md) | `init pack` refused a node that `init seat` had made |
+| [page-ignores-the-other-watch](page-ignores-the-other-watch.md) | The worker's page failed with its watch, though another was up |
+| [page-refuses-saved-conviction](page-refuses-saved-conviction.md) | The page called a saved conviction false |
 | [page-takes-other-end-of-demand](page-takes-other-end-of-demand.md) | The page took another case's proof for the end of a demand |
+| [paid-after-cancel-found-no-id](paid-after-cancel-found-no-id.md) | A payout was paid after a cancellation had found no such id |
+| [paid-after-listed](paid-after-listed.md) | Payouts were paid after they were listed for a person as not sent |
 | [paid-row-refused-after-line-ending-change](paid-row-refused-after-line-ending-change.md) | A paid row read `refused` after its line endings changed |
 | [paid-slot-of-added-lane-reads-404](paid-slot-of-added-lane-reads-404.md) | A paid slot of a new lane read 404 |
+| [parked-payouts-are-silent](parked-payouts-are-silent.md) | Payouts past their age limit stopped for good, in silence |
 | [part-of-a-wrong-amount](part-of-a-wrong-amount.md) | `returned --part X --of Y` took any Y |
 | [partly-accepted-file-reads-all-paid](partly-accepted-file-reads-all-paid.md) | A file that was accepted only in part read as all paid |
 | [party-floods-the-peer-port](party-floods-the-peer-port.md) | One board party's offers kept the log's seals off the board |
 | [party-squats-an-address](party-squats-an-address.md) | A party can block another's amendment by listing a node at its address |
+| [passing-error-strands-stripe-doubt](passing-error-strands-stripe-doubt.md) | One passing error about a Stripe key's account stranded a transfer in doubt |
 | [pasted-line-passes-unchecked](pasted-line-passes-unchecked.md) | `statement --reference` passed lines that it had not checked |
 | [pasted-line-ticked-with-leftovers](pasted-line-ticked-with-leftovers.md) | Wrong bank lines still passed, and most got the page's tick |
 | [pause-leaves-added-lane-running](pause-leaves-added-lane-running.md) | An added lane went on paying after a `pause` that had succeeded |
@@ -152,18 +204,24 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [printed-report-holds-passbook](printed-report-holds-passbook.md) | A printed report carried the passbook |
 | [public-callers-exhaust-log-heap](public-callers-exhaust-log-heap.md) | Public callers within every limit filled a node's heap |
 | [recalled-duplicate-recorded-as-return](recalled-duplicate-recorded-as-return.md) | A bank's correction was recorded as a return |
+| [reconcile-returns-and-holds](reconcile-returns-and-holds.md) | `reconcile` failed a known return and a hold |
 | [recover-names-live-replica-as-absent](recover-names-live-replica-as-absent.md) | `recover` advised an empty node in place of the replica with the newest log |
 | [recover-twice-keeps-board-down](recover-twice-keeps-board-down.md) | A second `recover --force` on a board node took the first back |
 | [refusal-after-pending-skips-the-rule](refusal-after-pending-skips-the-rule.md) | A refusal that followed `pending` skipped the rule of whose fault it is |
 | [refused-after-file-settled-is-silent](refused-after-file-settled-is-silent.md) | Nobody heard when a file bank took back part of a settled file |
 | [refused-copy-pauses-bank](refused-copy-pauses-bank.md) | A refused copy of a settled file paused its bank with an empty note |
 | [refused-follower-is-paid-later](refused-follower-is-paid-later.md) | A decision that was refused for its `ref` could still be paid |
+| [refused-for-retired-bank-then-paid](refused-for-retired-bank-then-paid.md) | An id that was refused for a retired bank was paid later |
 | [refused-transfer-paid-by-file-status](refused-transfer-paid-by-file-status.md) | A transfer that was refused by name was paid by its file's status |
 | [refused-withdrawal-takes-effect-later](refused-withdrawal-takes-effect-later.md) | A refused `bond withdraw` could be handed in later, and suspend the operator |
+| [rejection-code-is-lost](rejection-code-is-lost.md) | A rejection after `pending` lost the bank's code |
 | [removed-replica-shown-catching-up](removed-replica-shown-catching-up.md) | `status` showed a removed replica as catching up |
 | [removed-replicas-form-a-group](removed-replicas-form-a-group.md) | Replicas that missed their removal formed a group with an old disk |
+| [reopened-page-forgets-demand](reopened-page-forgets-demand.md) | A reopened page showed no sign of an open demand |
+| [repeat-on-a-later-statement](repeat-on-a-later-statement.md) | `reconcile` passed a payment that was debited again on the next statement |
 | [repeat-outwaits-wait-ms](repeat-outwaits-wait-ms.md) | A repeated payout outwaited `wait_ms` |
 | [repeated-funds-report-pauses-bank](repeated-funds-report-pauses-bank.md) | An old refusal for funds paused the bank again |
+| [replace-interrupted](replace-interrupted.md) | An interrupted `up --replace` could not be finished |
 | [replayed-bar-is-forgotten](replayed-bar-is-forgotten.md) | A replica that replayed its log could give a barred id a slot |
 | [replica-from-before-key-rotation-loses-bond](replica-from-before-key-rotation-loses-bond.md) | A replica without the new signing key led, and missed the seals |
 | [report-after-ruling-is-ignored](report-after-ruling-is-ignored.md) | A report that contradicted a ruling was ignored |
@@ -171,6 +229,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [report-on-gathered-file-stalls-bank](report-on-gathered-file-stalls-bank.md) | A report on a gathered file stalled its bank |
 | [report-unread-after-its-mode-is-mended](report-unread-after-its-mode-is-mended.md) | A report stayed unread after its mode was mended |
 | [resend-books-no-room](resend-books-no-room.md) | Resends ignored a bank's `requests_at_once` |
+| [resend-called-a-transfer-without-cause](resend-called-a-transfer-without-cause.md) | The promise check called a lawful resend a transfer without a cause |
 | [resend-passes-the-rollback-bar](resend-passes-the-rollback-bar.md) | A resumed shard sent an old attempt again |
 | [resending-proxy-pays-twice](resending-proxy-pays-twice.md) | A proxy that resent a request made a receipt pay twice |
 | [restart-outlasts-the-seal-deadline](restart-outlasts-the-seal-deadline.md) | With 90 million accounts, a restart can outlast the seal deadline (open) |
@@ -183,26 +242,36 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [restored-paused-lane-loses-bars](restored-paused-lane-loses-bars.md) | A lane restored from earlier in its pause paid an id that had been barred |
 | [restored-replica-outvotes-newer-disks](restored-replica-outvotes-newer-disks.md) | One restored disk overruled two newer ones |
 | [restored-share-hides-contradiction](restored-share-hides-contradiction.md) | After a restore, a file bank's word against an outcome was filed in silence |
+| [restored-share-hides-settlement-of-freed-transfer](restored-share-hides-settlement-of-freed-transfer.md) | After a restore of `records`, the settlement of a freed transfer was filed in silence |
 | [restored-share-sends-paid-transfer-again](restored-share-sends-paid-transfer-again.md) | A restored share sent a paid transfer again |
 | [resume-believes-old-status](resume-believes-old-status.md) | `doubts resume` barred too few windows |
 | [resumed-shard-pays-twice-at-keyed-bank](resumed-shard-pays-twice-at-keyed-bank.md) | A resumed shard paid twice at a bank with keys |
 | [retired-bank-stays-open-after-typo](retired-bank-stays-open-after-typo.md) | A typo in one bank's file kept another, retired bank open |
+| [retired-keys](retired-keys.md) | `verify` believed four keys that had left the board |
 | [retired-token-works-after-chown](retired-token-works-after-chown.md) | A retired token went on working if its successor arrived under another owner |
 | [return-dropped-while-outcome-open](return-dropped-while-outcome-open.md) | A return was dropped while the ledger waited for the bank's answer |
 | [return-recorded-without-such-credit](return-recorded-without-such-credit.md) | Whole returns were recorded that the statement had not booked |
 | [returned-payment-of-010-reads-paid](returned-payment-of-010-reads-paid.md) | A returned payment of 0.1.0 got only the event `paid` |
-| [returns-in-doubt-are-on-no-list](returns-in-doubt-are-on-no-list.md) | A return that a resumption has put in doubt is on no list for a person |
+| [returned-payment-reads-paid-in-outage](returned-payment-reads-paid-in-outage.md) | A returned payment read `paid` while the ledger was out of reach |
+| [returned-reads-executed](returned-reads-executed.md) | A returned payout read `executed` |
+| [returns-in-doubt-are-on-no-list](returns-in-doubt-are-on-no-list.md) | A return that a resumption had put in doubt was on no list for a person |
 | [rollback-forgets-late-execution](rollback-forgets-late-execution.md) | After a rollback, a payment that its bank had settled after all read `rejected` again |
-| [rollback-revives-banks-undone-return](rollback-revives-banks-undone-return.md) | A rollback forgets a bank's return and its undo, and the payout reads `returned` again (open) |
+| [rollback-revives-banks-undone-return](rollback-revives-banks-undone-return.md) | A rollback forgets a bank's return and its undo, and the payout reads `returned` again |
 | [rollback-revives-undone-part](rollback-revives-undone-part.md) | A part that had been undone was told again after a rollback |
 | [rollback-revives-undone-return](rollback-revives-undone-return.md) | A return that had been taken back read `returned` again after a rollback |
 | [rollback-turns-later-return-into-paid](rollback-turns-later-return-into-paid.md) | After a rollback, a return that came after the backup read `paid` |
 | [rollback-turns-return-into-paid](rollback-turns-return-into-paid.md) | A payment that had come back read `paid` after a rollback |
 | [row-above-header-vanishes](row-above-header-vanishes.md) | A row above the header vanished |
+| [ruling-after-rollback-has-no-event](ruling-after-rollback-has-no-event.md) | After a rollback, a ruling of `executed` on a rejected payout gave no event |
+| [ruling-crosses-a-resend](ruling-crosses-a-resend.md) | A person's ruling could cross a resend at a bank with keys |
 | [sandbox-forgets-retirement](sandbox-forgets-retirement.md) | On a local cluster, `key rotate` undid `rotate certificates --retire` |
+| [saved-evidence-lacks-conviction](saved-evidence-lacks-conviction.md) | Evidence saved after a conviction for withheld data verified as complete |
 | [saved-statement-loses-its-broken-receipt](saved-statement-loses-its-broken-receipt.md) | A saved statement still verified without its broken receipt |
+| [search-misses-amounts-and-dates](search-misses-amounts-and-dates.md) | The page's search missed amounts and dates |
 | [second-force-loses-confirmed-payments](second-force-loses-confirmed-payments.md) | A second `recover --force` lost confirmed payments |
 | [second-header-pays-hundredfold](second-header-pays-hundredfold.md) | Rows under a second header were paid by the first one |
+| [second-return-has-no-event](second-return-has-no-event.md) | An undo, and a return after it, had no event |
+| [second-rollback-hides-returns](second-rollback-hides-returns.md) | After a second restore beside empty watches, later returns had no event |
 | [sent-after-ruled-rejected](sent-after-ruled-rejected.md) | A transfer left after it was ruled rejected |
 | [settled-after-rejected-stays-rejected](settled-after-rejected-stays-rejected.md) | The engine was told `rejected` after the bank had settled |
 | [shard-used-before-gateways-reach-it](shard-used-before-gateways-reach-it.md) | `use-shards` was taken though the gateways could not reach the new shards |
@@ -215,11 +284,15 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [sleeping-gateway-sends-after-ruling](sleeping-gateway-sends-after-ruling.md) | A gateway whose machine had slept could send after a ruling |
 | [slow-clock-resends-expired-key](slow-clock-resends-expired-key.md) | A slow clock sent an expired idempotency key again |
 | [slow-share-never-sends-gathered-file](slow-share-never-sends-gathered-file.md) | On a slow share, a full gathered file never left |
+| [snapshot-of-running-lane-signs-twice](snapshot-of-running-lane-signs-twice.md) | A snapshot of a running lane signed slots twice |
 | [sound-ref-listed-as-awaiting](sound-ref-listed-as-awaiting.md) | A hold whose `ref` was paid was listed as `awaiting_ref` |
 | [squatter-blocks-all-growth](squatter-blocks-all-growth.md) | After a replacement at a squatted address, nobody could merge or add a node |
+| [stale-certificate-statement](stale-certificate-statement.md) | A statement was complete and verified with 5 of 11 entries |
+| [stale-funding-alarm](stale-funding-alarm.md) | `status` went on saying that a funding account was short |
 | [stalled-disk-slashes-the-operator](stalled-disk-slashes-the-operator.md) | A leader with a stalled disk kept the lead, and the lane missed its seals |
 | [stalled-disk-stops-the-shard](stalled-disk-stops-the-shard.md) | A leader with a stalled disk stopped its shard |
 | [started-gateway-slashes-during-fork-alarm](started-gateway-slashes-during-fork-alarm.md) | A gateway that had just started could have an honest operator slashed during a fork alarm |
+| [statement-complete-but-not](statement-complete-but-not.md) | A mistyped IBAN got a passbook, and a complete statement of nothing |
 | [statement-complete-while-board-is-down](statement-complete-while-board-is-down.md) | With the board down, convictions counted as none |
 | [statement-complete-without-sealed-entry](statement-complete-without-sealed-entry.md) | A statement was complete without a sealed decision |
 | [statement-with-two-currency-columns-refused](statement-with-two-currency-columns-refused.md) | A statement with two currency columns was refused |
@@ -229,6 +302,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [stolen-certificate-works-until-it-expires](stolen-certificate-works-until-it-expires.md) | A stolen certificate, and a removed gateway, worked for up to two years |
 | [stranded-file-reads-at-bank](stranded-file-reads-at-bank.md) | A file that never left read `at_bank` |
 | [stranger-fills-node-log](stranger-fills-node-log.md) | A stranger could fill a node's disk through its log |
+| [stray-receipt-takes-a-second-bond](stray-receipt-takes-a-second-bond.md) | A receipt for an unreserved window took a second bond once that window was sealed |
 | [streamed-answer-with-charset-unreadable](streamed-answer-with-charset-unreadable.md) | A bank's streamed answer was unreadable if it named a charset |
 | [stripe-reversal-of-another-transfer](stripe-reversal-of-another-transfer.md) | The reversal of another Stripe transfer returned a payout |
 | [stripe-test-key-pays-twice](stripe-test-key-pays-twice.md) | A Stripe account's test key made a live transfer pay twice |
@@ -238,20 +312,23 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [true-receipt-called-forged](true-receipt-called-forged.md) | A true receipt was called forged after a change of keys |
 | [turned-away-copy-pays-twice](turned-away-copy-pays-twice.md) | A proxy's copy that the bank turned away made a receipt pay twice |
 | [two-banks-one-directory-wrong-payer](two-banks-one-directory-wrong-payer.md) | Transfers left from another bank's funding account |
-| [two-histories-of-020](two-histories-of-020.md) | A replica can join its group with another history, if release 0.2.0 wrote both |
+| [two-histories-of-020](two-histories-of-020.md) | A replica could join its group with another history, if release 0.2.0 wrote both |
 | [two-rails-share-a-mark-pay-twice](two-rails-share-a-mark-pay-twice.md) | Two rails with one mark paid a receipt twice |
 | [two-shards-grant-one-slot](two-shards-grant-one-slot.md) | Two shards granted one slot |
 | [two-stray-quotes-swallow-rows](two-stray-quotes-swallow-rows.md) | Two stray quotation marks dropped the rows between them |
 | [undo-of-020-stays-returned](undo-of-020-stays-returned.md) | A return that was undone under 0.2.0 stayed in the book |
+| [undocumented-look-up-reasons](undocumented-look-up-reasons.md) | `/v1/payouts` gave two reasons that no page named |
 | [undone-part-reads-returned](undone-part-reads-returned.md) | A part that had been undone was told again while the ledger was silent |
 | [undone-return-reads-returned](undone-return-reads-returned.md) | A return that was undone read `returned` again |
 | [unknown-look-up-keeps-bank-down](unknown-look-up-keeps-bank-down.md) | A bank with keys stayed down if it answered a look-up of an unknown transfer with 400 or 404 |
+| [unknown-outcome-gets-tick](unknown-outcome-gets-tick.md) | A bank line for a cancelled payment got a green tick |
 | [unknown-word-return-matched](unknown-word-return-matched.md) | In an export without signs, a return in unknown words was matched |
 | [unmounted-share-stops-all-banks](unmounted-share-stops-all-banks.md) | One unmounted share kept the gateways from starting |
 | [unpinned-watch-signs-for-an-hour](unpinned-watch-signs-for-an-hour.md) | An unpinned watch's outcomes verified for another hour |
 | [unpinned-witness-hides-restore](unpinned-witness-hides-restore.md) | A restored shard paid again if its only witness had been unpinned |
 | [unrecorded-founding-goes-unreported](unrecorded-founding-goes-unreported.md) | Nothing said that a shard from 0.1.0 was not yet on the board's record |
 | [unsent-follower-gives-its-receipt](unsent-follower-gives-its-receipt.md) | A payout with a `ref` gave away its whole receipt before any gateway had it |
+| [upgraded-lane-erases-lost-return](upgraded-lane-erases-lost-return.md) | In any lane that 0.2.0 had run, a new leader turned a lost return into `paid` |
 | [url-without-port-fails-every-handshake](url-without-port-fails-every-handshake.md) | An address without a port failed every handshake |
 | [verify-passes-statement-without-conviction](verify-passes-statement-without-conviction.md) | A conviction could be dropped from a saved statement |
 | [watch-pass-exhausts-log-heap](watch-pass-exhausts-log-heap.md) | A watch's pass lifted the limits on its connection |
@@ -259,3 +336,5 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [windows-1252-return-matched-as-paid](windows-1252-return-matched-as-paid.md) | A return in a Windows-1252 statement was matched as paid |
 | [woken-leader-grants-after-rollback](woken-leader-grants-after-rollback.md) | A frozen leader woke among replicas on old disks, and granted at once |
 | [wrong-bank-line-gets-tick](wrong-bank-line-gets-tick.md) | A bank line of the wrong direction or currency got a tick |
+| [wrong-clock-misdates-bank-file](wrong-clock-misdates-bank-file.md) | A gateway with a wrong clock asked a file bank to pay on another day |
+| [wrong-clock-misreads-retry-after](wrong-clock-misreads-retry-after.md) | A gateway with a wrong clock misread a `Retry-After` date |

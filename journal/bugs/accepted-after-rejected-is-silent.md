@@ -19,7 +19,8 @@ An acceptance of that transfer, or of a file from which it was not singled out, 
 
 The note alone left the payout `rejected`, which invites paying anew. So the acceptance now reaches the ledger by the way of a late
 settlement, and is told again after a rollback. The slot stays spent, and the ledger withholds its ending and lists it in `doubts`
-(`LateAcceptances`). If the ledger has not had the rejection yet, the gateway no longer gives it.
+(`LateAcceptances`). If the ledger has not had the rejection yet, the gateway no longer gives it. `OutcomeCheck` also
+holds each acceptance against the ledger, since a restore of the records may have lost the rejection.
 
 ## Cost
 

@@ -123,6 +123,19 @@ class OutcomesTest {
   }
 
   @Test
+  void aReceiptWhoseSlotWentToAnotherIsNeverInDoubtWhileThatAwaitsItsWitness() {
+    Receipt receipt = side.issue(Kind.PAY, "bank-0");
+    assertThat(side.pay(0, side.stage.rivalOf(receipt))).isEqualTo("executed");
+    side.cutOff.add("watch");
+    side.runFor(Duration.ofMillis(200));
+    assertThat(outcome(receipt)).isEqualTo(PaymentOutcome.UNKNOWN);
+
+    side.cutOff.clear();
+    side.runFor(Duration.ofSeconds(3));
+    assertThat(outcome(receipt)).isEqualTo(CANCELLED);
+  }
+
+  @Test
   void aHeldPaymentIsAtTheBankAtFirstAndThenOnlyIfTheBankSaidSoOfThatAttempt() {
     Receipt receipt = side.issue(Kind.PAY, "bank-0");
     side.line("bank-0").requestLoss = 1;

@@ -137,10 +137,12 @@ public final class Reporting {
     }
     if (isAnotherReceipts(query)) {
       // After a rollback, the sealed leaf may have had the slot first.
-      return !store.bar().covers(slot)
-              && spending.isRivalWitnessed(slot, query.sealedLeaf().orElseThrow())
+      if (store.bar().covers(slot)) {
+        return PaymentOutcome.IN_DOUBT;
+      }
+      return spending.isRivalWitnessed(slot, query.sealedLeaf().orElseThrow())
           ? PaymentOutcome.CANCELLED
-          : PaymentOutcome.IN_DOUBT;
+          : PaymentOutcome.UNKNOWN;
     }
     return switch (spending.look(slot)) {
       case SlotState.Held(OpenClaim held) ->

@@ -14,20 +14,23 @@ import org.tallyway.ledgerapi.Departure;
 import org.tallyway.protocol.decision.PaymentOutcome;
 
 /**
- * Compares each outcome that a report gives with the ledger's. A restore may have lost the report
- * or ruling that it contradicts, and nobody asks again about a final outcome. Calls block.
+ * Compares each outcome or acceptance that a report gives with the ledger's. A restore may have
+ * lost the report or ruling that it contradicts, and nobody asks again about a final outcome. Calls
+ * block.
  */
 final class OutcomeCheck {
   private static final int AT_ONCE = 2000;
   private static final int MOST_WAITING = 200_000;
 
+  /** Its outcome is {@code PENDING} for a mere acceptance. */
   private record Said(String messageId, Attempt attempt, BankAnswer outcome) {
     boolean differsFrom(PaymentOutcome recorded) {
-      return outcome == BankAnswer.EXECUTED
-          ? recorded == PaymentOutcome.REJECTED
-              || recorded == PaymentOutcome.CANCELLED
-              || recorded == PaymentOutcome.NOT_SENT
-          : recorded == PaymentOutcome.PAID;
+      boolean unpaid = recorded == PaymentOutcome.REJECTED || recorded == PaymentOutcome.CANCELLED;
+      return switch (outcome) {
+        case EXECUTED -> unpaid || recorded == PaymentOutcome.NOT_SENT;
+        case PENDING -> unpaid;
+        default -> recorded == PaymentOutcome.PAID;
+      };
     }
 
     /** The attempt that is under way may be this one's successor. */
@@ -53,11 +56,15 @@ final class OutcomeCheck {
   /** Takes a file's reports without and with one that has just been filed. */
   void filed(FileReports before, FileReports all) {
     for (Attempt attempt : all.contents()) {
-      all.on(attempt)
-          .outcome()
-          .filter(_ -> before.on(attempt).outcome().isEmpty())
-          .ifPresent(outcome -> unchecked.offer(new Said(all.messageId(), attempt, outcome)));
+      wordOf(all.on(attempt))
+          .filter(word -> !wordOf(before.on(attempt)).equals(Optional.of(word)))
+          .ifPresent(word -> unchecked.offer(new Said(all.messageId(), attempt, word)));
     }
+  }
+
+  private static Optional<BankAnswer> wordOf(TransferReports said) {
+    boolean onlyAccepted = said.isAcceptance(said) && !said.callsUnpaid() && !said.hasSettlement();
+    return onlyAccepted ? Optional.of(BankAnswer.PENDING) : said.outcome();
   }
 
   /** Acts on what the ledger has answered so far, and asks about some more. */
@@ -120,12 +127,13 @@ final class OutcomeCheck {
     var disputed = new ArrayList<String>();
     for (Said said : found) {
       Attempt attempt = said.attempt();
-      if (file.on(attempt).outcome().equals(Optional.of(said.outcome()))
+      if (wordOf(file.on(attempt)).equals(Optional.of(said.outcome()))
           && records.rulingOn(attempt).isEmpty()) {
         disputed.add(attempt.reference());
         // A rejection may be the older word, delivered again, so it returns nothing.
-        if (said.outcome() == BankAnswer.EXECUTED) {
-          disputes.lateExecutions().add(new LateWord(attempt, true).name(), "");
+        if (said.outcome() != BankAnswer.REJECTED) {
+          var word = new LateWord(attempt, said.outcome() == BankAnswer.EXECUTED);
+          disputes.lateExecutions().add(word.name(), "");
         }
       }
     }

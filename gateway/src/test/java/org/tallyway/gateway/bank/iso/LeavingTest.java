@@ -210,6 +210,8 @@ class LeavingTest {
   @CsvSource({
     "RJCT AC04, REJECTED, ACSC, 1, true",
     "ACSC, PAID, RJCT AC04, 1, false",
+    "RJCT AC04, REJECTED, ACSP, 1, false",
+    "ACSC, PAID, ACSP, 0, false",
     "ACSC, PAID, ACSC, 0, false",
     "RJCT AC04, REJECTED, RJCT AC04, 0, false"
   })
@@ -232,6 +234,7 @@ class LeavingTest {
 
     assertThat(restarted.openDisputes()).isEqualTo(notes);
     assertThat(ledger.executedLate.contains(attempt(1))).isEqualTo(paid);
+    assertThat(ledger.acceptedLate).hasSize(later.equals("ACSP") ? notes : 0);
     assertThat(restarted.returnsBut(List.of())).isEmpty();
   }
 

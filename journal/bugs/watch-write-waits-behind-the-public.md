@@ -8,7 +8,8 @@
 
 **Fix.** A gateway's or watch's items go by a call of their own, which has its own share and turns at the leader. A leader on 0.2.0 declines that call, and gets the old one.
 
-The same record says that the public and token holders share the log's socket loops. That is unchanged, and was not reproduced.
+The same record says that the public and token holders share the log's socket loops. That is unchanged, and broke no promise when tried. For 20 s, 1,000 addresses sent the log's leader 12,000 cheap requests a second, on a busy machine.
+Every payout was executed; the median went from 0.24 to 0.29 s, and the longest from 0.43 to 0.97 s. A flood of TLS handshakes was not tried. Separate loops cannot help on one port, since a token shows only once a loop has read the request.
 
 **Cost.** One more round trip for such items while a 0.2.0 node leads.
 

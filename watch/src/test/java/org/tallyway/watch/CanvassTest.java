@@ -61,6 +61,24 @@ class CanvassTest {
     assertEquals(OptionalLong.of(NEW.status().height()), found.height());
   }
 
+  @Test
+  void nodesWithNoCallForAmendmentsAreBelievedOnlyWhileThereAreNone() {
+    assertEquals(OptionalLong.of(OLD.status().height()), canvassOfStatuses(OLD).height());
+    assertEquals(OptionalLong.empty(), canvassOfStatuses(NEW).height());
+  }
+
+  private static Canvass canvassOfStatuses(Certificate certificate) {
+    byte[] status = BoardCalls.STATUS.answered().toBytes(new Certified<>(certificate, List.of()));
+    return Canvass.take(
+        founding(),
+        (_, call, _, done) ->
+            done.accept(
+                call.equals(BoardCalls.STATUS)
+                    ? new RpcResult.Reply(status)
+                    : new RpcResult.NotDone("there is no such route")),
+        _ -> {});
+  }
+
   /** Each named node answers under its certificate, and the rest are down. */
   private static Canvass canvass(Map<String, Certificate> answers) {
     return Canvass.take(

@@ -80,28 +80,60 @@ public record Canvass(Trust trust, OptionalLong height) {
   private static List<Reply> askAll(Trust trust, BoardTransport.ToAnyNode transport) {
     var page =
         new BoardCalls.Page(0, trust.charter().amendments().size(), BoardCalls.AMENDMENTS_PER_PAGE);
-    byte[] request = BoardCalls.AMENDMENTS.asked().toBytes(new BoardCall.Asked<>(0, page));
     Queue<Reply> replies = new ConcurrentLinkedQueue<>();
     var enough = new CompletableFuture<Void>();
     List<CompletableFuture<Void>> asked = new ArrayList<>();
     for (Role role : List.of(Role.BOARD, Role.WATCH)) {
       for (Node node : trust.nodes(role)) {
-        var result = new CompletableFuture<RpcResult>();
         asked.add(
-            result.thenAccept(
-                its -> {
-                  read(its, page, role, trust).ifPresent(replies::add);
-                  if (areEnough(List.copyOf(replies))) {
-                    enough.complete(null);
-                  }
-                }));
-        transport.send(node, BoardCalls.AMENDMENTS, request, result::complete);
+            ask(node, page, trust, transport)
+                .thenAccept(
+                    reply -> {
+                      reply.ifPresent(replies::add);
+                      if (areEnough(List.copyOf(replies))) {
+                        enough.complete(null);
+                      }
+                    }));
       }
     }
     var all = CompletableFuture.allOf(asked.toArray(CompletableFuture[]::new));
     CompletableFuture.anyOf(all, enough).join();
     all.completeOnTimeout(null, GRACE.toMillis(), TimeUnit.MILLISECONDS).join();
     return List.copyOf(replies);
+  }
+
+  /** Release 0.1.0 has no call for amendments, and its status shows that there are none. */
+  private static CompletableFuture<Optional<Reply>> ask(
+      Node node, BoardCalls.Page page, Trust trust, BoardTransport.ToAnyNode transport) {
+    return send(node, BoardCalls.AMENDMENTS, page, transport)
+        .thenCompose(
+            result ->
+                result instanceof RpcResult.NotDone && page.from() == 0
+                    ? send(node, BoardCalls.STATUS, false, transport)
+                        .thenApply(status -> readUnamended(status, node.role(), trust))
+                    : CompletableFuture.completedFuture(read(result, page, node.role(), trust)));
+  }
+
+  private static <Q> CompletableFuture<RpcResult> send(
+      Node node, BoardCall<Q, ?> call, Q request, BoardTransport.ToAnyNode transport) {
+    var result = new CompletableFuture<RpcResult>();
+    transport.send(
+        node, call, call.asked().toBytes(new BoardCall.Asked<>(0, request)), result::complete);
+    return result;
+  }
+
+  private static Optional<Reply> readUnamended(RpcResult result, Role role, Trust trust) {
+    if (!(result instanceof RpcResult.Reply(byte[] body))) {
+      return Optional.empty();
+    }
+    try {
+      Certificate certificate = BoardCalls.STATUS.answered().parse(body).certificate();
+      return trust.charter().verifyCurrent(certificate).amendments().count() == 0
+          ? Optional.of(new Reply(role, certificate, trust))
+          : Optional.empty();
+    } catch (InvalidException falseReply) {
+      return Optional.empty();
+    }
   }
 
   private static boolean areEnough(List<Reply> replies) {

@@ -60,9 +60,11 @@ public interface BoardTransport {
   private static RpcResult asRpc(HttpResult result) {
     return switch (result) {
       case HttpResult.Answered(Response response) ->
-          response.status() == 200
-              ? new RpcResult.Reply(response.body())
-              : new RpcResult.Unknown(Problem.from(response).detail());
+          switch (response.status()) {
+            case 200 -> new RpcResult.Reply(response.body());
+            case 404 -> new RpcResult.NotDone(Problem.from(response).detail());
+            default -> new RpcResult.Unknown(Problem.from(response).detail());
+          };
       case HttpResult.NotSent(String why) -> new RpcResult.NotDone(why);
       case HttpResult.Unknown(String why) -> new RpcResult.Unknown(why);
     };

@@ -2,6 +2,7 @@ package org.tallyway.gateway.bank;
 
 import io.netty.handler.codec.DateFormatter;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.Date;
 import java.util.Objects;
@@ -76,7 +77,7 @@ public final class RequestPacer {
         DateFormatter.parseHttpDate(Objects.requireNonNullElse(response.header("date"), ""));
     return until == null
         ? USUAL_PAUSE
-        : Duration.ofMillis(until.getTime() - (sent == null ? utcMillis : sent.getTime()));
+        : Duration.between(sent == null ? Instant.ofEpochMilli(utcMillis) : sent.toInstant(), until.toInstant());
   }
 
   /** Tells the loop when a request may leave, or that it may not. It may do so inside the call. */

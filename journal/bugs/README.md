@@ -23,6 +23,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [cancel-collapse](cancel-collapse.md) | A crowd of long cancellations stopped all other work |
 | [cancelled-reads-in-doubt](cancelled-reads-in-doubt.md) | A repeat of a cancelled payout read `in_doubt` |
 | [cancelled-slot-leaves-its-twin-in-doubt](cancelled-slot-leaves-its-twin-in-doubt.md) | After a rollback, the second receipt for a cancelled slot stayed in doubt for ever |
+| [cash-out-loses-its-priority](cash-out-loses-its-priority.md) | A cash-out whose first try fails waits behind the file (open) |
 | [cheats-skip-payouts](cheats-skip-payouts.md) | An armed cheat never fired on `/v1/payouts` |
 | [check-empty-file](check-empty-file.md) | A file with no rows passed `--check` |
 | [check-execution-date](check-execution-date.md) | A pain.001 asked for a day that was over at its bank |

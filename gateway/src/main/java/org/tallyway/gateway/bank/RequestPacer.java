@@ -77,7 +77,8 @@ public final class RequestPacer {
         DateFormatter.parseHttpDate(Objects.requireNonNullElse(response.header("date"), ""));
     return until == null
         ? USUAL_PAUSE
-        : Duration.between(sent == null ? Instant.ofEpochMilli(utcMillis) : sent.toInstant(), until.toInstant());
+        : Duration.between(
+            sent == null ? Instant.ofEpochMilli(utcMillis) : sent.toInstant(), until.toInstant());
   }
 
   /** Tells the loop when a request may leave, or that it may not. It may do so inside the call. */

@@ -1,6 +1,7 @@
 package org.tallyway.replication.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -313,5 +314,27 @@ class LostDiskTest {
     rig.listed.forEach(rig::kill);
     rig.listed.forEach(rig::start);
     rig.assertAllHoldEverything();
+  }
+
+  /** Expected to fail: a replica drops all that follows a bad frame, though its state has that. */
+  @Test
+  void aGroupWhoseLogsAllHaveOneOldBadFrameStartsAgain() throws IOException {
+    Rig rig = Rig.running(3, 1);
+    rig.commit(10);
+    rig.clock.runFor(Duration.ofSeconds(2));
+    rig.listed.forEach(rig::killProcess);
+    for (String name : rig.listed) {
+      for (Path file : FileTrees.walk(rig.dataDir(name).resolve("raft"))) {
+        if (Files.isRegularFile(file)) {
+          Worlds.flipByte(file, 2068);
+        }
+      }
+    }
+    rig.listed.forEach(rig::start);
+
+    assertThat(rig.lives.values()).allMatch(life -> life.metric("damage_total{in=\"log\"}") == 1);
+    assertThatThrownBy(rig::assertAllHoldEverything)
+        .as("a known issue; once it is fixed, assert this directly")
+        .hasMessageContaining("its log has lost");
   }
 }

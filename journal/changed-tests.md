@@ -94,3 +94,27 @@ The same reader finds each as strict.
 - `ReconciliationTest.aDebitAndItsReturnMayBeOfARepeat…` gives its balances a zone, and expects the same five results. `CamtListingTest` has the dates with no zone.
 - `BankRegisterTest` compares the bank's whole record, which holds the first rail alone. `EnrolmentsTest.aRailThatLooksLikeAnEarlierOneFreesAndPaysNothing` still shows the twin refused.
 - In `DoubtsTest`, 76fbd2a8 added a case and changed the stand-in, which still lets every rail be used.
+
+## The tests that changed after 171ad648
+
+A reader who wrote none of the changes read every removed or changed line in the tests, the rigs and the promise check. The checks that were put back pass.
+
+| Test | What was lost | Now |
+| --- | --- | --- |
+| `WhoseFaultTest.oneBlockedPayeeIsRejectedThoughPendingCameFirst` | Other payments now go through beside it, so no test had a lone refusal after `pending` end as rejected. | A case beside it does, with the old steps and `resource_missing`. |
+| `WhoseFaultTest.payeesAreRefusedInARow…` | It changed to `resource_missing`, so no test had a run of blocked payees all rejected while others are paid. | A case beside it does, for each adapter. |
+| `EarlyGrantsTest.aContradictedPaymentYieldsEvidence…` | It let the evidence be filed more than once. | Exactly once, as before. |
+| `ReplacedPartyTest` | It checked the exit code of the last `amend fetch` only. | Each must exit 0 with a whole list, or 3 with the warning. |
+
+These are rightly different:
+
+- **The promise check's [resend](bugs/resend-called-a-transfer-without-cause.md).** No promise is weaker. One caller at most hears `executed`, the request that was told `retry` sent
+  the bank nothing, and a transfer after `retry` alone is still caught. The system cannot keep the manual's old sentence, that `already_spent` means "accepted earlier". The
+  gateway that resends cannot know whether the first copy left, so telling it `executed` could tell two callers so. The new case is bounded by the bank's kind, by 2 s, and by the bank's own list.
+- **A lone `AC06`** is no longer rejected, in `WhoseFaultTest` and `LaterReportsTest`. The old tests demanded the very rejection that a blocked payer must not cause. The cost is that such a payout waits for another payment, or for a person.
+- **`OneBondTest.aCountThatIsTooHighByTwo…`** sealed the false count again under the new bond. That is a second lie, and `aGapThatIsPaidForFreesNoLaterGap…` still charges for such.
+- **`ReturnsTest.aBanksWordThatMayRepeat…`** expects `unknown` and a place in the list of doubts. That is stricter, since a log's own `paid` outweighs `in_doubt`.
+- **`LeavingTest.aShareThatIsRestoredBefore…`** now covers a restore by copying. The snapshot, which its old form could not tell apart, is still expected to fail.
+- **The script for a lost entry** became `LostEntryTest`, which has no gateway. It checks the vouch that a hold waits for.
+
+`FullWindowTest`, `BarredIdsTest`, `DamageTest`, `TwoHistoriesTest`, `FloodingPartyTest`, `FeedTest` and `pages.test.ts` are as strict or stricter. The others only follow new signatures.

@@ -103,9 +103,10 @@ class ReplacedPartyTest {
     do {
       Files.writeString(old, founding);
       fetched = cluster.run("amend", "fetch", "--trust", "old-trust.json");
+      fetched.expect(fetched.out().contains("may be missing") ? 3 : 0);
       assertThat(Trust.read(old).node("board-7")).isPresent();
     } while (!fetched.out().contains("may be missing") && System.nanoTime() - deadline < 0);
-    assertThat(fetched.expect(3).out()).contains("may be missing");
+    assertThat(fetched.out()).contains("may be missing");
 
     cluster.kill(cluster.node("board-1"));
     Files.writeString(old, founding);

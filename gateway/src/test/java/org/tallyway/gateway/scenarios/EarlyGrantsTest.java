@@ -169,7 +169,7 @@ class EarlyGrantsTest {
   void aContradictedPaymentYieldsEvidenceThoughItsLeadersDiskIsLost() {
     payEarlyAndLoseBoth(rival);
 
-    assertThat(evidenceWithoutTheOldLeader()).containsOnly(rival.publicPart());
+    assertThat(evidenceWithoutTheOldLeader()).containsExactly(rival.publicPart());
   }
 
   @Test
@@ -179,7 +179,7 @@ class EarlyGrantsTest {
     side.cutOff.clear();
     loseLeader();
 
-    assertThat(evidenceWithoutTheOldLeader()).containsOnly(rival.publicPart());
+    assertThat(evidenceWithoutTheOldLeader()).containsExactly(rival.publicPart());
   }
 
   /** Expected to fail: in one round, nothing that is signed can have left the site. */
@@ -192,7 +192,7 @@ class EarlyGrantsTest {
     loseLeader();
 
     List<PublicPart> evidence = evidenceWithoutTheOldLeader();
-    assertThatThrownBy(() -> assertThat(evidence).containsOnly(rival.publicPart()))
+    assertThatThrownBy(() -> assertThat(evidence).containsExactly(rival.publicPart()))
         .as("a known issue; once it is fixed, assert this directly")
         .isInstanceOf(AssertionError.class);
   }

@@ -125,6 +125,16 @@ class WhoseFaultTest {
     assertThat(present(blocked)).containsExactly(REJECTED);
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"HTTP", "HTTP_KEYS"})
+  void oneUnknownPayeeIsRejectedThoughPendingCameFirstAndNobodyElseIsPaid(Adapter adapter) {
+    start(adapter);
+    answersLater = true;
+    rule = _ -> rejection("resource_missing");
+
+    assertThat(keepPresenting(issue(1), 60)).containsExactly(REJECTED);
+  }
+
   @Test
   void aShortageThatFollowsPendingPausesNoGatewaysWholeBank() {
     start(Adapter.HTTP);
@@ -340,6 +350,20 @@ class WhoseFaultTest {
     }
     assertThat(results).filteredOn(REJECTED::equals).hasSize(rejected);
     assertThat(payerFaults()).hasSize(others ? 0 : 1);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void blockedPayeesAreAllRejectedWhileOthersArePaidBetweenThem(Adapter adapter) {
+    start(adapter);
+    rule = transfer -> transfer.number("amount_minor") == 1000 ? rejection("AC06") : EXECUTED;
+    for (int i = 0; i < 6; i++) {
+      List<Receipt> blocked = issue(1);
+      present(blocked);
+      assertThat(present(List.of(issue(5, "EUR")))).containsExactly("executed");
+      assertThat(keepPresenting(blocked, 5)).containsExactly(REJECTED);
+    }
+    assertThat(payerFaults()).isEmpty();
   }
 
   @ParameterizedTest

@@ -699,3 +699,29 @@ The disks that the plan then put back were the old ones, and were rightly refuse
 of up to 5.5 s, so the redial is not at fault. The plan assumes that each shard gets a mark in the 5 to 8 s after the freeze, and needs the cores for that.
 
 The judge of `doubts` again excuses no bank, and a payment to a slow bank again has 15 s. Both had been loosened, and these runs had them as they were.
+
+## On starved cores
+
+Each run had 3 or 4 cores, which it shared with other clusters, on a machine with a load of 170 to 390. "Stalls" means that a script also froze one node, or all of a role, for 0.3 to 4 s
+every few seconds, without telling the judge. "Fixed" is 74faf4be with 5d1afe2d. `old-ledgers` had `-XX:TieredStopAtLevel=1`, and so did `lag:bank` but for its first run. No plan was changed.
+
+| Plan | Seed | Commit | Rate offered | Result |
+| --- | --- | --- | --- | --- |
+| `payday` | 9149 | 74faf4be, 3d0bb2ff, ec99cd1b | 300 | passed on each |
+| `short`, `pay-anew-short` | 1 | 74faf4be | 200 | passed |
+| `short`, `pay-anew-short`, with stalls | 13 and 23; 12 and 22 | 74faf4be, then 3d0bb2ff | 200 | passed |
+| `key-terms:bank` and five pauses, with stalls | 11 | 74faf4be | 100 | passed |
+| `payday`, with stalls | 14 | 74faf4be | 300 | passed |
+| `payday`, with stalls | 31 | 3d0bb2ff | 300 | **failed**: [cash-outs lost their priority](bugs/cash-out-loses-its-priority.md) in 61 of 238 checks. Every other promise held. |
+| `old-ledgers` | 8110 | fixed | 200 | passed |
+| `old-ledgers` | 8106 | fixed | 200 | **failed**, with no promise broken: see below |
+| `old-ledgers` | 8106 | 3d0bb2ff | 200, of which 16 were carried | passed |
+| `lag:bank` | 8202 | 74faf4be, twice | 1,000, of which 191 and 505 were carried | **failed**: 68 and 346 payments were fenced, and 483 and 62 took over 15 s |
+| `lag:bank` | 8202 | fixed | 1,000, of which 594 were carried | **failed**: 128 were fenced, and 52 took over 15 s |
+| `lag:bank` | 8202 | 3d0bb2ff | 200, of which 168 were carried | **failed**: 42 were fenced, and one took over 15 s |
+
+**Why 8106 failed.** Gateways had given only 27 answers of paid before the first rollback, and none of those receipts was sent again during it. So the judge rightly said that this rollback had tested nothing.
+Nothing was executed on the old disks. The second run was made because the first had shared its cores with the simulator, but it was no less starved, and both prove little.
+
+**Why `lag:bank` fails.** [One cause of its fences is fixed](bugs/fenced-while-its-grant-waits.md). About nine in ten, before and after, came while the transfer was already on its way, which takes 0.6 s in which the ledger hears nothing from the gateway.
+That is put down to the lack of processors, by inference: no process's stalls were measured, and the plan has not been run on quiet cores since. Nothing was lost or paid twice.

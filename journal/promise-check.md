@@ -708,7 +708,7 @@ every few seconds, without telling the judge. "Fixed" is 74faf4be with 5d1afe2d.
 | Plan | Seed | Commit | Rate offered | Result |
 | --- | --- | --- | --- | --- |
 | `payday` | 9149 | 74faf4be, 3d0bb2ff, ec99cd1b | 300 | passed on each |
-| `short`, `pay-anew-short` | 1 | 74faf4be | 200 | passed |
+| `short`, `pay-anew-short` | 1 | 74faf4be, ec99cd1b | 200 | passed on each |
 | `short`, `pay-anew-short`, with stalls | 13 and 23; 12 and 22 | 74faf4be, then 3d0bb2ff | 200 | passed |
 | `key-terms:bank` and five pauses, with stalls | 11 | 74faf4be | 100 | passed |
 | `payday`, with stalls | 14 | 74faf4be | 300 | passed |

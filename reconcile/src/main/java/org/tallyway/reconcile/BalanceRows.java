@@ -1,8 +1,11 @@
 package org.tallyway.reconcile;
 
 import java.math.BigDecimal;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -22,8 +25,20 @@ final class BalanceRows {
   /** The columns in which a payment's row has such a word too. */
   private final Set<Integer> usedByPayments = new HashSet<>();
 
+  /** The cells of the first payment's row, which show the account holder's name if rows have it. */
+  private List<String> firstPayment = List.of();
+
   private Sum all = Sum.NONE;
   private Sum sinceTotal = Sum.NONE;
+  private final Map<String, Sum> byCurrency = new HashMap<>();
+
+  /** Of the rows that are not booked, or are another bank's. A total may count them. */
+  private BigDecimal passedOver = BigDecimal.ZERO;
+
+  private boolean someTransferIsUndated;
+
+  /** Whether some amount could not be added, so that the sums refute nothing. */
+  private boolean sumsAreUnsure;
 
   private record Sum(BigDecimal in, BigDecimal out) {
     static final Sum NONE = new Sum(BigDecimal.ZERO, BigDecimal.ZERO);
@@ -41,18 +56,29 @@ final class BalanceRows {
   void observe(CsvTable row) {
     if (row.cells().stream().anyMatch(StatementColumns::holdsReference)) {
       naming(row).forEach(usedByPayments::add);
+      firstPayment = firstPayment.isEmpty() ? List.copyOf(row.cells()) : firstPayment;
     }
   }
 
   /** Counts a transfer towards the totals below it. */
   void add(CsvTable row, boolean cameIn) {
+    someTransferIsUndated = someTransferIsUndated || !isDated(row);
     amounts(row)
         .findFirst()
         .ifPresent(
             amount -> {
               all = all.plus(amount, cameIn);
               sinceTotal = sinceTotal.plus(amount, cameIn);
+              String currency = row.cell(StatementColumns.CURRENCY);
+              byCurrency.put(currency, byCurrency.getOrDefault(currency, Sum.NONE).plus(amount, cameIn));
+              sumsAreUnsure |= amount.signum() < 0;
             });
+  }
+
+  void passOver(CsvTable row) {
+    if (!row.repeatsHeader()) {
+      passedOver = passedOver.add(amounts(row).findFirst().orElse(BigDecimal.ZERO));
+    }
   }
 
   /** Says whether a row that names no account is a balance or a total. */
@@ -62,21 +88,67 @@ final class BalanceRows {
             .filter(place -> !usedByPayments.contains(place))
             .mapToObj(place -> Columns.key(row.cellAt(place)))
             .toList();
-    if (words.isEmpty() || row.cells().stream().anyMatch(StatementColumns::holdsReference)) {
+    if (row.cells().stream().anyMatch(StatementColumns::holdsReference)) {
       return false;
     }
+    if (words.isEmpty()) {
+      // In whatever words: only a total lacks the date that every transfer has, and is their sum.
+      return !byCurrency.isEmpty() && !someTransferIsUndated
+          && !isDated(row)
+          && row.cells().stream().filter(BalanceRows::mayDescribeTransfer).count() == 1
+          && amounts(row).findAny().isPresent()
+          && addsUp(row);
+    }
     if (words.stream().anyMatch(word -> !TOTALS.contains(word) && !BALANCES.contains(word))) {
-      return true; // Such as "Closing balance".
+      return !movesMoney(row); // Such as "Closing balance".
     }
     boolean alone = row.cells().stream().noneMatch(BalanceRows::mayDescribeTransfer);
     if (words.stream().noneMatch(TOTALS::contains)) {
-      return alone;
+      return alone && !movesMoney(row);
     }
-    boolean total =
-        (alone && row.cells().stream().noneMatch(TableDates::isDate))
-            || amounts(row).allMatch(amount -> all.is(amount) || sinceTotal.is(amount));
+    boolean uncheckable = sumsAreUnsure || byCurrency.isEmpty();
+    boolean total = (alone && !isDated(row) && uncheckable) || addsUp(row);
     sinceTotal = total ? Sum.NONE : sinceTotal;
     return total;
+  }
+
+  private boolean addsUp(CsvTable row) {
+    List<Sum> sums =
+        List.of(
+            all,
+            sinceTotal,
+            all.plus(passedOver, false),
+            byCurrency.getOrDefault(row.cell(StatementColumns.CURRENCY), all));
+    return amounts(row).allMatch(amount -> sums.stream().anyMatch(sum -> sum.is(amount)));
+  }
+
+  /** Whether a row that calls itself a balance has another balance beside it, or is a debit to someone. */
+  private boolean movesMoney(CsvTable row) {
+    if (amounts(row).noneMatch(amount -> amount.signum() > 0)) {
+      return false;
+    }
+    boolean minus = StatementColumns.AMOUNTS.stream().map(row::cell).anyMatch(Amounts::isNegative);
+    List<BigDecimal> balances =
+        IntStream.range(0, row.width())
+            .filter(place -> BankWords.tellOfBalance(row.headingAt(place)))
+            .filter(place -> !Columns.key(row.headingAt(place)).contains("total"))
+            .mapToObj(place -> Amounts.number(row.cellAt(place)))
+            .flatMap(Optional::stream)
+            .toList();
+    if (!balances.isEmpty()) {
+      return balances.stream()
+          .filter(balance -> !minus || balance.signum() < 0)
+          .noneMatch(balance -> amounts(row).anyMatch(amount -> amount.compareTo(balance.abs()) == 0));
+    }
+    return minus
+        && row.placesOf(StatementColumns.NAME).stream()
+            .filter(place -> Columns.key(row.headingAt(place)).endsWith(StatementColumns.NAME))
+            .map(row::cellAt)
+            .anyMatch(name -> mayDescribeTransfer(name) && !firstPayment.contains(name));
+  }
+
+  private static boolean isDated(CsvTable row) {
+    return row.cells().stream().anyMatch(TableDates::isDate);
   }
 
   private static IntStream naming(CsvTable row) {

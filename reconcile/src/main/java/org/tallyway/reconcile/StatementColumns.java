@@ -56,7 +56,7 @@ final class StatementColumns implements Columns {
 
   private static final String TEXT = "text";
   private static final Set<String> REPEATABLE =
-      Set.of(CURRENCY, FEE, STATUS, PARTY, ACCOUNT, RETURN, NAME, REASON, TEXT, DATE);
+      Set.of(CURRENCY, FEE, STATUS, COUNTERPARTY, PARTY, ACCOUNT, RETURN, NAME, REASON, TEXT, DATE);
   private static final Map<String, String> BY_KEY = headings();
   private static final Pattern OF_STATUS =
       Pattern.compile(

@@ -174,7 +174,9 @@ public final class StatementTable {
           bookings.accept(Booking.unreadable(rows.line(), textOf(rows), fault));
         } else if (statement.isBalance(rows)) {
           dates.take(rows, true);
-        } else if (!statement.isPassedOver(rows)) {
+        } else if (statement.isPassedOver(rows)) {
+          statement.balanceRows.passOver(rows);
+        } else {
           dates.take(rows, false);
           Booking booking = statement.booking(rows);
           statement.balanceRows.add(rows, booking.cameBack());
@@ -475,6 +477,9 @@ public final class StatementTable {
     }
     if (flow == Booking.Movement.UNSTATED && (signed || isTwoSided() || hintsAtCredit(row))) {
       flow = amount < 0 ? Booking.Movement.PAY : Booking.Movement.CREDIT;
+    }
+    if (flow == Booking.Movement.UNSTATED && saysDebit(row) && flow(row, amount) == Booking.Flow.OUT) {
+      flow = Booking.Movement.PAY;
     }
     if (row.cell(KIND).isBlank()) {
       return flow;

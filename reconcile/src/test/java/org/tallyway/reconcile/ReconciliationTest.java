@@ -400,6 +400,22 @@ class ReconciliationTest {
   }
 
   @Test
+  void aRowThatSaysDebitIsNoHold() throws IOException {
+    execute(1, 2);
+    holds.add(2L);
+    assertThat(csv("Type,Text,IBAN,Amount EUR\nDebit,@1,001,1\nDebit,@2,002,2"))
+        .contains("altered 3 @2")
+        .noneMatch(finding -> finding.endsWith("@1"));
+  }
+
+  @Test
+  void theStatementsOwnIbanIsNotTakenForThePayees() throws IOException {
+    execute(1, 2);
+    assertThat(csv("Own IBAN,Text,Amount EUR\n999,@1,-1\n999,@2,-2"))
+        .containsExactly("unchecked 2 @1", "unchecked 3 @2");
+  }
+
+  @Test
   void aNegativeBalanceDoesNotTurnAListOfPaymentsIntoCredits() throws IOException {
     execute(1, 2);
     assertThat(csv("Text,IBAN,Amount EUR\n@1,001,1\n@2,002,2\nClosing balance,,-3")).isEmpty();
@@ -700,6 +716,9 @@ class ReconciliationTest {
         "IBAN,Account,Amount EUR,Text\n001,999,-1,@1\n002,999,-2,@2",
         "Balance;900,00;EUR\n\nText;IBAN;Amount EUR\n@1;001;-1\n@2;002;-2",
         "Account;99999;Currency;EUR;Date;2027-01-05\nDate;Text;Type;Name;IBAN;Amount;Ccy\n;@1;;;001;-1;EUR\n;@2;;;002;-2;EUR",
+        "Text,Amount EUR,Account,Beneficiary account number,Beneficiary IBAN\n@1,-1,Main,,001\n@2,-2,Main,002,",
+        "IBAN/BBAN;Bedrag EUR;Tegenrekening IBAN/BBAN;Text\n999;-1;001;@1\n999;-2;002;@2",
+        "Text,IBAN,Amount EUR,Status\n@1,001,-1,Booked\n@2,002,-2,Booked\nx,003,-4,Pending\nTotal,,-7,",
         "Text;IBAN;Amount EUR\nOpening balance;;9\n@1;001;-1\n@2;002;-2\nTotal;;-3",
         "Text;IBAN;Amount EUR\n\"wages @\n1\";001;-1\n@2 2027;002;-2"
       })
@@ -897,7 +916,17 @@ class ReconciliationTest {
           Name   | Ann     | 1970-01-01,TOTAL,,-50               | unbacked 3 null
           Name   | Ann     | 1970-01-01,,Total,-50               | unbacked 3 null
           Name   | Ann     | 1970-01-01,Total,1 payment,-1       |
-          Name   | Ann     | ,Total,,-50                         |
+          Name   | Ann     | ,Total,,-50                         | unbacked 3 null
+          Name   | Ann     | ,Total,,-1                          |
+          Name   | Ann     | ,,Summe,-1                          |
+          Name   | Ann     | ,,Summe,-50                         | unbacked 3 null
+          Name   | Ann     | 1970-01-01,,Invoice,-1              | unbacked 3 null
+          Name   | Ann     | 1970-01-01,Eve,Closing balance,-50  | unbacked 3 null
+          Name   | Acme    | 1970-01-01,Acme,Closing balance,-50 |
+          Saldo  | 99      | 1970-01-01,49,Closing balance,-50   | unbacked 3 null
+          Saldo  | 100     | 1970-01-01,50,Balance,-50           | unbacked 3 null
+          Saldo  | -50     | 1970-01-01,-50,Closing balance,-50  |
+          Saldo  | 99      | 1970-01-01,99,Closing balance,      |
           Name   | Ann     | 1970-01-01,,Balance,-50             |
           Name   | Ann     | 1970-01-01,Closing balance,Main,-50 |
           """)

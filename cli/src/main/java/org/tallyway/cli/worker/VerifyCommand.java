@@ -94,7 +94,7 @@ public final class VerifyCommand extends Subcommand {
               if (StatementFile.isStatement(item)) {
                 checkStatement(input.path(), line, genesis);
               } else {
-                describe(verifier.verify(item), line, genesis);
+                describe(verifier.verify(item), ItemVerifier.isPayout(item), line, genesis);
               }
             } catch (InvalidException wrong) {
               record(new Result(line, false, FAILED, wrong.getMessage()), null);
@@ -164,13 +164,13 @@ public final class VerifyCommand extends Subcommand {
     }
   }
 
-  private void describe(Verified item, long line, Genesis genesis) throws IOException {
+  private void describe(Verified item, boolean isPayout, long line, Genesis genesis) throws IOException {
     switch (item) {
       case Verified.SignedReceipt(var part, var decision) ->
           passed(
               line,
               Claim.SIGNED,
-              receipt(part, decision, genesis) + " (no proof that it is sealed)");
+              receipt(part, decision, genesis) + (isPayout ? " (no proof that it is sealed, nor of its outcome, status or reason)" : " (no proof that it is sealed)"));
       case Verified.SealedReceipt(var part, var decision, var window) ->
           passed(
               line,

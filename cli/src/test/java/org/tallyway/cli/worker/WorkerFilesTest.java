@@ -93,6 +93,23 @@ class WorkerFilesTest {
     assertThrows(InvalidException.class, () -> verify(line));
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "\"status\":\"executed\",\"outcome\":\"paid\"",
+        "\"status\":\"refused\",\"reason\":\"bank_rejected\",\"outcome\":\"rejected\""
+      })
+  void aPayoutsLineIsASignedReceipt(String fields) throws IOException {
+    String line = "{" + fields + ",\"slot\":5,\"receipt\":\"" + printer.print(DECISION, 5) + "\"}";
+
+    assertTrue(verify(line).getFirst() instanceof Verified.SignedReceipt);
+    for (String slot : List.of("\"slot\":6", "\"reference\":\"TW000000-0-6\"")) {
+      assertThrows(InvalidException.class, () -> verify(line.replace("\"slot\":5", slot)));
+    }
+    assertThrows(
+        InvalidException.class, () -> verify(line.replaceFirst("executed|refused", "proven")));
+  }
+
   @Test
   void aReceiptOfAnotherDeploymentFails() {
     assertThrows(InvalidException.class, () -> verify(new ReceiptPrinter(2).print(DECISION, 5)));

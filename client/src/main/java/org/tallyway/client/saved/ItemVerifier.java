@@ -3,7 +3,10 @@ package org.tallyway.client.saved;
 import static org.tallyway.protocol.wire.InvalidException.require;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.client.archive.ReceiptProof;
 import org.tallyway.client.board.Progress;
@@ -23,11 +26,15 @@ import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.merkle.Proven;
 import org.tallyway.protocol.receipt.PublicPart;
 import org.tallyway.protocol.receipt.Receipt;
+import org.tallyway.protocol.receipt.Reference;
 import org.tallyway.protocol.window.WindowRecord;
 import org.tallyway.protocol.wire.InvalidException;
 
 /** Checks saved receipts, proofs, demands and convictions with nothing but the trust file. */
 public final class ItemVerifier {
+  private static final Set<String> PAYOUT_STATUSES =
+      Set.of("executed", "pending", "returned", "refused");
+
   private final Genesis genesis;
   private final Charter charter;
   private final KeySchedule keys;
@@ -57,7 +64,20 @@ public final class ItemVerifier {
     if (item.has("progress")) {
       return demand(item);
     }
-    return item.has("proof") ? proof(item) : receipt(item);
+    return item.has("proof") ? proof(item) : receipt(isPayout(item) ? withoutOutcome(item) : item);
+  }
+
+  /** Whether it is a line of {@code payout}, whose outcome, status and reason nothing proves. */
+  public static boolean isPayout(JsonNode item) {
+    return item.has("outcome")
+        && (!item.has("status") || PAYOUT_STATUSES.contains(item.path("status").asText()));
+  }
+
+  private JsonNode withoutOutcome(JsonNode payout) {
+    PublicPart part = partOf(payout);
+    String reference = new Reference(part.lane(), part.slot()).format(genesis);
+    SavedJson.requireAgrees(payout, out -> out.writeStringField("reference", reference));
+    return ((ObjectNode) payout).deepCopy().remove(List.of("status", "reason"));
   }
 
   private Verified conviction(JsonNode item) {

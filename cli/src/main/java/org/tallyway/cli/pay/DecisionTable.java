@@ -73,11 +73,17 @@ final class DecisionTable implements Rows<Decision>, AutoCloseable {
 
   private static final Pattern TOO_LONG_FOR_NUMBER = Pattern.compile("[0-9]{15,}[1-9]0*");
 
+  /** After a space, quotation marks are read as text. */
+  private static final Pattern PADDED_QUOTES =
+      Pattern.compile("(?s)\\p{javaWhitespace}+\".*\"\\p{javaWhitespace}*");
+
   private final Amounts amounts;
   private final CsvTable table;
 
   /** Whether some account has digits that only a column of text keeps. */
   private boolean accountsAreText;
+
+  private boolean idsAreText;
 
   DecisionTable(Path file, Optional<DecimalMark> mark) throws IOException {
     try (CsvTable whole = CsvTable.open(file, COLUMNS)) {
@@ -88,6 +94,7 @@ final class DecisionTable implements Rows<Decision>, AutoCloseable {
         refuseOtherHeader(whole);
         amounts.observe(whole.cell(AMOUNT));
         accountsAreText |= TOO_LONG_FOR_NUMBER.matcher(whole.cell(ACCOUNT).strip()).matches();
+        idsAreText |= TOO_LONG_FOR_NUMBER.matcher(whole.cell("id").strip()).matches();
       }
     }
     table = CsvTable.open(file, COLUMNS);
@@ -117,6 +124,11 @@ final class DecisionTable implements Rows<Decision>, AutoCloseable {
   @Override
   public void close() throws IOException {
     table.close();
+  }
+
+  /** Whether an id of this table may be what a spreadsheet left of a longer number. */
+  boolean mayBeRounded(String id) {
+    return !idsAreText && MAYBE_ROUNDED.matcher(id).matches();
   }
 
   private static void checkHeader(CsvTable table) {
@@ -193,8 +205,8 @@ final class DecisionTable implements Rows<Decision>, AutoCloseable {
     }
     String currency = Cells.word(table.cell("currency")).toUpperCase(Locale.ROOT);
     return Decision.of(
-        Cells.name("id", table.cell("id")),
-        Cells.name("worker", table.cell("worker")),
+        name("id"),
+        name("worker"),
         Kind.of(Columns.key(table.cell("kind"))),
         amount(currency),
         currency,
@@ -202,7 +214,16 @@ final class DecisionTable implements Rows<Decision>, AutoCloseable {
         account(),
         unlessEmpty(table.cell("reason")),
         unlessEmpty(table.cell("payee_name")),
-        unlessEmpty(Cells.name("ref", table.cell("ref"))));
+        unlessEmpty(name("ref")));
+  }
+
+  private String name(String column) {
+    String cell = table.cell(column);
+    if (PADDED_QUOTES.matcher(cell).matches()) {
+      throw new InvalidException(
+          column + " has a space before its quotation marks, which makes them part of it; delete the space");
+    }
+    return Cells.name(column, cell);
   }
 
   private long amount(String currency) {

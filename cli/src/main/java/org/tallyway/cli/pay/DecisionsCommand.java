@@ -50,17 +50,17 @@ abstract class DecisionsCommand<R> extends StreamingCommand {
   final Exit sendFile() throws IOException, InterruptedException {
     if (!TABLE_NAME.matcher(file).matches()) {
       try (InputStream in = open()) {
-        return checkOrSend(in, DecisionLines::new, false);
+        return checkOrSend(in, DecisionLines::new, null);
       }
     }
     try (var input = new InputFile(file);
         var table = new DecisionTable(input.path(), decimalMark.given())) {
-      return checkOrSend(InputStream.nullInputStream(), _ -> table, true);
+      return checkOrSend(InputStream.nullInputStream(), _ -> table, table);
     }
   }
 
   private Exit checkOrSend(
-      InputStream in, Function<InputStream, Rows<Decision>> format, boolean isTable)
+      InputStream in, Function<InputStream, Rows<Decision>> format, @Nullable DecisionTable table)
       throws IOException, InterruptedException {
     if (check) {
       return new DryRun(target.trustIfKnown().map(Trust::bankNames), this::accountForm, json, out())
@@ -73,7 +73,7 @@ abstract class DecisionsCommand<R> extends StreamingCommand {
         var _ = job.connect(Duration.ZERO);
       }
       return new Pipeline<>(job, patience())
-          .run(in, isTable ? format.andThen(job::withoutResaved) : format, out(), err());
+          .run(in, table == null ? format : _ -> job.withoutResaved(table), out(), err());
     }
   }
 
@@ -157,7 +157,7 @@ abstract class DecisionsCommand<R> extends StreamingCommand {
       return conflicts.explain(line);
     }
 
-    Rows<Decision> withoutResaved(Rows<Decision> table) {
+    Rows<Decision> withoutResaved(DecisionTable table) {
       return new ResavedRows(table, ids -> queries().loggedAmong(ids), conflicts, patience());
     }
 

@@ -10,20 +10,21 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.tallyway.client.log.DecisionResult;
 import org.tallyway.protocol.decision.Decision;
+import org.tallyway.runtime.http.ListRequest;
 import org.tallyway.runtime.http.Problem;
 
-/**
- * A table's rows, less those that the log has under an id like {@code ="007"}. Releases up to 0.2.0
- * logged such ids as they stood, and a spreadsheet saves them as {@code 007}, which is a new id.
- */
+/** A table's rows, less those that may be in the log under one of their {@link IdTwins}. */
 final class ResavedRows implements Rows<Decision> {
   private static final int ROWS_AT_ONCE = 2000;
   private static final Duration PAUSE = Duration.ofMillis(200);
 
-  private final Rows<Decision> table;
+  private final DecisionTable table;
   private final Function<List<String>, Set<String>> loggedAmong;
   private final Conflicts conflicts;
   private final Duration patience;
@@ -34,7 +35,7 @@ final class ResavedRows implements Rows<Decision> {
 
   /** {@code loggedAmong} blocks, and throws a {@link Problem} if it gets no answer. */
   ResavedRows(
-      Rows<Decision> table,
+      DecisionTable table,
       Function<List<String>, Set<String>> loggedAmong,
       Conflicts conflicts,
       Duration patience) {
@@ -69,10 +70,10 @@ final class ResavedRows implements Rows<Decision> {
                         ? Stream.of(send.item().id())
                         : Stream.empty())
             .toList();
-    Set<String> twins = ask(ids.stream().flatMap(ResavedRows::wrapped).toList());
+    Set<String> twins = ask(ids.stream().flatMap(IdTwins::all));
     // An id that has a receipt of its own keeps it.
     Set<String> own =
-        ask(ids.stream().filter(id -> wrapped(id).anyMatch(twins::contains)).toList());
+        ask(ids.stream().filter(id -> table.mayBeRounded(id) || IdTwins.all(id).anyMatch(twins::contains)));
     for (Row<Decision> row : rows) {
       ready.add(row instanceof Row.Send<Decision> send ? sifted(send, twins, own) : row);
     }
@@ -83,8 +84,20 @@ final class ResavedRows implements Rows<Decision> {
       return new Row.Settled<>(ResultLine.notSent(row, silence.detail()));
     }
     String id = row.item().id();
-    return wrapped(id)
-        .filter(twin -> twins.contains(twin) && !own.contains(id))
+    if (own.contains(id)) {
+      return row;
+    }
+    if (table.mayBeRounded(id)) {
+      String detail =
+          "id %s looks like a number that a spreadsheet has rounded, so the row may be paid already; run the original file, or send the row as a JSON line if the id is right"
+              .formatted(id);
+      return new Row.Settled<>(
+          ResultLine.of(
+              row.line(), new DecisionResult.Refused(id, DecisionResult.Refusal.INVALID, detail)));
+    }
+    return Stream.concat(
+            IdTwins.wrapped(id).filter(twins::contains),
+            IdTwins.similar(id).filter(twin -> twins.contains(twin) && conflicts.mayBe(row.item(), twin)))
         .findFirst()
         .<Row<Decision>>map(
             twin ->
@@ -93,18 +106,20 @@ final class ResavedRows implements Rows<Decision> {
                         row.line(),
                         id,
                         twin,
-                        "An earlier decision has the id %s, which a spreadsheet saves as this one. The outcome is that decision's. Give that id to `tallyway payout --id` before you pay under a new one."
+                        "An earlier decision has the id %s, which may be this one before the file was saved or edited. The outcome is that decision's. Give that id to `tallyway payout --id` before you pay under a new one."
                             .formatted(twin))))
         .orElse(row);
   }
 
-  private static Stream<String> wrapped(String id) {
-    return Stream.of("=\"" + id.replace("\"", "\"\"") + "\"", "'" + id);
+  private Set<String> ask(Stream<String> ids) {
+    return ids.gather(Gatherers.windowFixed(ListRequest.MAX_ITEMS))
+        .flatMap(some -> askOnce(some).stream())
+        .collect(Collectors.toSet());
   }
 
-  private Set<String> ask(List<String> ids) {
+  private Set<String> askOnce(List<String> ids) {
     long deadline = System.nanoTime() + patience.toNanos();
-    while (silence == null && !ids.isEmpty()) {
+    while (silence == null) {
       try {
         return loggedAmong.apply(ids);
       } catch (Problem problem) {

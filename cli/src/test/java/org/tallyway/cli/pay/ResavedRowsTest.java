@@ -8,7 +8,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -17,13 +19,19 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.tallyway.client.payout.Payout;
+import org.tallyway.client.payout.Remarks;
 import org.tallyway.protocol.decision.Decision;
+import org.tallyway.protocol.decision.Kind;
+import org.tallyway.protocol.decision.PaymentOutcome;
 import org.tallyway.runtime.http.Problem;
+import org.tallyway.testkit.ReceiptPrinter;
 
 @SuppressWarnings("NullAway.Init")
 class ResavedRowsTest {
   @TempDir Path directory;
   private final List<String> lookedUp = new ArrayList<>();
+  private final Map<String, Payout> payouts = new HashMap<>();
 
   @Test
   void aRowThatWasLoggedWithItsWrapperIsNotSentWithoutIt() throws IOException {
@@ -37,6 +45,63 @@ class ResavedRowsTest {
     assertThat(rows.get(1)).contains("\"line\":3", "id_conflict", "'008");
     assertThat(rows.subList(2, 5)).containsExactly("sent 009", "sent 010", "sent '011");
     assertThat(lookedUp).containsExactly("=\"007\"", "'008");
+  }
+
+  @Test
+  void aSpaceBeforeAQuotedIdMakesNoNewId() throws IOException {
+    List<String> rows =
+        read(List.of("  \"a\"", "b", "\"c\"", " d"), logOf("\"b\""), Duration.ZERO);
+
+    assertThat(rows.get(0)).contains("invalid", "space before");
+    assertThat(rows.get(1)).contains("id_conflict");
+    assertThat(rows.subList(2, 4)).containsExactly("sent c", "sent d");
+  }
+
+  @Test
+  void anIdThatMayBeRoundedIsSentOnlyIfItIsLoggedOrItsColumnIsText() throws IOException {
+    String round = "731504982211457000";
+
+    assertThat(read(List.of(round), logOf(), Duration.ZERO).getFirst()).contains("rounded");
+    assertThat(read(List.of(round), logOf(round), Duration.ZERO)).containsExactly("sent " + round);
+    assertThat(read(List.of(round, "731504982211457001"), logOf(), Duration.ZERO))
+        .allMatch(row -> row.startsWith("sent"));
+  }
+
+  @Test
+  void aPaidRowIsNotSentWithOtherZerosOrMarksBeforeItsId() throws IOException {
+    logged("000101", "w1", "NL91ABNA0417164300", 1000);
+    logged("pay1", "w1", "NL91ABNA0417164300", 1000);
+    logged("0201", "w2", "A2", 1000);
+    logged("0202", "w1", "NL91ABNA0417164300", 999);
+    List<String> rows =
+        read(
+            List.of("101", "#pay1", "> pay1", "0102", "pay2", "201", "202", "#pay3"),
+            logOf("000101", "pay1", "102", "#pay2", "0201", "0202"),
+            Duration.ZERO);
+
+    assertThat(rows.subList(0, 5)).allMatch(row -> row.contains("id_conflict"));
+    assertThat(rows.subList(5, 8)).containsExactly("sent 201", "sent 202", "sent #pay3");
+  }
+
+  @Test
+  void noLookUpHasMoreIdsThanTheLogTakes() throws IOException {
+    List<String> rows =
+        read(
+            IntStream.range(0, 2000).mapToObj(String::valueOf).toList(),
+            ids -> {
+              assertThat(ids.size()).isLessThanOrEqualTo(10_000);
+              return logOf("001999").apply(ids);
+            },
+            Duration.ZERO);
+
+    assertThat(rows.getLast()).contains("id_conflict");
+  }
+
+  private void logged(String id, String worker, String account, long amount) {
+    var decision =
+        Decision.of(id, worker, Kind.PAY, amount, "EUR", "bank-0", account, null, null, null);
+    String receipt = new ReceiptPrinter(1).print(decision, 5);
+    payouts.put(id, new Payout(id, 0, 5, "R", receipt, PaymentOutcome.PAID, true, Remarks.NONE));
   }
 
   @Test
@@ -102,7 +167,7 @@ class ResavedRowsTest {
         new Conflicts(
             id -> {
               lookedUp.add(id);
-              return Optional.empty();
+              return Optional.ofNullable(payouts.get(id));
             });
     List<String> seen = new ArrayList<>();
     try (var table = new DecisionTable(file, Optional.empty())) {

@@ -58,7 +58,9 @@ final class AccountColumn {
     candidates =
         Stream.concat(
                 Stream.of(COUNTERPARTY, PARTY, ACCOUNT)
-                    .flatMap(column -> table.placesOf(column).stream().map(at -> new Candidate(column, at))),
+                    .flatMap(
+                        column ->
+                            table.placesOf(column).stream().map(at -> new Candidate(column, at))),
                 IntStream.range(0, table.width())
                     .filter(at -> columns.named(table.headingAt(at)).isEmpty())
                     .mapToObj(at -> new Candidate(UNKNOWN, at)))
@@ -75,7 +77,9 @@ final class AccountColumn {
         candidate.first = candidate.first.isEmpty() ? cell : candidate.first;
         candidate.varies |= !cell.equals(candidate.first);
         Pattern form =
-            known || Columns.key(row.headingAt(candidate.place)).contains("iban") ? LIKE_ACCOUNT : LIKE_IBAN;
+            known || Columns.key(row.headingAt(candidate.place)).contains("iban")
+                ? LIKE_ACCOUNT
+                : LIKE_IBAN;
         candidate.accounts += cell.length() < 64 && form.matcher(cell).matches() ? 1 : -1;
       }
     }
@@ -87,10 +91,14 @@ final class AccountColumn {
     return possible.stream()
         .max(
             Comparator.comparingInt(Candidate::merit)
-                .thenComparing(each -> each.column.equals(COUNTERPARTY) && !row.cellAt(each.place).isBlank())
+                .thenComparing(
+                    each -> each.column.equals(COUNTERPARTY) && !row.cellAt(each.place).isBlank())
                 .thenComparingInt(each -> each.place))
         // One unchanging IBAN, and no other, is likely the statement's own.
-        .filter(best -> best.merit() > 1 || possible.stream().anyMatch(other -> !other.first.equals(best.first)))
+        .filter(
+            best ->
+                best.merit() > 1
+                    || possible.stream().anyMatch(other -> !other.first.equals(best.first)))
         .map(candidate -> row.cellAt(candidate.place))
         .orElse("");
   }

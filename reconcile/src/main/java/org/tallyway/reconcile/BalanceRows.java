@@ -70,7 +70,8 @@ final class BalanceRows {
               all = all.plus(amount, cameIn);
               sinceTotal = sinceTotal.plus(amount, cameIn);
               String currency = row.cell(StatementColumns.CURRENCY);
-              byCurrency.put(currency, byCurrency.getOrDefault(currency, Sum.NONE).plus(amount, cameIn));
+              byCurrency.put(
+                  currency, byCurrency.getOrDefault(currency, Sum.NONE).plus(amount, cameIn));
               sumsAreUnsure |= amount.signum() < 0;
             });
   }
@@ -93,7 +94,8 @@ final class BalanceRows {
     }
     if (words.isEmpty()) {
       // In whatever words: only a total lacks the date that every transfer has, and is their sum.
-      return !byCurrency.isEmpty() && !someTransferIsUndated
+      return !byCurrency.isEmpty()
+          && !someTransferIsUndated
           && !isDated(row)
           && row.cells().stream().filter(BalanceRows::mayDescribeTransfer).count() == 1
           && amounts(row).findAny().isPresent()
@@ -122,7 +124,10 @@ final class BalanceRows {
     return amounts(row).allMatch(amount -> sums.stream().anyMatch(sum -> sum.is(amount)));
   }
 
-  /** Whether a row that calls itself a balance has another balance beside it, or is a debit to someone. */
+  /**
+   * Whether a row that calls itself a balance has another balance beside it, or is a debit to
+   * someone.
+   */
   private boolean movesMoney(CsvTable row) {
     if (amounts(row).noneMatch(amount -> amount.signum() > 0)) {
       return false;
@@ -138,7 +143,8 @@ final class BalanceRows {
     if (!balances.isEmpty()) {
       return balances.stream()
           .filter(balance -> !minus || balance.signum() < 0)
-          .noneMatch(balance -> amounts(row).anyMatch(amount -> amount.compareTo(balance.abs()) == 0));
+          .noneMatch(
+              balance -> amounts(row).anyMatch(amount -> amount.compareTo(balance.abs()) == 0));
     }
     return minus
         && row.placesOf(StatementColumns.NAME).stream()

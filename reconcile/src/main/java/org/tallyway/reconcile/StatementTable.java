@@ -478,7 +478,9 @@ public final class StatementTable {
     if (flow == Booking.Movement.UNSTATED && (signed || isTwoSided() || hintsAtCredit(row))) {
       flow = amount < 0 ? Booking.Movement.PAY : Booking.Movement.CREDIT;
     }
-    if (flow == Booking.Movement.UNSTATED && saysDebit(row) && flow(row, amount) == Booking.Flow.OUT) {
+    if (flow == Booking.Movement.UNSTATED
+        && saysDebit(row)
+        && flow(row, amount) == Booking.Flow.OUT) {
       flow = Booking.Movement.PAY;
     }
     if (row.cell(KIND).isBlank()) {

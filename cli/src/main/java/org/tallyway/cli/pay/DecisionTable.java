@@ -221,7 +221,8 @@ final class DecisionTable implements Rows<Decision>, AutoCloseable {
     String cell = table.cell(column);
     if (PADDED_QUOTES.matcher(cell).matches()) {
       throw new InvalidException(
-          column + " has a space before its quotation marks, which makes them part of it; delete the space");
+          column
+              + " has a space before its quotation marks, which makes them part of it; delete the space");
     }
     return Cells.name(column, cell);
   }

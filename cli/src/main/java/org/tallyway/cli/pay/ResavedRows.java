@@ -73,7 +73,9 @@ final class ResavedRows implements Rows<Decision> {
     Set<String> twins = ask(ids.stream().flatMap(IdTwins::all));
     // An id that has a receipt of its own keeps it.
     Set<String> own =
-        ask(ids.stream().filter(id -> table.mayBeRounded(id) || IdTwins.all(id).anyMatch(twins::contains)));
+        ask(
+            ids.stream()
+                .filter(id -> table.mayBeRounded(id) || IdTwins.all(id).anyMatch(twins::contains)));
     for (Row<Decision> row : rows) {
       ready.add(row instanceof Row.Send<Decision> send ? sifted(send, twins, own) : row);
     }
@@ -97,7 +99,8 @@ final class ResavedRows implements Rows<Decision> {
     }
     return Stream.concat(
             IdTwins.wrapped(id).filter(twins::contains),
-            IdTwins.similar(id).filter(twin -> twins.contains(twin) && conflicts.mayBe(row.item(), twin)))
+            IdTwins.similar(id)
+                .filter(twin -> twins.contains(twin) && conflicts.mayBe(row.item(), twin)))
         .findFirst()
         .<Row<Decision>>map(
             twin ->

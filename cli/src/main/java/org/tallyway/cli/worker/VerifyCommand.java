@@ -164,13 +164,17 @@ public final class VerifyCommand extends Subcommand {
     }
   }
 
-  private void describe(Verified item, boolean isPayout, long line, Genesis genesis) throws IOException {
+  private void describe(Verified item, boolean isPayout, long line, Genesis genesis)
+      throws IOException {
     switch (item) {
       case Verified.SignedReceipt(var part, var decision) ->
           passed(
               line,
               Claim.SIGNED,
-              receipt(part, decision, genesis) + (isPayout ? " (no proof that it is sealed, nor of its outcome, status or reason)" : " (no proof that it is sealed)"));
+              receipt(part, decision, genesis)
+                  + (isPayout
+                      ? " (no proof that it is sealed, nor of its outcome, status or reason)"
+                      : " (no proof that it is sealed)"));
       case Verified.SealedReceipt(var part, var decision, var window) ->
           passed(
               line,

@@ -49,8 +49,7 @@ class ResavedRowsTest {
 
   @Test
   void aSpaceBeforeAQuotedIdMakesNoNewId() throws IOException {
-    List<String> rows =
-        read(List.of("  \"a\"", "b", "\"c\"", " d"), logOf("\"b\""), Duration.ZERO);
+    List<String> rows = read(List.of("  \"a\"", "b", "\"c\"", " d"), logOf("\"b\""), Duration.ZERO);
 
     assertThat(rows.get(0)).contains("invalid", "space before");
     assertThat(rows.get(1)).contains("id_conflict");

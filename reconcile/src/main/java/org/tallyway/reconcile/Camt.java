@@ -40,6 +40,7 @@ final class Camt {
 
   private final Consumer<Booking> bookings;
   private final CamtDates dates = new CamtDates();
+  private CamtBalances balances = new CamtBalances();
   private boolean hasStatement;
   private CamtListing.Document document = CamtListing.Document.STATEMENT;
   private String ownAccount = "";
@@ -104,7 +105,9 @@ final class Camt {
     if (!NOT_BOOKED.contains(status)) {
       dates.take(path, element.text());
     }
+    balances.take(path, element);
     switch (path) {
+      case "" -> endStatement(element.line());
       case "/Acct/Id/IBAN", "/Acct/Id/Othr/Id" -> ownAccount = element.text();
       case ENTRY + "/Sts", ENTRY + "/Sts/Cd", ENTRY + "/Sts/Prtry" ->
           status = element.text().isEmpty() ? status : element.text();
@@ -116,6 +119,18 @@ final class Camt {
           entry.take(path.substring(ENTRY.length() + 1), element);
       default -> {}
     }
+  }
+
+  private void endStatement(long line) {
+    if (document == CamtListing.Document.STATEMENT
+        && !dates.isOnePageOfSeveral()
+        && balances.contradictEntries()) {
+      var fault =
+          new InvalidException(
+              "the booked entries do not lead from the opening balance to the closing one, so some may be missing; give the statement as the bank sent it");
+      accept(Booking.unreadable(line, "", fault));
+    }
+    balances = new CamtBalances();
   }
 
   private void endDetail(long line) {
@@ -134,6 +149,9 @@ final class Camt {
 
   private void endEntry(long line) {
     entry.line = line;
+    if (!NOT_BOOKED.contains(status)) {
+      balances.add(entry);
+    }
     if (details == 0) {
       book(entry);
     } else if (first != null) {

@@ -53,6 +53,10 @@ final class CamtDates {
     }
   }
 
+  boolean isOnePageOfSeveral() {
+    return listing.isOnePageOfSeveral();
+  }
+
   Coverage coverage(CamtListing.Document document) {
     return new Coverage(stated, dated, listing.listed(document, made), made, Optional.empty());
   }

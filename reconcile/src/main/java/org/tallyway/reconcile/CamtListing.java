@@ -42,6 +42,10 @@ final class CamtListing {
     }
   }
 
+  boolean isOnePageOfSeveral() {
+    return onePageOfSeveral;
+  }
+
   void endStatement(Optional<Period> itsPeriod, Optional<Period> itsDays) {
     named = unbroken(named, itsPeriod);
     days = unbroken(days, itsDays);

@@ -399,6 +399,32 @@ class ReconciliationTest {
     assertThat(bookings.getLast().fault()).contains("second header");
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "10, 9, CRDT, true, true",
+    "0.50, 0.50, DBIT, true, true",
+    "0, 0, CRDT, true, true",
+    "10, 2, CRDT, false, true",
+    "10, 2, CRDT, true, false",
+    "10, 9, DBIT, true, false"
+  })
+  void aCamtsEntriesMustLeadToItsClosingBalance(
+      String opening, String closing, String side, boolean whole, boolean clean)
+      throws IOException {
+    execute(1);
+    String balance =
+        "<Bal><Tp><CdOrPrtry><Cd>%s</Cd></CdOrPrtry></Tp><Amt Ccy='EUR'>%s</Amt><CdtDbtInd>%s</CdtDbtInd></Bal>";
+    assertThat(
+            camt(
+                "<StmtPgntn><PgNb>1</PgNb><LastPgInd>%s</LastPgInd></StmtPgntn>".formatted(whole)
+                    + balance.formatted("OPBD", opening, "CRDT")
+                    + balance.formatted("CLBD", closing, side)
+                    + entry("1", "BOOK", detail(1, ""))
+                    + entry("5", "PDNG", "")))
+        .hasSize(clean ? 0 : 1)
+        .allMatch(finding -> finding.startsWith("unreadable"));
+  }
+
   @Test
   void aRowThatSaysDebitIsNoHold() throws IOException {
     execute(1, 2);

@@ -1,0 +1,25 @@
+# `reconcile` passed a camt whose balances showed that a debit was left out
+
+## Found by
+
+Independent testing of the clients and the bank connectors.
+
+## How it showed
+
+A statement's closing balance was 700.00 below what its entries gave, and `reconcile` exited 0.
+
+## Cause
+
+Only the balances' dates were read.
+
+## Fix
+
+`CamtBalances` adds up each statement's booked entries, and a difference is `unreadable`. It says nothing of one page of several, of a report, or of a statement whose balances are both zero or are not one opening and one closing.
+
+## Cost
+
+A statement from which entries were removed no longer passes.
+
+## Test
+
+`ReconciliationTest.aCamtsEntriesMustLeadToItsClosingBalance`

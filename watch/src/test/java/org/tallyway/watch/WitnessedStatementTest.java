@@ -304,10 +304,11 @@ class WitnessedStatementTest {
       var _ = rig.watch.clear();
     }
     rig.crashWatch();
-    rig.run(2);
+    seal(0);
 
     assertTrue(rig.vouchesFor(rig.board.sealedWindows(0) - 1));
     assertEquals(List.of(0), fetch(new Honest(KEY)).watched().unconfirmedLanes());
+    assertEquals(PaymentOutcome.NOT_SENT, listed.getLast().outcome(), "an entry after the loss");
   }
 
   /** Seals a leaf of the worker's that is malformed in each way, with a sound one after each. */

@@ -170,6 +170,17 @@ class OneBondTest {
     assertThat(bondsLost()).isEqualTo(level == Level.SECOND ? 3 : 1);
   }
 
+  /** Expected to fail: nothing shows the board that the entry stood in the range. */
+  @Test
+  void aLostEntryCostsOneBondThoughItIsAskedForByItsSlotAndItsOrdinal() {
+    Hash tag = chain.at(Level.THIRD).sealedWindow(1).receipt(0).leaf().tag();
+    miss(cast.byUnion(new Demand.Range(0, 0, 1)));
+    postBond();
+    miss(tag, 1);
+
+    assertThat(bondsLost()).as("a known issue; once it is fixed, expect 1").isEqualTo(2);
+  }
+
   @Test
   void aMissedRangeFreesNoOtherWindowAndAMissedReceiptFreesNoOtherSlot() {
     chain.at(Level.THIRD).sealedWindow(1);

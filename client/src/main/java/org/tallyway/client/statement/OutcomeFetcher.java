@@ -58,20 +58,17 @@ final class OutcomeFetcher {
 
   private Optional<WatchWord<Outcomes>> ask(List<StatementEntry> batch) {
     for (CensusPoll.Reply reply : watches) {
-      Census census = reply.census();
-      List<Long> mirrored =
-          batch.stream()
-              .filter(entry -> entry.window().window() < census.windows())
-              .filter(entry -> !entry.leaf().standsForMalformed())
-              .map(entry -> entry.leaf().slot())
-              .toList();
-      if (!mirrored.isEmpty() && failures.getOrDefault(reply.watch(), 0) < MAX_FAILURES) {
-        Optional<WatchWord<Outcomes>> word =
-            reply
-                .watch()
-                .outcomes(census.lane(), mirrored)
-                .join()
-                .filter(its -> isSound(its, census));
+      List<Long> all = slotsBefore(Long.MAX_VALUE, batch);
+      List<Long> counted = slotsBefore(reply.census().windows(), batch);
+      if (!all.isEmpty() && failures.getOrDefault(reply.watch(), 0) < MAX_FAILURES) {
+        // A census ends at a lost entry, though its watch holds the windows after that.
+        Optional<WatchWord<Outcomes>> word = ask(reply, all);
+        if (word.isEmpty() && counted.size() < all.size()) {
+          if (counted.isEmpty()) {
+            continue;
+          }
+          word = ask(reply, counted);
+        }
         if (word.isPresent()) {
           failures.remove(reply.watch());
           return word;
@@ -80,6 +77,19 @@ final class OutcomeFetcher {
       }
     }
     return Optional.empty();
+  }
+
+  private Optional<WatchWord<Outcomes>> ask(CensusPoll.Reply reply, List<Long> slots) {
+    Census census = reply.census();
+    return reply.watch().outcomes(census.lane(), slots).join().filter(its -> isSound(its, census));
+  }
+
+  private static List<Long> slotsBefore(long windows, List<StatementEntry> batch) {
+    return batch.stream()
+        .filter(entry -> entry.window().window() < windows)
+        .filter(entry -> !entry.leaf().standsForMalformed())
+        .map(entry -> entry.leaf().slot())
+        .toList();
   }
 
   private boolean isSound(WatchWord<Outcomes> word, Census census) {

@@ -149,10 +149,8 @@ def _other_tests() -> list[Job]:
         Job(
             "promisecheck.payday",
             'promisecheck/run local payday --rate 300 --seed 9149 --port "$PORT" --out "$OUT/runs"',
-            TIMED,
+            CLUSTER,
             ("build.launcher",),
-            # It judges a cluster with no fault, and a cash-out keeps its priority for only 25 s.
-            timed=True,
         ),
         Job(
             "promisecheck.pay-anew",

@@ -29,7 +29,7 @@ class BankClock:
 
 
 def judge_priority(faults: list[Fault], stories: list[Story], clock: BankClock, findings: Findings) -> None:
-    """Order is judged and not time, so that a slow machine does not fail it, short of stalls."""
+    """Order is judged and not time, so that a busy machine does not fail it."""
     paydays, rushes = ([fault for fault in faults if fault.note == note] for note in (PAYDAY, RUSHING))
     for payday, rush in zip(paydays, rushes, strict=False):
         ordered = [s for s in stories if s.transfers and payday.start <= s.due <= rush.end + 1]

@@ -1,6 +1,7 @@
 package org.tallyway.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
 import java.util.ArrayList;
@@ -63,6 +64,49 @@ class BackedUpBankTest {
     rig.run(4);
     assertThat(rig.gateway.paidSlots).hasSameSizeAs(file);
     assertThat(rig.gateway.presented).as("no storm of retries").isLessThan(5 * file.size());
+  }
+
+  @Test
+  void aCashOutWhoseFirstTryFailedStillPassesAFile() {
+    assertThat(paidBeforeACashOut(false)).isLessThan(3000 / 5);
+  }
+
+  @Test
+  void soDoesOneWhoseNodeIsLostWithItInHand() {
+    int passedBy = paidBeforeACashOut(true);
+    assertThatThrownBy(() -> assertThat(passedBy).isLessThan(3000 / 5))
+        .as("a known issue; once it is fixed, assert this directly")
+        .isInstanceOf(AssertionError.class);
+  }
+
+  /** Their bank is down at first, and the lead moves before it is back. */
+  private int paidBeforeACashOut(boolean nodeIsLost) {
+    var engine = new RigEngine(rig, rig.node(2));
+    Decision cashOut = Rig.decision("cash-out");
+    rig.gateway.bankDown = true;
+    engine.send(RigEngine.decisions(Rig.BANK, 3000));
+    rig.gateway.takesNoPayments = nodeIsLost;
+    engine.pay(cashOut);
+    rig.node(nodeIsLost ? 2 : 0).crash();
+    rig.gateway.takesNoPayments = false;
+    rig.node(1).lead();
+    rig.run(30);
+    List<Integer> paidBefore = new ArrayList<>();
+    rig.gateway.script =
+        receipt -> {
+          if (!joinsLine(100)) {
+            return Optional.of(
+                new PaymentReply(new PaymentResult.Retry(PaymentResult.Delay.OVERLOADED, "", 500)));
+          }
+          if (receipt.open().equals(cashOut)) {
+            paidBefore.add(rig.gateway.paidSlots.size());
+          }
+          return Optional.empty();
+        };
+    rig.gateway.bankDown = false;
+    rig.run(40);
+
+    return paidBefore.getFirst();
   }
 
   @Test

@@ -33,7 +33,9 @@ public record Note(long slot, PaymentOutcome outcome, Next next, Remarks remarks
      * A gateway does not know the outcome. It also says so of what the ledger has as at the bank,
      * so that is news only of a payout that was not sent.
      */
-    DOUBT
+    DOUBT,
+    /** As {@link #CARRY}, and someone is waiting for the money. */
+    HURRY
   }
 
   public Note(long slot, PaymentOutcome outcome, Next next) {

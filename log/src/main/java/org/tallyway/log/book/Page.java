@@ -31,8 +31,9 @@ final class Page implements Wire {
   private static final long SHARED_TIME_MS = 1000;
 
   /** Zero, which is {@code UNKNOWN}, marks a slot that the book does not have. */
-  private static final int OUTCOME = 0x0f;
+  private static final int OUTCOME = 0x07;
 
+  private static final int URGENT = 0x08;
   private static final int ASKED = 0x10;
   private static final int HANDED_BACK = 0x20;
   private static final int STOPPED = 0x40;
@@ -178,6 +179,7 @@ final class Page implements Wire {
     switch (next) {
       case NO_CHANGE, DOUBT -> {}
       case CARRY -> flag(at, HANDED_BACK, AWAITS_REF);
+      case HURRY -> flag(at, HANDED_BACK | URGENT, AWAITS_REF);
       case STOP -> flag(at, STOPPED, 0);
       case AWAIT_REF -> flag(at, HANDED_BACK | AWAITS_REF, 0);
       case RESUME -> {
@@ -295,8 +297,10 @@ final class Page implements Wire {
       return Stage.STOPPED;
     } else if (has(at, AWAITS_REF)) {
       return Stage.AWAITING_REF;
+    } else if (!has(at, HANDED_BACK)) {
+      return Stage.IN_HAND;
     }
-    return has(at, HANDED_BACK) ? Stage.TO_CARRY : Stage.IN_HAND;
+    return has(at, URGENT) ? Stage.TO_HURRY : Stage.TO_CARRY;
   }
 
   private boolean begin(int at, Handling handling) {

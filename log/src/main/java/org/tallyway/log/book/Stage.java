@@ -15,13 +15,15 @@ public enum Stage {
   /** The log sends it no more, unless a person resumes it. */
   STOPPED,
   AT_BANK,
-  IN_DOUBT;
+  IN_DOUBT,
+  /** As {@link #TO_CARRY}, for an instant payout. It has a round of its own, beside any file's. */
+  TO_HURRY;
 
   /**
    * Whether the leader presents its payouts to a gateway. A gateway keeps no receipt, so where a
    * bank has keys, only that can finish a doubt that never reached the bank.
    */
   public boolean isCarried() {
-    return this == TO_CARRY || this == AWAITING_REF || this == IN_DOUBT;
+    return this == TO_CARRY || this == TO_HURRY || this == AWAITING_REF || this == IN_DOUBT;
   }
 }

@@ -186,7 +186,9 @@ final class Courier {
         delivered = Delivered.of(doubts.get(index));
       }
       SlotId slot = slots.get(index);
-      unsent.computeIfAbsent(slot.lane(), _ -> new ArrayList<>()).add(delivered.note(slot.slot()));
+      unsent
+          .computeIfAbsent(slot.lane(), _ -> new ArrayList<>())
+          .add(delivered.note(slot.slot(), urgency == Urgency.INSTANT));
       listener.ended(index, delivered);
     }
 

@@ -59,16 +59,14 @@ record Delivered(
   }
 
   /** "Not sent" speaks for one try, so it is no news of the payment. */
-  Note note(long slot) {
+  Note note(long slot, boolean instant) {
     if (outcome != PaymentOutcome.NOT_SENT && outcome != PaymentOutcome.UNKNOWN) {
       Note.Next next = outcome == PaymentOutcome.IN_DOUBT ? Note.Next.DOUBT : Note.Next.NO_CHANGE;
       return new Note(slot, outcome, next, remarks);
     }
+    Note.Next again = instant ? Note.Next.HURRY : Note.Next.CARRY;
     return new Note(
-        slot,
-        PaymentOutcome.UNKNOWN,
-        refusal.isPresent() ? Note.Next.STOP : Note.Next.CARRY,
-        remarks);
+        slot, PaymentOutcome.UNKNOWN, refusal.isPresent() ? Note.Next.STOP : again, remarks);
   }
 
   private static PaymentOutcome outcomeOf(PaymentResult.Refused refused) {

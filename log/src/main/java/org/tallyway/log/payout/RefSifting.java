@@ -29,7 +29,7 @@ record RefSifting(PayoutWorld world, Lane lane, RefLookUp refs, Courier courier,
       return CompletableFuture.completedFuture(due);
     }
     // What is in doubt is judged too, since presenting it again may send it again.
-    if (stage == Stage.TO_CARRY) {
+    if (stage == Stage.TO_CARRY || stage == Stage.TO_HURRY) {
       // In a group of their own, their look-ups hold up no other payout.
       return notes
           .enter(

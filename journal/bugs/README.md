@@ -18,12 +18,13 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [board-health-under-slow-callers](board-health-under-slow-callers.md) | A board node once answered `/health` with 503 under a crowd |
 | [board-party-exhausts-watch-heap](board-party-exhausts-watch-heap.md) | One board party's endless answers halted every watch |
 | [booked-rows-are-passed-over](booked-rows-are-passed-over.md) | `reconcile` passed over rows that had moved money |
+| [camt-balances-unchecked](camt-balances-unchecked.md) | `reconcile` passed a camt whose balances showed that a debit was left out |
 | [camt-parser-exception](camt-parser-exception.md) | A DOCTYPE with a rare character crashed `reconcile` |
 | [camt-without-the-first-debit-records-return](camt-without-the-first-debit-records-return.md) | A payment was recorded as returned from a camt that need not hold its first debit |
 | [cancel-collapse](cancel-collapse.md) | A crowd of long cancellations stopped all other work |
 | [cancelled-reads-in-doubt](cancelled-reads-in-doubt.md) | A repeat of a cancelled payout read `in_doubt` |
 | [cancelled-slot-leaves-its-twin-in-doubt](cancelled-slot-leaves-its-twin-in-doubt.md) | After a rollback, the second receipt for a cancelled slot stayed in doubt for ever |
-| [cash-out-loses-its-priority](cash-out-loses-its-priority.md) | A cash-out whose first try fails waits behind the file (open) |
+| [cash-out-loses-its-priority](cash-out-loses-its-priority.md) | A cash-out whose first try failed waited behind the file |
 | [cheats-skip-payouts](cheats-skip-payouts.md) | An armed cheat never fired on `/v1/payouts` |
 | [check-empty-file](check-empty-file.md) | A file with no rows passed `--check` |
 | [check-execution-date](check-execution-date.md) | A pain.001 asked for a day that was over at its bank |
@@ -44,6 +45,8 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [clock-step-strands-payouts](clock-step-strands-payouts.md) | After a forward step of the leader's clock, a payout was neither paid nor listed |
 | [cold-cluster-on-starved-cores](cold-cluster-on-starved-cores.md) | A cold cluster on starved cores pays little while it is flooded |
 | [cold-shard-skips-unlisted-pinned-watch](cold-shard-skips-unlisted-pinned-watch.md) | A cold shard opened without a witness that its trust file lacked |
+| [commented-row-paid-twice](commented-row-paid-twice.md) | A paid row that was commented out was paid again |
+| [common-exports-not-reconciled](common-exports-not-reconciled.md) | Clean statements with three banks' headings did not reconcile |
 | [counts-root-wrong-for-one-seal](counts-root-wrong-for-one-seal.md) | A counts root that is wrong for only one seal convicts nobody |
 | [crash-forgets-unknown-history](crash-forgets-unknown-history.md) | A crash made a replica forget that its state was of an unknown history |
 | [crowd-shuts-watch-desk](crowd-shuts-watch-desk.md) | One burst from a crowd shut every worker out of a watch's demand desk |
@@ -54,9 +57,11 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [damaged-index-stops-the-lane](damaged-index-stops-the-lane.md) | A lane whose index was damaged on every replica stayed stopped |
 | [damaged-key-check-drops-bank](damaged-key-check-drops-bank.md) | A damaged key check in a trust file made the log drop a bank's key |
 | [damaged-newest-window-stops-seals](damaged-newest-window-stops-seals.md) | A flipped bit in the newest window's records took a replica out at its next seal |
+| [damaged-raft-log-on-every-replica](damaged-raft-log-on-every-replica.md) | A bad frame in the Raft log of every replica stops the group, and costs the bond (open) |
 | [damaged-report-blocks-inbox](damaged-report-blocks-inbox.md) | One damaged report blocked the whole inbox |
 | [damaged-trust-file-halts-nodes](damaged-trust-file-halts-nodes.md) | A damaged trust file halted the running nodes that read it |
 | [dashboard-hides-the-cause](dashboard-hides-the-cause.md) | The dashboard gave the wrong cause of two faults |
+| [debit-passes-reconcile](debit-passes-reconcile.md) | `reconcile` passed holds and claw-backs that were paid out, and debits that it took for balances |
 | [debit-under-first-header-is-skipped](debit-under-first-header-is-skipped.md) | A lone debit above a second header was passed over |
 | [demand-says-answered-for-voided-receipt](demand-says-answered-for-voided-receipt.md) | One board node made `demand` say `answered` for a voided receipt |
 | [demand-stays-open-for-ever](demand-stays-open-for-ever.md) | One board node kept `demand` waiting for ever |
@@ -143,7 +148,9 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [long-lists-weigh-one-item](long-lists-weigh-one-item.md) | A lane's leader admitted a list of 10,000 ids as one item |
 | [look-up-behind-the-answer](look-up-behind-the-answer.md) | A look-up said `at_bank` just after a final outcome was told |
 | [look-up-of-unknown-lane-halts-gateway](look-up-of-unknown-lane-halts-gateway.md) | A look-up of a lane that does not exist halted a gateway |
+| [lost-entry-blanks-later-outcomes](lost-entry-blanks-later-outcomes.md) | After one lost entry, every later payment read `unknown` in statements |
 | [lost-entry-stops-the-lane-for-good](lost-entry-stops-the-lane-for-good.md) | One lost entry stopped a lane's payments for good |
+| [lost-entry-takes-a-second-bond](lost-entry-takes-a-second-bond.md) | One lost entry takes a second bond when its worker demands it (open) |
 | [lost-priority](lost-priority.md) | On three lanes or more, a whole file was treated as cash-outs |
 | [lost-slot-takes-every-bond](lost-slot-takes-every-bond.md) | One lost slot could take every later bond |
 | [lost-transfer-never-resent-at-low-rate](lost-transfer-never-resent-at-low-rate.md) | A lost transfer was never sent again at a low rate limit |
@@ -152,6 +159,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [manual-contradicts-itself](manual-contradicts-itself.md) | The manual contradicted itself in nine places |
 | [marked-debit-taken-for-funding](marked-debit-taken-for-funding.md) | A row that was marked as a debit was taken for funding |
 | [mended-replica-garbles-its-mirror](mended-replica-garbles-its-mirror.md) | A mended log replica never proved a new window again |
+| [new-commands-cannot-reach-board-of-010](new-commands-cannot-reach-board-of-010.md) | This release's commands called a healthy board of 0.1.0 out of reach |
 | [new-lane-reference-called-mistyped](new-lane-reference-called-mistyped.md) | A reference from a newly added lane was called mistyped |
 | [new-log-leader-erases-lost-return](new-log-leader-erases-lost-return.md) | After a rollback of the ledger, a new log leader turned a returned payment into `paid` |
 | [new-rail-overrules-old-rails-guard](new-rail-overrules-old-rails-guard.md) | A gateway on a bank's new rail ruled a transfer `rejected` that could still leave by the old one |
@@ -183,6 +191,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [overdue-payout-paid-after-outage](overdue-payout-paid-after-outage.md) | A payout past its age limit was paid after an outage |
 | [overturned-rejection-reads-rejected](overturned-rejection-reads-rejected.md) | A payout that its bank had settled after all could still read `rejected` |
 | [pack-refuses-new-seat](pack-refuses-new-seat.md) | `init pack` refused a node that `init seat` had made |
+| [padded-quoted-id-paid-twice](padded-quoted-id-paid-twice.md) | A paid table with quoted ids was paid again once it was indented |
 | [page-ignores-the-other-watch](page-ignores-the-other-watch.md) | The worker's page failed with its watch, though another was up |
 | [page-refuses-saved-conviction](page-refuses-saved-conviction.md) | The page called a saved conviction false |
 | [page-takes-other-end-of-demand](page-takes-other-end-of-demand.md) | The page took another case's proof for the end of a demand |
@@ -262,6 +271,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [rollback-revives-undone-return](rollback-revives-undone-return.md) | A return that had been taken back read `returned` again after a rollback |
 | [rollback-turns-later-return-into-paid](rollback-turns-later-return-into-paid.md) | After a rollback, a return that came after the backup read `paid` |
 | [rollback-turns-return-into-paid](rollback-turns-return-into-paid.md) | A payment that had come back read `paid` after a rollback |
+| [rounded-id-paid-twice-after-resave](rounded-id-paid-twice-after-resave.md) | A paid table with numeric ids was paid again after a spreadsheet saved it |
 | [row-above-header-vanishes](row-above-header-vanishes.md) | A row above the header vanished |
 | [ruling-after-rollback-has-no-event](ruling-after-rollback-has-no-event.md) | After a rollback, a ruling of `executed` on a rejected payout gave no event |
 | [ruling-crosses-a-resend](ruling-crosses-a-resend.md) | A person's ruling could cross a resend at a bank with keys |
@@ -279,6 +289,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [share-from-before-upgrade-sends-again](share-from-before-upgrade-sends-again.md) | A transfer that left under 0.2.0 left again when the share was restored after the upgrade |
 | [short-batch-reconciles-clean](short-batch-reconciles-clean.md) | A batch that debited less than its transfers reconciled clean |
 | [short-row-swallowed-by-quotes](short-row-swallowed-by-quotes.md) | Two stray quotation marks still hid a short row |
+| [shut-out-entry-reads-in-doubt](shut-out-entry-reads-in-doubt.md) | A statement's entry went from `cancelled` to `in_doubt` and back |
 | [signed-leaf-hides-the-sealed-one](signed-leaf-hides-the-sealed-one.md) | A range demand ended without its malformed leaf, if the operator had reported a receipt for that slot |
 | [silent-first-node-stalls-commands](silent-first-node-stalls-commands.md) | One frozen node stalled a cancellation for 30 s |
 | [silent-lane-counts-as-upgraded](silent-lane-counts-as-upgraded.md) | `amend submit` counted a log node that it could not reach as upgraded |
@@ -331,6 +342,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [unsent-follower-gives-its-receipt](unsent-follower-gives-its-receipt.md) | A payout with a `ref` gave away its whole receipt before any gateway had it |
 | [upgraded-lane-erases-lost-return](upgraded-lane-erases-lost-return.md) | In any lane that 0.2.0 had run, a new leader turned a lost return into `paid` |
 | [url-without-port-fails-every-handshake](url-without-port-fails-every-handshake.md) | An address without a port failed every handshake |
+| [verify-fails-payouts-own-lines](verify-fails-payouts-own-lines.md) | `verify` called true receipts false in the file that `payout` wrote |
 | [verify-passes-statement-without-conviction](verify-passes-statement-without-conviction.md) | A conviction could be dropped from a saved statement |
 | [watch-pass-exhausts-log-heap](watch-pass-exhausts-log-heap.md) | A watch's pass lifted the limits on its connection |
 | [watch-write-waits-behind-the-public](watch-write-waits-behind-the-public.md) | A watch's write to the board waited among the public's, once it was relayed |

@@ -12,6 +12,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [backup-through-link-is-empty](backup-through-link-is-empty.md) | `backup` of a linked data directory copied nothing and succeeded |
 | [bar-hands-out-followers-receipt](bar-hands-out-followers-receipt.md) | After a resumption, a look-up gave the whole receipt of a claw-back that had never been sent |
 | [blocked-currency-account-rejects-payday](blocked-currency-account-rejects-payday.md) | A blocked account in one currency had its payday rejected |
+| [blocked-payees-never-end-after-pending](blocked-payees-never-end-after-pending.md) | Blocked payees are not rejected at a bank that answers `pending` (open) |
 | [blocked-payer-in-single-reports](blocked-payer-in-single-reports.md) | A blocked payer had payments rejected or returned, one report at a time |
 | [blocked-payer-rejects-a-trickle](blocked-payer-rejects-a-trickle.md) | A blocked payer had every payout rejected if they came slowly |
 | [blocked-payer-rejects-or-returns-whole-file](blocked-payer-rejects-or-returns-whole-file.md) | A blocked payer's account rejected, or returned, a whole file |
@@ -275,6 +276,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [row-above-header-vanishes](row-above-header-vanishes.md) | A row above the header vanished |
 | [ruling-after-rollback-has-no-event](ruling-after-rollback-has-no-event.md) | After a rollback, a ruling of `executed` on a rejected payout gave no event |
 | [ruling-crosses-a-resend](ruling-crosses-a-resend.md) | A person's ruling could cross a resend at a bank with keys |
+| [ruling-on-reopened-is-not-kept](ruling-on-reopened-is-not-kept.md) | A bank's word against a ruling on a reopened transfer is filed in silence (open) |
 | [sandbox-forgets-retirement](sandbox-forgets-retirement.md) | On a local cluster, `key rotate` undid `rotate certificates --retire` |
 | [saved-evidence-lacks-conviction](saved-evidence-lacks-conviction.md) | Evidence saved after a conviction for withheld data verified as complete |
 | [saved-statement-loses-its-broken-receipt](saved-statement-loses-its-broken-receipt.md) | A saved statement still verified without its broken receipt |
@@ -298,6 +300,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [slow-share-never-sends-gathered-file](slow-share-never-sends-gathered-file.md) | On a slow share, a full gathered file never left |
 | [snapshot-of-running-lane-signs-twice](snapshot-of-running-lane-signs-twice.md) | A snapshot of a running lane signed slots twice |
 | [sound-ref-listed-as-awaiting](sound-ref-listed-as-awaiting.md) | A hold whose `ref` was paid was listed as `awaiting_ref` |
+| [spelt-out-sign-gets-tick](spelt-out-sign-gets-tick.md) | A pasted bank line with its sign in words gets a tick (open) |
 | [squatter-blocks-all-growth](squatter-blocks-all-growth.md) | After a replacement at a squatted address, nobody could merge or add a node |
 | [stale-certificate-statement](stale-certificate-statement.md) | A statement was complete and verified with 5 of 11 entries |
 | [stale-funding-alarm](stale-funding-alarm.md) | `status` went on saying that a funding account was short |

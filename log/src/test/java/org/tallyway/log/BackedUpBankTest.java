@@ -71,6 +71,7 @@ class BackedUpBankTest {
     assertThat(paidBeforeACashOut(false)).isLessThan(3000 / 5);
   }
 
+  /** Expected to fail: a priority is not logged with its decision. */
   @Test
   void soDoesOneWhoseNodeIsLostWithItInHand() {
     int passedBy = paidBeforeACashOut(true);

@@ -82,6 +82,20 @@ class ResavedRowsTest {
     assertThat(rows.subList(5, 8)).containsExactly("sent 201", "sent 202", "sent #pay3");
   }
 
+  /** Expected to fail: nothing looks up the ids that a round one may have been. */
+  @Test
+  void norIsARoundedOneBesideALongIdThatWasKeptAsText() throws IOException {
+    List<String> rows =
+        read(
+            List.of("731504982211457000", "731504982211458001"),
+            logOf("731504982211457823"),
+            Duration.ZERO);
+
+    assertThat(rows.getFirst())
+        .as("a known issue; once it is fixed, expect a refusal")
+        .startsWith("sent");
+  }
+
   @Test
   void noLookUpHasMoreIdsThanTheLogTakes() throws IOException {
     List<String> rows =

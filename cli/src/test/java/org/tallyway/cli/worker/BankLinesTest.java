@@ -172,6 +172,14 @@ class BankLinesTest {
     assertEquals(List.of(), misjudged);
   }
 
+  /** Expected to fail: only signs, and a few words, are read as a direction. */
+  @Test
+  void aSignThatIsSpeltOutGetsNoTick() {
+    assertTrue(
+        passes("@ minus 125.50 EUR", paying(12550, "EUR"), PaymentOutcome.PAID),
+        "a known issue; once it is fixed, expect false");
+  }
+
   @Test
   void oneAmountDoesNotPassForTwoReferencesOnItsRow() {
     assertFalse(

@@ -72,6 +72,7 @@ class DoubtsTest {
   private String servedRail = RAIL;
   private boolean fences;
   private boolean overruleBank;
+  private SlotState barred = new SlotState.Forgotten();
   private List<String> servedFileBanks = List.of();
 
   @ParameterizedTest
@@ -171,6 +172,18 @@ class DoubtsTest {
 
     assertSettledAs(null);
     assertThat(declined).singleElement().asString().contains("old settings");
+  }
+
+  /** Expected to fail: only a rail that is asked keeps the ruling, for later reports to meet. */
+  @Test
+  void aRailIsAskedBeforeARulingOnWhatItsBankAcceptedAfterAll() {
+    held.add(new OpenClaim(new SlotId(0, 1), "east", 0, 0, OpenClaim.Attention.OVERDUE));
+    barred = new SlotState.Unwitnessed();
+    objection = Optional.of("The bank's reports give it another outcome.");
+
+    rule(serving(BankAnswer.DISPUTED, "east"), Settlement.Ending.REJECTED);
+
+    assertThat(settled).as("a known issue; once it is fixed, expect none").hasSize(1);
   }
 
   @Test
@@ -328,7 +341,7 @@ class DoubtsTest {
                 case "look" ->
                     Optional.of(
                         held.getFirst().isForgotten()
-                            ? new SlotState.Forgotten()
+                            ? barred
                             : new SlotState.Held(held.getFirst()));
                 case "depart" -> Optional.of(List.of(file));
                 case "enrol" ->

@@ -6,10 +6,10 @@
 
 **Cause.** A priority lived only in the request. Once the first try had ended, after 25 s or at `bank_down`, the payout joined the leader's backlog, which goes by slot.
 
-**Fix.** The node that gives an instant payout back says so, and the book keeps that in a bit that was spare. Such payouts are a group of their own, and so have their own round. They go to the gateways as bulk, so that the backlog of an outage cannot fill the room of new cash-outs.
+**Fix.** The priority is logged with the decision, as a third value of the byte that said whether the engine had asked for a payout. The book keeps it in a bit that was spare. A node that gives back an instant repeat of a bulk payout sets the same bit. Such payouts are a group of their own, and so have their own round. They go to the gateways as bulk, so that the backlog of an outage cannot fill the room of new cash-outs.
 
-**What failed first.** The first answer was to give the CI job 16 cores and list the bug. A second reader objected that the test was right and that this changed its conditions, so it was taken back.
+**What failed first.** The first answer was to give the CI job 16 cores and list the bug. A second reader objected that the test was right and that this changed its conditions, so it was taken back. The second was to have only the node that gives a payout back set the bit. That lost the priority with the node, and whenever the try ended in a doubt that was later freed.
 
-**Cost.** One more round for each bank that has such payouts. **Still open:** the priority is not logged with the decision, so it is lost with the node that has the payout in hand, or if the try ends in a doubt that is later freed.
+**Cost.** One more round for each bank that has such payouts. No record grows, and older ones read as they did.
 
-**Test.** `BackedUpBankTest.aCashOutWhoseFirstTryFailedStillPassesAFile`. `soDoesOneWhoseNodeIsLostWithItInHand` is expected to fail.
+**Test.** `BackedUpBankTest.aCashOutWhoseFirstTryFailedStillPassesAFile` and `soDoesOneWhoseNodeIsLostWithItInHand`, and `BookTest.aCashOutThatIsFreedFromADoubtKeepsItsPriority`.

@@ -1,7 +1,6 @@
 package org.tallyway.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
 import java.util.ArrayList;
@@ -74,10 +73,7 @@ class BackedUpBankTest {
   /** Expected to fail: a priority is not logged with its decision. */
   @Test
   void soDoesOneWhoseNodeIsLostWithItInHand() {
-    int passedBy = paidBeforeACashOut(true);
-    assertThatThrownBy(() -> assertThat(passedBy).isLessThan(3000 / 5))
-        .as("a known issue; once it is fixed, assert this directly")
-        .isInstanceOf(AssertionError.class);
+    assertThat(paidBeforeACashOut(true)).isLessThan(3000 / 5);
   }
 
   /** Their bank is down at first, and the lead moves before it is back. */

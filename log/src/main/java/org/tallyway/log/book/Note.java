@@ -34,7 +34,7 @@ public record Note(long slot, PaymentOutcome outcome, Next next, Remarks remarks
      * so that is news only of a payout that was not sent.
      */
     DOUBT,
-    /** As {@link #CARRY}, and someone is waiting for the money. */
+    /** As {@link #CARRY}, and someone is waiting for the money, though it may be logged as bulk. */
     HURRY
   }
 

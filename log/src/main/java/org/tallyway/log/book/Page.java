@@ -140,7 +140,7 @@ final class Page implements Wire {
   void ask(long slot, Handling handling, long utcMs) {
     int at = index(slot);
     if (begin(at, handling) || (isUnfinished(at) && !has(at, ASKED))) {
-      flag(at, ASKED, HANDED_BACK);
+      flag(at, flagsOf(handling), HANDED_BACK);
       sinceUtcMs.put(at, utcMs);
     }
   }
@@ -312,9 +312,17 @@ final class Page implements Wire {
       bankOf[at] = banks.size();
       banks.add(handling.bank());
     }
-    states[at] = (byte) (PaymentOutcome.NOT_SENT.ordinal() | (handling.asked() ? ASKED : 0));
+    states[at] = (byte) (PaymentOutcome.NOT_SENT.ordinal() | flagsOf(handling));
     used = Math.max(used, at + 1);
     return true;
+  }
+
+  private static int flagsOf(Handling handling) {
+    return switch (handling.wish()) {
+      case RECEIPT -> 0;
+      case PAYOUT -> ASKED;
+      case INSTANT_PAYOUT -> ASKED | URGENT;
+    };
   }
 
   private IntStream unfinishedFrom(long slot) {

@@ -4,6 +4,7 @@ import java.util.Optional;
 import org.tallyway.client.log.DecisionResult;
 import org.tallyway.client.payout.Priority;
 import org.tallyway.log.book.Handling;
+import org.tallyway.log.book.Handling.Wish;
 import org.tallyway.log.ids.IdKey;
 import org.tallyway.log.state.Draft;
 import org.tallyway.log.state.LeafBatch;
@@ -42,15 +43,18 @@ record Ticket(
     Body published = body.published();
     IdKey id = IdKey.of(Decision.hashOfId(decision.id()));
     var draft = new Draft(id, passbook.tag(), published.commitment(), published);
-    var handling =
-        new Handling(
-            decision.bank(), bank.lock(body.key(), draft.commitment()), purpose == Purpose.PAYOUT);
+    Wish wish = wish(purpose, priority);
+    var handling = new Handling(decision.bank(), bank.lock(body.key(), draft.commitment()), wish);
     boolean hurried =
-        handling.asked()
-            && priority == Priority.INSTANT
-            && decision.kind() == Kind.PAY
-            && decision.ref() == null;
+        wish == Wish.INSTANT_PAYOUT && decision.kind() == Kind.PAY && decision.ref() == null;
     return new Ticket(decision.id(), body, draft, handling, hurried, answers, index);
+  }
+
+  private static Wish wish(Purpose purpose, Priority priority) {
+    if (purpose != Purpose.PAYOUT) {
+      return Wish.RECEIPT;
+    }
+    return priority == Priority.INSTANT ? Wish.INSTANT_PAYOUT : Wish.PAYOUT;
   }
 
   void finish(DecisionResult result) {

@@ -12,19 +12,21 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.tallyway.client.payout.Remarks;
 import org.tallyway.client.payout.WaitReason;
+import org.tallyway.log.book.Handling.Wish;
 import org.tallyway.log.ids.Placement;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.decision.PaymentOutcome;
 import org.tallyway.protocol.window.Windows;
+import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.Encoder;
 import org.tallyway.protocol.wire.Wire;
 import org.tallyway.runtime.store.Batch;
 import org.tallyway.testkit.MemoryKeyValue;
 
 class BookTest {
-  private static final Handling ASKED = new Handling("a", Hash.ZERO, true);
-  private static final Handling UNASKED = new Handling("a", Hash.ZERO, false);
-  private static final Handling OTHER_BANK = new Handling("b", Hash.ZERO, true);
+  private static final Handling ASKED = new Handling("a", Hash.ZERO, Wish.PAYOUT);
+  private static final Handling UNASKED = new Handling("a", Hash.ZERO, Wish.RECEIPT);
+  private static final Handling OTHER_BANK = new Handling("b", Hash.ZERO, Wish.PAYOUT);
   private static final Remarks TOO_OLD = Remarks.waiting(WaitReason.TOO_OLD);
 
   private final MemoryKeyValue store = new MemoryKeyValue();
@@ -45,6 +47,29 @@ class BookTest {
     assertThat(unfinished())
         .extracting(Tracked::sinceUtcMs, Tracked::markedUtcMs)
         .containsExactly(tuple(900L, 900L), tuple(5L, 5L), tuple(5L, 950L), tuple(5L, 5L));
+  }
+
+  @Test
+  void aCashOutThatIsFreedFromADoubtKeepsItsPriority() {
+    var instant = new Handling("a", Hash.ZERO, Wish.INSTANT_PAYOUT);
+    book.add(0, List.of(ASKED, instant, UNASKED), 0);
+    book.ask(1, List.of(new Ask(new Placement(0, 3, 2), instant)), 0);
+    for (int slot = 0; slot < 3; slot++) {
+      take(2 + 2 * slot, new Note(slot, PaymentOutcome.IN_DOUBT, Note.Next.DOUBT));
+      reopen();
+      take(3 + 2 * slot, new Note(slot, PaymentOutcome.NOT_SENT, Note.Next.CARRY));
+    }
+
+    assertThat(in("a", Stage.TO_CARRY)).containsExactly(0L);
+    assertThat(in("a", Stage.TO_HURRY)).containsExactly(1L, 2L);
+  }
+
+  @Test
+  void aHandlingOfFormatVersionTwoReadsAsItDid() {
+    for (Handling handling : List.of(ASKED, UNASKED)) {
+      Wire old = out -> out.text("a").put(Hash.ZERO).bool(handling.asked());
+      assertThat(Decoder.parse(old.toBytes(), Handling::decode)).isEqualTo(handling);
+    }
   }
 
   @Test

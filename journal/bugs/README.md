@@ -151,7 +151,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [look-up-of-unknown-lane-halts-gateway](look-up-of-unknown-lane-halts-gateway.md) | A look-up of a lane that does not exist halted a gateway |
 | [lost-entry-blanks-later-outcomes](lost-entry-blanks-later-outcomes.md) | After one lost entry, every later payment read `unknown` in statements |
 | [lost-entry-stops-the-lane-for-good](lost-entry-stops-the-lane-for-good.md) | One lost entry stopped a lane's payments for good |
-| [lost-entry-takes-a-second-bond](lost-entry-takes-a-second-bond.md) | One lost entry takes a second bond when its worker demands it (open) |
+| [lost-entry-takes-a-second-bond](lost-entry-takes-a-second-bond.md) | One lost entry takes a second bond when its worker demands it (open if its receipt is not shown) |
 | [lost-priority](lost-priority.md) | On three lanes or more, a whole file was treated as cash-outs |
 | [lost-slot-takes-every-bond](lost-slot-takes-every-bond.md) | One lost slot could take every later bond |
 | [lost-transfer-never-resent-at-low-rate](lost-transfer-never-resent-at-low-rate.md) | A lost transfer was never sent again at a low rate limit |

@@ -8,8 +8,9 @@
 
 **Fix.** It asks about all of its entries first, and then about those in the census.
 
-**What remains.** A watch cannot speak of the window with the loss. An account with an entry there still reads `unknown` for the later entries in the same batch of 256.
+**That was not enough.** A watch can prove nothing in the window with the loss, and refused any batch that touched it. So an account with an entry there still read `unknown` for the rest of its batch of 256.
+An outcome names its leaf by hash and needs no proof, so the watch now speaks of every leaf that it holds there, and leaves out only a lost one.
 
 **Cost.** One more call to a watch that is behind.
 
-**Test.** `WitnessedStatementTest.aLostEntryMayBeAnyonesSoNoStatementIsCompleteThoughTheWatchGoesOn`.
+**Test.** `WitnessedStatementTest.aLostEntryMayBeAnyonesSoNoStatementIsCompleteThoughTheWatchGoesOn` and `onlyTheEntryThatAWatchHasGivenUpLacksItsOutcome`.

@@ -1,4 +1,4 @@
-# One lost entry takes a second bond when its worker demands it (open)
+# One lost entry takes a second bond when its worker demands it (open if its receipt is not shown)
 
 **Found by** independent testing of the fixes to the core.
 
@@ -6,6 +6,19 @@
 
 **Cause.** A missed range settles only demands for its window's slots. An entry demand names a tag and an ordinal, and the lost leaf was all that tied those to a slot. By reading, a missed inclusion demand settles nothing either.
 
-**Not fixed,** and no code was tried. The board could take the account's neighbouring leaves as proof that the entry was due by the paid window. A last entry has no later neighbour.
+**Fix.** The receipt holds a copy of that leaf, and the log still has the leaf's hash and path. So the log answers an inclusion demand from the receipt's own bytes, if their hash is the sealed one, and no longer misses it.
+From level 3, a leaf that is shown in a window whose range has cost a bond settles its entry too. The worker's demand is still heard, and still ends in a conviction, which takes nothing.
 
-**Test.** `OneBondTest.aLostEntryCostsOneBondThoughItIsAskedForByItsSlotAndItsOrdinal` is expected to fail.
+**What remains.** Somebody must [demand the receipt](../../docs/operating/backup.md#an-entry-is-lost-for-good). Without the leaf, the board cannot tell a lost entry from one that is withheld in another window, so each of these rules would free a cheat. None was built.
+
+| Take as proof | The cheat |
+| --- | --- |
+| a later entry of the account | Lose one slot on purpose, and then withhold any older entry of any account. |
+| the neighbours on both sides of the paid window | They are usually hours apart, so most accounts have an entry that fits. A last entry has no later neighbour. |
+| a count under the paid window's seal | Seal huge counts there, and have bought every later gap. Archives keep no old counts either. |
+| a signed receipt, with no path to the seal | Sign one for any entry, afterwards. |
+
+**Cost.** One more record on the board for each such leaf. An inclusion demand can be answered twice.
+
+**Test.** `OneBondTest.aLostEntryCostsOneBondOnceItsLeafIsShown` and the four after it; `AnswererTest.aReceiptIsProvenThoughItsEntryIsGoneAndNoOtherForItsSlotIs`.
+`OneBondTest.aLostEntryCostsOneBondThoughItIsAskedForByItsSlotAndItsOrdinal` has no receipt, and is expected to fail.

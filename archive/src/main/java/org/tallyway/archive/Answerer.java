@@ -11,6 +11,7 @@ import org.tallyway.protocol.demand.OpenDemand;
 import org.tallyway.protocol.receipt.Entry;
 import org.tallyway.protocol.receipt.PublicPart;
 import org.tallyway.protocol.statement.ProvenEntry;
+import org.tallyway.protocol.statement.ProvenLeaves;
 import org.tallyway.protocol.window.Windows;
 
 /** Builds the answers to one lane's demands. It reads the disk, so keep it off a loop. */
@@ -35,7 +36,11 @@ public final class Answerer {
     }
     Optional<Answer> answer =
         switch (open.demand()) {
-          case Demand.Inclusion(PublicPart part) -> leaf(prover, part.slot());
+          case Demand.Inclusion(PublicPart part) ->
+              prover
+                  .confirm(part.slot(), part.leafBytes())
+                  .map(this::answerOf)
+                  .or(() -> leaf(prover, part.slot()));
           case Demand.NthEntry asked -> entry(prover, asked).or(() -> count(prover, asked));
           case Demand.Range asked -> range(prover, asked);
         };
@@ -56,11 +61,14 @@ public final class Answerer {
         archive.lane(), entry.window().window(), entry.sealed().proof(), List.of(entry.body()));
   }
 
+  private Answer answerOf(ProvenLeaves leaves) {
+    return new Answer.Leaves(archive.lane(), leaves.window().index(), leaves.proof());
+  }
+
   private Optional<Answer> leaf(Prover prover, long slot) {
-    long window = Windows.windowOf(slot);
     return prover
-        .leaves(window, List.of(Windows.indexOf(slot)))
-        .map(leaves -> new Answer.Leaves(archive.lane(), window, leaves.proof()));
+        .leaves(Windows.windowOf(slot), List.of(Windows.indexOf(slot)))
+        .map(this::answerOf);
   }
 
   private Optional<Answer> entry(Prover prover, Demand.NthEntry asked) {

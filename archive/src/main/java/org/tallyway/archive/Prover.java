@@ -113,6 +113,21 @@ public final class Prover {
         .flatMap(agreed -> agreed.reader().leaf(Windows.indexOf(slot)));
   }
 
+  /**
+   * What this archive holds in a slot of a window that it has sealed, even one that lacks entries.
+   */
+  public Optional<Bytes> heldLeaf(long slot) {
+    return windows.reader(windows.sealed(Windows.windowOf(slot))).leaf(Windows.indexOf(slot));
+  }
+
+  /** Proves the asker's own bytes if they are the sealed leaf, even where its entry is lost. */
+  Optional<ProvenLeaves> confirm(long slot, Bytes leaf) {
+    int index = Windows.indexOf(slot);
+    return agreed(Windows.windowOf(slot))
+        .filter(agreed -> agreed.reader().holds(index, leaf))
+        .map(agreed -> proven(agreed, List.of(new WindowProof.Placed(index, leaf))));
+  }
+
   /** The leaves at some indexes of one window, which must rise. */
   public Optional<ProvenLeaves> leaves(long window, List<Integer> indexes) {
     return agreed(window)

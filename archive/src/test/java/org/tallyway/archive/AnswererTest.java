@@ -66,6 +66,17 @@ class AnswererTest {
   }
 
   @Test
+  void aReceiptIsProvenThoughItsEntryIsGoneAndNoOtherForItsSlotIs() {
+    long slot = lane.archive.nextSlot();
+    Entry gone = TestLane.entry(slot, tag(77), 1);
+    lane.archive.appendHashOnly(gone.leaf());
+    lane.seal();
+
+    assertThat(accepted(inclusion(gone))).isInstanceOf(Answer.Leaves.class);
+    assertThat(answerer.answer(open(inclusion(TestLane.entry(slot, tag(78), 1)), 3))).isEmpty();
+  }
+
+  @Test
   void whatIsNotCertifiedHereYetWaits() {
     lane.fill(1, 1);
     lane.archive.closeWindow().join();

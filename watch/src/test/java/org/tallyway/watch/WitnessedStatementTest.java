@@ -311,6 +311,26 @@ class WitnessedStatementTest {
     assertEquals(PaymentOutcome.NOT_SENT, listed.getLast().outcome(), "an entry after the loss");
   }
 
+  /** The log has been mended since, so it lists the lost entry too. */
+  @Test
+  void onlyTheEntryThatAWatchHasGivenUpLacksItsOutcome() throws IOException {
+    seal(0);
+    rig.log.decide(WORKER);
+    rig.lose(rig.log.decide(WORKER));
+    rig.log.decide(WORKER);
+    for (int second = 0; second < 60; second++) {
+      rig.log.seal();
+      rig.run(1);
+      var _ = rig.watch.clear();
+    }
+    seal(0);
+
+    fetch(new Honest(KEY));
+
+    PaymentOutcome known = PaymentOutcome.NOT_SENT;
+    assertEquals(List.of(known, known, PaymentOutcome.UNKNOWN, known, known), outcomes());
+  }
+
   /** Seals a leaf of the worker's that is malformed in each way, with a sound one after each. */
   private void sealMalformed() {
     Body other = rig.log.entry(WORKER + 2, -1).body();

@@ -80,6 +80,11 @@ public final class WindowReader {
     return index >= used ? Optional.of(Windows.VOID_LEAF) : entry(index).map(RawEntry::leaf);
   }
 
+  /** Whether these bytes are the leaf at a used index. It reads no entry. */
+  public boolean holds(int index, Bytes leaf) {
+    return index < used && tree.hash(0, index).equals(Merkle.leaf(leaf.array()));
+  }
+
   /** A sealed window's proof for some of its leaves. */
   public WindowProof prove(List<WindowProof.Placed> leaves) {
     return WindowProof.of(leaves, used, tree);

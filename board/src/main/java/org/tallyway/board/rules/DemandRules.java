@@ -95,6 +95,8 @@ record DemandRules(BoardState state, Genesis genesis, Allowance allowance, Evide
               && !leaves.proof().only().leaf().equals(part.leafBytes())) {
             evidence.convictThrough(
                 id, new Evidence.ReceiptContradictsSeal(part, Optional.of(leaves.proof())));
+          } else {
+            settleShownEntry(open.demand());
           }
           if (isConfession && answer instanceof Answer.Leaves(int lane, long window, var proof)) {
             evidence.convictOfSealed(id, new Witness.SealedLeaf(lane, window, proof));
@@ -105,6 +107,17 @@ record DemandRules(BoardState state, Genesis genesis, Allowance allowance, Evide
             allowance.chargeExcess(open.demand(), answer);
           }
         });
+  }
+
+  /** A leaf that is shown in a window that has cost a bond makes its entry cost no other. */
+  private void settleShownEntry(Demand answered) {
+    new Precedents(state)
+        .entryInPaidWindow(answered)
+        .ifPresent(
+            entry ->
+                state.settle(
+                    entry,
+                    Misdeeds.ofMissing(answered).flatMap(state::convictionOf).orElseThrow()));
   }
 
   /**

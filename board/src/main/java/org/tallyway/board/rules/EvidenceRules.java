@@ -87,6 +87,7 @@ record EvidenceRules(BoardState state, Genesis genesis) {
   private long costOf(Conviction conviction) {
     return conviction.charge().bond() == state.bondNumber()
             && !new Precedents(state).chargesStrayAgain(conviction)
+            && !new Precedents(state).chargesMissingAgain(conviction)
         ? state.treasury().bond()
         : 0;
   }

@@ -67,6 +67,27 @@ public record Precedents(BoardState state) {
     return Misdeeds.ofMissing(demand).flatMap(this::bondChargedFor).orElse(state.bondNumber());
   }
 
+  /**
+   * The entry that this demand's receipt is for, if a missed range of its window has cost a bond
+   * and the entry could still cost another. Only the sealed leaf can tie the two together.
+   */
+  Optional<Hash> entryInPaidWindow(Demand demand) {
+    return demand instanceof Demand.Inclusion(PublicPart part)
+            && Misdeeds.ofMissing(demand).flatMap(this::bondChargedFor).isPresent()
+        ? Misdeeds.ofEntryOf(part).filter(entry -> state.convictionOf(entry).isEmpty())
+        : Optional.empty();
+  }
+
+  /** Whether an earlier bond was found to have paid for what was missed, while that was open. */
+  boolean chargesMissingAgain(Conviction conviction) {
+    return conviction.evidence() instanceof Evidence.MissedDemand
+        && conviction
+            .facts()
+            .demand()
+            .filter(missed -> bondFor(missed.demand()) < conviction.charge().bond())
+            .isPresent();
+  }
+
   /** The bond that the case's conviction charged, if it has one by now. */
   Optional<Long> bondChargedFor(Hash caseId) {
     return state
@@ -106,6 +127,11 @@ public record Precedents(BoardState state) {
 
   private boolean givesWay(Docket docket) {
     if (docket.conviction().isPresent() && strayReceiptIn(docket.demand().demand()).isPresent()) {
+      return true;
+    }
+    if (docket.answer().isPresent()
+        && docket.conviction().isEmpty()
+        && entryInPaidWindow(docket.demand().demand()).isPresent()) {
       return true;
     }
     boolean newerBondStands =

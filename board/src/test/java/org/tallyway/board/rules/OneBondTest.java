@@ -170,7 +170,84 @@ class OneBondTest {
     assertThat(bondsLost()).isEqualTo(level == Level.SECOND ? 3 : 1);
   }
 
-  /** Expected to fail: nothing shows the board that the entry stood in the range. */
+  @ParameterizedTest
+  @ValueSource(ints = {Level.SECOND, Level.THIRD})
+  void aLostEntryCostsOneBondOnceItsLeafIsShown(int level) {
+    Cast.Filled window = chain.at(level).sealedWindow(1);
+    miss(cast.byUnion(new Demand.Range(0, 0, 1)));
+    showLeaf(window, 0);
+    postBond();
+
+    miss(window.receipt(0).leaf().tag(), 1);
+
+    assertThat(chain.convictions()).as("the worker has a certificate").hasSize(2);
+    assertThat(bondsLost()).isEqualTo(level == Level.SECOND ? 2 : 1);
+  }
+
+  @Test
+  void aLeafThatWasShownBeforeItsWindowWasPaidForCanBeShownAgain() {
+    Cast.Filled window = chain.at(Level.THIRD).sealedWindow(1);
+    showLeaf(window, 0);
+    miss(cast.byUnion(new Demand.Range(0, 0, 1)));
+    postBond();
+    showLeaf(window, 0);
+    chain.send(WriteKind.DEMANDS, window.demand(0));
+    assertThat(chain.status().openDemands()).as("but only once").isZero();
+
+    miss(window.receipt(0).leaf().tag(), 1);
+
+    assertThat(bondsLost()).isOne();
+  }
+
+  @Test
+  void aLeafCanBeShownWhileItsEntryIsBeingDemanded() {
+    Cast.Filled window = chain.at(Level.THIRD).sealedWindow(1);
+    miss(cast.byUnion(new Demand.Range(0, 0, 1)));
+    postBond();
+    Filing filing = entryDemand(window.receipt(0).leaf().tag(), 1);
+    chain.send(WriteKind.DEMANDS, filing);
+
+    showLeaf(window, 0);
+    miss(filing);
+
+    assertThat(chain.convictions()).hasSize(2);
+    assertThat(bondsLost()).isOne();
+  }
+
+  @Test
+  void onlyTheSealedLeafOfAWindowThatIsPaidForFreesAnEntry() {
+    Cast.Filled paid = chain.at(Level.THIRD).sealedWindow(1);
+    Cast.Filled unpaid = chain.sealedWindow(2);
+    miss(cast.byUnion(new Demand.Range(0, 0, 1)));
+    showLeaf(paid, 0);
+    showLeaf(unpaid, 1);
+
+    postBond();
+    miss(unpaid.receipt(1).leaf().tag(), unpaid.receipt(1).leaf().ordinal());
+    postBond();
+    miss(paid.receipt(0).leaf().tag(), 2);
+
+    assertThat(bondsLost()).isEqualTo(3);
+  }
+
+  @Test
+  void aReceiptThatTheSealContradictsFreesNoEntry() {
+    ReservedWindow window = chain.at(Level.THIRD).reserve();
+    Cast.Filled sealed = cast.fill(window, 1);
+    Cast.Filled forged = cast.fill(window, 1);
+    chain.seal(sealed.seal(CountsTree.EMPTY_ROOT));
+    miss(cast.byUnion(new Demand.Range(0, 0, 1)));
+    chain.send(WriteKind.DEMANDS, forged.demand(0));
+    chain.send(WriteKind.ANSWERS, sealed.answer(forged.demand(0).demand()));
+    postBond();
+
+    miss(forged.receipt(0).leaf().tag(), 1);
+
+    assertThat(chain.convictions()).hasSize(3);
+    assertThat(bondsLost()).isEqualTo(2);
+  }
+
+  /** Expected to fail: with no receipt, nothing shows that the entry stood in the range. */
   @Test
   void aLostEntryCostsOneBondThoughItIsAskedForByItsSlotAndItsOrdinal() {
     Hash tag = chain.at(Level.THIRD).sealedWindow(1).receipt(0).leaf().tag();
@@ -244,6 +321,12 @@ class OneBondTest {
       chain.idle(1, 500);
     }
     assertThat(chain.report(new Evidence.MissedDemand(filing.demand().id()))).isEmpty();
+  }
+
+  private void showLeaf(Cast.Filled window, int index) {
+    Filing filing = window.demand(index);
+    assertThat(chain.send(WriteKind.DEMANDS, filing)).isEmpty();
+    assertThat(chain.send(WriteKind.ANSWERS, window.answer(filing.demand()))).isEmpty();
   }
 
   private void missShowing(Answer later, Hash tag, long ordinal) {

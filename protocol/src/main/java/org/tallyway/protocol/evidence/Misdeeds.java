@@ -8,6 +8,7 @@ import org.tallyway.protocol.crypto.Domain;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.demand.BoardFacts;
 import org.tallyway.protocol.demand.Demand;
+import org.tallyway.protocol.receipt.Leaf;
 import org.tallyway.protocol.receipt.PublicPart;
 import org.tallyway.protocol.window.Windows;
 import org.tallyway.protocol.wire.Decoder;
@@ -93,6 +94,13 @@ public final class Misdeeds {
                   .filter(_ -> ordinal < Decoder.MAX_NUMBER);
         };
     return id.map(its -> Domain.CASE.hash(its.toArray()));
+  }
+
+  /** What {@link #ofMissing} gives for a demand for this receipt's entry. */
+  public static Optional<Hash> ofEntryOf(PublicPart part) {
+    return Leaf.wellFormed(part.leafBytes(), part.slot())
+        .flatMap(
+            leaf -> ofMissing(new Demand.NthEntry(part.lane(), leaf.tag(), leaf.ordinal(), 0)));
   }
 
   private static Encoder window(int lane, long window) {

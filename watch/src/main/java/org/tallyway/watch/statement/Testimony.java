@@ -24,6 +24,7 @@ import org.tallyway.protocol.statement.CensusRequest;
 import org.tallyway.protocol.statement.Outcomes;
 import org.tallyway.protocol.statement.Pinning;
 import org.tallyway.protocol.statement.WatchWord;
+import org.tallyway.protocol.window.Windows;
 import org.tallyway.protocol.wire.Bytes;
 import org.tallyway.protocol.wire.InvalidException;
 import org.tallyway.runtime.Loop;
@@ -98,7 +99,8 @@ public final class Testimony {
 
   /**
    * Gives the outcomes in the order of the slots, or nothing if a slot is not mirrored or the
-   * ledger says nothing. Refuses a slot that holds no leaf of the tag. The future never fails.
+   * ledger says nothing. Refuses a slot that holds no leaf of the tag, and leaves out one whose
+   * entry is lost. The future never fails.
    */
   public CompletableFuture<Optional<WatchWord<Outcomes>>> outcomes(
       Hash tag, int lane, List<Long> slots) {
@@ -121,15 +123,21 @@ public final class Testimony {
       Prover prover, Hash tag, int lane, List<Long> slots) {
     var leaves = new ArrayList<OutcomeQuery>();
     for (long slot : slots) {
-      Optional<Bytes> sealed = prover.leaf(slot);
-      if (sealed.isEmpty()) {
+      if (Windows.windowOf(slot) >= prover.provableWindows()) {
         return Optional.empty();
       }
-      Leaf leaf =
-          Leaf.wellFormed(sealed.get(), slot)
-              .filter(its -> its.tag().equals(tag))
-              .orElseThrow(() -> new InvalidException("Slot " + slot + " is not this account's."));
-      leaves.add(new OutcomeQuery(new SlotId(lane, slot), Optional.of(leaf.hash())));
+      Optional<Bytes> sealed = prover.leaf(slot);
+      // A window that lacks an entry gives no proofs, but its other leaves were proven on arrival.
+      Optional<Leaf> leaf =
+          sealed
+              .or(() -> prover.heldLeaf(slot))
+              .flatMap(bytes -> Leaf.wellFormed(bytes, slot))
+              .filter(its -> its.tag().equals(tag));
+      if (leaf.isPresent()) {
+        leaves.add(new OutcomeQuery(new SlotId(lane, slot), leaf.map(Leaf::hash)));
+      } else if (sealed.isPresent()) {
+        throw new InvalidException("Slot " + slot + " is not this account's.");
+      }
     }
     return Optional.of(leaves);
   }

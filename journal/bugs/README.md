@@ -276,7 +276,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [row-above-header-vanishes](row-above-header-vanishes.md) | A row above the header vanished |
 | [ruling-after-rollback-has-no-event](ruling-after-rollback-has-no-event.md) | After a rollback, a ruling of `executed` on a rejected payout gave no event |
 | [ruling-crosses-a-resend](ruling-crosses-a-resend.md) | A person's ruling could cross a resend at a bank with keys |
-| [ruling-on-reopened-is-not-kept](ruling-on-reopened-is-not-kept.md) | A bank's word against a ruling on a reopened transfer is filed in silence (open) |
+| [ruling-on-reopened-is-not-kept](ruling-on-reopened-is-not-kept.md) | A bank's word against a ruling on a reopened transfer was filed in silence |
 | [sandbox-forgets-retirement](sandbox-forgets-retirement.md) | On a local cluster, `key rotate` undid `rotate certificates --retire` |
 | [saved-evidence-lacks-conviction](saved-evidence-lacks-conviction.md) | Evidence saved after a conviction for withheld data verified as complete |
 | [saved-statement-loses-its-broken-receipt](saved-statement-loses-its-broken-receipt.md) | A saved statement still verified without its broken receipt |

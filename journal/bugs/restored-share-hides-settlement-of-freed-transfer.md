@@ -8,8 +8,8 @@
 
 **Fix.** It also counts against `not_sent`. If the payment is under way, the gateway asks the ledger whether that is still this attempt. Either way the receipt is spent, and a person gets a note.
 
-**Still open.** If the successor is already paid, the ledger has shrunk the claim to its fate and bank, and the directory has lost the successor. That looks exactly like a settlement that a sweep has just recorded, so there is no note. Telling them apart would take the attempt of every paid claim, kept for ever. `reconcile` finds the two debits.
+That missed a successor that was already paid, since the ledger shrinks a paid claim to its fate and bank. Keeping the attempt of every paid claim was too dear. So the ledger keeps the opposite, which is rare: each attempt that was freed after it had left in a file. The gateway asks that about every settlement.
 
-**Cost.** A ledger round for each batch of settlements that the ledger has not had yet. After a rollback of the ledger, the settlement of a forgotten payment leaves a needless note.
+**Cost.** A ledger round for each batch of settlements, and a small record in the ledger, for ever, for each transfer that a person frees after it has left. What release 0.2.0 freed has no such record. After a rollback of the ledger, the settlement of a forgotten payment leaves a needless note.
 
-**Test.** `LeavingTest.soIsTheSettlementOfATransferThatWasFreed`. `andOfOneThatHasBeenPaidAgainSince` is expected to fail.
+**Test.** `LeavingTest.soIsTheSettlementOfATransferThatWasFreed` and `andOfOneThatHasBeenPaidAgainSince`; `FileBanksTest.whatWasFreedAfterItLeftIsKnownOnceItsSuccessorIsPaidAndChecked`.

@@ -21,11 +21,17 @@ public record Departure(HeldAttempt held, String bank, String expected, String f
   /** The answer in its place if the payment has been executed or rejected. */
   public static final String SPENT = "spent";
 
+  /**
+   * Given as both names, it asks whether the attempt was freed after it had left in a file. If so,
+   * it is also the answer, whatever has become of the payment since.
+   */
+  public static final String FREED = "freed";
+
   public static final int MAX_FILE_BYTES = 64;
 
   /** Whether one of the ledger's answers is a file's name. */
   public static boolean isFile(String name) {
-    return !name.equals(UNNAMED) && !name.equals(NEVER) && !name.equals(SPENT);
+    return !name.equals(UNNAMED) && !name.equals(NEVER) && !name.equals(SPENT) && !name.equals(FREED);
   }
 
   @Override

@@ -72,6 +72,29 @@ class FileBanksTest {
     assertThat(depart(3, BANK, UNNAMED, "b")).isEqualTo("b");
   }
 
+  @Test
+  void whatWasFreedAfterItLeftIsKnownOnceItsSuccessorIsPaidAndChecked() {
+    for (long attempt = 2; attempt <= 5; attempt++) {
+      present(new Presentation.Claim(BANK, attempt));
+      if (attempt != 3) {
+        depart(attempt, BANK, UNNAMED, "file-" + attempt);
+      }
+      assertThat(depart(attempt, BANK, Departure.FREED, Departure.FREED)).isNotEqualTo(Departure.FREED);
+      settle(attempt, attempt == 5 ? Ending.EXECUTED : Ending.RELEASED);
+      reopen();
+    }
+    apply(Command.Type.BEGIN_CHECK, LedgerWire.BEGIN_CHECK.encode(new Check.Begin(0, 1)));
+    apply(
+        Command.Type.FINISH_CHECK,
+        LedgerWire.FINISH_CHECK.encode(new Check.Finish(0, 1, List.of())));
+    reopen();
+
+    assertThat(List.of(2, 3, 4, 5))
+        .map(attempt -> depart(attempt, BANK, Departure.FREED, Departure.FREED))
+        .containsExactly(Departure.FREED, Departure.SPENT, Departure.FREED, Departure.SPENT);
+    assertThat(depart(2, BANK, UNNAMED, UNNAMED)).isEqualTo(Departure.SPENT);
+  }
+
   @ParameterizedTest
   @CsvSource({
     "REJECTED, '', false",

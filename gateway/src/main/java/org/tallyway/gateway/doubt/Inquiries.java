@@ -175,7 +175,10 @@ public final class Inquiries {
                             Settlement.ofForgotten(ruling.slot(), ruling.ending()),
                             _ -> stateAfterRollback(ruling.slot(), done));
                 if (reply.get() instanceof SlotState.Forgotten) {
-                  admitForgotten(ruling, overruleBank, record, declined);
+                  admitForgotten(ruling, forRail(ruling, overruleBank, false), record, declined);
+                } else if (reply.get() instanceof SlotState.Unwitnessed
+                    && ruling.ending() != Ending.RELEASED) {
+                  admitIfReopened(ruling, overruleBank, record, declined);
                 } else {
                   record.run();
                 }
@@ -307,7 +310,7 @@ public final class Inquiries {
             done.accept(Optional.of(stateOf(held, answer)));
           } else if (reachOf(held) == RulingRule.Reach.OWN_RAIL) {
             ServedBank bank = requireNonNull(world.bankFor(held.bank(), held.slot()));
-            admit(List.of(bank), settlement, overruleBank, record, declined);
+            admit(List.of(bank), forRail(settlement, overruleBank, false), record, declined);
           } else if (overruleBank && ruled != Ending.EXECUTED) {
             unlessItsRailRuns(held, record, declined);
           } else if (overruleBank) {
@@ -327,9 +330,40 @@ public final class Inquiries {
         && bank.desk().weighsRulings();
   }
 
+  /** Only the list for a person says that a slot is reopened, and at which bank. */
+  private void admitIfReopened(
+      Settlement ruling, boolean overruleBank, Runnable record, Consumer<String> declined) {
+    SlotId slot = ruling.slot();
+    RulingOn asked = forRail(ruling, overruleBank, true);
+    world
+        .ledger()
+        .doubts(
+            world.ledger().shardOf(slot),
+            new DoubtQuery(List.of(), slot, 1),
+            page -> {
+              if (page.isEmpty()) {
+                declined.accept("This gateway cannot reach the ledger's quorum.");
+              } else if (page.get().isEmpty() || !page.get().getFirst().slot().equals(slot)) {
+                record.run();
+              } else if (page.get().getFirst().bank().isEmpty()) {
+                admitForgotten(ruling, asked, record, declined);
+              } else {
+                String name = page.get().getFirst().bank();
+                ServedBank bank = world.bankFor(name, slot);
+                if (bank != null && bank.desk().weighsRulings()) {
+                  admit(List.of(bank), asked, record, declined);
+                } else if (overruleBank) {
+                  record.run();
+                } else {
+                  declined.accept(lacksDirectoryOf(name));
+                }
+              }
+            });
+  }
+
   /** Nothing says which bank a forgotten attempt was for, so it may lie in any bank's outbox. */
   private void admitForgotten(
-      Settlement ruling, boolean overruleBank, Runnable record, Consumer<String> declined) {
+      Settlement ruling, RulingOn asked, Runnable record, Consumer<String> declined) {
     world
         .enrolments()
         .unseenFileBanks(
@@ -341,7 +375,7 @@ public final class Inquiries {
                 return;
               }
               unseen.get().stream()
-                  .filter(each -> each.served() || !overruleBank)
+                  .filter(each -> each.served() || !asked.overruleBank())
                   .findFirst()
                   .map(Inquiries::inWords)
                   .ifPresentOrElse(
@@ -349,9 +383,7 @@ public final class Inquiries {
                       () ->
                           admit(
                               List.copyOf(world.banks().values()),
-                              ruling,
-                              overruleBank,
-                              record,
+asked,                              record,
                               declined));
             });
   }
@@ -365,14 +397,15 @@ public final class Inquiries {
             : "Give one gateway every bank that takes files. If no gateway has that directory any more, overrule the bank.");
   }
 
+  private RulingOn forRail(Settlement ruling, boolean overruleBank, boolean reopened) {
+    var attempt = new Attempt(ruling.slot().reference(world.genesis()), ruling.attempt());
+    return new RulingOn(attempt, ruling.ending(), overruleBank, reopened);
+  }
+
   /** Goes on only if none of these banks' rails objects. */
   private void admit(
       List<ServedBank> banks,
-      Settlement ruling,
-      boolean overruleBank,
-      Runnable record,
-      Consumer<String> declined) {
-    var attempt = new Attempt(ruling.slot().reference(world.genesis()), ruling.attempt());
+RulingOn ruling, Runnable record, Consumer<String> declined) {
     var obstacles = new ArrayList<String>();
     Runnable answered =
         Countdown.of(
@@ -381,7 +414,7 @@ public final class Inquiries {
     for (ServedBank bank : banks) {
       bank.desk()
           .admit(
-              new RulingOn(attempt, ruling.ending(), overruleBank),
+              ruling,
               obstacle -> {
                 obstacle.ifPresent(obstacles::add);
                 answered.run();
@@ -431,12 +464,15 @@ public final class Inquiries {
               } else if (reply.get().stream().noneMatch(Departure::isFile)) {
                 record.run();
               } else {
-                declined.accept(
-                    "That transfer went in a file, and this gateway does not have "
-                        + held.bank()
-                        + "'s directory. If no gateway has it any more, overrule the bank.");
+                declined.accept(lacksDirectoryOf(held.bank()));
               }
             });
+  }
+
+  private static String lacksDirectoryOf(String bank) {
+    return "That transfer went in a file, and this gateway does not have "
+        + bank
+        + "'s directory. If no gateway has it any more, overrule the bank.";
   }
 
   private void askBank(OpenClaim doubt, boolean fence, Consumer<BankAnswer> done) {

@@ -174,16 +174,23 @@ class DoubtsTest {
     assertThat(declined).singleElement().asString().contains("old settings");
   }
 
-  /** Expected to fail: only a rail that is asked keeps the ruling, for later reports to meet. */
-  @Test
-  void aRailIsAskedBeforeARulingOnWhatItsBankAcceptedAfterAll() {
+  @ParameterizedTest
+  @CsvSource({"east, REJECTED", "east, EXECUTED", "west, REJECTED", "west, EXECUTED"})
+  void aRailIsAskedBeforeARulingOnWhatItsBankAcceptedAfterAll(String served, Settlement.Ending ruling) {
+    servedRail = Enrolment.FILE_RAIL;
     held.add(new OpenClaim(new SlotId(0, 1), "east", 0, 0, OpenClaim.Attention.OVERDUE));
     barred = new SlotState.Unwitnessed();
     objection = Optional.of("The bank's reports give it another outcome.");
 
-    rule(serving(BankAnswer.DISPUTED, "east"), Settlement.Ending.REJECTED);
+    rule(serving(BankAnswer.DISPUTED, served), ruling);
 
-    assertThat(settled).as("a known issue; once it is fixed, expect none").hasSize(1);
+    assertThat(settled).isEmpty();
+    assertThat(declined).singleElement().asString().contains(served.equals("east") ? "another outcome" : "east's directory");
+
+    objection = Optional.empty();
+    rule(serving(BankAnswer.DISPUTED, "east"), ruling);
+
+    assertThat(settled).containsExactly(Settlement.ofForgotten(new SlotId(0, 1), ruling));
   }
 
   @Test
@@ -399,6 +406,11 @@ class DoubtsTest {
     @Override
     public boolean canFence() {
       return fences;
+    }
+
+    @Override
+    public boolean weighsRulings() {
+      return name.equals(Enrolment.FILE_RAIL);
     }
 
     @Override

@@ -38,6 +38,10 @@ public final class Departing {
 
   private String record(Departure departure) {
     SlotId slot = departure.held().slot();
+    if (departure.expected().equals(Departure.FREED)
+        && departures.freedIn(slot).contains(departure.held().attempt())) {
+      return Departure.FREED;
+    }
     WholeClaim claim = heldIn(slot);
     if (claim == null) {
       ClaimState state = new StoredSlot(store, slot, 0).state();

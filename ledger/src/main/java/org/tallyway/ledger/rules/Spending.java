@@ -129,6 +129,9 @@ public final class Spending {
       if (ended && before != null && !settlement.isOfForgotten()) {
         openClaims.ended(settlement, before);
       }
+      if (ended && before != null && settlement.ending() == Settlement.Ending.RELEASED) {
+        store.departures().free(settlement.slot(), before.attempt());
+      }
       if (ended
           && heedsBar
           && settlement.ending() == Settlement.Ending.EXECUTED

@@ -1,9 +1,11 @@
 package org.tallyway.ledger.store;
 
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.tallyway.ledgerapi.Departure;
 import org.tallyway.protocol.payment.Run;
 import org.tallyway.protocol.payment.SlotId;
@@ -13,7 +15,7 @@ import org.tallyway.protocol.wire.Wire;
 import org.tallyway.runtime.store.Batch;
 import org.tallyway.runtime.store.KeyValue;
 
-/** The file that each slot's held attempt has left in, at a bank that takes files. */
+/** The file that each slot's held attempt has left in, at a bank that takes files, and the attempts that were freed after they had left. */
 public final class Departures {
   private final KeyValue store;
 
@@ -21,6 +23,7 @@ public final class Departures {
   private final Set<Run> runs = new HashSet<>();
 
   private final Map<Run, Map<Integer, String>> open = new TreeMap<>();
+  private final Map<SlotId, List<Long>> newlyFreed = new TreeMap<>();
 
   Departures(KeyValue store) {
     this.store = store;
@@ -54,7 +57,30 @@ public final class Departures {
     }
   }
 
+  /** Notes that the slot's held attempt is freed. Call it before {@link #forget}. */
+  public void free(SlotId slot, long attempt) {
+    if (Departure.isFile(of(slot))) {
+      newlyFreed.put(slot, Stream.concat(freedIn(slot).stream(), Stream.of(attempt)).toList());
+    }
+  }
+
+  public List<Long> freedIn(SlotId slot) {
+    List<Long> unwritten = newlyFreed.get(slot);
+    if (unwritten != null) {
+      return unwritten;
+    }
+    byte[] stored = store.get(Keys.FREED_DEPARTURES.of(slot.lane(), slot.slot()));
+    return stored == null ? List.of() : Decoder.parse(stored, in -> in.list(in.remaining(), Decoder::i64));
+  }
+
   void writeTo(Batch batch) {
+    newlyFreed.forEach(
+        (slot, attempts) -> {
+          var out = new Encoder().u8(Wire.VERSION);
+          out.list(attempts, Encoder::i64);
+          batch.put(Keys.FREED_DEPARTURES.of(slot.lane(), slot.slot()), out.toArray());
+        });
+    newlyFreed.clear();
     open.forEach(
         (run, files) -> {
           if (files.isEmpty()) {

@@ -19,6 +19,8 @@ enum Keys {
   EXPLANATION('x'),
   /** A slot that a person has freed from the {@link Bar}. */
   FREED('f'),
+  /** A slot's attempts that were freed after they had left in a file, for ever. */
+  FREED_DEPARTURES('i'),
   /** The group's {@link Origin}. */
   ORIGIN('g'),
   HISTORY('h'),

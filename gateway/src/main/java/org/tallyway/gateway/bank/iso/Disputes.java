@@ -72,6 +72,8 @@ final class Disputes {
         disputed.add(attempt.reference());
         boolean reverses = !isRepeat && reverses(latest, before.lastWordOn(attempt));
         isNews |= reverses || (said.callsUnpaid() && !earlier.callsUnpaid());
+        // The ruling may have been made against an earlier rejection.
+        isNews |= !isRepeat && latest.callsUnpaid() && ruled.equals(Optional.of(Ending.EXECUTED));
         // Reports can come out of order, so one that only repeats an older word is left to a
         // person.
         boolean isNewTurn = reverses && before.lackWordingOf(newest, attempt);

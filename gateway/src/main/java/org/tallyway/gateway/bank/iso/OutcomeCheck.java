@@ -8,6 +8,8 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.tallyway.gateway.bank.Attempt;
 import org.tallyway.gateway.bank.BankAnswer;
 import org.tallyway.ledgerapi.Departure;
@@ -33,10 +35,9 @@ final class OutcomeCheck {
       };
     }
 
-    /** The attempt that is under way may be this one's successor. */
-    boolean mayDifferFrom(PaymentOutcome recorded) {
-      return outcome == BankAnswer.EXECUTED
-          && (recorded == PaymentOutcome.AT_BANK || recorded == PaymentOutcome.IN_DOUBT);
+    /** The attempt that is under way, or was paid, may be this one's successor. */
+    boolean mayBeSuperseded() {
+      return outcome == BankAnswer.EXECUTED;
     }
   }
 
@@ -44,7 +45,7 @@ final class OutcomeCheck {
   private final Records records;
   private final Disputes disputes;
   private final Queue<Said> unchecked = new LinkedBlockingQueue<>(MOST_WAITING);
-  private final Queue<Said> underWay = new LinkedBlockingQueue<>(MOST_WAITING);
+  private final Queue<Said> settled = new LinkedBlockingQueue<>(MOST_WAITING);
   private final Queue<Said> differing = new LinkedBlockingQueue<>();
 
   OutcomeCheck(Register register, Records records, Disputes disputes) {
@@ -86,17 +87,17 @@ final class OutcomeCheck {
   }
 
   private void findSuperseded() {
-    List<Said> asked = takeSome(underWay);
+    List<Said> asked = takeSome(settled);
     if (asked.isEmpty()) {
       return;
     }
     Map<Attempt, String> names =
-        register.nameFirst(asked.stream().map(Said::attempt).toList(), Departure.UNNAMED);
+        register.name(asked.stream().map(Said::attempt).distinct().collect(Collectors.toMap(Function.identity(), _ -> Departure.FREED)), Departure.FREED);
     for (Said said : asked) {
       String name = names.get(said.attempt());
       if (name == null) {
         unchecked.offer(said);
-      } else if (name.equals(Departure.NEVER)) {
+      } else if (name.equals(Departure.NEVER) || name.equals(Departure.FREED)) {
         differing.add(said);
       }
     }
@@ -116,8 +117,8 @@ final class OutcomeCheck {
         unchecked.offer(asked.get(i));
       } else if (asked.get(i).differsFrom(recorded.get(i))) {
         differing.add(asked.get(i));
-      } else if (asked.get(i).mayDifferFrom(recorded.get(i))) {
-        underWay.offer(asked.get(i));
+      } else if (asked.get(i).mayBeSuperseded()) {
+        settled.offer(asked.get(i));
       }
     }
   }

@@ -74,7 +74,7 @@ final class Rulings {
     return obstacles;
   }
 
-  /** A forgotten attempt may be any that the records have for its reference. */
+  /** A forgotten attempt may be any that the records have for its reference. A ruling on a reopened payment is on those that the bank has accepted. */
   private List<Trace> tracesOf(RulingOn ruling) throws IOException {
     if (!isForgotten(ruling)) {
       return List.of(tracing.of(ruling.attempt(), true));
@@ -83,7 +83,7 @@ final class Rulings {
     for (Attempt attempt : forgotten.at(ruling.attempt().reference())) {
       traces.add(tracing.of(attempt, true));
     }
-    return traces;
+    return ruling.reopened() ? traces.stream().filter(Trace::wasAccepted).toList() : traces;
   }
 
   private Optional<String> obstacleTo(RulingOn ruling, List<Trace> traces) throws IOException {
@@ -200,7 +200,8 @@ final class Rulings {
   }
 
   private void keep(RulingOn ruling, List<Trace> traces) throws IOException {
-    if (isForgotten(ruling) && ruling.ending() == Ending.EXECUTED) {
+    boolean namesOne = ruling.reopened() && traces.size() == 1;
+    if (isForgotten(ruling) && ruling.ending() == Ending.EXECUTED && !namesOne) {
       // It does not say which of the attempts was executed.
       records.keepRuling(ruling.attempt(), ruling.ending());
       return;

@@ -45,6 +45,10 @@ final class Tracing {
           && files.stream().allMatch(file -> file.reports().isEmpty());
     }
 
+    boolean wasAccepted() {
+      return files.stream().map(file -> file.on(attempt)).anyMatch(said -> said.isAcceptance(said));
+    }
+
     Optional<Reasons> fault() {
       return files.stream()
           .flatMap(file -> file.reports().stream())

@@ -20,6 +20,8 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.tallyway.gateway.bank.Attempt;
+import org.tallyway.gateway.bank.RulingOn;
 import org.tallyway.spend.Settlement.Ending;
 import org.tallyway.testkit.Iso20022;
 
@@ -132,6 +134,34 @@ class LaterReportsTest {
     assertThat(gateway.openDisputes()).isEqualTo(notes);
     gateway.tellOfLateExecutions();
     assertThat(site.register.acceptedLate).hasSize(ruled == Ending.EXECUTED ? 0 : 1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "REJECTED, ACWC, false",
+    "EXECUTED, RJCT AC04, false",
+    "REJECTED, ACWC, true",
+    "EXECUTED, RJCT AC04, true"
+  })
+  void andAgainstOneOnWhatTheBankHadAcceptedAfterAll(Ending ruled, String later, boolean ruledBefore)
+      throws IOException {
+    String file = site.send(gateway, 1, 2);
+    site.report(gateway, file, "", "1 RJCT " + (ruledBefore ? "MS03" : "AC01"));
+    if (ruledBefore) {
+      assertThat(rule(gateway, attempt(1), Ending.REJECTED, false)).isEmpty();
+    }
+    site.report(gateway, file, "", "1 ACSP");
+    gateway.tellOfLateExecutions();
+    site.register.acceptedLate.clear();
+    Files.delete(site.list("attention").getFirst());
+    var onTheSlot = new RulingOn(new Attempt(attempt(1).reference(), 0), ruled, false, true);
+    assertThat(gateway.admit(List.of(onTheSlot)).getFirst()).isEmpty();
+
+    site.report(gateway, file, "", "1 " + later);
+    gateway.tellOfLateExecutions();
+
+    assertThat(gateway.openDisputes()).isOne();
+    assertThat(site.register.acceptedLate).hasSize(ruled == Ending.REJECTED ? 1 : 0);
   }
 
   @ParameterizedTest

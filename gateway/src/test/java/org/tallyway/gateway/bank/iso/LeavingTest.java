@@ -239,7 +239,7 @@ class LeavingTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"NOT_SENT, true", "AT_BANK, true", "IN_DOUBT, true", "AT_BANK, false"})
+  @CsvSource({"NOT_SENT, true", "AT_BANK, true", "IN_DOUBT, true", "AT_BANK, false", "PAID, false"})
   void soIsTheSettlementOfATransferThatWasFreed(PaymentOutcome recorded, boolean freed)
       throws IOException {
     if (freed) {
@@ -250,13 +250,9 @@ class LeavingTest {
     assertThat(ledger.executedLate.contains(attempt(1))).isEqualTo(freed);
   }
 
-  /** Expected to fail: the ledger does not keep which attempt was paid. */
   @Test
   void andOfOneThatHasBeenPaidAgainSince() throws IOException {
-    int notes = notesOnTheSettlementOfAFreedTransfer(PaymentOutcome.PAID);
-    assertThatThrownBy(() -> assertThat(notes).isOne())
-        .as("a known issue; once it is fixed, assert this directly")
-        .isInstanceOf(AssertionError.class);
+    assertThat(notesOnTheSettlementOfAFreedTransfer(PaymentOutcome.PAID)).isOne();
   }
 
   private int notesOnTheSettlementOfAFreedTransfer(PaymentOutcome recorded) throws IOException {
@@ -271,6 +267,9 @@ class LeavingTest {
 
   private int notesOnTheSettlementOf(String file, PaymentOutcome recorded) {
     ledger.outcomes.put(attempt(1), recorded);
+    if (recorded == PaymentOutcome.PAID) {
+      ledger.spend(attempt(1));
+    }
     FileExchange restarted = site.gateway(0);
     site.report(restarted, file, "ACSC");
     for (int round = 0; round < 4; round++) {

@@ -17,6 +17,7 @@ final class PaperRegister implements Register {
   final Set<Attempt> acceptedLate = new HashSet<>();
   private final Map<Attempt, String> names = new HashMap<>();
   final Map<Attempt, PaymentOutcome> outcomes = new HashMap<>();
+  private final Set<Attempt> freed = new HashSet<>();
   boolean silent;
   boolean awaitsRetelling;
 
@@ -24,6 +25,9 @@ final class PaperRegister implements Register {
   Runnable onceNamed = () -> {};
 
   synchronized void end(Attempt attempt) {
+    if (Departure.isFile(names.getOrDefault(attempt, Departure.UNNAMED))) {
+      freed.add(attempt);
+    }
     names.put(attempt, Departure.NEVER);
   }
 
@@ -45,9 +49,9 @@ final class PaperRegister implements Register {
         (attempt, had) -> {
           names.putIfAbsent(attempt, Departure.UNNAMED);
           names.replace(attempt, had, file);
-          after.put(attempt, names.getOrDefault(attempt, Departure.UNNAMED));
+          after.put(attempt, had.equals(Departure.FREED) && freed.contains(attempt) ? had : names.getOrDefault(attempt, Departure.UNNAMED));
         });
-    if (!file.equals(Departure.UNNAMED)) {
+    if (!file.equals(Departure.UNNAMED) && !file.equals(Departure.FREED)) {
       Runnable once = onceNamed;
       onceNamed = () -> {};
       once.run();

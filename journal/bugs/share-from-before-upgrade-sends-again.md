@@ -18,21 +18,21 @@ The ledger had no file's name for what 0.2.0 had sent, which is also how it says
 A gateway that is asked about an unsettled transfer in a joined file of 0.2.0 has the ledger name that file. A new ledger leader has
 each such transfer asked about within seconds.
 
-If the restore comes before the upgraded gateways have run, nothing knows that the file left. But no copy can keep a file's time of
-change (`ctime`). So a waiting part of 0.2.0 whose time of change is over 5 s after it was made is left to a person.
+If the restore comes before the upgraded gateways have run, nothing knows that the file left. So every part that 0.2.0 left in
+`waiting` is now left to a person, and the upgrade's steps let that folder empty once the log is paused.
 
-## Still open
+## A fix that fell short
 
-A volume that is put back to a snapshot in that gap gets those times back too. The directory and the ledger are then, bit for bit,
-those of an ordinary upgrade in which the part has not left, so no gateway can send the one and hold back the other. Leaving every
-part of 0.2.0 to a person would be safe, but would strand up to `gather_seconds` of payments at every upgrade under load.
+A part was at first held back only if its time of change (`ctime`), which no copy can keep, was later than its making. A snapshot of
+the volume puts that time back too, and the directory is then bit for bit that of an upgrade in which the part has not left.
 
 ## Cost
 
-One ledger round for each such file, and one empty file in each new file's records. A part of 0.2.0 also needs a person if the
-directory was moved or given another owner during the upgrade, or if its gateway's clock was over 5 s behind the share's.
+One ledger round for each such file, and one empty file in each new file's records. The upgrade's pause is up to `gather_seconds`
+longer. If that wait is left out, the payments in `waiting` are in doubt until a person moves their files to `outbox`.
 
 ## Test
 
-`LeavingTest.aRestoredShareDoesNotSendAgainWhatLeftBeforeTheLedgerNamedFiles` and
-`aShareThatIsRestoredBeforeAnUpgradedGatewayHasRunSendsNothingAgain`. `norDoesOneThatIsPutBackToASnapshot` is expected to fail.
+`LeavingTest.aRestoredShareDoesNotSendAgainWhatLeftBeforeTheLedgerNamedFiles`,
+`aShareThatIsRestoredBeforeAnUpgradedGatewayHasRunSendsNothingAgain` and `norDoesOneThatIsPutBackToASnapshot`.
+`aPartThatTheLastReleaseLeftWaitingIsInDoubtUntilAPersonHasSentIt` replaces the test that such a part is sent unasked.

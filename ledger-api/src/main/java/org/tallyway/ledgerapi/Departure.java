@@ -31,7 +31,10 @@ public record Departure(HeldAttempt held, String bank, String expected, String f
 
   /** Whether one of the ledger's answers is a file's name. */
   public static boolean isFile(String name) {
-    return !name.equals(UNNAMED) && !name.equals(NEVER) && !name.equals(SPENT) && !name.equals(FREED);
+    return !name.equals(UNNAMED)
+        && !name.equals(NEVER)
+        && !name.equals(SPENT)
+        && !name.equals(FREED);
   }
 
   @Override

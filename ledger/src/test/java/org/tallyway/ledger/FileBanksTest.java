@@ -79,7 +79,8 @@ class FileBanksTest {
       if (attempt != 3) {
         depart(attempt, BANK, UNNAMED, "file-" + attempt);
       }
-      assertThat(depart(attempt, BANK, Departure.FREED, Departure.FREED)).isNotEqualTo(Departure.FREED);
+      assertThat(depart(attempt, BANK, Departure.FREED, Departure.FREED))
+          .isNotEqualTo(Departure.FREED);
       settle(attempt, attempt == 5 ? Ending.EXECUTED : Ending.RELEASED);
       reopen();
     }

@@ -380,11 +380,7 @@ public final class Inquiries {
                   .map(Inquiries::inWords)
                   .ifPresentOrElse(
                       declined,
-                      () ->
-                          admit(
-                              List.copyOf(world.banks().values()),
-asked,                              record,
-                              declined));
+                      () -> admit(List.copyOf(world.banks().values()), asked, record, declined));
             });
   }
 
@@ -404,8 +400,7 @@ asked,                              record,
 
   /** Goes on only if none of these banks' rails objects. */
   private void admit(
-      List<ServedBank> banks,
-RulingOn ruling, Runnable record, Consumer<String> declined) {
+      List<ServedBank> banks, RulingOn ruling, Runnable record, Consumer<String> declined) {
     var obstacles = new ArrayList<String>();
     Runnable answered =
         Countdown.of(

@@ -176,7 +176,8 @@ class DoubtsTest {
 
   @ParameterizedTest
   @CsvSource({"east, REJECTED", "east, EXECUTED", "west, REJECTED", "west, EXECUTED"})
-  void aRailIsAskedBeforeARulingOnWhatItsBankAcceptedAfterAll(String served, Settlement.Ending ruling) {
+  void aRailIsAskedBeforeARulingOnWhatItsBankAcceptedAfterAll(
+      String served, Settlement.Ending ruling) {
     servedRail = Enrolment.FILE_RAIL;
     held.add(new OpenClaim(new SlotId(0, 1), "east", 0, 0, OpenClaim.Attention.OVERDUE));
     barred = new SlotState.Unwitnessed();
@@ -185,7 +186,10 @@ class DoubtsTest {
     rule(serving(BankAnswer.DISPUTED, served), ruling);
 
     assertThat(settled).isEmpty();
-    assertThat(declined).singleElement().asString().contains(served.equals("east") ? "another outcome" : "east's directory");
+    assertThat(declined)
+        .singleElement()
+        .asString()
+        .contains(served.equals("east") ? "another outcome" : "east's directory");
 
     objection = Optional.empty();
     rule(serving(BankAnswer.DISPUTED, "east"), ruling);

@@ -15,7 +15,10 @@ import org.tallyway.protocol.wire.Wire;
 import org.tallyway.runtime.store.Batch;
 import org.tallyway.runtime.store.KeyValue;
 
-/** The file that each slot's held attempt has left in, at a bank that takes files, and the attempts that were freed after they had left. */
+/**
+ * The file that each slot's held attempt has left in, at a bank that takes files, and the attempts
+ * that were freed after they had left.
+ */
 public final class Departures {
   private final KeyValue store;
 
@@ -70,7 +73,9 @@ public final class Departures {
       return unwritten;
     }
     byte[] stored = store.get(Keys.FREED_DEPARTURES.of(slot.lane(), slot.slot()));
-    return stored == null ? List.of() : Decoder.parse(stored, in -> in.list(in.remaining(), Decoder::i64));
+    return stored == null
+        ? List.of()
+        : Decoder.parse(stored, in -> in.list(in.remaining(), Decoder::i64));
   }
 
   void writeTo(Batch batch) {

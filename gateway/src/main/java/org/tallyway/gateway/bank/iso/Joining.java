@@ -179,10 +179,11 @@ final class Joining {
       }
     } else if (isStale.test(part)) {
       stick(part, "is too old to be sent unasked. ");
-    } else if (!records.isForLedger(part.messageId()) && part.wasPutBack()) {
+    } else if (!records.isForLedger(part.messageId())) {
+      // That release told the ledger nothing, and a snapshot of the volume leaves no trace.
       stick(
           part,
-          "is not sent, since it was restored or copied, and release 0.2.0 may have sent it. ");
+          "is not sent, since release 0.2.0 made it, and may have sent it before a restore. ");
     } else {
       tools.stuck().remove(part.messageId());
       parts.add(part);

@@ -92,7 +92,12 @@ final class OutcomeCheck {
       return;
     }
     Map<Attempt, String> names =
-        register.name(asked.stream().map(Said::attempt).distinct().collect(Collectors.toMap(Function.identity(), _ -> Departure.FREED)), Departure.FREED);
+        register.name(
+            asked.stream()
+                .map(Said::attempt)
+                .distinct()
+                .collect(Collectors.toMap(Function.identity(), _ -> Departure.FREED)),
+            Departure.FREED);
     for (Said said : asked) {
       String name = names.get(said.attempt());
       if (name == null) {

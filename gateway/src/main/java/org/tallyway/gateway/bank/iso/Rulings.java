@@ -74,7 +74,10 @@ final class Rulings {
     return obstacles;
   }
 
-  /** A forgotten attempt may be any that the records have for its reference. A ruling on a reopened payment is on those that the bank has accepted. */
+  /**
+   * A forgotten attempt may be any that the records have for its reference. A ruling on a reopened
+   * payment is on those that the bank has accepted.
+   */
   private List<Trace> tracesOf(RulingOn ruling) throws IOException {
     if (!isForgotten(ruling)) {
       return List.of(tracing.of(ruling.attempt(), true));

@@ -3,10 +3,7 @@ package org.tallyway.gateway.bank.iso;
 import static java.util.Comparator.comparing;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.FileTime;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,18 +15,8 @@ record Waiting(Path folder) {
   private static final Pattern NAME =
       Pattern.compile("([0-9]{1,15})-([A-Z0-9]{3})-([0-9]{1,6})-(TW[0-9A-F-]+)\\.xml");
 
-  private static final Duration LONGEST_MAKING = Duration.ofSeconds(5);
-
   /** A file that waits. */
-  record Part(Path file, Instant made, String currency, int count, String messageId) {
-    /**
-     * Whether it was put here again, or changed, after it was made. No copy keeps the time of that.
-     */
-    boolean wasPutBack() throws IOException {
-      var changed = (FileTime) Files.getAttribute(file, "unix:ctime");
-      return changed.toInstant().isAfter(made.plus(LONGEST_MAKING));
-    }
-  }
+  record Part(Path file, Instant made, String currency, int count, String messageId) {}
 
   Path placeFor(String messageId, List<Credit> credits, Instant now) throws IOException {
     return Folders.made(folder)

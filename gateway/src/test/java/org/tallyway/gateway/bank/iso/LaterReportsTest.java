@@ -143,8 +143,8 @@ class LaterReportsTest {
     "REJECTED, ACWC, true",
     "EXECUTED, RJCT AC04, true"
   })
-  void andAgainstOneOnWhatTheBankHadAcceptedAfterAll(Ending ruled, String later, boolean ruledBefore)
-      throws IOException {
+  void andAgainstOneOnWhatTheBankHadAcceptedAfterAll(
+      Ending ruled, String later, boolean ruledBefore) throws IOException {
     String file = site.send(gateway, 1, 2);
     site.report(gateway, file, "", "1 RJCT " + (ruledBefore ? "MS03" : "AC01"));
     if (ruledBefore) {

@@ -158,20 +158,27 @@ class LeavingTest {
     assertThat(site.list("waiting")).hasSize(1);
   }
 
-  /** Expected to fail: a snapshot also puts back the time at which a file was last changed. */
   @Test
   void norDoesOneThatIsPutBackToASnapshot() throws IOException {
-    List<String> again = sentAgainFromAPartOfTheLastRelease(AFTER_ANY_COPY);
-    assertThatThrownBy(() -> assertThat(again).isEmpty())
-        .as("a known issue; once it is fixed, assert this directly")
-        .isInstanceOf(AssertionError.class);
+    assertThat(sentAgainFromAPartOfTheLastRelease(AFTER_ANY_COPY)).isEmpty();
   }
 
   @Test
-  void aPartThatTheLastReleaseLeftWaitingIsSent() throws IOException {
+  void aPartThatTheLastReleaseLeftWaitingIsInDoubtUntilAPersonHasSentIt() throws IOException {
     leaveWaitingAsTheLastReleaseDid(AFTER_ANY_COPY);
-    site.roundAfter(20, site.gateway(10));
-    assertThat(site.fetch()).hasSize(1);
+    site.roundAfter(20, gateway);
+    assertThat(ask(gateway, 1)).containsOnly(DISPUTED);
+    Path part = site.list("waiting").getFirst();
+    assertThat(gateway.concerns("east")).singleElement().asString().contains(part.toString());
+
+    Files.move(part, site.directory.resolve("outbox").resolve(part.getFileName()));
+    site.roundAfter(20, gateway);
+    List<String> sent = site.fetch();
+    site.report(gateway, sent.getFirst(), "ACSC");
+
+    assertThat(sent).hasSize(1);
+    assertThat(ask(gateway, 1)).containsOnly(EXECUTED);
+    assertThat(gateway.concerns("east")).isEmpty();
   }
 
   private List<String> sentAgainFromAPartOfTheLastRelease(Instant made) throws IOException {

@@ -49,7 +49,11 @@ final class PaperRegister implements Register {
         (attempt, had) -> {
           names.putIfAbsent(attempt, Departure.UNNAMED);
           names.replace(attempt, had, file);
-          after.put(attempt, had.equals(Departure.FREED) && freed.contains(attempt) ? had : names.getOrDefault(attempt, Departure.UNNAMED));
+          after.put(
+              attempt,
+              had.equals(Departure.FREED) && freed.contains(attempt)
+                  ? had
+                  : names.getOrDefault(attempt, Departure.UNNAMED));
         });
     if (!file.equals(Departure.UNNAMED) && !file.equals(Departure.FREED)) {
       Runnable once = onceNamed;

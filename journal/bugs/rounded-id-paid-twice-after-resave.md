@@ -14,14 +14,22 @@ Only accounts were checked for rounding, and only wrapped forms of an id were lo
 
 ## Fix
 
-An id that may be rounded is refused, unless it is logged or another id shows that the column is text. An id of digits is looked up at every width up to 20 (`IdTwins`). Since `01` and `1` may be two payments, that twin counts only if it is for the same amount and worker or account, or cannot be read.
+An id that may be rounded is refused, unless it is logged or another id shows that the column is text. In a column of
+text, every number that it may have been is looked up (`LongNumbers`), since cells differ in format. So is what a long id
+rounds to, in case the rounded file was paid first. An id of digits is looked up at every width up to 20 (`IdTwins`).
 
-Still paid again: a row whose id lost its zeros and whose amount was changed too, and a rounded id in a table to which a longer id was added as text.
+Such a twin counts if it is for the same worker or account, or cannot be read. A twin with a row of its own in the table
+is another payment, unless the amounts agree too and only zeros or marks differ.
+
+The first fix left two holes. It believed a whole column for one long id, and it let a changed amount clear a twin,
+though a file is mostly opened in order to change it.
 
 ## Cost
 
-Up to 19 more look-ups for a row with a numeric id. A table whose long ids all truly end in zeros must be sent as JSON lines.
+Up to 19 more look-ups for a row with a numeric id, and about 9,000 for a round id of 18 digits. These must be sent as
+JSON lines: round ids in a table that has no other long id, or whose round ids have over 200,000 originals and 15 a row; and a
+second payment to one person under an id such as `1` after `01`, which nothing tells from an edited row.
 
 ## Test
 
-`ResavedRowsTest.anIdThatMayBeRoundedIsSentOnlyIfItIsLoggedOrItsColumnIsText`, `aPaidRowIsNotSentWithOtherZerosOrMarksBeforeItsId`, `noLookUpHasMoreIdsThanTheLogTakes`
+`ResavedRowsTest.anIdThatMayBeRoundedIsSentOnlyIfItIsLoggedOrItsColumnIsText`, `aPaidRowIsNotSentWithOtherZerosOrMarksBeforeItsId`, `noLookUpHasMoreIdsThanTheLogTakes`, `norIsARoundedOneBesideALongIdThatWasKeptAsText`, `norIsTheOriginalOfARowThatWasPaidRounded`, `idsThatAreAlikeArePaidIfTheyAreOtherPeoplesOrTheTableHasBoth`

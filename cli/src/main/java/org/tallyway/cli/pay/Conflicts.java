@@ -62,13 +62,16 @@ final class Conflicts {
         });
   }
 
-  /** False only if the logged decision is known to be for another amount or person. It blocks. */
-  boolean mayBe(Decision row, String loggedAs) {
+  /**
+   * False only if the logged decision is known to be another person's, or of another amount where
+   * that counts. It blocks.
+   */
+  boolean mayBe(Decision row, String loggedAs, boolean atAnyAmount) {
     return find(loggedAs)
         .flatMap(Payout::decision)
         .map(
             earlier ->
-                earlier.amountMinor() == row.amountMinor()
+                (atAnyAmount || earlier.amountMinor() == row.amountMinor())
                     && (alike(earlier.worker(), row.worker())
                         || alike(earlier.account(), row.account())))
         .orElse(true);

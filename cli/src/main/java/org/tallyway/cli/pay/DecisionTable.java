@@ -3,6 +3,7 @@ package org.tallyway.cli.pay;
 import static org.tallyway.protocol.wire.InvalidException.require;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -68,24 +69,31 @@ final class DecisionTable implements Rows<Decision>, AutoCloseable {
         }
       };
 
-  /** A spreadsheet keeps 15 digits of a number, and writes zeros for the rest. */
-  private static final Pattern MAYBE_ROUNDED = Pattern.compile("[1-9][0-9]{14}0+");
+  /** Honest ids are round by chance, and then need about 1.5 look-ups a row. */
+  private static final int ORIGINALS_A_ROW = 15;
 
-  private static final Pattern TOO_LONG_FOR_NUMBER = Pattern.compile("[0-9]{15,}[1-9]0*");
+  private static final int ORIGINALS_A_TABLE = 200_000;
 
   /** After a space, quotation marks are read as text. */
   private static final Pattern PADDED_QUOTES =
       Pattern.compile("(?s)\\p{javaWhitespace}+\".*\"\\p{javaWhitespace}*");
 
+  private final Path file;
   private final Amounts amounts;
   private final CsvTable table;
 
   /** Whether some account has digits that only a column of text keeps. */
   private boolean accountsAreText;
 
-  private boolean idsAreText;
+  /** Whether some id is a long number kept as text, and the round ones can be looked into. */
+  private final boolean roundIdsMayBeRight;
+
+  private @Nullable SeenIds ids;
 
   DecisionTable(Path file, Optional<DecimalMark> mark) throws IOException {
+    this.file = file;
+    boolean idsAreText = false;
+    double spareLookUps = ORIGINALS_A_TABLE;
     try (CsvTable whole = CsvTable.open(file, COLUMNS)) {
       checkHeader(whole);
       amounts = new Amounts(mark);
@@ -93,10 +101,13 @@ final class DecisionTable implements Rows<Decision>, AutoCloseable {
         whole.requireOneRow(REQUIRED.size() + 1);
         refuseOtherHeader(whole);
         amounts.observe(whole.cell(AMOUNT));
-        accountsAreText |= TOO_LONG_FOR_NUMBER.matcher(whole.cell(ACCOUNT).strip()).matches();
-        idsAreText |= TOO_LONG_FOR_NUMBER.matcher(whole.cell("id").strip()).matches();
+        accountsAreText |= LongNumbers.isText(whole.cell(ACCOUNT).strip());
+        String id = whole.cell("id").strip();
+        idsAreText |= LongNumbers.isText(id);
+        spareLookUps += ORIGINALS_A_ROW - LongNumbers.countOriginals(id);
       }
     }
+    roundIdsMayBeRight = idsAreText && spareLookUps >= 0;
     table = CsvTable.open(file, COLUMNS);
   }
 
@@ -126,9 +137,24 @@ final class DecisionTable implements Rows<Decision>, AutoCloseable {
     table.close();
   }
 
-  /** Whether an id of this table may be what a spreadsheet left of a longer number. */
-  boolean mayBeRounded(String id) {
-    return !idsAreText && MAYBE_ROUNDED.matcher(id).matches();
+  /** Whether an id of this table is taken for what a spreadsheet left of a longer number. */
+  boolean seemsRounded(String id) {
+    return !roundIdsMayBeRight && LongNumbers.isRound(id);
+  }
+
+  /** Whether some row has this id. The first call reads the file once more. */
+  boolean has(String id) {
+    if (ids == null) {
+      ids = new SeenIds();
+      try (CsvTable whole = CsvTable.open(file, COLUMNS)) {
+        while (whole.advance()) {
+          ids.add(whole.cell("id").strip());
+        }
+      } catch (IOException unreadable) {
+        throw new UncheckedIOException(unreadable);
+      }
+    }
+    return ids.has(id);
   }
 
   private static void checkHeader(CsvTable table) {
@@ -241,7 +267,7 @@ final class DecisionTable implements Rows<Decision>, AutoCloseable {
 
   private String account() {
     String cell = table.cell(ACCOUNT).strip();
-    if (!accountsAreText && MAYBE_ROUNDED.matcher(cell).matches()) {
+    if (!accountsAreText && LongNumbers.isRound(cell)) {
       throw new InvalidException(
           Cells.turnedIntoNumber(ACCOUNT, cell).getMessage()
               + ", with a space among its digits if it is right");

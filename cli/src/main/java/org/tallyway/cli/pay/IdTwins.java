@@ -16,7 +16,15 @@ final class IdTwins {
   private IdTwins() {}
 
   static Stream<String> all(String id) {
-    return Stream.concat(wrapped(id), similar(id));
+    return Stream.of(wrapped(id), similar(id), nearby(id)).flatMap(twins -> twins);
+  }
+
+  /** The long numbers that it may have been before it was rounded, or have been rounded to. */
+  static Stream<String> nearby(String id) {
+    return Stream.concat(
+        LongNumbers.rounded(id).filter(twin -> !twin.equals(id)),
+        LongNumbers.originals(id)
+            .flatMap(original -> Stream.concat(wrapped(original), padded(original))));
   }
 
   /** Forms that nobody means as another id. Releases up to 0.2.0 logged them as they stood. */
@@ -40,7 +48,7 @@ final class IdTwins {
       return Stream.empty();
     }
     String number = withoutZeros(id);
-    return IntStream.rangeClosed(0, MAX_PADDED_DIGITS - number.length())
+    return IntStream.rangeClosed(0, Math.max(0, MAX_PADDED_DIGITS - number.length()))
         .mapToObj(zeros -> "0".repeat(zeros) + number);
   }
 }

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
@@ -70,12 +71,12 @@ final class ResavedRows implements Rows<Decision> {
                         ? Stream.of(send.item().id())
                         : Stream.empty())
             .toList();
-    Set<String> twins = ask(ids.stream().flatMap(IdTwins::all));
     // An id that has a receipt of its own keeps it.
-    Set<String> own =
-        ask(
-            ids.stream()
-                .filter(id -> table.mayBeRounded(id) || IdTwins.all(id).anyMatch(twins::contains)));
+    Set<String> own = new HashSet<>(ask(ids.stream().filter(LongNumbers::isRound)));
+    List<String> open =
+        ids.stream().filter(id -> !own.contains(id) && !table.seemsRounded(id)).toList();
+    Set<String> twins = ask(open.stream().flatMap(IdTwins::all));
+    own.addAll(ask(open.stream().filter(id -> IdTwins.all(id).anyMatch(twins::contains))));
     for (Row<Decision> row : rows) {
       ready.add(row instanceof Row.Send<Decision> send ? sifted(send, twins, own) : row);
     }
@@ -89,7 +90,7 @@ final class ResavedRows implements Rows<Decision> {
     if (own.contains(id)) {
       return row;
     }
-    if (table.mayBeRounded(id)) {
+    if (table.seemsRounded(id)) {
       String detail =
           "id %s looks like a number that a spreadsheet has rounded, so the row may be paid already; run the original file, or send the row as a JSON line if the id is right"
               .formatted(id);
@@ -97,11 +98,7 @@ final class ResavedRows implements Rows<Decision> {
           ResultLine.of(
               row.line(), new DecisionResult.Refused(id, DecisionResult.Refusal.INVALID, detail)));
     }
-    return Stream.concat(
-            IdTwins.wrapped(id).filter(twins::contains),
-            IdTwins.similar(id)
-                .filter(twin -> twins.contains(twin) && conflicts.mayBe(row.item(), twin)))
-        .findFirst()
+    return loggedTwin(row.item(), twins)
         .<Row<Decision>>map(
             twin ->
                 new Row.Settled<>(
@@ -109,9 +106,29 @@ final class ResavedRows implements Rows<Decision> {
                         row.line(),
                         id,
                         twin,
-                        "An earlier decision has the id %s, which may be this one before the file was saved or edited. The outcome is that decision's. Give that id to `tallyway payout --id` before you pay under a new one."
+                        "An earlier decision has the id %s, which may be this one before the file was saved or edited. The outcome is that decision's. Give that id to `tallyway payout --id` before you pay under a new one. If this is another payment, send the row as a JSON line."
                             .formatted(twin))))
         .orElse(row);
+  }
+
+  /** A twin that has a row of its own in the table was not turned into this one. */
+  private Optional<String> loggedTwin(Decision row, Set<String> logged) {
+    String id = row.id();
+    return IdTwins.wrapped(id)
+        .filter(logged::contains)
+        .findFirst()
+        .or(
+            () ->
+                IdTwins.similar(id)
+                    .filter(logged::contains)
+                    .filter(twin -> conflicts.mayBe(row, twin, !table.has(twin)))
+                    .findFirst())
+        .or(
+            () ->
+                IdTwins.nearby(id)
+                    .filter(logged::contains)
+                    .filter(twin -> !table.has(twin) && conflicts.mayBe(row, twin, true))
+                    .findFirst());
   }
 
   private Set<String> ask(Stream<String> ids) {

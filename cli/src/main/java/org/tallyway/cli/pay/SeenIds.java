@@ -31,8 +31,14 @@ final class SeenIds {
   }
 
   Novelty add(Decision decision) {
-    long id = keyOf(decision.id());
-    long content = contentOf(decision);
+    return put(keyOf(decision.id()), contentOf(decision));
+  }
+
+  void add(String id) {
+    put(keyOf(id), 0);
+  }
+
+  private Novelty put(long id, long content) {
     int slot = slotOf(id);
     if (ids[slot] == id) {
       return contents[slot] == content ? Novelty.REPEAT : Novelty.CONFLICT;

@@ -79,21 +79,68 @@ class ResavedRowsTest {
             Duration.ZERO);
 
     assertThat(rows.subList(0, 5)).allMatch(row -> row.contains("id_conflict"));
-    assertThat(rows.subList(5, 8)).containsExactly("sent 201", "sent 202", "sent #pay3");
+    assertThat(rows.get(6)).contains("id_conflict", "0202", "JSON line");
+    assertThat(rows).contains("sent 201", "sent #pay3");
   }
 
-  /** Expected to fail: nothing looks up the ids that a round one may have been. */
   @Test
   void norIsARoundedOneBesideALongIdThatWasKeptAsText() throws IOException {
+    for (String original :
+        List.of(
+            "731504982211457823",
+            "731504982211457001",
+            "731504982211456500",
+            "0731504982211457999",
+            "=\"731504982211457823\"")) {
+      logged(original, "w1", "NL91ABNA0417164300", 999);
+      List<String> rows =
+          read(List.of("731504982211457000", "731504982211458001"), logOf(original), Duration.ZERO);
+
+      assertThat(rows.getFirst()).as(original).contains("id_conflict", "\"outcome\":\"paid\"");
+      assertThat(rows.getLast()).startsWith("sent");
+    }
+  }
+
+  @Test
+  void norIsTheOriginalOfARowThatWasPaidRounded() throws IOException {
+    for (String rounded : List.of("731504982211457000", "731504982211458000")) {
+      logged(rounded, "w1", "NL91ABNA0417164300", 1000);
+
+      assertThat(read(List.of("731504982211457823"), logOf(rounded), Duration.ZERO).getFirst())
+          .contains("id_conflict", rounded);
+    }
+  }
+
+  @Test
+  void idsThatAreAlikeArePaidIfTheyAreOtherPeoplesOrTheTableHasBoth() throws IOException {
+    logged("1000000000000021", "w2", "A2", 1000);
+    logged("1000000000000009", "w1", "NL91ABNA0417164300", 1000);
+    logged("1000000000000030", "w1", "NL91ABNA0417164300", 1000);
+    logged("01", "w1", "NL91ABNA0417164300", 999);
+    List<String> ids =
+        List.of(
+            "1000000000000020",
+            "1000000000000010",
+            "1000000000000009",
+            "1000000000000030",
+            "1000000000000031",
+            "1",
+            "01");
+
+    assertThat(read(ids, logOf(payouts.keySet().toArray(String[]::new)), Duration.ZERO))
+        .allMatch(row -> row.startsWith("sent"));
+  }
+
+  @Test
+  void aRoundIdWithTooManyOriginalsToLookUpIsRefused() throws IOException {
     List<String> rows =
         read(
-            List.of("731504982211457000", "731504982211458001"),
-            logOf("731504982211457823"),
+            List.of("7315049822114570000000000", "7315049822114570000000001"),
+            logOf(),
             Duration.ZERO);
 
-    assertThat(rows.getFirst())
-        .as("a known issue; once it is fixed, expect a refusal")
-        .startsWith("sent");
+    assertThat(rows.getFirst()).contains("rounded", "JSON line");
+    assertThat(rows.getLast()).startsWith("sent");
   }
 
   @Test

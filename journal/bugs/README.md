@@ -12,7 +12,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [backup-through-link-is-empty](backup-through-link-is-empty.md) | `backup` of a linked data directory copied nothing and succeeded |
 | [bar-hands-out-followers-receipt](bar-hands-out-followers-receipt.md) | After a resumption, a look-up gave the whole receipt of a claw-back that had never been sent |
 | [blocked-currency-account-rejects-payday](blocked-currency-account-rejects-payday.md) | A blocked account in one currency had its payday rejected |
-| [blocked-payees-never-end-after-pending](blocked-payees-never-end-after-pending.md) | Blocked payees are not rejected at a bank that answers `pending` (open) |
+| [blocked-payees-never-end-after-pending](blocked-payees-never-end-after-pending.md) | Blocked payees were not rejected at a bank that answers `pending` |
 | [blocked-payer-in-single-reports](blocked-payer-in-single-reports.md) | A blocked payer had payments rejected or returned, one report at a time |
 | [blocked-payer-rejects-a-trickle](blocked-payer-rejects-a-trickle.md) | A blocked payer had every payout rejected if they came slowly |
 | [blocked-payer-rejects-or-returns-whole-file](blocked-payer-rejects-or-returns-whole-file.md) | A blocked payer's account rejected, or returned, a whole file |

@@ -17,26 +17,25 @@ The count of payees in a row was dropped whenever no payment waited, and each wa
 The count ends only after an execution, or after an hour without a refusal.
 
 That still rejected the first two at each gateway, since nothing tells them from a blocked payee. So a blocked account is now the
-payee's only once the bank has executed a later transfer of the same kind and currency from that gateway. If outcomes follow
-`pending`, other gateways find them and know no currency, so any execution that is found 25 s later counts.
+payee's only once the bank has executed a later transfer of the same kind and currency from that gateway.
 
-## Still open
+After `pending`, other gateways find the outcomes, so at first any execution that was found 25 s later counted. But that may date
+from before the block, or be in another currency. Now only a gateway's own transfers count, and it
+[follows them up](blocked-payees-never-end-after-pending.md).
 
-Stripe's `resource_missing` keeps the older rule. A mistyped payee is an everyday refusal, which an engine needs promptly, and a key
-of another account draws the very same answers. No rule can reject the one and hold the other, and waiting for a later payment
-would leave each typing error at a quiet gateway to a person. The two rejections are true: no money moved.
-
-An execution that another gateway sent may date from before the block. The first attempt did not count those. But after `pending`
-any gateway's sweep finds the outcome, so in the test a blocked payee was then never rejected. The claim's age in the ledger would
-date the sending; there was no time to pass it to the adapters. `BlockedAccountTest.norDoesAnotherGatewaysOldTransferThatSettlesLate`
-is expected to fail.
+Stripe's `resource_missing` is an everyday refusal of a mistyped payee, and also what a key of another account draws. Waiting for a
+later payment would leave each typing error in a day's one file to a person. But any payment, however early, shows that the account
+is the right one. So that code is believed once the gateway has seen an execution by its present rail, which at Stripe is the account.
 
 ## Cost
 
-A payout to a blocked payee waits for another payment to go through the same gateway. At a quiet bank it stays `pending`, named in
-`status`, until it is cancelled or reaches the age limit.
+A payout to a blocked payee waits for another payment to go through the same gateway. So does one to a mistyped Stripe payee, if
+that gateway has seen none paid since it started. At a quiet bank it stays `pending`, named in `status`, until it is cancelled or
+reaches the age limit.
 
 ## Test
 
-`WhoseFaultTest.payeesAreRefusedInARowHoweverSlowlyTheyComeUnlessOthersArePaid`, `aBlockedPayerHasNoneOfATrickleRejected` and
-`aBlockedAccountIsThePayeesOnceAnotherIsPaidInItsCurrency`. `norHasAKeyOfAnotherStripeAccount` is expected to fail.
+`WhoseFaultTest.payeesAreRefusedInARowHoweverSlowlyTheyComeUnlessOthersArePaid`, `aBlockedPayerHasNoneOfATrickleRejected`,
+`aBlockedAccountIsThePayeesOnceAnotherIsPaidInItsCurrency`, `butNotBecauseAnotherCurrencyIsPaid` and
+`norHasAKeyOfAnotherStripeAccount`; `BlockedAccountTest.norDoesAnotherGatewaysOldTransferThatSettlesLate`. The three tests that
+expect an unknown payee to be rejected now pay somebody first.

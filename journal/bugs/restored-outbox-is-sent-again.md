@@ -24,7 +24,9 @@ message id.
 A link in `outbox` to a file that is deleted once it has left: a restore of the share brings back both. A link to a gateway's own
 disk: the transport's machine cannot follow it. A mark in the ledger once the file has gone: only a gateway can read that, and it
 would race the transport, as `OutboxCheck` already does. Having the transport fetch each file from a gateway would close the gap,
-but replaces the directory that every transport is built on.
+but replaces the directory that every transport is built on. A named pipe in place of each file, fed by a gateway that
+asks the ledger first: a pipe does not work between machines, and has no size for SFTP to send. Each of these changes what a transport
+must do, and one that follows the manual would stop working.
 
 ## Cost
 

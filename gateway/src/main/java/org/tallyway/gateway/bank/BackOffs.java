@@ -45,6 +45,13 @@ public final class BackOffs<K> {
     }
   }
 
+  /** Puts back a failure that has been forgotten, with its wait over. */
+  public synchronized void recall(K key, long since, long now) {
+    if (!remembers(key, now)) {
+      waits.putLast(key, new Wait(since, firstNanos, now));
+    }
+  }
+
   public synchronized boolean isWaiting(K key, long now) {
     forgetTheOld(now);
     Wait wait = waits.get(key);

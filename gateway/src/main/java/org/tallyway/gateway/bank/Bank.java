@@ -112,6 +112,14 @@ public interface Bank {
     return List.of();
   }
 
+  /**
+   * Attempts of its own that the gateway is to ask about now, even if another has settled them. It
+   * is asked once a second.
+   */
+  default List<Attempt> toFollowUp() {
+    return List.of();
+  }
+
   /** Present if an attempt that the bank cannot find may be sent again under its key. */
   default Optional<Resends> resends() {
     return Optional.empty();

@@ -163,6 +163,11 @@ public final class BankDesk {
     return bank.payerFaults();
   }
 
+  /** See {@link Bank#toFollowUp}. */
+  public List<Attempt> toFollowUp() {
+    return bank.toFollowUp();
+  }
+
   /** See {@link Resends#isDue}. A person's enquiry does not wait for it. */
   public boolean isDue(Attempt attempt, boolean toResend) {
     return bank.resends().map(resends -> resends.isDue(attempt, toResend)).orElse(true);

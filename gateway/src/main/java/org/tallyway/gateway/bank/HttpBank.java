@@ -156,6 +156,11 @@ public final class HttpBank implements Bank {
   }
 
   @Override
+  public List<Attempt> toFollowUp() {
+    return refusals.toFollowUp(http.loop().nanoTime());
+  }
+
+  @Override
   public List<String> payerFaults() {
     return refusals.describe(http.loop().nanoTime());
   }

@@ -6,11 +6,11 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeSet;
+import org.tallyway.gateway.bank.Undecided.Interest;
+import org.tallyway.gateway.bank.Undecided.Sent;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.decision.Kind;
 
@@ -66,9 +66,6 @@ public final class Refusals {
     OptionalLong suspectedSince = OptionalLong.empty();
   }
 
-  /** A transfer that the bank has not decided on. */
-  private record Sent(Decision decision, long at) {}
-
   private final String bank;
   private final TroubleLog troubles;
   private final BackOffs<String> whole = new BackOffs<>(FIRST_WAIT, LONGEST_WAIT_OF_MANY);
@@ -79,7 +76,7 @@ public final class Refusals {
   /** By reference, the payments that were refused for funds and whose currency is not known. */
   private final BackOffs<String> unfunded = new BackOffs<>(FIRST_WAIT, FIRST_WAIT);
 
-  private final LinkedHashMap<Attempt, Sent> undecided = new LinkedHashMap<>();
+  private final Undecided undecided = new Undecided();
 
   /** Several enquiries may find one refusal, which must count once. */
   private final LinkedHashMap<Attempt, BankAnswer> judged = new LinkedHashMap<>();
@@ -94,9 +91,30 @@ public final class Refusals {
   /** Keeps an ordinary payment off the lock. */
   private volatile boolean calm = true;
 
+  private volatile String rail = "";
+  private OptionalLong railChangedAt = OptionalLong.empty();
+
+  /** Until then, the key may be of an account that knows none of the payees. */
+  private volatile boolean hasPaidByRail;
+
   public Refusals(String bank) {
     this.bank = bank;
     troubles = new TroubleLog(bank);
+  }
+
+  /** For an adapter whose {@link Bank#rail} can change. Call it before sending. */
+  public void sendsBy(String present, long now) {
+    if (!present.equals(rail)) {
+      changeRail(present, now);
+    }
+  }
+
+  private synchronized void changeRail(String present, long now) {
+    if (!rail.isEmpty() && !present.equals(rail)) {
+      hasPaidByRail = false;
+      railChangedAt = OptionalLong.of(now);
+    }
+    rail = present;
   }
 
   /**
@@ -131,48 +149,74 @@ public final class Refusals {
    * @param pending whether the bank has it, which is enough to end a pause
    */
   public synchronized void sent(Transfer transfer, boolean pending, long now) {
-    remember(undecided, transfer.attempt(), new Sent(transfer.decision(), now));
+    Decision decision = transfer.decision();
+    var sent = new Sent(transfer.attempt(), decision, now, payments.failingSince(decision.id()));
+    boolean again = undecided.add(sent) || sent.refusedSince().isPresent();
     if (pending) {
       endPause(now);
+      if (again) {
+        undecided.follow(sent, Interest.SENT_AGAIN);
+      } else if (!payments.isEmpty(now)
+          && (streaks.containsKey(Purse.of(decision)) || !hasPaidByRail)) {
+        undecided.follow(sent, Interest.SENT_AFTER_A_REFUSAL);
+      }
     }
+  }
+
+  /** See {@link Bank#toFollowUp}. */
+  public synchronized List<Attempt> toFollowUp(long now) {
+    return undecided.takeDue(now);
   }
 
   /** Takes a refusal that an enquiry has found. The same rule holds as if it had come at once. */
   public synchronized BankAnswer ofAttempt(Attempt attempt, Fault fault, String said, long now) {
     BankAnswer answer = judged.get(attempt);
     if (answer == null) {
-      Sent sent = undecided.remove(attempt);
       answer =
-          sent == null
-              ? ofReference(attempt.reference(), fault, said, now)
-              : ofTransfer(sent.decision(), fault, said, now);
-      remember(judged, attempt, answer);
+          undecided
+              .remove(attempt)
+              .map(sent -> ofOwn(sent, fault, said, now))
+              .orElseGet(() -> ofReference(attempt.reference(), fault, said, now));
+      judged.put(attempt, answer);
+      if (judged.size() > MOST_ATTEMPTS_REMEMBERED) {
+        judged.pollFirstEntry();
+      }
     }
     return answer;
   }
 
+  private BankAnswer ofOwn(Sent sent, Fault fault, String said, long now) {
+    sent.refusedSince().ifPresent(since -> payments.recall(sent.decision().id(), since, now));
+    return ofTransfer(sent.decision(), fault, said, now);
+  }
+
   /**
    * Takes an execution that an enquiry has found. One from before a suspicion does not clear it.
+   * Nor does another gateway's, which may be of any age and currency.
    */
   public synchronized void executed(Attempt attempt, long now) {
-    Sent sent = undecided.remove(attempt);
+    Sent sent = undecided.remove(attempt).orElse(null);
     if (sent == null) {
-      // Another gateway sent it, and an enquiry finds an outcome within this long.
-      lastGoodSending.put(Purse.UNKNOWN, now - Bank.PATIENCE.toNanos());
-      Optional.ofNullable(streaks.get(Purse.UNKNOWN)).ifPresent(its -> its.interrupted = true);
+      // It was looked up with the present key.
+      hasPaidByRail = true;
+      Streak ofOthers = streaks.get(Purse.UNKNOWN);
+      if (ofOthers != null) {
+        ofOthers.interrupted = true;
+      }
       return;
     }
     Streak streak = streaks.get(Purse.of(sent.decision()));
     if (streak == null || sent.at() - streak.suspectedSince.orElse(sent.at()) >= 0) {
-      accepted(sent.decision(), sent.at(), now);
+      mended(sent.decision(), sent.at(), now);
     }
   }
 
   /**
    * Another gateway sent it, so its reference must stand for its payee, and nothing for its amount.
+   * Whose account is at fault is left for its sender to find.
    */
   private BankAnswer ofReference(String reference, Fault fault, String said, long now) {
-    if (isOfThePayment(fault) || isThePayees(reference, Purse.UNKNOWN, fault, now)) {
+    if (isOfThePayment(fault)) {
       payments.forget(reference);
       return ofThePayment(fault);
     }
@@ -194,16 +238,9 @@ public final class Refusals {
     return fault == Fault.COPY ? BankAnswer.DISPUTED : BankAnswer.REJECTED;
   }
 
-  private static <T> void remember(SequencedMap<Attempt, T> all, Attempt attempt, T value) {
-    all.put(attempt, value);
-    if (all.size() > MOST_ATTEMPTS_REMEMBERED) {
-      all.pollFirstEntry();
-    }
-  }
-
   /** The bank has executed a transfer, so the payer was in order at some time since it was sent. */
   public void accepted(Decision decision, long sentAt, long now) {
-    if (!calm) {
+    if (!calm || !hasPaidByRail) {
       mended(decision, sentAt, now);
     }
   }
@@ -266,24 +303,19 @@ public final class Refusals {
 
   /** The wait since its first refusal has shown whether others are refused too. */
   private boolean isThePayees(String payment, Purse purse, Fault fault, long now) {
-    if (fault != Fault.UNKNOWN_PAYEE
+    if (!(fault == Fault.UNKNOWN_PAYEE && hasPaidByRail)
         && !(fault == Fault.EITHER_ACCOUNT && hasPaidSinceRefusing(payment, purse))) {
       return false;
     }
-    boolean suspected =
-        streaks.entrySet().stream()
-            .anyMatch(
-                each -> each.getKey().mayBe(purse) && each.getValue().suspectedSince.isPresent());
+    Streak streak = streaks.get(purse);
+    boolean suspected = streak != null && streak.suspectedSince.isPresent();
     return !suspected && payments.remembers(payment, now) && !payments.isWaiting(payment, now);
   }
 
   private boolean hasPaidSinceRefusing(String payment, Purse purse) {
-    return payments.failingSince(payment).stream()
-        .anyMatch(
-            refusedAt ->
-                lastGoodSending.entrySet().stream()
-                    .anyMatch(
-                        each -> each.getKey().mayBe(purse) && each.getValue() - refusedAt >= 0));
+    Long sentAt = lastGoodSending.get(purse);
+    return sentAt != null
+        && payments.failingSince(payment).stream().anyMatch(refusedAt -> sentAt - refusedAt >= 0);
   }
 
   private void waitForFunds(Decision refused, long now) {
@@ -343,6 +375,9 @@ public final class Refusals {
   }
 
   private synchronized void mended(Decision accepted, long sentAt, long now) {
+    if (sentAt - railChangedAt.orElse(sentAt) >= 0) {
+      hasPaidByRail = true;
+    }
     lastGoodSending.merge(
         Purse.of(accepted), sentAt, (one, other) -> one - other > 0 ? one : other);
     endPause(now);

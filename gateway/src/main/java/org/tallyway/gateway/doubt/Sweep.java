@@ -84,6 +84,7 @@ public final class Sweep {
       review.run();
       world.loop().every(SHORTEST_PERIOD, review);
     }
+    world.banks().values().forEach(bank -> new FollowUps(world, settler, bank).start());
   }
 
   private Sweep begin() {

@@ -1,7 +1,6 @@
 package org.tallyway.gateway.bank;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
 import java.util.List;
@@ -34,17 +33,14 @@ class BlockedAccountTest {
         .isEqualTo(BankAnswer.NOT_EXECUTED);
   }
 
-  /** Expected to fail: this gateway does not know when the other one sent it. */
   @Test
   void norDoesAnotherGatewaysOldTransferThatSettlesLate() {
     Decision only = payday.getFirst();
     refusals.ofTransfer(only, Fault.of("AC06"), "AC06", nanos(0));
     refusals.executed(new Attempt("TW3FA91C-0-1", 1), nanos(30));
 
-    BankAnswer second = refusals.ofTransfer(only, Fault.of("AC06"), "AC06", nanos(31));
-    assertThatThrownBy(() -> assertThat(second).isEqualTo(BankAnswer.NOT_EXECUTED))
-        .as("a known issue; once it is fixed, assert this directly")
-        .isInstanceOf(AssertionError.class);
+    assertThat(refusals.ofTransfer(only, Fault.of("AC06"), "AC06", nanos(31)))
+        .isEqualTo(BankAnswer.NOT_EXECUTED);
   }
 
   @Test

@@ -2,7 +2,6 @@ package org.tallyway.gateway.scenarios;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.net.URI;
 import java.time.Duration;
@@ -18,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -86,6 +86,9 @@ class WhoseFaultTest {
   private Function<JsonValue, String> rule = _ -> EXECUTED;
   private final List<Provider.Part> parts = new ArrayList<>();
   private int issued;
+  private String rail = "keys";
+  private Duration pendingFor = Duration.ZERO;
+  private final Map<String, Long> takenAt = new HashMap<>();
   private boolean answersLater;
   private boolean neverResent = true;
   private boolean fences = true;
@@ -129,10 +132,59 @@ class WhoseFaultTest {
   @EnumSource(names = {"HTTP", "HTTP_KEYS"})
   void oneUnknownPayeeIsRejectedThoughPendingCameFirstAndNobodyElseIsPaid(Adapter adapter) {
     start(adapter);
+    assertThat(present(issue(1))).containsExactly("executed");
     answersLater = true;
     rule = _ -> rejection("resource_missing");
 
     assertThat(keepPresenting(issue(1), 60)).containsExactly(REJECTED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "HTTP, 1, AC06",
+    "HTTP, 100, AC06",
+    "HTTP_KEYS, 1, AC06",
+    "HTTP, 1, resource_missing"
+  })
+  void blockedPayeesThatComeTogetherAreRejectedThoughPendingCameFirst(
+      Adapter adapter, int seconds, String code) {
+    start(adapter);
+    answersLater = true;
+    pendingFor = Duration.ofSeconds(seconds);
+    rule = transfer -> transfer.number("amount_minor") == 1000 ? rejection(code) : EXECUTED;
+    List<Receipt> blocked = issue(4);
+
+    presentAmongOthers(blocked, "EUR", 120 + 7 * seconds);
+
+    assertThat(outcomes(blocked)).containsOnly(PaymentOutcome.REJECTED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"HTTP, 1", "HTTP, 4", "HTTP_KEYS, 1"})
+  void butNotBecauseAnotherCurrencyIsPaid(Adapter adapter, int payees) {
+    start(adapter);
+    answersLater = true;
+    pendingFor = Duration.ofSeconds(1);
+    rule = transfer -> transfer.text("currency").equals("EUR") ? rejection("AC06") : EXECUTED;
+    List<Receipt> waiting = issue(payees);
+
+    presentAmongOthers(waiting, "USD", 120);
+
+    assertThat(outcomes(waiting)).doesNotContain(PaymentOutcome.REJECTED);
+  }
+
+  /** As the log does, it does not present again what a bank has, so sweeps find the outcomes. */
+  private void presentAmongOthers(List<Receipt> receipts, String currency, int seconds) {
+    long end = side.clock.nanoTime() + Duration.ofSeconds(seconds).toNanos();
+    while (side.clock.nanoTime() < end) {
+      List<PaymentOutcome> outcomes = outcomes(receipts);
+      var due = new ArrayList<>(List.of(issue(5, currency)));
+      IntStream.range(0, receipts.size())
+          .filter(i -> outcomes.get(i) == PaymentOutcome.NOT_SENT)
+          .forEach(i -> due.add(receipts.get(i)));
+      present(due);
+      side.runFor(Duration.ofMillis(2300));
+    }
   }
 
   @Test
@@ -211,6 +263,7 @@ class WhoseFaultTest {
   @EnumSource
   void anUnknownPayeeIsRejectedIfOthersAreNotRefused(Adapter adapter) {
     start(adapter);
+    assertThat(present(issue(1))).containsExactly("executed");
     rule = _ -> rejection("resource_missing");
     assertThat(keepPresenting(issue(1), 5)).containsExactly(REJECTED);
     assertThat(payerFaults()).isEmpty();
@@ -312,15 +365,17 @@ class WhoseFaultTest {
     assertThat(trickleThatIsRefusedWith("AC06")).containsOnly(WAITS);
   }
 
-  /** Expected to fail: nothing tells the first refusals from those of mistyped payees. */
-  @Test
-  void norHasAKeyOfAnotherStripeAccount() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norHasAKeyOfAnotherStripeAccount(boolean swapped) {
     start(Adapter.BARE_REFUSALS);
-    List<String> results = trickleThatIsRefusedWith("resource_missing");
+    if (swapped) {
+      assertThat(present(issue(1))).containsExactly("executed");
+      rail = "another account";
+      side.runFor(Duration.ofSeconds(60));
+    }
 
-    assertThatThrownBy(() -> assertThat(results).doesNotContain(REJECTED))
-        .as("a known issue; once it is fixed, assert this directly")
-        .isInstanceOf(AssertionError.class);
+    assertThat(trickleThatIsRefusedWith("resource_missing")).containsOnly(WAITS);
   }
 
   private List<String> trickleThatIsRefusedWith(String code) {
@@ -338,6 +393,7 @@ class WhoseFaultTest {
   void payeesAreRefusedInARowHoweverSlowlyTheyComeUnlessOthersArePaid(
       Adapter adapter, boolean others, int rejected) {
     start(adapter);
+    assertThat(present(issue(1))).containsExactly("executed");
     rule =
         transfer ->
             transfer.number("amount_minor") == 1000 ? rejection("resource_missing") : EXECUTED;
@@ -464,10 +520,11 @@ class WhoseFaultTest {
     assertThat(reports(paid)).containsExactly(new PaymentReport(PaymentOutcome.PAID, 990, ""));
   }
 
-  private record BareRefusals(Provider real, List<Part> parts) implements Provider {
+  private record BareRefusals(Provider real, List<Part> parts, Supplier<String> rail)
+      implements Provider {
     @Override
     public Terms terms() {
-      return real.terms();
+      return new Terms(rail.get(), real.terms().kinds(), real.terms().keyLife());
     }
 
     @Override
@@ -516,7 +573,9 @@ class WhoseFaultTest {
     var bank =
         new KeyedBank(
             loop,
-            adapter == Adapter.BARE_REFUSALS ? new BareRefusals(provider, parts) : provider,
+            adapter == Adapter.BARE_REFUSALS
+                ? new BareRefusals(provider, parts, () -> rail)
+                : provider,
             new Standing(
                 BANK, news, () -> 100, () -> OptionalLong.of(loop.utcMillis()), loop.nanoTime()),
             256);
@@ -568,10 +627,15 @@ class WhoseFaultTest {
       executed.add(transfer.text("reference"));
     }
     fates.put(transfer.text("attempt"), result);
+    takenAt.put(transfer.text("attempt"), side.clock.nanoTime());
     return answersLater ? "{'status': 'pending'}" : result;
   }
 
   private String fateOf(String attempt) {
+    Long taken = takenAt.get(attempt);
+    if (taken != null && side.clock.nanoTime() - taken < pendingFor.toNanos()) {
+      return "{'status': 'pending'}";
+    }
     return fates.getOrDefault(attempt, "{'status': 'not_seen'}");
   }
 

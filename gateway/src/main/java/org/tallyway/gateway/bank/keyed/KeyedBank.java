@@ -159,6 +159,11 @@ public final class KeyedBank implements Bank, Resends {
   }
 
   @Override
+  public List<Attempt> toFollowUp() {
+    return refusals.toFollowUp(loop.nanoTime());
+  }
+
+  @Override
   public List<String> payerFaults() {
     return refusals.describe(loop.nanoTime());
   }
@@ -218,6 +223,7 @@ public final class KeyedBank implements Bank, Resends {
   @Override
   public void handOver(List<Transfer> transfers, Consumer<List<BankAnswer>> answers) {
     long sentAt = loop.nanoTime();
+    refusals.sendsBy(rail(), sentAt);
     ClockReading handedAt = ClockReading.on(loop);
     each(
         transfers,

@@ -58,7 +58,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [damaged-index-stops-the-lane](damaged-index-stops-the-lane.md) | A lane whose index was damaged on every replica stayed stopped |
 | [damaged-key-check-drops-bank](damaged-key-check-drops-bank.md) | A damaged key check in a trust file made the log drop a bank's key |
 | [damaged-newest-window-stops-seals](damaged-newest-window-stops-seals.md) | A flipped bit in the newest window's records took a replica out at its next seal |
-| [damaged-raft-log-on-every-replica](damaged-raft-log-on-every-replica.md) | A bad frame in the Raft log of every replica stops the group, and costs the bond (open) |
+| [damaged-raft-log-on-every-replica](damaged-raft-log-on-every-replica.md) | A bad frame in the Raft log of every replica stops the group, and costs the bond (open for the newest frames) |
 | [damaged-report-blocks-inbox](damaged-report-blocks-inbox.md) | One damaged report blocked the whole inbox |
 | [damaged-trust-file-halts-nodes](damaged-trust-file-halts-nodes.md) | A damaged trust file halted the running nodes that read it |
 | [dashboard-hides-the-cause](dashboard-hides-the-cause.md) | The dashboard gave the wrong cause of two faults |

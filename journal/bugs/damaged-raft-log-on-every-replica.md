@@ -1,4 +1,4 @@
-# A bad frame in the Raft log of every replica stops the group, and costs the bond (open)
+# A bad frame in the Raft log of every replica stops the group, and costs the bond (open for the newest frames)
 
 **Found by** damaging each kind of file in turn, after the fix for [damage at opening](damage-at-opening-costs-the-bond.md).
 
@@ -6,10 +6,19 @@
 
 **Cause.** A replica reads a file only as far as its first bad frame. Whichever is then elected halts, since its state holds commands that its log has lost. That is more than the one lost disk in three that a group is built for.
 
-**Why it is open.** No code was tried.
+**Fix.** An old frame could not simply be passed over, since it may have changed the members. So after each persist, a replica adds to its next frame a summary of the log through the persisted index.
+At start it reads on past a bad frame, and begins its log at the first summary that covers all that the frame can have held. That is the log which trimming would have left, so nothing confirmed is at risk.
 
-- A frame that is bad on every replica, and newer than their durable state, is lost. It may hold receipts, so no fix is possible there.
-- An older frame cannot simply be passed over, since it may have changed the members. That needs a summary of the log at each durable point. A new file at each would give one, but the log that is kept for an absent member is counted in files, and would last 21 minutes.
-- Frames that are bad in different places could be fetched from peers. Replicas cut their frames differently, so that needs a new exchange of entries before the roll call.
+**What failed.** A summary after every persist, even with no new command, put the commit of an empty term on disk, and such a replica then halted where it had given way to another history.
+A board on Raft writes none: its history is told by its old entries. A new file at each persist was not tried, since the log that is kept for an absent member is counted in files.
 
-**Test.** `LostDiskTest.aGroupWhoseLogsAllHaveOneOldBadFrameStartsAgain` is expected to fail.
+**What remains.**
+
+- A frame that is bad on every replica, and newer than their durable state, is lost. It may hold receipts, so no fix is possible there. The group then goes on without it, or halts.
+- Such new frames could be fetched from peers, if they are bad in different places. That needs a new exchange of entries before the roll call, and was not tried.
+- A file whose first frame is bad is still dropped whole, and a summary speaks only for its own file. Both matter only while the durable state ends in that file.
+
+**Cost.** A few hundred bytes every 10 s, and one more sync as a group falls idle. Earlier releases ignore the summary.
+
+**Test.** `LostDiskTest.aGroupWhoseLogsAllHaveOneOldBadFrameStartsAgain`; `GroupLogTest.onlyABadFrameThatTheMachineHasPersistedIsPassedOver` and `aChangeOfMembersInABadFrameStillStands`.
+`LostDiskTest.soDoesOneWhoseBadFrameIsNewerThanItsDurableState` is expected to fail.

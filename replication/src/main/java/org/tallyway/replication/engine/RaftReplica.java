@@ -397,7 +397,9 @@ public final class RaftReplica<R> implements Replica<R> {
     if (!log.blank()) {
       // A copy may be older than this node's own state, and will need the log from there.
       log.trimDisk(repair.copying() && applier.whole() ? 0 : applier.persisted(), heldByAll());
-      if (!applier.whole()) {
+      if (applier.whole()) {
+        log.notePersisted(applier.persisted());
+      } else {
         handOver();
       }
       repair.startIfDue(log.outline(), voter.leader());

@@ -42,6 +42,7 @@ public final class GroupLog {
   private volatile @Nullable Outline outline;
   private LongConsumer onCut = _ -> {};
   private long commit;
+  private long summarized;
   private Position durableEnd = Position.START;
 
   private GroupLog(WriteAheadLog wal, Seat seat, World world) {
@@ -295,6 +296,14 @@ public final class GroupLog {
     long unwanted = Math.max(heldByAll, wal.indexLeaving(tuning.retainedBytes()));
     long through = Math.max(outline().base().index(), Math.min(persistedThrough, unwanted));
     outline().forgetThrough(wal.recycleThrough(through));
+  }
+
+  /** Notes on disk how far the machine is durable, so that no damage before that costs the rest. A log without names needs its old entries, by which its history is told. */
+  public void notePersisted(long index) {
+    if (namesEras && index > Math.max(summarized, outline().base().index()) && index <= commit) {
+      summarized = index;
+      wal.summarize(outline().anchorAt(index));
+    }
   }
 
   /** Stops writing. The task runs, on another thread, once the files are let go. */

@@ -17,9 +17,10 @@ import org.tallyway.replication.model.Members;
  *
  * @param commit an index known to be committed when the frame was written
  * @param start in a segment's first frame, the prefix that the segment's entries follow
+ * @param summary never in a segment's first frame. Earlier releases ignore it.
  */
 public record Frame(
-    Frame.Stamp stamp, Ballot ballot, long commit, Optional<Anchor> start, List<Entry> entries) {
+    Frame.Stamp stamp, Ballot ballot, long commit, Optional<Anchor> start, List<Entry> entries, Optional<Frame.Summary> summary) {
   /** Frames start on a sector, so that a torn write cannot spoil an earlier frame. */
   static final int SECTOR_BYTES = 512;
 
@@ -38,8 +39,21 @@ public record Frame(
    */
   public record Stamp(long sequence, long salt) {}
 
+  /**
+   * A committed prefix that the machine has persisted, so that a bad frame within it can be passed.
+   *
+   * @param lastIndex where the log ended when this was noted
+   */
+  public record Summary(Anchor prefix, long lastIndex) {}
+
   static int alignUp(int bytes, int unit) {
     return Math.ceilDiv(bytes, unit) * unit;
+  }
+
+  /** This frame as part of a log that begins after a prefix, which the first of them starts. */
+  Frame after(Anchor prefix, boolean first) {
+    List<Entry> later = entries.stream().filter(entry -> entry.index() > prefix.index()).toList();
+    return new Frame(stamp, ballot, commit, Optional.of(prefix).filter(_ -> first), later, summary);
   }
 
   /** Writes the frame at the start of a cleared buffer. */
@@ -54,6 +68,7 @@ public record Frame(
             .optional(start)
             .list(entries);
     start.ifPresent(anchor -> anchor.encodeTail(fields));
+    summary.ifPresent(its -> its.prefix().encodeTail(fields.number(its.lastIndex()).put(its.prefix())));
     byte[] body = fields.toArray();
     out.putInt(MAGIC).putInt(0).putInt(HEADER_BYTES + body.length).put(body);
     out.putInt(CHECKSUM_AT, checksum(out, 0, out.position()));
@@ -92,7 +107,12 @@ public record Frame(
     long commit = in.number();
     Optional<Anchor> start = in.optional(Anchor::decode);
     List<Entry> entries = in.list(Integer.MAX_VALUE, Entry::decode);
-    return new Frame(stamp, ballot, commit, start.map(anchor -> anchor.withTail(in)), entries);
+    Optional<Summary> summary = Optional.empty();
+    if (start.isEmpty() && in.remaining() > 0) {
+      long lastIndex = in.number();
+      summary = Optional.of(new Summary(Anchor.decode(in).withTail(in), lastIndex));
+    }
+    return new Frame(stamp, ballot, commit, start.map(anchor -> anchor.withTail(in)), entries, summary);
   }
 
   private static int checksum(ByteBuffer buffer, int at, int length) {

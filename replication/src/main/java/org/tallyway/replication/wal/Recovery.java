@@ -11,11 +11,15 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.tallyway.replication.model.Anchor;
 import org.tallyway.replication.world.World;
 import org.tallyway.runtime.store.FileWork;
 
 /** Reads the log's files at start. */
 final class Recovery {
+  /** A good frame, and the offsets at which it begins and ends. */
+  private record Placed(Frame frame, int at, int end) {}
+
   private final World world;
   private final SegmentFiles files;
   private final Shelf shelf;
@@ -29,7 +33,7 @@ final class Recovery {
     this.shelf = shelf;
   }
 
-  /** Replays the newest unbroken run of segments, each as far as its first bad frame. */
+  /** Replays the newest unbroken run of segments. A bad frame ends one, unless a summary covers it. */
   void replay(Consumer<Frame> frames) throws IOException {
     List<Segment> found = new ArrayList<>();
     List<Path> headless = new ArrayList<>();
@@ -59,7 +63,7 @@ final class Recovery {
     return sequence;
   }
 
-  /** Whether frames that were once durable are missing from the end of what was replayed. */
+  /** Whether frames that were once durable are missing from the newest segment, or after it. */
   boolean endDamaged() {
     return endDamaged;
   }
@@ -70,14 +74,57 @@ final class Recovery {
       world.disk().sync(channel);
     }
     ByteBuffer bytes = load(segment.file);
-    Optional<Frame> frame = Frame.next(bytes);
-    while (frame.isPresent() && frame.get().stamp().equals(segment.stamp)) {
-      shelf.add(segment, frame.get(), bytes.position());
-      frames.accept(frame.get());
-      frame = Frame.next(bytes);
+    for (Placed placed : nextRun(bytes, segment.stamp)) {
+      shelf.add(segment, placed.frame(), placed.end());
+      frames.accept(placed.frame());
     }
-    endDamaged = holdsFrame(bytes, segment.stamp::equals);
+    endDamaged = false;
+    while (bytes.hasRemaining()) {
+      List<Placed> run = nextRun(bytes, segment.stamp);
+      if (!run.isEmpty()) {
+        endDamaged = true;
+        replayAfterDamage(segment, run, frames);
+      }
+    }
     sequence = segment.stamp.sequence();
+  }
+
+  /** The log then begins at the first summary that covers all that the bad frames can have held. */
+  private void replayAfterDamage(Segment segment, List<Placed> run, Consumer<Frame> frames) {
+    Optional<Long> beforeFirstEntry =
+        run.stream()
+            .flatMap(placed -> placed.frame().entries().stream())
+            .findFirst()
+            .map(entry -> entry.index() - 1);
+    Optional<Anchor> covering =
+        run.stream()
+            .flatMap(placed -> placed.frame().summary().stream())
+            .filter(its -> its.prefix().index() >= beforeFirstEntry.orElse(its.lastIndex()))
+            .findFirst()
+            .map(Frame.Summary::prefix);
+    if (covering.isEmpty()) {
+      return;
+    }
+    Anchor prefix = covering.get();
+    int resumesAt = run.getFirst().at();
+    shelf.resume(segment, resumesAt, beforeFirstEntry.orElse(prefix.index()));
+    for (Placed placed : run) {
+      shelf.add(segment, placed.frame(), placed.end());
+      frames.accept(placed.frame().after(prefix, placed.at() == resumesAt));
+    }
+  }
+
+  /** The frames with this stamp that follow one another from here. It moves past what ends them. */
+  private static List<Placed> nextRun(ByteBuffer bytes, Frame.Stamp stamp) {
+    List<Placed> run = new ArrayList<>();
+    while (true) {
+      int at = bytes.position();
+      Optional<Frame> frame = Frame.next(bytes).filter(its -> its.stamp().equals(stamp));
+      if (frame.isEmpty()) {
+        return run;
+      }
+      run.add(new Placed(frame.get(), at, bytes.position()));
+    }
   }
 
   private static boolean holdsFrame(ByteBuffer bytes, Predicate<Frame.Stamp> wanted) {

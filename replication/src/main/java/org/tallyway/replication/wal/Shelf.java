@@ -49,6 +49,12 @@ final class Shelf {
     segment.end = end;
   }
 
+  /** Goes on at an offset beyond damage, where the entry after {@code follows} is the next. */
+  void resume(Segment segment, int offset, long follows) {
+    segment.end = offset;
+    spans.put(follows + 1, new Place(segment, offset));
+  }
+
   /**
    * Reads durable entries from {@code first}, to the end of its span or to {@code last}. The
    * callback runs on the loop, and gets no entries if the file is damaged.

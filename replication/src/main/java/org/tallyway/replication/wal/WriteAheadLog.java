@@ -34,6 +34,7 @@ public final class WriteAheadLog {
     final Optional<Anchor> start;
     final List<Entry> entries = new ArrayList<>();
     final List<Runnable> waiting = new ArrayList<>();
+    Optional<Frame.Summary> summary = Optional.empty();
     int bytes;
     boolean nothingElseToDo;
 
@@ -78,7 +79,7 @@ public final class WriteAheadLog {
   }
 
   /**
-   * Replays the files, on the calling thread. Returns false if damage has cost the end of the log;
+   * Replays the files, on the calling thread. Returns false if the newest segment is damaged;
    * a torn last write is no damage. Follow it with {@link #startSegment} before any other write.
    */
   public boolean recover(Consumer<Frame> frames) throws IOException {
@@ -161,6 +162,16 @@ public final class WriteAheadLog {
     commit = index;
   }
 
+  /** Writes down a committed prefix that the machine has persisted, if this segment holds some. */
+  public void summarize(Anchor prefix) {
+    if (prefix.lastCommand() > Objects.requireNonNull(current).follows) {
+      Draft draft = openDraft();
+      if (draft.start.isEmpty()) {
+        draft.summary = Optional.of(new Frame.Summary(prefix, lastIndex));
+      }
+    }
+  }
+
   /** Runs a task once all that was appended or saved so far is durable, possibly at once. */
   public void afterSync(Runnable task) {
     Draft newest = drafts.isEmpty() ? writing : drafts.getLast();
@@ -237,7 +248,7 @@ public final class WriteAheadLog {
     Draft draft = drafts.remove();
     writing = draft;
     long covered = Math.min(commit, draft.covers);
-    var frame = new Frame(draft.segment.stamp, ballot, covered, draft.start, draft.entries);
+    var frame = new Frame(draft.segment.stamp, ballot, covered, draft.start, draft.entries, draft.summary);
     int offset = draft.segment.end;
     boolean onLoop =
         draft.nothingElseToDo

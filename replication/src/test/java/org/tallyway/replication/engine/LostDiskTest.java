@@ -316,12 +316,33 @@ class LostDiskTest {
     rig.assertAllHoldEverything();
   }
 
-  /** Expected to fail: a replica drops all that follows a bad frame, though its state has that. */
   @Test
   void aGroupWhoseLogsAllHaveOneOldBadFrameStartsAgain() throws IOException {
     Rig rig = Rig.running(3, 1);
     rig.commit(10);
     rig.clock.runFor(Duration.ofSeconds(2));
+    restartAllWithABadFrame(rig);
+
+    rig.assertAllHoldEverything();
+    rig.commit(10);
+    rig.listed.forEach(rig::kill);
+    rig.listed.forEach(rig::start);
+    rig.assertAllHoldEverything();
+  }
+
+  /** Expected to fail: no replica has another copy of what the frame held. */
+  @Test
+  void soDoesOneWhoseBadFrameIsNewerThanItsDurableState() throws IOException {
+    Rig rig = Rig.running(3, 1);
+    rig.commit(10);
+    restartAllWithABadFrame(rig);
+
+    assertThatThrownBy(rig::assertAllHoldEverything)
+        .as("a known issue; once it is fixed, assert this directly")
+        .hasMessageContaining("[command ");
+  }
+
+  private static void restartAllWithABadFrame(Rig rig) throws IOException {
     rig.listed.forEach(rig::killProcess);
     for (String name : rig.listed) {
       for (Path file : FileTrees.walk(rig.dataDir(name).resolve("raft"))) {
@@ -331,10 +352,6 @@ class LostDiskTest {
       }
     }
     rig.listed.forEach(rig::start);
-
     assertThat(rig.lives.values()).allMatch(life -> life.metric("damage_total{in=\"log\"}") == 1);
-    assertThatThrownBy(rig::assertAllHoldEverything)
-        .as("a known issue; once it is fixed, assert this directly")
-        .hasMessageContaining("its log has lost");
   }
 }

@@ -27,6 +27,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.tallyway.replication.model.Anchor;
 import org.tallyway.replication.model.Ballot;
 import org.tallyway.replication.model.Entry;
+import org.tallyway.replication.model.Members;
 import org.tallyway.replication.model.Payload;
 import org.tallyway.replication.model.Position;
 import org.tallyway.replication.rig.Tape;
@@ -140,6 +141,48 @@ class GroupLogTest {
     write(founded(), 5, 1);
     Worlds.flipByte(fileInUse(), frame * SECTOR + 14);
     assertThat(open().last().index()).isEqualTo(Math.max(0, frame - 1));
+    assertThat(damageFound()).isOne();
+  }
+
+  /** Up to the summary, each frame holds the entry of its own number. */
+  @ParameterizedTest
+  @CsvSource({"3, 4, 8", "4, 4, 8", "5, 0, 4", "6, 0, 5", "7, 0, 6"})
+  void onlyABadFrameThatTheMachineHasPersistedIsPassedOver(int frame, long base, long last)
+      throws IOException {
+    GroupLog log = founded();
+    write(log, 5, 1);
+    log.notePersisted(4);
+    clock.runFor(Duration.ofSeconds(1));
+    write(log, 2, 1);
+    Worlds.flipByte(fileInUse(), frame * SECTOR + 14);
+
+    for (int life = 0; life < 2; life++) {
+      GroupLog reopened = open();
+      clock.runFor(Duration.ofSeconds(1));
+      assertThat(reopened.outline().base().index()).isEqualTo(base);
+      assertThat(numbers(reopened))
+          .isEqualTo(LongStream.rangeClosed(Math.max(2, base + 1), last).boxed().toList());
+    }
+  }
+
+  @Test
+  void aChangeOfMembersInABadFrameStillStands() throws IOException {
+    GroupLog log = founded();
+    Members next = Members.voting(List.of("a", "b", "d"));
+    log.append(new Entry(2, 1, new Payload.Reconfigure(next)));
+    log.append(command(3, 1));
+    log.commitThrough(3);
+    clock.runFor(Duration.ofSeconds(1));
+    log.save(new Ballot(7, Optional.of("b")));
+    log.notePersisted(3);
+    clock.runFor(Duration.ofSeconds(1));
+    Worlds.flipByte(fileInUse(), 2 * SECTOR + 14);
+
+    GroupLog reopened = open();
+
+    assertThat(reopened.last()).isEqualTo(new Position(1, 3));
+    assertThat(reopened.outline().members()).isEqualTo(next);
+    assertThat(reopened.ballot()).isEqualTo(new Ballot(7, Optional.of("b")));
     assertThat(damageFound()).isOne();
   }
 

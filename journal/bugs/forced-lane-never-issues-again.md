@@ -11,6 +11,7 @@ held bars. Safe recovery needs the ids and bars in the sealed history, which is 
 
 **No other rule can do it.** Take two pasts that differ only in whether the missed windows saw id X barred. A bar takes no slot, so the board, the watches and the surviving disk hold the same bytes in both.
 A lane that issues X in one issues it in the other, and pays what the payer was told never would be. That holds for every id that the disk does not know, so the lane may issue none.
+Nor may another lane take over its ids, since that one would know no more.
 
 So the lane stays stopped. It takes a forced recovery after a majority has lost its disks.
 

@@ -15,6 +15,7 @@ every one. No rule that takes the amendment as it stands is safe, since nothing 
 | --- | --- |
 | Both nodes stay listed | A client believes any node that is listed at the address it dialled, so a squatter on the network path could take an engine's token. Clients of 0.2.0 follow amendments and do the same, so having new ones name their node does not help. |
 | The later or the weightier list wins | The operator and the payment side could then silence an honest watch by naming its address, and a statement could be complete without it. Between two parties' own lists, the squatter need only come later. |
+| A lane or shard wins over a watch, which keeps its vouch key | The watch is then listed nowhere that answers for it, which silences it just the same. |
 | Board nodes ask the address who it is | They need not reach a party's network, and a new lane is listed before it runs. |
 
 So a refusal that costs a change of address is the safe answer.

@@ -298,7 +298,10 @@ public final class GroupLog {
     outline().forgetThrough(wal.recycleThrough(through));
   }
 
-  /** Notes on disk how far the machine is durable, so that no damage before that costs the rest. A log without names needs its old entries, by which its history is told. */
+  /**
+   * Notes on disk how far the machine is durable, so that no damage before that costs the rest. A
+   * log without names needs its old entries, by which its history is told.
+   */
   public void notePersisted(long index) {
     if (namesEras && index > Math.max(summarized, outline().base().index()) && index <= commit) {
       summarized = index;

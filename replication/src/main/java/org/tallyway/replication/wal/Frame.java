@@ -20,7 +20,12 @@ import org.tallyway.replication.model.Members;
  * @param summary never in a segment's first frame. Earlier releases ignore it.
  */
 public record Frame(
-    Frame.Stamp stamp, Ballot ballot, long commit, Optional<Anchor> start, List<Entry> entries, Optional<Frame.Summary> summary) {
+    Frame.Stamp stamp,
+    Ballot ballot,
+    long commit,
+    Optional<Anchor> start,
+    List<Entry> entries,
+    Optional<Frame.Summary> summary) {
   /** Frames start on a sector, so that a torn write cannot spoil an earlier frame. */
   static final int SECTOR_BYTES = 512;
 
@@ -68,7 +73,8 @@ public record Frame(
             .optional(start)
             .list(entries);
     start.ifPresent(anchor -> anchor.encodeTail(fields));
-    summary.ifPresent(its -> its.prefix().encodeTail(fields.number(its.lastIndex()).put(its.prefix())));
+    summary.ifPresent(
+        its -> its.prefix().encodeTail(fields.number(its.lastIndex()).put(its.prefix())));
     byte[] body = fields.toArray();
     out.putInt(MAGIC).putInt(0).putInt(HEADER_BYTES + body.length).put(body);
     out.putInt(CHECKSUM_AT, checksum(out, 0, out.position()));
@@ -112,7 +118,8 @@ public record Frame(
       long lastIndex = in.number();
       summary = Optional.of(new Summary(Anchor.decode(in).withTail(in), lastIndex));
     }
-    return new Frame(stamp, ballot, commit, start.map(anchor -> anchor.withTail(in)), entries, summary);
+    return new Frame(
+        stamp, ballot, commit, start.map(anchor -> anchor.withTail(in)), entries, summary);
   }
 
   private static int checksum(ByteBuffer buffer, int at, int length) {

@@ -33,7 +33,9 @@ final class Recovery {
     this.shelf = shelf;
   }
 
-  /** Replays the newest unbroken run of segments. A bad frame ends one, unless a summary covers it. */
+  /**
+   * Replays the newest unbroken run of segments. A bad frame ends one, unless a summary covers it.
+   */
   void replay(Consumer<Frame> frames) throws IOException {
     List<Segment> found = new ArrayList<>();
     List<Path> headless = new ArrayList<>();

@@ -79,8 +79,8 @@ public final class WriteAheadLog {
   }
 
   /**
-   * Replays the files, on the calling thread. Returns false if the newest segment is damaged;
-   * a torn last write is no damage. Follow it with {@link #startSegment} before any other write.
+   * Replays the files, on the calling thread. Returns false if the newest segment is damaged; a
+   * torn last write is no damage. Follow it with {@link #startSegment} before any other write.
    */
   public boolean recover(Consumer<Frame> frames) throws IOException {
     var recovery = new Recovery(world, files, shelf);
@@ -248,7 +248,8 @@ public final class WriteAheadLog {
     Draft draft = drafts.remove();
     writing = draft;
     long covered = Math.min(commit, draft.covers);
-    var frame = new Frame(draft.segment.stamp, ballot, covered, draft.start, draft.entries, draft.summary);
+    var frame =
+        new Frame(draft.segment.stamp, ballot, covered, draft.start, draft.entries, draft.summary);
     int offset = draft.segment.end;
     boolean onLoop =
         draft.nothingElseToDo

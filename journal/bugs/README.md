@@ -331,6 +331,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [two-rails-share-a-mark-pay-twice](two-rails-share-a-mark-pay-twice.md) | Two rails with one mark paid a receipt twice |
 | [two-shards-grant-one-slot](two-shards-grant-one-slot.md) | Two shards granted one slot |
 | [two-stray-quotes-swallow-rows](two-stray-quotes-swallow-rows.md) | Two stray quotation marks dropped the rows between them |
+| [unclear-row-or-lone-page-passes](unclear-row-or-lone-page-passes.md) | `reconcile` passed one page of a camt, and debits that looked like a balance or a total |
 | [undo-of-020-stays-returned](undo-of-020-stays-returned.md) | A return that was undone under 0.2.0 stayed in the book |
 | [undocumented-look-up-reasons](undocumented-look-up-reasons.md) | `/v1/payouts` gave two reasons that no page named |
 | [undone-part-reads-returned](undone-part-reads-returned.md) | A part that had been undone was told again while the ledger was silent |

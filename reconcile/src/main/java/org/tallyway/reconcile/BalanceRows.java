@@ -1,6 +1,7 @@
 package org.tallyway.reconcile;
 
 import java.math.BigDecimal;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -13,6 +14,7 @@ import org.tallyway.csv.Amounts;
 import org.tallyway.csv.Cells;
 import org.tallyway.csv.Columns;
 import org.tallyway.csv.CsvTable;
+import org.tallyway.protocol.wire.InvalidException;
 
 /**
  * Tells a table's balances and totals from its transfers. One word is not enough, since a firm may
@@ -40,6 +42,12 @@ final class BalanceRows {
   /** Whether some amount could not be added, so that the sums refute nothing. */
   private boolean sumsAreUnsure;
 
+  private final StatedBalances stated = new StatedBalances();
+  private final List<BareBalance> bareBalances = new ArrayList<>();
+  private final List<Booking> unclearTotals = new ArrayList<>();
+
+  private record BareBalance(StatedBalances.Stated stated, Booking ifUnconfirmed) {}
+
   private record Sum(BigDecimal in, BigDecimal out) {
     static final Sum NONE = new Sum(BigDecimal.ZERO, BigDecimal.ZERO);
 
@@ -47,8 +55,12 @@ final class BalanceRows {
       return cameIn ? new Sum(in.add(amount), out) : new Sum(in, out.add(amount));
     }
 
+    BigDecimal net() {
+      return in.subtract(out);
+    }
+
     boolean is(BigDecimal total) {
-      return Stream.of(in, out, in.subtract(out).abs()).anyMatch(sum -> sum.compareTo(total) == 0);
+      return Stream.of(in, out, net().abs()).anyMatch(sum -> sum.compareTo(total) == 0);
     }
   }
 
@@ -82,8 +94,13 @@ final class BalanceRows {
     }
   }
 
-  /** Says whether a row that names no account is a balance or a total. */
-  boolean take(CsvTable row) {
+  /**
+   * Says whether a row that names no account is a balance or a total. If it may as well be a debit,
+   * it is among the {@link #unclear} ones.
+   *
+   * @param asTransfer which way its money would have gone
+   */
+  boolean take(CsvTable row, Booking.Movement asTransfer) {
     List<String> words =
         naming(row)
             .filter(place -> !usedByPayments.contains(place))
@@ -92,26 +109,76 @@ final class BalanceRows {
     if (row.cells().stream().anyMatch(StatementColumns::holdsReference)) {
       return false;
     }
+    boolean mayBeDebit = asTransfer != Booking.Movement.CREDIT;
     if (words.isEmpty()) {
-      // In whatever words: only a total lacks the date that every transfer has, and is their sum.
-      return !byCurrency.isEmpty()
-          && !someTransferIsUndated
-          && !isDated(row)
-          && row.cells().stream().filter(BalanceRows::mayDescribeTransfer).count() == 1
-          && amounts(row).findAny().isPresent()
-          && addsUp(row);
+      boolean sum =
+          !byCurrency.isEmpty()
+              && !someTransferIsUndated
+              && !isDated(row)
+              && row.cells().stream().filter(BalanceRows::mayDescribeTransfer).count() == 1
+              && amounts(row).findAny().isPresent()
+              && addsUp(row);
+      if (sum && mayBeDebit && row.cells().stream().noneMatch(BankWords::tellOfTotal)) {
+        unclearTotals.add(
+            unclear(
+                row,
+                "it has no date and is the sum of the rows above it, so it may be a total or a debit; if it is a total, call it Total"));
+      }
+      return sum;
     }
     if (words.stream().anyMatch(word -> !TOTALS.contains(word) && !BALANCES.contains(word))) {
-      return !movesMoney(row); // Such as "Closing balance".
+      return takeBalance(row, asTransfer, false); // Such as "Closing balance".
     }
     boolean alone = row.cells().stream().noneMatch(BalanceRows::mayDescribeTransfer);
     if (words.stream().noneMatch(TOTALS::contains)) {
-      return alone && !movesMoney(row);
+      return alone && takeBalance(row, asTransfer, mayBeDebit && balancesBeside(row).isEmpty());
     }
     boolean uncheckable = sumsAreUnsure || byCurrency.isEmpty();
     boolean total = (alone && !isDated(row) && uncheckable) || addsUp(row);
     sinceTotal = total ? Sum.NONE : sinceTotal;
     return total;
+  }
+
+  /** The rows that were taken, and that nothing shows to be no debits. Call it last. */
+  Stream<Booking> unclear() {
+    return Stream.concat(
+        unclearTotals.stream(),
+        bareBalances.stream()
+            .filter(bare -> !stated.confirm(bare.stated(), all.net()))
+            .map(BareBalance::ifUnconfirmed));
+  }
+
+  private static Booking unclear(CsvTable row, String why) {
+    return Booking.unreadable(row.line(), "", new InvalidException(why));
+  }
+
+  private boolean takeBalance(CsvTable row, Booking.Movement asTransfer, boolean needsProof) {
+    if (movesMoney(row)) {
+      return false;
+    }
+    Optional<BigDecimal> amount = amounts(row).findFirst();
+    BigDecimal balance =
+        amount
+            .map(its -> asTransfer == Booking.Movement.PAY ? its.negate() : its)
+            .or(() -> balancesBeside(row).stream().findFirst())
+            .orElse(BigDecimal.ZERO);
+    var its = new StatedBalances.Stated(balance, all.net());
+    stated.add(its);
+    if (needsProof && amount.isPresent()) {
+      String why =
+          "it may be a balance or a debit, and no other balance leads to it; if it is a balance, call it Opening balance or Closing balance";
+      bareBalances.add(new BareBalance(its, unclear(row, why)));
+    }
+    return true;
+  }
+
+  private static List<BigDecimal> balancesBeside(CsvTable row) {
+    return IntStream.range(0, row.width())
+        .filter(place -> BankWords.tellOfBalance(row.headingAt(place)))
+        .filter(place -> !Columns.key(row.headingAt(place)).contains("total"))
+        .mapToObj(place -> Amounts.number(row.cellAt(place)))
+        .flatMap(Optional::stream)
+        .toList();
   }
 
   private boolean addsUp(CsvTable row) {
@@ -133,13 +200,7 @@ final class BalanceRows {
       return false;
     }
     boolean minus = StatementColumns.AMOUNTS.stream().map(row::cell).anyMatch(Amounts::isNegative);
-    List<BigDecimal> balances =
-        IntStream.range(0, row.width())
-            .filter(place -> BankWords.tellOfBalance(row.headingAt(place)))
-            .filter(place -> !Columns.key(row.headingAt(place)).contains("total"))
-            .mapToObj(place -> Amounts.number(row.cellAt(place)))
-            .flatMap(Optional::stream)
-            .toList();
+    List<BigDecimal> balances = balancesBeside(row);
     if (!balances.isEmpty()) {
       return balances.stream()
           .filter(balance -> !minus || balance.signum() < 0)

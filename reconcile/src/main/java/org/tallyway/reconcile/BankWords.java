@@ -7,7 +7,7 @@ import org.tallyway.reconcile.Booking.Movement;
 
 /**
  * The words in which banks say what became of money. No list is complete, so only the words for
- * "paid" and "debit" ever help a line to match.
+ * "paid", "debit", "balance" and "total" ever help a line to pass.
  */
 public final class BankWords {
   private static final Set<String> PAID =
@@ -52,6 +52,9 @@ public final class BankWords {
 
   private static final Pattern BALANCE =
       Pattern.compile("(?iU)\\b(balance|\\w*saldo|solde|kontostand|totals?)\\b");
+
+  private static final Pattern TOTAL =
+      Pattern.compile("(?iU)\\b(\\w*tota(a?le?s?|ux)|sum|\\w*summen?|\\w*gesamt\\w*|som|somme)\\b");
 
   private static final Pattern NAME_OF_BALANCE =
       Pattern.compile("(opening|closing|starting|ending|anfangs|end)?(balance|saldo)|totals?|sum");
@@ -107,6 +110,10 @@ public final class BankWords {
 
   static boolean tellOfBalance(String text) {
     return BALANCE.matcher(text).find();
+  }
+
+  static boolean tellOfTotal(String text) {
+    return TOTAL.matcher(text).find();
   }
 
   static boolean nameBalance(String cell) {

@@ -62,6 +62,7 @@ final class Camt {
   private final BitSet doubtful;
 
   private int entries;
+  private long lastLine;
 
   private Camt(Consumer<Booking> bookings, BitSet doubtful) {
     this.bookings = bookings;
@@ -84,6 +85,12 @@ final class Camt {
           "the statement cannot be read: "
               + Terminal.printable(String.valueOf(unreadable.getMessage())),
           "Give a camt.052, camt.053 or camt.054 as the bank sent it, or a CSV file.");
+    }
+    if (statement.dates.lacksPages()) {
+      var fault =
+          new InvalidException(
+              "its page numbers show that it has other pages, which were not checked; ask the bank for it in one piece, or put all the entries in one statement with no page numbers");
+      statement.accept(Booking.unreadable(statement.lastLine, "", fault));
     }
     return statement.dates.coverage(statement.document);
   }
@@ -122,6 +129,7 @@ final class Camt {
   }
 
   private void endStatement(long line) {
+    lastLine = line;
     if (document == CamtListing.Document.STATEMENT
         && !dates.isOnePageOfSeveral()
         && balances.contradictEntries()) {

@@ -57,6 +57,10 @@ final class CamtDates {
     return listing.isOnePageOfSeveral();
   }
 
+  boolean lacksPages() {
+    return listing.lacksPages();
+  }
+
   Coverage coverage(CamtListing.Document document) {
     return new Coverage(stated, dated, listing.listed(document, made), made, Optional.empty());
   }

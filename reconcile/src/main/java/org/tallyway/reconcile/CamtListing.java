@@ -3,7 +3,6 @@ package org.tallyway.reconcile;
 import java.time.Duration;
 import java.time.ZoneOffset;
 import java.util.Optional;
-import java.util.Set;
 
 /** Works out the time for which a {@link Camt} surely lists every booking. */
 final class CamtListing {
@@ -18,20 +17,17 @@ final class CamtListing {
   /** How long after UTC's a bank's day may begin. */
   private static final Duration FURTHEST_WEST = Duration.ofHours(12);
 
-  private static final Set<String> YES = Set.of("true", "1");
-
+  private final CamtPages messagePages = new CamtPages();
+  private final CamtPages statementPages = new CamtPages();
   private Optional<Period> named = Optional.empty();
   private Optional<Period> days = Optional.empty();
   private Optional<Duration> behindUtc = Optional.empty();
   private boolean namedWithoutZone;
-  private boolean onePageOfSeveral;
 
   /** Takes an element of the header or of a statement. */
   void take(String path, String text) {
-    if (path.endsWith("Pgntn/PgNb")) {
-      onePageOfSeveral |= !text.matches("0*1");
-    } else if (path.endsWith("Pgntn/LastPgInd")) {
-      onePageOfSeveral |= !YES.contains(text);
+    if (path.contains("Pgntn/")) {
+      (path.contains("/MsgPgntn/") ? messagePages : statementPages).take(path, text);
     } else if (path.endsWith("/FrDtTm")) {
       namedWithoutZone |= Period.offsetIn(text).isEmpty();
     } else if (path.endsWith("/CreDtTm")) {
@@ -43,7 +39,11 @@ final class CamtListing {
   }
 
   boolean isOnePageOfSeveral() {
-    return onePageOfSeveral;
+    return messagePages.areSeveral() || statementPages.areSeveral();
+  }
+
+  boolean lacksPages() {
+    return messagePages.areIncomplete() || statementPages.areIncomplete();
   }
 
   void endStatement(Optional<Period> itsPeriod, Optional<Period> itsDays) {
@@ -55,7 +55,7 @@ final class CamtListing {
    * @param made the day on which it was written, for one that has no other date
    */
   Optional<Period> listed(Document document, Optional<Period> made) {
-    if (onePageOfSeveral || document == Document.NOTIFICATION) {
+    if (isOnePageOfSeveral() || document == Document.NOTIFICATION) {
       return Optional.empty();
     }
     if (named.isPresent()) {

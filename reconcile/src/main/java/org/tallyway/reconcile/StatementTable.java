@@ -183,6 +183,7 @@ public final class StatementTable {
           bookings.accept(booking);
         }
       }
+      statement.balanceRows.unclear().forEach(bookings);
       return dates;
     }
   }
@@ -238,7 +239,21 @@ public final class StatementTable {
   private boolean isBalance(CsvTable row) {
     return accounts.cell(row).isBlank()
         && cells(row, PARTY).allMatch(String::isBlank)
-        && balanceRows.take(row);
+        && balanceRows.take(row, asTransfer(row));
+  }
+
+  /**
+   * Which way a row's money went, if it is a transfer. Only a list with no signs leaves it open.
+   */
+  private Booking.Movement asTransfer(CsvTable row) {
+    if (directed(row).containsKey(Booking.Movement.PAY)
+        || Amounts.isNegative(row.cell(amountColumn))
+        || (!signed && saysDebit(row))) {
+      return Booking.Movement.PAY;
+    }
+    return signed || isTwoSided() || !unsigned.isEmpty() || hintsAtCredit(row)
+        ? Booking.Movement.CREDIT
+        : Booking.Movement.UNSTATED;
   }
 
   private static boolean namesBalance(CsvTable row) {

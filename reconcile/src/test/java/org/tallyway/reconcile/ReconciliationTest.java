@@ -404,7 +404,7 @@ class ReconciliationTest {
     "10, 9, CRDT, true, true",
     "0.50, 0.50, DBIT, true, true",
     "0, 0, CRDT, true, true",
-    "10, 2, CRDT, false, true",
+    "10, 2, CRDT, false, false",
     "10, 2, CRDT, true, false",
     "10, 9, DBIT, true, false"
   })
@@ -422,6 +422,54 @@ class ReconciliationTest {
                     + entry("1", "BOOK", detail(1, ""))
                     + entry("5", "PDNG", "")))
         .hasSize(clean ? 0 : 1)
+        .allMatch(finding -> finding.startsWith("unreadable"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "1 true, true",
+    "1 false;2 true, true",
+    "1 false;2 true;1 true, true",
+    "1 false, false",
+    "2 true, false",
+    "1 false;3 true, false",
+    "1 false;1 true, false"
+  })
+  void aCamtMustHaveAllOfItsPages(String pages, boolean whole) throws IOException {
+    execute(1);
+    String paging =
+        pages
+            .replaceAll(
+                "(\\d) (\\w+)", "<StmtPgntn><PgNb>$1</PgNb><LastPgInd>$2</LastPgInd></StmtPgntn>")
+            .replace(";", "</Stmt><Stmt>");
+    assertThat(camt(paging + entry("1", "BOOK", detail(1, ""))))
+        .hasSize(whole ? 0 : 1)
+        .allMatch(finding -> finding.startsWith("unreadable"));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          Amount EUR        | Balance,,-50;@1,001,-1;Balance,,-51         | 0
+          Amount EUR        | Balance,,-51;@1,001,-1;Balance,,-50         | 0
+          Amount EUR        | Opening balance,,0;@1,001,-1;Balance,,-1    | 0
+          Amount EUR        | Balance,,-51;Opening balance,,-50;@1,001,-1 | 0
+          Amount EUR        | Opening balance,,9;@1,001,-1;Balance,,-8    | 1
+          Amount EUR        | @1,001,-1;Balance,,-50;Balance,,-50         | 2
+          Amount EUR        | @1,001,1;Balance,,50                        | 1
+          Amount EUR        | Balance,,51;@1,001,1;Balance,,50            | 0
+          Debit EUR,Credit  | @1,001,1,;Balance,,50,                      | 1
+          Debit EUR,Credit  | @1,001,1,;Balance,,,50                      | 0
+          Amount EUR,D/C    | @1,001,1,D;Balance,,50,D                    | 1
+          Amount EUR,D/C    | @1,001,1,D;Balance,,50,                     | 0
+          """)
+  void aBalanceThatMayBeADebitMustFollowFromAnother(String columns, String rows, int unclear)
+      throws IOException {
+    execute(1);
+    assertThat(csv("Text,IBAN," + columns + "\n" + rows.replace(';', '\n')))
+        .hasSize(unclear)
         .allMatch(finding -> finding.startsWith("unreadable"));
   }
 
@@ -953,7 +1001,14 @@ class ReconciliationTest {
           Saldo  | 100     | 1970-01-01,50,Balance,-50           | unbacked 3 null
           Saldo  | -50     | 1970-01-01,-50,Closing balance,-50  |
           Saldo  | 99      | 1970-01-01,99,Closing balance,      |
-          Name   | Ann     | 1970-01-01,,Balance,-50             |
+          Name   | Ann     | 1970-01-01,,Balance,-50             | unreadable 3 null
+          Name   | Ann     | ,,Saldo,-50                         | unreadable 3 null
+          Name   | Ann     | 1970-01-01,,Balance,50              |
+          Saldo  | -50     | 1970-01-01,-50,Balance,-50          |
+          Name   | Ann     | ,,Invoice,-1                        | unreadable 3 null
+          Name   | Ann     | ,Eve,,-1                            | unreadable 3 null
+          Name   | Ann     | ,,Total debits,-1                   |
+          Name   | Ann     | ,,Gesamtbetrag,-1                   |
           Name   | Ann     | 1970-01-01,Closing balance,Main,-50 |
           """)
   void aTransferIsNotTakenForABalanceOrATotal(

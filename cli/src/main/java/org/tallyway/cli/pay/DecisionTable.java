@@ -137,9 +137,11 @@ final class DecisionTable implements Rows<Decision>, AutoCloseable {
     table.close();
   }
 
-  /** Whether an id of this table is taken for what a spreadsheet left of a longer number. */
-  boolean seemsRounded(String id) {
-    return !roundIdsMayBeRight && LongNumbers.isRound(id);
+  /** What an id of this table looks like, if it is taken for the remains of another. */
+  Optional<String> damageTo(String id) {
+    return !roundIdsMayBeRight && LongNumbers.isRound(id)
+        ? Optional.of("a number that a spreadsheet has rounded")
+        : DamagedIds.likeness(id);
   }
 
   /** Whether some row has this id. The first call reads the file once more. */

@@ -1,5 +1,9 @@
 package org.tallyway.cli.pay;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.nio.charset.Charset;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -10,8 +14,16 @@ final class IdTwins {
   private static final Pattern DIGITS = Pattern.compile("[0-9]+");
   private static final Pattern LEADING_ZEROS = Pattern.compile("^0+(?=.)");
 
-  /** Such as mark a line as a comment, or as quoted in an email. */
-  private static final Pattern MARKS = Pattern.compile("^[\\p{Punct} ]+|\"$");
+  private static final Pattern DECIMAL = Pattern.compile("([0-9]+)(?:[.,]([0-9]+))?");
+
+  /** How many zeros are tried at each end of a number with decimals. */
+  private static final int MAX_LOST_ZEROS = 4;
+
+  /** Such as mark a line as a comment, or as quoted in an email. An id may start with its own. */
+  private static final Pattern MARKS = Pattern.compile("^[\\p{Punct} ]*");
+
+  /** As which a spreadsheet reads UTF-8 that has no byte-order mark. */
+  private static final Charset WESTERN = Charset.forName("windows-1252");
 
   private IdTwins() {}
 
@@ -19,12 +31,17 @@ final class IdTwins {
     return Stream.of(wrapped(id), similar(id), nearby(id)).flatMap(twins -> twins);
   }
 
-  /** The long numbers that it may have been before it was rounded, or have been rounded to. */
+  /** What it may have been before a spreadsheet read it, or what one may have made of it. */
   static Stream<String> nearby(String id) {
-    return Stream.concat(
-        LongNumbers.rounded(id).filter(twin -> !twin.equals(id)),
-        LongNumbers.originals(id)
-            .flatMap(original -> Stream.concat(wrapped(original), padded(original))));
+    return Stream.of(
+            LongNumbers.rounded(id),
+            LongNumbers.originals(id)
+                .flatMap(original -> Stream.concat(wrapped(original), padded(original))),
+            withDecimals(id),
+            withExponent(id),
+            recoded(id))
+        .flatMap(twins -> twins)
+        .filter(twin -> !twin.equals(id));
   }
 
   /** Forms that nobody means as another id. Releases up to 0.2.0 logged them as they stood. */
@@ -35,7 +52,7 @@ final class IdTwins {
 
   /** Forms with other zeros or marks in front, which may also be the ids of other payments. */
   static Stream<String> similar(String id) {
-    return Stream.concat(Stream.of("#" + id, MARKS.matcher(id).replaceAll("")), padded(id))
+    return Stream.concat(Stream.of("#" + id), unmarked(id).flatMap(IdTwins::padded))
         .filter(twin -> !twin.isEmpty() && !twin.equals(id));
   }
 
@@ -43,12 +60,62 @@ final class IdTwins {
     return LEADING_ZEROS.matcher(text).replaceFirst("");
   }
 
+  /** With each number of its leading marks taken off. */
+  private static Stream<String> unmarked(String id) {
+    int marks = id.length() - MARKS.matcher(id).replaceFirst("").length();
+    return IntStream.rangeClosed(0, marks)
+        .mapToObj(id::substring)
+        .flatMap(
+            rest ->
+                rest.endsWith("\"")
+                    ? Stream.of(rest, rest.substring(0, rest.length() - 1))
+                    : Stream.of(rest));
+  }
+
   private static Stream<String> padded(String id) {
+    if (!DIGITS.matcher(id).matches()) {
+      return Stream.of(id);
+    }
+    String number = withoutZeros(id);
+    return Stream.concat(
+        Stream.of("+" + number),
+        zeros(Math.max(0, MAX_PADDED_DIGITS - number.length())).map(zeros -> zeros + number));
+  }
+
+  private static Stream<String> withDecimals(String id) {
+    Matcher number = DECIMAL.matcher(id);
+    if (!number.matches()) {
+      return Stream.empty();
+    }
+    boolean whole = number.group(2) == null;
+    String units = withoutZeros(number.group(1));
+    String decimals = whole ? "" : number.group(2).replaceFirst("0+$", "");
+    return zeros(MAX_LOST_ZEROS)
+        .map(zeros -> decimals + zeros)
+        .flatMap(tail -> tail.isEmpty() ? Stream.of("") : Stream.of("." + tail, "," + tail))
+        .flatMap(tail -> zeros(whole ? 0 : MAX_LOST_ZEROS).map(zeros -> zeros + units + tail));
+  }
+
+  /** Such as 12E3, which is an ordinary id in hex. */
+  private static Stream<String> withExponent(String id) {
     if (!DIGITS.matcher(id).matches()) {
       return Stream.empty();
     }
-    String number = withoutZeros(id);
-    return IntStream.rangeClosed(0, Math.max(0, MAX_PADDED_DIGITS - number.length()))
-        .mapToObj(zeros -> "0".repeat(zeros) + number);
+    return IntStream.range(1, id.length())
+        .takeWhile(power -> id.charAt(id.length() - power) == '0')
+        .boxed()
+        .flatMap(
+            power ->
+                Stream.of("E", "e", "E0", "e0")
+                    .map(mark -> id.substring(0, id.length() - power) + mark + power));
+  }
+
+  private static Stream<String> recoded(String id) {
+    return Stream.of(
+        new String(id.getBytes(WESTERN), UTF_8), new String(id.getBytes(UTF_8), WESTERN));
+  }
+
+  private static Stream<String> zeros(int most) {
+    return IntStream.rangeClosed(0, most).mapToObj("0"::repeat);
   }
 }

@@ -72,9 +72,13 @@ final class ResavedRows implements Rows<Decision> {
                         : Stream.empty())
             .toList();
     // An id that has a receipt of its own keeps it.
-    Set<String> own = new HashSet<>(ask(ids.stream().filter(LongNumbers::isRound)));
+    Set<String> own =
+        new HashSet<>(
+            ask(
+                ids.stream()
+                    .filter(id -> LongNumbers.isRound(id) || table.damageTo(id).isPresent())));
     List<String> open =
-        ids.stream().filter(id -> !own.contains(id) && !table.seemsRounded(id)).toList();
+        ids.stream().filter(id -> !own.contains(id) && table.damageTo(id).isEmpty()).toList();
     Set<String> twins = ask(open.stream().flatMap(IdTwins::all));
     own.addAll(ask(open.stream().filter(id -> IdTwins.all(id).anyMatch(twins::contains))));
     for (Row<Decision> row : rows) {
@@ -90,10 +94,11 @@ final class ResavedRows implements Rows<Decision> {
     if (own.contains(id)) {
       return row;
     }
-    if (table.seemsRounded(id)) {
+    Optional<String> damage = table.damageTo(id);
+    if (damage.isPresent()) {
       String detail =
-          "id %s looks like a number that a spreadsheet has rounded, so the row may be paid already; run the original file, or send the row as a JSON line if the id is right"
-              .formatted(id);
+          "id %s looks like %s, so the row may be paid already; run the original file, or send the row as a JSON line if the id is right"
+              .formatted(id, damage.get());
       return new Row.Settled<>(
           ResultLine.of(
               row.line(), new DecisionResult.Refused(id, DecisionResult.Refusal.INVALID, detail)));

@@ -19,6 +19,9 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tallyway.client.payout.Payout;
 import org.tallyway.client.payout.Remarks;
 import org.tallyway.protocol.decision.Decision;
@@ -141,6 +144,67 @@ class ResavedRowsTest {
 
     assertThat(rows.getFirst()).contains("rounded", "JSON line");
     assertThat(rows.getLast()).startsWith("sent");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "'#1001'|##1001",
+        "'#1001'|# #1001",
+        "-Vx3k|#-Vx3k",
+        "000779|#779",
+        "202701.10|202701.1",
+        "202701.1|202701.10",
+        "07.50|7.5",
+        "7.00|7",
+        "+4915112345678|4915112345678",
+        "12E3|12000",
+        "wk01-müller|wk01-mÃ¼ller",
+        "wk01-mÃ¼ller|wk01-müller"
+      })
+  void aPaidRowIsNotSentUnderAnotherSpelling(String paid, String id) throws IOException {
+    logged(paid, "w1", "NL91ABNA0417164300", 1000);
+    assertThat(read(List.of(id), logOf(paid), Duration.ZERO).getFirst()).contains("id_conflict");
+
+    logged(paid, "w2", "A2", 1000);
+    assertThat(read(List.of(id), logOf(paid), Duration.ZERO)).containsExactly("sent " + id);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "1/7/2027",
+        "07.01.27",
+        "7-1-2027",
+        "1/7/2027 9:30",
+        "12-Jan",
+        "12. Mrz",
+        "Jan-27",
+        "12-janv-27",
+        "01:12:00",
+        "wk-?ukasz"
+      })
+  void anIdWhoseOriginalCannotBeToldIsSentOnlyIfItIsLogged(String id) throws IOException {
+    assertThat(read(List.of(id), logOf(), Duration.ZERO).getFirst())
+        .contains("\"line\":2", "invalid", "spreadsheet", "JSON line");
+    assertThat(read(List.of(id), logOf(id), Duration.ZERO)).containsExactly("sent " + id);
+  }
+
+  @Test
+  void anIdThatOnlyHoldsADateIsSent() throws IOException {
+    List<String> ids =
+        List.of(
+            "2027-01-07",
+            "1-12",
+            "1.2.10",
+            "MAR-01",
+            "Jan-2027-1",
+            "Mark-12",
+            "pay-12",
+            "1/7/2027-3");
+
+    assertThat(read(ids, logOf(), Duration.ZERO)).allMatch(row -> row.startsWith("sent"));
   }
 
   @Test

@@ -311,6 +311,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [statement-complete-but-not](statement-complete-but-not.md) | A mistyped IBAN got a passbook, and a complete statement of nothing |
 | [statement-complete-while-board-is-down](statement-complete-while-board-is-down.md) | With the board down, convictions counted as none |
 | [statement-complete-without-sealed-entry](statement-complete-without-sealed-entry.md) | A statement was complete without a sealed decision |
+| [statement-that-refutes-itself-passes](statement-that-refutes-itself-passes.md) | `reconcile` passed statements whose own figures showed a debit that they did not list |
 | [statement-with-two-currency-columns-refused](statement-with-two-currency-columns-refused.md) | A statement with two currency columns was refused |
 | [status-believes-one-board-node](status-believes-one-board-node.md) | One board node made `status` call a slashed operator active, and `amend fetch` deny an amendment |
 | [status-content-while-no-payment-works](status-content-while-no-payment-works.md) | `status` found nothing wrong while an unlisted replica led the ledger |

@@ -14,7 +14,7 @@ Only the balances' dates were read.
 
 ## Fix
 
-`CamtBalances` adds up each statement's booked entries, and a difference is `unreadable`. It says nothing of one page of several, of a report, or of a statement whose balances are both zero or are not one opening and one closing.
+`CamtBalances` adds up each statement's booked entries, and a difference is `unreadable`. It says nothing of one page of several, or of a statement whose balances are both zero or are not one opening and one closing.
 
 ## Cost
 

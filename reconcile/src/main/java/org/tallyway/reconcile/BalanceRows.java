@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.tallyway.csv.Amounts;
@@ -23,6 +24,8 @@ import org.tallyway.protocol.wire.InvalidException;
 final class BalanceRows {
   private static final Set<String> TOTALS = Set.of("total", "totals", "sum");
   private static final Set<String> BALANCES = Set.of("balance", "saldo");
+  private static final Pattern OPENING = Pattern.compile("(opening|starting|anfangs).*");
+  private static final Pattern CLOSING = Pattern.compile("(closing|end).*");
 
   /** The columns in which a payment's row has such a word too. */
   private final Set<Integer> usedByPayments = new HashSet<>();
@@ -42,6 +45,11 @@ final class BalanceRows {
   /** Whether some amount could not be added, so that the sums refute nothing. */
   private boolean sumsAreUnsure;
 
+  /** Whether some transfer may have changed the balance by another amount than its own. */
+  private boolean stepsAreUnsure;
+
+  private long lastLine;
+  private final BalanceChain chain = new BalanceChain();
   private final StatedBalances stated = new StatedBalances();
   private final List<BareBalance> bareBalances = new ArrayList<>();
   private final List<Booking> unclearTotals = new ArrayList<>();
@@ -73,7 +81,10 @@ final class BalanceRows {
   }
 
   /** Counts a transfer towards the totals below it. */
-  void add(CsvTable row, boolean cameIn) {
+  void add(CsvTable row, Booking booking) {
+    boolean cameIn = booking.cameBack();
+    lastLine = row.line();
+    stepsAreUnsure |= !movesBalanceByItsAmount(booking);
     someTransferIsUndated = someTransferIsUndated || !isDated(row);
     amounts(row)
         .findFirst()
@@ -85,7 +96,17 @@ final class BalanceRows {
               byCurrency.put(
                   currency, byCurrency.getOrDefault(currency, Sum.NONE).plus(amount, cameIn));
               sumsAreUnsure |= amount.signum() < 0;
+              chain.add(cameIn ? amount : amount.negate(), balancesBeside(row));
             });
+  }
+
+  private static boolean movesBalanceByItsAmount(Booking booking) {
+    return booking.fault().isEmpty()
+        && booking.feeMinor() == 0
+        && booking.movement() != Booking.Movement.HOLD
+        && booking.movement() != Booking.Movement.CLAWBACK
+        && booking.flow() != Booking.Flow.UNSURE
+        && booking.cameBack() != (booking.flow() == Booking.Flow.OUT);
   }
 
   void passOver(CsvTable row) {
@@ -127,11 +148,12 @@ final class BalanceRows {
       return sum;
     }
     if (words.stream().anyMatch(word -> !TOTALS.contains(word) && !BALANCES.contains(word))) {
-      return takeBalance(row, asTransfer, false); // Such as "Closing balance".
+      return takeBalance(row, words, asTransfer, false); // Such as "Closing balance".
     }
     boolean alone = row.cells().stream().noneMatch(BalanceRows::mayDescribeTransfer);
     if (words.stream().noneMatch(TOTALS::contains)) {
-      return alone && takeBalance(row, asTransfer, mayBeDebit && balancesBeside(row).isEmpty());
+      return alone
+          && takeBalance(row, words, asTransfer, mayBeDebit && balancesBeside(row).isEmpty());
     }
     boolean uncheckable = sumsAreUnsure || byCurrency.isEmpty();
     boolean total = (alone && !isDated(row) && uncheckable) || addsUp(row);
@@ -148,28 +170,53 @@ final class BalanceRows {
             .map(BareBalance::ifUnconfirmed));
   }
 
+  /** What stands for the transfers that the balances show to be missing. Call it last. */
+  Optional<Booking> gap() {
+    boolean checkable =
+        !sumsAreUnsure && !stepsAreUnsure && byCurrency.size() <= 1 && passedOver.signum() == 0;
+    return checkable && chain.isBroken()
+        ? Optional.of(
+            Booking.gap(lastLine, "the rows do not lead from one of its balances to the next"))
+        : Optional.empty();
+  }
+
   private static Booking unclear(CsvTable row, String why) {
     return Booking.unreadable(row.line(), "", new InvalidException(why));
   }
 
-  private boolean takeBalance(CsvTable row, Booking.Movement asTransfer, boolean needsProof) {
-    if (movesMoney(row)) {
+  private boolean takeBalance(
+      CsvTable row, List<String> words, Booking.Movement asTransfer, boolean needsProof) {
+    if (movesMoney(row, asTransfer)) {
       return false;
     }
-    Optional<BigDecimal> amount = amounts(row).findFirst();
-    BigDecimal balance =
-        amount
-            .map(its -> asTransfer == Booking.Movement.PAY ? its.negate() : its)
-            .or(() -> balancesBeside(row).stream().findFirst())
-            .orElse(BigDecimal.ZERO);
-    var its = new StatedBalances.Stated(balance, all.net());
-    stated.add(its);
-    if (needsProof && amount.isPresent()) {
+    lastLine = row.line();
+    Optional<BigDecimal> balance = balanceIn(row, asTransfer);
+    if (words.stream().anyMatch(OPENING.asMatchPredicate())) {
+      balance.ifPresent(chain::opensAt);
+    } else if (words.stream().anyMatch(CLOSING.asMatchPredicate())) {
+      balance.ifPresent(chain::closesAt);
+    }
+    var its = new StatedBalances.Stated(balance.orElse(BigDecimal.ZERO), all.net());
+    balance.ifPresent(_ -> stated.add(its));
+    if (needsProof && amounts(row).findAny().isPresent()) {
       String why =
           "it may be a balance or a debit, and no other balance leads to it; if it is a balance, call it Opening balance or Closing balance";
       bareBalances.add(new BareBalance(its, unclear(row, why)));
     }
     return true;
+  }
+
+  private static Optional<BigDecimal> balanceIn(CsvTable row, Booking.Movement asTransfer) {
+    List<BigDecimal> beside = balancesBeside(row);
+    if (!beside.isEmpty()) {
+      return Optional.of(beside.getFirst());
+    }
+    return StatementColumns.AMOUNTS.stream()
+        .flatMap(column -> Amounts.number(row.cell(column)).stream())
+        .map(BigDecimal::abs)
+        .max(BigDecimal::compareTo)
+        .filter(_ -> amounts(row).allMatch(amount -> amount.signum() > 0))
+        .map(amount -> asTransfer == Booking.Movement.PAY ? amount.negate() : amount);
   }
 
   private static List<BigDecimal> balancesBeside(CsvTable row) {
@@ -195,7 +242,7 @@ final class BalanceRows {
    * Whether a row that calls itself a balance has another balance beside it, or is a debit to
    * someone.
    */
-  private boolean movesMoney(CsvTable row) {
+  private boolean movesMoney(CsvTable row, Booking.Movement asTransfer) {
     if (amounts(row).noneMatch(amount -> amount.signum() > 0)) {
       return false;
     }
@@ -207,7 +254,7 @@ final class BalanceRows {
           .noneMatch(
               balance -> amounts(row).anyMatch(amount -> amount.compareTo(balance.abs()) == 0));
     }
-    return minus
+    return asTransfer == Booking.Movement.PAY
         && row.placesOf(StatementColumns.NAME).stream()
             .filter(place -> Columns.key(row.headingAt(place)).endsWith(StatementColumns.NAME))
             .map(row::cellAt)

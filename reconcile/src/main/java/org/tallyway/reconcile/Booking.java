@@ -97,6 +97,12 @@ public record Booking(
         String.valueOf(fault.getMessage()));
   }
 
+  /** Stands for bookings that a statement's own figures show it to lack. */
+  static Booking gap(long line, String sign) {
+    String why = sign + ", so some may be missing; give the statement as the bank sent it";
+    return unreadable(line, "", new InvalidException(why));
+  }
+
   /** The transfer in a few words. */
   String describe() {
     String amount = Money.words(amountMinor, currency);

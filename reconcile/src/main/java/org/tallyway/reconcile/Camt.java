@@ -41,6 +41,7 @@ final class Camt {
   private final Consumer<Booking> bookings;
   private final CamtDates dates = new CamtDates();
   private CamtBalances balances = new CamtBalances();
+  private CamtSummary summary = new CamtSummary();
   private boolean hasStatement;
   private CamtListing.Document document = CamtListing.Document.STATEMENT;
   private String ownAccount = "";
@@ -113,6 +114,7 @@ final class Camt {
       dates.take(path, element.text());
     }
     balances.take(path, element);
+    summary.take(path, element.text());
     switch (path) {
       case "" -> endStatement(element.line());
       case "/Acct/Id/IBAN", "/Acct/Id/Othr/Id" -> ownAccount = element.text();
@@ -130,15 +132,18 @@ final class Camt {
 
   private void endStatement(long line) {
     lastLine = line;
-    if (document == CamtListing.Document.STATEMENT
-        && !dates.isOnePageOfSeveral()
-        && balances.contradictEntries()) {
-      var fault =
-          new InvalidException(
-              "the booked entries do not lead from the opening balance to the closing one, so some may be missing; give the statement as the bank sent it");
-      accept(Booking.unreadable(line, "", fault));
+    if (!dates.isOnePageOfSeveral()) {
+      if (document != CamtListing.Document.NOTIFICATION && balances.contradictEntries()) {
+        accept(
+            Booking.gap(
+                line,
+                "the booked entries do not lead from the opening balance to the closing one"));
+      } else if (summary.countsMore()) {
+        accept(Booking.gap(line, "its summary counts more than its entries"));
+      }
     }
     balances = new CamtBalances();
+    summary = new CamtSummary();
   }
 
   private void endDetail(long line) {
@@ -172,6 +177,7 @@ final class Camt {
         doubtful.set(entries);
       }
     }
+    summary.addEntry(details);
     entries++;
     entry = new CamtFacts();
     first = null;

@@ -1,8 +1,9 @@
 package org.tallyway.reconcile;
 
 import java.math.BigInteger;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.tallyway.reconcile.CamtFacts.Amount;
@@ -10,10 +11,11 @@ import org.tallyway.runtime.xml.XmlWalk;
 
 /** Checks that one statement's booked entries lead from its opening balance to its closing one. */
 final class CamtBalances {
-  private static final Set<String> OPENING = Set.of("OPBD", "PRCD");
+  private static final Set<String> BOOKED = Set.of("OPBD", "PRCD", "CLBD");
 
-  private final List<Optional<BigInteger>> opening = new ArrayList<>();
-  private final List<Optional<BigInteger>> closing = new ArrayList<>();
+  /** The different balances of each type. */
+  private final Map<String, Set<Optional<BigInteger>>> stated = new HashMap<>();
+
   private Optional<BigInteger> moved = Optional.of(BigInteger.ZERO);
   private String currency = "";
   private String type = "";
@@ -25,10 +27,8 @@ final class CamtBalances {
       case "/Bal/Tp/CdOrPrtry/Cd" -> type = element.text();
       case "/Bal/Amt", "/Bal/CdtDbtInd" -> balance.take(path.substring("/Bal/".length()), element);
       case "/Bal" -> {
-        if (OPENING.contains(type)) {
-          opening.add(signed(balance));
-        } else if (type.equals("CLBD")) {
-          closing.add(signed(balance));
+        if (BOOKED.contains(type)) {
+          stated.computeIfAbsent(type, _ -> new HashSet<>()).add(signed(balance));
         }
         type = "";
         balance = new CamtFacts();
@@ -43,11 +43,13 @@ final class CamtBalances {
 
   /** The format demands a balance, so two zeros may stand for none. */
   boolean contradictEntries() {
+    var opening = stated.getOrDefault("OPBD", stated.getOrDefault("PRCD", Set.of()));
+    var closing = stated.getOrDefault("CLBD", Set.of());
     if (opening.size() != 1 || closing.size() != 1 || moved.isEmpty()) {
       return false;
     }
-    BigInteger from = opening.getFirst().orElse(null);
-    BigInteger to = closing.getFirst().orElse(null);
+    BigInteger from = opening.iterator().next().orElse(null);
+    BigInteger to = closing.iterator().next().orElse(null);
     return from != null
         && to != null
         && (from.signum() != 0 || to.signum() != 0)

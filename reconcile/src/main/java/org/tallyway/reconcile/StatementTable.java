@@ -179,11 +179,12 @@ public final class StatementTable {
         } else {
           dates.take(rows, false);
           Booking booking = statement.booking(rows);
-          statement.balanceRows.add(rows, booking.cameBack());
+          statement.balanceRows.add(rows, booking);
           bookings.accept(booking);
         }
       }
       statement.balanceRows.unclear().forEach(bookings);
+      statement.balanceRows.gap().ifPresent(bookings);
       return dates;
     }
   }

@@ -473,6 +473,59 @@ class ReconciliationTest {
         .allMatch(finding -> finding.startsWith("unreadable"));
   }
 
+  @ParameterizedTest
+  @CsvSource({"PRCD 10;OPBD 10;CLBD 9, 0", "PRCD 10;OPBD 10;CLBD 2, 1", "PRCD 7;OPBD 10;CLBD 9, 0"})
+  void aCamtWithTwoOpeningBalancesIsAddedUpToo(String balances, int findings) throws IOException {
+    execute(1);
+    String stated =
+        balances.replaceAll(
+            "(\\w+) (\\d+);?",
+            "<Bal><Tp><CdOrPrtry><Cd>$1</Cd></CdOrPrtry></Tp><Amt Ccy='EUR'>$2</Amt><CdtDbtInd>CRDT</CdtDbtInd></Bal>");
+    assertThat(camt(stated + entry("1", "BOOK", detail(1, "")))).hasSize(findings);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "TtlNtries, 1, 1.00, 0",
+    "TtlNtries, 2, 6.00, 0",
+    "TtlNtries, 3, 6.00, 1",
+    "TtlNtries, 2, 6.01, 1",
+    "TtlDbtNtries, 2, 500, 1"
+  })
+  void aCamtMustHaveTheEntriesThatItsSummaryCounts(String of, int count, String sum, int findings)
+      throws IOException {
+    execute(1);
+    String summary =
+        "<TxsSummry><%1$s><NbOfNtries>%2$s</NbOfNtries><Sum>%3$s</Sum></%1$s></TxsSummry>"
+            .formatted(of, count, sum);
+    assertThat(camt(summary + entry("1", "BOOK", detail(1, "")) + entry("5", "PDNG", "")))
+        .hasSize(findings);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          Amount EUR         | Opening balance,,9;@1,001,-1;@2,002,-2;@3,003,-3;Closing balance,,3 | 0
+          Amount EUR         | Closing balance,,3;Opening balance,,9;@1,001,-1;@2,002,-2;@3,003,-3 | 0
+          Amount EUR         | Opening balance,,9;@1,001,-1;@2,002,-2;@3,003,-3;Closing balance,,1 | 1
+          Amount EUR         | Opening balance,,9;@1,001,-1;@2,002,-2;@3,003,-3;Closing balance,,  | 0
+          Amount EUR,Balance | @1,001,-1,99;@2,002,-2,97;@3,003,-3,94                              | 0
+          Amount EUR,Balance | @3,003,-3,94;@1,001,-1,99;@2,002,-2,97                              | 0
+          Amount EUR,Balance | @1,001,-1,94;@2,002,-2,94;@3,003,-3,94                              | 0
+          Amount EUR,Balance | @1,001,-1,;@2,002,-2,;@3,003,-3,94                                  | 0
+          Amount EUR,Balance | @1,001,-1,99;@2,002,-2,97;@3,003,-3,44                              | 1
+          Amount EUR,Balance | @1,001,-1,99;@2,002,-2,97;@3,003,-3,94;Closing balance,,,94         | 0
+          Amount EUR,Balance | @1,001,-1,99;@2,002,-2,97;@3,003,-3,94;Closing balance,,,44         | 1
+          Debit EUR,Credit,Name | @1,001,1,,A;@2,002,2,,B;@3,003,3,,C;Closing balance,,50,,Eve     | 1
+          """)
+  void aTablesRowsMustLeadFromBalanceToBalance(String columns, String rows, int findings)
+      throws IOException {
+    execute(1, 2, 3);
+    assertThat(csv("Text,IBAN," + columns + "\n" + rows.replace(';', '\n'))).hasSize(findings);
+  }
+
   @Test
   void aRowThatSaysDebitIsNoHold() throws IOException {
     execute(1, 2);

@@ -38,7 +38,8 @@ Files have no order, so forms needed one.
 | The leader's file | A leader that missed an update undoes it. |
 | The union of all forms | It never goes back, but a form that was too wide could never be narrowed. |
 | The newest modification time | Copying an old file makes it new, and one wrong clock wins for good. |
-| **Lane 0 appends a form that the bank has never had, or one that was written while its node ran** | Chosen. A stale or missing file changes nothing, and putting an earlier form back still works. |
+| Any form that is written while its node runs | [A pack](bugs/pack-brings-back-old-account-form.md) that is copied over the node brings an old one back. |
+| **Lane 0 appends a form that the bank has never had** | Chosen. A stale or missing file changes nothing. An earlier form comes back only in new words. |
 
 Lane 0's leader waits a second for offers before it records that a bank has no form. Until a lane has heard either, it issues accounts that have
 one spelling, and puts off the rest and every refusal of a slip.

@@ -192,6 +192,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [other-status-column-hides-debits](other-status-column-hides-debits.md) | A `Pending` in any status column hid a booked debit |
 | [overdue-payout-paid-after-outage](overdue-payout-paid-after-outage.md) | A payout past its age limit was paid after an outage |
 | [overturned-rejection-reads-rejected](overturned-rejection-reads-rejected.md) | A payout that its bank had settled after all could still read `rejected` |
+| [pack-brings-back-old-account-form](pack-brings-back-old-account-form.md) | A routine pack took an account form back to an earlier one |
 | [pack-refuses-new-seat](pack-refuses-new-seat.md) | `init pack` refused a node that `init seat` had made |
 | [padded-quoted-id-paid-twice](padded-quoted-id-paid-twice.md) | A paid table with quoted ids was paid again once it was indented |
 | [page-ignores-the-other-watch](page-ignores-the-other-watch.md) | The worker's page failed with its watch, though another was up |
@@ -265,6 +266,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [return-recorded-without-such-credit](return-recorded-without-such-credit.md) | Whole returns were recorded that the statement had not booked |
 | [returned-payment-of-010-reads-paid](returned-payment-of-010-reads-paid.md) | A returned payment of 0.1.0 got only the event `paid` |
 | [returned-payment-reads-paid-in-outage](returned-payment-reads-paid-in-outage.md) | A returned payment read `paid` while the ledger was out of reach |
+| [returned-payment-repeat-reads-executed](returned-payment-repeat-reads-executed.md) | A repeat read `executed` after its return had been recorded |
 | [returned-reads-executed](returned-reads-executed.md) | A returned payout read `executed` |
 | [returns-in-doubt-are-on-no-list](returns-in-doubt-are-on-no-list.md) | A return that a resumption had put in doubt was on no list for a person |
 | [rollback-forgets-late-execution](rollback-forgets-late-execution.md) | After a rollback, a payment that its bank had settled after all read `rejected` again |

@@ -106,6 +106,7 @@ public final class LogCore {
   private final SafeStop safeStop;
   private final Function<Urgency, Decisions> decisions;
   private final Payouts payouts;
+  private final TermsExchange terms;
   private final Control control;
   private final LogMetrics logMetrics;
 
@@ -176,7 +177,8 @@ public final class LogCore {
     var issuer =
         new Issuer(lane, operator, keeper, paying.rules(), guesser, loop, threads.readers());
     var screening = new Screening(lane, operator, issuer, this::loggedAmong);
-    new TermsExchange(lane, operator, leaders, loop).start();
+    terms = new TermsExchange(lane, operator, leaders, loop);
+    terms.start();
     logMetrics = new LogMetrics(world.metrics(), lane, keeper, loop, world.accountLimit());
     var intake = new Intake(threads.workers(), loop::nanoTime, lane.replica()::quorumDistance);
     var forwarded = new Intake(threads.workers(), loop::nanoTime, lane.replica()::quorumDistance);
@@ -233,7 +235,9 @@ public final class LogCore {
 
   /** What a person must put right. Ask on the replica's loop. */
   public List<String> concerns() {
-    return keeper.superseded() ? List.of(Obstacle.SUPERSEDED.detail()) : payouts.concerns();
+    return keeper.superseded()
+        ? List.of(Obstacle.SUPERSEDED.detail())
+        : Stream.concat(payouts.concerns().stream(), terms.concerns().stream()).toList();
   }
 
   /** Whether any caller has had a receipt from this node. Any thread may ask. */

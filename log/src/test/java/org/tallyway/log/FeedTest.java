@@ -262,6 +262,22 @@ class FeedTest {
     assertThat(engine.pay(decision).isReturned()).as("a repeat, within its wait").isFalse();
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"PAID", "RETURNED", "UNKNOWN"})
+  void aRepeatThatFindsItsReceiptSpentTellsWhatTheLedgerThenSays(PaymentOutcome now) {
+    rig.gateway.bankDown = true;
+    long slot = engine.pay(decision).issued().slot();
+    rig.gateway.ledgerDown = true;
+    rig.gateway.script =
+        _ -> {
+          rig.gateway.ledgerDown = false;
+          rig.gateway.reports.put(slot, PaymentReport.of(now));
+          return Optional.of(new PaymentReply(new PaymentResult.AlreadySpent("r")));
+        };
+
+    assertThat(engine.pay(decision).outcome()).isEqualTo(now);
+  }
+
   @Test
   void withoutTheLedgerNoPayoutReadsPaidSinceItMayHaveComeBackUnheard() {
     long slot = engine.pay(decision).issued().slot();

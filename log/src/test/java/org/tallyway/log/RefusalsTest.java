@@ -146,9 +146,24 @@ class RefusalsTest {
     assertThat(detail(caller.decide(rig.node(0), to("y", ACCOUNT)))).contains(narrow);
     assertThat(caller.decide(rig.node(0), to("x", ACCOUNT))).isEqualTo(before);
 
-    give(rig.node(2), FORM);
+    give(rig.node(2), "(?:" + FORM + ")");
     rig.run(1);
     assertThat(accountIn(caller.decide(rig.node(0), to("y", ACCOUNT)))).isEqualTo(ACCOUNT);
+  }
+
+  @Test
+  void anOldFormThatIsCopiedOverARunningNodeChangesNothingAndIsReported() {
+    String narrow = "acct_[0-9]+";
+    for (String form : List.of(FORM, narrow, FORM)) {
+      give(rig.node(2), form);
+      rig.run(1);
+    }
+    assertThat(caller.decide(rig.node(0), to("x", ACCOUNT))).isInstanceOf(Refused.class);
+    assertThat(rig.node(2).core.concerns()).singleElement().asString().contains("(?:" + FORM + ")");
+
+    give(rig.node(2), narrow);
+    rig.run(1);
+    assertThat(rig.nodes).allMatch(node -> node.core.concerns().isEmpty());
   }
 
   @Test

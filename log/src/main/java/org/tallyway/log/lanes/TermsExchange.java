@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.tallyway.log.state.BankTerms;
 import org.tallyway.log.state.Banks;
@@ -41,24 +42,23 @@ public final class TermsExchange {
   /** Lane 0's leader gives the nodes this many to offer a form, before it says there is none. */
   private static final int PERIODS_FOR_OFFERS = 10;
 
-  /**
-   * A form in one node's file.
-   *
-   * @param edited whether it was written while the node ran. Only then does a form count that the
-   *     bank has had before, since otherwise the file is one that missed an update.
-   */
-  private record Form(String bank, AccountForm form, boolean edited) implements Wire {
+  /** A form in one node's file. One that the bank has had before is an old copy, and no news. */
+  private record Form(String bank, AccountForm form) implements Wire {
     static Form decode(Decoder in) {
-      return new Form(in.text(Integer.MAX_VALUE), AccountForm.decode(in), in.bool());
+      return new Form(in.text(Integer.MAX_VALUE), AccountForm.decode(in));
     }
 
     @Override
     public void encode(Encoder out) {
-      out.text(bank).put(form).bool(edited);
+      out.text(bank).put(form);
     }
 
     boolean isNewsTo(Terms terms) {
-      return edited || terms.of(bank).lacks(form);
+      return terms.of(bank).lacks(form);
+    }
+
+    boolean isInForce(Terms terms) {
+      return terms.of(bank).form().equals(Optional.of(form));
     }
   }
 
@@ -78,9 +78,13 @@ public final class TermsExchange {
   private final Leaders leaders;
   private final Loop replicaLoop;
 
-  /** This node's files, by bank. An edit is marked until lane 0 has it in force. */
+  /** This node's files, by bank. */
   private final Map<String, Form> files = new HashMap<>();
 
+  /** Those that were written while it ran, and have not come into force since. */
+  private final Map<String, Form> edits = new TreeMap<>();
+
+  private volatile List<Form> ignoredEdits = List.of();
   private long periodsAsLeader;
   private boolean askingOwnLeader;
   private boolean askingFirstLane;
@@ -106,16 +110,34 @@ public final class TermsExchange {
             terms -> {
               tellOwnLeader(terms, withNews(terms, banks));
               askFirstLane(terms, banks);
+              reviewEdits(terms);
             });
   }
 
   /** A file that is missing says nothing, since a node may have been packed without it. */
   private void readFile(String bank, BankKey key) {
-    Form before = files.get(bank);
-    AccountForm now = key.accounts();
-    if (before == null || !before.form().equals(now)) {
-      files.put(bank, new Form(bank, now, before != null && !now.equals(AccountForm.USUAL)));
+    var now = new Form(bank, key.accounts());
+    Form before = files.put(bank, now);
+    if (now.form().equals(AccountForm.USUAL)) {
+      edits.remove(bank);
+    } else if (before != null && !before.equals(now)) {
+      edits.put(bank, now);
     }
+  }
+
+  private void reviewEdits(Terms terms) {
+    edits.values().removeIf(edit -> edit.isInForce(terms));
+    ignoredEdits = edits.values().stream().filter(edit -> !edit.isNewsTo(terms)).toList();
+  }
+
+  /** What a person must see to. Any thread may ask. */
+  public List<String> concerns() {
+    return ignoredEdits.stream()
+        .map(
+            edit ->
+                "keys/banks/%s.accounts was changed to a form that the bank has had before, which changes nothing. If it is an old copy, delete it, and update the one that packs are made from. To go back to it, write (?:%s) there."
+                    .formatted(edit.bank(), edit.form()))
+        .toList();
   }
 
   private Terms withNews(Terms terms, Banks banks) {
@@ -164,11 +186,6 @@ public final class TermsExchange {
   }
 
   private void heardFirstLane(Terms theirs) {
-    files.replaceAll(
-        (bank, file) ->
-            theirs.of(bank).form().equals(Optional.of(file.form()))
-                ? new Form(bank, file.form(), false)
-                : file);
     terms().ifPresent(ours -> tellOwnLeader(ours, theirs));
   }
 

@@ -110,7 +110,7 @@ final class Courier {
       for (int i = 0; i < loads.size(); i++) {
         trip.end(i, new Outcome.NotSent<>("no room"));
       }
-      trip.sendNotes();
+      trip.flush();
     } else {
       trip.handOver(loads, time, index -> index);
     }
@@ -152,6 +152,9 @@ final class Courier {
     private final Map<Integer, Outcome<PaymentReply>> doubts = new HashMap<>();
     private Map<Integer, Outcome<PaymentReply>> toJudge = new TreeMap<>();
 
+    /** Those that were paid before this trip, whose money may since have come back. */
+    private final List<Integer> spent = new ArrayList<>();
+
     Trip(Loop loop, List<Load> loads, Urgency urgency, Duration time, Listener listener) {
       this.loop = loop;
       this.urgency = urgency;
@@ -189,12 +192,33 @@ final class Courier {
       unsent
           .computeIfAbsent(slot.lane(), _ -> new ArrayList<>())
           .add(delivered.note(slot.slot(), urgency == Urgency.INSTANT));
-      listener.ended(index, delivered);
+      if ((urgency == Urgency.INSTANT || urgency == Urgency.BULK)
+          && outcome instanceof Outcome.Answered<PaymentReply>(PaymentReply reply)
+          && reply.result() instanceof PaymentResult.AlreadySpent) {
+        spent.add(index);
+      } else {
+        listener.ended(index, delivered);
+      }
     }
 
-    private void sendNotes() {
+    private void flush() {
       unsent.forEach(notes::send);
       unsent.clear();
+      if (!spent.isEmpty()) {
+        askWhatCameBack(List.copyOf(spent));
+        spent.clear();
+      }
+    }
+
+    private void askWhatCameBack(List<Integer> indexes) {
+      gateways.reports(
+          loop,
+          indexes.stream().map(slots::get).toList(),
+          reports -> {
+            for (int i = 0; i < indexes.size(); i++) {
+              listener.ended(indexes.get(i), Delivered.ofSpent(reports.get(i)));
+            }
+          });
     }
 
     private void judgeSoon(int index, Outcome<PaymentReply> outcome) {
@@ -230,7 +254,7 @@ final class Courier {
               end(index, outcome);
             }
           });
-      sendNotes();
+      flush();
       if (!going.isEmpty()) {
         handOver(going.stream().map(this::follower).toList(), left, going::get);
       }
@@ -286,7 +310,7 @@ final class Courier {
 
       @Override
       public void caughtUp() {
-        sendNotes();
+        flush();
       }
 
       @Override
@@ -300,7 +324,7 @@ final class Courier {
         for (int i = ended.nextClearBit(0); i < size; i = ended.nextClearBit(i)) {
           ended(i, new Outcome.Unknown<>(problem.detail()));
         }
-        sendNotes();
+        flush();
       }
     }
   }

@@ -8,6 +8,7 @@ import org.tallyway.client.payout.Remarks;
 import org.tallyway.client.payout.WaitReason;
 import org.tallyway.log.book.Note;
 import org.tallyway.protocol.decision.PaymentOutcome;
+import org.tallyway.protocol.decision.PaymentReport;
 
 /**
  * What came of taking a receipt to the gateways.
@@ -49,6 +50,15 @@ record Delivered(
                   : Remarks.ofBank(reply.bankCode(), 0),
               Optional.of(refused),
               false);
+    };
+  }
+
+  /** Of a receipt that was paid earlier. The ledger may not have heard of that yet. */
+  static Delivered ofSpent(PaymentReport report) {
+    return switch (report.outcome()) {
+      case PAID, RETURNED, UNKNOWN ->
+          new Delivered(report.outcome(), Remarks.of(report), Optional.empty(), false);
+      default -> new Delivered(PaymentOutcome.PAID);
     };
   }
 

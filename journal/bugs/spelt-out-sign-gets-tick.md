@@ -1,11 +1,29 @@
-# A pasted bank line with its sign in words gets a tick (open)
+# A pasted bank line with its sign in words got a tick (partly open)
 
-**Found by** independent testing of the clients and the bank connectors.
+## Found by
 
-**How it showed.** "minus 125.50 EUR" and "Sent to Acme" beside a payment's reference passed as money received.
+Independent testing of the clients and the bank connectors.
 
-**Cause.** Free words beside an amount are allowed, since most lines have a payer's name.
+## How it showed
 
-**Why it is open.** There was no time to try a fix. A longer list of words would not be one.
+"minus 125.50 EUR" and "Sent to Acme" beside a payment's reference passed as money received.
 
-**Test.** `BankLinesTest.aSignThatIsSpeltOutGetsNoTick`, expected to fail.
+## Cause
+
+Free words beside an amount were all allowed, since most lines have a payer's name.
+
+## Fix
+
+An amount with no sign is checked by hand if a word stands where the sign would, or if its rows have a word in small letters, which is no name. A sign or a known word
+for the right direction lifts the doubt. No word was added to any list. The command (`UnreadDirection`) and the page have the same rule.
+
+Still open: "SENT TO ACME" away from the amount has the form of "ACME PAYROLL LTD", and the log does not hold the payer's name. Only a vocabulary
+tells them apart. Doubting both would fail the ordinary line of every bank that prints credits with no sign. "Credit transfer to Acme" passes too, by its first word.
+
+## Cost
+
+More lines with no sign are compared by eye, such as "Payment from Acme" or "ACME 125.50" with one space between.
+
+## Test
+
+`BankLinesTest.aSignThatIsSpeltOutGetsNoTick`, and `web/test/lines.json` for both. `norDoesOneInCapitalsAwayFromTheAmount` is expected to fail.

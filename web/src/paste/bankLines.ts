@@ -19,7 +19,7 @@ export interface BankLine {
   amounts: Amount[];
   /** The text of its rows, and of those around it that may belong to it. */
   words: string;
-  /** The same with its amounts marked, and a slash for each date, reference or other amount. */
+  /** The same as it was written, with its amounts marked, and a slash for each date, reference or other amount. */
   context: string;
   /** A whole number on another row may be the amount that was booked. */
   unsure: boolean;
@@ -50,13 +50,18 @@ export function readBankLines(
   known: (reading: Reading) => boolean,
   lanes = genesis.lanes,
 ): BankLines {
-  const text = pasted
+  const written = pasted
     // A space that does not break is a thousands separator beyond doubt.
     .replace(/(?<=\d)[\u00a0\u202f\u2019](?=\d{3}(?!\d)[.,]\d)/g, "'")
     .normalize("NFKC")
     .replace(/\p{Cf}|\r/gu, "")
     .replace(/[\p{Pd}\u2212]/gu, "-")
-    .toUpperCase();
+    // So that each letter keeps its place in capitals.
+    .replace(/\p{L}/gu, (letter) => {
+      const capital = letter.toUpperCase();
+      return capital.length === letter.length ? letter : capital.toLowerCase();
+    });
+  const text = written.toUpperCase();
   const undated = text.replace(DATE_OR_TIME, (date) => " ".repeat(date.length));
   // In a table, the amount's column can stand between the two halves of a wrapped reference.
   const columns = findAmounts(undated).filter(
@@ -79,7 +84,7 @@ export function readBankLines(
   );
   const others = left.map((amount) => rowsOf(text, amount));
   addSurroundings(words, lines, others);
-  addContexts(slashed(text, unnamed), lines, amounts, others);
+  addContexts(slashed(written, unnamed), lines, amounts, others);
   const rows = others.map(({ start, end }) => text.slice(start, end).trim());
   return { lines: withoutEchoes(text, lines), unreferenced: [...new Set(rows)] };
 }
@@ -118,9 +123,9 @@ function addSurroundings(words: string, lines: BankLine[], others: Span[]): void
   }
 }
 
-/** Puts a slash wherever `blank` lacks a character of `text`. */
+/** The text, with a slash wherever `blank` lacks one of its characters. */
 function slashed(text: string, blank: string): string {
-  return blank.replace(/ /g, (space, at: number) => (text[at] === space ? space : "/"));
+  return text.replace(/[^ ]/g, (unit, at: number) => (blank[at] === " " ? "/" : unit));
 }
 
 function addContexts(text: string, lines: BankLine[], amounts: Amount[], others: Span[]): void {

@@ -32,9 +32,10 @@ const AGREEING_SIGNS = { pay: /\+/g, clawback: /[-()]/g, hold: /[-+()]/g };
 
 /** Something that may give the amount another direction, currency or size than the decision's. */
 export function leftoverIn(
-  { context, amounts }: BankLine,
+  { context: written, amounts }: BankLine,
   { kind, currency }: Pick<Decision, "kind" | "currency">,
 ): string | undefined {
+  const context = written.toUpperCase();
   const rest = context
     .replace(UNIT, (unit) => (mayStandFor(unit, currency) ? "" : unit))
     .replace(AGREEING_SIGNS[kind], "");

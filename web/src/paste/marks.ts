@@ -23,11 +23,20 @@ export function wordAgainst(words: string, kind: string): string | undefined {
   return (UNDONE.exec(words) ?? against?.exec(words))?.[0];
 }
 
+/** Whether a word, in any case, says that money went the way of a payment or claw-back. */
+export function wordsAgree(words: string, kind: string): boolean {
+  return (kind === "pay" ? IN : OUT).test(words.toUpperCase());
+}
+
 const MONTH = String.raw`(?:JAN|FEB|MAR|APR|MAY|JUN|JUL|AUG|SEP|OCT|NOV|DEC)(?:UARY|RUARY|CH|IL|E|Y|UST|T|TEMBER|OBER|EMBER)?\b`;
 const NO_MONEY = new RegExp(
   String.raw`\b(?:\d\d?\.? ${MONTH}(?: 20\d\d)?|${MONTH} \d\d?, 20\d\d|WEEK \d\d?)\b`,
-  "g",
+  "gi",
 );
+
+export function withoutDays(words: string): string {
+  return words.replace(NO_MONEY, " / ");
+}
 
 /** Whether a number stands there that may be money. Amounts, references and dates are blanked out. */
 export function hasWholeNumber(words: string): boolean {
@@ -35,5 +44,5 @@ export function hasWholeNumber(words: string): boolean {
 }
 
 export function wholeNumberIn(words: string): string | undefined {
-  return /(?<![\p{L}\d])\d+/u.exec(words.replace(NO_MONEY, " "))?.[0];
+  return /(?<![\p{L}\d])\d+/u.exec(withoutDays(words))?.[0];
 }

@@ -1,6 +1,7 @@
 // Checking the lines of a bank statement against the statement.
 import { type Amount, equals } from "../paste/amounts.ts";
 import { type BankLine, readBankLines } from "../paste/bankLines.ts";
+import { unreadDirectionIn } from "../paste/direction.ts";
 import { leftoverIn } from "../paste/leftovers.ts";
 import { wordAgainst } from "../paste/marks.ts";
 import { findReferences, type Reading } from "../paste/references.ts";
@@ -194,6 +195,13 @@ function compare(line: BankLine, entry: Entry, again: boolean, fresh: boolean): 
       "warn",
       "The reference is in your statement, but check it by hand",
       `"${leftover}" stands with the amount, and may change what it means. ${decided}`,
+    );
+  const unread = unreadDirectionIn(line, decision);
+  if (unread)
+    return finding(
+      "warn",
+      "The reference is in your statement, but check it by hand",
+      `The amount has no sign, and "${unread}" may say which way the money went. ${decided}`,
     );
   if (outcome === "unknown")
     return finding(

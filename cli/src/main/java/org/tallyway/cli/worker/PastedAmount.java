@@ -79,6 +79,10 @@ record PastedAmount(String number, Optional<String> currency, int sign, String c
     return BALANCE.matcher(DATE_OR_TIME.matcher(text).replaceAll(" / ")).replaceAll(" / ");
   }
 
+  static String withoutDays(String text) {
+    return DAY_OR_WEEK.matcher(text).replaceAll(" / ");
+  }
+
   /** Whether the text has a bare number, which may be money or a trip's number. */
   static boolean hasWholeNumber(String text) {
     return wholeNumbers(text).findAny().isPresent();
@@ -86,7 +90,7 @@ record PastedAmount(String number, Optional<String> currency, int sign, String c
 
   static Stream<String> wholeNumbers(String text) {
     return NUMBER
-        .matcher(DAY_OR_WEEK.matcher(undated(text)).replaceAll(" / "))
+        .matcher(withoutDays(undated(text)))
         .results()
         .filter(number -> unitOf(number).isEmpty() && !DECIMALS.matcher(number.group(2)).find())
         .map(number -> number.group(2));

@@ -36,6 +36,12 @@ final class PastedWords {
         .findFirst();
   }
 
+  /** Whether a word says that money went the way of a payment or claw-back. */
+  static boolean agree(String words, Kind kind) {
+    return THE_OTHER_WAY.entrySet().stream()
+        .anyMatch(list -> list.getKey() != kind && list.getValue().matcher(words).find());
+  }
+
   private static Pattern anyOf(String words) {
     return Pattern.compile("(?iU)(?<!\\p{L})(?:" + words.replace(' ', '|') + ")(?!\\p{L})");
   }

@@ -198,10 +198,19 @@ final class ReferenceSearch implements StatementSink {
     // Its sign or currency may have been wrapped onto another row.
     Stream<PastedAmount> amongRows =
         PastedAmount.in(reading.words()).stream().filter(amount -> amount.is(decision));
-    return Stream.concat(amounts.stream(), amongRows)
+    List<PastedAmount> readings = Stream.concat(amounts.stream(), amongRows).toList();
+    return readings.stream()
         .flatMap(amount -> Leftovers.around(amount, decision).stream())
         .findFirst()
-        .map("\"%s\" stands with the amount, and may change what it means."::formatted);
+        .map("\"%s\" stands with the amount, and may change what it means."::formatted)
+        .or(
+            () ->
+                readings.stream()
+                    .flatMap(amount -> UnreadDirection.around(amount, decision).stream())
+                    .findFirst()
+                    .map(
+                        "The amount has no sign, and \"%s\" may say which way the money went."
+                            ::formatted));
   }
 
   private String absent(Reference reference, boolean complete) {

@@ -172,11 +172,16 @@ class BankLinesTest {
     assertEquals(List.of(), misjudged);
   }
 
-  /** Expected to fail: only signs, and a few words, are read as a direction. */
   @Test
   void aSignThatIsSpeltOutGetsNoTick() {
+    assertFalse(passes("@ minus 125.50 EUR", paying(12550, "EUR"), PaymentOutcome.PAID));
+  }
+
+  /** Expected to fail: such words have the form of a payer's name. */
+  @Test
+  void norDoesOneInCapitalsAwayFromTheAmount() {
     assertTrue(
-        passes("@ minus 125.50 EUR", paying(12550, "EUR"), PaymentOutcome.PAID),
+        passes("SENT TO ACME @ 125.50 EUR", paying(12550, "EUR"), PaymentOutcome.PAID),
         "a known issue; once it is fixed, expect false");
   }
 

@@ -28,8 +28,15 @@ statement lacks is not missed.
 
 Take two payments of one day, and a statement of that day that lists only the first. If the bank has lost the second,
 the manual promises `missing` and exit 1. If it books it tomorrow, the statement, the log and the ledger are just the
-same. No rule on those can be right in both cases. Calling every such payment undecided would hide each lost one, since
-the next day's statement does not expect it. A fix needs the next statement: reconciling both days as one file is right.
+same. No rule on those can be right in both cases.
+
+Calling what a statement lacks from its last day `other_statement` was tried. It passes the late case and fails the lost one in
+`whatABankThatBooksADayLateHasNotBookedYetIsNotMissing`, whose input is the same to the byte. With daily statements no
+payment would ever be `missing`, since the next day's does not expect it. Going by the order of the seals has the same
+fault for the day's last payments.
+
+So `missing` says only what the statement shows: the bank reported the payment executed, and does not list it here. Its advice now says not to
+issue it anew, and to reconcile both days as one file, which gives the right verdict either way.
 `ReconciliationTest.aPaymentIsNotMissingIfItsBankBooksOnlyThatOneADayLate` is expected to fail.
 
 ## Test

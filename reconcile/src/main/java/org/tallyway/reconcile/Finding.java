@@ -29,7 +29,8 @@ public record Finding(
   /** The kinds of finding. */
   public enum Type {
     MISSING(
-        Severity.MISMATCH, "Ask the bank. If it was booked on another day, set --from and --to."),
+        Severity.MISMATCH,
+        "Do not issue it anew: the bank may book it on another day. Reconcile this statement and the next as one file, and ask the bank if it is still missing."),
     REPEATED(
         Severity.MISMATCH,
         "Ask the bank to recall each repeat. Do not record the recall as a return."),

@@ -8,7 +8,8 @@ import org.tallyway.protocol.decision.Kind;
 
 /**
  * Words that may give the direction of an amount with no sign, known by their place and form: one
- * where the sign would stand, or one in small letters, which is no name. The page has the same rule.
+ * where the sign would stand, or one in small letters, which is no name. The page has the same
+ * rule.
  */
 final class UnreadDirection {
   private static final Pattern UNIT = Pattern.compile("\\p{Sc}|\\p{L}++");

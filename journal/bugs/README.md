@@ -161,6 +161,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [manual-contradicts-itself](manual-contradicts-itself.md) | The manual contradicted itself in nine places |
 | [marked-debit-taken-for-funding](marked-debit-taken-for-funding.md) | A row that was marked as a debit was taken for funding |
 | [mended-replica-garbles-its-mirror](mended-replica-garbles-its-mirror.md) | A mended log replica never proved a new window again |
+| [merge-is-undone-by-older-amendment](merge-is-undone-by-older-amendment.md) | `init merge` reported success, and an older amendment undid it on every node |
 | [new-commands-cannot-reach-board-of-010](new-commands-cannot-reach-board-of-010.md) | This release's commands called a healthy board of 0.1.0 out of reach |
 | [new-lane-reference-called-mistyped](new-lane-reference-called-mistyped.md) | A reference from a newly added lane was called mistyped |
 | [new-log-leader-erases-lost-return](new-log-leader-erases-lost-return.md) | After a rollback of the ledger, a new log leader turned a returned payment into `paid` |

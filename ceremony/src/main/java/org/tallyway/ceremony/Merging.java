@@ -6,6 +6,8 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import org.tallyway.protocol.wire.InvalidException;
 import org.tallyway.runtime.config.ConfigException;
 import org.tallyway.runtime.config.Node;
 import org.tallyway.runtime.config.Party;
@@ -27,19 +29,40 @@ public final class Merging {
     // An older file must not take back the nodes that amendments have listed since.
     Trust theirs = own.readSibling(file, ASK_AGAIN).amendedBy(own.charter().amendments());
     Party party = otherParty(files, own, sender);
-    List<Node> offered =
-        theirs.nodes().stream().filter(node -> node.party().equals(sender)).toList();
+    List<Node> offered = nodesOf(sender, theirs);
     if (!offered.stream().allMatch(node -> party.roles().contains(node.role()))) {
       throw new ConfigException(file, "it gives " + sender + " a role not its own", ASK_AGAIN);
     }
     List<Node> merged = replaced(own.nodes(), sender, offered);
     Rules.checkNodes(merged, own.nodes());
+    Trust result;
     try {
       Long from = theirs.certificatesFrom().get(sender);
-      return (from == null ? own : own.retiring(sender, from)).withNodes(merged);
+      result = (from == null ? own : own.retiring(sender, from)).withNodes(merged);
     } catch (IllegalArgumentException otherBoard) {
       throw new ConfigException(file, "it changes who is on the board", ASK_AGAIN);
     }
+    if (!outlastsAmendments(result, theirs, sender)) {
+      throw new ConfigException(
+          file,
+          "it has amendments that your trust file lacks, and they would undo the merge",
+          "Run `tallyway amend fetch`, and then merge it again.");
+    }
+    return result;
+  }
+
+  /** Nodes learn amendments by themselves, and apply them over whatever their file says. */
+  private static boolean outlastsAmendments(Trust merged, Trust theirs, String sender) {
+    try {
+      Trust amended = merged.amendedBy(theirs.charter().amendments());
+      return Set.copyOf(nodesOf(sender, amended)).equals(Set.copyOf(nodesOf(sender, merged)));
+    } catch (InvalidException doesNotApply) {
+      return false;
+    }
+  }
+
+  private static List<Node> nodesOf(String party, Trust trust) {
+    return trust.nodes().stream().filter(node -> node.party().equals(party)).toList();
   }
 
   private static Party otherParty(PartyDirectory files, Trust trust, String name) {

@@ -160,6 +160,28 @@ class AmendingTest {
   }
 
   @Test
+  void aMoveIsNotMergedWhileAnAmendmentThatIsYetToBeFetchedWouldUndoIt() {
+    List<Enacted> published = List.of(enacted(Proposal.listNodes(trust, "payments", List.of())));
+    Trust fetched = trust.amendedBy(published);
+    Path theirs = party("payments").trust();
+    PrivateFiles.publish(theirs, JsonFiles.text(fetched));
+    assertThat(Merging.merge(party("operator"), theirs, "payments")).as("no move").isEqualTo(trust);
+    Node moved = node("gateway-0=pay.example:7999", "payments");
+    List<Node> nodes =
+        fetched.nodes().stream()
+            .map(each -> each.name().equals(moved.name()) ? moved : each)
+            .toList();
+    PrivateFiles.publish(theirs, JsonFiles.text(fetched.withNodes(nodes)));
+
+    assertThatThrownBy(() -> Merging.merge(party("operator"), theirs, "payments"))
+        .hasMessageContaining("amend fetch");
+
+    PrivateFiles.publish(party("operator").trust(), JsonFiles.text(fetched));
+    assertThat(Merging.merge(party("operator"), theirs, "payments").amendedBy(published).nodes())
+        .contains(moved);
+  }
+
+  @Test
   void aGatewayThatIsPublishedAsGoneIsNobodysPeerUntilItIsListedAgain() {
     Node gateway = node("gateway-1=pay.example:7510", "payments");
     Trust listed = Joining.addNodes(party("payments"), List.of(Seat.of(gateway)));

@@ -9,16 +9,19 @@
 **Fix.** An old frame could not simply be passed over, since it may have changed the members. So after each persist, a replica adds to its next frame a summary of the log through the persisted index.
 At start it reads on past a bad frame, and begins its log at the first summary that covers all that the frame can have held. That is the log which trimming would have left, so nothing confirmed is at risk.
 
+With newer bad frames, the group went on in silence without what it had confirmed. The frames after the damage still say how far the log was committed. So a replica now ends no roll call until some log reaches that far,
+or a person runs `recover --force`.
+
 **What failed.** A summary after every persist, even with no new command, put the commit of an empty term on disk, and such a replica then halted where it had given way to another history.
 A board on Raft writes none: its history is told by its old entries. A new file at each persist was not tried, since the log that is kept for an absent member is counted in files.
 
 **What remains.**
 
-- A frame that is bad on every replica, and newer than their durable state, is lost. It may hold receipts, so no fix is possible there. The group then goes on without it, or halts.
+- A frame that is bad on every replica, and newer than their durable state, is lost. It may hold receipts, so no fix is possible there. Damage to the last frame looks like a torn write, and just before it no frame may yet show the commit, so there the group still goes on in silence.
 - Such new frames could be fetched from peers, if they are bad in different places. That needs a new exchange of entries before the roll call, and was not tried.
 - A file whose first frame is bad is still dropped whole, and a summary speaks only for its own file. Both matter only while the durable state ends in that file.
 
 **Cost.** A few hundred bytes every 10 s, and one more sync as a group falls idle. Earlier releases ignore the summary.
 
-**Test.** `LostDiskTest.aGroupWhoseLogsAllHaveOneOldBadFrameStartsAgain`; `GroupLogTest.onlyABadFrameThatTheMachineHasPersistedIsPassedOver` and `aChangeOfMembersInABadFrameStillStands`.
-`LostDiskTest.soDoesOneWhoseBadFrameIsNewerThanItsDurableState` is expected to fail.
+**Test.** `LostDiskTest.aGroupWhoseLogsAllHaveOneOldBadFrameStartsAgain` and `oneWhoseBadFrameIsNewerThanItsDurableStateWaitsForAPerson`; `GroupLogTest.onlyABadFrameThatTheMachineHasPersistedIsPassedOver` and `aChangeOfMembersInABadFrameStillStands`.
+`LostDiskTest.soDoesOneWhoseLastWriteIsDamagedEverywhere` is expected to fail.

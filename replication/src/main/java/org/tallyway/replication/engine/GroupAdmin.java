@@ -102,7 +102,7 @@ public final class GroupAdmin implements Administration {
       return STILL_CALLING;
     }
     List<String> absent = restartRollCall.absent();
-    if (absent.isEmpty() && !log.blank()) {
+    if (absent.isEmpty() && !log.blank() && restartRollCall.loss().isEmpty()) {
       return Progress.done("Every voter answers, so there is nothing to force.");
     }
     String risk = risk(absent);
@@ -144,8 +144,11 @@ public final class GroupAdmin implements Administration {
                 .formatted(seat.name())
             : "Its log ends at entry %d. ".formatted(log.last().index()));
     risk.append(
-        "Going on loses every confirmed command that no answering node still holds: none if %d of them have the very disks that they last ran on, and otherwise any number."
-            .formatted(voters - quorum + 1));
+        restartRollCall.loss().isPresent()
+            ? "Damage has taken confirmed commands, through entry %d at least, and going on gives them up."
+                .formatted(log.lostCommit())
+            : "Going on loses every confirmed command that no answering node still holds: none if %d of them have the very disks that they last ran on, and otherwise any number."
+                .formatted(voters - quorum + 1));
     if (voters - absent.size() < quorum) {
       risk.append(
           " A quorum is %d of %d, so also start empty nodes under the absent names, and force those too."

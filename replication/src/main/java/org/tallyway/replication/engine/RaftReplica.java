@@ -230,7 +230,7 @@ public final class RaftReplica<R> implements Replica<R> {
 
   /** What keeps this replica from starting or from leading, if a person must see to it. */
   Optional<String> hindrance() {
-    return restartRollCall.dispute().or(placement::unfitness);
+    return restartRollCall.dispute().or(restartRollCall::loss).or(placement::unfitness);
   }
 
   @Override

@@ -151,6 +151,23 @@ final class RestartRollCall {
                     .formatted(String.join(", ", nodes)));
   }
 
+  /** Says that confirmed commands are in no log, while that keeps this node out. */
+  Optional<String> loss() {
+    return lacksCommitted() && !isUnsureWhoIsAbsent()
+        ? Optional.of(
+            "Damage has taken confirmed commands from the log of %s, and no replica that answers has them. It waits for a sound disk, or for `tallyway recover --force`, which gives them up: see docs/replication.md."
+                .formatted(seat.name()))
+        : Optional.empty();
+  }
+
+  private boolean lacksCommitted() {
+    long needed = log.lostCommit();
+    return forcedTerm == 0
+        && !admitted()
+        && log.last().index() < needed
+        && lastReports.values().stream().allMatch(report -> report.last().index() < needed);
+  }
+
   /** All voters, as far as this node and those that answered know. */
   List<String> voters() {
     return Stream.concat(otherVoters().stream(), Stream.of(seat.name())).sorted().toList();
@@ -169,8 +186,9 @@ final class RestartRollCall {
       return seat.name()
           + " has no log, and waits for a leader to send one. Only init starts a new group.";
     }
-    if (dispute().isPresent()) {
-      return dispute().get();
+    Optional<String> obstacle = dispute().or(this::loss);
+    if (obstacle.isPresent()) {
+      return obstacle.get();
     }
     return admitted()
         ? seat.name() + " waits for the newest log of its group."
@@ -197,7 +215,7 @@ final class RestartRollCall {
 
   /** A blank node has nothing to vote with, so it waits for a leader however many have answered. */
   private boolean closeRound() {
-    return !log.blank() && hasHeardListedNodes() && rule.closeRound(report(0));
+    return !log.blank() && hasHeardListedNodes() && !lacksCommitted() && rule.closeRound(report(0));
   }
 
   /**

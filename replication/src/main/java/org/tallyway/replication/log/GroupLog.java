@@ -43,6 +43,7 @@ public final class GroupLog {
   private LongConsumer onCut = _ -> {};
   private long commit;
   private long summarized;
+  private long lostCommit;
   private Position durableEnd = Position.START;
 
   private GroupLog(WriteAheadLog wal, Seat seat, World world) {
@@ -57,7 +58,7 @@ public final class GroupLog {
     Path directory = Files.createDirectories(seat.dataDir().resolve("raft"));
     world.disk().syncDirectory(seat.dataDir());
     var log = new GroupLog(new WriteAheadLog(directory, world), seat, world);
-    boolean intact = log.wal.recover(log::replay);
+    boolean intact = log.wal.recover(log::replay, log::noteDropped);
     if (log.outline != null && log.outline.base().index() > log.commit) {
       // Damage took the entries before an uncommitted one, so the rest cannot be trusted.
       log.outline = null;
@@ -86,6 +87,10 @@ public final class GroupLog {
     commit = Math.min(Math.max(commit, frame.commit()), last().index());
     recent.shrink(commit, 0);
     unnamedEnd.recovered(last(), commit);
+  }
+
+  private void noteDropped(Frame frame) {
+    lostCommit = Math.max(lostCommit, frame.commit());
   }
 
   private void replayStart(Anchor start) {
@@ -189,6 +194,11 @@ public final class GroupLog {
 
   public long commitIndex() {
     return blank() ? 0 : commit;
+  }
+
+  /** How far the log was committed by frames that damage cut off, or 0 once it has gone on. */
+  public long lostCommit() {
+    return lostCommit;
   }
 
   public long syncedIndex() {
@@ -315,6 +325,7 @@ public final class GroupLog {
   }
 
   private void remember(Entry entry) {
+    lostCommit = 0;
     outline().append(entry);
     recent.add(entry);
   }

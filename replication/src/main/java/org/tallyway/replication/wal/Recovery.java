@@ -10,7 +10,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import org.tallyway.replication.model.Anchor;
 import org.tallyway.replication.world.World;
 import org.tallyway.runtime.store.FileWork;
@@ -23,11 +22,13 @@ final class Recovery {
   private final World world;
   private final SegmentFiles files;
   private final Shelf shelf;
+  private final Consumer<Frame> dropped;
   private ByteBuffer buffer = ByteBuffer.allocate(0);
   private long sequence;
   private boolean endDamaged;
 
-  Recovery(World world, SegmentFiles files, Shelf shelf) {
+  Recovery(World world, SegmentFiles files, Shelf shelf, Consumer<Frame> dropped) {
+    this.dropped = dropped;
     this.world = world;
     this.files = files;
     this.shelf = shelf;
@@ -55,7 +56,7 @@ final class Recovery {
     }
     found.subList(0, first).forEach(stale -> files.recycle(stale.file));
     for (Path file : headless) {
-      endDamaged |= holdsFrame(load(file), stamp -> stamp.sequence() > sequence);
+      dropNewerFrames(load(file));
       files.recycle(file);
     }
   }
@@ -105,6 +106,7 @@ final class Recovery {
             .findFirst()
             .map(Frame.Summary::prefix);
     if (covering.isEmpty()) {
+      run.forEach(placed -> dropped.accept(placed.frame()));
       return;
     }
     Anchor prefix = covering.get();
@@ -129,13 +131,12 @@ final class Recovery {
     }
   }
 
-  private static boolean holdsFrame(ByteBuffer bytes, Predicate<Frame.Stamp> wanted) {
+  private void dropNewerFrames(ByteBuffer bytes) {
     while (bytes.hasRemaining()) {
-      if (Frame.next(bytes).map(Frame::stamp).filter(wanted).isPresent()) {
-        return true;
-      }
+      Optional<Frame> newer = Frame.next(bytes).filter(its -> its.stamp().sequence() > sequence);
+      endDamaged |= newer.isPresent();
+      newer.ifPresent(dropped);
     }
-    return false;
   }
 
   private ByteBuffer load(Path file) throws IOException {

@@ -81,9 +81,11 @@ public final class WriteAheadLog {
   /**
    * Replays the files, on the calling thread. Returns false if the newest segment is damaged; a
    * torn last write is no damage. Follow it with {@link #startSegment} before any other write.
+   *
+   * @param dropped told, in their turn, of good frames that damage has cut off from the log
    */
-  public boolean recover(Consumer<Frame> frames) throws IOException {
-    var recovery = new Recovery(world, files, shelf);
+  public boolean recover(Consumer<Frame> frames, Consumer<Frame> dropped) throws IOException {
+    var recovery = new Recovery(world, files, shelf, dropped);
     recovery.replay(frames);
     sequence = recovery.sequence();
     files.prepare();

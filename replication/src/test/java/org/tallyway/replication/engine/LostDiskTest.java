@@ -1,5 +1,6 @@
 package org.tallyway.replication.engine;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -330,16 +331,49 @@ class LostDiskTest {
     rig.assertAllHoldEverything();
   }
 
-  /** Expected to fail: no replica has another copy of what the frame held. */
   @Test
-  void soDoesOneWhoseBadFrameIsNewerThanItsDurableState() throws IOException {
+  void oneWhoseBadFrameIsNewerThanItsDurableStateWaitsForAPerson() throws IOException {
     Rig rig = Rig.running(3, 1);
     rig.commit(10);
     restartAllWithABadFrame(rig);
+    for (int restart = 0; restart < 2; restart++) {
+      rig.clock.runFor(Duration.ofSeconds(5));
+      assertThat(rig.lives.values()).allMatch(life -> life.metric("admitted") == 0);
+      rig.listed.forEach(rig::kill);
+      rig.listed.forEach(rig::start);
+    }
+
+    rig.forgetAfter(0);
+    for (String name : List.of("n0", "n1")) {
+      assertThat(rig.repeat(name, (admin, done) -> done.accept(admin.recover(true))).detail())
+          .contains("Forced.", "Damage has taken confirmed commands");
+    }
+    rig.awaitAllServing();
+    rig.listed.forEach(rig::kill);
+    rig.listed.forEach(rig::start);
+    rig.awaitAllServing();
+  }
+
+  /** Expected to fail: a bad last frame looks like a write that a crash tore. */
+  @Test
+  void soDoesOneWhoseLastWriteIsDamagedEverywhere() throws IOException {
+    Rig rig = Rig.running(3, 1);
+    rig.commit(10);
+    rig.listed.forEach(rig::killProcess);
+    for (String name : rig.listed) {
+      for (Path file : FileTrees.walk(rig.dataDir(name).resolve("raft"))) {
+        int last =
+            Files.isRegularFile(file) ? Files.readString(file, ISO_8859_1).lastIndexOf("TWAL") : -1;
+        if (last > 0) {
+          Worlds.flipByte(file, last);
+        }
+      }
+    }
+    rig.listed.forEach(rig::start);
 
     assertThatThrownBy(rig::assertAllHoldEverything)
-        .as("a known issue; once it is fixed, assert this directly")
-        .hasMessageContaining("[command ");
+        .as("a known issue; once it is fixed, assert that the group waits")
+        .hasMessageContaining("holds everything");
   }
 
   private static void restartAllWithABadFrame(Rig rig) throws IOException {

@@ -48,6 +48,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [cold-shard-skips-unlisted-pinned-watch](cold-shard-skips-unlisted-pinned-watch.md) | A cold shard opened without a witness that its trust file lacked |
 | [commented-row-paid-twice](commented-row-paid-twice.md) | A paid row that was commented out was paid again |
 | [common-exports-not-reconciled](common-exports-not-reconciled.md) | Clean statements with three banks' headings did not reconcile |
+| [counted-long-ids-are-refused-as-paid](counted-long-ids-are-refused-as-paid.md) | New rows with counted ids of 16 digits or more were refused as paid |
 | [counts-root-wrong-for-one-seal](counts-root-wrong-for-one-seal.md) | A counts root that is wrong for only one seal convicts nobody |
 | [crash-forgets-unknown-history](crash-forgets-unknown-history.md) | A crash made a replica forget that its state was of an unknown history |
 | [crowd-shuts-watch-desk](crowd-shuts-watch-desk.md) | One burst from a crowd shut every worker out of a watch's demand desk |

@@ -14,7 +14,7 @@ Page numbers only switched the check of the balances off. A row that could be re
 
 ## Fix
 
-All three are `unreadable`, with the cause. `CamtPages` requires pages to run from the first to the last. A bare balance that
+All three are `unreadable`, with the cause. `CamtPages` requires pages to run from the first to the last. An `INTM` balance with no page numbers marks a lone page too, from which a tester saw a return recorded. A bare balance that
 could be a debit needs a column of balances, or another balance from which the transfers lead to it (`StatedBalances`). An undated sum
 must call itself a total. A word that is not known now fails the row, where any word used to pass it.
 
@@ -25,5 +25,5 @@ a language that is not known, needs its text changed.
 
 ## Test
 
-`ReconciliationTest.aCamtMustHaveAllOfItsPages`, `aBalanceThatMayBeADebitMustFollowFromAnother`, `aTransferIsNotTakenForABalanceOrATotal`. One case
+`CamtListingTest.norDoesOneWithAnIntermediateBalance`, `ReconciliationTest.aCamtMustHaveAllOfItsPages`, `aBalanceThatMayBeADebitMustFollowFromAnother`, `aTransferIsNotTakenForABalanceOrATotal`. One case
 of the last, and one of `aCamtsEntriesMustLeadToItsClosingBalance`, held the wrong pass and now expect a finding.

@@ -90,7 +90,7 @@ final class Camt {
     if (statement.dates.lacksPages()) {
       var fault =
           new InvalidException(
-              "its page numbers show that it has other pages, which were not checked; ask the bank for it in one piece, or put all the entries in one statement with no page numbers");
+              "its page numbers or intermediate balances show that it has other pages, which were not checked; ask the bank for it in one piece, or put all the entries in one statement with neither");
       statement.accept(Booking.unreadable(statement.lastLine, "", fault));
     }
     return statement.dates.coverage(statement.document);

@@ -24,10 +24,15 @@ final class CamtListing {
   private Optional<Duration> behindUtc = Optional.empty();
   private boolean namedWithoutZone;
 
+  /** Such as ends one page and begins the next. */
+  private boolean hasIntermediateBalance;
+
   /** Takes an element of the header or of a statement. */
   void take(String path, String text) {
     if (path.contains("Pgntn/")) {
       (path.contains("/MsgPgntn/") ? messagePages : statementPages).take(path, text);
+    } else if (path.startsWith("/Bal/Tp/")) {
+      hasIntermediateBalance |= text.equals("INTM");
     } else if (path.endsWith("/FrDtTm")) {
       namedWithoutZone |= Period.offsetIn(text).isEmpty();
     } else if (path.endsWith("/CreDtTm")) {
@@ -43,7 +48,9 @@ final class CamtListing {
   }
 
   boolean lacksPages() {
-    return messagePages.areIncomplete() || statementPages.areIncomplete();
+    return messagePages.areIncomplete()
+        || statementPages.areIncomplete()
+        || (hasIntermediateBalance && !isOnePageOfSeveral());
   }
 
   void endStatement(Optional<Period> itsPeriod, Optional<Period> itsDays) {
@@ -55,7 +62,7 @@ final class CamtListing {
    * @param made the day on which it was written, for one that has no other date
    */
   Optional<Period> listed(Document document, Optional<Period> made) {
-    if (isOnePageOfSeveral() || document == Document.NOTIFICATION) {
+    if (isOnePageOfSeveral() || hasIntermediateBalance || document == Document.NOTIFICATION) {
       return Optional.empty();
     }
     if (named.isPresent()) {

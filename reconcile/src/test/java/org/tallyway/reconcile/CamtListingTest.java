@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -39,6 +40,17 @@ class CamtListingTest {
 
     assertThat(statement(paging.formatted("Msg"), DAY).isPresent()).isEqualTo(whole);
     assertThat(statement("", paging.formatted("Stmt") + DAY).isPresent()).isEqualTo(whole);
+  }
+
+  @Test
+  void norDoesOneWithAnIntermediateBalance() throws IOException {
+    String balance =
+        "<Bal><Tp><CdOrPrtry><Cd>OPBD</Cd></CdOrPrtry><SubTp><Cd>INTM</Cd></SubTp></Tp></Bal>";
+    assertThat(statement("", DAY + balance)).isEmpty();
+
+    var bookings = new ArrayList<Booking>();
+    Camt.read(directory.resolve("camt"), bookings::add);
+    assertThat(bookings).singleElement().matches(its -> its.fault().contains("other pages"));
   }
 
   @Test

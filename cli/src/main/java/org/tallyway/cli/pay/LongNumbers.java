@@ -24,6 +24,12 @@ final class LongNumbers {
     return TOO_LONG.matcher(text).matches();
   }
 
+  /** Whether both are long numbers, and the second is the first and one. */
+  static boolean countUp(String first, String second) {
+    return Stream.of(first, second).allMatch(text -> isRound(text) || isText(text))
+        && new BigInteger(first).add(BigInteger.ONE).equals(new BigInteger(second));
+  }
+
   /** What a spreadsheet may make of it. */
   static Stream<String> rounded(String text) {
     return Stream.of(RoundingMode.DOWN, RoundingMode.HALF_UP)

@@ -31,6 +31,11 @@ final class ResavedRows implements Rows<Decision> {
   private final Duration patience;
   private final Queue<Row<Decision>> ready = new ArrayDeque<>();
 
+  /** The long ids in hand that count up from row to row. Rounding leaves no such pair. */
+  private final Set<String> counted = new HashSet<>();
+
+  private String lastId = "";
+
   /** Once a row is held back, so is every later one, which might have the same id. */
   private @Nullable Problem silence;
 
@@ -71,6 +76,7 @@ final class ResavedRows implements Rows<Decision> {
                         ? Stream.of(send.item().id())
                         : Stream.empty())
             .toList();
+    findCounted(ids);
     // An id that has a receipt of its own keeps it.
     Set<String> own =
         new HashSet<>(
@@ -116,24 +122,27 @@ final class ResavedRows implements Rows<Decision> {
         .orElse(row);
   }
 
-  /** A twin that has a row of its own in the table was not turned into this one. */
+  /** A twin that has a row of its own in the table counts only if the amounts agree too. */
   private Optional<String> loggedTwin(Decision row, Set<String> logged) {
     String id = row.id();
-    return IdTwins.wrapped(id)
-        .filter(logged::contains)
-        .findFirst()
-        .or(
-            () ->
-                IdTwins.similar(id)
-                    .filter(logged::contains)
-                    .filter(twin -> conflicts.mayBe(row, twin, !table.has(twin)))
-                    .findFirst())
-        .or(
-            () ->
-                IdTwins.nearby(id)
-                    .filter(logged::contains)
-                    .filter(twin -> !table.has(twin) && conflicts.mayBe(row, twin, true))
-                    .findFirst());
+    return Stream.concat(
+            IdTwins.wrapped(id).filter(logged::contains),
+            Stream.concat(
+                    IdTwins.similar(id), counted.contains(id) ? Stream.empty() : IdTwins.nearby(id))
+                .filter(logged::contains)
+                .filter(twin -> conflicts.mayBe(row, twin, !table.has(twin))))
+        .findFirst();
+  }
+
+  private void findCounted(List<String> ids) {
+    counted.clear();
+    for (String id : ids) {
+      if (LongNumbers.countUp(lastId, id)) {
+        counted.add(lastId);
+        counted.add(id);
+      }
+      lastId = id;
+    }
   }
 
   private Set<String> ask(Stream<String> ids) {

@@ -123,8 +123,8 @@ class ResavedRowsTest {
     List<String> ids =
         List.of(
             "1000000000000020",
-            "1000000000000010",
             "1000000000000009",
+            "1000000000000010",
             "1000000000000030",
             "1000000000000031",
             "1",
@@ -132,6 +132,26 @@ class ResavedRowsTest {
 
     assertThat(read(ids, logOf(payouts.keySet().toArray(String[]::new)), Duration.ZERO))
         .allMatch(row -> row.startsWith("sent"));
+  }
+
+  @Test
+  void idsThatAreCountedUpRowByRowAreNotTakenForRounded() throws IOException {
+    logged("1000000000000007", "w1", "NL91ABNA0417164300", 1000);
+    logged("1000000000000020", "w1", "NL91ABNA0417164300", 1000);
+    List<String> ids =
+        List.of("1000000000000010", "1000000000000011", "1000000000000021", "1000000000000022");
+
+    assertThat(read(ids, logOf("1000000000000007", "1000000000000020"), Duration.ZERO))
+        .allMatch(row -> row.startsWith("sent"));
+  }
+
+  @Test
+  void aRoundedCopyOfAPaidRowIsNotSentBesideIt() throws IOException {
+    String paid = "731504982211457823";
+    logged(paid, "w1", "NL91ABNA0417164300", 1000);
+
+    assertThat(read(List.of(paid, "731504982211457000"), logOf(paid), Duration.ZERO).getLast())
+        .contains("id_conflict");
   }
 
   @Test

@@ -86,12 +86,8 @@ def checks(wanted: Callable[[str], bool]) -> list[Job]:
     return jobs
 
 
-def known_issues() -> list[str]:
-    return sorted(file.stem for file in ROOT.glob("known-issues/*-*.py"))
-
-
 def _lints() -> list[Job]:
-    python = ".ci board/model known-issues promisecheck examples scripts/cost-of-a-payment"
+    python = ".ci board/model promisecheck examples scripts/cost-of-a-payment"
     return [
         # A module that stopped at a warning would hide those above it, so the warnings are read here.
         # They are printed only when a class is compiled, so no earlier class may be left.
@@ -121,7 +117,6 @@ def _lints() -> list[Job]:
         Job(
             "lint.python-types",
             "mypy --strict .ci/*.py board/model examples/python/engine.py scripts/cost-of-a-payment"
-            " known-issues/expect_failure.py"
             " && mypy --config-file promisecheck/pyproject.toml -p promisecheck",
         ),
         Job("lint.web", "cd web && npm run lint", needs=("build.npm",)),
@@ -159,9 +154,6 @@ def _other_tests() -> list[Job]:
             ("build.launcher",),
         ),
     ]
-    for name in known_issues():
-        command = f"python3 known-issues/expect_failure.py {name}"
-        jobs.append(Job(f"known.{name}", command, CLUSTER, ("build.launcher",)))
     for file in sorted(ROOT.glob("web/test/*.test.ts")):
         command = f"cd web && TALLYWAY_WEB_TEST_PORT=$PORT npx tsx --test test/{file.name}"
         name = f"web.{file.name.removesuffix('.test.ts')}"

@@ -3,6 +3,7 @@
 import contextlib
 import io
 import os
+import re
 import shutil
 import unittest
 
@@ -34,8 +35,12 @@ class CiTest(unittest.TestCase):
 
     def test_the_readme_names_every_known_issue(self) -> None:
         readme = (jobs.ROOT / "README.md").read_text()
-        for name in jobs.known_issues():
-            self.assertIn(f"(known-issues/{name}.py)", readme)
+        marked = [
+            f"{file.stem}.{name}"
+            for file in jobs.ROOT.glob("*/src/test/java/**/*.java")
+            for name in re.findall(r"Expected to fail.*?void (\w+)", file.read_text(), re.DOTALL)
+        ]
+        self.assertCountEqual(re.findall(r"`(\w+Test\.\w+)` \|", readme), marked)
 
     def test_a_failure_stops_only_what_needs_it(self) -> None:
         passed, printed = self.run_all(

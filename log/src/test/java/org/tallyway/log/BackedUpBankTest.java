@@ -70,7 +70,6 @@ class BackedUpBankTest {
     assertThat(paidBeforeACashOut(false)).isLessThan(3000 / 5);
   }
 
-  /** Expected to fail: a priority is not logged with its decision. */
   @Test
   void soDoesOneWhoseNodeIsLostWithItInHand() {
     assertThat(paidBeforeACashOut(true)).isLessThan(3000 / 5);

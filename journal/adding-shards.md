@@ -68,5 +68,5 @@ Later, `use-shards` for a fifth shard raised the worst wait there from 0.6 s to 
 
 ## Left open
 
-- `amend submit` cannot see whether the gateways reach the new shards. If they do not, those shards' payments wait, and the dealing cannot be taken back.
+- The dealing cannot be taken back, so `amend submit` [now asks](bugs/shard-used-before-gateways-reach-it.md) whether the gateways reach the new shards.
 - Shards cannot be removed, and old claims stay where they are.

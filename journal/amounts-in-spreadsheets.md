@@ -12,8 +12,8 @@ not say where it was saved. A wrong reading pays a thousand times too much or to
 
 **Chosen.** Each amount is parsed under both marks, and most have only one reading. Where there are two,
 thousands are believed only on `--decimal-mark`. Decimals are believed only for a currency with three,
-and only if no other amount in the file uses the other mark. The one remaining wrong reading, a
-comma-separated file of whole dinars grouped with points, underpays.
+and only if no other amount in the file uses the other mark. That still underpaid a
+comma-separated file of whole dinars grouped with points, which was [mended later](bugs/grouped-dinars-paid-a-thousandth.md).
 
 That rule needs the whole file, so a table is read twice. The first pass also means that broken quoting
 on the last line is found before the first receipt is issued. With both passes, 400,000 lines were

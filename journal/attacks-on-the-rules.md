@@ -20,7 +20,7 @@ is stated in `docs/proofs.md`. The tests are `JudgeTest`, `DemandTest`, `Receipt
 | Sign a receipt that only some board nodes accept | **Worked** with mixed Ed25519 providers. Fixed: see [formats.md](formats.md). |
 | Seal late, or answer late, before anyone slashes | The record keeps the seal's time. A late answer does not close an overdue demand unconvicted. |
 | Rotate the key to disown receipts | A rotation reaches only unreserved windows, and each record keeps its key. |
-| Rotate to disown a receipt for an unreserved window | Works, but that receipt was never payable. Limit. |
+| Rotate to disown a receipt for an unreserved window | **Worked** below level 3. [Fixed](bugs/key-rotation-frees-false-receipt.md). |
 | Slash itself for the reward | It gets 1% of what it loses. |
 | Withdraw before the evidence arrives | Seven days of board time, a closed log and no open demand. |
 | Void a pay receipt after it was paid | The ledger holds the public part until a watch has checked it: `receipt_contradicts_seal`. |

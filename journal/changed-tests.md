@@ -114,7 +114,29 @@ These are rightly different:
 - **A lone `AC06`** is no longer rejected, in `WhoseFaultTest` and `LaterReportsTest`. The old tests demanded the very rejection that a blocked payer must not cause. The cost is that such a payout waits for another payment, or for a person.
 - **`OneBondTest.aCountThatIsTooHighByTwo…`** sealed the false count again under the new bond. That is a second lie, and `aGapThatIsPaidForFreesNoLaterGap…` still charges for such.
 - **`ReturnsTest.aBanksWordThatMayRepeat…`** expects `unknown` and a place in the list of doubts. That is stricter, since a log's own `paid` outweighs `in_doubt`.
-- **`LeavingTest.aShareThatIsRestoredBefore…`** now covers a restore by copying. The snapshot, which its old form could not tell apart, is still expected to fail.
+- **`LeavingTest.aShareThatIsRestoredBefore…`** now covers a restore by copying. The snapshot, which its old form could not tell apart, was [mended later](bugs/share-from-before-upgrade-sends-again.md).
 - **The script for a lost entry** became `LostEntryTest`, which has no gateway. It checks the vouch that a hold waits for.
 
 `FullWindowTest`, `BarredIdsTest`, `DamageTest`, `TwoHistoriesTest`, `FloodingPartyTest`, `FeedTest` and `pages.test.ts` are as strict or stricter. The others only follow new signatures.
+
+## The tests that changed after 212ae372
+
+A reader who wrote none of the changes read every removed or changed line in the tests and the rigs, up to d4bdfa1e, and ran none. The promise check did not change.
+
+One check is looser. `ResavedRowsTest.aPaidRowIsNotSentWithOtherZerosOrMarksBeforeItsId` no longer says in which rows `sent 201` and `sent #pay3` stand, so the two could swap.
+Asserting rows 5 and 7 by their index puts that back.
+
+These are rightly different:
+
+| Test | Why the old assertion had to go |
+| --- | --- |
+| The same test's id `202` | It was paid beside `0202`, for the same worker and another amount. That is also [an edited row](bugs/rounded-id-paid-twice-after-resave.md), so it is refused. Another worker's twin is still paid. |
+| `WhoseFaultTest`, three tests of an unknown payee | They now pay somebody first. With no payment, the input is that of [another account's key](bugs/blocked-payer-rejects-a-trickle.md), and `norHasAKeyOfAnotherStripeAccount` requires it to wait. Their limits and counts are the same. In `oneUnknownPayee…AndNobodyElseIsPaid`, nobody is paid after the refusal. |
+| `LeavingTest.aPartThatTheLastReleaseLeftWaitingIsSent` | Its directory is that of [a snapshot whose part has left](bugs/share-from-before-upgrade-sends-again.md). The new test requires the doubt, the concern, one sending by a person, and `executed`. |
+| `RefusalsTest.theFormThatWasWrittenLastHolds…` | It goes back to a form in new words, since the old words may be [an old pack's](bugs/pack-brings-back-old-account-form.md). A case beside it has the old steps. |
+| `ReconciliationTest`, a lone first page and a bare "Balance" of -50 | Both [passed wrongly](bugs/unclear-row-or-lone-page-passes.md). The page must give exactly one finding, so it is still not held to its balances. An overdraft that another balance confirms still passes. |
+
+Nine tests that were expected to fail now assert the right result, with the same limits: one each in `BackedUpBankTest`, `BankLinesTest`, `BlockedAccountTest`, `DoubtsTest`, `LostDiskTest`, `ResavedRowsTest` and `WhoseFaultTest`, and two in `LeavingTest`.
+The stand-in of `DoubtsTest` is now a file rail, and `PaperRegister` keeps freed attempts as the ledger does, which `FileBanksTest` checks. `BookTest` and `lines.json` only follow a type or add cases.
+
+The deleted `known-issues` folder held helpers and no case, so CI lost no test. Its check of the README used to run over no names, and now compares the rows with the marked tests both ways.

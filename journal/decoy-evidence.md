@@ -49,8 +49,8 @@ bond now has a line that goes first. Nobody can fill that one for nothing, and i
 ## What remains
 
 Free convictions are still recorded for ever, and a statement reads them all to find those about its account. An operator
-that has lost a bond can so make every statement slower. The command and the page now stop reading after 10 s, and say that they did; the list
-of entries does not rest on convictions. An index of convictions by tag would end it, and is not built.
+that has lost a bond can so make every statement slower. The command and the page [read up to 100,000](bugs/free-convictions-outlast-a-statement.md) while they gain on the list, and
+otherwise call the statement incomplete. An index of convictions by tag would end it, and is not built.
 
 A receipt that is false on its face charges the bond of the window that it names, which may be gone. No gateway pays it.
 An operator that colludes with another board account can still collect that account's 1%.

@@ -31,7 +31,7 @@ The check does not open the archive, since a second counts map would not fit in 
 
 ## What remains
 
-Replicas that each have a flaw, even in different places, stay as they are until a person mends one. Each serves what it
+Replicas with flaws in different places [now mend each other](bugs/flawed-replicas-never-mend-each-other.md). Those with the same flaw stay as they are until a person mends one. Each serves what it
 can read. The first advice was to restore a backup, which is wrong: the log seldom reaches back that far, so the node would copy a peer.
 The `entries` files of replicas and watches proved to be the same byte for byte, so the manual has one written over the other. A repeat of a decision whose batch no leader can read gets `no_leader`. Damage that the writers meet on every replica at
-once, such as in a RocksDB file that is being compacted, still stops the lane.
+once, such as in a RocksDB file that is being compacted, [no longer stops the lane for good](bugs/damaged-index-stops-the-lane.md).

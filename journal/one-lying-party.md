@@ -151,10 +151,9 @@ about 90 blocks for each figure in [the manual](../docs/board-agreement.md#what-
 `scale flood --kill` on a log of 4 million leaves had all 200,000 demands answered in 244 s, at 17.8 writes a second. Three board nodes
 and a log replica were killed halfway, and that caused the run's only change of leader.
 
-## Left open
+## A false founding
 
-A founding carries no signature, so a lying leader can record a false first one for a shard that has none. Followers could acknowledge only a founding that they have heard from the ledger,
-but then a ledger that reaches few board nodes would stall the board. The fix is for the ledger to sign it.
+A founding carries no signature, so a lying leader could record a false first one for a shard that has none. A party [now backs](bugs/leader-records-false-founding.md) only a founding that a ledger asked it for.
 
 ## A drill in which nobody lied
 

@@ -666,7 +666,7 @@ Each run had an 8-core machine to itself, at 2,000 a second unless it says other
 
 | Failure | Cause | State |
 | --- | --- | --- |
-| `old-ledgers`, the second time: 248 receipts were paid twice | [A shard granted unwitnessed](witnessing-the-ledger.md#a-window-of-seconds), and was then put back on a copy. | **Open** |
+| `old-ledgers`, the second time: 248 receipts were paid twice | [A shard granted unwitnessed](witnessing-the-ledger.md#a-window-of-seconds), and was then put back on a copy. | [Fixed later](bugs/old-ledger-unwitnessed.md) |
 | `overdue`, `pay-anew`: payouts at healthy banks were left to a person | [The leader took them up after their age limit.](paying-anew.md#runs-and-wrong-turns) | Fixed |
 | `doubts`, `old-ledgers`, `lost-disks-behind`, `pay-anew-short`: a cancelled payout read `in_doubt` | A new ledger leader does not know what the watches have seen, and called every unpaid end a doubt until they called. | Look-ups now say `unknown`. A gateway that waits over 1.3 s for a witness still says `in_doubt`, so this can recur. Replicating the witnessed index would end it. |
 | `doubts`: one lost transfer was not in the first of two listings | It was claimed 0.6 s before that listing, long after the fault, and so was too young to list. | The check assumes a cluster that keeps up. It is unchanged. |

@@ -32,9 +32,9 @@ A refusal that is not about the payment frees the claim and makes something wait
 A payment that is refused again while others are accepted never counts towards a pause. Without that, a few hopeless payments paused a quiet bank for ever.
 
 Some codes fit both sides. With a key of another Stripe account, every transfer gets `resource_missing`, exactly as a mistyped payee does, and `AC06` does not say whose account
-is blocked. Believing such a code only after some transfer has gone through would never reject the first payment of a quiet deployment. So the payment waits 3 s,
-and the second refusal is believed unless three payees in a row have been refused. A payday under a wrong key loses nothing. A trickle can lose two payments on each gateway, and
-those rejections are still true: no money moved.
+is blocked. Believing such a code only after some transfer has gone through would never reject the first payment of a quiet deployment. So at first the payment waited 3 s,
+and the second refusal was believed unless three payees in a row had been refused. A trickle then lost two payments on each gateway, so such a code
+[now does wait](bugs/blocked-payer-rejects-a-trickle.md) for a transfer to go through.
 
 At first any accepted transfer ended that suspicion. But when an account is blocked in the middle of a payday, quick refusals overtake the slow answers to transfers that were
 taken just before. In a test, one such answer had the waiting payments rejected at their next try, and so did one accepted hold. Now only a transfer of the same kind counts, and only if it is

@@ -22,7 +22,7 @@ reference, or speaks of a return, is `unreadable`.
 ## Cost
 
 A dated total that is no such sum is reported. So is a failed claw-back in a file with no `kind`. A row that says only Total,
-with no date, is still taken at its word.
+with no date, was taken at its word until [a later fix](debit-passes-reconcile.md).
 
 ## Test
 

@@ -21,7 +21,7 @@ An impaired replica also no longer leaves merely because it is not serving yet a
 **Not taken.** Opening at the durable point before the last. It cuts the files, and the Raft log may not reach back that far.
 
 **What is open.** A rebuild reads every entry, so with a long history it ends after the deadline. The lane then survives, but not its bond. Nothing can be done if entries
-that were confirmed are gone from every replica, as when their files are cut short. Damage to [every Raft log](damaged-raft-log-on-every-replica.md) is open too.
+that were confirmed are gone from every replica, as when their files are cut short. Damage to [every Raft log](damaged-raft-log-on-every-replica.md) is open only for the newest frames.
 
 **Cost.** One more small file at each durable point, with up to a second's entries, and up to 512 KiB more in the marker. A single replica with damaged counts rebuilds them and is silent meanwhile, where it used to copy.
 

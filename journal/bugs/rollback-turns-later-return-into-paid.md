@@ -8,8 +8,10 @@
 
 **Fix.** While the log has more money back than the ledger, the payout reads `unknown`, so its followers wait. After a resumption, the first word of a person on a payment is listed as a change even if the ledger had the same.
 
-**Still open.** [In a lane that has returns from 0.2.0](new-log-leader-erases-lost-return.md), a log replica compares its returns with the ledger the first time that it leads, for the undos that 0.2.0 never passed on. If that falls between the resumption and the person's word, it takes the lost return for undone. Gateways and watches have only the ledger's word.
+**Mended later.** A replica that first led between the resumption and the person's word [took the lost return for undone](new-log-leader-erases-lost-return.md).
+
+**What remains.** Gateways and watches have only the ledger's word.
 
 **Cost.** After any undo, a look-up reads `unknown` for up to 2 s.
 
-**Test.** `FeedTest.aReturnThatTheLedgerHasLostReadsUnknownUntilItIsUndone`; `ReturnsTest.theUndoOfAReturnThatARollbackLostIsListedOnce`. `FeedTest.soItDoesInALaneThatHasReturnsOfTheLastRelease` is expected to fail.
+**Test.** `FeedTest.aReturnThatTheLedgerHasLostReadsUnknownUntilItIsUndone`; `ReturnsTest.theUndoOfAReturnThatARollbackLostIsListedOnce`. `FeedTest.soItDoesInALaneThatHasReturnsOfTheLastRelease` holds the later fix.

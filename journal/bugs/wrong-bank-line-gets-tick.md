@@ -14,7 +14,7 @@ The reader dropped any sign or currency that it could not place. `$` stood for e
 
 ## Fix
 
-The page and the command take away the reference, dates, the amount, and the signs and currency that agree with the decision. A sign, bracket, currency, short word or neighbouring number that is left means "check by hand". Each symbol stands for a list of currencies. A currency that is spelt out, such as "dollars", is still not noticed.
+The page and the command take away the reference, dates, the amount, and the signs and currency that agree with the decision. A sign, bracket, currency, short word or neighbouring number that is left means "check by hand". Each symbol stands for a list of currencies. A currency that is spelt out, such as "dollars", was [noticed later](pasted-line-ticked-with-leftovers.md), if it follows the amount.
 
 ## Cost
 

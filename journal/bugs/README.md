@@ -5,6 +5,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | Entry | What went wrong |
 | --- | --- |
 | [accepted-after-rejected-is-silent](accepted-after-rejected-is-silent.md) | Nobody heard when a file bank accepted a transfer that had been called unpaid |
+| [accepted-after-unfunded-is-sent-again](accepted-after-unfunded-is-sent-again.md) | A transfer that its bank accepted after a shortage was sent again |
 | [added-voter-unknown-to-followers](added-voter-unknown-to-followers.md) | `member add` gave a vote to a node that the followers could not reach |
 | [backup-from-before-rollback-pays-twice](backup-from-before-rollback-pays-twice.md) | A replica from before a rollback joined its shard with other contents, and paid twice |
 | [backup-of-010-pays-twice-beside-empty-watches](backup-of-010-pays-twice-beside-empty-watches.md) | A ledger restored from backups of 0.1.0 paid again beside watches that had lost their marks |
@@ -232,6 +233,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [rejection-code-is-lost](rejection-code-is-lost.md) | A rejection after `pending` lost the bank's code |
 | [removed-replica-shown-catching-up](removed-replica-shown-catching-up.md) | `status` showed a removed replica as catching up |
 | [removed-replicas-form-a-group](removed-replicas-form-a-group.md) | Replicas that missed their removal formed a group with an old disk |
+| [reopened-cannot-be-ruled-executed](reopened-cannot-be-ruled-executed.md) | A reopened payout with two attempts could not be ruled `executed` |
 | [reopened-page-forgets-demand](reopened-page-forgets-demand.md) | A reopened page showed no sign of an open demand |
 | [repeat-on-a-later-statement](repeat-on-a-later-statement.md) | `reconcile` passed a payment that was debited again on the next statement |
 | [repeat-outwaits-wait-ms](repeat-outwaits-wait-ms.md) | A repeated payout outwaited `wait_ms` |
@@ -281,6 +283,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [row-above-header-vanishes](row-above-header-vanishes.md) | A row above the header vanished |
 | [ruling-after-rollback-has-no-event](ruling-after-rollback-has-no-event.md) | After a rollback, a ruling of `executed` on a rejected payout gave no event |
 | [ruling-crosses-a-resend](ruling-crosses-a-resend.md) | A person's ruling could cross a resend at a bank with keys |
+| [ruling-erases-filed-settlement](ruling-erases-filed-settlement.md) | A ruling on a reopened transfer erased a settlement that was already filed |
 | [ruling-on-reopened-is-not-kept](ruling-on-reopened-is-not-kept.md) | A bank's word against a ruling on a reopened transfer was filed in silence |
 | [sandbox-forgets-retirement](sandbox-forgets-retirement.md) | On a local cluster, `key rotate` undid `rotate certificates --retire` |
 | [saved-evidence-lacks-conviction](saved-evidence-lacks-conviction.md) | Evidence saved after a conviction for withheld data verified as complete |

@@ -164,6 +164,42 @@ class FileBanksTest {
     assertThat(doubts()).isEmpty();
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "free, EXECUTED",
+    "free, REJECTED",
+    "checked, EXECUTED",
+    "checked, REJECTED",
+    "claimed, EXECUTED",
+    "claimed, REJECTED"
+  })
+  void whatWasFreedIsNotSentAgainOnceItsBankHasAcceptedIt(String since, Ending ruled) {
+    present(new Presentation.Claim(BANK, 2));
+    depart(2, BANK, UNNAMED, "a");
+    settle(2, Ending.RELEASED);
+    if (since.equals("claimed")) {
+      present(new Presentation.Claim(BANK, 3));
+    } else if (since.equals("checked")) {
+      apply(Command.Type.BEGIN_CHECK, LedgerWire.BEGIN_CHECK.encode(new Check.Begin(0, 1)));
+      apply(
+          Command.Type.FINISH_CHECK,
+          LedgerWire.FINISH_CHECK.encode(new Check.Finish(0, 1, List.of())));
+    }
+
+    assertThat(tellLate(BANK, false)).isTrue();
+    reopen();
+    assertThat(Departure.isFile(depart(3, BANK, UNNAMED, "b"))).isFalse();
+    settle(3, Ending.RELEASED);
+    present(new Presentation.Claim(BANK, 4));
+
+    assertThat(machine.spending().look(SLOT)).isInstanceOf(SlotState.NotYet.class);
+    assertThat(doubts()).map(OpenClaim::slot).containsExactly(SLOT);
+    settle(Settlement.ofForgotten(SLOT, ruled).attempt(), ruled);
+    assertThat(machine.spending().look(SLOT))
+        .isEqualTo(new SlotState.Settled(Fate.valueOf(ruled.name())));
+    assertThat(doubts()).isEmpty();
+  }
+
   @Test
   void anotherBanksWordCorrectsNothing() {
     present(new Presentation.Claim(BANK, 2));

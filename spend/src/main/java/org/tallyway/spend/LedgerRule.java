@@ -152,13 +152,31 @@ public final class LedgerRule {
    * whether that is a change. It is the one way out of a final state, and it frees nothing.
    */
   public static boolean executeLate(Slot slot, String bank) {
-    // A released claim leaves no trace once it is checked, so only then can an open slot have had
-    // one.
-    if (slot.state() == EXECUTED || (slot.state() == OPEN && !slot.isUnderSeal())) {
+    if (slot.state() == EXECUTED || hasNeverBeenClaimed(slot)) {
       return false;
     }
     slot.correctToExecuted(bank);
     return true;
+  }
+
+  /**
+   * Spends a free receipt whose bank has accepted an attempt that was released, so that no other is
+   * granted, and says whether that is a change.
+   */
+  public static boolean closeReleased(Slot slot) {
+    if (look(slot) != Verdict.FREE || hasNeverBeenClaimed(slot)) {
+      return false;
+    }
+    move(slot, REJECTED);
+    return true;
+  }
+
+  /**
+   * A released claim leaves no trace once it is checked, so only then can an open slot have had
+   * one.
+   */
+  private static boolean hasNeverBeenClaimed(Slot slot) {
+    return slot.state() == OPEN && !slot.isUnderSeal();
   }
 
   /**

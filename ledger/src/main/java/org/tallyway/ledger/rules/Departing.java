@@ -52,8 +52,8 @@ public final class Departing {
       return Departure.NEVER;
     }
     String named = departures.of(slot);
-    if (store.bar().covers(slot)) {
-      // A rollback may have taken its departure away.
+    if (store.bar().covers(slot) || store.lateAcceptances().has(slot)) {
+      // A rollback may have taken its departure away, or its bank is at work on an earlier attempt.
       return named.equals(Departure.UNNAMED) ? Departure.NEVER : named;
     }
     if (!named.equals(departure.expected()) || named.equals(departure.file())) {

@@ -142,6 +142,7 @@ public final class Spending {
       if (ended && settlement.ending() == Settlement.Ending.REJECTED) {
         refusals.ended(settlement.slot());
       }
+      reopenIfAccepted(slot);
     }
     for (Grounds grounds : settlements.grounds()) {
       if (slot.moveTo(grounds.slot()).state() == ClaimState.REJECTED) {
@@ -170,9 +171,17 @@ public final class Spending {
         correct(slot, word.bank());
       } else {
         store.lateAcceptances().set(word.slot(), slot.state() != ClaimState.EXECUTED);
+        reopenIfAccepted(slot);
       }
     }
     return true;
+  }
+
+  /** A free slot is spent, and reads as in doubt for as long as the acceptance stands. */
+  private void reopenIfAccepted(StoredSlot slot) {
+    if (store.lateAcceptances().has(slot.id()) && LedgerRule.closeReleased(slot)) {
+      refusals.ended(slot.id());
+    }
   }
 
   private void correct(StoredSlot slot, String bank) {

@@ -29,6 +29,10 @@ final class Backlog {
     Files.deleteIfExists(folder.resolve(name));
   }
 
+  boolean has(String name) throws IOException {
+    return Folders.has(folder.resolve(name));
+  }
+
   List<String> names() throws IOException {
     return Folders.names(folder, "TW*");
   }

@@ -90,7 +90,7 @@ final class Disputes {
       } else if (accepts && wasCalledUnpaid(earlier, ruled)) {
         disputed.add(attempt.reference());
         isNews |= !isRepeat;
-        if (listed && !isRepeat && (!said.hasFault() || said.isTakenBack())) {
+        if (listed && !isRepeat && !said.standsRefused()) {
           lateExecutions.add(new LateWord(attempt, false).name(), "");
         }
       } else if (earlier.isTakenBack() && !said.isTakenBack()) {

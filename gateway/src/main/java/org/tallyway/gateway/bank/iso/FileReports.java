@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.gateway.bank.Attempt;
@@ -111,11 +112,13 @@ final class FileReports {
    * Reports can come out of order, or twice, so the order of filing counts only if no time tells.
    */
   private boolean isAcceptedAfterRejection(Attempt attempt, TransferReports all) {
-    if (!all.hasFault()) {
+    Predicate<TransferReports> rejects =
+        all.hasFault() ? TransferReports::hasFault : TransferReports::blamesThePayer;
+    if (!rejects.test(all)) {
       return false;
     }
     List<StatusReport> rejections =
-        distinct.stream().filter(report -> in(report, attempt).hasFault()).toList();
+        distinct.stream().filter(report -> rejects.test(in(report, attempt))).toList();
     return distinct.stream()
         .filter(report -> in(report, attempt).isAcceptance(all))
         .anyMatch(

@@ -65,9 +65,11 @@ final class Rulings {
     Tracing afterwards = tracings.get();
     for (int i = 0; i < rulings.size(); i++) {
       for (Trace trace : marked.get(i)) {
-        if (contradicts(afterwards.of(trace.attempt(), false).answer(), rulings.get(i))) {
+        Optional<String> since =
+            banksWordAgainst(rulings.get(i), afterwards.of(trace.attempt(), false));
+        if (since.isPresent()) {
           records.forgetRuling(trace.attempt());
-          obstacles.set(i, Optional.of(hasReported(trace.attempt())));
+          obstacles.set(i, since);
         }
       }
     }
@@ -76,7 +78,7 @@ final class Rulings {
 
   /**
    * A forgotten attempt may be any that the records have for its reference. A ruling on a reopened
-   * payment is on those that the bank has accepted.
+   * payment is on those that the bank has accepted, and not rejected since unless that leaves none.
    */
   private List<Trace> tracesOf(RulingOn ruling) throws IOException {
     if (!isForgotten(ruling)) {
@@ -86,7 +88,13 @@ final class Rulings {
     for (Attempt attempt : forgotten.at(ruling.attempt().reference())) {
       traces.add(tracing.of(attempt, true));
     }
-    return ruling.reopened() ? traces.stream().filter(Trace::wasAccepted).toList() : traces;
+    if (!ruling.reopened()) {
+      return traces;
+    }
+    List<Trace> accepted = traces.stream().filter(Trace::wasAccepted).toList();
+    List<Trace> open =
+        accepted.stream().filter(trace -> trace.answer() != BankAnswer.REJECTED).toList();
+    return open.isEmpty() ? accepted : open;
   }
 
   private Optional<String> obstacleTo(RulingOn ruling, List<Trace> traces) throws IOException {
@@ -97,16 +105,9 @@ final class Rulings {
               .formatted(ruling.attempt().reference(), here.get()));
     }
     for (Trace trace : traces) {
-      BankAnswer answer = trace.answer();
-      if (contradicts(answer, ruling)) {
-        return Optional.of(hasReported(trace.attempt()));
-      }
-      boolean lost = ruling.ending() == Ending.REJECTED && trace.isUnheardOf();
-      if (answer.word().ending() == null
-          && !lost
-          && RulingRule.afterAsking(ruling.ending(), answer.word(), ruling.overruleBank())
-              .isPresent()) {
-        return Optional.of(wentInAFile(trace.attempt(), trace.files().getLast().messageId()));
+      Optional<String> against = banksWordAgainst(ruling, trace);
+      if (against.isPresent()) {
+        return against;
       }
     }
     if (isForgotten(ruling)) {
@@ -119,6 +120,25 @@ final class Rulings {
     return ruling.ending() == Ending.EXECUTED
         ? Optional.empty()
         : barInLedger(ruling, traces.getFirst());
+  }
+
+  private Optional<String> banksWordAgainst(RulingOn ruling, Trace trace) throws IOException {
+    BankAnswer answer = trace.answer();
+    // With no attempt held, a settlement needs no ruling to reach the ledger.
+    boolean aboutToBePaid =
+        isForgotten(ruling)
+            && ruling.ending() != Ending.EXECUTED
+            && lateExecutions.has(new LateWord(trace.attempt(), true).name());
+    if (aboutToBePaid || contradicts(answer, ruling)) {
+      return Optional.of(hasReported(trace.attempt()));
+    }
+    boolean lost = ruling.ending() == Ending.REJECTED && trace.isUnheardOf();
+    return answer.word().ending() == null
+            && !lost
+            && RulingRule.afterAsking(ruling.ending(), answer.word(), ruling.overruleBank())
+                .isPresent()
+        ? Optional.of(wentInAFile(trace.attempt(), trace.files().getLast().messageId()))
+        : Optional.empty();
   }
 
   private static boolean neverLeft(List<Trace> traces) {
@@ -212,8 +232,10 @@ final class Rulings {
     for (Trace trace : traces) {
       records.keepRuling(trace.attempt(), ruling.ending());
       // The person has had the bank's word since that report.
-      lateExecutions.remove(new LateWord(trace.attempt(), true).name());
       lateExecutions.remove(new LateWord(trace.attempt(), false).name());
+      if (!isForgotten(ruling)) {
+        lateExecutions.remove(new LateWord(trace.attempt(), true).name());
+      }
     }
   }
 

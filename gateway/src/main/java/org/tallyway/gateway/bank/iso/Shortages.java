@@ -9,7 +9,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.tallyway.gateway.bank.Attempt;
-import org.tallyway.gateway.bank.iso.StatusReport.Word;
 
 /**
  * Notes in {@code unfunded} on the transfers that were refused for a fault of the payer, in the
@@ -41,8 +40,8 @@ final class Shortages {
   void look(StatusReport newest, FileReports before, FileReports all) throws IOException {
     var refused = new ArrayList<Attempt>();
     for (Attempt attempt : all.transfers()) {
-      if (all.in(newest, attempt).words().contains(Word.UNFUNDED)
-          && !before.on(attempt).words().contains(Word.UNFUNDED)
+      if (all.in(newest, attempt).blamesThePayer()
+          && !before.on(attempt).blamesThePayer()
           && !all.on(attempt).hasSettlement()
           && (all.contents().isEmpty() || !isOverLimitAgain(attempt, newest.codeOf(attempt)))) {
         refused.add(attempt);

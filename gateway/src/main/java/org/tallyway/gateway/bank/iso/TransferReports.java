@@ -58,17 +58,26 @@ record TransferReports(Set<Word> words) {
     return !Collections.disjoint(words, FAULTS);
   }
 
+  /** Whether a refusal stands that would let it be paid another way. */
+  boolean standsRefused() {
+    return (hasFault() || blamesThePayer()) && !isTakenBack();
+  }
+
   /** Whether some report rejects it. Where that gives no {@link #outcome}, waiting gives none. */
   boolean hasRejection() {
     return words.stream().anyMatch(word -> !SETTLEMENTS.contains(word) && !ASIDES.contains(word));
   }
 
+  boolean blamesThePayer() {
+    return words.contains(Word.UNFUNDED);
+  }
+
   /**
-   * Whether it was refused for a fault of the payer, and neither settled nor rejected for any other
-   * reason.
+   * Whether it was refused for a fault of the payer, not accepted since, and neither settled nor
+   * rejected for any other reason.
    */
   boolean isUnfunded() {
-    return isOnly(Word.UNFUNDED);
+    return isOnly(Word.UNFUNDED) && !isTakenBack();
   }
 
   boolean isSentBack() {

@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -154,14 +155,78 @@ class LaterReportsTest {
     gateway.tellOfLateExecutions();
     site.register.acceptedLate.clear();
     Files.delete(site.list("attention").getFirst());
-    var onTheSlot = new RulingOn(new Attempt(attempt(1).reference(), 0), ruled, false, true);
-    assertThat(gateway.admit(List.of(onTheSlot)).getFirst()).isEmpty();
+    assertThat(ruleOnReopened(ruled)).isEmpty();
 
     site.report(gateway, file, "", "1 " + later);
     gateway.tellOfLateExecutions();
 
     assertThat(gateway.openDisputes()).isOne();
     assertThat(site.register.acceptedLate).hasSize(ruled == Ending.REJECTED ? 1 : 0);
+  }
+
+  @Test
+  void noRulingTakesAwayASettlementThatTheLedgerHasYetToHearOf() throws IOException {
+    String file = site.send(gateway, 1, 2);
+    site.report(gateway, file, "", "1 RJCT AC01");
+    site.report(gateway, file, "", "1 ACSP");
+    gateway.tellOfLateExecutions();
+    site.report(gateway, file, "", "1 ACSC");
+
+    assertThat(ruleOnReopened(Ending.REJECTED)).get().asString().contains("another outcome");
+
+    gateway.tellOfLateExecutions();
+    assertThat(site.register.executedLate).containsExactly(attempt(1));
+  }
+
+  @Test
+  void aRejectedSuccessorDoesNotStandAgainstARulingOnWhatWasAcceptedAfterAll() throws IOException {
+    String first = site.send(gateway, 1);
+    site.report(gateway, first, "RJCT AM04");
+    assertThat(rule(gateway, attempt(1), Ending.RELEASED, false)).isEmpty();
+    Files.delete(site.list("unfunded").getFirst());
+    var next = BankSite.transfer(new Attempt(attempt(1).reference(), 2001));
+    gateway.handOver(List.of(next), site.now, () -> true);
+    String second = site.fetch().getFirst();
+    site.report(gateway, second, "", "1 ACSP");
+    site.report(gateway, second, "", "1 RJCT AC04");
+    site.report(gateway, first, "", "1 ACSP");
+
+    assertThat(ruleOnReopened(Ending.EXECUTED)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"RJCT AM04, '', ACSP, ''", "'', 1 RJCT AM04, '', 1 ACWC", "RJCT AC06, '', ACCP, ''"})
+  void whatIsAcceptedAfterAFaultOfThePayerIsNotFreed(
+      String whole, String named, String laterWhole, String laterNamed) throws IOException {
+    String file = site.send(gateway, 1, 2);
+    site.report(gateway, file, whole, named);
+    assertThat(ask(gateway, 1)).containsExactly(UNFUNDED);
+
+    site.report(gateway, file, laterWhole, laterNamed);
+
+    assertThat(ask(gateway, 1)).containsExactly(DISPUTED);
+    assertThat(site.list("unfunded").getFirst()).isEmptyFile();
+    assertThat(rule(gateway, attempt(1), Ending.RELEASED, false)).isPresent();
+    site.report(gateway, file, "", "1 ACSC");
+    assertThat(ask(gateway, 1)).containsExactly(EXECUTED);
+  }
+
+  @Test
+  void anAcceptanceFromBeforeAShortageHoldsNothingBack() throws IOException {
+    String file = site.send(gateway, 1, 2);
+    site.report(gateway, file, "RJCT AM04");
+    assertThat(rule(gateway, attempt(1), Ending.RELEASED, false)).isEmpty();
+
+    site.deliver("late.xml", Iso20022.report(file, "ACSP").replace("T09:00:00Z", "T08:00:00Z"));
+
+    assertThat(ask(gateway, 2)).containsExactly(UNFUNDED);
+    gateway.tellOfLateExecutions();
+    assertThat(site.register.acceptedLate).isEmpty();
+  }
+
+  private Optional<String> ruleOnReopened(Ending ruled) {
+    var onTheSlot = new RulingOn(new Attempt(attempt(1).reference(), 0), ruled, false, true);
+    return gateway.admit(List.of(onTheSlot)).getFirst();
   }
 
   @ParameterizedTest

@@ -40,7 +40,7 @@ class CiTest(unittest.TestCase):
             for file in jobs.ROOT.glob("*/src/test/java/**/*.java")
             for name in re.findall(r"Expected to fail.*?void (\w+)", file.read_text(), re.DOTALL)
         ]
-        self.assertCountEqual(re.findall(r"`(\w+Test\.\w+)` \|", readme), marked)
+        self.assertCountEqual(re.findall(r"`(\w+Test\.\w+)`(?:,| \|)", readme), marked)
 
     def test_a_failure_stops_only_what_needs_it(self) -> None:
         passed, printed = self.run_all(

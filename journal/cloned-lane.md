@@ -65,3 +65,4 @@ it had lost under about three seconds. The board cannot tell it from a stale sna
 
 The simulator addresses nodes by name, so it cannot run two whole lanes. `ClonedLaneTest` in `log` races them over seeds, and
 `CopiedLaneTest` in `e2e` does it with real processes.
+For the lane that is cut off, `ClonedLaneTest.aCopyOfALaneThatIsCutOffFromTheBoardNeverIssues` is expected to fail.

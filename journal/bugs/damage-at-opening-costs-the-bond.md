@@ -27,3 +27,4 @@ that were confirmed are gone from every replica, as when their files are cut sho
 
 **Test.** `SalvageTest`, and `DamageTest.aLaneWhoseIdIndexesAllFailToOpenSealsEveryReceiptAndStops` and `aLaneWhoseArchivesAreAllDamagedAsTheyOpenSealsAndGoesOn`.
 `SalvageTest.aSealAfterDamageToTheCountsDoesNotWaitForEveryEntry` is expected to fail.
+So is `SalvageTest.aWindowIsSealedThoughTheFileOfEntriesIsCutShort`.

@@ -17,3 +17,4 @@ claim has a sealed leaf, which still convicts. A demand for an entry that has co
 **Cost.** Two more kinds of record in the board's state. `slash` needs the sealed leaf for such a case, and now prefers it.
 
 **Test.** `OneBondTest`.
+For a bond that was forfeited below level 3, `OneBondTest.aCountThatCostABondBeforeTheUpgradeCostsNoOther` is expected to fail.

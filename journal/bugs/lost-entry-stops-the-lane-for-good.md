@@ -21,3 +21,4 @@ Reading once only: the windows until the counts are learnt, ten minutes of decis
 **Cost.** About ten count demands for each lost entry, one after another, so a whole busy window takes hours. The windows since the loss are fetched twice. Release 0.2.0 cannot open a mirror that lacks an entry.
 
 **Test.** `LostEntryTest`, and `WitnessedStatementTest.aLostEntryMayBeAnyonesSoNoStatementIsCompleteThoughTheWatchGoesOn`.
+For the other accounts' statements, `WitnessedStatementTest.anotherAccountsLostEntryLeavesAStatementComplete` is expected to fail.

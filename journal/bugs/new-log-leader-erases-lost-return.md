@@ -13,3 +13,4 @@ That left a lane with one such return comparing all of them. So the book now mar
 **Cost.** An empty record in the book for each return.
 
 **Test.** `FeedTest.suchAReturnOutlastsAReplicasFirstLead`. `anUndoThatTheLedgerListsNoChangeForIsFoundAndGetsItsEvent` had the same steps and the opposite result, and now logs its return as 0.2.0 did. `soItDoesInALaneThatHasReturnsOfTheLastRelease` and the test after it hold the rest.
+For a return that was lost under 0.2.0, `FeedTest.andOneThatARollbackLostBeforeTheUpgrade` is expected to fail.

@@ -14,7 +14,7 @@ A count that is too high with no leaf above it needs no rule. The operator seals
 **The earlier test was wrong.** It sealed the false count again under the new bond, and expected that to be free. The board cannot tell that from a new entry that is withheld. Nor can an old count prove that an entry was
 due: an operator could seal a huge one, lose a bond, and have bought every later gap. Only a sealed leaf bars lower ordinals from later windows.
 
-**What remains.** An account's last entries, if they are truly lost, can each cost a bond. Each is a decision withheld from its worker.
+**What remains.** An account's last entries, if they are truly lost, can each cost a bond. That breaks no promise, since each is a decision withheld from its worker and so a misdeed of its own. One entry that costs two bonds is a known issue.
 
 **Cost.** One more record for each bond that an entry demand forfeits.
 

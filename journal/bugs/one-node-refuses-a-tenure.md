@@ -15,3 +15,4 @@
 **Cost.** A lane that hears only two nodes, and they differ, asks again.
 
 **Test.** `TenuresTest.oneNodeAloneNeitherRefusesABidNorConfirmsItAgainstAnother`.
+For what remains, `TenuresTest.aCopyThatHearsOnlyALiarGetsNoTenure` is expected to fail.

@@ -11,3 +11,4 @@
 **Cost.** A cold start takes 1 s longer while a listed node without a vote is down.
 
 **Test.** `OperatorTest.replicasThatMissedTheirRemovalFormNoGroupWithAnOldDisk`.
+For newer voters that stay silent, `OperatorTest.norDoTheyWhileTheNewVotersStaySilent` is expected to fail. Waiting for them without limit would let any listed node that is down stop a cold start.

@@ -11,3 +11,4 @@
 **Cost.** A few dozen bytes a member in each file.
 
 **Test.** `LostDiskTest.aCandidateThatHasRestartedStillKnowsOfTheTwin`.
+For a candidate that never got the join, `LostDiskTest.aCandidateThatMissedTheTwinsJoinCannotWinWithTheFirstCopy` is expected to fail. It takes a twin that a roll call admitted: a join that admits one is in too many logs for such a candidate to win.

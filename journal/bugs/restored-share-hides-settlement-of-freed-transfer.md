@@ -13,3 +13,4 @@ That missed a successor that was already paid, since the ledger shrinks a paid c
 **Cost.** A ledger round for each batch of settlements, and a small record in the ledger, for ever, for each transfer that a person frees after it has left. What release 0.2.0 freed has no such record. After a rollback of the ledger, the settlement of a forgotten payment leaves a needless note.
 
 **Test.** `LeavingTest.soIsTheSettlementOfATransferThatWasFreed` and `andOfOneThatHasBeenPaidAgainSince`; `FileBanksTest.whatWasFreedAfterItLeftIsKnownOnceItsSuccessorIsPaidAndChecked`.
+For what 0.2.0 freed, `FileBanksTest.soIsWhatTheLastReleaseFreed` is expected to fail.

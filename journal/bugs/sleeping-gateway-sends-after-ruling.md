@@ -25,3 +25,4 @@ write, or one that neither clock counts, is still not seen.
 ## Test
 
 `FaultsTest.aGrantIsNotUsedAfterItsMachineHasSlept`, `KeysTest.aFirstTransferDoesNotLeaveAfterItsMachineHasSlept`.
+For a freeze after the last check, `FaultsTest.aGatewayThatFreezesAsItSendsPaysNothingAfterARuling` is expected to fail.

@@ -20,3 +20,4 @@ A leader that no longer has them offers a jump, and the replica then asks for ha
 **Cost.** One or a few more round trips at a replica's first start after the upgrade, and at each start of a board node that is still on Raft.
 
 **Test.** `TwoHistoriesTest.norDoesOneIfNeitherHistoryHasNames`, `suchADiskHaltsOrIsReplacedHoweverMuchOfTheLogIsLeft` and `aReplicaThatLagsAtTheUpgradeNeedsNoCopy`; `HistoryTest`.
+For a replica that 0.2.0 let join, `TwoHistoriesTest.aReplicaThatTheLastReleaseLetJoinWithTheLostHistoryIsFoundOut` is expected to fail.

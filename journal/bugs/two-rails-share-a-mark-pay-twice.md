@@ -32,3 +32,4 @@ enrolled.
 ## Test
 
 `EnrolmentsTest.aRailThatLooksLikeAnEarlierOneFreesAndPaysNothing`, `BankRegisterTest`.
+For a rail that is changed in the upgrade, `EnrolmentsTest.norDoesOneThatTookItsPlaceAtTheUpgrade` is expected to fail.

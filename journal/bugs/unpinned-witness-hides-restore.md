@@ -13,3 +13,4 @@
 **Cost.** Such a restore needs `doubts resume` even if it lost nothing.
 
 **Test.** `RollbackTest.aBackupIsNotClearedWithoutAWitnessThatHasBeenUnpinnedSince`.
+For the snapshot, `RollbackTest.norDoesOneWhoseOnlyWitnessHasBeenUnpinned` is expected to fail.

@@ -119,6 +119,16 @@ class SalvageTest {
         .isInstanceOf(DamagedException.class);
   }
 
+  /** Expected to fail: an archive opens only with every entry that it has confirmed. */
+  @Test
+  void aWindowIsSealedThoughTheFileOfEntriesIsCutShort() {
+    directory.open(ENTRIES).truncate(5000);
+
+    assertThatThrownBy(() -> open().closeWindow().join())
+        .as("a known issue; once it is fixed, assert this directly")
+        .isInstanceOf(DamagedException.class);
+  }
+
   private void assertGoesOn() {
     assertThat(lane.archive.marker()).isEqualTo(MARKER);
     lane.fill(100, 500);

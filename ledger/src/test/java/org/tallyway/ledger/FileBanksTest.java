@@ -96,6 +96,24 @@ class FileBanksTest {
     assertThat(depart(2, BANK, UNNAMED, UNNAMED)).isEqualTo(Departure.SPENT);
   }
 
+  /** Expected to fail: 0.2.0 recorded no departures, and a checked claim keeps no attempt. */
+  @Test
+  void soIsWhatTheLastReleaseFreed() {
+    present(new Presentation.Claim(BANK, 2));
+    settle(2, Ending.RELEASED);
+    present(new Presentation.Claim(BANK, 3));
+    depart(3, BANK, UNNAMED, "second");
+    settle(3, Ending.EXECUTED);
+    apply(Command.Type.BEGIN_CHECK, LedgerWire.BEGIN_CHECK.encode(new Check.Begin(0, 1)));
+    apply(
+        Command.Type.FINISH_CHECK,
+        LedgerWire.FINISH_CHECK.encode(new Check.Finish(0, 1, List.of())));
+
+    assertThat(depart(2, BANK, Departure.FREED, Departure.FREED))
+        .as("a known issue; once it is fixed, expect FREED")
+        .isEqualTo(Departure.SPENT);
+  }
+
   @ParameterizedTest
   @CsvSource({
     "REJECTED, '', false",

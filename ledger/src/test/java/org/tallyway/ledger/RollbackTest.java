@@ -694,6 +694,23 @@ class RollbackTest {
         .isInstanceOf(AssertionError.class);
   }
 
+  /** Expected to fail: a snapshot cannot tell this from an unpinning that vouches for its disks. */
+  @Test
+  void norDoesOneWhoseOnlyWitnessHasBeenUnpinned() {
+    down.add("west");
+    pause();
+    MemoryGroup old = group.copy(outside);
+    assertThat(claim(1)).isEqualTo(GRANTED);
+    pinned.remove("east");
+    pause();
+
+    start(old);
+    down.clear();
+    pause();
+
+    assertThat(claim(1)).as("a known issue; once it is fixed, expect no grant").isEqualTo(GRANTED);
+  }
+
   private static MemoryDirectory snapshotOf(MemoryDirectory disk) {
     var copy = new MemoryDirectory();
     for (String name : disk.names()) {

@@ -147,6 +147,20 @@ class ClonedLaneTest {
         .isInstanceOf(AssertionError.class);
   }
 
+  /** Expected to fail: to the board, a lane that is cut off looks like one that has crashed. */
+  @Test
+  void aCopyOfALaneThatIsCutOffFromTheBoardNeverIssues() {
+    var rig = new Rig(1, 1);
+    rig.nodes.forEach(node -> node.reachesBoard = false);
+    RigNode copy = rig.node(0).startCopyOfLane().getFirst();
+    rig.run(WAIT_AFTER_A_CRASH_S + 2);
+
+    assertThat(rig.decide(Rig.decision("to the lane"))).isInstanceOf(DecisionResult.Issued.class);
+    assertThat(rig.decide(copy, Rig.decision("to the copy")))
+        .as("a known issue; once it is fixed, expect a refusal")
+        .isInstanceOf(DecisionResult.Issued.class);
+  }
+
   @Test
   void aRestartedLaneWhoseLeaderCannotReachTheBoardStillSeals() {
     var rig = new Rig(2, 1);

@@ -311,6 +311,25 @@ class WitnessedStatementTest {
     assertEquals(PaymentOutcome.NOT_SENT, listed.getLast().outcome(), "an entry after the loss");
   }
 
+  /** Expected to fail: without the leaf, nothing shows that the entry was another account's. */
+  @Test
+  void anotherAccountsLostEntryLeavesAStatementComplete() throws IOException {
+    seal(0);
+    rig.lose(rig.log.decide(WORKER + 2));
+    for (int second = 0; second < 60; second++) {
+      rig.log.seal();
+      rig.run(1);
+      var _ = rig.watch.clear();
+    }
+    seal(0);
+
+    assertTrue(rig.vouchesFor(rig.board.sealedWindows(0) - 1));
+    assertEquals(
+        List.of(0),
+        fetch(new Honest(KEY)).watched().unconfirmedLanes(),
+        "a known issue; once it is fixed, expect none");
+  }
+
   /** The log has been mended since, so it lists the lost entry too. */
   @Test
   void onlyTheEntryThatAWatchHasGivenUpLacksItsOutcome() throws IOException {

@@ -59,6 +59,20 @@ class OneBondTest {
     assertThat(bondsLost()).isEqualTo(level == Level.SECOND ? 2 : 1);
   }
 
+  /** Expected to fail: below level 3 the board kept no record of which bond was forfeited. */
+  @Test
+  void aCountThatCostABondBeforeTheUpgradeCostsNoOther() {
+    chain.at(Level.SECOND);
+    Witness.SealedCount high = sealCount(TAG, 5);
+    assertThat(chain.report(new Evidence.CountTooLow(sealCount(TAG, 3), high))).isEmpty();
+    postBond();
+    chain.at(Level.THIRD);
+
+    chain.report(new Evidence.CountTooLow(sealCount(TAG, 3), high));
+
+    assertThat(bondsLost()).as("a known issue; once it is fixed, expect 1").isEqualTo(2);
+  }
+
   @Test
   void aVoidedReceiptMakesNoLaterCountTooLow() {
     ReservedWindow window = chain.at(Level.THIRD).reserve();

@@ -10,14 +10,19 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.tallyway.client.gateway.PaymentState;
 import org.tallyway.gateway.pay.Enrolments;
 import org.tallyway.gateway.pay.ServedBank;
+import org.tallyway.ledgerapi.Bundle;
 import org.tallyway.ledgerapi.Enrolment;
 import org.tallyway.protocol.decision.Kind;
+import org.tallyway.protocol.payment.SlotId;
+import org.tallyway.protocol.receipt.PublicPart;
 import org.tallyway.protocol.receipt.Receipt;
 import org.tallyway.runtime.config.Role;
 import org.tallyway.sandbox.bank.Books;
 import org.tallyway.spend.AttemptNumber;
+import org.tallyway.spend.Presentation;
 
 /** Gateways whose settings for one bank differ, from each other's or from what they were. */
 class EnrolmentsTest {
@@ -25,17 +30,10 @@ class EnrolmentsTest {
 
   @Test
   void aRailThatLooksLikeAnEarlierOneFreesAndPaysNothing() {
-    long first = AttemptNumber.railOf("first");
-    String twin =
-        IntStream.iterate(0, n -> n + 1)
-            .mapToObj(n -> "rail-" + n)
-            .filter(name -> AttemptNumber.shareAMark(first, AttemptNumber.railOf(name)))
-            .findFirst()
-            .orElseThrow();
     Receipt receipt = side.issue(Kind.PAY, "bank-0");
     side.line("bank-0").replyLoss = 1;
     assertThat(side.pay(0, receipt)).isEqualTo("in_doubt");
-    Books newRail = side.moveToNewRail("bank-0", twin);
+    Books newRail = side.moveToNewRail("bank-0", twinOf("first"));
     IntStream.range(0, PaymentSide.GATEWAYS).forEach(side::startGateway);
     side.runFor(Duration.ofSeconds(15));
 
@@ -44,6 +42,43 @@ class EnrolmentsTest {
     assertThat(newRail.executions(0, 10)).isEmpty();
     assertThat(concerns(0)).singleElement().asString().contains("bank-0", "option rail");
     assertThat(side.pay(0, side.issue(Kind.PAY, "bank-1"))).isEqualTo("executed");
+  }
+
+  /** Expected to fail: the rail that 0.2.0 used never enrolled, so its mark is free. */
+  @Test
+  void norDoesOneThatTookItsPlaceAtTheUpgrade() {
+    Receipt receipt = side.issue(Kind.PAY, "bank-0");
+    PublicPart part = receipt.publicPart();
+    long old = AttemptNumber.railOf(twinOf("first"));
+    long attempt =
+        AttemptNumber.draw(old, SlotId.of(part).reference(side.stage.genesis), side.random).bits();
+    var claim =
+        new Presentation(
+            SlotId.of(part),
+            part.leaf().hash(),
+            Presentation.SealCheck.NOT_MADE,
+            new Presentation.Claim("bank-0", attempt));
+    var ledger = side.ledgerAs("gateway-of-020", Role.GATEWAY);
+    ledger.present(
+        ledger.shardOf(SlotId.of(part)),
+        List.of(new Bundle(List.of(claim), new byte[20])),
+        (_, _) -> {});
+    side.runFor(Duration.ofMillis(100));
+    assertThat(side.state(receipt)).isEqualTo(PaymentState.Status.IN_DOUBT);
+    side.runFor(Duration.ofSeconds(15));
+
+    assertThat(side.pay(0, receipt))
+        .as("a known issue; once it is fixed, expect in_doubt")
+        .isEqualTo("executed");
+  }
+
+  private static String twinOf(String rail) {
+    long first = AttemptNumber.railOf(rail);
+    return IntStream.iterate(0, n -> n + 1)
+        .mapToObj(n -> "rail-" + n)
+        .filter(name -> AttemptNumber.shareAMark(first, AttemptNumber.railOf(name)))
+        .findFirst()
+        .orElseThrow();
   }
 
   @Test

@@ -132,6 +132,27 @@ class FaultsTest {
     assertThat(side.pay(1, receipt)).isEqualTo("executed");
   }
 
+  /** Expected to fail: only the bank could stop a transfer that has passed the last check. */
+  @Test
+  void aGatewayThatFreezesAsItSendsPaysNothingAfterARuling() {
+    bank.fences = false;
+    Duration freeze = Duration.ofSeconds(30);
+    bank.delay = () -> freeze;
+    side.send(0, List.of(receipt));
+    side.runFor(Duration.ofMillis(100));
+    side.loopOf(0).pause();
+    bank.delay = () -> Duration.ofMillis(1);
+    side.runFor(Duration.ofSeconds(15));
+    assertThat(side.executed()).as("the ruling is true").isEmpty();
+    assertThat(release(side.doubts().getFirst().attempt()))
+        .isEqualTo(PaymentState.Status.UNCLAIMED);
+    assertThat(side.pay(1, receipt)).isEqualTo("executed");
+
+    side.runFor(freeze);
+
+    assertThat(side.executed()).as("a known issue; once it is fixed, expect 1").hasSize(2);
+  }
+
   @Test
   void aPendingPaymentIsListedOnceItsBankDisputesItAndIsNotSentAgain() {
     bank.says = BankAnswer.PENDING;

@@ -258,6 +258,36 @@ class LostDiskTest {
     rig.assertAllHoldEverything();
   }
 
+  /** Expected to fail: a roll call admitted the twin, and left no entry in the candidate's log. */
+  @Test
+  void aCandidateThatMissedTheTwinsJoinCannotWinWithTheFirstCopy() {
+    Rig rig = Rig.running(3, 15);
+    String holder = rig.awaitLeader().name;
+    Life first = rig.life(rig.followers().getFirst());
+    String behind = rig.followers().getLast();
+    rig.clock.runFor(Duration.ofSeconds(2));
+    List.of(holder, behind).forEach(rig::kill);
+    Life twin = rig.startOn(first.name, rig.backUp(first.name));
+    rig.lives.put(first.name, twin);
+    List.of(holder, behind).forEach(rig::start);
+    rig.await(
+        "a roll call",
+        () -> rig.lives.values().stream().allMatch(life -> life.metric("admitted") == 1));
+    rig.isolate(behind);
+    rig.commit(5);
+    long confirmed = rig.confirmed.lastKey();
+
+    rig.kill(holder);
+    twin.loop.crash();
+    rig.lives.put(first.name, first);
+    rig.network.readdress(first.name, first.rpc);
+    rig.heal();
+
+    assertThat(rig.awaitLeader().tape().numbers())
+        .as("a known issue; once it is fixed, assert that nobody leads")
+        .doesNotContainKey(confirmed);
+  }
+
   @Test
   void aLogOnAnotherDiskIsFoundThroughItsLink() throws IOException {
     Rig rig = Rig.running(3, 17);

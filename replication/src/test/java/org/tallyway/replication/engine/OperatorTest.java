@@ -290,6 +290,31 @@ class OperatorTest {
 
   @Test
   void replicasThatMissedTheirRemovalFormNoGroupWithAnOldDisk() {
+    Rig rig = startOldDisksApartFromTheNewVoters();
+    rig.clock.runFor(Duration.ofMillis(800));
+    assertThat(List.of("n0", "n1", "n2")).allMatch(name -> rig.life(name).metric("admitted") == 0);
+
+    rig.heal();
+    rig.clock.runFor(Duration.ofSeconds(3));
+    List.of("n1", "n2").forEach(rig::kill);
+    rig.assertAllHoldEverything();
+  }
+
+  /** Expected to fail: only a newer voter could tell them that they were replaced. */
+  @Test
+  void norDoTheyWhileTheNewVotersStaySilent() {
+    Rig rig = startOldDisksApartFromTheNewVoters();
+    long confirmed = rig.confirmed.lastKey();
+
+    rig.clock.runFor(Duration.ofSeconds(5));
+
+    assertThat(rig.life("n0").tape().numbers()).doesNotContainKey(confirmed);
+    assertThat(rig.life("n0").replica.serving())
+        .as("a known issue; once it is fixed, expect false")
+        .isTrue();
+  }
+
+  private static Rig startOldDisksApartFromTheNewVoters() {
     Rig rig = Rig.running(3, 13);
     rig.commit(5);
     Path backup = rig.backUp("n0");
@@ -303,16 +328,9 @@ class OperatorTest {
     rig.commit(5);
     rig.kill("n0");
     rig.restore("n0", backup);
-    List<String> old = List.of("n0", "n1", "n2");
     rig.isolate("m1", "m2");
-    old.forEach(rig::start);
-    rig.clock.runFor(Duration.ofMillis(800));
-    assertThat(old).allMatch(name -> rig.life(name).metric("admitted") == 0);
-
-    rig.heal();
-    rig.clock.runFor(Duration.ofSeconds(3));
-    List.of("n1", "n2").forEach(rig::kill);
-    rig.assertAllHoldEverything();
+    List.of("n0", "n1", "n2").forEach(rig::start);
+    return rig;
   }
 
   private static Progress recover(Rig rig, String name, boolean force) {

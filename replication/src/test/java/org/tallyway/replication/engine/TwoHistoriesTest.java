@@ -16,6 +16,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tallyway.replication.rig.Life;
 import org.tallyway.replication.rig.Rig;
+import org.tallyway.replication.rig.Worlds;
 import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.store.FileTrees;
 
@@ -97,6 +98,29 @@ class TwoHistoriesTest {
 
     rig.assertAllHoldEverything();
     assertThat(rig.lives.values()).allMatch(life -> life.metric("copies_total") == 0);
+  }
+
+  /** Expected to fail: its log ends like the others', and states are never compared. */
+  @Test
+  void aReplicaThatTheLastReleaseLetJoinWithTheLostHistoryIsFoundOut() {
+    startWithoutNames();
+    Map<String, Path> tuesday = loseTuesday(5);
+    rig.commit(10);
+    String odd = rig.followers().getFirst();
+    rig.kill(odd);
+    // As 0.2.0 left it: the lost history's state, and a log that goes on with the group's.
+    Path log = rig.backUp(odd).resolve("raft");
+    putBack(odd, tuesday);
+    Worlds.copyTree(log, rig.dataDir(odd).resolve("raft"));
+    rig.start(odd);
+    rig.commit(300);
+    upgrade();
+
+    rig.listed.forEach(rig::start);
+
+    assertThatThrownBy(rig::assertAllHoldEverything)
+        .as("a known issue; once it is fixed, assert that it halts or is replaced")
+        .hasMessageContaining(odd + " holds everything");
   }
 
   private void startWithoutNames() {

@@ -43,6 +43,8 @@ import org.tallyway.protocol.wire.Bytes;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.Encoder;
 import org.tallyway.protocol.wire.Wire;
+import org.tallyway.replication.model.Anchor;
+import org.tallyway.replication.model.Ballot;
 import org.tallyway.replication.wire.MessageCodec;
 import org.tallyway.runtime.json.Json;
 
@@ -108,7 +110,7 @@ class BinaryFuzzTest {
     Set<String> seen = new HashSet<>();
     List<byte[]> vectors = vectors();
     List<byte[]> seeds =
-        Stream.of(vectors.stream(), listsOfParties(), Stream.of(amendment()))
+        Stream.of(vectors.stream(), listsOfParties(), Stream.of(amendment(), raftFrame()))
             .flatMap(each -> each)
             .toList();
     int accepted = 0;
@@ -203,6 +205,21 @@ class BinaryFuzzTest {
   private static byte[] amendment() {
     var signed = SignedAmendment.propose(1, 0, new Change.AddLanes(2), Bytes.wrap(new byte[] {1}));
     return new Encoder().put(new Enacted(signed, 1, List.of(0L))).toArray();
+  }
+
+  /** A frame takes whatever follows its entries for a summary, so padding never reaches its end. */
+  private static byte[] raftFrame() {
+    return new Encoder()
+        .u8(1)
+        .number(1)
+        .i64(1)
+        .put(Ballot.unspent(1))
+        .number(0)
+        .optional(Optional.empty())
+        .list(List.of())
+        .number(0)
+        .put(Anchor.founding(List.of("a")))
+        .toArray();
   }
 
   /** Zeros around one count of the parties, for values that must have an item for each. */

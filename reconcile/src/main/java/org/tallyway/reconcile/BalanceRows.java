@@ -27,6 +27,8 @@ final class BalanceRows {
   private static final Pattern OPENING = Pattern.compile("(opening|starting|anfangs).*");
   private static final Pattern CLOSING = Pattern.compile("(closing|end).*");
 
+  private final TableFigures figures;
+
   /** The columns in which a payment's row has such a word too. */
   private final Set<Integer> usedByPayments = new HashSet<>();
 
@@ -53,6 +55,9 @@ final class BalanceRows {
   private final StatedBalances stated = new StatedBalances();
   private final List<BareBalance> bareBalances = new ArrayList<>();
   private final List<Booking> unclearTotals = new ArrayList<>();
+  private final List<TotalOnTop> totalsOnTop = new ArrayList<>();
+
+  private record TotalOnTop(List<BigDecimal> amounts, String currency, Booking ifWrong) {}
 
   private record BareBalance(StatedBalances.Stated stated, Booking ifUnconfirmed) {}
 
@@ -72,8 +77,13 @@ final class BalanceRows {
     }
   }
 
+  BalanceRows(TableFigures figures) {
+    this.figures = figures;
+  }
+
   /** Show it every row before asking about any. */
   void observe(CsvTable row) {
+    figures.observe(row);
     if (row.cells().stream().anyMatch(StatementColumns::holdsReference)) {
       naming(row).forEach(usedByPayments::add);
       firstPayment = firstPayment.isEmpty() ? List.copyOf(row.cells()) : firstPayment;
@@ -96,7 +106,10 @@ final class BalanceRows {
               byCurrency.put(
                   currency, byCurrency.getOrDefault(currency, Sum.NONE).plus(amount, cameIn));
               sumsAreUnsure |= amount.signum() < 0;
-              chain.add(cameIn ? amount : amount.negate(), balancesBeside(row));
+              chain.add(
+                  cameIn ? amount : amount.negate(),
+                  figures.balances(row),
+                  row.cell(StatementColumns.DATE));
             });
   }
 
@@ -153,21 +166,32 @@ final class BalanceRows {
     boolean alone = row.cells().stream().noneMatch(BalanceRows::mayDescribeTransfer);
     if (words.stream().noneMatch(TOTALS::contains)) {
       return alone
-          && takeBalance(row, words, asTransfer, mayBeDebit && balancesBeside(row).isEmpty());
+          && takeBalance(row, words, asTransfer, mayBeDebit && figures.balances(row).isEmpty());
     }
     boolean uncheckable = sumsAreUnsure || byCurrency.isEmpty();
     boolean total = (alone && !isDated(row) && uncheckable) || addsUp(row);
+    if (total && mayBeDebit && byCurrency.isEmpty()) {
+      String why =
+          "it is called a total, and is not the sum of the rows below it, so it may be a debit; if it is a total of something else, delete it";
+      totalsOnTop.add(
+          new TotalOnTop(
+              amounts(row).toList(), row.cell(StatementColumns.CURRENCY), unclear(row, why)));
+    }
     sinceTotal = total ? Sum.NONE : sinceTotal;
     return total;
   }
 
   /** The rows that were taken, and that nothing shows to be no debits. Call it last. */
   Stream<Booking> unclear() {
-    return Stream.concat(
-        unclearTotals.stream(),
-        bareBalances.stream()
-            .filter(bare -> !stated.confirm(bare.stated(), all.net()))
-            .map(BareBalance::ifUnconfirmed));
+    return Stream.of(
+            unclearTotals.stream(),
+            totalsOnTop.stream()
+                .filter(total -> !sumsAreUnsure && !addUp(total.amounts(), total.currency()))
+                .map(TotalOnTop::ifWrong),
+            bareBalances.stream()
+                .filter(bare -> !stated.confirm(bare.stated(), all.net()))
+                .map(BareBalance::ifUnconfirmed))
+        .flatMap(rows -> rows);
   }
 
   /** What stands for the transfers that the balances show to be missing. Call it last. */
@@ -206,36 +230,28 @@ final class BalanceRows {
     return true;
   }
 
-  private static Optional<BigDecimal> balanceIn(CsvTable row, Booking.Movement asTransfer) {
-    List<BigDecimal> beside = balancesBeside(row);
+  private Optional<BigDecimal> balanceIn(CsvTable row, Booking.Movement asTransfer) {
+    List<BigDecimal> beside = figures.balances(row);
     if (!beside.isEmpty()) {
       return Optional.of(beside.getFirst());
     }
     return StatementColumns.AMOUNTS.stream()
-        .flatMap(column -> Amounts.number(row.cell(column)).stream())
+        .flatMap(column -> figures.amount(row, column).stream())
         .map(BigDecimal::abs)
         .max(BigDecimal::compareTo)
         .filter(_ -> amounts(row).allMatch(amount -> amount.signum() > 0))
         .map(amount -> asTransfer == Booking.Movement.PAY ? amount.negate() : amount);
   }
 
-  private static List<BigDecimal> balancesBeside(CsvTable row) {
-    return IntStream.range(0, row.width())
-        .filter(place -> BankWords.tellOfBalance(row.headingAt(place)))
-        .filter(place -> !Columns.key(row.headingAt(place)).contains("total"))
-        .mapToObj(place -> Amounts.number(row.cellAt(place)))
-        .flatMap(Optional::stream)
-        .toList();
+  private boolean addsUp(CsvTable row) {
+    return addUp(amounts(row).toList(), row.cell(StatementColumns.CURRENCY));
   }
 
-  private boolean addsUp(CsvTable row) {
+  private boolean addUp(List<BigDecimal> totals, String currency) {
     List<Sum> sums =
         List.of(
-            all,
-            sinceTotal,
-            all.plus(passedOver, false),
-            byCurrency.getOrDefault(row.cell(StatementColumns.CURRENCY), all));
-    return amounts(row).allMatch(amount -> sums.stream().anyMatch(sum -> sum.is(amount)));
+            all, sinceTotal, all.plus(passedOver, false), byCurrency.getOrDefault(currency, all));
+    return totals.stream().allMatch(amount -> sums.stream().anyMatch(sum -> sum.is(amount)));
   }
 
   /**
@@ -247,7 +263,7 @@ final class BalanceRows {
       return false;
     }
     boolean minus = StatementColumns.AMOUNTS.stream().map(row::cell).anyMatch(Amounts::isNegative);
-    List<BigDecimal> balances = balancesBeside(row);
+    List<BigDecimal> balances = figures.balances(row);
     if (!balances.isEmpty()) {
       return balances.stream()
           .filter(balance -> !minus || balance.signum() < 0)
@@ -281,10 +297,11 @@ final class BalanceRows {
   }
 
   /** Without their signs. One that cannot be read is given as -1, which no sum is. */
-  private static Stream<BigDecimal> amounts(CsvTable row) {
+  private Stream<BigDecimal> amounts(CsvTable row) {
     return StatementColumns.AMOUNTS.stream()
-        .map(row::cell)
-        .filter(cell -> !BankWords.meanNothing(cell))
-        .map(cell -> Amounts.number(cell).map(BigDecimal::abs).orElse(BigDecimal.ONE.negate()));
+        .filter(column -> !BankWords.meanNothing(row.cell(column)))
+        .map(
+            column ->
+                figures.amount(row, column).map(BigDecimal::abs).orElse(BigDecimal.ONE.negate()));
   }
 }

@@ -87,7 +87,7 @@ final class Camt {
               + Terminal.printable(String.valueOf(unreadable.getMessage())),
           "Give a camt.052, camt.053 or camt.054 as the bank sent it, or a CSV file.");
     }
-    if (statement.dates.lacksPages()) {
+    if (statement.lacksPages()) {
       var fault =
           new InvalidException(
               "its page numbers or intermediate balances show that it has other pages, which were not checked; ask the bank for it in one piece, or put all the entries in one statement with neither");
@@ -132,18 +132,23 @@ final class Camt {
 
   private void endStatement(long line) {
     lastLine = line;
-    if (!dates.isOnePageOfSeveral()) {
-      if (document != CamtListing.Document.NOTIFICATION && balances.contradictEntries()) {
-        accept(
-            Booking.gap(
-                line,
-                "the booked entries do not lead from the opening balance to the closing one"));
-      } else if (summary.countsMore()) {
-        accept(Booking.gap(line, "its summary counts more than its entries"));
-      }
+    if (lacksPages()) {
+      return; // The next page goes on with the same sums.
+    }
+    if (document != CamtListing.Document.NOTIFICATION
+        && balances.contradictEntries(dates.beginsAtDaysStart())) {
+      accept(
+          Booking.gap(
+              line, "the booked entries do not lead from the opening balance to the closing one"));
+    } else if (summary.countsMore()) {
+      accept(Booking.gap(line, "its summary counts more than its entries"));
     }
     balances = new CamtBalances();
     summary = new CamtSummary();
+  }
+
+  private boolean lacksPages() {
+    return dates.lacksPages() || (balances.lackPages() && !dates.isOnePageOfSeveral());
   }
 
   private void endDetail(long line) {
@@ -177,7 +182,7 @@ final class Camt {
         doubtful.set(entries);
       }
     }
-    summary.addEntry(details);
+    summary.addEntry(entry.direction, details);
     entries++;
     entry = new CamtFacts();
     first = null;

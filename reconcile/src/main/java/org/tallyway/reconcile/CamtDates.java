@@ -6,6 +6,7 @@ import java.time.LocalDate;
 import java.time.LocalTime;
 import java.time.OffsetDateTime;
 import java.time.ZoneOffset;
+import java.time.temporal.ChronoUnit;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +27,7 @@ final class CamtDates {
   private Optional<Period> booked = Optional.empty();
 
   private String start = "";
+  private boolean beginsLater;
   private @Nullable Period named;
   private ZoneOffset zone = ZoneOffset.UTC;
   private String balanceType = "";
@@ -55,6 +57,11 @@ final class CamtDates {
 
   boolean isOnePageOfSeveral() {
     return listing.isOnePageOfSeveral();
+  }
+
+  /** False if the statement that has just ended names a period that begins later. */
+  boolean beginsAtDaysStart() {
+    return !beginsLater;
   }
 
   boolean lacksPages() {
@@ -109,6 +116,8 @@ final class CamtDates {
     if (named != null) {
       stated = with(stated, named);
     }
+    beginsLater =
+        named != null && !isMidnight(Period.moment(start).truncatedTo(ChronoUnit.MINUTES));
     listing.endStatement(Optional.ofNullable(named), booked);
     booked = Optional.empty();
     named = null;

@@ -48,9 +48,7 @@ final class CamtListing {
   }
 
   boolean lacksPages() {
-    return messagePages.areIncomplete()
-        || statementPages.areIncomplete()
-        || (hasIntermediateBalance && !isOnePageOfSeveral());
+    return messagePages.areIncomplete() || statementPages.areIncomplete();
   }
 
   void endStatement(Optional<Period> itsPeriod, Optional<Period> itsDays) {

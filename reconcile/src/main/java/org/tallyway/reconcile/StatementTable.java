@@ -78,7 +78,7 @@ public final class StatementTable {
   private final Terms terms;
   private final Amounts amounts;
   private final AccountColumn accounts;
-  private final BalanceRows balanceRows = new BalanceRows();
+  private final BalanceRows balanceRows;
 
   /** By their columns' places. */
   private final Map<Integer, RunningBalance> runningBalances = new HashMap<>();
@@ -115,6 +115,9 @@ public final class StatementTable {
     }
     amounts = new Amounts(terms.mark());
     accounts = new AccountColumn(whole);
+    balanceRows =
+        new BalanceRows(
+            new TableFigures(whole, amounts, amountColumn.equals(AMOUNT_MINOR), this::currency));
     for (int place = 0; place < whole.width(); place++) {
       if (BankWords.tellOfBalance(whole.headingAt(place))) {
         runningBalances.put(place, new RunningBalance());

@@ -129,6 +129,21 @@ final class TableDates implements Dating {
     return !date.isEmpty() && ANY.stream().anyMatch(reading -> reading.dayOf(date).isPresent());
   }
 
+  /** Whether the first is the earlier day, in every form that fits both. */
+  static boolean isBefore(String first, String second) {
+    List<Boolean> verdicts =
+        ANY.stream()
+            .flatMap(
+                reading ->
+                    reading.dayOf(plain(first)).stream()
+                        .flatMap(
+                            one ->
+                                reading.dayOf(plain(second)).stream()
+                                    .map(other -> one.from().isBefore(other.from()))))
+            .toList();
+    return !verdicts.isEmpty() && !verdicts.contains(false);
+  }
+
   /** Takes a booked row or a balance. */
   void take(CsvTable row, boolean isBalance) {
     if (column < 0 && !searched) {

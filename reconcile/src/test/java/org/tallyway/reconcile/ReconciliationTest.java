@@ -27,6 +27,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.tallyway.csv.DecimalMark;
 import org.tallyway.csv.UnusableFileException;
 import org.tallyway.ledgerapi.HandOvers;
 import org.tallyway.ledgerapi.Return;
@@ -524,6 +525,119 @@ class ReconciliationTest {
       throws IOException {
     execute(1, 2, 3);
     assertThat(csv("Text,IBAN," + columns + "\n" + rows.replace(';', '\n'))).hasSize(findings);
+  }
+
+  /** A balance with a star is intermediate. */
+  @ParameterizedTest
+  @CsvSource({
+    "1 false OPBD 10 CLBD* 9, 2 true OPBD* 9 CLBD 7, 0",
+    "1 false OPBD 10 CLBD* 9, 2 true OPBD* 9 CLBD 2, 1",
+    "1 false OPBD 10, 2 true CLBD 7, 0",
+    "1 false OPBD 10, 2 true CLBD 2, 1",
+    "1 false OPBD 10 CLBD 7, 2 true OPBD 10 CLBD 7, 0",
+    "1 false OPBD 10 CLBD 9, 2 true OPBD 9 CLBD 7, 0",
+    "1 false OPBD 10 CLBD 9, 2 true OPBD 4 CLBD 2, 1",
+    "OPBD 10 CLBD* 9, OPBD* 9 CLBD 7, 0",
+    "OPBD 10 CLBD* 9, OPBD* 9 CLBD 2, 1",
+    "OPBD 10 CLBD* 9, OPBD* 4 CLBD 2, 1",
+    "OPBD 10 CLBD* 9, OPBD* 9 CLBD* 7, 1",
+    "OPBD* 10 CLBD* 9, OPBD* 9 CLBD 7, 1"
+  })
+  void aCamtsPagesAreAddedUpTogether(String first, String second, int findings) throws IOException {
+    execute(1, 2);
+    assertThat(
+            camt(
+                page(first)
+                    + entry("1", "BOOK", detail(1, ""))
+                    + "</Stmt><Stmt>"
+                    + page(second)
+                    + entry("2", "BOOK", detail(2, ""))))
+        .hasSize(findings)
+        .allMatch(finding -> finding.startsWith("unreadable"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "00, OPBD 10 ITBD 9, 0",
+    "00, OPBD 10 ITBD 2, 1",
+    "12, OPBD 10 ITBD 2, 0",
+    "12, OPBD 10 ITBD 3 ITBD 2, 0",
+    "12, OPBD 10 ITBD 7 ITBD 2, 1",
+    "00, OPBD 10 ITBD 2 CLBD 9, 0"
+  })
+  void aReportMustLeadToItsInterimBalance(String hour, String balances, int findings)
+      throws IOException {
+    execute(1);
+    String time =
+        "<FrToDt><FrDtTm>1970-01-01T%s:00:00Z</FrDtTm><ToDtTm>1970-01-01T15:00:00Z</ToDtTm></FrToDt>";
+    String entries = time.formatted(hour) + page(balances) + entry("1", "BOOK", detail(1, ""));
+    assertThat(camt("BkToCstmrAcctRpt", "Rpt", entries)).hasSize(findings);
+  }
+
+  private static String page(String brief) {
+    return brief
+        .replaceAll(
+            "^(\\d) (\\w+)", "<StmtPgntn><PgNb>$1</PgNb><LastPgInd>$2</LastPgInd></StmtPgntn>")
+        .replaceAll(
+            "([A-Z]{4})(\\*?) (\\d+)",
+            "<Bal><Tp><CdOrPrtry><Cd>$1</Cd></CdOrPrtry>$2</Tp><Amt Ccy='EUR'>$3</Amt><CdtDbtInd>CRDT</CdtDbtInd></Bal>")
+        .replace("*", "<SubTp><Cd>INTM</Cd></SubTp>");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"Dbt, 1, 1, 0", "Dbt, 2, 1, 1", "Dbt, 1, 6, 1", "Cdt, 1, 50, 0", "Cdt, 2, 50, 1"})
+  void aSummaryCountsEachDirectionApart(String side, int count, int sum, int gaps)
+      throws IOException {
+    execute(1);
+    String summary =
+        "<TxsSummry><Ttl%1$sNtries><NbOfNtries>%2$s</NbOfNtries><Sum>%3$s</Sum></Ttl%1$sNtries></TxsSummry>"
+            .formatted(side, count, sum);
+    String funding = entry("50", "BOOK", "").replace("DBIT", "CRDT");
+    assertThat(camt(summary + funding + entry("1", "BOOK", detail(1, ""))))
+        .filteredOn(finding -> finding.startsWith("unreadable"))
+        .hasSize(gaps);
+  }
+
+  /** The last balance is given as it should be, and as it is after a debit that is left out. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          Amount EUR;running_balance | a;-1;99/b;-2;97/c;-3;#                   | 94      | 44
+          Amount EUR;Running Bal.    | a;-1;99/b;-2;97/c;-3;#                   | 94      | 44
+          Amount EUR;Balance         | a;-1;2.00 CR/b;-2;0.00/c;-3;#            | 3.00 DR | 9.00 DR
+          Amount KWD;Balance         | a;-1.250;9.000/b;-2.000;7.000/c;-3.000;# | 4.000   | 1.000
+          Amount JPY;Balance         | a;-1,250;9,000/b;-2,000;7,000/c;-3,000;# | 4,000   | 1,000
+          amount_minor;Balance       | Opening balance;;9.00/a;-100;8.00/b;-200;6.00/Closing balance;;# | 6.00 | 1.00
+          amount_minor;Balance       | Opening balance;;900/a;-100;800/b;-200;600/Closing balance;;#    | 600  | 100
+          Amount EUR;Balance         | in;10;10/a;-1;9/b;-2;7/c;-3;#            | 4       | 0
+          Amount EUR;Balance         | c;-3;#/b;-2;7/a;-1;9/in;10;10            | 4       | 0
+          Amount EUR | Opening balance;9/a;-1/Closing balance;#/Opening balance;#/b;-2 | 8 | 3
+          Amount EUR | b;-2/Opening balance;#/Closing balance;#/a;-1/Opening balance;9 | 8 | 3
+          Amount EUR | Opening balance;9/a;-1/Closing balance;8/Opening balance;8/b;-2/Closing balance;# | 6 | 1
+          Amount EUR | Total;#/a;-1/b;-2                                        | -3      | -50
+          """)
+  void aTablesOwnFiguresShowADebitThatItLacks(String columns, String rows, String whole, String cut)
+      throws IOException {
+    String table = "Text;%s;Date\n%s;".formatted(columns, rows.replace("/", ";\n"));
+    assertThat(faults(table.replace("#", whole))).isEmpty();
+    assertThat(faults(table.replace("#", cut))).hasSize(1);
+  }
+
+  @Test
+  void daysMayStandNewestFirstAndTheirRowsOldestFirst() throws IOException {
+    String table =
+        "Text;Amount EUR;Balance;Date\nin;10;17;#\nc;-3;14;#\na;-1;9;1970-01-02\nb;-2;7;1970-01-02";
+    assertThat(faults(table.replace("#", "1970-01-03"))).isEmpty();
+    assertThat(faults(table.replace("#", "1970-01-01"))).hasSize(1);
+  }
+
+  private List<String> faults(String table) throws IOException {
+    var bookings = new ArrayList<Booking>();
+    var terms = new StatementTable.Terms(Set.of(), "EUR", Optional.of(DecimalMark.POINT));
+    StatementTable.read(save(table), terms, bookings::add);
+    return bookings.stream().map(Booking::fault).filter(fault -> !fault.isEmpty()).toList();
   }
 
   @Test

@@ -302,7 +302,9 @@ paths:
     get:
       tags: [gateway]
       summary: The payments that went to one bank, in slot order
-      description: Ask again from `next` until it reaches `end`.
+      description: >-
+        Ask again from `next` until it reaches `end`. With `-` for the bank, it lists those that were ruled on
+        after a rollback, whose bank the ledger has forgotten.
       security: [gateway: []]
       parameters:
         - $ref: "#/components/parameters/Bank"

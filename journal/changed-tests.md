@@ -123,8 +123,8 @@ These are rightly different:
 
 A reader who wrote none of the changes read every removed or changed line in the tests and the rigs, up to d4bdfa1e, and ran none. The promise check did not change.
 
-One check is looser. `ResavedRowsTest.aPaidRowIsNotSentWithOtherZerosOrMarksBeforeItsId` no longer says in which rows `sent 201` and `sent #pay3` stand, so the two could swap.
-Asserting rows 5 and 7 by their index puts that back.
+One check was looser. `ResavedRowsTest.aPaidRowIsNotSentWithOtherZerosOrMarksBeforeItsId` no longer said in which rows `sent 201` and `sent #pay3` stand, so the two could swap.
+It asserts rows 5 and 7 by their index again, and passes.
 
 These are rightly different:
 

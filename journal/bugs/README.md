@@ -22,6 +22,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [booked-rows-are-passed-over](booked-rows-are-passed-over.md) | `reconcile` passed over rows that had moved money |
 | [camt-balances-unchecked](camt-balances-unchecked.md) | `reconcile` passed a camt whose balances showed that a debit was left out |
 | [camt-parser-exception](camt-parser-exception.md) | A DOCTYPE with a rare character crashed `reconcile` |
+| [camt-with-hidden-debit-passes](camt-with-hidden-debit-passes.md) | A camt passed, or recorded a return, though its pages, interim balance or summary showed a missing debit |
 | [camt-without-the-first-debit-records-return](camt-without-the-first-debit-records-return.md) | A payment was recorded as returned from a camt that need not hold its first debit |
 | [cancel-collapse](cancel-collapse.md) | A crowd of long cancellations stopped all other work |
 | [cancelled-reads-in-doubt](cancelled-reads-in-doubt.md) | A repeat of a cancelled payout read `in_doubt` |
@@ -68,6 +69,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [debit-under-first-header-is-skipped](debit-under-first-header-is-skipped.md) | A lone debit above a second header was passed over |
 | [demand-says-answered-for-voided-receipt](demand-says-answered-for-voided-receipt.md) | One board node made `demand` say `answered` for a voided receipt |
 | [demand-stays-open-for-ever](demand-stays-open-for-ever.md) | One board node kept `demand` waiting for ever |
+| [direction-word-beside-amount-gets-tick](direction-word-beside-amount-gets-tick.md) | A pasted line got a tick with "Sent" in the field before its amount |
 | [disk-guard-counts-non-voters](disk-guard-counts-non-voters.md) | The log went on issuing while two voters of three were short of disk |
 | [disk-low-though-quorum-has-room](disk-low-though-quorum-has-room.md) | Listing a new node stopped a lane with `disk_low` |
 | [disputes-hide-later-returns](disputes-hide-later-returns.md) | Returns that had to wait hid all later ones |
@@ -125,6 +127,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [holds-delay-backlog-of-pay](holds-delay-backlog-of-pay.md) | Waiting holds delayed a bank's ordinary payouts |
 | [id-as-date-or-decimal-paid-twice](id-as-date-or-decimal-paid-twice.md) | A paid table was paid again after its ids became dates, lost decimals or were misread |
 | [id-not-found-under-missing-locale](id-not-found-under-missing-locale.md) | Under a locale that is not installed, an id with an accent was not found |
+| [id-through-a-double-paid-twice](id-through-a-double-paid-twice.md) | A paid table was paid again after a script had read its ids as numbers |
 | [in-doubt-not-listed](in-doubt-not-listed.md) | Payouts needed a person by their look-up, and the list was empty |
 | [join-takes-added-retirements](join-takes-added-retirements.md) | Whoever passed a founding trust file on could retire another party's certificates |
 | [key-rotate-believes-one-node](key-rotate-believes-one-node.md) | One board node made `key rotate` report a rotation that never happened |
@@ -330,6 +333,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [streamed-answer-with-charset-unreadable](streamed-answer-with-charset-unreadable.md) | A bank's streamed answer was unreadable if it named a charset |
 | [stripe-reversal-of-another-transfer](stripe-reversal-of-another-transfer.md) | The reversal of another Stripe transfer returned a payout |
 | [stripe-test-key-pays-twice](stripe-test-key-pays-twice.md) | A Stripe account's test key made a live transfer pay twice |
+| [table-with-hidden-debit-passes](table-with-hidden-debit-passes.md) | A table passed though its column of balances showed a missing debit |
 | [text-id-paid-twice-after-resave](text-id-paid-twice-after-resave.md) | A file with ids like `="000101"` was paid again after a spreadsheet saved it |
 | [third-report-is-ignored](third-report-is-ignored.md) | A file bank's second change of its word did nothing |
 | [time-out-splits-stripe-rail](time-out-splits-stripe-rail.md) | A 408 from Stripe could put one gateway on a rail of its own |
@@ -359,8 +363,10 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [verify-passes-statement-without-conviction](verify-passes-statement-without-conviction.md) | A conviction could be dropped from a saved statement |
 | [watch-pass-exhausts-log-heap](watch-pass-exhausts-log-heap.md) | A watch's pass lifted the limits on its connection |
 | [watch-write-waits-behind-the-public](watch-write-waits-behind-the-public.md) | A watch's write to the board waited among the public's, once it was relayed |
+| [whole-statement-called-incomplete](whole-statement-called-incomplete.md) | Whole statements were called incomplete |
 | [windows-1252-return-matched-as-paid](windows-1252-return-matched-as-paid.md) | A return in a Windows-1252 statement was matched as paid |
 | [woken-leader-grants-after-rollback](woken-leader-grants-after-rollback.md) | A frozen leader woke among replicas on old disks, and granted at once |
+| [worker-and-date-ids-refused-as-paid](worker-and-date-ids-refused-as-paid.md) | Daily ids of a worker's number and the date were refused as paid |
 | [wrong-bank-line-gets-tick](wrong-bank-line-gets-tick.md) | A bank line of the wrong direction or currency got a tick |
 | [wrong-clock-misdates-bank-file](wrong-clock-misdates-bank-file.md) | A gateway with a wrong clock asked a file bank to pay on another day |
 | [wrong-clock-misreads-retry-after](wrong-clock-misreads-retry-after.md) | A gateway with a wrong clock misread a `Retry-After` date |

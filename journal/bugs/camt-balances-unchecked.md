@@ -14,7 +14,7 @@ Only the balances' dates were read.
 
 ## Fix
 
-`CamtBalances` adds up each statement's booked entries, and a difference is `unreadable`. It says nothing of one page of several, or of a statement whose balances are both zero or are not one opening and one closing.
+`CamtBalances` adds up each statement's booked entries, and a difference is `unreadable`. Pages [are added up together](camt-with-hidden-debit-passes.md). It says nothing of a statement whose balances are both zero or are not one opening and one closing.
 
 ## Cost
 

@@ -18,8 +18,16 @@ An id that is one more than the row above, or one less than the row below, is no
 
 ## Cost
 
-A counter with gaps, in another order, or with one row a table can still have a row refused, which must then be sent as a JSON line. If a table of counted ids was
-first paid rounded, its original is not recognised.
+A counter with gaps, in another order, or with one row a table can still have a row refused, which must then be sent as a JSON line.
+
+## Still open
+
+If a table of counted ids was first paid rounded, its original pays again each row that was paid under a round id. The log then holds `…020`, and the table has `…021` and `…022`, the first for the same
+worker and amount. A counter that gave `…020` to last week's payment leaves the same, and `idsThatAreCountedUpRowByRowAreNotTakenForRounded` requires that one to be paid. Asking whether `…019` is logged too
+would tell most such cases apart, but refuses that test's row, as it would for any counter that is shared with other records.
+
+The same holds for any change of an id that gives what may be another payment's: only the id says that two rows are one.
+`ResavedRowsTest.aCountedRowThatWasPaidRoundedIsNotSentAgain` is expected to fail.
 
 ## Test
 

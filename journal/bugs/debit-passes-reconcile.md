@@ -16,7 +16,7 @@ The word Debit outside a direction column left the movement unstated, which fits
 
 Such a row is a payment out. A balance must agree with a column of balances. With no such column, a negative one must name nobody but the holder. An undated total must add up too: over all rows, since the last total, for its currency, or with the rows that are not booked.
 
-A debit that says only "Balance", with no name, account or column of balances, is [unreadable](unclear-row-or-lone-page-passes.md). A total above every transfer is not checked.
+A debit that says only "Balance", with no name, account or column of balances, is [unreadable](unclear-row-or-lone-page-passes.md). So is a total above every transfer that is not their sum, unless it can only be a credit.
 
 ## Cost
 
@@ -24,4 +24,4 @@ A total that counts anything else, such as the opening balance, is a finding.
 
 ## Test
 
-`ReconciliationTest.aRowThatSaysDebitIsNoHold`, `aTransferIsNotTakenForABalanceOrATotal`. One case of the latter let a wrong undated total pass, and now expects a finding.
+`ReconciliationTest.aRowThatSaysDebitIsNoHold`, `aTablesOwnFiguresShowADebitThatItLacks`, `aTransferIsNotTakenForABalanceOrATotal`. One case of the last let a wrong undated total pass, and now expects a finding.

@@ -15,9 +15,9 @@ Independent testing of the clients and the bank connectors, which wrote the ids 
 ## Fix
 
 Where the original can be worked out it is looked up, [as other zeros are](rounded-id-paid-twice-after-resave.md): each number of marks, a plus, decimals, an
-exponent, and Windows-1252 either way. Where it cannot, an id that is not logged is refused (`DamagedIds`): a date, a time, or a `?` for a letter.
+exponent, a date that starts with its year, and Windows-1252 either way. Where it cannot, an id that is not logged is refused (`DamagedIds`): a date, a time, or a `?` for a letter.
 
-A table in which an id was changed in some other way is a new table. Only the id says that two rows are one payment, since a worker may earn the same amount twice.
+A table in which an id was changed in some other way is a new table. Only the id says that two rows are one payment, since a worker may earn the same amount twice. That is [a known issue](counted-long-ids-are-refused-as-paid.md#still-open).
 
 ## Cost
 

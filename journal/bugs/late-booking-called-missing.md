@@ -17,12 +17,12 @@ Payments were expected on their seal's day. The ledger has no bank for such a ru
 
 If a statement's own payments show that the bank books late, what it lacks near its ends is `other_statement`, with exit
 3. Shifting the period would have let a lost day pass. For a ruling, the decision names the bank, since only that bank's
-key opens it, so the ledger's format is unchanged.
+key opens it, so the ledger's format is unchanged. A gateway lists the slots with no bank, so one that a statement lacks is `missing` too.
 
 ## Cost
 
-A new finding. A late payment is still `missing` if nothing on the statement shows the delay, and a ruled payment that a
-statement lacks is not missed.
+A new finding. A late payment is still `missing` if nothing on the statement shows the delay. The ledger is read twice
+for the period, and a ruled payment is missed only if the log gives its key.
 
 ## Still open
 
@@ -42,4 +42,5 @@ issue it anew, and to reconcile both days as one file, which gives the right ver
 ## Test
 
 `ReconciliationTest.whatABankThatBooksADayLateHasNotBookedYetIsNotMissing`,
-`ReconciliationTest.aPaymentThatWasRuledExecutedAfterARollbackIsBackedByItsDecision`
+`ReconciliationTest.aPaymentThatWasRuledExecutedAfterARollbackIsBackedByItsDecision`, `aRuledPaymentIsMissedByTheBankWhoseKeyOpensIt`,
+`RollbackTest.aPaymentThatWasRuledOnIsMissedFromItsBanksStatement`

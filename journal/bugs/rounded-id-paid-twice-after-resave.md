@@ -19,7 +19,7 @@ text, every number that it may have been is looked up (`LongNumbers`), since cel
 rounds to, in case the rounded file was paid first. An id of digits is looked up at every width up to 20 (`IdTwins`).
 
 Such a twin counts if it is for the same worker or account, or cannot be read. A twin with a row of its own in the table
-is another payment, unless the amounts agree too. Ids that count up from row to row [are not rounded](counted-long-ids-are-refused-as-paid.md).
+is another payment, unless the amounts agree too, and so is [the rounded twin of a whole id](worker-and-date-ids-refused-as-paid.md). Ids that count up from row to row [are not rounded](counted-long-ids-are-refused-as-paid.md).
 
 The first fix left two holes. It believed a whole column for one long id, and it let a changed amount clear a twin,
 though a file is mostly opened in order to change it.

@@ -15,10 +15,10 @@ Free words beside an amount were all allowed, since most lines have a payer's na
 ## Fix
 
 An amount with no sign is checked by hand if a word stands where the sign would, or if its rows have a word in small letters, which is no name. A sign or a known word
-for the right direction lifts the doubt. No word was added to any list. The command (`UnreadDirection`) and the page have the same rule.
+for the right direction beside the amount lifts the doubt, and such a word elsewhere lifts that of small letters. A few words [are doubted anywhere](direction-word-beside-amount-gets-tick.md). The command (`UnreadDirection`) and the page have the same rule.
 
-Still open: "SENT TO ACME" away from the amount has the form of "ACME PAYROLL LTD", and the log does not hold the payer's name. Only a vocabulary
-tells them apart. Doubting both would fail the ordinary line of every bank that prints credits with no sign. "Credit transfer to Acme" passes too, by its first word.
+Still open: "ENVIADO A ACME" away from the amount has the form of "ACME PAYROLL LTD", and the log does not hold the payer's name. Only a vocabulary
+tells them apart. Doubting both would fail the ordinary line of every bank that prints credits with no sign. "Dollars +125.50" passes for the same reason, as it has the form of "Acme +125.50".
 
 ## Cost
 

@@ -24,22 +24,14 @@ class RollbackTest {
   @Test
   void anOldLedgerPaysNothingAgainAndOneCommandBringsItBack() throws Exception {
     try (var cluster = Cluster.up()) {
-      cluster.run("down").expect(0);
-      for (LocalNode node : cluster.nodes(Role.LEDGER)) {
-        copy(dataOf(node), cluster.file(node.node().name()));
-      }
-      cluster.run("up").expect(0);
+      saveLedger(cluster);
       List<String> ids = Payroll.ids("once", 100);
       Shell.Output paid = cluster.payroll().decide(ids);
       cluster.payroll().pay(paid);
       Shell.Output cancelled = cluster.payroll().decide(List.of("cancelled"));
       assertThat(send(cluster, "/v1/cancellations", cancelled)).containsExactly("cancelled");
       Shell.Output unpaid = cluster.payroll().decide(List.of("unpaid"));
-      cluster.run("down").expect(0);
-      for (LocalNode node : cluster.nodes(Role.LEDGER)) {
-        FileTrees.delete(dataOf(node));
-        copy(cluster.file(node.node().name()), dataOf(node));
-      }
+      putLedgerBack(cluster);
 
       Shell.Output up = cluster.run("up");
       assertThat(send(cluster, "/v1/payments", paid)).containsOnly("retry");
@@ -78,6 +70,42 @@ class RollbackTest {
       assertThat(cluster.paidIds())
           .containsExactlyInAnyOrderElementsOf(
               Stream.concat(ids.stream(), Stream.of("later", "unpaid")).toList());
+    }
+  }
+
+  @Test
+  void aPaymentThatWasRuledOnIsMissedFromItsBanksStatement() throws Exception {
+    try (var cluster = Cluster.up()) {
+      saveLedger(cluster);
+      cluster.payroll().pay(cluster.payroll().decide(Payroll.ids("ruled", 2)));
+      putLedgerBack(cluster);
+      cluster.run("up");
+      cluster.run("doubts", "resume", "0").expect(0);
+      cluster.payroll().pay(cluster.payroll().decide(List.of("later")));
+      Path statement = statement(cluster);
+      List<String> rows = Files.readAllLines(statement);
+      cluster.run("doubts", "settle", "--statement", statement.toString()).expect(0);
+
+      Files.write(statement, List.of(rows.get(0), rows.get(2), rows.get(3)));
+      assertThat(cluster.run("reconcile", "--bank", "bank-3", statement.toString()).expect(3).out())
+          .containsPattern("missing +" + rows.get(1).replaceFirst(",.*", ":"))
+          .contains("1 missing", "2 unchecked");
+    }
+  }
+
+  private static void saveLedger(Cluster cluster) throws Exception {
+    cluster.run("down").expect(0);
+    for (LocalNode node : cluster.nodes(Role.LEDGER)) {
+      copy(dataOf(node), cluster.file(node.node().name()));
+    }
+    cluster.run("up").expect(0);
+  }
+
+  private static void putLedgerBack(Cluster cluster) throws Exception {
+    cluster.run("down").expect(0);
+    for (LocalNode node : cluster.nodes(Role.LEDGER)) {
+      FileTrees.delete(dataOf(node));
+      copy(cluster.file(node.node().name()), dataOf(node));
     }
   }
 

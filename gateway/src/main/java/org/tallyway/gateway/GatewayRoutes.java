@@ -278,11 +278,12 @@ public final class GatewayRoutes {
   }
 
   private void handOvers(Exchange call) {
+    String bank = String.valueOf(call.parameter("bank"));
     HandOvers.Query query;
     try {
       query =
           new HandOvers.Query(
-              String.valueOf(call.parameter("bank")),
+              bank.equals(HandOvers.NO_BANK) ? "" : bank,
               new SlotId(lane(call.number("lane", 0)), call.number("slot", 0)),
               call.number("end", Decoder.MAX_NUMBER));
     } catch (InvalidException outOfRange) {

@@ -29,7 +29,14 @@ import org.tallyway.runtime.json.JsonValue;
  * @param next the first slot that the list does not speak for
  */
 public record HandOvers(List<Item> items, long next) implements Wire {
-  /** Asks about the slots from {@code from} up to but not {@code endSlot}. */
+  /** Stands for the empty name in a route's path. No bank can be called this. */
+  public static final String NO_BANK = "-";
+
+  /**
+   * Asks about the slots from {@code from} up to but not {@code endSlot}.
+   *
+   * @param bank empty for the slots that were ruled on after a rollback, whose bank is forgotten
+   */
   public record Query(String bank, SlotId from, long endSlot) implements Wire {
     public Query {
       require(bank.getBytes(UTF_8).length <= Genesis.MAX_NAME_BYTES, "there is no such bank");

@@ -91,9 +91,17 @@ final class BalanceChain {
     if (closing.isEmpty() || opening.size() <= closing.size()) {
       return false;
     }
-    return opening.getFirst().moved().signum() == 0
-        ? opening.getFirst().atTopIfOldestFirst().equals(closing.getLast().atTopIfOldestFirst())
-        : opening.getLast().atTopIfNewestFirst().equals(closing.getFirst().atTopIfNewestFirst());
+    BigDecimal unexplained =
+        opening.getFirst().moved().signum() == 0
+            ? opening
+                .getFirst()
+                .atTopIfOldestFirst()
+                .subtract(closing.getLast().atTopIfOldestFirst())
+            : opening
+                .getLast()
+                .atTopIfNewestFirst()
+                .subtract(closing.getFirst().atTopIfNewestFirst());
+    return unexplained.signum() == 0;
   }
 
   /**

@@ -34,4 +34,7 @@ public interface Books {
 
   /** Visits all that went to this bank from the lane's windows that were sealed in a period. */
   void forEachHandOver(int lane, Period period, Consumer<HandOvers.Item> visitor);
+
+  /** The same for the slots that were ruled on after a rollback, and so have no bank. */
+  void forEachRuling(int lane, Period period, Consumer<HandOvers.Item> visitor);
 }

@@ -168,6 +168,8 @@ public final class Reconciliation {
       int ofLane = lane;
       books.forEachHandOver(
           lane, period, item -> checkListed(new SlotId(ofLane, item.slot()), item, due));
+      books.forEachRuling(
+          lane, period, item -> checkRuling(new SlotId(ofLane, item.slot()), item, due));
     }
   }
 
@@ -178,6 +180,16 @@ public final class Reconciliation {
 
   public long matched() {
     return matched;
+  }
+
+  /** Only its own bank's key opens a decision. */
+  private void checkRuling(SlotId slot, HandOvers.Item item, Period due) {
+    if (item.fate().equals(Optional.of(Fate.EXECUTED))
+        && !bookings.has(slot)
+        && books.logged(slot) instanceof Books.Logged.Sealed(var entry, var _)
+        && entry.flatMap(found -> opener.byLoggedKey(slot, found)).isPresent()) {
+      checkListed(slot, item, due);
+    }
   }
 
   private void checkListed(SlotId slot, HandOvers.Item item, Period due) {

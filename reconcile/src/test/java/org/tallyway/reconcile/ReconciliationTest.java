@@ -569,8 +569,9 @@ class ReconciliationTest {
       throws IOException {
     execute(1);
     String time =
-        "<FrToDt><FrDtTm>1970-01-01T%s:00:00Z</FrDtTm><ToDtTm>1970-01-01T15:00:00Z</ToDtTm></FrToDt>";
-    String entries = time.formatted(hour) + page(balances) + entry("1", "BOOK", detail(1, ""));
+        "<FrToDt><FrDtTm>1970-01-01T%s:00:00Z</FrDtTm><ToDtTm>1970-01-01T15:00:00Z</ToDtTm></FrToDt>"
+            .formatted(hour);
+    String entries = time + page(balances) + entry("1", "BOOK", detail(1, ""));
     assertThat(camt("BkToCstmrAcctRpt", "Rpt", entries)).hasSize(findings);
   }
 
@@ -806,6 +807,16 @@ class ReconciliationTest {
     assertThat(csv(first + "@2,-2,002")).isEmpty();
     assertThat(csv(first + "@2,-3,002")).containsExactly("altered 3 @2");
     assertThat(csv(first + "@2,-2,009")).containsExactly("unbacked 3 @2");
+  }
+
+  @Test
+  void aRuledPaymentIsMissedByTheBankWhoseKeyOpensIt() throws IOException {
+    execute(1);
+    ruledExecuted.add(2L);
+    String statement = "Text,Amount EUR,IBAN\n@1,-1,001\n";
+    assertThat(csv(statement)).containsExactly("missing null @2");
+    logLies = true;
+    assertThat(csv(statement)).isEmpty();
   }
 
   @Test
@@ -1479,6 +1490,13 @@ class ReconciliationTest {
       ledger.keySet().stream()
           .filter(slot -> period.contains(sealedAt(slot)))
           .forEach(slot -> visitor.accept(handOver(new SlotId(lane, slot)).orElseThrow()));
+    }
+
+    @Override
+    public void forEachRuling(int lane, Period period, Consumer<HandOvers.Item> visitor) {
+      ruledExecuted.stream()
+          .filter(slot -> period.contains(sealedAt(slot)))
+          .forEach(slot -> visitor.accept(executedAtAnyBank(new SlotId(lane, slot)).orElseThrow()));
     }
 
     private Instant sealedAt(long slot) {

@@ -72,6 +72,9 @@ final class DecisionTable implements Rows<Decision>, AutoCloseable {
   /** Honest ids are round by chance, and then need about 1.5 look-ups a row. */
   private static final int ORIGINALS_A_ROW = 15;
 
+  /** As many as any id of 17 digits has. */
+  private static final int ORIGINALS_A_DOUBLE = 16;
+
   private static final int ORIGINALS_A_TABLE = 200_000;
 
   /** After a space, quotation marks are read as text. */
@@ -88,12 +91,18 @@ final class DecisionTable implements Rows<Decision>, AutoCloseable {
   /** Whether some id is a long number kept as text, and the round ones can be looked into. */
   private final boolean roundIdsMayBeRight;
 
+  /** Whether every id that a double would change is written as one. */
+  private boolean idsAreDoubles = true;
+
+  private final boolean doublesAreFew;
+
   private @Nullable SeenIds ids;
 
   DecisionTable(Path file, Optional<DecimalMark> mark) throws IOException {
     this.file = file;
     boolean idsAreText = false;
     double spareLookUps = ORIGINALS_A_TABLE;
+    long spareForDoubles = ORIGINALS_A_TABLE;
     try (CsvTable whole = CsvTable.open(file, COLUMNS)) {
       checkHeader(whole);
       amounts = new Amounts(mark);
@@ -105,9 +114,14 @@ final class DecisionTable implements Rows<Decision>, AutoCloseable {
         String id = whole.cell("id").strip();
         idsAreText |= LongNumbers.isText(id);
         spareLookUps += ORIGINALS_A_ROW - LongNumbers.countOriginals(id);
+        if (idsAreDoubles && Doubles.mayChange(id)) {
+          idsAreDoubles = Doubles.mayHaveWritten(id);
+          spareForDoubles += ORIGINALS_A_DOUBLE - Doubles.countOriginals(id);
+        }
       }
     }
     roundIdsMayBeRight = idsAreText && spareLookUps >= 0;
+    doublesAreFew = spareForDoubles >= 0;
     table = CsvTable.open(file, COLUMNS);
   }
 
@@ -139,9 +153,17 @@ final class DecisionTable implements Rows<Decision>, AutoCloseable {
 
   /** What an id of this table looks like, if it is taken for the remains of another. */
   Optional<String> damageTo(String id) {
-    return !roundIdsMayBeRight && LongNumbers.isRound(id)
+    return (!roundIdsMayBeRight && LongNumbers.isRound(id))
+            || (idsAreDoubles && !doublesAreFew && Doubles.mayChange(id) && !Doubles.isExact(id))
         ? Optional.of("a number that a spreadsheet has rounded")
         : DamagedIds.likeness(id);
+  }
+
+  /** What an id of this table was, if a script has read them all as doubles. */
+  Stream<String> beforeDouble(String id) {
+    return idsAreDoubles && doublesAreFew && Doubles.mayChange(id)
+        ? Doubles.originals(id)
+        : Stream.empty();
   }
 
   /** Whether some row has this id. The first call reads the file once more. */

@@ -3,6 +3,7 @@ package org.tallyway.cli.pay;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.charset.Charset;
+import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -16,6 +17,11 @@ final class IdTwins {
 
   private static final Pattern DECIMAL = Pattern.compile("([0-9]+)(?:[.,]([0-9]+))?");
 
+  private static final Pattern GROUPED = Pattern.compile("[1-9][0-9]{0,2}([.,' ][0-9]{3})+");
+  private static final Pattern YEAR_FIRST =
+      Pattern.compile(
+          "((?:19|20)[0-9]{2})[-/.]0?([1-9]|1[0-2])[-/.]0?([1-9]|[12][0-9]|3[01])(?:[ T]0?0:00(?::00)?)?");
+
   /** How many zeros are tried at each end of a number with decimals. */
   private static final int MAX_LOST_ZEROS = 4;
 
@@ -28,20 +34,26 @@ final class IdTwins {
   private IdTwins() {}
 
   static Stream<String> all(String id) {
-    return Stream.of(wrapped(id), similar(id), nearby(id)).flatMap(twins -> twins);
+    return Stream.of(wrapped(id), similar(id), nearby(id), rounded(id)).flatMap(twins -> twins);
   }
 
   /** What it may have been before a spreadsheet read it, or what one may have made of it. */
   static Stream<String> nearby(String id) {
     return Stream.of(
-            LongNumbers.rounded(id),
             LongNumbers.originals(id)
                 .flatMap(original -> Stream.concat(wrapped(original), padded(original))),
             withDecimals(id),
             withExponent(id),
+            ungrouped(id),
+            redated(id),
             recoded(id))
         .flatMap(twins -> twins)
         .filter(twin -> !twin.equals(id));
+  }
+
+  /** What a spreadsheet or a script may have made of a long number. */
+  static Stream<String> rounded(String id) {
+    return Stream.concat(LongNumbers.rounded(id), Doubles.spellings(id));
   }
 
   /** Forms that nobody means as another id. Releases up to 0.2.0 logged them as they stood. */
@@ -90,10 +102,38 @@ final class IdTwins {
     boolean whole = number.group(2) == null;
     String units = withoutZeros(number.group(1));
     String decimals = whole ? "" : number.group(2).replaceFirst("0+$", "");
-    return zeros(MAX_LOST_ZEROS)
-        .map(zeros -> decimals + zeros)
-        .flatMap(tail -> tail.isEmpty() ? Stream.of("") : Stream.of("." + tail, "," + tail))
-        .flatMap(tail -> zeros(whole ? 0 : MAX_LOST_ZEROS).map(zeros -> zeros + units + tail));
+    Stream<String> respelt =
+        zeros(MAX_LOST_ZEROS)
+            .map(zeros -> decimals + zeros)
+            .flatMap(tail -> tail.isEmpty() ? Stream.of("") : Stream.of("." + tail, "," + tail))
+            .flatMap(tail -> zeros(whole ? 0 : MAX_LOST_ZEROS).map(zeros -> zeros + units + tail));
+    return whole || !decimals.isEmpty() ? respelt : Stream.concat(respelt, padded(units));
+  }
+
+  private static Stream<String> ungrouped(String id) {
+    return GROUPED.matcher(id).matches() ? padded(id.replaceAll("[^0-9]", "")) : Stream.empty();
+  }
+
+  /** The same day in each form that starts with its year. */
+  private static Stream<String> redated(String id) {
+    Matcher date = YEAR_FIRST.matcher(id);
+    if (!date.matches()) {
+      return Stream.empty();
+    }
+    List<String> months = withAndWithoutZero(date.group(2));
+    List<String> days = withAndWithoutZero(date.group(3));
+    return Stream.of("-", "/", ".")
+        .flatMap(
+            mark ->
+                months.stream()
+                    .flatMap(
+                        month ->
+                            days.stream().map(day -> String.join(mark, date.group(1), month, day))))
+        .flatMap(day -> Stream.of(day, day + " 00:00:00"));
+  }
+
+  private static List<String> withAndWithoutZero(String number) {
+    return number.length() == 1 ? List.of(number, "0" + number) : List.of(number);
   }
 
   /** Such as 12E3, which is an ordinary id in hex. */

@@ -85,8 +85,8 @@ final class ResavedRows implements Rows<Decision> {
                     .filter(id -> LongNumbers.isRound(id) || table.damageTo(id).isPresent())));
     List<String> open =
         ids.stream().filter(id -> !own.contains(id) && table.damageTo(id).isEmpty()).toList();
-    Set<String> twins = ask(open.stream().flatMap(IdTwins::all));
-    own.addAll(ask(open.stream().filter(id -> IdTwins.all(id).anyMatch(twins::contains))));
+    Set<String> twins = ask(open.stream().flatMap(this::twinsOf));
+    own.addAll(ask(open.stream().filter(id -> twinsOf(id).anyMatch(twins::contains))));
     for (Row<Decision> row : rows) {
       ready.add(row instanceof Row.Send<Decision> send ? sifted(send, twins, own) : row);
     }
@@ -122,15 +122,26 @@ final class ResavedRows implements Rows<Decision> {
         .orElse(row);
   }
 
-  /** A twin that has a row of its own in the table counts only if the amounts agree too. */
+  private Stream<String> twinsOf(String id) {
+    return Stream.concat(IdTwins.all(id), table.beforeDouble(id));
+  }
+
+  /**
+   * A twin counts only if the amounts agree too where it has a row of its own in the table, or
+   * where the row shows no sign of having been in a spreadsheet, in which it might be edited.
+   */
   private Optional<String> loggedTwin(Decision row, Set<String> logged) {
     String id = row.id();
-    return Stream.concat(
+    return Stream.of(
             IdTwins.wrapped(id).filter(logged::contains),
             Stream.concat(
                     IdTwins.similar(id), counted.contains(id) ? Stream.empty() : IdTwins.nearby(id))
                 .filter(logged::contains)
-                .filter(twin -> conflicts.mayBe(row, twin, !table.has(twin))))
+                .filter(twin -> conflicts.mayBe(row, twin, !table.has(twin))),
+            Stream.concat(IdTwins.rounded(id), table.beforeDouble(id))
+                .filter(twin -> logged.contains(twin) && !counted.contains(id))
+                .filter(twin -> conflicts.mayBe(row, twin, false)))
+        .flatMap(twins -> twins)
         .findFirst();
   }
 

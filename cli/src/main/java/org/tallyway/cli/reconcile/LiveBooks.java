@@ -161,13 +161,22 @@ final class LiveBooks implements Books {
 
   @Override
   public void forEachHandOver(int lane, Period period, Consumer<HandOvers.Item> visitor) {
+    forEachAt(bank, lane, period, visitor);
+  }
+
+  @Override
+  public void forEachRuling(int lane, Period period, Consumer<HandOvers.Item> visitor) {
+    forEachAt(HandOvers.NO_BANK, lane, period, visitor);
+  }
+
+  private void forEachAt(String name, int lane, Period period, Consumer<HandOvers.Item> visitor) {
     Status status = board.status(leastHeight, false).join().status();
     long sealed = status.lane(lane).sealedWindows();
     long from = Windows.firstSlot(firstSealedFrom(period.from(), lane, sealed));
     long endWindow = firstSealedFrom(period.to(), lane, sealed);
     long end = endWindow == sealed ? Decoder.MAX_NUMBER : Windows.firstSlot(endWindow);
     while (from < end) {
-      HandOvers page = gateways.handOvers(new HandOvers.Query(bank, new SlotId(lane, from), end));
+      HandOvers page = gateways.handOvers(new HandOvers.Query(name, new SlotId(lane, from), end));
       page.items().forEach(visitor);
       from = page.next();
     }

@@ -42,7 +42,7 @@ final class PastedWords {
         .anyMatch(list -> list.getKey() != kind && list.getValue().matcher(words).find());
   }
 
-  private static Pattern anyOf(String words) {
+  static Pattern anyOf(String words) {
     return Pattern.compile("(?iU)(?<!\\p{L})(?:" + words.replace(' ', '|') + ")(?!\\p{L})");
   }
 

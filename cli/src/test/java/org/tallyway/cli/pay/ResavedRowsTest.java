@@ -83,7 +83,7 @@ class ResavedRowsTest {
 
     assertThat(rows.subList(0, 5)).allMatch(row -> row.contains("id_conflict"));
     assertThat(rows.get(6)).contains("id_conflict", "0202", "JSON line");
-    assertThat(rows).contains("sent 201", "sent #pay3");
+    assertThat(List.of(rows.get(5), rows.get(7))).containsExactly("sent 201", "sent #pay3");
   }
 
   @Test
@@ -145,6 +145,46 @@ class ResavedRowsTest {
         .allMatch(row -> row.startsWith("sent"));
   }
 
+  /** Expected to fail: an honest counter with gaps can leave the same table and log. */
+  @Test
+  void aCountedRowThatWasPaidRoundedIsNotSentAgain() throws IOException {
+    logged("1000000000000020", "w1", "NL91ABNA0417164300", 1000);
+    List<String> ids = List.of("1000000000000021", "1000000000000022");
+    List<String> rows = read(ids, logOf("1000000000000020"), Duration.ZERO);
+
+    assertThatThrownBy(() -> assertThat(rows.getFirst()).contains("id_conflict"))
+        .as("a known issue; once it is fixed, assert this directly")
+        .isInstanceOf(AssertionError.class);
+  }
+
+  @Test
+  void anIdThatEndsInADateIsNotTheOriginalOfAnotherDaysAmount() throws IOException {
+    logged("2004821020270210", "w1", "NL91ABNA0417164300", 999);
+
+    assertThat(read(List.of("2004821020270213"), logOf("2004821020270210"), Duration.ZERO))
+        .containsExactly("sent 2004821020270213");
+  }
+
+  @Test
+  void anIdIsNotTakenForADoubleBesideOneThatIsNone() throws IOException {
+    logged("73150498221145783", "w1", "NL91ABNA0417164300", 1000);
+    List<String> ids = List.of("73150498221145776", "83150498221145771");
+
+    assertThat(read(ids, logOf("73150498221145783"), Duration.ZERO))
+        .allMatch(row -> row.startsWith("sent"));
+  }
+
+  @Test
+  void ofTooManyDoublesToLookUpOnlyThoseInFullAreSent() throws IOException {
+    List<String> ids = new ArrayList<>(List.of("731504982211457800"));
+    IntStream.range(0, 1000).forEach(n -> ids.add(Long.toString((1L << 62) + ((long) n << 22))));
+    ids.removeIf(LongNumbers::isRound);
+    List<String> rows = read(ids, logOf(), Duration.ZERO);
+
+    assertThat(rows.getFirst()).contains("rounded", "JSON line");
+    assertThat(rows.subList(1, rows.size())).allMatch(row -> row.startsWith("sent"));
+  }
+
   @Test
   void aRoundedCopyOfAPaidRowIsNotSentBesideIt() throws IOException {
     String paid = "731504982211457823";
@@ -180,6 +220,15 @@ class ResavedRowsTest {
         "7.00|7",
         "+4915112345678|4915112345678",
         "12E3|12000",
+        "731504982211457823|731504982211457800",
+        "731504982211457800|731504982211457823",
+        "831504982211459999|831504982211459968",
+        "831504982211459968|831504982211459999",
+        "9007199254740993|9007199254740992",
+        "0000000101|101.0",
+        "1234567|1 234 567",
+        "2027-01-07|2027/1/7",
+        "2027-1-7|2027-01-07 00:00:00",
         "wk01-müller|wk01-mÃ¼ller",
         "wk01-mÃ¼ller|wk01-müller"
       })
@@ -200,6 +249,8 @@ class ResavedRowsTest {
         "1/7/2027 9:30",
         "12-Jan",
         "12. Mrz",
+        "12-ene",
+        "12-set",
         "Jan-27",
         "12-janv-27",
         "01:12:00",
@@ -221,6 +272,7 @@ class ResavedRowsTest {
             "MAR-01",
             "Jan-2027-1",
             "Mark-12",
+            "set-12",
             "pay-12",
             "1/7/2027-3");
 

@@ -180,9 +180,11 @@ class BankLinesTest {
   /** Expected to fail: such words have the form of a payer's name. */
   @Test
   void norDoesOneInCapitalsAwayFromTheAmount() {
-    assertTrue(
-        passes("SENT TO ACME @ 125.50 EUR", paying(12550, "EUR"), PaymentOutcome.PAID),
-        "a known issue; once it is fixed, expect false");
+    for (String line : List.of("ENVIADO A ACME @ 125.50 EUR", "@ Dollars +125.50")) {
+      assertTrue(
+          passes(line, paying(12550, "EUR"), PaymentOutcome.PAID),
+          "a known issue; once it is fixed, expect false: " + line);
+    }
   }
 
   @Test

@@ -8,4 +8,4 @@
 
 **Fix.** It is set at the door, and a forwarded list names it. See [Priority](../admission.md#priority).
 
-**Test.** `GuessingTest.aFileStaysBulkHoweverItIsCutUp`.
+**Test.** `PriorityTest.aFileStaysBulkHoweverItIsCutUp`.

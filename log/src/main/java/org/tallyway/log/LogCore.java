@@ -21,7 +21,6 @@ import org.tallyway.client.board.BoardApi;
 import org.tallyway.client.board.StatusFeed;
 import org.tallyway.client.payout.Priority;
 import org.tallyway.log.issue.Decisions;
-import org.tallyway.log.issue.Guesser;
 import org.tallyway.log.issue.Intake;
 import org.tallyway.log.issue.Issuer;
 import org.tallyway.log.issue.Purpose;
@@ -33,7 +32,6 @@ import org.tallyway.log.lanes.EarlierLanes;
 import org.tallyway.log.lanes.Leaders;
 import org.tallyway.log.lanes.TermsExchange;
 import org.tallyway.log.lanes.WorkingLanes;
-import org.tallyway.log.payout.GuessPost;
 import org.tallyway.log.payout.LaneCalendar;
 import org.tallyway.log.payout.PayoutWorld;
 import org.tallyway.log.payout.Payouts;
@@ -173,9 +171,7 @@ public final class LogCore {
                     threads.forwarding(),
                     world.rpc(),
                     () -> peers(world)));
-    var guesser = new Guesser(lane, world.payouts().guessAbove(), new GuessPost(world.payouts()));
-    var issuer =
-        new Issuer(lane, operator, keeper, paying.rules(), guesser, loop, threads.readers());
+    var issuer = new Issuer(lane, operator, keeper, paying.rules(), loop, threads.readers());
     var screening = new Screening(lane, operator, issuer, this::loggedAmong);
     terms = new TermsExchange(lane, operator, leaders, loop);
     terms.start();

@@ -14,8 +14,6 @@ import java.util.SplittableRandom;
 import java.util.function.Function;
 import org.tallyway.client.engine.Endpoints;
 import org.tallyway.client.engine.Sender;
-import org.tallyway.client.gateway.Guess;
-import org.tallyway.client.gateway.GuessJson;
 import org.tallyway.client.gateway.PaymentReply;
 import org.tallyway.client.gateway.PaymentResult;
 import org.tallyway.client.gateway.Presented;
@@ -38,7 +36,6 @@ final class StandInGateway {
 
   final Set<Long> paidSlots = new HashSet<>();
   final Queue<PaymentResult> firstAnswers = new ArrayDeque<>();
-  final List<Guess> guesses = new ArrayList<>();
 
   /** What the ledger says of a slot, in place of paid or not sent. */
   final Map<Long, PaymentReport> reports = new HashMap<>();
@@ -116,10 +113,6 @@ final class StandInGateway {
                 ReportJson.writeFields(out, report(slot));
                 out.writeEndObject();
               });
-      case GuessJson.PATH -> {
-        guesses.addAll(Json.parse(request.body()).list(GuessJson.FIELD, GuessJson::read));
-        yield new byte[0];
-      }
       default -> new byte[0];
     };
   }

@@ -114,11 +114,6 @@ class DefectsTest {
   }
 
   @Test
-  void aLedgerThatGrantsAnEarmarkTwiceIsCaught() {
-    assertCaught(Promise.PAID_ONCE, "executed twice", new GrantingTwice());
-  }
-
-  @Test
   void aClientThatRetriesWithoutTheKeyIsCaught() {
     assertCaught(
         Promise.PAID_ONCE,

@@ -29,7 +29,6 @@ import org.tallyway.simulator.checks.Referee;
 import org.tallyway.simulator.clients.Crowd;
 import org.tallyway.simulator.clients.Employer;
 import org.tallyway.simulator.clients.Engine;
-import org.tallyway.simulator.clients.FalseGuesser;
 import org.tallyway.simulator.clients.Forger;
 import org.tallyway.simulator.clients.PayoutEngine;
 import org.tallyway.simulator.clients.Steward;
@@ -275,10 +274,6 @@ public final class Simulation {
     var ownDice = new Dice(new SplittableRandom(cluster.deployment().genesis().fingerprint().w0()));
     Optional<LostEarlyGrants> lostGrants =
         Optional.of(new LostEarlyGrants(cluster, ownDice, journal)).filter(_ -> ownDice.oneIn(3));
-    Optional<Loop.Timer> falseGuesses =
-        ownDice.oneIn(3)
-            ? Optional.of(FalseGuesser.start(cluster, ownDice, journal, referee))
-            : Optional.empty();
     work(
         time.get(),
         longRun ? LONG_PAUSE_MILLIS : USUAL_PAUSE_MILLIS,
@@ -287,7 +282,6 @@ public final class Simulation {
           lostGrants.ifPresent(LostEarlyGrants::ambush);
         });
     nemesis.stop();
-    falseGuesses.ifPresent(Loop.Timer::cancel);
   }
 
   private void work(Duration time, int longestPauseMillis, Runnable afterSending) {

@@ -67,7 +67,6 @@ public final class Issuer {
   private final Loop loop;
   private final PayoutRules rules;
   private final Repeats repeats;
-  private final Guesser guesser;
   private final NewAccounts newAccounts = new NewAccounts();
   private final Batcher<Submission, List<Fate>> instant;
   private final Batcher<Submission, List<Fate>> bulkBesideInstant;
@@ -80,11 +79,9 @@ public final class Issuer {
       Operator operator,
       WindowKeeper keeper,
       PayoutRules rules,
-      Guesser guesser,
       Loop loop,
       Executor readers) {
     this.rules = rules;
-    this.guesser = guesser;
     this.lane = lane;
     this.operator = operator;
     this.keeper = keeper;
@@ -305,23 +302,12 @@ public final class Issuer {
       // A replica without a machine does not lead, so its command goes nowhere.
       long usableFrom =
           lane.machine().map(machine -> keeper.usableFrom(machine.schedule())).orElse(0L);
-      lane.machine()
-          .ifPresent(
-              machine ->
-                  guesser.leaves(
-                      submissions,
-                      machine,
-                      Math.max(usableFrom, keeper.closingBelow()),
-                      submissions.stream().map(Submission::tickets).toList()));
       var issue = new Command.Issue(usableFrom, absentBelow, drafts);
       return new Command.IssueTracked(issue, rules.clock().millis(), handlings).toBytes();
     }
 
     @Override
     public void complete(List<Submission> submissions, Outcome<List<Fate>> outcome) {
-      guesser.ended(
-          submissions,
-          outcome instanceof Outcome.Applied<List<Fate>>(var fates) ? fates : List.of());
       int first = 0;
       for (Submission submission : submissions) {
         newAccounts.release(submission.rows());

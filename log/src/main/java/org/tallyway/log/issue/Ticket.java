@@ -13,24 +13,13 @@ import org.tallyway.protocol.decision.BankKey;
 import org.tallyway.protocol.decision.Body;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.decision.KeyedBody;
-import org.tallyway.protocol.decision.Kind;
 import org.tallyway.protocol.decision.Passbook;
 import org.tallyway.protocol.receipt.PublicPart;
 import org.tallyway.protocol.receipt.Receipt;
 
-/**
- * One encrypted decision, waiting for its result. Its key is replicated only locked.
- *
- * @param hurried whether someone waits for it, and it goes to its bank as soon as it is signed
- */
+/** One encrypted decision, waiting for its result. Its key is replicated only locked. */
 record Ticket(
-    String id,
-    KeyedBody body,
-    Draft draft,
-    Handling handling,
-    boolean hurried,
-    Answers answers,
-    int index) {
+    String id, KeyedBody body, Draft draft, Handling handling, Answers answers, int index) {
   static Ticket prepare(
       Decision decision,
       BankKey bank,
@@ -45,9 +34,7 @@ record Ticket(
     var draft = new Draft(id, passbook.tag(), published.commitment(), published);
     Wish wish = wish(purpose, priority);
     var handling = new Handling(decision.bank(), bank.lock(body.key(), draft.commitment()), wish);
-    boolean hurried =
-        wish == Wish.INSTANT_PAYOUT && decision.kind() == Kind.PAY && decision.ref() == null;
-    return new Ticket(decision.id(), body, draft, handling, hurried, answers, index);
+    return new Ticket(decision.id(), body, draft, handling, answers, index);
   }
 
   private static Wish wish(Purpose purpose, Priority priority) {

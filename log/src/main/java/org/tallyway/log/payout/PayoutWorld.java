@@ -1,10 +1,8 @@
 package org.tallyway.log.payout;
 
-import java.time.Duration;
 import java.util.concurrent.Executor;
 import org.tallyway.log.book.Calendar;
 import org.tallyway.log.book.PayoutRules;
-import org.tallyway.log.issue.Guesser;
 import org.tallyway.log.state.Operator;
 import org.tallyway.runtime.Loop;
 
@@ -14,7 +12,6 @@ import org.tallyway.runtime.Loop;
  * @param loop runs the reconciler and the leader's answers to questions
  * @param readers may wait for the disk
  * @param inHandLimit how many payouts this node may have on their way at once
- * @param guessAbove the least distance to the lane's quorum for which its leader guesses
  */
 public record PayoutWorld(
     Operator operator,
@@ -22,22 +19,11 @@ public record PayoutWorld(
     Gateways gateways,
     Loop loop,
     Executor readers,
-    int inHandLimit,
-    Duration guessAbove) {
-
-  public PayoutWorld(
-      Operator operator,
-      PayoutRules rules,
-      Gateways gateways,
-      Loop loop,
-      Executor readers,
-      int inHandLimit) {
-    this(operator, rules, gateways, loop, readers, inHandLimit, Guesser.USUAL_WORTH);
-  }
+    int inHandLimit) {
 
   /** The same world, with ages counted by another calendar. */
   public PayoutWorld datedBy(Calendar calendar) {
     var dated = new PayoutRules(calendar, rules.firstTry(), rules.maxAge());
-    return new PayoutWorld(operator, dated, gateways, loop, readers, inHandLimit, guessAbove);
+    return new PayoutWorld(operator, dated, gateways, loop, readers, inHandLimit);
   }
 }

@@ -52,9 +52,7 @@ final class LogPayouts {
         gateways,
         life.newLoop(),
         readers,
-        IN_HAND,
-        // No simulated quorum is distant, and the guesses must be under test.
-        Duration.ZERO);
+        IN_HAND);
   }
 
   private static HttpClient overheard(HttpClient client, Onlooker onlooker) {

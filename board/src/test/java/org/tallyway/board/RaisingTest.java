@@ -12,7 +12,7 @@ import org.tallyway.protocol.wire.Level;
 
 class RaisingTest {
   @Test
-  void theThirdLevelWaitsForTheLastPartyToUpgrade() {
+  void aNewLevelWaitsForTheLastPartyToUpgrade() {
     var rig =
         new BoardRig(
             1,
@@ -24,7 +24,7 @@ class RaisingTest {
     rig.nodes.get(6).transport = UnaryOperator.identity();
     rig.crash(6);
     rig.clock.runFor(Duration.ofSeconds(3));
-    assertThat(rig.nodes).allMatch(node -> node.store().head().level() == Level.THIRD);
+    assertThat(rig.nodes).allMatch(node -> node.store().head().level() == Level.NEWEST_OF_BOARD);
     assertThat(rig.leader()).as("no election").isZero();
   }
 
@@ -35,7 +35,7 @@ class RaisingTest {
 
     passADay(rig);
 
-    assertThat(rig.committed(3).level()).isEqualTo(Level.THIRD);
+    assertThat(rig.committed(3).level()).isEqualTo(Level.NEWEST_OF_BOARD);
   }
 
   @Test

@@ -63,7 +63,7 @@ class UpgradeTest {
       oneAtATime(cluster.nodes(Role.BOARD), load);
       Web.until(
           "the board has left Raft",
-          () -> Web.metric(cluster.url(Role.BOARD), "tallyway_board_level") == 3);
+          () -> Web.metric(cluster.url(Role.BOARD), "tallyway_board_level") == 4);
       oneAtATime(cluster.nodes(Role.WATCH), load);
       Files.copy(
           cluster.node("gateway-0").files().token(Token.GATEWAY),

@@ -78,6 +78,7 @@ class RaftBoardTest {
         .containsExactly(rig.nodes.get(2));
     assertThat(blocks(rig)).filteredOn(raw -> raw[0] == Level.SECOND).hasSize(1);
     assertThat(blocks(rig)).filteredOn(raw -> raw[0] == Level.THIRD).hasSize(1);
+    assertThat(blocks(rig)).filteredOn(raw -> raw[0] == Level.FOURTH).hasSize(1);
     Certificate certificate = rig.await(rig.client.status(0, true)).certificate();
     var replay = new Replay(new MemoryKeyValue(), 1, rig.cast.genesis);
     blocks(rig).stream().limit(certificate.status().height()).forEach(replay::accept);

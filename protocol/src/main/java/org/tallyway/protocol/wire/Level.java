@@ -13,11 +13,14 @@ public final class Level {
   /** Only the board has this one, and only once it has left Raft. */
   public static final int THIRD = 3;
 
+  /** Only the board has this one. */
+  public static final int FOURTH = 4;
+
   /** The highest level that this build knows for a Raft group. */
   public static final int NEWEST = SECOND;
 
   /** The highest level that this build knows for the board. */
-  public static final int NEWEST_OF_BOARD = THIRD;
+  public static final int NEWEST_OF_BOARD = FOURTH;
 
   private Level() {}
 }

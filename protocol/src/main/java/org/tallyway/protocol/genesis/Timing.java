@@ -28,6 +28,14 @@ public record Timing(
     require(withdrawalMs >= demandMs, "a withdrawal must wait at least one demand deadline");
   }
 
+  /**
+   * How long after a seal a demand may still name it. The search for a wrong count takes up to 23
+   * demands, one after another.
+   */
+  public long countsReachMs() {
+    return 24 * demandMs;
+  }
+
   /** Other deadlines, for drills and tests, with the rest in the default proportions. */
   public static Timing scaled(long sealMs, long demandMs) {
     return new Timing(

@@ -264,21 +264,6 @@ paths:
       responses:
         "200": {description: OK, content: {application/json: {schema: {type: object, required: [results], properties: {results: {type: array, items: {$ref: "#/components/schemas/PaymentReport"}}}}}}}
         default: {$ref: "#/components/responses/Problem"}
-  /v1/guesses:
-    post:
-      tags: [gateway]
-      summary: What a lane's leader expects slots to hold, so that the ledger can make ready
-      description: The log makes this call by itself. A guess pays nothing and proves nothing. `leaf` is the leaf's hash.
-      security: [gateway: []]
-      requestBody:
-        required: true
-        content:
-          application/json:
-            schema: {type: object, required: [guesses], properties: {guesses: {type: array, maxItems: 10000, items: {type: object, required: [lane, slot, leaf, bank], properties: {lane: {$ref: "#/components/schemas/Count"}, slot: {$ref: "#/components/schemas/Count"}, leaf: {type: string, contentEncoding: base64}, bank: {type: string}}}}}}
-            example: {guesses: [{lane: 0, slot: 5, leaf: "AAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAA=", bank: bank-3}]}
-      responses:
-        "200": {description: OK, content: {application/json: {schema: {type: object, required: [results], properties: {results: {type: array, items: {type: object, required: [taken], properties: {taken: {type: boolean}}}}}}}}}
-        default: {$ref: "#/components/responses/Problem"}
   /v1/payments/{lane}/{slot}:
     get:
       tags: [gateway]

@@ -91,7 +91,7 @@ class LocalRun:
             cluster.environments = {node: movable_clock(deployment, node) for node in deployment.nodes}
         if "strand" in actions or "upgrade" in actions:
             forbid_fences(deployment)
-        if "one-round" in actions:
+        if "far-apart" in actions:
             move_apart(deployment)
         if actions & {"key-terms", "unfunded", "forget-keys"}:
             use_keys(deployment, deployment.banks)

@@ -45,7 +45,7 @@ ACTIONS: dict[str, Callable[[Trial], None]] = {
     "kill": processes.kill,
     "kill-thrice": processes.kill_thrice,
     "kill-with-gateways": processes.kill_with_gateways,
-    "one-round": distance.one_round,
+    "far-apart": distance.far_apart,
     "outage": processes.outage,
     "pause": processes.pause,
     "long-pause": processes.long_pause,
@@ -223,7 +223,7 @@ ALONE = [
                 *each("kill pause kill-with-gateways", "ledger-leader log-leader"),
                 "kill:ledger-all",
             ]
-            for step in ("one-round:ledger", fault)
+            for step in ("far-apart:ledger", fault)
         ],
     ),
     Plan(

@@ -4,7 +4,6 @@ import java.util.Map;
 import org.tallyway.gateway.bank.RecentRejections;
 import org.tallyway.gateway.doubt.Inquiries;
 import org.tallyway.gateway.doubt.Sweep;
-import org.tallyway.gateway.pay.Guesses;
 import org.tallyway.gateway.pay.Payments;
 import org.tallyway.gateway.pay.PaymentsUnderWay;
 import org.tallyway.gateway.pay.ServedBank;
@@ -15,8 +14,7 @@ import org.tallyway.gateway.pay.World;
  * A gateway's core. It keeps nothing that matters, so a process runs one on each of its loops, and
  * they race each other as safely as separate gateways do.
  */
-public record Gateway(
-    World world, Payments payments, Inquiries inquiries, Settler settler, Guesses guesses) {
+public record Gateway(World world, Payments payments, Inquiries inquiries, Settler settler) {
   /**
    * @param paymentsUnderWay shared by the cores of one process
    * @param rejections shared by those and its banks' adapters
@@ -24,13 +22,11 @@ public record Gateway(
   public static Gateway of(
       World world, PaymentsUnderWay paymentsUnderWay, RecentRejections rejections) {
     var settler = new Settler(world.loop(), world.ledger(), rejections);
-    var guesses = new Guesses(world);
     return new Gateway(
         world,
         new Payments(world, settler, paymentsUnderWay),
         new Inquiries(world, settler),
-        settler,
-        guesses);
+        settler);
   }
 
   /**

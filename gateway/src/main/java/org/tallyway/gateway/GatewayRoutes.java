@@ -13,8 +13,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import org.tallyway.client.gateway.Guess;
-import org.tallyway.client.gateway.GuessJson;
 import org.tallyway.client.gateway.PaymentReply;
 import org.tallyway.client.gateway.PaymentResult;
 import org.tallyway.client.gateway.PaymentState;
@@ -89,17 +87,6 @@ public final class GatewayRoutes {
     void serve(List<Presented> receipts, Urgency urgency, ResultSink<PaymentReply> results);
   }
 
-  private static final ListRequest.Form<Guess, Boolean> GUESSES =
-      new ListRequest.Form<>(
-          GuessJson.FIELD,
-          GuessJson::read,
-          (_, _) -> false,
-          (out, taken) -> {
-            out.writeStartObject();
-            out.writeBooleanField("taken", taken);
-            out.writeEndObject();
-          });
-
   private final Map<Loop, Gateway> cores;
   private final List<Loop> bulkLoops;
   private final LogKeys logKeys;
@@ -148,7 +135,6 @@ public final class GatewayRoutes {
         call -> serveList(call, cancellationForm, payments -> payments::cancel));
     routes.get("/v1/payments/{lane}/{slot}", Access.TOKEN, call -> atSlot(call, this::state));
     routes.post("/v1/payments/outcomes", Access.TOKEN, this::outcomes);
-    routes.post(GuessJson.PATH, Access.TOKEN, this::guesses);
     routes.get("/v1/banks", Access.TOKEN, this::banks);
     routes.get("/v1/banks/{bank}/payments", Access.TOKEN, this::handOvers);
     routes.get(ReturnState.PATH, Access.TOKEN, this::returns);
@@ -251,10 +237,6 @@ public final class GatewayRoutes {
   private void outcomes(Exchange call) {
     LedgerApi ledger = core(call).world().ledger();
     OUTCOMES.handler((slots, done) -> LedgerOutcomes.read(ledger, slots, done)).accept(call);
-  }
-
-  private void guesses(Exchange call) {
-    GUESSES.handler((all, done) -> done.accept(core(call).guesses().passOn(all))).accept(call);
   }
 
   private void banks(Exchange call) {

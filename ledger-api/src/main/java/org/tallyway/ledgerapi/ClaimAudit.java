@@ -60,16 +60,15 @@ public final class ClaimAudit {
   }
 
   /**
-   * Checks the {@linkplain EarlyApi#strays strays} in a lane's first {@code windows} windows. A
+   * Checks the {@linkplain LedgerApi#strays strays} in a lane's first {@code windows} windows. A
    * replica keeps any for which this fails, so call it now and then.
    */
   public void checkStrays(int lane, long windows, SealedLeaves sealed, Contradictions evidence) {
-    EarlyApi early = ledger.early();
     // Several replicas may have the same one.
     Set<PublicPart> seen = new HashSet<>();
     for (int i = 0; i < ledger.shards(); i++) {
       int shard = i;
-      early.strays(
+      ledger.strays(
           shard,
           new Check.Begin(lane, windows),
           found -> {
@@ -81,7 +80,7 @@ public final class ClaimAudit {
                 sealed
                     .hashes(strays.stream().mapToLong(PublicPart::slot).toArray())
                     .thenComposeAsync(hashes -> evidence.file(differing(strays, hashes)), loop)
-                    .thenRunAsync(() -> early.straysChecked(shard, strays), loop);
+                    .thenRunAsync(() -> ledger.straysChecked(shard, strays), loop);
           });
     }
   }

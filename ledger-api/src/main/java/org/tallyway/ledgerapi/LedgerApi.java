@@ -41,8 +41,6 @@ public interface LedgerApi extends OutcomeReader {
   /** Claims, cancels or asks about receipts. Gives a state for each presentation, in order. */
   void present(int shard, List<Bundle> bundles, Ending<List<SlotState>> done);
 
-  EarlyApi early();
-
   /** Records how attempts ended, and says whether that is now durable. */
   void settle(int shard, Settlements settlements, Consumer<Boolean> done);
 
@@ -117,4 +115,13 @@ public interface LedgerApi extends OutcomeReader {
   void receipts(int shard, List<SlotId> slots, Consumer<Optional<List<PublicPart>>> done);
 
   void finishCheck(int shard, Check.Finish finish, Consumer<Boolean> done);
+
+  /**
+   * Asks every replica for the receipts in these windows that an older release granted before a
+   * quorum had them. Calls back for each replica that has some.
+   */
+  void strays(int shard, Check.Begin windows, Consumer<List<PublicPart>> found);
+
+  /** Says that these strays match the seal, or are filed as evidence. */
+  void straysChecked(int shard, List<PublicPart> strays);
 }

@@ -104,11 +104,6 @@ public final class LedgerClient implements LedgerApi, AutoCloseable {
   }
 
   @Override
-  public EarlyApi early() {
-    return new EarlyClient(shards);
-  }
-
-  @Override
   public void settle(int shard, Settlements settlements, Consumer<Boolean> done) {
     command(shard, LedgerMethods.SETTLE, LedgerWire.SETTLEMENTS.encode(settlements), done);
   }
@@ -291,6 +286,26 @@ public final class LedgerClient implements LedgerApi, AutoCloseable {
   @Override
   public void finishCheck(int shard, Check.Finish finish, Consumer<Boolean> done) {
     command(shard, LedgerMethods.FINISH_CHECK, LedgerWire.FINISH_CHECK.encode(finish), done);
+  }
+
+  @Override
+  public void strays(int shard, Check.Begin windows, Consumer<List<PublicPart>> found) {
+    shards
+        .get(shard)
+        .askEach(
+            LedgerMethods.STRAYS,
+            LedgerWire.BEGIN_CHECK.encode(windows),
+            reply ->
+                Optional.of(LedgerWire.RECEIPTS.decode(reply))
+                    .filter(strays -> !strays.isEmpty())
+                    .ifPresent(found));
+  }
+
+  @Override
+  public void straysChecked(int shard, List<PublicPart> strays) {
+    shards
+        .get(shard)
+        .askEach(LedgerMethods.STRAYS_CHECKED, LedgerWire.RECEIPTS.encode(strays), _ -> {});
   }
 
   @Override

@@ -50,5 +50,10 @@ public final class LedgerMethods {
   public static final RpcMethod RECEIPTS = RpcMethod.of("ledger.receipts", Role.WATCH);
   public static final RpcMethod FINISH_CHECK = RpcMethod.of("ledger.finishCheck", Role.WATCH);
 
+  /** Answered by every replica, like the next. */
+  public static final RpcMethod STRAYS = RpcMethod.of("ledger.strays", Role.WATCH);
+
+  public static final RpcMethod STRAYS_CHECKED = RpcMethod.of("ledger.straysChecked", Role.WATCH);
+
   private LedgerMethods() {}
 }

@@ -24,7 +24,6 @@ import org.tallyway.spend.SlotState;
 import org.tallyway.spend.SlotState.Barred;
 import org.tallyway.spend.SlotState.Conflict;
 import org.tallyway.spend.SlotState.Granted;
-import org.tallyway.spend.SlotState.GrantedEarly;
 import org.tallyway.spend.SlotState.Held;
 import org.tallyway.spend.SlotState.NeedsProof;
 import org.tallyway.spend.SlotState.Open;
@@ -151,7 +150,6 @@ public final class LedgerWire {
     NEEDS_PROOF,
     BARRED,
     CONFLICT,
-    GRANTED_EARLY,
     AT_BANK,
     FORGOTTEN,
     UNWITNESSED,
@@ -163,7 +161,6 @@ public final class LedgerWire {
   private static void writeState(SlotState state, Encoder out) {
     switch (state) {
       case Granted _ -> out.choice(StateTag.GRANTED);
-      case GrantedEarly(long attempt) -> out.choice(StateTag.GRANTED_EARLY).i64(attempt);
       case Open _ -> out.choice(StateTag.OPEN);
       case Held(OpenClaim claim) -> out.choice(StateTag.HELD).put(claim);
       case SlotState.AtBank(OpenClaim claim) -> out.choice(StateTag.AT_BANK).put(claim);
@@ -180,7 +177,6 @@ public final class LedgerWire {
   private static SlotState readState(Decoder in) {
     return switch (in.choice(StateTag.values())) {
       case GRANTED -> new Granted();
-      case GRANTED_EARLY -> new GrantedEarly(in.i64());
       case OPEN -> new Open();
       case HELD -> new Held(OpenClaim.decode(in));
       case AT_BANK -> new SlotState.AtBank(OpenClaim.decode(in));

@@ -24,8 +24,10 @@ record Command(Type type, byte[] body) implements Wire {
     RESUME,
     /** Written by release 0.2.0 only. */
     UNNUMBERED_RETURN,
+    /** Written by releases 0.2.0 and 0.2.1 only, like the next. */
     LINK,
     EARMARK,
+    /** Now only ever empty, as a {@link #barrier}. */
     WITHDRAW,
     /** Written by release 0.2.0 only. */
     SHARE_DESPITE_BAR,
@@ -43,7 +45,9 @@ record Command(Type type, byte[] body) implements Wire {
     ROSTER,
     SETTLE,
     SHARE,
-    RETELL
+    RETELL,
+    /** The leader's own, ahead of all else while an older release's earmarks stand. */
+    ORPHAN_EARMARKS
   }
 
   static Command beginEra(RandomGenerator random) {
@@ -52,6 +56,10 @@ record Command(Type type, byte[] body) implements Wire {
 
   static Command numberReturns() {
     return new Command(Type.NUMBER_RETURNS, LedgerWire.DONE.encode(true));
+  }
+
+  static Command orphanEarmarks() {
+    return new Command(Type.ORPHAN_EARMARKS, LedgerWire.DONE.encode(true));
   }
 
   /** A command that changes nothing, for something to wait behind. */

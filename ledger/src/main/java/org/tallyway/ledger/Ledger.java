@@ -14,15 +14,16 @@ import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.tallyway.ledger.early.EarlyReceipts;
 import org.tallyway.ledger.rules.Setups;
 import org.tallyway.ledger.store.BankRegister;
 import org.tallyway.ledger.store.ClaimStore;
 import org.tallyway.ledger.store.LatePayers;
 import org.tallyway.ledger.store.Origin.Rank;
-import org.tallyway.ledgerapi.EarlyClient;
 import org.tallyway.ledgerapi.Enrolment;
 import org.tallyway.ledgerapi.LedgerApi;
 import org.tallyway.ledgerapi.LedgerMethods;
@@ -59,6 +60,7 @@ public final class Ledger implements AutoCloseable {
 
   private static final byte[] NOTHING = {};
   private static final String NO_WITNESS = "no pinned watch witnesses this shard";
+  private static final String NOT_PINNED = "the payment side has not pinned this watch";
   private static final Duration TICK = Duration.ofMillis(50);
 
   /** A command of this size still fits an entry that is already nearly full. */
@@ -87,8 +89,7 @@ public final class Ledger implements AutoCloseable {
    * @param name this node's
    * @param stores opens the store in a directory, which need not exist
    * @param background runs flushes and exports
-   * @param earlyReceipts holds the receipts that this replica has granted early
-   * @param earlyWriter syncs those, one task at a time
+   * @param earlyReceipts holds the receipts that an older release granted early
    * @param board the names of the board's nodes
    * @param random must never repeat another start's numbers
    */
@@ -100,7 +101,6 @@ public final class Ledger implements AutoCloseable {
       Function<Path, KeyValue> stores,
       Executor background,
       Directory earlyReceipts,
-      Executor earlyWriter,
       Supplier<Pins> pins,
       Supplier<List<String>> board,
       RandomGenerator random,
@@ -117,7 +117,6 @@ public final class Ledger implements AutoCloseable {
   private final Peers peers;
   private final RollbackGuard guard;
   private final Reach reach;
-  private final EarlyDesk early;
   private final Setups setups = new Setups();
   private final UnsentGrants unsentGrants = new UnsentGrants();
   private final CompletableFuture<Void> served = new CompletableFuture<>();
@@ -126,6 +125,7 @@ public final class Ledger implements AutoCloseable {
   private boolean toldOfLead;
   private boolean recordingMap;
   private boolean numberingReturns;
+  private boolean orphaning;
 
   public Ledger(Shard shard, World world) {
     this(shard, world, false);
@@ -155,20 +155,12 @@ public final class Ledger implements AutoCloseable {
             () -> requireNonNull(machine).store().history(),
             () -> restored && !served.isDone());
     reach = new Reach(world, replica, peers);
-    early =
-        new EarlyDesk(
-            world,
-            () -> Optional.ofNullable(machine).map(LedgerMachine::store),
-            this::isGranting,
-            new OwnCommands());
     batcher = new Batcher<>(world.loop(), replica, Batcher.Limits.DEFAULT, new Calls());
 
     serveWhileStopped(LedgerMethods.LEADS, this::leads);
     serveWhileStopped(Witness.METHOD, guard::hear);
     world.rpc().serve(LedgerMethods.ATTEND, world.loop(), this::attend);
     serve(LedgerMethods.PRESENT, this::present);
-    serve(EarlyClient.EARMARK, early::earmark);
-    serve(EarlyClient.CLAIM, request -> early.claim(request, () -> present(request)));
     serve(LedgerMethods.SETTLE, request -> submit(Command.Type.SETTLE, request, request::reply));
     serve(LedgerMethods.LOOK, this::look);
     serve(LedgerMethods.REPORTS, request -> outcomes(request, LedgerWire.REPORTS));
@@ -189,6 +181,7 @@ public final class Ledger implements AutoCloseable {
     serve(LedgerMethods.ENROL, this::enrol);
     serve(LedgerMethods.HAND_OVERS, this::handOvers);
     serve(LedgerMethods.DOUBTS, this::doubtsOnceAgesTell);
+    serveStrays(new EarlyReceipts(world.earlyReceipts(), world.background()));
     serve(LedgerMethods.BEGIN_CHECK, this::beginCheck);
     serve(LedgerMethods.RECEIPTS, this::receipts);
     serve(
@@ -294,9 +287,9 @@ public final class Ledger implements AutoCloseable {
     if (isGranting()) {
       recordMap(requireNonNull(machine));
       numberReturns(requireNonNull(machine));
+      orphanEarmarks();
       requireNonNull(machine).openClaims().noteAttended(unsentGrants.slots());
     }
-    early.review();
   }
 
   private void reviewGuard() {
@@ -320,6 +313,17 @@ public final class Ledger implements AutoCloseable {
   private void numberReturns(LedgerMachine state) {
     if (!numberingReturns && !state.store().returns().unnumbered().isEmpty()) {
       numberingReturns = offer(Command.numberReturns(), _ -> numberingReturns = false);
+    }
+  }
+
+  /** While an older release's earmarks stand, the machine may lack a claim that was granted. */
+  private boolean hasEarmarks() {
+    return machine != null && !machine.store().earmarks().isEmpty();
+  }
+
+  private void orphanEarmarks() {
+    if (!orphaning && hasEarmarks()) {
+      orphaning = offer(Command.orphanEarmarks(), _ -> orphaning = false);
     }
   }
 
@@ -356,6 +360,33 @@ public final class Ledger implements AutoCloseable {
     world.rpc().serve(method, world.loop(), request -> admit(request, handler));
   }
 
+  private void serveStrays(EarlyReceipts receipts) {
+    serveOnEveryReplica(
+        LedgerMethods.STRAYS,
+        body -> LedgerWire.RECEIPTS.encode(receipts.strays(LedgerWire.BEGIN_CHECK.decode(body))));
+    serveOnEveryReplica(
+        LedgerMethods.STRAYS_CHECKED,
+        body -> {
+          receipts.checked(LedgerWire.RECEIPTS.decode(body));
+          return LedgerWire.DONE.encode(true);
+        });
+  }
+
+  private void serveOnEveryReplica(RpcMethod method, UnaryOperator<byte[]> answer) {
+    world
+        .rpc()
+        .serve(
+            method,
+            world.loop(),
+            request -> {
+              if (world.pins().get().counts(request.caller())) {
+                request.reply(answer.apply(request.body()));
+              } else {
+                request.decline(NOT_PINNED);
+              }
+            });
+  }
+
   /** A watch must find the leader of a shard that is waiting for it. */
   private void leads(RpcRequest request) {
     guard
@@ -367,7 +398,7 @@ public final class Ledger implements AutoCloseable {
   private void admit(RpcRequest request, Consumer<RpcRequest> handler) {
     byte[] body = request.body();
     if (request.callerRole() == Role.WATCH && !world.pins().get().counts(request.caller())) {
-      request.decline("the payment side has not pinned this watch");
+      request.decline(NOT_PINNED);
       return;
     }
     reach.called(request);
@@ -434,7 +465,6 @@ public final class Ledger implements AutoCloseable {
   }
 
   private void submit(Command command, RpcRequest request, Consumer<byte[]> applied) {
-    early.queued(command);
     Runnable malformed = () -> request.decline("the request is malformed");
     Runnable lost = () -> request.reply(NOTHING);
     Consumer<byte[]> onceSure =
@@ -664,12 +694,8 @@ public final class Ledger implements AutoCloseable {
   private void whenCurrent(RpcRequest request, Runnable read) {
     Runnable decline = () -> request.decline("the shard has no quorum");
     Runnable behindClaims = () -> submit(Command.barrier(), request, _ -> read.run());
-    if (early.hasEarmarks()) {
-      behindClaims.run();
-      return;
-    }
     Runnable readIfWhole =
-        () -> (early.hasEarmarks() || guard.hasStrangers() ? behindClaims : read).run();
+        () -> (hasEarmarks() || guard.hasStrangers() ? behindClaims : read).run();
     replica
         .awaitCurrent()
         .thenAccept(current -> world.loop().execute(current ? readIfWhole : decline));
@@ -753,23 +779,6 @@ public final class Ledger implements AutoCloseable {
     }
   }
 
-  private final class OwnCommands implements EarlyDesk.Queue {
-    @Override
-    public boolean offer(Command command, Consumer<Optional<byte[]>> done) {
-      return Ledger.this.offer(command, done);
-    }
-
-    @Override
-    public void offerWitnessed(Command command, Consumer<Boolean> witnessed) {
-      Runnable failed = () -> witnessed.accept(false);
-      if (!guard.hasWitness()
-          || !batcher.offer(
-              new Call(command, _ -> guard.whenWitnessed(witnessed), failed, failed))) {
-        failed.run();
-      }
-    }
-  }
-
   private final class Calls implements Batcher.Codec<Call, List<Optional<byte[]>>> {
     @Override
     public int size(Call call) {
@@ -778,9 +787,8 @@ public final class Ledger implements AutoCloseable {
 
     @Override
     public byte[] encode(List<Call> calls) {
-      List<Command> commands = calls.stream().map(Call::command).toList();
-      return Command.join(
-          Stream.concat(early.linkFor(commands).stream(), commands.stream()).toList());
+      Stream<Command> first = hasEarmarks() ? Stream.of(Command.orphanEarmarks()) : Stream.empty();
+      return Command.join(Stream.concat(first, calls.stream().map(Call::command)).toList());
     }
 
     @Override
@@ -788,7 +796,7 @@ public final class Ledger implements AutoCloseable {
       for (int i = 0; i < calls.size(); i++) {
         Call call = calls.get(i);
         if (outcome instanceof Outcome.Applied<List<Optional<byte[]>>>(var replies)) {
-          // Counted from the end, since a link may come first.
+          // Counted from the end, since the orphaning of earmarks may come first.
           replies
               .get(replies.size() - calls.size() + i)
               .ifPresentOrElse(call.applied(), call.malformed());

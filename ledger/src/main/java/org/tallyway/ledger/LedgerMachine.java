@@ -23,7 +23,6 @@ import org.tallyway.ledger.store.Resumption;
 import org.tallyway.ledger.store.Roster;
 import org.tallyway.ledgerapi.Bundle;
 import org.tallyway.ledgerapi.Departure;
-import org.tallyway.ledgerapi.EarlyClient;
 import org.tallyway.ledgerapi.Grounds;
 import org.tallyway.ledgerapi.HeldAttempt;
 import org.tallyway.ledgerapi.LateExecution;
@@ -145,7 +144,9 @@ final class LedgerMachine implements StateMachine<List<Optional<byte[]>>> {
                 done(_ -> store.returns().numberAll(), LedgerWire.DONE.decode(body));
             case RESUME -> done(this::resume, Decoder.parse(body, Resumption::decode));
             case LINK -> done(earmarking::follow, Decoder.parse(body, Earmarking.Link::decode));
-            case EARMARK -> earmark(EarlyClient.EARMARKS.decode(body));
+            case EARMARK ->
+                earmark(Decoder.parse(body, in -> in.list(LedgerWire.MAX_ITEMS, Earmark::decode)));
+            case ORPHAN_EARMARKS -> done(_ -> earmarking.orphanAll(), LedgerWire.DONE.decode(body));
             case WITHDRAW -> done(earmarking::withdraw, LedgerWire.SLOTS.decode(body));
             case SHARE -> share(spending::share, LedgerWire.ATTEMPT.decode(body));
             case SHARE_DESPITE_BAR ->

@@ -44,7 +44,6 @@ public final class LedgerNode {
                 RocksKeyValue::open,
                 storeWorker,
                 earlyReceiptsIn(config.dataDir()),
-                context.newWorker("ledger-early"),
                 () ->
                     Pins.of(context.trust().nodes(Role.WATCH), own, pins::counts, pins::isRuledOut),
                 () -> context.trust().nodes(Role.BOARD).stream().map(Node::name).toList(),

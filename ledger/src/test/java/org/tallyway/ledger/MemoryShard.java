@@ -9,11 +9,15 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import org.tallyway.ledger.rules.Earmarking;
 import org.tallyway.protocol.crypto.PublicKey;
 import org.tallyway.protocol.crypto.SigningKey;
+import org.tallyway.protocol.wire.Encoder;
+import org.tallyway.protocol.wire.Wire;
 import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.metrics.Metrics;
+import org.tallyway.spend.Earmark;
 import org.tallyway.testkit.MemoryDirectory;
 import org.tallyway.testkit.MemoryKeyValue;
 import org.tallyway.testkit.SimulatedNetwork;
@@ -42,11 +46,23 @@ public record MemoryShard(
         _ -> new MemoryKeyValue(),
         loop,
         new MemoryDirectory(),
-        loop,
         this::pins,
         () -> board,
         random,
         metrics);
+  }
+
+  /** Appends what a leader of release 0.2.1 wrote for a guess. */
+  public static void earmark(Ledger leader, Earmark earmark) {
+    byte[] earmarks = new Encoder().u8(Wire.VERSION).list(List.of(earmark)).toArray();
+    var _ =
+        leader
+            .replica()
+            .submit(
+                Command.join(
+                    List.of(
+                        new Command(Command.Type.LINK, new Earmarking.Link(1, 2).toBytes()),
+                        new Command(Command.Type.EARMARK, earmarks))));
   }
 
   private Pins pins() {

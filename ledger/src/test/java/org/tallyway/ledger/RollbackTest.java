@@ -42,7 +42,6 @@ import org.tallyway.runtime.http.Request;
 import org.tallyway.runtime.metrics.Metrics;
 import org.tallyway.runtime.store.AppendFile;
 import org.tallyway.spend.AttemptNumber;
-import org.tallyway.spend.Earmark;
 import org.tallyway.spend.OpenClaim;
 import org.tallyway.spend.Presentation;
 import org.tallyway.spend.Presentation.SealCheck;
@@ -172,14 +171,9 @@ class RollbackTest {
   }
 
   @Test
-  void neitherAResendNorAnEarlyGrantLeavesUnwitnessed() {
+  void noResendLeavesUnwitnessed() {
     assertThat(claim(1)).isEqualTo(GRANTED);
     long held = heldAttempt(1);
-    assertThat(claimEarly(2).orElseThrow()).isInstanceOf(SlotState.GrantedEarly.class);
-
-    down.addAll(pinned);
-    assertThat(claimEarly(3)).isEmpty();
-    down.clear();
     pause();
     down.addAll(pinned);
     assertThat(share(1, held)).isFalse();
@@ -750,25 +744,6 @@ class RollbackTest {
     var shared = new CompletableFuture<Boolean>();
     gateway.share(new HeldAttempt(slot(slot), attempt), shared::complete);
     return clock.await(shared);
-  }
-
-  private Optional<SlotState> claimEarly(long slot) {
-    var leaf = new Hash(1, slot, 0, 0);
-    gateway.early().earmark(0, List.of(new Earmark(slot(slot), leaf, "bank-0", 7)), () -> {});
-    clock.runFor(Duration.ofMillis(10));
-    var claim =
-        new Presentation(slot(slot), leaf, SealCheck.NOT_MADE, new Presentation.Claim("bank-0", 8));
-    var states = new CompletableFuture<Optional<List<SlotState>>>();
-    gateway
-        .early()
-        .claim(
-            0,
-            List.of(new Bundle(List.of(claim), new byte[20])),
-            (reply, _) -> states.complete(reply));
-    return clock
-        .await(states)
-        .map(List::getFirst)
-        .filter(state -> !(state instanceof SlotState.Open));
   }
 
   private void assertRolledBack() {

@@ -114,6 +114,11 @@ class DefectsTest {
   }
 
   @Test
+  void aLedgerThatGrantsASlotTwiceIsCaught() {
+    assertCaught(Promise.PAID_ONCE, "executed twice", new GrantingTwice());
+  }
+
+  @Test
   void aClientThatRetriesWithoutTheKeyIsCaught() {
     assertCaught(
         Promise.PAID_ONCE,

@@ -10,7 +10,6 @@ import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.ledgerapi.Bundle;
-import org.tallyway.ledgerapi.EarlyClient;
 import org.tallyway.ledgerapi.LedgerMethods;
 import org.tallyway.ledgerapi.LedgerWire;
 import org.tallyway.protocol.amendment.Change;
@@ -71,8 +70,7 @@ class Growth implements Simulation.Defect {
     return new ReplyTap(
         rpc,
         (method, request, reply) -> {
-          if (reply.length > 0
-              && (method.equals(LedgerMethods.PRESENT) || method.equals(EarlyClient.CLAIM))) {
+          if (reply.length > 0 && method.equals(LedgerMethods.PRESENT)) {
             noteGrants(host, LedgerWire.BUNDLES.decode(request), LedgerWire.STATES.decode(reply));
           }
           return reply;
@@ -113,8 +111,7 @@ class Growth implements Simulation.Defect {
     List<Presentation> presented =
         bundles.stream().flatMap(bundle -> bundle.presentations().stream()).toList();
     for (int i = 0; i < states.size(); i++) {
-      if (states.get(i) instanceof SlotState.Granted
-          || states.get(i) instanceof SlotState.GrantedEarly) {
+      if (states.get(i) instanceof SlotState.Granted) {
         SlotId slot = presented.get(i).slot();
         requireNonNull(journal)
             .count(

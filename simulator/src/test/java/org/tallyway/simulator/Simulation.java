@@ -37,8 +37,8 @@ import org.tallyway.simulator.cluster.Cluster;
 import org.tallyway.simulator.cluster.Deployment;
 import org.tallyway.simulator.cluster.Host;
 import org.tallyway.simulator.cluster.Taps;
-import org.tallyway.simulator.faults.LostEarlyGrants;
 import org.tallyway.simulator.faults.Nemesis;
+import org.tallyway.simulator.faults.PartedShards;
 import org.tallyway.testkit.SimulatedClock;
 
 /**
@@ -272,14 +272,14 @@ public final class Simulation {
       nemesis.stopBankFor(SHORT_MAX_AGE.plus(dice.millis(1000, 3000)));
     }
     var ownDice = new Dice(new SplittableRandom(cluster.deployment().genesis().fingerprint().w0()));
-    Optional<LostEarlyGrants> lostGrants =
-        Optional.of(new LostEarlyGrants(cluster, ownDice, journal)).filter(_ -> ownDice.oneIn(3));
+    Optional<PartedShards> parted =
+        Optional.of(new PartedShards(cluster, ownDice, journal)).filter(_ -> ownDice.oneIn(3));
     work(
         time.get(),
         longRun ? LONG_PAUSE_MILLIS : USUAL_PAUSE_MILLIS,
         () -> {
           nemesis.ambush();
-          lostGrants.ifPresent(LostEarlyGrants::ambush);
+          parted.ifPresent(PartedShards::ambush);
         });
     nemesis.stop();
   }

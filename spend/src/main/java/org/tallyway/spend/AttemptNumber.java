@@ -25,7 +25,6 @@ public record AttemptNumber(long bits) {
   private static final int BIRTH_SHIFT = 27;
   private static final long MINUTES = 1 << 21;
   private static final long SHARED = 1;
-  private static final long REDRAWN_VALUES = 1L << 40;
 
   /** What stands for a rail in the other methods. */
   public static long railOf(String name) {
@@ -44,11 +43,6 @@ public record AttemptNumber(long bits) {
 
   public boolean isFor(long rail, String reference) {
     return (bits >>> RAIL_SHIFT) == mark(rail, reference);
-  }
-
-  /** Another attempt for the same rail. It has no birth, so it is not for a bank with keys. */
-  public AttemptNumber redrawn(RandomGenerator random) {
-    return new AttemptNumber(bits ^ random.nextLong(REDRAWN_VALUES));
   }
 
   /** A fresh attempt as a bank with keys needs it: with its birth, and not shared. */

@@ -5,11 +5,14 @@ import org.tallyway.protocol.payment.Fate;
 
 /** Where a slot stands in the ledger's replicated record. */
 public enum ClaimState {
-  /** Nothing is recorded. The slot may have an {@link Earmark}, which stands in nobody's way. */
+  /** Nothing is recorded. */
   OPEN,
   /** One attempt has been granted. Its gateway's silence frees nothing. */
   HELD,
-  /** An earmark that a lost leader may have granted. Its leaf may be no more than a wrong guess. */
+  /**
+   * An {@link Earmark} that an older release may have granted. Its leaf may be no more than a wrong
+   * guess.
+   */
   ORPHAN,
   /** It was presented after a rollback, and may have been paid before. Only a person can say. */
   FORGOTTEN,

@@ -1,6 +1,5 @@
 package org.tallyway.spend;
 
-import java.util.random.RandomGenerator;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.payment.SlotId;
@@ -9,20 +8,10 @@ import org.tallyway.protocol.wire.Encoder;
 import org.tallyway.protocol.wire.Wire;
 
 /**
- * The log's guess at a slot's leaf and bank, and the one attempt that a shard's leader may grant
- * for it without asking its quorum again. If that leader is lost, this is the attempt to fence.
+ * The log's guess at a slot's leaf and bank, and the one attempt that a leader of release 0.2.0 or
+ * 0.2.1 may have granted for it without asking its quorum again. That is the attempt to fence.
  */
 public record Earmark(SlotId slot, Hash leaf, String bank, long attempt) implements Wire {
-  public Earmark redrawn(RandomGenerator random) {
-    return new Earmark(slot, leaf, bank, new AttemptNumber(attempt).redrawn(random).bits());
-  }
-
-  /** Whether this is a claim for the very receipt that was guessed. */
-  boolean fits(Presentation presented) {
-    return presented.leaf().equals(leaf)
-        && presented.intent() instanceof Presentation.Claim claim
-        && claim.bank().equals(bank);
-  }
 
   @Override
   public void encode(Encoder out) {

@@ -22,11 +22,8 @@ import org.tallyway.spend.Settlement.Ending;
  * is granted only after that one is released, which {@link PayerRule} asks for only when it can
  * never be executed.
  *
- * <p>There are two ways to a grant. {@link #claim} gives one once a quorum has the claim. A
- * leader's {@link Offers} give one sooner, for an earmark that a quorum already has. That claim is
- * then next in the leader's queue, so either it comes to {@link #claim} before any rival, or
- * something was lost and the earmark has come to {@link #orphan}. In both cases the attempt is
- * held.
+ * <p>Only {@link #claim} grants, once a quorum has the claim. What an older release may have
+ * granted sooner is held as an {@link #orphan}.
  *
  * <p>Every change but {@link #executeLate} passes through {@link #check}, which halts on one that
  * the states do not allow. No command can cause that, however it was made.
@@ -196,14 +193,14 @@ public final class LedgerRule {
     return true;
   }
 
-  /** Whether a claim for any leaf would be granted with no more said, as an early grant assumes. */
+  /** For replaying older releases' logs, like the next two. */
   public static boolean mayEarmark(Slot slot) {
     return !slot.isUnderSeal() && !slot.isBarred() && slot.state() == OPEN;
   }
 
   /**
    * Whether the earmarks that stand must all become orphans before an entry is applied. While there
-   * are any, a leader gives each entry a random link, and names that of its entry before.
+   * were any, their leader gave each entry a random link, and named that of its entry before.
    */
   public static boolean mayHaveLostAClaim(long lastLinkApplied, long linkBeforeEntry) {
     return lastLinkApplied != linkBeforeEntry;

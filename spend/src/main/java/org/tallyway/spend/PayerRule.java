@@ -31,20 +31,8 @@ public final class PayerRule {
 
   private PayerRule() {}
 
-  /** The attempt that the ledger's reply to a claim is about. */
-  public static long attemptIn(SlotState reply, long presented) {
-    return reply instanceof SlotState.GrantedEarly early ? early.attempt() : presented;
-  }
-
-  /**
-   * @param ownRail whether {@link #attemptIn} was drawn for this gateway's rail. Another gateway
-   *     drew an earmark's, and it would be fenced on that gateway's rail.
-   */
-  public static Step afterClaim(SlotState reply, boolean ownRail) {
-    if (reply instanceof SlotState.Granted || reply instanceof SlotState.GrantedEarly) {
-      return ownRail ? Step.SEND : Step.GIVE_BACK;
-    }
-    return Step.LEAVE;
+  public static Step afterClaim(SlotState reply) {
+    return reply instanceof SlotState.Granted ? Step.SEND : Step.LEAVE;
   }
 
   /**

@@ -9,12 +9,6 @@ public sealed interface SlotState {
   /** The attempt that was presented holds the claim, and may go to the bank once. */
   record Granted() implements SlotState {}
 
-  /**
-   * As {@link Granted}, but under the attempt of the slot's {@link Earmark}. A quorum has synced
-   * that, and the leader the receipt.
-   */
-  record GrantedEarly(long attempt) implements SlotState {}
-
   /** Nobody holds a claim, and nothing was paid. */
   record Open() implements SlotState {}
 

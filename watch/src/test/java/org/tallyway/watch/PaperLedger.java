@@ -14,7 +14,6 @@ import org.tallyway.ledgerapi.Check;
 import org.tallyway.ledgerapi.ClaimPage;
 import org.tallyway.ledgerapi.Departure;
 import org.tallyway.ledgerapi.DoubtQuery;
-import org.tallyway.ledgerapi.EarlyApi;
 import org.tallyway.ledgerapi.Enrolment;
 import org.tallyway.ledgerapi.Grounds;
 import org.tallyway.ledgerapi.HandOvers;
@@ -29,7 +28,6 @@ import org.tallyway.protocol.decision.PaymentReport;
 import org.tallyway.protocol.payment.Run;
 import org.tallyway.protocol.payment.SlotId;
 import org.tallyway.protocol.receipt.PublicPart;
-import org.tallyway.spend.Earmark;
 import org.tallyway.spend.OpenClaim;
 import org.tallyway.spend.SlotState;
 
@@ -92,32 +90,17 @@ final class PaperLedger implements LedgerApi {
   }
 
   @Override
-  public EarlyApi early() {
-    return new EarlyApi() {
-      @Override
-      public void strays(int shard, Check.Begin windows, Consumer<List<PublicPart>> found) {
-        List<PublicPart> sealed =
-            strays.stream().filter(part -> part.window() < windows.windows()).toList();
-        if (!sealed.isEmpty()) {
-          found.accept(sealed);
-        }
-      }
+  public void strays(int shard, Check.Begin windows, Consumer<List<PublicPart>> found) {
+    List<PublicPart> sealed =
+        strays.stream().filter(part -> part.window() < windows.windows()).toList();
+    if (!sealed.isEmpty()) {
+      found.accept(sealed);
+    }
+  }
 
-      @Override
-      public void straysChecked(int shard, List<PublicPart> checked) {
-        strays.removeAll(checked);
-      }
-
-      @Override
-      public void earmark(int shard, List<Earmark> earmarks, Runnable ended) {
-        throw new UnsupportedOperationException("only gateways earmark");
-      }
-
-      @Override
-      public void claim(int shard, List<Bundle> bundles, Ending<List<SlotState>> done) {
-        throw new UnsupportedOperationException("only gateways claim");
-      }
-    };
+  @Override
+  public void straysChecked(int shard, List<PublicPart> checked) {
+    strays.removeAll(checked);
   }
 
   @Override

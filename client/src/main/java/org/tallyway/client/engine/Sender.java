@@ -8,8 +8,6 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
-import org.tallyway.client.gateway.Guess;
-import org.tallyway.client.gateway.GuessJson;
 import org.tallyway.client.gateway.PaymentReply;
 import org.tallyway.client.gateway.PaymentResult;
 import org.tallyway.client.gateway.Presented;
@@ -45,7 +43,6 @@ public final class Sender {
   private static final Duration GATEWAY_PROBE_TIMEOUT = Duration.ofMillis(500);
 
   private static final Duration GREETING_TIMEOUT = Duration.ofSeconds(2);
-  private static final Duration GUESS_TIMEOUT = Duration.ofSeconds(2);
 
   /** Only a lane's leader gets requests, and the others must be known to be there when it goes. */
   private static final long LOG_CHECK_NANOS = Duration.ofSeconds(1).toNanos();
@@ -227,19 +224,6 @@ public final class Sender {
       Progress<PaymentResult> progress) {
     new Delivery<>(outbox, payments, priority, patience, progress)
         .start(receipts.stream().map(Presented::new).toList());
-  }
-
-  /** Posts a leader's guesses to one gateway, once. Says whether that refused the request. */
-  public void guess(List<Guess> guesses, Consumer<Boolean> refused) {
-    Server gateway = payments.routes().getFirst().pick();
-    gateway.send(
-        Request.post(gateway.url(), GuessJson.PATH, GuessJson.request(guesses), GUESS_TIMEOUT)
-            .withToken(gatewayToken),
-        () -> true,
-        result ->
-            refused.accept(
-                result instanceof HttpResult.Answered(var response)
-                    && response.status() / 100 == 4));
   }
 
   /** The same, except that an item ends once its bank has it. */

@@ -37,7 +37,6 @@ final class Payer {
   private final ClaimConditions claimConditions;
   private final Prover prover;
   private final Presenter presenter;
-  private final Claimer claimer;
   private final Settler settler;
   private final PendingNotes notes;
   private final ClaimHeartbeat claimHeartbeat;
@@ -50,8 +49,7 @@ final class Payer {
     notes = new PendingNotes(world.loop(), world.ledger());
     claimConditions = new ClaimConditions(world);
     prover = new Prover(world.loop(), world.archive());
-    presenter = new Presenter(world.loop(), world.ledger()::shardOf, world.ledger()::present);
-    claimer = new Claimer(world, presenter);
+    presenter = new Presenter(world.loop(), world.ledger());
     rivalWaits = new RivalWaits(world.loop(), this::advance, this::conclude);
     claimHeartbeat = new ClaimHeartbeat(world.loop(), world.ledger());
   }
@@ -116,17 +114,15 @@ final class Payer {
       payment.finish(Answers.OVERLOADED);
       return;
     }
-    ServedBank served = Objects.requireNonNull(world.banks().get(payment.decision().bank()));
-    BankDesk bank = served.desk();
+    BankDesk bank = Objects.requireNonNull(world.banks().get(payment.decision().bank())).desk();
     if (payment.bookedAt == null && !bank.book(payment.priority)) {
       awaitRoom(payment, bank);
       return;
     }
     payment.bookedAt = bank;
     Attempt attempt = bank.newAttempt(payment.reference, world.random());
-    claimer.claim(
+    presenter.present(
         payment,
-        served,
         new Presentation.Claim(payment.decision().bank(), attempt.number()),
         (reply, mayStand) -> {
           if (reply.isPresent()) {
@@ -137,21 +133,11 @@ final class Payer {
         });
   }
 
-  private void claimed(Payment payment, BankDesk bank, Attempt presented, SlotState reply) {
-    long number = PayerRule.attemptIn(reply, presented.number());
-    Attempt attempt =
-        number == presented.number() ? presented : new Attempt(payment.reference, number);
-    Step step = PayerRule.afterClaim(reply, bank.isOwn(attempt));
-    if (step == Step.SEND) {
+  private void claimed(Payment payment, BankDesk bank, Attempt attempt, SlotState reply) {
+    if (PayerRule.afterClaim(reply) == Step.SEND) {
       handOver(payment, bank, attempt);
-      return;
-    }
-    payment.unbook();
-    if (step == Step.GIVE_BACK) {
-      settler.now(
-          new Settlement(payment.slot, number, Ending.RELEASED),
-          recorded -> tryAgain(payment, recorded));
     } else {
+      payment.unbook();
       notGranted(payment, reply);
     }
   }
@@ -270,7 +256,7 @@ final class Payer {
       case SlotState.NeedsProof _ -> compareWithSeal(payment, Answers.NO_PROOF);
       case SlotState.Barred _ -> payment.finish(neverPayable(payment, Answers.BARRED));
       case SlotState.Conflict(Optional<PublicPart> rival) -> conflict(payment, rival);
-      case SlotState.Granted _, SlotState.GrantedEarly _, SlotState.Open _ ->
+      case SlotState.Granted _, SlotState.Open _ ->
           throw Halt.because("the ledger gave an answer that does not fit");
     }
   }

@@ -3,14 +3,12 @@ package org.tallyway.gateway.pay;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.ToIntFunction;
 import org.tallyway.client.payout.Priority;
 import org.tallyway.gateway.bank.ClockReading;
 import org.tallyway.ledgerapi.Bundle;
 import org.tallyway.ledgerapi.LedgerApi;
 import org.tallyway.ledgerapi.PackedReceipts;
 import org.tallyway.ledgerapi.PerShard;
-import org.tallyway.protocol.payment.SlotId;
 import org.tallyway.protocol.receipt.PublicPart;
 import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.flow.Conveyor;
@@ -28,22 +26,15 @@ final class Presenter {
   private static final int BATCHES_IN_FLIGHT = 8;
   private static final int SPACED_BATCHES_IN_FLIGHT = 32;
 
-  /** One of the ledger's calls that take receipts. */
-  interface Call {
-    void present(int shard, List<Bundle> bundles, LedgerApi.Ending<List<SlotState>> done);
-  }
-
   private record Waiting(
       Payment payment, Presentation.Intent intent, LedgerApi.Ending<SlotState> done) {}
 
   private final Loop loop;
-  private final ToIntFunction<SlotId> shardOf;
-  private final Call ledger;
+  private final LedgerApi ledger;
   private final PerShard<Conveyor<Waiting>> instant;
   private final PerShard<Conveyor<Waiting>> bulk;
 
-  Presenter(Loop loop, ToIntFunction<SlotId> shardOf, Call ledger) {
-    this.shardOf = shardOf;
+  Presenter(Loop loop, LedgerApi ledger) {
     this.loop = loop;
     this.ledger = ledger;
     instant = conveyors();
@@ -63,7 +54,7 @@ final class Presenter {
 
   /** Calls back with nothing if the ledger is out of reach. */
   void present(Payment payment, Presentation.Intent intent, LedgerApi.Ending<SlotState> done) {
-    conveyorOf(payment, shardOf.applyAsInt(payment.slot)).add(new Waiting(payment, intent, done));
+    conveyorOf(payment, ledger.shardOf(payment.slot)).add(new Waiting(payment, intent, done));
   }
 
   private Conveyor<Waiting> conveyorOf(Payment payment, int shard) {

@@ -1,32 +1,33 @@
 package org.tallyway.gateway.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.tallyway.client.gateway.PaymentResult;
-import org.tallyway.client.gateway.PaymentState;
-import org.tallyway.ledgerapi.Check;
+import org.tallyway.client.payout.Priority;
+import org.tallyway.gateway.bank.Attempt;
+import org.tallyway.gateway.bank.Transfer;
+import org.tallyway.ledger.MemoryShard;
 import org.tallyway.ledgerapi.OutcomeQuery;
 import org.tallyway.protocol.amendment.ShardMap;
 import org.tallyway.protocol.decision.Kind;
 import org.tallyway.protocol.decision.PaymentOutcome;
 import org.tallyway.protocol.decision.PaymentReport;
 import org.tallyway.protocol.payment.SlotId;
-import org.tallyway.protocol.receipt.PublicPart;
 import org.tallyway.protocol.receipt.Receipt;
-import org.tallyway.runtime.config.Role;
+import org.tallyway.spend.Earmark;
 import org.tallyway.spend.OpenClaim;
 import org.tallyway.testkit.replication.MemoryGroup;
 
-/** Payments that the log guessed, rightly or wrongly. A stalled group stands for a distant one. */
+/**
+ * Nothing is granted ahead of its quorum, and what an older release may have granted so is held.
+ */
 class EarlyGrantsTest {
   private static final Duration MOMENT = Duration.ofMillis(20);
 
@@ -50,45 +51,45 @@ class EarlyGrantsTest {
   }
 
   @Test
-  void aRightGuessIsPaidByAnyGatewayWithNoFurtherQuorum() {
-    guess(receipt);
+  void aContradictedPaymentYieldsEvidenceThoughItsLeadersWholeSiteIsLost() {
     group.stall();
-    assertThat(payAtOnce(1, receipt)).isEqualTo("executed");
-    var second = side.send(2, List.of(receipt));
+    side.cutOff.addAll(List.of(PaymentSide.replica(shard, 1), PaymentSide.replica(shard, 2)));
+    var _ = side.send(1, List.of(rival));
     side.runFor(MOMENT);
+    assertThat(side.executed()).as("before a quorum has it").doesNotContain(rival.open().id());
+
     group.flow();
-    assertThat(describe(second)).isEqualTo("already_spent");
-    assertPaidOnce(receipt);
-  }
-
-  @Test
-  void nothingIsPaidBeforeAQuorumHasTheEarmark() {
-    group.stall();
-    guess(receipt);
-    var result = side.send(1, List.of(receipt));
     side.runFor(MOMENT);
-    assertThat(side.executed()).doesNotContain(receipt.open().id());
-    group.flow();
-    group.stall();
-    side.runFor(MOMENT);
-    assertThat(result).isDone();
-    assertThat(describe(result)).isEqualTo("executed");
-  }
-
-  @Test
-  void aWrongGuessShowsNowhereAndDelaysNothing() {
-    guess(rival);
-    assertThat(side.state(receipt)).isEqualTo(PaymentState.Status.UNCLAIMED);
-    assertThat(outcome(Optional.empty())).isEqualTo(PaymentOutcome.NOT_SENT);
-    assertThat(payAtOnce(1, receipt)).isEqualTo("executed");
-    side.sealAndAudit();
-    assertThat(side.contradicted).isEmpty();
-  }
-
-  @Test
-  void aWrongGuessThatOutlivesItsLeaderCostsOnlyTime() {
-    guess(rival);
+    assertThat(side.executed()).contains(rival.open().id());
+    side.startGateway(1);
+    side.cutOff.clear();
     loseLeader();
+    side.cutOff.add(PaymentSide.replica(shard, 0));
+    side.runFor(Duration.ofSeconds(5));
+
+    assertThat(side.pay(2, receipt)).isEqualTo("refused slot_conflict, never spendable");
+    side.sealAndAudit();
+    assertThat(side.contradicted).containsExactly(rival.publicPart());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anEarmarkThatWasPaidBeforeTheUpgradeIsNotPaidAgain(boolean presentedAtOnce) {
+    Attempt attempt = earmark(receipt);
+    side.line("bank-1")
+        .adapterOn(side.outside)
+        .handOver(List.of(new Transfer(attempt, receipt.open(), Priority.INSTANT)), _ -> {});
+    if (!presentedAtOnce) {
+      side.runFor(Duration.ofSeconds(5));
+      assertThat(outcome(Optional.empty())).isEqualTo(PaymentOutcome.PAID);
+    }
+    assertThat(side.pay(2, receipt)).isEqualTo("already_spent");
+    assertThat(side.executed()).containsOnlyOnce(receipt.open().id());
+  }
+
+  @Test
+  void aWrongGuessFromBeforeTheUpgradeCostsOnlyTime() {
+    var _ = earmark(rival);
     assertThat(side.doubts()).isEmpty();
     assertThat(outcome(Optional.of(receipt))).isEqualTo(PaymentOutcome.NOT_SENT);
     assertThat(outcome(Optional.empty())).isIn(PaymentOutcome.UNKNOWN, PaymentOutcome.NOT_SENT);
@@ -100,9 +101,8 @@ class EarlyGrantsTest {
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void anOrphanWhoseBankIsDownIsListedAsInDoubt(boolean rightGuess) {
-    guess(rightGuess ? receipt : rival);
+    var _ = earmark(rightGuess ? receipt : rival);
     side.lines.values().forEach(line -> line.down = true);
-    loseLeader();
     side.runFor(Duration.ofSeconds(5));
     assertThat(outcome(Optional.empty())).isEqualTo(PaymentOutcome.IN_DOUBT);
     assertThat(side.doubts()).map(OpenClaim::slot).containsExactly(SlotId.of(receipt.publicPart()));
@@ -113,182 +113,21 @@ class EarlyGrantsTest {
     assertThat(side.pay(1, receipt)).isEqualTo("executed");
   }
 
-  @Test
-  void aGuessThatNobodyTakesUpIsWithdrawnWithoutAskingItsBank() {
-    guess(rival);
-    side.runFor(Duration.ofSeconds(1));
-    side.line("bank-0").down = true;
-    loseLeader();
-    assertThat(payAtOnce(1, receipt)).isEqualTo("executed");
-  }
-
-  @Test
-  void aCancellationThatIsAheadInTheLogWins() {
-    guess(receipt);
-    group.stall();
-    var cancellation = side.sendCancellation(0, List.of(receipt));
-    side.runFor(MOMENT);
-    var payment = side.send(1, List.of(receipt));
-    side.runFor(MOMENT);
-    group.flow();
-    assertThat(describe(cancellation)).isEqualTo("cancelled");
-    assertThat(describe(payment)).isEqualTo("refused cancelled, never spendable");
-    assertThat(side.executed()).doesNotContain(receipt.open().id());
-  }
-
-  @Test
-  void aPaymentWhoseLeaderAndGatewayAreLostIsNotMadeAgain() {
-    payEarlyAndLoseBoth(receipt);
-    assertThat(side.cancel(2, receipt)).isEqualTo("already_spent");
-    assertThat(side.pay(2, receipt)).isEqualTo("already_spent");
-    assertPaidOnce(receipt);
-  }
-
-  @Test
-  void norIsOneWhoseClaimItsLeaderCouldNotAppend() {
-    guess(receipt);
-    group.refuseNext();
-    assertThat(payAtOnce(1, receipt)).isEqualTo("executed");
-    side.startGateway(1);
-    assertThat(side.pay(2, receipt)).isEqualTo("already_spent");
-    assertPaidOnce(receipt);
-  }
-
-  @Test
-  void aPaymentThatTheSealContradictsYieldsEvidenceThoughNoQuorumSawItsReceipt() {
-    payEarlyAndLoseBoth(rival);
-    assertThat(side.pay(2, receipt)).isEqualTo("refused slot_conflict, never spendable");
-    side.sealAndAudit();
-    assertThat(side.contradicted).containsExactly(rival.publicPart());
-    side.sealAndAudit();
-    assertThat(side.contradicted).hasSize(1);
-    assertThat(side.executed()).doesNotContain(receipt.open().id());
-  }
-
-  @Test
-  void aContradictedPaymentYieldsEvidenceThoughItsLeadersDiskIsLost() {
-    payEarlyAndLoseBoth(rival);
-
-    assertThat(evidenceWithoutTheOldLeader()).containsExactly(rival.publicPart());
-  }
-
-  @Test
-  void soItDoesIfItsGatewayReachesTheOtherReplicasOnlyLater() {
-    payEarlyOutOfTheFollowersReach();
-    side.runFor(Duration.ofSeconds(3));
-    side.cutOff.clear();
-    loseLeader();
-
-    assertThat(evidenceWithoutTheOldLeader()).containsExactly(rival.publicPart());
-  }
-
-  /** Expected to fail: in one round, nothing that is signed can have left the site. */
-  @Test
-  void andIfTheWholeSiteIsLost() {
-    payEarlyOutOfTheFollowersReach();
-    side.startGateway(1);
-    side.runFor(MOMENT);
-    side.cutOff.clear();
-    loseLeader();
-
-    List<PublicPart> evidence = evidenceWithoutTheOldLeader();
-    assertThatThrownBy(() -> assertThat(evidence).containsExactly(rival.publicPart()))
-        .as("a known issue; once it is fixed, assert this directly")
-        .isInstanceOf(AssertionError.class);
-  }
-
-  @Test
-  void noReplicaKeepsACopyOfAClaimThatReachedIt() {
-    guess(receipt);
-    assertThat(payAtOnce(1, receipt)).isEqualTo("executed");
-    side.runFor(Duration.ofSeconds(2));
-
-    var strays = new ArrayList<PublicPart>();
-    side.ledgerAs("watch", Role.WATCH).early().strays(shard, new Check.Begin(0, 1), strays::addAll);
-    side.runFor(Duration.ofSeconds(1));
-    assertThat(strays).isEmpty();
-  }
-
-  private void payEarlyOutOfTheFollowersReach() {
-    guess(rival);
-    group.stall();
-    side.cutOff.addAll(List.of(PaymentSide.replica(shard, 1), PaymentSide.replica(shard, 2)));
-    assertThat(payAtOnce(1, rival)).isEqualTo("executed");
-  }
-
-  private List<PublicPart> evidenceWithoutTheOldLeader() {
-    side.cutOff.add(PaymentSide.replica(shard, 0));
-    side.runFor(Duration.ofSeconds(5));
-    assertThat(side.pay(2, receipt)).isEqualTo("refused slot_conflict, never spendable");
-    side.sealAndAudit();
-    assertThat(side.executed()).contains(rival.open().id()).doesNotContain(receipt.open().id());
-    return side.contradicted;
-  }
-
-  @Test
-  void aReadDoesNotMissAnEarlyGrant() {
-    guess(receipt);
-    group.stall();
-    assertThat(payAtOnce(1, receipt)).isEqualTo("executed");
-    var read = readOutcome(Optional.empty());
-    side.runFor(MOMENT);
-    group.flow();
-    assertThat(side.clock.await(read).orElseThrow().getFirst().outcome())
-        .isIn(PaymentOutcome.AT_BANK, PaymentOutcome.PAID);
-  }
-
-  @Test
-  void aBankWithoutFencesTakesNoGuess() {
-    side.line("bank-1").fences = false;
-    assertThat(side.clock.await(side.guess(0, receipt))).containsExactly(false);
-  }
-
-  @Test
-  void anAttemptThatWasDrawnForAnotherRailIsNotSent() {
-    guess(receipt);
-    var newRail = side.moveToNewRail("bank-1");
-    side.startGateway(1);
-    side.runFor(Duration.ofMillis(300));
-    side.line("bank-1").replyLoss = 0.999;
-    side.pay(1, receipt);
-    side.line("bank-1").replyLoss = 0;
-    side.runFor(Duration.ofSeconds(30));
-    assertThat(side.pay(0, receipt)).isEqualTo("already_spent");
-    assertThat(newRail.executions(0, 10)).hasSize(1);
-    assertThat(side.executed()).doesNotContain(receipt.open().id());
-  }
-
-  private void guess(Receipt guessed) {
-    assertThat(side.clock.await(side.guess(0, guessed))).containsExactly(true);
-    side.runFor(MOMENT);
-  }
-
-  private String payAtOnce(int gateway, Receipt paid) {
-    var result = side.send(gateway, List.of(paid));
-    side.runFor(MOMENT);
-    assertThat(result).isDone();
-    return describe(result);
-  }
-
-  private void payEarlyAndLoseBoth(Receipt paid) {
-    guess(paid);
-    group.stall();
-    assertThat(payAtOnce(1, paid)).isEqualTo("executed");
-    side.startGateway(1);
-    loseLeader();
+  private Attempt earmark(Receipt guessed) {
+    SlotId slot = SlotId.of(guessed.publicPart());
+    Attempt attempt =
+        Objects.requireNonNull(side.gateway(0).world().banks().get("bank-1"))
+            .desk()
+            .newAttempt(slot.reference(side.stage.genesis), side.random);
+    MemoryShard.earmark(
+        Objects.requireNonNull(side.ledgers.get(PaymentSide.replica(shard, 0))),
+        new Earmark(slot, guessed.publicPart().leaf().hash(), "bank-1", attempt.number()));
+    return attempt;
   }
 
   private void loseLeader() {
     group.elect(PaymentSide.replica(shard, 1));
     side.runFor(Duration.ofMillis(1));
-  }
-
-  private String describe(CompletableFuture<List<PaymentResult>> results) {
-    return PaymentSide.describe(side.clock.await(results).getFirst());
-  }
-
-  private void assertPaidOnce(Receipt paid) {
-    assertThat(side.executed()).containsOnlyOnce(paid.open().id());
   }
 
   private PaymentOutcome outcome(Optional<Receipt> sealed) {

@@ -21,7 +21,6 @@ import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.tallyway.client.gateway.Guess;
 import org.tallyway.client.gateway.PaymentJson;
 import org.tallyway.client.gateway.PaymentReply;
 import org.tallyway.client.gateway.PaymentResult;
@@ -89,6 +88,7 @@ final class PaymentSide {
   final RecentRejections rejections = new RecentRejections();
   final Map<String, BankLine> lines = new TreeMap<>();
   final List<MemoryGroup> groups = new ArrayList<>();
+  final Map<String, Ledger> ledgers = new HashMap<>();
   final Set<String> cutOff = new HashSet<>();
   final List<String> listedGateways =
       new ArrayList<>(
@@ -263,13 +263,6 @@ final class PaymentSide {
     return replies.stream().map(PaymentReply::result).toList();
   }
 
-  /** Guesses that this receipt will be signed, and says whether the gateway passed that on. */
-  CompletableFuture<List<Boolean>> guess(int gateway, Receipt receipt) {
-    PublicPart part = receipt.publicPart();
-    var guess = new Guess(SlotId.of(part), part.leaf().hash(), receipt.open().bank());
-    return on(gateway, (core, done) -> done.accept(core.guesses().passOn(List.of(guess))));
-  }
-
   <T> CompletableFuture<T> on(int gateway, BiConsumer<Gateway, Consumer<T>> call) {
     var result = new CompletableFuture<T>();
     Gateway core = gateway(gateway);
@@ -368,11 +361,12 @@ final class PaymentSide {
     List<String> names =
         IntStream.range(0, REPLICAS).mapToObj(number -> replica(shard, number)).toList();
     for (String name : names) {
-      var _ =
+      ledgers.put(
+          name,
           new Ledger(
               new Ledger.Shard(shard, SHARDS),
               new MemoryShard(loop, network, group, () -> List.of("watch"), BOARD, random)
-                  .worldOf(name, new Metrics()));
+                  .worldOf(name, new Metrics())));
     }
     groups.add(group);
     replicaNames.add(names);

@@ -41,9 +41,9 @@ class RacesTest {
 
   @ParameterizedTest(name = "seed {0}")
   @MethodSource("seeds")
-  void norWhenReceiptsAreGuessedRightlyOrWronglyAndCommandsAreLost(long seed) {
+  void noSlotIsPaidTwiceWhenGroupsStallAndCommandsAreLost(long seed) {
     var race = new Race(new PaymentSide(seed));
-    race.guessing = true;
+    race.stalling = true;
     race.runWithFaults();
     race.side.groups.forEach(MemoryGroup::flow);
     race.finishWithoutFaults();
@@ -55,7 +55,7 @@ class RacesTest {
     private final RandomGenerator random;
     private final List<Receipt> receipts = new ArrayList<>();
     private final Map<Receipt, List<String>> answers = new LinkedHashMap<>();
-    private boolean guessing;
+    private boolean stalling;
 
     Race(PaymentSide side) {
       this.side = side;
@@ -107,8 +107,8 @@ class RacesTest {
               .toList();
       List<Receipt> issued = side.stage.issue(batch);
       receipts.addAll(issued);
-      if (guessing) {
-        issued.forEach(this::guessAt);
+      if (stalling) {
+        issued.forEach(this::raceOnAStallingGroup);
       }
       switch (random.nextInt(8)) {
         case 0 -> receipts.add(side.stage.rivalOf(issued.getFirst()));
@@ -117,10 +117,8 @@ class RacesTest {
       }
     }
 
-    /** The rival may be signed and presented, or be no more than a guess. */
-    private void guessAt(Receipt receipt) {
-      Receipt guessed = random.nextInt(3) == 0 ? side.stage.rivalOf(receipt) : receipt;
-      var _ = side.guess(random.nextInt(PaymentSide.GATEWAYS), guessed);
+    private void raceOnAStallingGroup(Receipt receipt) {
+      Receipt first = random.nextInt(3) == 0 ? side.stage.rivalOf(receipt) : receipt;
       side.runFor(Duration.ofMillis(random.nextInt(80)));
       MemoryGroup group = side.groups.get(random.nextInt(PaymentSide.SHARDS));
       switch (random.nextInt(8)) {
@@ -128,11 +126,11 @@ class RacesTest {
         case 2 -> group.refuseNext();
         default -> group.flow();
       }
-      if (guessed.equals(receipt) || random.nextBoolean()) {
-        if (!receipts.contains(guessed)) {
-          receipts.add(guessed);
+      if (first.equals(receipt) || random.nextBoolean()) {
+        if (!receipts.contains(first)) {
+          receipts.add(first);
         }
-        present(random.nextInt(PaymentSide.GATEWAYS), List.of(guessed), false);
+        present(random.nextInt(PaymentSide.GATEWAYS), List.of(first), false);
       }
       present(random.nextInt(PaymentSide.GATEWAYS), List.of(receipt), random.nextInt(4) == 0);
       side.runFor(Duration.ofMillis(random.nextInt(80)));

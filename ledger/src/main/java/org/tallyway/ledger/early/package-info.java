@@ -1,2 +1,2 @@
-/** How a shard's leader grants a guessed payment without waiting for its quorum a second time. */
+/** The evidence that early grants left on a replica's disk, in releases that made them. */
 package org.tallyway.ledger.early;

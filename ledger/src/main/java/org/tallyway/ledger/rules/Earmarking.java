@@ -13,16 +13,16 @@ import org.tallyway.spend.Earmark;
 import org.tallyway.spend.LedgerRule;
 
 /**
- * Earmarks, as the whole shard keeps them.
+ * Replays the earmarks of releases 0.2.0 and 0.2.1, whose leaders granted one before a quorum had
+ * its claim. Nothing makes new ones.
  *
- * <p>A leader that grants an earmark submits its claim before any later command. So while its
- * entries arrive without a gap, an earmark that still stands was not granted, and stands in
- * nobody's way. After a gap, or another leader's entry, any of them may have been granted. Each
- * then becomes an <em>orphan</em>: a held claim that only the bank's word can end.
+ * <p>While such a leader's entries follow on without a gap, an earmark that still stands was not
+ * granted. After a gap, or at the upgrade, any of them may have been. Each then becomes an
+ * <em>orphan</em>: a held claim that only the bank's word can end.
  */
 public final class Earmarking {
   /**
-   * Begins each entry while there are earmarks.
+   * Began each entry while there were earmarks.
    *
    * @param previous the {@code next} of the entry that this leader submitted before
    */

@@ -1,7 +1,6 @@
 package org.tallyway.ledger.store;
 
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -18,7 +17,6 @@ import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.tallyway.ledgerapi.Bundle;
 import org.tallyway.protocol.amendment.ShardMap;
 import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.payment.Run;
@@ -28,7 +26,6 @@ import org.tallyway.protocol.wire.Encoder;
 import org.tallyway.protocol.wire.Wire;
 import org.tallyway.runtime.store.Batch;
 import org.tallyway.runtime.store.KeyValue;
-import org.tallyway.spend.Presentation;
 
 /**
  * One shard's claims. Changes collect in cached pages, and all changed pages are written together
@@ -168,14 +165,6 @@ public final class ClaimStore {
 
   public ClaimedReceipts receipts() {
     return receipts;
-  }
-
-  /** Whether it has the receipts of these claims, or a watch has found that none is needed. */
-  public boolean accountsFor(Bundle claims) {
-    List<SlotId> slots = claims.presentations().stream().map(Presentation::slot).toList();
-    return isChecked(claims.run())
-        ? slots.stream().allMatch(slot -> page(slot.run()).whole(slot.offset()) == null)
-        : receipts.has(Collections.min(slots), claims.receipts());
   }
 
   /** A run's page. Whoever changes it calls {@link #changed} before asking for another. */

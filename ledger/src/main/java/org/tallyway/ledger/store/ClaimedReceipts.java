@@ -2,7 +2,6 @@ package org.tallyway.ledger.store;
 
 import java.lang.System.Logger.Level;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
@@ -58,17 +57,6 @@ public final class ClaimedReceipts {
     if (unwrittenBytes > UNWRITTEN_BYTES_LIMIT) {
       write();
     }
-  }
-
-  /** Whether it keeps this very bundle. */
-  boolean has(SlotId lowestNewClaim, byte[] packed) {
-    byte[] key = Keys.BUNDLE.of(lowestNewClaim.lane(), lowestNewClaim.slot());
-    Kept kept = unwritten.get(lowestNewClaim.run());
-    return (kept != null
-            && kept.bundles.reversed().stream()
-                .anyMatch(
-                    put -> Arrays.equals(put.key(), key) && Arrays.equals(put.value(), packed)))
-        || Arrays.equals(store.get(key), packed);
   }
 
   /** Forgets the unwritten bundles of a lane's runs below {@code endRun}, which are checked. */

@@ -4,7 +4,6 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import org.tallyway.protocol.payment.SlotId;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.Encoder;
@@ -13,7 +12,7 @@ import org.tallyway.runtime.store.Batch;
 import org.tallyway.runtime.store.KeyValue;
 import org.tallyway.spend.Earmark;
 
-/** The earmarks that stand. Each lasts a moment, so they are kept apart from the pages. */
+/** The earmarks that an older release left standing, until they become orphans. */
 public final class Earmarks {
   /** A second's worth, at more than twice the usual peak. */
   public static final int LIMIT = 16_384;
@@ -37,10 +36,6 @@ public final class Earmarks {
 
   public boolean isEmpty() {
     return standing.isEmpty();
-  }
-
-  public @Nullable Earmark at(SlotId slot) {
-    return standing.get(slot);
   }
 
   /** Oldest first. A live view. */

@@ -135,29 +135,6 @@ public final class LeaderCalls implements AutoCloseable {
     }
   }
 
-  /** Calls every replica until it has replied, at most so many times. */
-  public void deliverToEach(RpcMethod method, byte[] body, int tries) {
-    for (int i = dropped.nextClearBit(0); i < replicas.size(); i = dropped.nextClearBit(i + 1)) {
-      deliver(i, method, body, tries);
-    }
-  }
-
-  private void deliver(int replica, RpcMethod method, byte[] body, int tries) {
-    if (tries > 0 && !dropped.get(replica)) {
-      replicas
-          .get(replica)
-          .call(
-              method,
-              body,
-              PATIENCE,
-              result -> {
-                if (!(result instanceof RpcResult.Reply)) {
-                  loop.schedule(PATIENCE, () -> deliver(replica, method, body, tries - 1));
-                }
-              });
-    }
-  }
-
   private void send(Call call, int replica) {
     call.awaited.set(replica);
     replicas

@@ -214,7 +214,6 @@ final class Shells {
                 life.disk::keyValue,
                 life.newWriter(),
                 life.disk.directory(life.dataDir.resolve(Ledger.EARLY_RECEIPTS)),
-                life.newWriter(),
                 () ->
                     Pins.of(
                         life.deployment.trust().nodes(Role.WATCH), Set.of(), _ -> true, _ -> false),

@@ -11,17 +11,17 @@ import org.tallyway.simulator.cluster.Cluster;
 import org.tallyway.simulator.cluster.Host;
 
 /**
- * Parts a shard's replicas from each other, but not from the gateways, just as a guessed payment is
- * on its way. So a leader may grant an earmark whose claim no quorum ever sees.
+ * Parts a shard's replicas from each other, but not from the gateways, just as a payout is on its
+ * way. So a leader may take a claim that no quorum ever sees.
  */
-public final class LostEarlyGrants {
+public final class PartedShards {
   private final Cluster cluster;
   private final Dice dice;
   private final Journal journal;
   private final Loop loop;
   private boolean parted;
 
-  public LostEarlyGrants(Cluster cluster, Dice dice, Journal journal) {
+  public PartedShards(Cluster cluster, Dice dice, Journal journal) {
     this.cluster = cluster;
     this.dice = dice;
     this.journal = journal;
@@ -37,7 +37,7 @@ public final class LostEarlyGrants {
   }
 
   private void part() {
-    journal.note("fault LOST_EARLY_GRANTS", "the ledger's replicas are parted");
+    journal.note("fault PARTED_SHARDS", "the ledger's replicas are parted");
     Set<String> replicas =
         cluster.hosts().stream()
             .filter(host -> host.node().role() == Role.LEDGER)

@@ -25,12 +25,23 @@ public final class Replications {
    * node opens its HTTP port, since it adds the operator's routes.
    */
   public static Replication forNode(NodeContext context, Loop loop) {
-    return checkingCopies(context, loop, CopyCheck.STORES);
+    return forNode(context, loop, RosterRegister.NONE);
+  }
+
+  /** The same, for a group whose changes of members are recorded. */
+  public static Replication forNode(NodeContext context, Loop loop, RosterRegister register) {
+    return checkingCopies(context, loop, CopyCheck.STORES, register);
   }
 
   /** For a machine that has other files than RocksDB's. */
   public static Replication checkingCopies(NodeContext context, Loop loop, CopyCheck check) {
-    RaftReplication replication = seat(context, loop, check);
+    return checkingCopies(context, loop, check, RosterRegister.NONE);
+  }
+
+  /** The same, for a group whose changes of members are recorded. */
+  public static Replication checkingCopies(
+      NodeContext context, Loop loop, CopyCheck check, RosterRegister register) {
+    RaftReplication replication = seat(context, loop, check, register);
     context.reportVoters(replication::voters);
     context.addRoutes(
         routes ->
@@ -41,10 +52,11 @@ public final class Replications {
 
   /** For a group that will leave Raft, and so serves the operator's routes itself. */
   public static RaftReplication withoutRoutes(NodeContext context, Loop loop) {
-    return seat(context, loop, CopyCheck.STORES);
+    return seat(context, loop, CopyCheck.STORES, RosterRegister.NONE);
   }
 
-  private static RaftReplication seat(NodeContext context, Loop loop, CopyCheck check) {
+  private static RaftReplication seat(
+      NodeContext context, Loop loop, CopyCheck check, RosterRegister register) {
     NodeConfig config = context.config();
     var seat =
         new Seat(
@@ -67,7 +79,7 @@ public final class Replications {
             new SecureRandom(),
             context.metrics(),
             tuning(config));
-    var replication = new RaftReplication(seat, world, check);
+    var replication = new RaftReplication(seat, world, check, register);
     context.reportConcerns(replication::concerns);
     return replication;
   }

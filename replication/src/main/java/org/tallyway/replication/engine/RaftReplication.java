@@ -12,6 +12,7 @@ import org.tallyway.replication.CopyCheck;
 import org.tallyway.replication.GroupMarker;
 import org.tallyway.replication.Replica;
 import org.tallyway.replication.Replication;
+import org.tallyway.replication.RosterRegister;
 import org.tallyway.replication.StateMachine;
 import org.tallyway.replication.log.GroupLog;
 import org.tallyway.replication.machine.StateDirectories;
@@ -25,9 +26,15 @@ public final class RaftReplication implements Replication {
   private final Seat seat;
   private final World world;
   private final CopyCheck check;
+  private final RosterRegister register;
   private volatile @Nullable RaftReplica<?> replica;
 
   public RaftReplication(Seat seat, World world, CopyCheck check) {
+    this(seat, world, check, RosterRegister.NONE);
+  }
+
+  public RaftReplication(Seat seat, World world, CopyCheck check, RosterRegister register) {
+    this.register = register;
     this.check = check;
     this.seat = seat;
     this.world = world;

@@ -50,6 +50,16 @@ public interface Replica<R> extends AutoCloseable {
     return 0;
   }
 
+  /**
+   * The role's last {@link #keepNote note}. It lies beside the restart mark, so it outlives the
+   * process, and no copy of the disk has it. Zero after a reboot.
+   */
+  default long note() {
+    return 0;
+  }
+
+  default void keepNote(long note) {}
+
   /** Each member that has answered this leader, and the leader itself. Empty on a follower. */
   default List<Holding> holdings() {
     return List.of();

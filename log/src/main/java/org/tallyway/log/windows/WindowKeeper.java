@@ -88,7 +88,6 @@ public final class WindowKeeper implements AutoCloseable {
   private final Impairment impairment;
   private volatile Loop.Timer reviews = () -> {};
   private boolean steering;
-  private long closingBelow;
   private boolean askingAgain;
   private long filling = -1;
   private long fillingSinceNanos;
@@ -172,11 +171,6 @@ public final class WindowKeeper implements AutoCloseable {
   /** The first window that may be filled now. */
   public long usableFrom(Schedule schedule) {
     return policy(schedule).map(WindowPolicy::usableFrom).orElse(schedule.known());
-  }
-
-  /** A command that is on its way closes the windows below this one. */
-  public long closingBelow() {
-    return closingBelow;
   }
 
   /** The freshest view of the board: this node's own, or a peer's if it is cut off. */
@@ -360,14 +354,12 @@ public final class WindowKeeper implements AutoCloseable {
 
   private void submit(Command command) {
     steering = true;
-    closingBelow = command instanceof Command.Steer steer ? steer.closeBelow() : 0;
     lane.replica().submit(command.toBytes()).thenAcceptAsync(this::steered, loop);
   }
 
   /** A refusal comes at once, so trying again at once would keep the loop from all else. */
   private void steered(Outcome<?> outcome) {
     steering = false;
-    closingBelow = 0;
     if (outcome instanceof Outcome.Applied) {
       review();
     }

@@ -173,6 +173,16 @@ public final class RaftReplica<R> implements Replica<R> {
   }
 
   @Override
+  public long note() {
+    return restartRollCall.page().note();
+  }
+
+  @Override
+  public void keepNote(long note) {
+    restartRollCall.page().keepNote(note);
+  }
+
+  @Override
   public List<Holding> holdings() {
     return leadership == null ? List.of() : leadership.holdings(life());
   }

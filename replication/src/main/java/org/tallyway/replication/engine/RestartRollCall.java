@@ -33,6 +33,7 @@ final class RestartRollCall {
   private final Seat seat;
   private final GroupLog log;
   private final Outbox outbox;
+  private final MarkPage page;
   private final SafeRestart rule;
   private final Resumption resumption;
   private final Duration tick;
@@ -48,8 +49,7 @@ final class RestartRollCall {
     this.log = log;
     this.outbox = outbox;
     tick = world.tuning().tick();
-    var page =
-        new MarkPage(world.disk().lastingMemory(seat.name(), seat.dataDir(), MarkPage.BYTES));
+    page = new MarkPage(world.disk().lastingMemory(seat.name(), seat.dataDir(), MarkPage.BYTES));
     rule =
         new SafeRestart(
             seat.name(),
@@ -59,6 +59,10 @@ final class RestartRollCall {
     rule.synced(log.ballot().term(), log.last());
     log.onDurable(rule::synced);
     resumption = new Resumption(seat, log, outbox, rule, new Witness(world.random()));
+  }
+
+  MarkPage page() {
+    return page;
   }
 
   long boot() {

@@ -19,10 +19,22 @@ public final class MarkPage {
   private static final byte FIRST = 1;
   private static final byte SECOND = 2;
 
+  /** Aligned, so that it is written whole, and before the first slot. */
+  private static final int NOTE_AT = Long.BYTES;
+
   private final ByteBuffer memory;
 
   public MarkPage(ByteBuffer memory) {
     this.memory = memory.duplicate();
+  }
+
+  /** A word that the node's role keeps here. It is no part of the mark. */
+  public long note() {
+    return memory.getLong(NOTE_AT);
+  }
+
+  public void keepNote(long note) {
+    memory.putLong(NOTE_AT, note);
   }
 
   Optional<Mark> read() {

@@ -30,6 +30,7 @@ public final class MemoryGroup {
   private final Set<String> voters = new LinkedHashSet<>();
   private final Set<String> outsiders = new LinkedHashSet<>();
   private final Map<String, Optional<String>> unfit = new LinkedHashMap<>();
+  private final Map<String, Long> notes = new LinkedHashMap<>();
   private volatile @Nullable String leader;
   private final List<Runnable> uncommitted = new ArrayList<>();
   private final List<Runnable> ifLost = new ArrayList<>();
@@ -67,6 +68,11 @@ public final class MemoryGroup {
   /** A seat opened under this name gets no log, like a node that is not yet a member. */
   public void keepOut(String name) {
     outsiders.add(name);
+  }
+
+  /** Clears what the node's machine kept in memory. */
+  public void reboot(String name) {
+    notes.remove(name);
   }
 
   /** Ends a seat's vote, as a change of members does. It goes on running. */
@@ -236,6 +242,16 @@ public final class MemoryGroup {
     @Override
     public long life() {
       return life;
+    }
+
+    @Override
+    public long note() {
+      return notes.getOrDefault(name, 0L);
+    }
+
+    @Override
+    public void keepNote(long note) {
+      notes.put(name, note);
     }
 
     @Override

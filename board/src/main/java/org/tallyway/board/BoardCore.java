@@ -27,11 +27,13 @@ import org.tallyway.board.seat.Roster;
 import org.tallyway.board.serve.BoardService;
 import org.tallyway.board.serve.Desk;
 import org.tallyway.board.serve.FoundingService;
+import org.tallyway.board.serve.MarkService;
 import org.tallyway.board.serve.Peers;
 import org.tallyway.board.serve.Relay;
 import org.tallyway.board.serve.Submissions;
 import org.tallyway.board.state.BoardStore;
 import org.tallyway.board.state.Head;
+import org.tallyway.client.board.marks.MarkCall;
 import org.tallyway.protocol.crypto.SigningKey;
 import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.runtime.Health;
@@ -39,6 +41,7 @@ import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.config.Trust;
 import org.tallyway.runtime.metrics.Metrics;
 import org.tallyway.runtime.rpc.Rpc;
+import org.tallyway.runtime.rpc.RpcRequest;
 
 /**
  * One board node, handed its world: it replicates blocks, certifies them, leads in turn, and
@@ -87,6 +90,7 @@ public final class BoardCore implements Member {
   private final FoundingRequests foundings;
   private final Proposer proposer;
   private final BoardService service;
+  private final MarkService marks;
   private final Loop.Timer repeats;
   private volatile @Nullable BoardStore store;
 
@@ -94,6 +98,8 @@ public final class BoardCore implements Member {
   public BoardCore(World world) {
     this.world = world;
     Loop loop = world.loop();
+    // This opens the peer port. A node that answered without it would pass for an older release.
+    world.rpc().serve(MarkCall.METHOD, loop, this::takeMarkCall);
     roster = new Roster(world.trust(), world.key().publicKey());
     var assemblyWorld =
         new AssemblyWorld(
@@ -135,6 +141,7 @@ public final class BoardCore implements Member {
     Desk desk = new Desk(loop, replica, tips, () -> store, world.workers());
     Relay relay = new Relay(desk, replica, intake, censorshipGuard, peers, onAdmitted);
     service = new BoardService(desk, new Submissions(world.genesis(), desk, relay), peers);
+    marks = new MarkService(world.trust(), world.key(), desk, relay);
     new FoundingService(
             world.genesis(), desk, relay, founding -> loop.execute(() -> foundings.heard(founding)))
         .addTo(peers);
@@ -235,6 +242,10 @@ public final class BoardCore implements Member {
     if (replica.serving()) {
       certifier.sign(head);
     }
+  }
+
+  private void takeMarkCall(RpcRequest request) {
+    marks.answer(request);
   }
 
   /** Later, so that no waiter and no proposal runs inside the replica's call to the machine. */

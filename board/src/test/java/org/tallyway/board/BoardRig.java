@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.tallyway.board.state.Head;
 import org.tallyway.client.board.BoardClient;
 import org.tallyway.client.board.Certified;
@@ -55,7 +56,13 @@ public final class BoardRig {
   /** {@code beforeStart} may fill the disks and cut links. */
   public BoardRig(long seed, Timing timing, Consumer<BoardRig> beforeStart) {
     cast = new Cast(seed, timing);
-    trust = trustOf(cast.genesis);
+    trust =
+        trustOf(
+            cast.genesis,
+            replica("log-0-a", Role.LOG, 0),
+            replica("ledger-0-a", Role.LEDGER, 0),
+            replica("ledger-0-b", Role.LEDGER, 0),
+            replica("ledger-1-a", Role.LEDGER, 1));
     network = new SimulatedNetwork(clock, cast.random);
     Path root = Jimfs.newFileSystem(Configuration.unix()).getPath("/board");
     var contents = new MemoryDisk.Contents();
@@ -70,13 +77,20 @@ public final class BoardRig {
     clock.runFor(Duration.ofSeconds(1));
   }
 
-  /** One that lists the board's nodes alone. */
-  public static Trust trustOf(Genesis genesis) {
+  /** One that lists the board's nodes, and these. */
+  public static Trust trustOf(Genesis genesis, Node... others) {
     List<Node> nodes =
-        IntStream.range(0, Genesis.PARTIES)
-            .mapToObj(seat -> nodeOf(NAMES.get(seat), genesis.parties().get(seat)))
+        Stream.concat(
+                IntStream.range(0, Genesis.PARTIES)
+                    .mapToObj(seat -> nodeOf(NAMES.get(seat), genesis.parties().get(seat))),
+                Stream.of(others))
             .toList();
     return new Trust(1, genesis.fingerprint().hex(), genesis, List.of(), nodes, List.of(), null);
+  }
+
+  private static Node replica(String name, Role role, int group) {
+    var address = new Address(name, 1);
+    return new Node(name, role, group, role.label(), address.url(), address, null);
   }
 
   public static Node nodeOf(String name, Genesis.Party party) {

@@ -241,7 +241,9 @@ public final class SimulatedNetwork {
     private void arrive(RpcMethod method, Call call) {
       Host host = hosts.get(node);
       Handler handler = host == null ? null : host.handlers.get(method.name());
-      if (handler == null || !handler.method().callers().contains(owner.role)) {
+      if (handler == null && host != null && !host.handlers.isEmpty()) {
+        call.decline(RpcResult.NotDone.UNKNOWN_METHOD.why());
+      } else if (handler == null || !handler.method().callers().contains(owner.role)) {
         call.decline(node + " does not serve " + method.name() + " to " + owner.name);
       } else {
         handler.loop().execute(() -> handler.code().accept(call));

@@ -15,7 +15,9 @@ public enum WriteKind {
   /** The foundings of ledger shards. */
   FOUNDINGS,
   /** Changes to the deployment itself. */
-  AMENDMENTS;
+  AMENDMENTS,
+  /** How far shards and lanes have come. From the fourth level. */
+  MARKS;
 
   /** The name used in JSON and metrics. */
   public String code() {

@@ -23,6 +23,14 @@ final class Bundler {
   /** Bounds the time spent on items that became invalid or repeated while they waited. */
   private static final int MAX_TRIED_ITEMS = 4 * Block.MAX_ITEMS;
 
+  /** All groups' marks share a block. On an idle board, it takes the place of an empty one. */
+  private static final int MARKS_GAP_MS = 200;
+
+  private static final int MARKS_GAP_BESIDE_OTHERS_MS = 1000;
+
+  /** Marks stand back for seals and evidence, but no flood of those may use up a shard's lease. */
+  static final int MARKS_GAP_BESIDE_DEADLINES_MS = 3000;
+
   /** A block's content. */
   record Bundle(WriteKind kind, int count, Bytes packed) {
     static final Bundle EMPTY = new Bundle(WriteKind.EMPTY, 0, Bytes.wrap(new byte[0]));
@@ -32,6 +40,7 @@ final class Bundler {
   private final Intake intake;
   private final Shares shares = new Shares();
   private long lastAnswersHeight;
+  private long lastMarksAtMs;
 
   Bundler(Genesis genesis, Intake intake) {
     this.genesis = genesis;
@@ -41,7 +50,23 @@ final class Bundler {
   /** Empty if nothing that waits can go into a block {@code gapMs} after the store's head. */
   Optional<Bundle> next(BoardStore store, long gapMs) {
     Head head = store.head();
-    return shares.take(kind -> wantsTurn(kind, head)).map(kind -> fill(kind, store, gapMs));
+    boolean marksAreDue = head.status().timeMs() + gapMs - lastMarksAtMs >= marksGapMs();
+    return shares
+        .take(kind -> (kind != WriteKind.MARKS || marksAreDue) && wantsTurn(kind, head))
+        .map(kind -> fill(kind, store, gapMs));
+  }
+
+  private int marksGapMs() {
+    if (waits(WriteKind.WINDOWS) || waits(WriteKind.EVIDENCE)) {
+      return MARKS_GAP_BESIDE_DEADLINES_MS;
+    }
+    return waits(WriteKind.DEMANDS) || waits(WriteKind.ANSWERS)
+        ? MARKS_GAP_BESIDE_OTHERS_MS
+        : MARKS_GAP_MS;
+  }
+
+  private boolean waits(WriteKind kind) {
+    return intake.room(kind).size() > 0;
   }
 
   private boolean wantsTurn(WriteKind kind, Head head) {
@@ -59,6 +84,8 @@ final class Bundler {
   private Bundle fill(WriteKind kind, BoardStore store, long gapMs) {
     if (kind == WriteKind.ANSWERS) {
       lastAnswersHeight = store.head().height();
+    } else if (kind == WriteKind.MARKS) {
+      lastMarksAtMs = store.head().status().timeMs() + gapMs;
     }
     Execution trial = Execution.trial(store, gapMs, genesis);
     try (ItemPacker packer = new ItemPacker()) {

@@ -44,7 +44,8 @@ public final class CensorshipGuard {
           WriteKind.EVIDENCE,
           WriteKind.ANSWERS,
           WriteKind.DEMANDS,
-          WriteKind.AMENDMENTS);
+          WriteKind.AMENDMENTS,
+          WriteKind.MARKS);
 
   /**
    * No leader stays for longer than this part of a demand's deadline while that demand stays open.

@@ -29,7 +29,8 @@ final class Shares {
     EVIDENCE_AND_BONDS(
         1, WriteKind.FOUNDINGS, WriteKind.AMENDMENTS, WriteKind.ORDERS, WriteKind.EVIDENCE),
     ANSWERS(10, WriteKind.ANSWERS),
-    DEMANDS(5, WriteKind.DEMANDS);
+    /** Marks want at most one write a second while anything else waits. */
+    DEMANDS(5, WriteKind.DEMANDS, WriteKind.MARKS);
 
     private final int stride;
 
@@ -58,6 +59,9 @@ final class Shares {
 
   /** The most blocks that can pass before a kind has its turn. */
   static int blocksPerTurn(WriteKind kind) {
+    if (kind == WriteKind.MARKS) {
+      return Block.MAX_PER_SECOND + Bundler.MARKS_GAP_BESIDE_DEADLINES_MS / Block.MIN_GAP_MS;
+    }
     List<WriteKind> sharing = Share.EVIDENCE_AND_BONDS.kinds;
     return Block.MAX_PER_SECOND * (sharing.contains(kind) ? sharing.size() : 1);
   }

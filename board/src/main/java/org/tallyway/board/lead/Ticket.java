@@ -6,6 +6,9 @@ import org.tallyway.board.block.ItemPacker;
 import org.tallyway.board.block.WriteKind;
 import org.tallyway.board.rules.Allowance;
 import org.tallyway.client.board.DemandAnswer;
+import org.tallyway.client.board.marks.AttestedMark;
+import org.tallyway.client.board.marks.GroupMark;
+import org.tallyway.client.board.marks.MarkSubject;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.crypto.Sha256;
 import org.tallyway.protocol.demand.Demand;
@@ -42,6 +45,7 @@ record Ticket(String line, Hash subject, Hash id, int claimBytes, Bytes item) {
 
       case ANSWERS ->
           inOrderOfArrival(Decoder.parse(item.array(), DemandAnswer::decode).demandId(), item);
+      case MARKS -> ofMark(Decoder.parse(item.array(), AttestedMark::decode).mark(), item);
       case DEMANDS -> ofFiling(Decoder.parse(item.array(), Filing::decode), item);
     };
   }
@@ -61,6 +65,17 @@ record Ticket(String line, Hash subject, Hash id, int claimBytes, Bytes item) {
 
   private static Ticket inOrderOfArrival(Hash id, Bytes item) {
     return new Ticket(ANYONE, id, id, 0, item);
+  }
+
+  /** Each topic has a line, and shards' progress wins each tie, so no lane can crowd it out. */
+  private static Ticket ofMark(GroupMark mark, Bytes item) {
+    MarkSubject about = mark.subject();
+    return new Ticket(
+        ANYONE + about.topic().ordinal(),
+        Sha256.of(about.toBytes()),
+        Sha256.of(mark.toBytes()),
+        0,
+        item);
   }
 
   private static Ticket ofFiling(Filing filing, Bytes item) {

@@ -9,6 +9,7 @@ import org.tallyway.board.state.Head;
 import org.tallyway.client.board.DemandAnswer;
 import org.tallyway.client.board.Report;
 import org.tallyway.client.board.WindowItem;
+import org.tallyway.client.board.marks.AttestedMark;
 import org.tallyway.ledgerapi.ShardFounding;
 import org.tallyway.protocol.amendment.SignedAmendment;
 import org.tallyway.protocol.board.AccountOrder;
@@ -93,6 +94,7 @@ public final class Execution {
       case DEMANDS -> demands.check(Decoder.parse(bytes, Filing::decode));
       case FOUNDINGS ->
           new FoundingRules(state, genesis).check(Decoder.parse(bytes, ShardFounding::decode));
+      case MARKS -> new MarkRules(state, genesis).check(Decoder.parse(bytes, AttestedMark::decode));
       case AMENDMENTS ->
           new AmendmentRules(state, genesis).check(Decoder.parse(bytes, SignedAmendment::decode));
     };

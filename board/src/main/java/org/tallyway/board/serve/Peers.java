@@ -77,18 +77,23 @@ public final class Peers {
         method,
         isUrgent ? loop : publicLoop,
         request ->
-            (hasLeft(request)
-                    ? CompletableFuture.<byte[]>failedFuture(
-                        new InvalidException("the caller has no seat"))
-                    : handler.apply(request))
-                .whenComplete(
-                    (reply, problem) -> {
-                      if (problem == null) {
-                        request.reply(reply);
-                      } else {
-                        request.decline(String.valueOf(problem.getMessage()));
-                      }
-                    }));
+            answer(
+                request,
+                hasLeft(request)
+                    ? CompletableFuture.failedFuture(new InvalidException("the caller has no seat"))
+                    : handler.apply(request)));
+  }
+
+  static void answer(RpcRequest request, CompletableFuture<byte[]> outcome) {
+    var _ =
+        outcome.whenComplete(
+            (reply, problem) -> {
+              if (problem == null) {
+                request.reply(reply);
+              } else {
+                request.decline(String.valueOf(problem.getMessage()));
+              }
+            });
   }
 
   /** A connection can outlast its caller's seat. */

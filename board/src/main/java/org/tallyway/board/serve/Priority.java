@@ -9,7 +9,7 @@ import java.util.Locale;
 public enum Priority {
   /** The log's calls, which arrive over the peer port. */
   OPERATOR,
-  /** The ledger's calls about its founding, which also arrive over the peer port. */
+  /** The ledger's calls about its founding and its marks, which also arrive over the peer port. */
   LEDGER,
   /** Reads of the status and other single records. */
   STATUS,

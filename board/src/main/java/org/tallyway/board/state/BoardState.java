@@ -6,6 +6,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.tallyway.client.board.Funds;
+import org.tallyway.client.board.marks.GroupMark;
+import org.tallyway.client.board.marks.MarkSubject;
 import org.tallyway.protocol.amendment.Amendment;
 import org.tallyway.protocol.amendment.Amendments;
 import org.tallyway.protocol.amendment.Change;
@@ -213,6 +215,15 @@ public final class BoardState implements BoardFacts {
 
   public void keepFounding(int shard, Hash id) {
     draft.put(Table.FOUNDINGS.key(shard), id.toBytes());
+  }
+
+  /** The newest mark on a subject. It may be later than this state's head. */
+  public Optional<GroupMark> markOf(MarkSubject subject) {
+    return draft.find(Table.MARKS.start().put(subject).toArray(), GroupMark::decode);
+  }
+
+  public void keepMark(GroupMark mark) {
+    draft.put(Table.MARKS.start().put(mark.subject()).toArray(), mark.toBytes());
   }
 
   /** The lane's newest tenure. It may be later than this state's head. */

@@ -29,7 +29,9 @@ enum Table {
   /** The one list of {@link RetiredKey}s. */
   RETIRED_KEYS,
   /** The number of the last bond that was forfeited at the third level. */
-  LOST_BOND;
+  LOST_BOND,
+  /** A subject to its group's newest mark. */
+  MARKS;
 
   byte[] key(long number) {
     return start().i64(number).toArray();

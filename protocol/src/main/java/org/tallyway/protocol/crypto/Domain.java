@@ -39,6 +39,7 @@ public enum Domain {
   OUTCOMES,
   LOCK,
   PINNING,
+  MARK,
   AMENDMENT;
 
   @SuppressWarnings("ImmutableEnumChecker") // Never handed out or changed.

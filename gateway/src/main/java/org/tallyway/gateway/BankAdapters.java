@@ -1,12 +1,15 @@
 package org.tallyway.gateway;
 
+import static org.tallyway.gateway.Declarations.IDEMPOTENCY_KEY;
+import static org.tallyway.gateway.Declarations.NEVER_RESENT;
+
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.security.SecureRandom;
-import java.time.DateTimeException;
 import java.time.Duration;
-import java.time.ZoneId;
+import java.time.Instant;
+import java.time.ZoneOffset;
 import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.HashMap;
@@ -20,6 +23,7 @@ import java.util.function.DoubleSupplier;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +39,7 @@ import org.tallyway.gateway.bank.RequestPacer;
 import org.tallyway.gateway.bank.iso.Debtor;
 import org.tallyway.gateway.bank.iso.FileBank;
 import org.tallyway.gateway.bank.iso.FileExchange;
+import org.tallyway.gateway.bank.iso.Identifiers;
 import org.tallyway.gateway.bank.iso.LedgerRegister;
 import org.tallyway.gateway.bank.iso.PostalAddress;
 import org.tallyway.gateway.bank.iso.Share;
@@ -104,19 +109,6 @@ final class BankAdapters {
    */
   private static final String TEST_MODE = "test_mode";
 
-  /**
-   * Sends an {@code http} bank the header {@code Idempotency-Key}. It is off because some proxies
-   * then resend. Set it for a bank that acts once on each key.
-   */
-  private static final String IDEMPOTENCY_KEY = "idempotency_key";
-
-  /**
-   * Lets a request that the bank turns away free its claims. It is off because that may be a
-   * proxy's copy of a request that was paid. Set it for a bank in front of which nothing resends.
-   */
-  private static final String NEVER_RESENT = "never_resent";
-
-  private static final String TIME_ZONE = "time_zone";
   private static final String RATE = "requests_per_second";
   private static final int LONGEST_KEY_LIFE_SECONDS = 365 * 24 * 3600;
 
@@ -144,16 +136,25 @@ final class BankAdapters {
   /** Reads a bank's settings, or throws the {@link ConfigException} that says what is wrong. */
   Factory of(BankSettings bank) {
     Factory factory = factoryOf(bank);
-    IntSupplier open = disputes.getOrDefault(bank.name(), () -> 0);
-    context
-        .metrics()
-        .gauge(
-            "tallyway_gateway_bank_disputes",
-            "Files with a transfer that the bank has called both settled and rejected.",
-            open::getAsInt,
-            "bank",
-            bank.name());
+    gauge(
+        bank,
+        "tallyway_gateway_bank_disputes",
+        "Files with a transfer that the bank has called both settled and rejected.",
+        disputes.getOrDefault(bank.name(), () -> 0));
     return factory;
+  }
+
+  private void gauge(BankSettings bank, String name, String help, IntSupplier value) {
+    context.metrics().gauge(name, help, value::getAsInt, "bank", bank.name());
+  }
+
+  /** See {@link Declarations#lackingIn}. */
+  Optional<String> lackingIn(BankSettings bank) {
+    return Declarations.lackingIn(bank, now());
+  }
+
+  private Instant now() {
+    return Instant.ofEpochMilli(context.loop().utcMillis());
   }
 
   private BankNews newsOf(BankSettings bank) {
@@ -173,7 +174,8 @@ final class BankAdapters {
       case "http_keys" ->
           overHttp(
               bank,
-              new Provider.Terms("keys " + rail(bank), kinds(bank), keyLife(bank)),
+              new Provider.Terms(
+                  "keys " + rail(bank), kinds(bank), keyLife(bank), Declarations.payeeCodes(bank)),
               isSet(bank, NEVER_RESENT),
               loop -> outside(bank, loop));
       case "stripe" -> {
@@ -241,6 +243,16 @@ final class BankAdapters {
         context.loop().execute(() -> keeper.startTellingOfReturns(news));
         disputes.put(bank.name(), exchange::openDisputes);
         context.reportConcerns(() -> exchange.concerns(bank.name()));
+        gauge(
+            bank,
+            "tallyway_gateway_bank_unread_reports",
+            "Files in the bank's inbox that cannot be taken in.",
+            exchange::unreadReports);
+        gauge(
+            bank,
+            "tallyway_gateway_bank_name_mismatches",
+            "Files with a payee whose name the bank has found not to match the account.",
+            exchange::mismatchNotes);
         yield loop -> new FileBank(bank.name(), loop, worker, exchange, boardUtcMillis);
       }
       default -> {
@@ -404,7 +416,8 @@ final class BankAdapters {
         kinds,
         fences,
         isSet(bank, IDEMPOTENCY_KEY),
-        neverResent);
+        neverResent,
+        Declarations.payeeCodes(bank));
   }
 
   private Supplier<String> token(BankSettings bank) {
@@ -457,9 +470,11 @@ final class BankAdapters {
               debtorsAddress(bank),
               bank.option("debtor_account"),
               bank.option("debtor_bic"),
-              zone(bank),
+              // No file is written while it is lacking.
+              Declarations.zone(bank, now()).orElse(ZoneOffset.UTC),
               flag(bank, "sepa_characters"),
-              flag(bank, bank.options().containsKey("sepa") ? "sepa" : "sepa_characters"));
+              flag(bank, bank.options().containsKey("sepa") ? "sepa" : "sepa_characters"),
+              identifiers(bank));
     } catch (InvalidException invalid) {
       throw wrong(bank, "options", invalid.getMessage(), "Give them as the bank does.");
     }
@@ -484,18 +499,13 @@ final class BankAdapters {
         : new PostalAddress(parts.get(0), parts.get(1), parts.get(2), parts.get(3));
   }
 
-  private static ZoneId zone(BankSettings bank) {
-    try {
-      return bank.options().containsKey(TIME_ZONE)
-          ? ZoneId.of(bank.option(TIME_ZONE))
-          : Debtor.likelyZone(bank.option("debtor_bic"), ZoneId.systemDefault());
-    } catch (DateTimeException unknown) {
-      throw wrong(
-          bank,
-          "options." + TIME_ZONE,
-          "there is no such time zone",
-          "Give the bank's, such as Europe/Berlin.");
-    }
+  private static Identifiers identifiers(BankSettings bank) {
+    UnaryOperator<String> given = key -> bank.options().getOrDefault(key, "");
+    return new Identifiers(
+        given.apply("initiator_id"),
+        given.apply("initiator_scheme"),
+        given.apply("initiator_issuer"),
+        given.apply("payee_bic"));
   }
 
   private static Duration gatherPeriod(BankSettings bank) {
@@ -523,11 +533,11 @@ final class BankAdapters {
     };
   }
 
-  private static boolean isSet(BankSettings bank, String key) {
+  static boolean isSet(BankSettings bank, String key) {
     return bank.options().containsKey(key) && flag(bank, key);
   }
 
-  private static ConfigException wrong(BankSettings bank, String key, String problem, String fix) {
+  static ConfigException wrong(BankSettings bank, String key, String problem, String fix) {
     return new ConfigException("node.json: banks: " + bank.name() + ": " + key, problem, fix);
   }
 }

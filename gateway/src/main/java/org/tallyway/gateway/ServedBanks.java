@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
@@ -32,7 +33,8 @@ final class ServedBanks {
   private static final System.Logger LOG = System.getLogger(ServedBanks.class.getName());
   private static final Duration REVIEW = Duration.ofMillis(500);
 
-  private record Prepared(BankSettings settings, BankAdapters.Factory adapter) {}
+  private record Prepared(
+      BankSettings settings, BankAdapters.Factory adapter, Optional<String> lacking) {}
 
   private final NodeContext context;
   private final BankAdapters adapters;
@@ -99,7 +101,8 @@ final class ServedBanks {
 
   private Prepared prepare(BankSettings settings) {
     var _ = keys.read(settings.name());
-    var bank = new Prepared(settings, adapters.of(settings));
+    var bank = new Prepared(settings, adapters.of(settings), adapters.lackingIn(settings));
+    bank.lacking().ifPresent(what -> LOG.log(System.Logger.Level.WARNING, what));
     prepared.put(settings.name(), bank);
     return bank;
   }
@@ -137,7 +140,7 @@ final class ServedBanks {
             bank.settings().name(),
             keys.confirmed(bank.settings().name()).orElse(null),
             bank.settings().waitForSeal(),
-            new BankDesk(loop, bank.adapter().on(loop)));
+            new BankDesk(loop, bank.adapter().on(loop), bank.lacking()));
     onAllLoops.add(served);
     return served;
   }

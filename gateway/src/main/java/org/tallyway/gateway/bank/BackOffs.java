@@ -23,21 +23,26 @@ public final class BackOffs<K> {
   private record Wait(long since, long nanos, long until) {}
 
   private final long firstNanos;
-  private final long longestNanos;
+  private final Duration longest;
 
   /** The wait that began longest ago comes first. */
   private final LinkedHashMap<K, Wait> waits = new LinkedHashMap<>();
 
   public BackOffs(Duration first, Duration longest) {
     firstNanos = first.toNanos();
-    longestNanos = longest.toNanos();
+    this.longest = longest;
   }
 
   /** Begins the next wait. A failure during a wait was already under way, and changes nothing. */
-  public synchronized void failed(K key, long now) {
+  public void failed(K key, long now) {
+    failed(key, now, longest);
+  }
+
+  /** The same, for a kind of failure whose wait may grow to another length. */
+  public synchronized void failed(K key, long now, Duration limit) {
     if (!isWaiting(key, now)) {
       Wait last = waits.get(key);
-      long nanos = last == null ? firstNanos : Math.min(2 * last.nanos(), longestNanos);
+      long nanos = last == null ? firstNanos : Math.min(2 * last.nanos(), limit.toNanos());
       waits.putLast(key, new Wait(last == null ? now : last.since(), nanos, now + nanos));
       if (waits.size() > MOST_REMEMBERED) {
         waits.pollFirstEntry();

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.tallyway.client.payout.Priority;
 import org.tallyway.ledgerapi.Enrolment;
 import org.tallyway.protocol.crypto.Sha256;
@@ -67,6 +68,7 @@ public final class BankDesk {
 
   private final Loop loop;
   private final Bank bank;
+  private final Optional<String> lacking;
   private String railName = "";
   private long rail;
   private List<Long> acceptedRails = List.of();
@@ -78,6 +80,15 @@ public final class BankDesk {
   private final Conveyor<Enquiry> fences;
 
   public BankDesk(Loop loop, Bank bank) {
+    this(loop, bank, Optional.empty());
+  }
+
+  /**
+   * @param lacking what its settings must say before the bank is sent anything new. It is still
+   *     asked about what it has.
+   */
+  public BankDesk(Loop loop, Bank bank, Optional<String> lacking) {
+    this.lacking = lacking;
     this.loop = loop;
     this.bank = bank;
 
@@ -119,7 +130,7 @@ public final class BankDesk {
 
   /** See {@link Bank#heedAgreement}. */
   public void heedAgreement(boolean agreed) {
-    bank.heedAgreement(agreed);
+    bank.heedAgreement(agreed && lacking.isEmpty());
   }
 
   public boolean carries(Kind kind) {
@@ -150,17 +161,17 @@ public final class BankDesk {
 
   /** Whether nothing new should be claimed for it. Any thread may ask. */
   public boolean takesNothing() {
-    return bankHealth.isDown() || bank.awaitsFunds();
+    return lacking.isPresent() || bankHealth.isDown() || bank.awaitsFunds();
   }
 
   /** Whether nothing should be claimed for this decision for now. */
   public boolean holdsBack(Decision decision) {
-    return bankHealth.isDown() || bank.holdsBack(decision);
+    return lacking.isPresent() || bankHealth.isDown() || bank.holdsBack(decision);
   }
 
   /** See {@link Bank#payerFaults}. */
   public List<String> payerFaults() {
-    return bank.payerFaults();
+    return Stream.concat(lacking.stream(), bank.payerFaults().stream()).toList();
   }
 
   /** See {@link Bank#toFollowUp}. */

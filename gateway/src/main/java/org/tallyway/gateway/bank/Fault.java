@@ -1,44 +1,51 @@
 package org.tallyway.gateway.bank;
 
 import java.util.Arrays;
+import java.util.Set;
 import java.util.regex.Pattern;
 
 /**
  * What a bank's code for a refusal says is wrong. Every adapter asks here, and a bank's words never
  * count. Codes in capitals are ISO 20022's, and the others are Stripe's. A code belongs to the
  * first constant that has it, in any letter case.
+ *
+ * <p>A refusal rejects a payment for good only if it is known to be about that payee: from its code
+ * alone ({@link #isThePayees}), or from its code and other payees being paid ({@link
+ * #isEitherSides}). Those codes are listed one by one, so that a new one rejects nothing.
  */
 public enum Fault {
   /** The paying account is empty, at an agreed limit, or cannot be debited. */
   FUNDS("AM04|AM14|AM21|AM23|AG07|balance_insufficient|insufficient_funds"),
-  /** The payer's account, details, bank, rights or signature are not in order. */
-  PAYER(
-      "AC02|AC05|AC10|AC13|AG08|AG10|BE05|BE07|BE08|BE10|BE13|BE16|RC03|RC06|RC09|RR01|RR02|DNOR"
-          + "|DS09|DS0[A-K]|DS[12][0-9]"
-          + "|api_key_expired|platform_api_key_expired|platform_account_required|secret_key_required"
-          + "|testmode_charges_only|livemode_mismatch"),
   /** The bank has had it before, and may have paid the original. */
-  COPY("AM05|DUPL|DU0[1-5]|RF01"),
+  COPY("AM05|DS15|DUPL|DU[0-9]{2}|RF01"),
   /** It came at the wrong time, which is also what a second copy of a paid file does. */
   TIMING("DT[0-9]{2}|TM01|CH03|CH04|CH19"),
+  /** The payee has no such account. Their bank may find that after settlement. */
+  PAYEES_ACCOUNT(
+      "AC01|AC03|AC04|AC07|AC14|BE01|BE06|CNOR|MD07|RR03"
+          + "|account_closed|insufficient_capabilities_for_transfer"),
+  /** The payee's details, bank or amount are the cause. */
+  PAYEE(
+      "AB05|AB08|AB09|AC11|AG06|AG11|BE04|BE11|BE14|BE17|BE22|RC04|RC07|RC10"
+          + "|amount_too_large|amount_too_small"),
   /** An account is blocked, and the code does not say whose. */
   EITHER_ACCOUNT("AC06|AG01|account_invalid|transfers_not_allowed"),
+  /** A payment failed, in a way that can also befall all of a payer's. */
+  EITHER_SIDE("AB06|AB07|AM02|AM03|AM06|AM09|AM12|AM13|AM15|CURR|DS24|ED05|FRAD|MS03|RR04"),
   /** The payee is mistyped, or the key is of another Stripe account, which knows none of them. */
   UNKNOWN_PAYEE("resource_missing"),
-  /** The payee or their bank cannot take it. */
-  PAYEE(
-      "AC01|AC03|AC04|AC07|AC14|BE01|BE06|CNOR|MD07|RR03|RR04"
-          + "|account_closed|insufficient_capabilities_for_transfer"),
-  /** Something else in this payment is wrong, or it was cancelled. */
-  PAYMENT(
-      "(AC|AG|AM|BE|CH|FF|RC|RR)[0-9]{2}|AGNT|CURR|CUST|DS02|FOCR|FRAD"
-          + "|amount_too_large|amount_too_small"),
+  /** The payer's account, details, bank, rights or signature are not in order. */
+  PAYER(
+      "AC02|AC05|AC10|AC13|AG05|AG08|AG10|BE05|BE07|BE08|BE10|BE13|BE16|RC03|RC06|RC09|RR01|RR02"
+          + "|DNOR|DS09|DS0[A-K]|DS[12][0-9]"
+          + "|api_key_expired|platform_api_key_expired|platform_account_required|secret_key_required"
+          + "|testmode_charges_only|livemode_mismatch"),
+  /** The message's form, the bank's own systems, or anything else that names no payee. */
+  FORM("(AB|AC|AG|AM|BE|CH|ED|FF|RC|RR|TD)[0-9]{2}|AGNT|DS04|DS08"),
   /** There is no code, or none that is known here. */
-  UNEXPLAINED("(?s).*");
-
-  /** A file names no account, bank or party but the payer's outside its transfers. */
-  private static final Pattern OF_A_PARTY =
-      Pattern.compile("(AC|AG|BE|RC|RR)[0-9]{2}", Pattern.CASE_INSENSITIVE);
+  UNKNOWN("(?s).*"),
+  /** The same, at a bank that may have a code of its own for a duplicate. */
+  UNDECLARED("(?!)");
 
   private final Pattern codes;
 
@@ -54,26 +61,43 @@ public enum Fault {
         .orElseThrow();
   }
 
-  /** For a code that is given for a whole file or batch. */
+  /** For a code that is given for a whole file or batch, which is about no one payee. */
   public static Fault ofWhole(String code) {
     Fault fault = of(code);
-    return fault != FUNDS && OF_A_PARTY.matcher(code.strip()).matches() ? PAYER : fault;
+    return fault.mayReject() || fault == FORM ? PAYER : fault;
   }
 
-  /** For a protocol in which a rejection is the payment's own fault, unless its code disagrees. */
-  public static Fault ofRejection(String code) {
+  /**
+   * For a protocol in which each bank has codes of its own.
+   *
+   * @param payeeCodes those that the bank's settings declare to be about the payee
+   */
+  public static Fault ofOwn(String code, Set<String> payeeCodes) {
     Fault fault = of(code);
-    return fault == UNEXPLAINED ? PAYMENT : fault;
+    if (payeeCodes.stream().anyMatch(code.strip()::equalsIgnoreCase) && fault.mayBeDeclared()) {
+      return PAYEE;
+    }
+    return fault == UNKNOWN ? UNDECLARED : fault;
+  }
+
+  /** Whether settings may declare its codes to be about the payee. */
+  public boolean mayBeDeclared() {
+    return !isThePayers() && this != COPY;
+  }
+
+  /** Whether the code alone shows that it is about the payee. */
+  public boolean isThePayees() {
+    return this == PAYEES_ACCOUNT || this == PAYEE;
+  }
+
+  /** Whether it is about the payee only if the bank takes the payer's other transfers. */
+  public boolean isEitherSides() {
+    return this == EITHER_ACCOUNT || this == EITHER_SIDE || this == UNKNOWN_PAYEE;
   }
 
   /** Whether it can be a final fact about one payment. */
   public boolean mayReject() {
-    return mayFollowSettlement() || this == PAYMENT;
-  }
-
-  /** Whether the payee's bank can find it after the payer's bank has settled the payment. */
-  public boolean mayFollowSettlement() {
-    return this == PAYEE || this == EITHER_ACCOUNT || this == UNKNOWN_PAYEE;
+    return isThePayees() || isEitherSides();
   }
 
   /** Whether it is for the payer to mend. */

@@ -51,6 +51,7 @@ public final class HttpBank implements Bank {
    *     such header, which some proxies take as leave to resend.
    * @param neverResent whether nothing on the way ever sends a request twice. Only then does a
    *     request that was turned away prove that its transfers were not executed.
+   * @param payeeCodes the bank's own codes for a rejection that is about the payee
    */
   public record Terms(
       String name,
@@ -60,7 +61,8 @@ public final class HttpBank implements Bank {
       Set<Kind> kinds,
       boolean fences,
       boolean keyedRequests,
-      boolean neverResent) {
+      boolean neverResent,
+      Set<String> payeeCodes) {
     /** Of a bank that has promised neither. */
     public Terms(
         String name,
@@ -69,13 +71,13 @@ public final class HttpBank implements Bank {
         Supplier<String> token,
         Set<Kind> kinds,
         boolean fences) {
-      this(name, rail, url, token, kinds, fences, false, false);
+      this(name, rail, url, token, kinds, fences, false, false, Set.of());
     }
   }
 
   private record Said(BankAnswer answer, String code, String words) {
-    String text() {
-      return (code + " " + words).strip();
+    String about(Attempt attempt) {
+      return (attempt.reference() + ": " + code + " " + words).strip();
     }
   }
 
@@ -388,11 +390,11 @@ public final class HttpBank implements Bank {
   private BankAnswer heed(Transfer transfer, long sentAt, Said said) {
     long now = http.loop().nanoTime();
     if (said.answer() == BankAnswer.REJECTED) {
-      Fault fault = Fault.ofRejection(said.code());
+      Fault fault = Fault.ofOwn(said.code(), terms.payeeCodes());
       return explained(
           transfer.attempt(),
           said,
-          refusals.ofTransfer(transfer.decision(), fault, said.text(), now));
+          refusals.ofTransfer(transfer.decision(), fault, said.about(transfer.attempt()), now));
     }
     if (said.answer() == BankAnswer.EXECUTED) {
       refusals.accepted(transfer.decision(), sentAt, now);
@@ -409,9 +411,11 @@ public final class HttpBank implements Bank {
     if (said.answer() != BankAnswer.REJECTED) {
       return said.answer();
     }
-    Fault fault = Fault.ofRejection(said.code());
+    Fault fault = Fault.ofOwn(said.code(), terms.payeeCodes());
     return explained(
-        attempt, said, refusals.ofAttempt(attempt, fault, said.text(), http.loop().nanoTime()));
+        attempt,
+        said,
+        refusals.ofAttempt(attempt, fault, said.about(attempt), http.loop().nanoTime()));
   }
 
   private BankAnswer explained(Attempt attempt, Said said, BankAnswer answer) {

@@ -1,5 +1,7 @@
 package org.tallyway.gateway.bank;
 
+import static java.util.Objects.requireNonNull;
+
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -23,6 +25,9 @@ public final class Refusals {
   private static final Duration FIRST_WAIT = Duration.ofSeconds(3);
   private static final Duration LONGEST_WAIT_OF_MANY = Duration.ofSeconds(12);
   private static final Duration LONGEST_WAIT_OF_ONE = Duration.ofSeconds(30);
+
+  /** A refusal with no known code is seldom one that passes. */
+  private static final Duration LONGEST_WAIT_UNEXPLAINED = Duration.ofMinutes(5);
 
   /** With this many payees refused in a row, the account at fault is probably the payer's. */
   public static final int PAYEES_TO_DOUBT = 3;
@@ -76,6 +81,10 @@ public final class Refusals {
   /** By reference, the payments that were refused for funds and whose currency is not known. */
   private final BackOffs<String> unfunded = new BackOffs<>(FIRST_WAIT, FIRST_WAIT);
 
+  /** Whether a rejection with no known code has come lately. */
+  private final BackOffs<String> undeclared =
+      new BackOffs<>(LONGEST_WAIT_UNEXPLAINED, LONGEST_WAIT_UNEXPLAINED);
+
   private final Undecided undecided = new Undecided();
 
   /** Several enquiries may find one refusal, which must count once. */
@@ -120,13 +129,16 @@ public final class Refusals {
   /**
    * Takes the refusal of a transfer that has just been sent.
    *
-   * @param said the bank's code and words, for the log
+   * @param said the reference and the bank's code and words, for the log
    * @return what is known of the attempt, if the refusal is the bank's last word on it
    */
   public synchronized BankAnswer ofTransfer(Decision refused, Fault fault, String said, long now) {
     if (isOfThePayment(fault)) {
       payments.forget(refused.id());
       return ofThePayment(fault);
+    }
+    if (fault == Fault.UNDECLARED) {
+      return doubt(refused.id(), refused.account(), Purse.of(refused), said, now);
     }
     if (isThePayees(refused.id(), Purse.of(refused), fault, now)) {
       payments.forget(refused.id());
@@ -220,6 +232,9 @@ public final class Refusals {
       payments.forget(reference);
       return ofThePayment(fault);
     }
+    if (fault == Fault.UNDECLARED) {
+      return doubt(reference, reference, Purse.UNKNOWN, said, now);
+    }
     troubles.note("refused a transfer (" + said + "), which waits");
     if (fault == Fault.FUNDS) {
       unfunded.failed(reference, now);
@@ -230,8 +245,19 @@ public final class Refusals {
     return BankAnswer.NOT_EXECUTED;
   }
 
+  /** The code may be the bank's own for a duplicate, so nothing is rejected or sent again. */
+  private BankAnswer doubt(String payment, String payee, Purse purse, String said, long now) {
+    calm = false;
+    troubles.note("rejected a transfer with no known code (" + said + "), which stays in doubt");
+    undeclared.failed(ALL, now);
+    if (countsAnotherPayee(payment, payee, purse, now) && reachesPause(purse)) {
+      whole.failed(ALL, now);
+    }
+    return BankAnswer.DISPUTED;
+  }
+
   private static boolean isOfThePayment(Fault fault) {
-    return fault == Fault.PAYEE || fault == Fault.PAYMENT || fault == Fault.COPY;
+    return fault.isThePayees() || fault == Fault.COPY;
   }
 
   private static BankAnswer ofThePayment(Fault fault) {
@@ -282,7 +308,11 @@ public final class Refusals {
           "refuses the payer's key or account, so its payments wait. The gateways' logs have its words.");
     } else if (!payments.failing(now).isEmpty()) {
       faults.add(
-          "has refused transfers and named no fault of theirs, so they wait. The gateways' logs have its words. Mend the cause, or cancel them.");
+          "has refused transfers and named no fault of theirs, so they wait. The gateways' logs have each one's reference and the bank's words. Mend the cause, or cancel them.");
+    }
+    if (!undeclared.failing(now).isEmpty()) {
+      faults.add(
+          "has rejected transfers with no code that is known here, so they are in doubt. The gateways' logs have its codes. List those that are about the payee in the option payee_codes, and settle the other doubts.");
     }
     if (purses.failing(now).isEmpty() && !unfunded.failing(now).isEmpty()) {
       faults.add(
@@ -303,8 +333,9 @@ public final class Refusals {
 
   /** The wait since its first refusal has shown whether others are refused too. */
   private boolean isThePayees(String payment, Purse purse, Fault fault, long now) {
-    if (!(fault == Fault.UNKNOWN_PAYEE && hasPaidByRail)
-        && !(fault == Fault.EITHER_ACCOUNT && hasPaidSinceRefusing(payment, purse))) {
+    boolean othersArePaid =
+        fault == Fault.UNKNOWN_PAYEE ? hasPaidByRail : hasPaidSinceRefusing(payment, purse);
+    if (!fault.isEitherSides() || !othersArePaid) {
       return false;
     }
     Streak streak = streaks.get(purse);
@@ -329,6 +360,23 @@ public final class Refusals {
 
   /** A payment that is refused again while others are taken never pauses those. */
   private void waitForRepair(String payment, String payee, Purse purse, Fault fault, long now) {
+    boolean another = countsAnotherPayee(payment, payee, purse, now);
+    payments.failed(
+        payment, now, fault == Fault.UNKNOWN ? LONGEST_WAIT_UNEXPLAINED : LONGEST_WAIT_OF_ONE);
+    if (fault == Fault.PAYER ? payeesInARow(purse) > 0 : another && reachesPause(purse)) {
+      whole.failed(ALL, now);
+    }
+  }
+
+  private boolean reachesPause(Purse purse) {
+    return payeesInARow(purse) % PAYEES_TO_PAUSE == 0;
+  }
+
+  private int payeesInARow(Purse purse) {
+    return requireNonNull(streaks.get(purse)).payees;
+  }
+
+  private boolean countsAnotherPayee(String payment, String payee, Purse purse, long now) {
     endStreaks(now);
     Streak streak = streaks.computeIfAbsent(purse, _ -> new Streak());
     streak.refusedAt = now;
@@ -340,12 +388,7 @@ public final class Refusals {
         streak.suspectedSince = OptionalLong.of(now);
       }
     }
-    payments.failed(payment, now);
-    if (fault == Fault.PAYER
-        ? streak.payees > 0
-        : another && streak.payees % PAYEES_TO_PAUSE == 0) {
-      whole.failed(ALL, now);
-    }
+    return another;
   }
 
   /**

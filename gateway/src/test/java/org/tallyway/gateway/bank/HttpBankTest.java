@@ -86,7 +86,8 @@ class HttpBankTest {
                 Set.of(Kind.PAY),
                 false,
                 false,
-                true));
+                true,
+                Set.of()));
     var transfer =
         new Transfer(
             new Attempt("TW-1", 1),
@@ -176,7 +177,8 @@ class HttpBankTest {
             Set.of(Kind.PAY),
             fences,
             keyedRequests,
-            neverResent));
+            neverResent,
+            Set.of()));
   }
 
   @ParameterizedTest

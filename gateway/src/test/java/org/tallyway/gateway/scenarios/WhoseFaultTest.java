@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -61,6 +62,8 @@ class WhoseFaultTest {
   private static final String REJECTED = "refused bank_rejected, never spendable";
   private static final URI URL = URI.create("http://bank");
   private static final Duration KEY_LIFE = Duration.ofDays(1);
+
+  private static final Set<String> PAYEE_CODES = Set.of("R02");
 
   enum Adapter {
     HTTP,
@@ -211,6 +214,10 @@ class WhoseFaultTest {
     "HTTP, AC06",
     "HTTP, TM01",
     "HTTP, DS0A",
+    "HTTP, FF01",
+    "HTTP, AG05",
+    "HTTP, FF10",
+    "HTTP_KEYS, CH21",
     "HTTP_KEYS, AC02",
     "HTTP_KEYS, AM04",
     "HTTP_KEYS, AC06",
@@ -234,12 +241,43 @@ class WhoseFaultTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"HTTP, AC04", "HTTP, ''", "HTTP_KEYS, AC04", "HTTP_KEYS, ''"})
-  void aFaultOfThePaymentIsFinalHoweverManyHaveIt(Adapter adapter, String code) {
+  @CsvSource({"HTTP, AC04", "HTTP, r02", "HTTP_KEYS, AC04", "HTTP_KEYS, R02"})
+  void aKnownOrDeclaredFaultOfThePayeeIsFinalHoweverManyHaveIt(Adapter adapter, String code) {
     start(adapter);
     rule = _ -> rejection(code);
     assertThat(present(issue(30))).containsOnly(REJECTED);
     assertThat(payerFaults()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"HTTP, E_SEEN", "HTTP, ''", "HTTP_KEYS, E_SEEN", "HTTP_KEYS, ''"})
+  void aRejectionWithNoKnownCodeStaysInDoubtIsNamedAndIsNotSentAgain(Adapter adapter, String code) {
+    start(adapter);
+    rule = _ -> rejection(code);
+    List<Receipt> receipts = issue(1);
+    assertThat(present(receipts)).containsExactly("in_doubt");
+    assertThat(payerFaults()).singleElement().asString().contains("payee_codes");
+
+    rule = _ -> EXECUTED;
+    keepPresenting(receipts, 40);
+    assertThat(outcomes(receipts)).containsExactly(PaymentOutcome.IN_DOUBT);
+    assertThat(executed).isEmpty();
+  }
+
+  @Test
+  void theTenthUnknownCodeInARowPausesTheBank() {
+    start(Adapter.HTTP);
+    rule = _ -> rejection("E_SEEN");
+    assertThat(present(issue(10))).containsOnly("in_doubt");
+    assertThat(present(issue(1))).containsExactly(WAITS);
+  }
+
+  @Test
+  void aRefusalWithNoCodeIsTriedEverMoreRarely() {
+    start(Adapter.BARE_REFUSALS);
+    rule = _ -> rejection("");
+    keepPresenting(issue(1), 600);
+    assertThat(fates).hasSizeBetween(5, 9);
   }
 
   @ParameterizedTest
@@ -565,11 +603,19 @@ class WhoseFaultTest {
     var http = new ScriptedHttp(loop, request -> Optional.of(answer(request)));
     var kinds = EnumSet.allOf(Kind.class);
     if (adapter == Adapter.HTTP) {
-      return new HttpBank(http, new HttpBank.Terms(BANK, "rail", URL, () -> "", kinds, fences));
+      return new HttpBank(
+          http,
+          new HttpBank.Terms(
+              BANK, "rail", URL, () -> "", kinds, fences, false, false, PAYEE_CODES));
     }
     var provider =
         new HttpProvider(
-            http, URL, BANK, () -> "", new Provider.Terms("keys", kinds, KEY_LIFE), neverResent);
+            http,
+            URL,
+            BANK,
+            () -> "",
+            new Provider.Terms("keys", kinds, KEY_LIFE, PAYEE_CODES),
+            neverResent);
     var bank =
         new KeyedBank(
             loop,

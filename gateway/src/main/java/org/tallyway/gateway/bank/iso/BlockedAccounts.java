@@ -25,7 +25,10 @@ record BlockedAccounts(Path folder) {
           .anyMatch(old -> old.isCopyOf(report) && old.payerSeemsBlocked());
     }
     List<Attempt> all = before.contents();
-    List<Attempt> refused = all.stream().filter(each -> report.blocks(each, all.size())).toList();
+    List<Attempt> refused =
+        all.stream()
+            .filter(each -> report.rejectsFor(Reasons::nameEitherAccount, each, all.size()))
+            .toList();
     if (before.letsSomeThrough(report)) {
       forgetBefore(Instant.MAX);
       return false;

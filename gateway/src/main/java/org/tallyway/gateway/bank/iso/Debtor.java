@@ -3,11 +3,16 @@ package org.tallyway.gateway.bank.iso;
 import static org.tallyway.protocol.wire.InvalidException.require;
 
 import com.ibm.icu.util.TimeZone;
+import java.time.Duration;
+import java.time.Instant;
 import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.Arrays;
-import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.decision.Ibans;
@@ -15,7 +20,7 @@ import org.tallyway.protocol.decision.Ibans;
 /**
  * The account that pays.
  *
- * @param address null if its bank adds the address itself
+ * @param address null if none is given
  * @param zone where its bank counts the days
  * @param sepaCharacters whether its bank takes only SEPA's Latin characters in names
  * @param sepa whether its files are SEPA credit transfers
@@ -27,9 +32,16 @@ public record Debtor(
     String bic,
     ZoneId zone,
     boolean sepaCharacters,
-    boolean sepa) {
-  private static final Pattern BIC =
-      Pattern.compile("[A-Z0-9]{4}[A-Z]{2}[A-Z0-9]{2}([A-Z0-9]{3})?");
+    boolean sepa,
+    Identifiers identifiers) {
+  static final Pattern BIC = Pattern.compile("[A-Z0-9]{4}[A-Z]{2}[A-Z0-9]{2}([A-Z0-9]{3})?");
+
+  /** With the territories that are part of it and have letters of their own in a BIC. */
+  private static final Set<String> EEA =
+      Set.of(
+          ("AT BE BG CY CZ DE DK EE ES FI FR GR HR HU IE IS IT LI LT LU LV MT NL NO PL PT RO SE SI SK"
+                  + " AX GF GP MF MQ RE YT")
+              .split(" "));
 
   public Debtor {
     require(
@@ -41,17 +53,64 @@ public record Debtor(
     require(BIC.matcher(bic).matches(), "debtor_bic must be a BIC of 8 or 11 characters");
   }
 
-  /**
-   * The furthest ahead of a gateway's zone and those of its bank's country. A bank waits for a date
-   * that is early, and may reject one that is over.
-   */
-  public static ZoneId likelyZone(String bic, ZoneId gateways) {
+  /** At a bank that needs no further identifiers. */
+  public Debtor(
+      String name,
+      @Nullable PostalAddress address,
+      String account,
+      String bic,
+      ZoneId zone,
+      boolean sepaCharacters,
+      boolean sepa) {
+    this(name, address, account, bic, zone, sepaCharacters, sepa, Identifiers.NONE);
+  }
+
+  /** The zone of a bank's country, if the day begins at the same moment all over it. */
+  public static Optional<ZoneId> onlyZoneOf(String bic, Instant now) {
     String[] ofCountry =
-        BIC.matcher(bic).matches() ? TimeZone.getAvailableIDs(bic.substring(4, 6)) : new String[0];
-    return Stream.concat(
-            Arrays.stream(ofCountry).filter(ZoneId.getAvailableZoneIds()::contains).map(ZoneId::of),
-            Stream.of(gateways))
-        .max(Comparator.comparingInt(zone -> java.util.TimeZone.getTimeZone(zone).getRawOffset()))
-        .orElseThrow();
+        BIC.matcher(bic).matches() ? TimeZone.getAvailableIDs(countryOf(bic)) : new String[0];
+    List<ZoneId> zones =
+        Arrays.stream(ofCountry)
+            .filter(ZoneId.getAvailableZoneIds()::contains)
+            .map(ZoneId::of)
+            .toList();
+    long calendars = zones.stream().map(zone -> offsetsInAYear(zone, now)).distinct().count();
+    return calendars == 1 ? Optional.of(zones.getFirst()) : Optional.empty();
+  }
+
+  /** Why this payer's files cannot carry a payment, if they cannot. */
+  Optional<String> obstacleTo(Decision payment) {
+    return (sepa ? Sepa.obstacleTo(payment) : Optional.<String>empty())
+        .or(() -> whatIsLackingFor(payment.account()));
+  }
+
+  /** What every gateway must have alike, since any may write another's transfers into a file. */
+  String setup() {
+    return List.of(account, bic, sepa, sepaCharacters, address != null, identifiers).toString();
+  }
+
+  private Optional<String> whatIsLackingFor(String payee) {
+    boolean iban = Ibans.isValid(payee);
+    if (!iban && identifiers.payeeBic().isEmpty()) {
+      return Optional.of("an account that is no IBAN needs the option payee_bic");
+    }
+    String from = countryOf(bic);
+    String to = iban ? payee.substring(0, 2) : countryOf(identifiers.payeeBic());
+    boolean withinEea = EEA.contains(from) && EEA.contains(to);
+    return address == null && !withinEea && (sepa || !from.equals(to))
+        ? Optional.of(
+            "a transfer from %s to %s needs the options debtor_town and debtor_country"
+                .formatted(from, to))
+        : Optional.empty();
+  }
+
+  private static String countryOf(String bic) {
+    return bic.substring(4, 6);
+  }
+
+  private static List<ZoneOffset> offsetsInAYear(ZoneId zone, Instant now) {
+    return IntStream.rangeClosed(0, 365)
+        .mapToObj(day -> zone.getRules().getOffset(now.plus(Duration.ofDays(day))))
+        .toList();
   }
 }

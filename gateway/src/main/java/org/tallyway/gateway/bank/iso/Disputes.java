@@ -93,6 +93,10 @@ final class Disputes {
         if (listed && !isRepeat && !said.standsRefused()) {
           lateExecutions.add(new LateWord(attempt, false).name(), "");
         }
+      } else if (earlier.isUnfunded() && said.isTakenBack()) {
+        // A person may be about to free it, and release 0.2.1 rejected some of these for good.
+        disputed.add(attempt.reference());
+        isNews = true;
       } else if (earlier.isTakenBack() && !said.isTakenBack()) {
         lateExecutions.remove(new LateWord(attempt, false).name());
       }

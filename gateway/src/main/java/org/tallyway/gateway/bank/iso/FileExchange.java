@@ -148,6 +148,16 @@ public final class FileExchange {
     return notes.size();
   }
 
+  /** Likewise, the files that lie unread in the inbox. */
+  public int unreadReports() {
+    return inbox.unreadReports();
+  }
+
+  /** Likewise, the notes on payees' names that do not match. */
+  public int mismatchNotes() {
+    return inbox.mismatchNotes();
+  }
+
   /** Whether a shortage is noted, as of the last collection. Any thread may ask. */
   public boolean awaitsFunds() {
     return awaitsFunds;
@@ -172,12 +182,13 @@ public final class FileExchange {
                 concerns.add(
                     "%s has files that no gateway will send, first %s. The gateways' logs say what to do."
                         .formatted(bank, first)));
+    concerns.addAll(inbox.concerns(bank));
     return concerns;
   }
 
   /** Why a payment cannot go in a file, if it cannot. Any thread may ask. */
   Optional<String> obstacleTo(Decision payment) {
-    return debtor.sepa() ? Sepa.obstacleTo(payment) : Optional.empty();
+    return debtor.obstacleTo(payment);
   }
 
   /**
@@ -212,14 +223,7 @@ public final class FileExchange {
   void collectReports() {
     try {
       if (isUsable()) {
-        setup =
-            List.of(
-                    share.id(records),
-                    debtor.account(),
-                    debtor.bic(),
-                    debtor.sepa(),
-                    debtor.sepaCharacters())
-                .toString();
+        setup = share.id(records) + debtor.setup();
         inbox.collect();
         notes = disputes.notes();
         awaitsFunds = shortages.areNoted();

@@ -102,7 +102,9 @@ final class FileReports {
     if (isAcceptedAfterRejection(attempt, new TransferReports(words))) {
       words.add(Word.TAKEN_BACK);
     }
-    if (new TransferReports(words).hasFault() && isOnlyBlocked(attempt) && !showsPayerInOrder()) {
+    if (new TransferReports(words).hasFault()
+        && mayBeEitherSides(attempt)
+        && !showsPayerInOrder()) {
       words.add(Word.MAY_BE_THE_PAYERS);
     }
     return new TransferReports(words);
@@ -126,10 +128,14 @@ final class FileReports {
                 rejections.stream().allMatch(rejection -> follows(acceptance, rejection)));
   }
 
-  private boolean isOnlyBlocked(Attempt attempt) {
+  private boolean mayBeEitherSides(Attempt attempt) {
     return reports.stream()
         .filter(report -> in(report, attempt).hasFault())
-        .allMatch(report -> report.blocks(attempt, contents.size()));
+        .allMatch(report -> rejectsForEitherSide(report, attempt));
+  }
+
+  private boolean rejectsForEitherSide(StatusReport report, Attempt attempt) {
+    return report.rejectsFor(Reasons::nameEitherSide, attempt, contents.size());
   }
 
   private boolean showsPayerInOrder() {
@@ -142,11 +148,11 @@ final class FileReports {
   /** An acceptance by itself may come before the bank has looked at the account. */
   boolean letsSomeThrough(StatusReport report) {
     List<Attempt> all = transfers();
-    boolean blocksSome = all.stream().anyMatch(each -> report.blocks(each, contents.size()));
+    boolean refusesSome = all.stream().anyMatch(each -> rejectsForEitherSide(report, each));
     return all.stream()
         .map(each -> in(report, each))
         .anyMatch(
-            said -> said.hasSettlement() || (blocksSome && said.words().contains(Word.ACCEPTED)));
+            said -> said.hasSettlement() || (refusesSome && said.words().contains(Word.ACCEPTED)));
   }
 
   private boolean follows(StatusReport one, StatusReport other) {

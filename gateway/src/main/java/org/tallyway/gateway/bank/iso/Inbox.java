@@ -13,6 +13,7 @@ import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -43,7 +44,10 @@ final class Inbox {
 
   private record Version(Path file, long size, FileTime modified) {}
 
+  private static final int UNREAD_NAMED = 5;
+
   private final Path directory;
+  private final Mismatches mismatches;
   private final Records records;
   private final Disputes disputes;
   private final Shortages shortages;
@@ -54,6 +58,10 @@ final class Inbox {
 
   /** Files left where they are until they change: they may be half written, or not ours. */
   private Set<Version> passedOver = Set.of();
+
+  private Set<String> failedLastTime = Set.of();
+  private volatile List<String> unread = List.of();
+  private volatile int mismatchNotes;
 
   Inbox(
       Path directory,
@@ -68,6 +76,7 @@ final class Inbox {
     this.outcomeCheck = outcomeCheck;
     this.directory = directory;
     this.records = records;
+    mismatches = new Mismatches(directory.resolveSibling("mismatched"));
     blocked = new BlockedAccounts(records.blockedFolder());
     this.reader = reader;
     this.warnings = warnings;
@@ -84,6 +93,7 @@ final class Inbox {
   /** Moves new reports to their files' folders. Other gateways may be doing the same. */
   void collect() throws IOException {
     var left = new HashSet<Version>();
+    var failed = new HashSet<String>();
     int read = 0;
     for (String name : Folders.names(directory, "[!.]*")) {
       Path file = directory.resolve(name);
@@ -92,9 +102,13 @@ final class Inbox {
         var version = new Version(file, found.size(), found.lastModifiedTime());
         if (passedOver.contains(version)) {
           left.add(version);
-        } else if (found.isRegularFile() && read < REPORTS_IN_COLLECTION) {
+          failed.add(name);
+        } else if (!found.isRegularFile()) {
+          failed.add(name);
+        } else if (read < REPORTS_IN_COLLECTION) {
           if (!take(file)) {
             left.add(version);
+            failed.add(name);
           }
           read++;
         }
@@ -102,9 +116,47 @@ final class Inbox {
         // It is in its folder now.
       } catch (IOException failure) {
         warnings.accept(file + " cannot be taken in for now (" + failure + ").");
+        failed.add(name);
       }
     }
     passedOver = left;
+    // One that fails only once was being written, or taken by another gateway.
+    unread = failed.stream().filter(failedLastTime::contains).sorted().toList();
+    failedLastTime = failed;
+    mismatchNotes = mismatches.notes().size();
+  }
+
+  /** What could not be taken in, as of the last collection. Any thread may ask. */
+  int unreadReports() {
+    return unread.size();
+  }
+
+  /** Likewise, the files with a payee's name that does not match. */
+  int mismatchNotes() {
+    return mismatchNotes;
+  }
+
+  /** Those two, in sentences that name the bank. */
+  List<String> concerns(String bank) {
+    var concerns = new ArrayList<String>();
+    List<String> names = unread;
+    if (!names.isEmpty()) {
+      String first = String.join(", ", names.stream().limit(UNREAD_NAMED).toList());
+      concerns.add(
+          "%s has reports in its inbox that no gateway can read: %s%s. They may refuse or settle payments. Unpack an archive there, and move out what is no pain.002 on a file from here. The gateways' logs have the cause."
+              .formatted(
+                  bank,
+                  first.replaceAll("\\p{C}", "?"),
+                  names.size() > UNREAD_NAMED
+                      ? " and " + (names.size() - UNREAD_NAMED) + " more"
+                      : ""));
+    }
+    if (mismatchNotes > 0) {
+      concerns.add(
+          bank
+              + " has found payees whose names do not match their accounts. It may pay them all the same, or wait for your approval. Check the transfers in its mismatched folder, and then delete those notes.");
+    }
+    return concerns;
   }
 
   FileReports reportsOn(String messageId) throws IOException {
@@ -176,6 +228,7 @@ final class Inbox {
     FileReports with = before.with(report);
     disputes.look(report, before, with);
     shortages.look(report, before, with);
+    mismatches.look(report, before);
     Marks.sync(file);
     // Names sort in the order of filing, and after the unnumbered ones of release 0.2.0.
     String name =

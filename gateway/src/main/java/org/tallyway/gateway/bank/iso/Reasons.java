@@ -9,8 +9,8 @@ import org.tallyway.gateway.bank.Fault;
 
 /**
  * The reasons that a bank gives for one rejection. It may be rejecting a second copy of a file that
- * it has paid, and can say so in any words. So only a code that names a fault of the payment itself
- * shows that no money moved.
+ * it has paid, and can say so in any words. So only a code that may be about the payee shows that
+ * no money moved.
  */
 final class Reasons {
   /** Words that overrule even a fault's code, as the main European languages spell them. */
@@ -86,12 +86,22 @@ final class Reasons {
     return faults.stream().anyMatch(Fault::mayReject) && !nameThePayer() && !hintAtCopy();
   }
 
+  /** Whether they name a fault that the payee's bank can find after settlement, and no other. */
   boolean mayFollowSettlement() {
-    return faults.stream().anyMatch(Fault::mayFollowSettlement);
+    return faults.contains(Fault.PAYEES_ACCOUNT) && !nameEitherSide();
   }
 
   boolean nameEitherAccount() {
     return faults.contains(Fault.EITHER_ACCOUNT) && !hintAtCopy();
+  }
+
+  boolean nameEitherSide() {
+    return faults.stream().anyMatch(Fault::isEitherSides) && !hintAtCopy();
+  }
+
+  /** Whether they name a fault that is no payee's, and that no copy would draw. */
+  boolean nameTheForm() {
+    return faults.contains(Fault.FORM) && !nameFault() && !hintAtCopy();
   }
 
   boolean nameThePayer() {

@@ -12,6 +12,8 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import javax.xml.datatype.DatatypeConstants;
 import javax.xml.datatype.DatatypeFactory;
@@ -43,15 +45,15 @@ final class StatusReport {
     /** Accepted after it was rejected for a fault. Only several reports together say this. */
     TAKEN_BACK,
     /**
-     * Rejected for an account, and nothing in its file shows that the payer's is in order.
-     * Likewise.
+     * Rejected for what may be either side's fault, and nothing in its file shows that the payer is
+     * in order. Likewise.
      */
     MAY_BE_THE_PAYERS,
     /** Rejected by itself, for a fault. */
     REJECTED,
     /** The same, for one that the payee's bank can find after settlement. */
     SENT_BACK,
-    /** Rejected for a fault, with its file or batch, or in a file that may be a copy. */
+    /** The same, along with its file or batch, or in a file that may be a copy. */
     REJECTED_WITH_ALL,
     /** Rejected, by name or not, for a fault of the payer. */
     UNFUNDED,
@@ -72,7 +74,13 @@ final class StatusReport {
   private static final Set<String> ACCEPTED =
       Set.of("ACCP", "ACFC", "ACIS", "ACPD", "ACSP", "ACWC", "ACWP", PARTLY_ACCEPTED);
 
-  private static final Set<String> PENDING = Set.of("ACTC", "PATC", "PDNG", "RCVD");
+  /** The results of a check of the payee's name that a person should see. */
+  private static final Set<String> MISMATCHES = Set.of("RVCM", "RVMC", "RVNM");
+
+  /** All results of that check. They settle nothing and refuse nothing. */
+  private static final Set<String> NAME_CHECKS = union(MISMATCHES, "RCVC", "RVNA", "RVNC");
+
+  private static final Set<String> PENDING = union(NAME_CHECKS, "ACTC", "PATC", "PDNG", "RCVD");
 
   /** What is said of one transfer. */
   private static final class Item {
@@ -84,9 +92,15 @@ final class StatusReport {
     Object subject() {
       return names.isEmpty() ? this : names.getFirst();
     }
+
+    /** The schema puts it after the attempt's number. */
+    String reference() {
+      return names.isEmpty() ? "unnamed" : names.getLast();
+    }
   }
 
   private final Map<String, List<Item>> itemsByName = new HashMap<>();
+  private final List<Item> mismatched = new ArrayList<>();
   private final List<Item> allItems = new ArrayList<>();
   private final Map<String, Set<Object>> subjectsByStatus = new HashMap<>();
   private final Set<Object> rejectedAsCopies = new HashSet<>();
@@ -100,13 +114,12 @@ final class StatusReport {
   private String batchStatus = "";
   private boolean someItemIsDuplicate;
   private boolean someItemIsLate;
-  private boolean someItemIsFaulty;
-  private boolean someItemIsUnfunded;
+  private boolean someItemHasAFault;
   private boolean someItemIsNameless;
   private boolean someItemIsNotRejected;
   private boolean countIsZero;
   private int batches;
-  private int itemsOfEitherAccount;
+  private int itemsOfEitherSide;
 
   private final Hash digest;
   private boolean payerSeemsBlocked;
@@ -154,10 +167,35 @@ final class StatusReport {
     return payerSeemsBlocked;
   }
 
-  /** Whether it rejects a transfer by name for an account, without saying whose. */
-  boolean blocks(Attempt attempt, int transfers) {
+  /** Whether it rejects a transfer by name, for reasons of a kind. */
+  boolean rejectsFor(Predicate<Reasons> kind, Attempt attempt, int transfers) {
     return new TransferReports(on(attempt, transfers)).hasRejection()
-        && itemsOf(attempt).anyMatch(said -> said.reasons.nameEitherAccount());
+        && itemsOf(attempt).anyMatch(said -> kind.test(said.reasons));
+  }
+
+  /**
+   * A row for each transfer whose payee's name is not the account's, with the status and the bank's
+   * words. If the bank names none, the row is for the file.
+   */
+  List<String> mismatches() {
+    if (!mismatched.isEmpty()) {
+      return mismatched.stream()
+          .map(said -> said.reference() + " " + said.status + " " + said.reasons.words())
+          .toList();
+    }
+    return MISMATCHES.stream()
+        .filter(this::mentions)
+        .sorted()
+        .map(status -> messageId + " " + status)
+        .toList();
+  }
+
+  private boolean mentions(String status) {
+    return groupStatus.equals(status) || batchStatus.equals(status) || counts(status);
+  }
+
+  private boolean counts(String status) {
+    return namedAs(status) > 0 || groupCounts.of(status) > 0 || batchCounts.of(status) > 0;
   }
 
   /** The references and attempt numbers by which it names transfers, in capitals. */
@@ -208,19 +246,13 @@ final class StatusReport {
     boolean partly = groupStatus.equals(PARTLY_ACCEPTED) || batchStatus.equals(PARTLY_ACCEPTED);
     boolean restIsPending =
         PENDING.stream()
-            .anyMatch(
-                status ->
-                    namedAs(status) > 0
-                        || groupCounts.of(status) > 0
-                        || batchCounts.of(status) > 0);
+            .anyMatch(status -> NAME_CHECKS.contains(status) ? mentions(status) : counts(status));
     return Math.max(Math.max(told, counted), partly && !restIsPending ? 1 : 0);
   }
 
-  /** The fault that it finds with a transfer, or else with the whole. */
+  /** The fault that it finds with a transfer. */
   Optional<Reasons> faultOf(Attempt attempt) {
-    return Stream.concat(itemsOf(attempt).map(said -> said.reasons), Stream.of(ofWhole))
-        .filter(Reasons::nameFault)
-        .findFirst();
+    return itemsOf(attempt).map(said -> said.reasons).filter(Reasons::nameFault).findFirst();
   }
 
   /** The first code that it gives for a transfer, or else for the whole. */
@@ -302,43 +334,32 @@ final class StatusReport {
     if (!ofWhole.hintAtDuplicate() && blamesThePayer(said, whole, transfers)) {
       return Word.UNFUNDED;
     }
-    if (ofWhole.hintAtCopy() || (whole && someItemIsLate)) {
+    if (ofWhole.hintAtCopy() || (whole && someItemIsLate) || !said.reasons.nameFault()) {
       return Word.REJECTED_UNCLEARLY;
     }
-    if (said.reasons.nameFault() && !whole) {
-      if (someItemIsLate || someItemIsDuplicate) {
-        return Word.REJECTED_WITH_ALL;
-      }
-      // A payer's blocked account would draw the same for a second copy of a settled file.
-      boolean mayBeThePayers =
-          said.reasons.nameEitherAccount() && (itemsOfEitherAccount > 1 || transfers == 1);
-      return said.reasons.mayFollowSettlement() && !mayBeThePayers ? Word.SENT_BACK : Word.REJECTED;
+    if (whole || someItemIsLate || someItemIsDuplicate) {
+      return Word.REJECTED_WITH_ALL;
     }
-    Reasons given = said.reasons.areGiven() ? said.reasons : ofWhole;
-    return whole && (given.areGiven() ? given.nameFault() : someItemIsFaulty)
-        ? Word.REJECTED_WITH_ALL
-        : Word.REJECTED_UNCLEARLY;
+    return said.reasons.mayFollowSettlement() ? Word.SENT_BACK : Word.REJECTED;
   }
 
-  /** A bank may repeat for each transfer that "the account" is blocked, and mean the payer's. */
+  /** A bank may repeat for each transfer what is wrong with the file, or with the payer. */
   private boolean blamesThePayer(Item said, boolean whole, int transfers) {
-    if (payerSeemsBlocked && said.reasons.nameEitherAccount()) {
-      return true;
-    }
-    if (whole && allItems.size() > 1 && itemsOfEitherAccount == allItems.size()) {
-      return true;
-    }
+    Reasons own = said.reasons;
     // The statuses of the file and the batch are optional.
-    if (itemsOfEitherAccount > 1
-        && said.reasons.nameEitherAccount()
-        && namedAs(REJECTED) >= transfers) {
+    boolean refusesAll = whole || namedAs(REJECTED) >= transfers;
+    if (own.nameThePayer() || (refusesAll && own.nameTheForm())) {
       return true;
     }
-    if (said.reasons.areGiven()) {
-      return said.reasons.nameThePayer()
-          || (whole && said.reasons.nameEitherAccount() && ofWhole.nameThePayer());
+    if (own.nameEitherSide()) {
+      return (payerSeemsBlocked && own.nameEitherAccount())
+          || (refusesAll && itemsOfEitherSide > 1)
+          || (whole && ofWhole.nameThePayer());
     }
-    return ofWhole.nameThePayer() || (whole && !ofWhole.areGiven() && someItemIsUnfunded);
+    // A bank that takes all or nothing refuses sound transfers for another's fault.
+    return !own.areGiven()
+        && (ofWhole.nameThePayer()
+            || (whole && !ofWhole.areGiven() && someItemHasAFault && !someItemIsLate));
   }
 
   /** What is said of the whole holds for a transfer only if no detail casts doubt on that. */
@@ -371,8 +392,10 @@ final class StatusReport {
         counts.takeNumber(text);
       }
       case GROUP + "/NbOfTxsPerSts/DtldSts", BATCH + "/NbOfTxsPerSts/DtldSts" -> {
-        someItemIsNotRejected |= !countIsZero && !text.equals(REJECTED);
-        counts.takeStatus(kindOf(text));
+        if (!isOvertakenCheck(text)) {
+          someItemIsNotRejected |= !countIsZero && !text.equals(REJECTED);
+          counts.takeStatus(kindOf(text));
+        }
       }
       case ITEM + "/OrgnlEndToEndId", ITEM + "/OrgnlInstrId" -> item.names.add(text);
       case ITEM + "/TxSts" -> item.status = text;
@@ -381,14 +404,36 @@ final class StatusReport {
     }
   }
 
+  /** A report that rejects the whole may also say how the names compared. */
+  private boolean isOvertakenCheck(String status) {
+    return NAME_CHECKS.contains(status) && statusOfWhole().equals(REJECTED);
+  }
+
   private void endItem() {
     item.names.removeAll(List.of("", "NOTPROVIDED"));
+    if (MISMATCHES.contains(item.status)) {
+      mismatched.add(item);
+    }
+    if (!NAME_CHECKS.contains(item.status)) {
+      weighReasons();
+    }
+    if (!isOvertakenCheck(item.status)) {
+      keepItem();
+    }
+    item = new Item();
+  }
+
+  private void weighReasons() {
+    Reasons given = item.reasons;
+    someItemIsDuplicate |= given.hintAtDuplicate();
+    someItemIsLate |= given.hintAtCopy() && !given.hintAtDuplicate();
+    someItemHasAFault |= given.nameFault() || given.nameThePayer() || given.nameTheForm();
+    itemsOfEitherSide += given.nameEitherSide() ? 1 : 0;
+  }
+
+  private void keepItem() {
     item.names.forEach(name -> itemsByName.computeIfAbsent(name, _ -> new ArrayList<>()).add(item));
     someItemIsNameless |= item.names.isEmpty();
-    someItemIsDuplicate |= item.reasons.hintAtDuplicate();
-    someItemIsFaulty |= item.reasons.nameFault();
-    someItemIsUnfunded |= item.reasons.nameThePayer();
-    someItemIsLate |= item.reasons.hintAtCopy() && !item.reasons.hintAtDuplicate();
     allItems.add(item);
     if (!item.status.isEmpty()) {
       subjectsByStatus
@@ -398,8 +443,10 @@ final class StatusReport {
     if (item.status.equals(REJECTED) && item.reasons.hintAtCopy()) {
       rejectedAsCopies.add(item.subject());
     }
-    itemsOfEitherAccount += item.reasons.nameEitherAccount() ? 1 : 0;
     someItemIsNotRejected |= !item.status.isEmpty() && !item.status.equals(REJECTED);
-    item = new Item();
+  }
+
+  private static Set<String> union(Set<String> some, String... more) {
+    return Stream.concat(some.stream(), Stream.of(more)).collect(Collectors.toUnmodifiableSet());
   }
 }

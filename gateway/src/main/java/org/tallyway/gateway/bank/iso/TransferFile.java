@@ -97,7 +97,7 @@ final class TransferFile {
           text("MsgId", messageId);
           text("CreDtTm", now.truncatedTo(ChronoUnit.SECONDS).toString());
           totals(transfers);
-          text("InitgPty/Nm", name(debtor.name()));
+          within("InitgPty", this::initiator);
         });
     out.writeStartElement("PmtInf");
     text("PmtInfId", messageId);
@@ -123,6 +123,20 @@ final class TransferFile {
     out.writeEndDocument();
   }
 
+  private void initiator() throws XMLStreamException {
+    text("Nm", name(debtor.name()));
+    Identifiers given = debtor.identifiers();
+    if (!given.initiator().isEmpty()) {
+      within(
+          "Id/OrgId/Othr",
+          () -> {
+            text("Id", given.initiator());
+            textIfAny("SchmeNm/Cd", given.scheme());
+            textIfAny("Issr", given.issuer());
+          });
+    }
+  }
+
   private void payer() throws XMLStreamException {
     text("Nm", name(debtor.name()));
     PostalAddress address = debtor.address();
@@ -139,9 +153,12 @@ final class TransferFile {
   }
 
   private void wordsIfAny(String element, String given) throws XMLStreamException {
-    String words = words(given);
-    if (!words.isBlank()) {
-      text(element, words);
+    textIfAny(element, words(given));
+  }
+
+  private void textIfAny(String path, String value) throws XMLStreamException {
+    if (!value.isBlank()) {
+      text(path, value);
     }
   }
 
@@ -168,6 +185,9 @@ final class TransferFile {
           out.writeAttribute("Ccy", credit.currency());
           out.writeCharacters(credit.amount().toPlainString());
         });
+    if (!Ibans.isValid(credit.account())) {
+      textIfAny("CdtrAgt/FinInstnId/BICFI", debtor.identifiers().payeeBic());
+    }
     text("Cdtr/Nm", name(credit.name()));
     account("CdtrAcct", credit.account());
     // Not every bank shows the payee the EndToEndId.

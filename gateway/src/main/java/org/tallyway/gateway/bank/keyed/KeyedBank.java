@@ -443,7 +443,7 @@ public final class KeyedBank implements Bank, Resends {
       case Word.Pending _ -> BankAnswer.PENDING;
       case Word.NotFound _ -> BankAnswer.NOT_SEEN;
       case Word.Rejected(String code, String words, var _) ->
-          refusal(attempt, Fault.ofRejection(code), code, words, judge);
+          refusal(attempt, Fault.ofOwn(code, provider.terms().payeeCodes()), code, words, judge);
       case Word.Refused(String code, String words, var _) ->
           refusal(attempt, Fault.of(code), code, words, judge);
       case Word.NoFunds _ -> judge.apply(Fault.FUNDS, "the funding account is short");
@@ -459,7 +459,8 @@ public final class KeyedBank implements Bank, Resends {
       String code,
       String words,
       BiFunction<Fault, String, BankAnswer> judge) {
-    BankAnswer answer = judge.apply(fault, (code + " " + words).strip());
+    BankAnswer answer =
+        judge.apply(fault, (attempt.reference() + ": " + code + " " + words).strip());
     if (answer == BankAnswer.REJECTED) {
       standing.news.rejected(attempt.reference(), code, words);
     }

@@ -20,8 +20,13 @@ public interface Provider {
   /**
    * @param rail names the records that hold the keys; see {@link Bank#rail}
    * @param keyLife the least time for which the provider promises to keep a key
+   * @param payeeCodes the provider's own codes for a {@link Word.Rejected} that is about the payee
    */
-  record Terms(String rail, Set<Kind> kinds, Duration keyLife) {}
+  record Terms(String rail, Set<Kind> kinds, Duration keyLife, Set<String> payeeCodes) {
+    public Terms(String rail, Set<Kind> kinds, Duration keyLife) {
+      this(rail, kinds, keyLife, Set.of());
+    }
+  }
 
   /**
    * Payments that came back.

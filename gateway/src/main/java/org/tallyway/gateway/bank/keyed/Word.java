@@ -17,15 +17,15 @@ public sealed interface Word {
   record NotFound() implements Word {}
 
   /**
-   * The payment itself is at fault, unless its code names another {@link Fault}. This request moved
-   * no money.
+   * This request moved no money, and its code names the {@link Fault}. One that is not known may be
+   * the provider's own for a duplicate, so it leaves the payment in doubt.
    *
    * @param kept whether the provider is known to give this answer to every request with the key
    */
   record Rejected(String code, String words, boolean kept) implements Word {}
 
   /**
-   * This request moved no money, and only its code, if any, can say whose fault that is.
+   * The same, from a provider that never refuses a duplicate so. With no known code, it waits.
    *
    * @param kept as for {@link Rejected}
    */

@@ -113,8 +113,8 @@ class FileExchangeTest {
   @CsvSource({
     "ACSC, '', EXECUTED, EXECUTED",
     "ACCC, '', EXECUTED, EXECUTED",
-    "RJCT FF01, '', REJECTED, REJECTED",
-    "RJCT, RJCT AC01, REJECTED, REJECTED",
+    "RJCT FF01, '', UNFUNDED, UNFUNDED",
+    "RJCT, RJCT AC01, REJECTED, UNFUNDED",
     "RJCT, '', DISPUTED, DISPUTED",
     "RJCT NARR, '', DISPUTED, DISPUTED",
     "RJCT DT01, '', DISPUTED, DISPUTED",
@@ -122,7 +122,7 @@ class FileExchangeTest {
     "RJCT TM01, RJCT AC04, DISPUTED, DISPUTED",
     "PART, RJCT CH04, DISPUTED, PENDING",
     "PART, RJCT AC06, REJECTED, PENDING",
-    "RJCT MS03, RJCT, DISPUTED, DISPUTED",
+    "RJCT MS03, RJCT, UNFUNDED, UNFUNDED",
     "RJCT X917, '', DISPUTED, DISPUTED",
     "PART, RJCT NARR, DISPUTED, PENDING",
     "PART, RJCT, DISPUTED, PENDING",
@@ -282,7 +282,8 @@ class FileExchangeTest {
   void aCopyOfAnAcceptedFileRejectsNothingEvenByName() throws IOException {
     String file = send(sender);
     deliver("a.xml", Iso20022.report(file, "ACSP"));
-    deliver("b.xml", Iso20022.report(file, "RJCT", "TW3FA91C-0-1 RJCT FF01"));
+    deliver(
+        "b.xml", Iso20022.report(file, "RJCT", "TW3FA91C-0-1 RJCT AC04", "TW3FA91C-0-2 RJCT AC01"));
     assertThat(ask(other, true)).containsOnly(DISPUTED);
   }
 
@@ -304,9 +305,9 @@ class FileExchangeTest {
     String file = send(sender);
     deliver("a.xml", Iso20022.report(file, "ACSP"));
     deliver("b.xml", Iso20022.report(file, "RJCT FF01"));
-    assertThat(ask(other, true)).containsOnly(DISPUTED);
+    assertThat(ask(other, true)).containsOnly(BankAnswer.UNFUNDED);
     deliver("c.xml", Iso20022.report(file, "", "TW3FA91C-0-1 RJCT AC04"));
-    assertThat(ask(other, true)).containsExactly(REJECTED, DISPUTED);
+    assertThat(ask(other, true)).containsExactly(REJECTED, BankAnswer.UNFUNDED);
   }
 
   @Test
@@ -470,16 +471,16 @@ class FileExchangeTest {
 
   @ParameterizedTest
   @CsvSource({
-    "RJCT, '', '', REJECTED",
-    "ACTC, RJCT, '', REJECTED",
+    "RJCT, '', '', UNFUNDED",
+    "ACTC, RJCT, '', UNFUNDED",
     "PART, RJCT, '', PENDING",
     "ACSC, RJCT, '', PENDING",
     "RJCT, ACSC, '', PENDING",
     "RJCT, '', <StsRsnInf><Rsn><Cd>NARR</Cd></Rsn><AddtlInf>Duplicate file</AddtlInf></StsRsnInf>, DISPUTED",
     "RJCT, '', <StsRsnInf><Rsn><Prtry>DOPPELEINREICHUNG</Prtry></Rsn></StsRsnInf>, DISPUTED",
     "RJCT, '', <NbOfTxsPerSts><DtldNbOfTxs>1</DtldNbOfTxs><DtldSts>ACSP</DtldSts></NbOfTxsPerSts>, PENDING",
-    "RJCT, '', <NbOfTxsPerSts><DtldNbOfTxs>0</DtldNbOfTxs><DtldSts>ACSP</DtldSts></NbOfTxsPerSts>, REJECTED",
-    "RJCT, '', <NbOfTxsPerSts><DtldNbOfTxs>2</DtldNbOfTxs><DtldSts>RJCT</DtldSts></NbOfTxsPerSts>, REJECTED"
+    "RJCT, '', <NbOfTxsPerSts><DtldNbOfTxs>0</DtldNbOfTxs><DtldSts>ACSP</DtldSts></NbOfTxsPerSts>, UNFUNDED",
+    "RJCT, '', <NbOfTxsPerSts><DtldNbOfTxs>2</DtldNbOfTxs><DtldSts>RJCT</DtldSts></NbOfTxsPerSts>, UNFUNDED"
   })
   void aRejectionOfTheWholeCountsOnlyIfTheRestOfTheReportAgrees(
       String group, String batch, String more, BankAnswer answer) throws IOException {

@@ -40,7 +40,7 @@ class LaterReportsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"'', 1 RJCT AC01, '', 1 ACSP", "RJCT FF01, '', ACSP, ''"})
+  @CsvSource({"'', 1 RJCT AC01, '', 1 ACSP", "RJCT, 1 RJCT AC01, ACSP, ''"})
   void aRejectionThatTheBankTakesBackIsNoLongerGiven(
       String whole, String named, String laterWhole, String laterNamed) throws IOException {
     String file = site.send(gateway, 1, 2);
@@ -304,7 +304,7 @@ class LaterReportsTest {
     IntStream.rangeClosed(1, 8)
         .forEach(slot -> site.report(gateway, file, "", slot + " RJCT AC06"));
 
-    assertThat(gateway.returnsBut(List.of())).hasSizeLessThan(3);
+    assertThat(gateway.returnsBut(List.of())).isEmpty();
     assertThat(gateway.openDisputes()).isOne();
     assertThat(gateway.awaitsFunds()).isFalse();
   }

@@ -56,7 +56,7 @@ class ReportsTest {
           StatusReport read = Inbox.read(file);
           site.reader = Inbox::read;
           other.collectReports();
-          site.deliver("status.xml", Iso20022.report(rejected, "RJCT FF01"));
+          site.deliver("status.xml", Iso20022.report(rejected, "", "TW3FA91C-0-2 RJCT AC04"));
           return read;
         };
     gateway.collectReports();
@@ -69,7 +69,8 @@ class ReportsTest {
     String accepted = site.send(gateway, 1);
     String rejected = site.send(gateway, 2);
     Files.writeString(
-        site.folderOf(accepted).resolve("report-1.xml"), Iso20022.report(rejected, "RJCT FF01"));
+        site.folderOf(accepted).resolve("report-1.xml"),
+        Iso20022.report(rejected, "", "TW3FA91C-0-2 RJCT AC04"));
     assertThat(ask(gateway, 1)).containsOnly(PENDING);
     assertThat(ask(gateway, 2)).containsOnly(REJECTED);
   }
@@ -77,7 +78,7 @@ class ReportsTest {
   @ParameterizedTest
   @CsvSource({
     "RJCT, RJCT=1, RJCT AC04, REJECTED, PENDING",
-    "RJCT, RJCT=3, RJCT AC04, REJECTED, REJECTED",
+    "RJCT, RJCT=3, RJCT AC04, REJECTED, UNFUNDED",
     "ACSC, ACSC=1 RJCT=2, RJCT AC04, REJECTED, PENDING",
     "ACSC, ACSC=1 PDNG=2, '', PENDING, PENDING",
     "ACSC, ACSC=2, '', PENDING, PENDING",
@@ -98,7 +99,7 @@ class ReportsTest {
 
   @ParameterizedTest
   @CsvSource({
-    "PART, 1 RJCT MS03, '', DISPUTED",
+    "PART, 1 RJCT NARR, '', DISPUTED",
     "PART, 1 RJCT AM05, '', DISPUTED",
     "PART, 1 RJCT AM14, '', DISPUTED",
     "'', 1 CANC, '', DISPUTED",
@@ -131,7 +132,7 @@ class ReportsTest {
   @ParameterizedTest
   @CsvSource({
     "'', 1 RJCT AC04, '', 1 ACSC, true",
-    "RJCT FF01, '', ACSC, '', true",
+    "RJCT, 1 RJCT AC04, ACSC, '', true",
     "PART, 1 RJCT AC04, ACSC, '', false",
     "'', 1 ACSC, '', 1 RJCT AC04, false"
   })
@@ -210,13 +211,13 @@ class ReportsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1, '', 0", "2, 2 RJCT AC06, 0", "3, 2 RJCT AC06, 0", "2, '', 1"})
-  void aBlockedAccountThatMayBeThePayersUndoesNoSettlement(int size, String second, int returns)
+  @CsvSource({"1, ''", "2, 2 RJCT AC06", "3, 2 RJCT AC06", "2, ''"})
+  void aBlockedAccountThatMayBeThePayersUndoesNoSettlement(int size, String second)
       throws IOException {
     String file = site.send(gateway, IntStream.rangeClosed(1, size).toArray());
     site.report(gateway, file, "ACSC");
     site.report(gateway, file, "", "1 RJCT AC06", second);
-    assertThat(gateway.returnsBut(List.of())).hasSize(returns);
+    assertThat(gateway.returnsBut(List.of())).isEmpty();
     assertThat(gateway.openDisputes()).isOne();
   }
 

@@ -7,14 +7,16 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.math.BigDecimal;
 import java.time.Instant;
-import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.tallyway.gateway.bank.Attempt;
+import org.tallyway.protocol.decision.Decision;
+import org.tallyway.protocol.decision.Kind;
 import org.tallyway.testkit.Iso20022;
 
 class TransferFileTest {
@@ -61,19 +63,64 @@ class TransferFileTest {
 
   @ParameterizedTest
   @CsvSource({
-    "DEUTDEFF, UTC, 2027-01-05T22:59:00Z, 2027-01-05",
-    "DEUTDEFF, UTC, 2027-01-05T23:01:00Z, 2027-01-06",
-    "DEUTDEFF, UTC, 2027-07-05T22:01:00Z, 2027-07-06",
-    "DBSSSGSG, America/New_York, 2027-01-05T16:01:00Z, 2027-01-06",
-    "CHASUS33, America/New_York, 2027-01-06T01:00:00Z, 2027-01-05",
-    "DEUTDEFF, Pacific/Kiritimati, 2027-01-05T10:01:00Z, 2027-01-06"
+    "DEUTDEFF, 2027-01-05T22:59:00Z, 2027-01-05",
+    "DEUTDEFF, 2027-01-05T23:01:00Z, 2027-01-06",
+    "DEUTDEFF, 2027-07-05T22:01:00Z, 2027-07-06",
+    "DBSSSGSG, 2027-01-05T16:01:00Z, 2027-01-06"
   })
-  void aFileNeverAsksForADayThatIsOverAtItsBank(
-      String bic, ZoneId ofGateway, Instant now, String day) {
-    var debtor = new Debtor("Acme", null, IBAN, bic, Debtor.likelyZone(bic, ofGateway), true, true);
+  void aFileAsksForTheDayThatItIsAtItsBank(String bic, Instant now, String day) {
+    var debtor =
+        new Debtor("Acme", null, IBAN, bic, Debtor.onlyZoneOf(bic, now).orElseThrow(), true, true);
     var credit = new Credit(new Attempt("TW000000-0-1", 1), BigDecimal.ONE, "EUR", "Jan", IBAN);
     String file = new String(TransferFile.write("1", now, debtor, List.of(credit)), UTF_8);
     assertThat(Iso20022.texts(file, "ReqdExctnDt/Dt")).containsExactly(day);
+  }
+
+  @Test
+  void aFileNamesItsSenderAndTheBankOfEachAccountThatIsNoIban() throws Exception {
+    var given = new Identifiers("5566778899", "CUST", "CBI", "NDEASESS");
+    var debtor = new Debtor("Acme", null, IBAN, "DEUTDEFF", ZoneOffset.UTC, true, false, given);
+    List<Credit> credits =
+        Stream.of(IBAN, "0012345")
+            .map(to -> new Credit(new Attempt("TW000000-0-1", 1), BigDecimal.ONE, "EUR", "Jan", to))
+            .toList();
+    String file = new String(TransferFile.write("1", Instant.EPOCH, debtor, credits), UTF_8);
+
+    assertThat(file)
+        .contains(
+            "<Id><OrgId><Othr><Id>5566778899</Id><SchmeNm><Cd>CUST</Cd></SchmeNm><Issr>CBI</Issr></Othr></OrgId></Id></InitgPty>");
+    assertThat(Iso20022.texts(file, "CdtrAgt/FinInstnId/BICFI")).containsExactly("NDEASESS");
+    assertThat(TransferFile.read(file.getBytes(UTF_8))).isEqualTo(credits);
+    if (Iso20022.hasSchemas()) {
+      Iso20022.validate("pain.001.001.09", file);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "DEUTDEFF, true, false, '', NO9386011117947, ''",
+    "DEUTDEFF, true, false, '', CH9300762011623852957, debtor_town",
+    "DEUTDEFF, true, true, '', CH9300762011623852957, ''",
+    "UBSWCHZH, true, false, '', NL91ABNA0417164300, debtor_town",
+    "UBSWCHZH, true, false, '', CH9300762011623852957, debtor_town",
+    "UBSWCHZH, false, false, '', CH9300762011623852957, ''",
+    "DEUTDEFF, false, false, '', TR330006100519786457841326, debtor_town",
+    "DEUTDEFF, false, true, '', 0012345, payee_bic",
+    "CHASUS33, false, false, CHASUS33, 0012345, ''",
+    "DEUTDEFF, false, false, CHASUS33, 0012345, debtor_town"
+  })
+  void aPaymentThatTheFileCannotCarryIsRefusedWithTheOptionThatItNeeds(
+      String bic, boolean sepa, boolean hasAddress, String payeeBic, String to, String option) {
+    var given = new Identifiers("", "", "", payeeBic);
+    var debtor =
+        new Debtor(
+            "Acme", hasAddress ? ADDRESS : null, IBAN, bic, ZoneOffset.UTC, true, sepa, given);
+    String obstacle =
+        debtor
+            .obstacleTo(Decision.of("a", "w", Kind.PAY, 1, "EUR", "b", to, null, "Jan", null))
+            .orElse("");
+    assertThat(obstacle).contains(option);
+    assertThat(obstacle.isEmpty()).isEqualTo(option.isEmpty());
   }
 
   private static String write(@Nullable PostalAddress address, boolean latin, String payee) {

@@ -1,0 +1,84 @@
+package org.tallyway.gateway;
+
+import java.time.DateTimeException;
+import java.time.Instant;
+import java.time.ZoneId;
+import java.util.Arrays;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.tallyway.gateway.bank.Fault;
+import org.tallyway.gateway.bank.iso.Debtor;
+import org.tallyway.runtime.config.BankSettings;
+
+/** What a gateway cannot find out about a bank, and so must be told by its settings. */
+final class Declarations {
+  /**
+   * Sends an {@code http} bank the header {@code Idempotency-Key}. It is off because some proxies
+   * then resend. Set it for a bank that acts once on each key (journal/whose-fault.md).
+   */
+  static final String IDEMPOTENCY_KEY = "idempotency_key";
+
+  /**
+   * Lets a request that the bank turns away free its claims. It is off because that may be a
+   * proxy's copy of a request that was paid. Set it for a bank in front of which nothing resends
+   * (journal/whose-fault.md).
+   */
+  static final String NEVER_RESENT = "never_resent";
+
+  private static final String TIME_ZONE = "time_zone";
+  private static final String PAYEE_CODES = "payee_codes";
+
+  private Declarations() {}
+
+  /** Why a bank is sent nothing with these settings, in sentences that name it. */
+  static Optional<String> lackingIn(BankSettings bank, Instant now) {
+    String waits = bank.name() + "'s payments wait, since its options in node.json do not say ";
+    if (bank.adapter().equals("http")
+        && !BankAdapters.isSet(bank, NEVER_RESENT)
+        && !BankAdapters.isSet(bank, IDEMPOTENCY_KEY)) {
+      return Optional.of(
+          waits
+              + "what keeps a repeated request from paying twice. Set never_resent if nothing in front of the bank resends one, or idempotency_key if it acts once on each key. Then restart the gateway.");
+    }
+    if (bank.adapter().equals("iso20022") && zone(bank, now).isEmpty()) {
+      return Optional.of(
+          waits
+              + "which day it is at the bank. Set time_zone, such as America/Chicago, and restart the gateway.");
+    }
+    return Optional.empty();
+  }
+
+  /** Empty if none is given, and the bank's country has several. */
+  static Optional<ZoneId> zone(BankSettings bank, Instant now) {
+    try {
+      return bank.options().containsKey(TIME_ZONE)
+          ? Optional.of(ZoneId.of(bank.option(TIME_ZONE)))
+          : Debtor.onlyZoneOf(bank.option("debtor_bic"), now);
+    } catch (DateTimeException unknown) {
+      throw BankAdapters.wrong(
+          bank,
+          "options." + TIME_ZONE,
+          "there is no such time zone",
+          "Give the bank's, such as Europe/Berlin.");
+    }
+  }
+
+  static Set<String> payeeCodes(BankSettings bank) {
+    Set<String> codes =
+        Arrays.stream(bank.options().getOrDefault(PAYEE_CODES, "").split(",", -1))
+            .map(String::strip)
+            .filter(code -> !code.isEmpty())
+            .collect(Collectors.toSet());
+    for (String code : codes) {
+      if (!Fault.of(code).mayBeDeclared()) {
+        throw BankAdapters.wrong(
+            bank,
+            "options." + PAYEE_CODES,
+            code + " is about the payer or a duplicate",
+            "List only the codes that are about the payee.");
+      }
+    }
+    return codes;
+  }
+}

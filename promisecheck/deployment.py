@@ -99,7 +99,8 @@ class Deployment(Trust):
 
     def set_bank_options(self, banks: list[str], **options: str) -> None:
         """Has every gateway reach these banks through the plain HTTP adapter, from its next start."""
-        self.set_bank_adapter(banks, "http", {"kinds": "pay,hold,clawback", "fences": "true"} | options)
+        usual = {"kinds": "pay,hold,clawback", "fences": "true", "never_resent": "true"}
+        self.set_bank_adapter(banks, "http", usual | options)
 
     def banks_with_adapter(self, adapter: str) -> set[str]:
         settings = json.loads((self.settings_dir(self.role("gateway")[0]) / "node.json").read_text())

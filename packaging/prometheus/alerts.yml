@@ -120,6 +120,19 @@ groups:
         annotations:
           summary: A bank has reported a transfer both as settled and as rejected.
           runbook: docs/operating/alerts.md#tallywaybankcontradictsitself
+      - alert: TallywayBankReportUnread
+        expr: max by (bank) (tallyway_gateway_bank_unread_reports) > 0
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: A bank's report cannot be read, so its payments may have failed unseen.
+          runbook: docs/operating/alerts.md#tallywaybankreportunread
+      - alert: TallywayPayeeNameMismatch
+        expr: max by (bank) (tallyway_gateway_bank_name_mismatches) > 0
+        labels: {severity: warn}
+        annotations:
+          summary: A bank has found a payee whose name does not match the account.
+          runbook: docs/operating/alerts.md#tallywaypayeenamemismatch
       - alert: TallywayGatewayStatusStale
         expr: tallyway_gateway_status_age_seconds > 10
         for: 15s

@@ -242,6 +242,32 @@ tests:
             exp_annotations:
               summary: A bank has reported a transfer both as settled and as rejected.
               runbook: docs/operating/alerts.md#tallywaybankcontradictsitself
+  - name: TallywayBankReportUnread
+    interval: 1m
+    input_series:
+      - {series: 'tallyway_gateway_bank_unread_reports{bank="bank-3"}', values: 0x9 1x15}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: TallywayBankReportUnread, exp_alerts: []}
+      - eval_time: 15m
+        alertname: TallywayBankReportUnread
+        exp_alerts:
+          - exp_labels: {severity: page, bank: bank-3}
+            exp_annotations:
+              summary: A bank's report cannot be read, so its payments may have failed unseen.
+              runbook: docs/operating/alerts.md#tallywaybankreportunread
+  - name: TallywayPayeeNameMismatch
+    interval: 1m
+    input_series:
+      - {series: 'tallyway_gateway_bank_name_mismatches{bank="bank-3"}', values: 0x9 1x15}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: TallywayPayeeNameMismatch, exp_alerts: []}
+      - eval_time: 15m
+        alertname: TallywayPayeeNameMismatch
+        exp_alerts:
+          - exp_labels: {severity: warn, bank: bank-3}
+            exp_annotations:
+              summary: A bank has found a payee whose name does not match the account.
+              runbook: docs/operating/alerts.md#tallywaypayeenamemismatch
   - name: TallywayGatewayStatusStale
     interval: 1m
     input_series:

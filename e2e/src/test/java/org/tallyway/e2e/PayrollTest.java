@@ -57,6 +57,7 @@ class PayrollTest {
             "debtor_name", "Acme Deliveries",
             "debtor_account", "DE89370400440532013000",
             "debtor_bic", "DEUTDEFF",
+            "payee_bic", "DEUTDEFF",
             "debtor_town", "Köln",
             "debtor_country", "DE",
             "sepa_characters", "true",
@@ -172,7 +173,7 @@ class PayrollTest {
 
     String sentFile =
         files.stream().filter(file -> file.contains(references.get(0))).findFirst().orElseThrow();
-    save("bank-9/inbox/late.xml", Iso20022.report(sentFile, "", references.get(0) + " RJCT AC06"));
+    save("bank-9/inbox/late.xml", Iso20022.report(sentFile, "", references.get(0) + " RJCT AC04"));
     Web.until(
         "status names the rejection that followed a settlement",
         () -> prints("both as settled and as rejected", "status"));

@@ -75,7 +75,14 @@ class FrozenDataTest {
           .containsOnly("cancelled");
       assertThat(cluster.paidIds())
           .filteredOn(id -> !id.startsWith("out-"))
+          .filteredOn(id -> !id.startsWith("early-"))
           .hasSize(FROZEN_PAYMENTS);
+      if (Files.exists(cluster.file("earmarked.receipts"))) {
+        assertEarmarksSettle(cluster);
+      }
+      if (Files.exists(cluster.file("demanded.receipts"))) {
+        assertOpenDemandIsAnswered(cluster);
+      }
       if (Files.exists(cluster.file("payouts.results"))) {
         assertPayoutsCarryOn(cluster);
       }
@@ -102,6 +109,24 @@ class FrozenDataTest {
                   + 1);
       cluster.run("board", "audit", "--node", "board-3", "--state", "audit").expect(0);
     }
+  }
+
+  /** One was paid by an early grant, and the other was set aside when the ledger died. */
+  private static void assertEarmarksSettle(Cluster cluster) throws Exception {
+    assertThat(Payroll.field(cluster.run("pay", "earmarked.receipts").expect(0), "status"))
+        .containsExactly("already_spent", "executed");
+    assertThat(cluster.paidIds())
+        .filteredOn(id -> id.startsWith("early-"))
+        .containsExactly("early-granted-0", "early-standing-0");
+  }
+
+  private static void assertOpenDemandIsAnswered(Cluster cluster) throws Exception {
+    Web.until(
+        "the demand that was open is answered unasked",
+        () ->
+            Web.get(cluster.url(Role.BOARD), "/v1/status", "").json().number("open_demands") == 0);
+    assertThat(Payroll.field(cluster.run("demand", "demanded.receipts").expect(0), "status"))
+        .containsExactly("answered");
   }
 
   /**

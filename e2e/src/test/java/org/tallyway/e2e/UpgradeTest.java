@@ -20,7 +20,7 @@ import org.tallyway.sandbox.cluster.Throwaway;
 /** Follows docs/operating/install.md from each earlier release, while an engine keeps paying. */
 @SuppressWarnings("NullAway.Init")
 @Tag("long")
-@InParts(2)
+@InParts(3)
 @Timeout(value = 10, unit = TimeUnit.MINUTES)
 class UpgradeTest {
   private static final List<String> PAID = Payroll.ids("paid", 20);
@@ -38,8 +38,17 @@ class UpgradeTest {
   }
 
   @Test
+  void from021BesidePartiesAndWatchesThatUpgradeLater() throws Exception {
+    upgradeBesideOthersThatUpgradeLater(OldRelease.V0_2_1);
+  }
+
+  @Test
   void from020BesidePartiesAndWatchesThatUpgradeLater() throws Exception {
-    var load = foundUnderLoad(OldRelease.V0_2_0);
+    upgradeBesideOthersThatUpgradeLater(OldRelease.V0_2_0);
+  }
+
+  private void upgradeBesideOthersThatUpgradeLater(OldRelease release) throws Exception {
+    var load = foundUnderLoad(release);
     try (load) {
       load.awaitProgress();
       oneAtATime(cluster.nodes(Role.BOARD).subList(0, 4), load);

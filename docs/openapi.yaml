@@ -1084,7 +1084,7 @@ components:
     Outcome: {enum: [paid, at_bank, not_sent, in_doubt, cancelled, rejected, returned, unknown]}
     WaitReason:
       description: Why a payout needs a person.
-      enum: [too_old, awaiting_ref, refused, invalid_receipt, outside_window, not_in_log, slot_conflict, wrong_bank, in_doubt, long_at_bank, unknown]
+      enum: [too_old, awaiting_ref, refused, invalid_receipt, outside_window, not_in_log, slot_conflict, wrong_bank, in_doubt, long_at_bank, ref_returned, return_disputed, unknown]
     PayoutBankCode: {type: string, description: "The bank's own code for a rejection or a return."}
     PayoutReturnedMinor: {type: integer, minimum: 1, description: "The part that came back, while the outcome stays `paid`."}
     PayoutResult:
@@ -1152,7 +1152,7 @@ components:
         slot: {$ref: "#/components/schemas/Count"}
         window: {$ref: "#/components/schemas/Count"}
         receipt: {$ref: "#/components/schemas/Receipt"}
-        reason: {enum: [invalid, id_conflict, no_window, suspended, overloaded, no_leader, disk_low, awaiting_ref, leader_changed, key_missing]}
+        reason: {enum: [invalid, id_conflict, over_ref, no_window, suspended, overloaded, no_leader, disk_low, awaiting_ref, leader_changed, key_missing]}
         detail: {type: string}
         retry_after_ms: {$ref: "#/components/schemas/Count"}
         second_receipt: {$ref: "#/components/schemas/Receipt", description: "From the crooked log only."}

@@ -65,6 +65,17 @@ class BarredIdsTest {
   }
 
   @Test
+  void aGatewayThatRefusesTheLogLeavesEachIdItsOwnResult() {
+    rig.decide(Rig.decision("logged"));
+    rig.gateway.refusesTheToken = true;
+
+    assertThat(rig.clock.await(caller.startCancel(rig.node(1), List.of("logged", "free"))))
+        .satisfiesExactly(
+            logged -> assertThat(logged).isInstanceOf(PaymentResult.Retry.class),
+            free -> assertThat(free).isEqualTo(BARRED));
+  }
+
+  @Test
   void aDecisionOfTheFirstReleaseIsCancelledByItsId() {
     caller.issueUnchecked(Rig.decision("old"));
 

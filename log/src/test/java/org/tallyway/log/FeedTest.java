@@ -23,6 +23,7 @@ import org.tallyway.client.payout.PayoutFilter;
 import org.tallyway.client.payout.PayoutResult;
 import org.tallyway.client.payout.Priority;
 import org.tallyway.client.payout.Remarks;
+import org.tallyway.client.payout.WaitReason;
 import org.tallyway.log.book.Note;
 import org.tallyway.log.state.Banks;
 import org.tallyway.log.state.Command;
@@ -372,14 +373,24 @@ class FeedTest {
     assertThat(lastEventUnderANewLeaderOnceLost(slot)).isEqualTo(PaymentOutcome.RETURNED);
   }
 
-  /** Expected to fail: the ledger lacks it, just as it lacks one that 0.2.0 undid. */
   @Test
-  void andOneThatARollbackLostBeforeTheUpgrade() {
+  void anOldReturnThatTheLedgerLacksGoesToAPersonAndReadsUnknown() {
     long slot = returnAsTheLastReleaseDid(decision);
 
-    assertThat(lastEventUnderANewLeaderOnceLost(slot))
-        .as("a known issue; once it is fixed, expect RETURNED")
-        .isEqualTo(PaymentOutcome.PAID);
+    assertThat(lastEventUnderANewLeaderOnceLost(slot)).isEqualTo(PaymentOutcome.RETURNED);
+    assertThat(engine.needingPerson())
+        .singleElement()
+        .satisfies(
+            listed -> {
+              assertThat(listed.outcome()).isEqualTo(PaymentOutcome.UNKNOWN);
+              assertThat(listed.remarks().reason()).contains(WaitReason.RETURN_DISPUTED);
+            });
+    assertThat(engine.list(new PayoutFilter(Optional.empty(), false, Duration.ZERO))).isEmpty();
+
+    rig.gateway.recordReturn(slot, PaymentReport.of(PaymentOutcome.RETURNED));
+    rig.run(3);
+    assertThat(engine.needingPerson()).isEmpty();
+    assertThat(engine.lookUp("x").outcome()).isEqualTo(PaymentOutcome.RETURNED);
   }
 
   private PaymentOutcome lastEventOfALostReturnUnderANewLeader() {
@@ -421,16 +432,20 @@ class FeedTest {
   }
 
   @Test
-  void anUndoThatTheLedgerListsNoChangeForIsFoundAndGetsItsEvent() {
+  void anOldUndoGetsItsEventOnceAPersonHasConfirmedIt() {
     long slot = returnAsTheLastReleaseDid(decision);
     rig.gateway.reports.put(slot, PaymentReport.of(PaymentOutcome.PAID));
     // This replica has never led, and so has compared none of its returns.
     rig.node(0).crash();
     rig.node(1).lead();
     rig.run(3);
+    assertThat(rig.clock.await(engine.lookUps().resume(List.of("x"))).count()).isOne();
 
     assertThat(engine.events())
-        .extracting(PayoutEvent::outcome)
-        .containsExactly(PaymentOutcome.PAID, PaymentOutcome.RETURNED, PaymentOutcome.PAID);
+        .extracting(
+            event -> event.outcome().code() + event.remarks().reason().map(_ -> "?").orElse(""))
+        .containsExactly("paid", "returned", "returned?", "paid");
+    assertThat(engine.lookUp("x").outcome()).isEqualTo(PaymentOutcome.PAID);
+    assertThat(engine.needingPerson()).isEmpty();
   }
 }

@@ -130,6 +130,100 @@ class FollowingRefsTest {
     assertThat(shown).isEmpty();
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"CANCELLED", "REJECTED", "RETURNED"})
+  void aPaymentWhoseHoldEndedWithoutEffectGoesToAPerson(PaymentOutcome end) {
+    long slot = ((DecisionResult.Issued) rig.decide(decision("hold", Kind.HOLD, null))).slot();
+    engine().pay(decision("release", Kind.PAY, "hold"));
+    rig.gateway.reports.put(slot, PaymentReport.of(end));
+
+    assertOnlyTheReleaseWaitsForAPerson();
+  }
+
+  @Test
+  void aPaymentWhoseRefIsBarredLaterGoesToAPerson() {
+    engine().pay(decision("release", Kind.PAY, "hold"));
+    rig.clock.await(engine().lookUps().cancel(rig.node(2).loop, List.of("hold")));
+
+    assertOnlyTheReleaseWaitsForAPerson();
+  }
+
+  private void assertOnlyTheReleaseWaitsForAPerson() {
+    rig.run(60);
+    assertThat(shown).isEmpty();
+    assertThat(engine().needingPerson())
+        .singleElement()
+        .satisfies(
+            listed -> {
+              assertThat(listed.id()).isEqualTo("release");
+              assertThat(listed.outcome()).isEqualTo(PaymentOutcome.NOT_SENT);
+              assertThat(listed.remarks().reason()).contains(WaitReason.AWAITING_REF);
+            });
+  }
+
+  @Test
+  void aClawBackOverItsPaymentIsRefusedOrCancelledInEitherOrder() {
+    var early =
+        new Decision("early", "w", Kind.CLAWBACK, 101, "EUR", Rig.BANK, "A1", null, null, "pay");
+    var late =
+        new Decision("late", "w", Kind.CLAWBACK, 101, "EUR", Rig.BANK, "A1", null, null, "pay");
+    engine().pay(early);
+    engine().pay(PAYMENT);
+    rig.run(6);
+
+    assertRefusedByBothCalls(late, "over the 100");
+    assertThat(engine().lookUp("early").outcome()).isEqualTo(PaymentOutcome.CANCELLED);
+    assertThat(shown).containsOnly("pay");
+  }
+
+  @Test
+  void aClawBackThatAGatewayHeldWhileItsPaymentCameBackGoesToAPerson() {
+    long slot = engine().pay(PAYMENT).issued().slot();
+    rig.gateway.script =
+        _ -> {
+          rig.gateway.recordReturn(slot, PaymentReport.of(PaymentOutcome.RETURNED));
+          return Optional.empty();
+        };
+    assertThat(engine().pay(CLAW_BACK).isExecuted()).isTrue();
+
+    assertTheClawBackIsListedUntilAPersonEndsThat();
+  }
+
+  @Test
+  void aClawBackThatItsHolderPaidAfterTheReturnGoesToAPersonOnceTheReturnIsHeardOf() {
+    long slot = engine().pay(PAYMENT).issued().slot();
+    long clawBack = ((DecisionResult.Issued) rig.decide(CLAW_BACK)).slot();
+    rig.gateway.reports.put(slot, PaymentReport.UNKNOWN);
+    rig.gateway.paidSlots.add(clawBack);
+    rig.run(10);
+    rig.gateway.recordReturn(slot, PaymentReport.of(PaymentOutcome.RETURNED));
+
+    assertTheClawBackIsListedUntilAPersonEndsThat();
+  }
+
+  private void assertTheClawBackIsListedUntilAPersonEndsThat() {
+    rig.run(6);
+    rig.node(0).crash();
+    rig.node(1).lead();
+    rig.run(3);
+    rig.clock.await(engine().lookUps().resumeBank(Rig.BANK));
+    var ofItsBank = new PayoutFilter(Optional.empty(), true, Duration.ZERO, Optional.of(Rig.BANK));
+    assertThat(engine().list(ofItsBank))
+        .singleElement()
+        .satisfies(
+            listed -> {
+              assertThat(listed.id()).isEqualTo("claw");
+              assertThat(listed.outcome()).isEqualTo(PaymentOutcome.PAID);
+              assertThat(listed.remarks().reason()).contains(WaitReason.REF_RETURNED);
+            });
+    assertThat(engine().events())
+        .anyMatch(event -> event.id().equals("claw") && event.remarks().reason().isPresent());
+
+    rig.clock.await(engine().lookUps().resume(List.of("claw")));
+    assertThat(engine().needingPerson()).isEmpty();
+    assertThat(engine().events().getLast().remarks().reason()).isEmpty();
+  }
+
   @Test
   void noClawBackFollowsAPaymentThatTheLedgerMayHaveAsReturned() {
     long slot = engine().pay(PAYMENT).issued().slot();
@@ -308,7 +402,7 @@ class FollowingRefsTest {
   }
 
   @Test
-  void aCancellationAtTheHeadOfAChainRunsDownItEvenPastTheAgeLimit() {
+  void aCancellationAtTheHeadOfAChainRunsDownToItsPaymentEvenPastTheAgeLimit() {
     engine()
         .send(List.of(decision("release", Kind.PAY, "hold"), decision("hold", Kind.HOLD, "pay")));
     rig.run((double) RigNode.MAX_PAYOUT_AGE.toSeconds() + 90);
@@ -317,7 +411,8 @@ class FollowingRefsTest {
     replaceLeader(0);
     rig.run(10);
     assertThat(shown).isEmpty();
-    assertThat(engine().lookUp("release").outcome()).isEqualTo(PaymentOutcome.CANCELLED);
+    assertThat(engine().lookUp("hold").outcome()).isEqualTo(PaymentOutcome.CANCELLED);
+    assertOnlyTheReleaseWaitsForAPerson();
   }
 
   @Test

@@ -46,6 +46,7 @@ final class StandInGateway {
   boolean bankDown;
   boolean ledgerDown;
   boolean takesNoPayments;
+  boolean refusesTheToken;
   int presented;
   int askedAbout;
   private final List<ReturnChanges.Change> returns = new ArrayList<>();
@@ -74,7 +75,10 @@ final class StandInGateway {
                       takesNoPayments && request.path().equals("/v1/payments")
                           ? Optional.empty()
                           : Optional.of(
-                              new HttpResult.Answered(Response.json(200, answer(request)))));
+                              new HttpResult.Answered(
+                                  refusesTheToken
+                                      ? Response.json(401, new byte[0])
+                                      : Response.json(200, answer(request)))));
           return new Sender(
               loop,
               new Endpoints(Optional.empty(), Endpoints.Service.UNUSED, service),

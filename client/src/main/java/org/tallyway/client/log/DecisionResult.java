@@ -21,7 +21,9 @@ public sealed interface DecisionResult {
   /** Why a decision is refused. */
   enum Refusal {
     INVALID,
-    ID_CONFLICT
+    ID_CONFLICT,
+    /** It would take more than is left of the decision that its {@code ref} names. */
+    OVER_REF
   }
 
   /** Why a decision must wait. */

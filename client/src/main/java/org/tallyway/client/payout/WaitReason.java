@@ -7,7 +7,7 @@ import org.tallyway.protocol.decision.PaymentOutcome;
 public enum WaitReason {
   /** It reached the age limit unsent, and someone may have paid it by hand. */
   TOO_OLD,
-  /** The same, while the decision that its {@code ref} names was not executed. */
+  /** It was not sent, because the decision that its {@code ref} names was not executed. */
   AWAITING_REF,
   /** A gateway refused it, and which of the next five reasons it gave is not on record. */
   REFUSED,
@@ -21,7 +21,11 @@ public enum WaitReason {
   /** Its bank has had it for days, and has not settled it. */
   LONG_AT_BANK,
   /** The log has stopped sending it, and the ledger does not say whether it was sent. */
-  UNKNOWN;
+  UNKNOWN,
+  /** It took money, and by then the payment that its {@code ref} names had come back. */
+  REF_RETURNED,
+  /** The log has it as returned and the ledger as paid, and nothing shows which is right. */
+  RETURN_DISPUTED;
 
   /** For a refusal that leaves the receipt spendable. */
   public static WaitReason of(PaymentResult.Refusal refusal) {
@@ -40,6 +44,8 @@ public enum WaitReason {
     return switch (this) {
       case IN_DOUBT -> PaymentOutcome.IN_DOUBT;
       case LONG_AT_BANK -> PaymentOutcome.AT_BANK;
+      case REF_RETURNED -> PaymentOutcome.PAID;
+      case RETURN_DISPUTED -> PaymentOutcome.RETURNED;
       default -> PaymentOutcome.NOT_SENT;
     };
   }

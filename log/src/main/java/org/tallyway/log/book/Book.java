@@ -245,7 +245,7 @@ public final class Book {
     writeOut();
     return stored.search(
         groups.pages(group, Page.numberOf(fromSlot), mayBeWanted, StoredBook.PAGES_IN_SEARCH + 1),
-        page -> page.in(group, fromSlot).filter(wanted),
+        page -> page.in(group, fromSlot).map(stored::withBank).filter(wanted),
         limit);
   }
 

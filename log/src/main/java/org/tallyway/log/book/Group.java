@@ -8,8 +8,9 @@ import org.tallyway.protocol.wire.Encoder;
 import org.tallyway.protocol.wire.Wire;
 
 /**
- * One bank's unfinished decisions that wait for the same thing. Each is in exactly one group.
+ * One bank's open decisions that wait for the same thing. Each is in exactly one group.
  *
+ * @param bank empty text for those that are finished, since a page forgets their banks
  * @param reason why they need a person, if they do
  */
 public record Group(String bank, Stage stage, Optional<WaitReason> reason) implements Wire {

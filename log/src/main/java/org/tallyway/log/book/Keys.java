@@ -10,7 +10,7 @@ enum Keys {
   HANDLINGS('k'),
   /** By page number, like the next two. */
   PAGE('p'),
-  /** Empty, and present while any of the page is unfinished. */
+  /** Empty, and present while any of the page is open: unfinished, or waiting for a person. */
   UNFINISHED('u'),
   /** Only format version 2 has these. */
   TO_CARRY('c'),

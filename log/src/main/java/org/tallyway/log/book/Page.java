@@ -145,11 +145,18 @@ final class Page implements Wire {
     }
   }
 
-  /** Gives the event, if the outcome or the remarks changed. No note follows a final outcome. */
+  /**
+   * Gives the event, if the outcome or the remarks changed. Only a person's word follows a final
+   * outcome.
+   */
   Optional<Change> take(Note note, long utcMs) {
     int at = index(note.slot());
     if (!isUnfinished(at)) {
-      return Optional.empty();
+      // Whichever reason a finished decision had, the person agrees with the ledger that it is
+      // paid.
+      return note.next() == Note.Next.RESUME && isOpen(at)
+          ? finish(new Change(note.slot(), PaymentOutcome.PAID, remarks(at).with(Optional.empty())))
+          : Optional.empty();
     }
     if (Tracked.isFinal(note.outcome())) {
       return finish(new Change(note.slot(), note.outcome(), note.remarks()));
@@ -243,15 +250,15 @@ final class Page implements Wire {
     return at == used;
   }
 
-  /** The unfinished slots from one on, in order. */
-  Stream<Tracked> unfinished(long fromSlot) {
-    return unfinishedFrom(fromSlot).mapToObj(this::tracked);
+  /** The slots from one on that are unfinished or wait for a person, in order. */
+  Stream<Tracked> open(long fromSlot) {
+    return from(fromSlot).filter(this::isOpen).mapToObj(this::tracked);
   }
 
   Stream<Tracked> in(Group group, long fromSlot) {
-    int bank = banks.indexOf(group.bank());
-    return unfinishedFrom(fromSlot)
-        .filter(at -> bankOf[at] == bank && stage(at) == group.stage())
+    return from(fromSlot)
+        .filter(this::isOpen)
+        .filter(at -> stage(at) == group.stage() && bank(at).equals(group.bank()))
         .filter(at -> remarks(at).reason().equals(group.reason()))
         .mapToObj(this::tracked);
   }
@@ -266,12 +273,12 @@ final class Page implements Wire {
     Map<Group, Sum> sums = new LinkedHashMap<>();
     var usual = new Sum[banks.size()][Stage.values().length];
     for (int at = 0; at < used; at++) {
-      if (isUnfinished(at)) {
+      if (isOpen(at)) {
         Optional<WaitReason> reason = remarks(at).reason();
         Stage stage = stage(at);
         Sum sum = reason.isEmpty() ? usual[bankOf[at]][stage.ordinal()] : null;
         if (sum == null) {
-          var group = new Group(banks.get(bankOf[at]), stage, reason);
+          var group = new Group(bank(at), stage, reason);
           sum = sums.computeIfAbsent(group, _ -> new Sum());
           if (reason.isEmpty()) {
             usual[bankOf[at]][stage.ordinal()] = sum;
@@ -289,7 +296,9 @@ final class Page implements Wire {
   }
 
   private Stage stage(int at) {
-    if (outcome(at) != PaymentOutcome.NOT_SENT) {
+    if (!isUnfinished(at)) {
+      return Stage.FINISHED;
+    } else if (outcome(at) != PaymentOutcome.NOT_SENT) {
       return outcome(at) == PaymentOutcome.AT_BANK ? Stage.AT_BANK : Stage.IN_DOUBT;
     } else if (!has(at, ASKED)) {
       return has(at, HANDED_BACK) ? Stage.WITH_HOLDER : Stage.NEW;
@@ -325,9 +334,16 @@ final class Page implements Wire {
     };
   }
 
-  private IntStream unfinishedFrom(long slot) {
-    return IntStream.range(Math.clamp(slot - number * SLOTS, 0, used), used)
-        .filter(this::isUnfinished);
+  private IntStream from(long slot) {
+    return IntStream.range(Math.clamp(slot - number * SLOTS, 0, used), used);
+  }
+
+  private boolean isOpen(int at) {
+    return isUnfinished(at) || remarks(at).reason().isPresent();
+  }
+
+  private String bank(int at) {
+    return isUnfinished(at) ? banks.get(bankOf[at]) : "";
   }
 
   private boolean isUnfinished(int at) {
@@ -361,7 +377,7 @@ final class Page implements Wire {
   private Tracked tracked(int at) {
     return new Tracked(
         number * SLOTS + at,
-        isUnfinished(at) ? banks.get(bankOf[at]) : "",
+        bank(at),
         outcome(at),
         remarks(at),
         has(at, ASKED),

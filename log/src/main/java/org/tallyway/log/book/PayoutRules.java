@@ -120,10 +120,10 @@ public record PayoutRules(Calendar clock, Duration firstTry, Duration maxAge) {
   private WaitReason whyUnsent(Tracked had, PaymentOutcome heard) {
     if (heard == PaymentOutcome.UNKNOWN) {
       return WaitReason.UNKNOWN;
-    } else if (!isOlder(had, maxAge)) {
-      return WaitReason.REFUSED;
+    } else if (had.awaitsRef()) {
+      return WaitReason.AWAITING_REF;
     }
-    return had.awaitsRef() ? WaitReason.AWAITING_REF : WaitReason.TOO_OLD;
+    return isOlder(had, maxAge) ? WaitReason.TOO_OLD : WaitReason.REFUSED;
   }
 
   /**

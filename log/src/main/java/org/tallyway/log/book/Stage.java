@@ -1,6 +1,6 @@
 package org.tallyway.log.book;
 
-/** What an unfinished decision waits for. The order is part of the stored format. */
+/** What an open decision waits for. The order is part of the stored format. */
 public enum Stage {
   /** Only its receipt was asked for, and the leader has yet to ask the ledger about it. */
   NEW,
@@ -17,7 +17,9 @@ public enum Stage {
   AT_BANK,
   IN_DOUBT,
   /** As {@link #TO_CARRY}, for an instant payout. It has a round of its own, beside any file's. */
-  TO_HURRY;
+  TO_HURRY,
+  /** It has a final outcome, which a person must still see to. */
+  FINISHED;
 
   /**
    * Whether the leader presents its payouts to a gateway. A gateway keeps no receipt, so where a

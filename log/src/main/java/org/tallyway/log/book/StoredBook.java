@@ -37,14 +37,25 @@ public final class StoredBook {
         .toList();
   }
 
-  /** Up to {@code limit} wanted decisions that have no final outcome, from a slot on. */
-  public Found unfinished(long fromSlot, Predicate<Tracked> wanted, int limit) {
+  /**
+   * Up to {@code limit} wanted decisions that are unfinished or wait for a person, from a slot on.
+   */
+  public Found open(long fromSlot, Predicate<Tracked> wanted, int limit) {
     List<Long> pages = new ArrayList<>();
     Keys.UNFINISHED.scan(
         store,
         Page.numberOf(fromSlot),
         (key, _) -> pages.add(Keys.numberIn(key)) && pages.size() <= PAGES_IN_SEARCH);
-    return search(pages, page -> page.unfinished(fromSlot).filter(wanted), limit);
+    return search(pages, page -> page.open(fromSlot).map(this::withBank).filter(wanted), limit);
+  }
+
+  Tracked withBank(Tracked decision) {
+    return decision.isFinished()
+        ? new StoredHandlings(store)
+            .around(decision.slot())
+            .map(span -> decision.withBank(span.handling(decision.slot()).bank()))
+            .orElse(decision)
+        : decision;
   }
 
   /** Up to {@code limit} returns that only format version 2 told of, from a slot on. */

@@ -6,7 +6,7 @@ import org.tallyway.protocol.decision.PaymentOutcome;
 /**
  * One decision, as the book has it.
  *
- * @param bank empty text once it is finished
+ * @param bank may be empty text once it is finished
  * @param outcome the last that the log heard of. The ledger may know a later one.
  * @param remarks their reason is the one record of whether it needs a person
  * @param handedBack whether the node that first carried it has given up
@@ -28,6 +28,20 @@ public record Tracked(
     long markedUtcMs) {
   public boolean isFinished() {
     return isFinal(outcome);
+  }
+
+  Tracked withBank(String name) {
+    return new Tracked(
+        slot,
+        name,
+        outcome,
+        remarks,
+        asked,
+        handedBack,
+        stopped,
+        awaitsRef,
+        sinceUtcMs,
+        markedUtcMs);
   }
 
   public boolean needsPerson() {

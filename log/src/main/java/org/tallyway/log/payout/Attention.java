@@ -53,7 +53,12 @@ final class Attention {
 
   private String words(Group group, long count) {
     String which =
-        String.format(Locale.ROOT, "%,d of %s's payouts in lane %d", count, group.bank(), lane);
+        String.format(
+            Locale.ROOT,
+            "%,d of %s payouts in lane %d",
+            count,
+            group.bank().isEmpty() ? "the" : group.bank() + "'s",
+            lane);
     if (group.reason().isEmpty()) {
       return "The log has stopped sending "
           + which
@@ -64,6 +69,13 @@ final class Attention {
         switch (reason) {
           case IN_DOUBT, LONG_AT_BANK -> "ask the bank, and settle each doubt";
           case UNKNOWN -> "and check the gateways and the ledger";
+          case REF_RETURNED ->
+              "give each worker back what was taken, and run `tallyway payout --resume FILE` for those";
+          case RETURN_DISPUTED ->
+              "ask the bank, and run `tallyway returned` for each that came back and `tallyway payout --resume FILE` for the others";
+          case AWAITING_REF ->
+              "and see to the decisions that they name. Then cancel them, or "
+                  + resuming(group.bank());
           case TOO_OLD -> "cancel any that was paid another way, and " + resuming(group.bank());
           default -> "and cancel them, or mend the cause and " + resuming(group.bank());
         };

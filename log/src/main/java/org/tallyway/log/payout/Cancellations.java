@@ -13,6 +13,8 @@ import org.tallyway.runtime.Loop;
 
 /** Cancels by id: it spends the id's receipt without paying it, or bars an id that has none. */
 record Cancellations(IdSearch search, Courier courier) {
+  private static final long RETRY_MILLIS = 1000;
+
   /** Call it on the loop. */
   CompletableFuture<List<PaymentResult>> cancel(Loop loop, List<String> ids) {
     return search
@@ -57,9 +59,14 @@ record Cancellations(IdSearch search, Courier courier) {
               for (int i = 0; i < signed.size(); i++) {
                 results.put(
                     signed.get(i).id(),
-                    outcomes.get(i) instanceof Outcome.Answered<PaymentResult>(var result)
-                        ? result
-                        : new PaymentResult.InDoubt(signed.get(i).reference()));
+                    switch (outcomes.get(i)) {
+                      case Outcome.Answered<PaymentResult>(var result) -> result;
+                      case Outcome.NotSent<PaymentResult>(String detail) ->
+                          new PaymentResult.Retry(
+                              PaymentResult.Delay.LEDGER_UNREACHABLE, detail, RETRY_MILLIS);
+                      case Outcome.Unknown<PaymentResult> _, Outcome.Unverified<PaymentResult> _ ->
+                          new PaymentResult.InDoubt(signed.get(i).reference());
+                    });
               }
               return results;
             });

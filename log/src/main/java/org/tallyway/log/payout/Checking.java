@@ -1,7 +1,9 @@
 package org.tallyway.log.payout;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.tallyway.log.book.Group;
 import org.tallyway.log.book.Note;
@@ -76,13 +78,20 @@ final class Checking implements Errand {
         .thenCompose(
             words -> {
               List<Note> news = new ArrayList<>();
+              Set<Long> overdue = new HashSet<>();
               for (int i = 0; i < had.size(); i++) {
+                if (world.rules().isOlder(had.get(i), world.rules().maxAge())) {
+                  overdue.add(had.get(i).slot());
+                }
                 world.rules().review(had.get(i), readUtcMs, words.get(i)).ifPresent(news::add);
               }
-              return news.isEmpty()
-                  ? CompletableFuture.completedFuture(false)
-                  : sifting.withTrueReasons(news).thenCompose(notes::enter);
+              return sifting.withLateTakings(news, overdue::contains);
             })
+        .thenCompose(
+            news ->
+                news.isEmpty()
+                    ? CompletableFuture.completedFuture(false)
+                    : sifting.withTrueReasons(news).thenCompose(notes::enter))
         .thenApply(entered -> new Step(entered, found.next().isPresent()));
   }
 }

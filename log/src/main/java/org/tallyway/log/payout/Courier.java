@@ -14,13 +14,13 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntUnaryOperator;
-import org.tallyway.client.engine.Collector;
 import org.tallyway.client.engine.Outcome;
 import org.tallyway.client.engine.Progress;
 import org.tallyway.client.gateway.PaymentReply;
 import org.tallyway.client.gateway.PaymentResult;
 import org.tallyway.client.payout.Priority;
 import org.tallyway.log.book.Note;
+import org.tallyway.log.ref.RefRule;
 import org.tallyway.log.ref.RefVerdict;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.decision.PaymentOutcome;
@@ -116,12 +116,22 @@ final class Courier {
     }
   }
 
-  /** Spends receipts without paying them. Call it on the loop, if the gateways are known. */
+  /**
+   * Spends receipts without paying them. Call it on the loop, if the gateways are known. It never
+   * fails.
+   */
   CompletableFuture<List<Outcome<PaymentResult>>> cancel(Loop loop, List<Load> loads) {
-    var collector = new Collector<PaymentResult>(loads.size(), () -> {});
-    gateways.from(loop).cancel(receipts(loads), CANCEL_PATIENCE, collector);
+    List<CompletableFuture<List<Outcome<PaymentResult>>>> requests = new ArrayList<>();
+    for (int from = 0; from < loads.size(); from += CancelRequest.MAX_RECEIPTS) {
+      List<Load> part =
+          loads.subList(from, Math.min(loads.size(), from + CancelRequest.MAX_RECEIPTS));
+      var request = new CancelRequest(part.size());
+      gateways.from(loop).cancel(receipts(part), CANCEL_PATIENCE, request);
+      requests.add(request.outcomes());
+    }
     // The ledger's own word, which tells a rejection from a cancellation, reaches the book later.
-    return collector.all();
+    return Questions.all(requests)
+        .thenApply(parts -> parts.stream().flatMap(List::stream).toList());
   }
 
   /** Whether the last word from a gateway was a refusal of this node itself. Any thread. */
@@ -137,6 +147,9 @@ final class Courier {
     return loads.stream().map(Load::receipt).toList();
   }
 
+  /** One lane's executed holds and claw-backs that have a ref. */
+  private record Taken(List<Note> notes, Map<Long, Decision> decisions) {}
+
   /** One call's loads, until each has ended. */
   private final class Trip {
     private final Loop loop;
@@ -145,6 +158,7 @@ final class Courier {
     private final long deadline;
     private final Listener listener;
     private final Map<Integer, List<Note>> unsent = new TreeMap<>();
+    private final Map<Integer, Taken> takings = new TreeMap<>();
 
     /** Those with a ref, which may be presented again, but only on a new verdict. */
     private final Map<Integer, Load> followers = new HashMap<>();
@@ -189,9 +203,20 @@ final class Courier {
         delivered = Delivered.of(doubts.get(index));
       }
       SlotId slot = slots.get(index);
-      unsent
-          .computeIfAbsent(slot.lane(), _ -> new ArrayList<>())
-          .add(delivered.note(slot.slot(), urgency == Urgency.INSTANT));
+      Note note = delivered.note(slot.slot(), urgency == Urgency.INSTANT);
+      Optional<Decision> taking =
+          note.outcome() == PaymentOutcome.PAID && followers.containsKey(index)
+              ? follower(index).follower().filter(RefRule::takesMoney)
+              : Optional.empty();
+      if (taking.isPresent()) {
+        Taken taken =
+            takings.computeIfAbsent(
+                slot.lane(), _ -> new Taken(new ArrayList<>(), new TreeMap<>()));
+        taken.notes().add(note);
+        taken.decisions().put(slot.slot(), taking.get());
+      } else {
+        unsent.computeIfAbsent(slot.lane(), _ -> new ArrayList<>()).add(note);
+      }
       if ((urgency == Urgency.INSTANT || urgency == Urgency.BULK)
           && outcome instanceof Outcome.Answered<PaymentReply>(PaymentReply reply)
           && reply.result() instanceof PaymentResult.AlreadySpent) {
@@ -204,6 +229,12 @@ final class Courier {
     private void flush() {
       unsent.forEach(notes::send);
       unsent.clear();
+      takings.forEach(
+          (lane, taken) ->
+              new LateTakings(refs)
+                  .checked(taken.notes(), taken.decisions(), _ -> false)
+                  .thenAccept(checked -> notes.send(lane, checked)));
+      takings.clear();
       if (!spent.isEmpty()) {
         askWhatCameBack(List.copyOf(spent));
         spent.clear();

@@ -261,10 +261,10 @@ final class LaneAnswers {
         decision ->
             rules.isOlder(decision, filter.olderThan())
                 && filter.bank().map(decision.bank()::equals).orElse(true)
-                && (!filter.needsPerson() || decision.needsPerson());
+                && (filter.needsPerson() ? decision.needsPerson() : !decision.isFinished());
     whenCurrent(
         request,
-        book -> book.unfinished(query.slot(), candidate, IN_PAGE),
+        book -> book.open(query.slot(), candidate, IN_PAGE),
         this::listed,
         (listed, whole) -> {
           if (!whole) {

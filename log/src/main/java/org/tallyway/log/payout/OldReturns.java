@@ -6,6 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.tallyway.client.payout.Remarks;
+import org.tallyway.client.payout.WaitReason;
 import org.tallyway.log.book.Book;
 import org.tallyway.log.book.Change;
 import org.tallyway.log.book.StoredBook;
@@ -16,9 +17,9 @@ import org.tallyway.protocol.decision.PaymentReport;
 import org.tallyway.protocol.payment.SlotId;
 
 /**
- * Goes once through the returns that the book has from release 0.2.0 alone, and corrects those that
- * the ledger does not have. That release told the book of no undo, and the ledger lists no change
- * for one.
+ * Goes once through the returns that the book has from release 0.2.0 alone, and leaves those that
+ * the ledger lacks to a person. Such a return was undone, which that release told the book nothing
+ * of, or a rollback lost it, and the two look alike.
  */
 record OldReturns(PayoutWorld world, Lane lane, Notes notes) implements Errand {
   private static final int AT_ONCE = 2048;
@@ -47,18 +48,20 @@ record OldReturns(PayoutWorld world, Lane lane, Notes notes) implements Errand {
     world.gateways().reports(world.loop(), slots, heard::complete);
     return heard.thenCompose(
         words -> {
-          List<Change> undone =
+          List<Change> disputed =
               IntStream.range(0, slots.size())
                   .filter(i -> words.get(i).outcome() == PaymentOutcome.PAID)
                   .mapToObj(
                       i ->
                           new Change(
-                              slots.get(i).slot(), PaymentOutcome.PAID, Remarks.of(words.get(i))))
+                              slots.get(i).slot(),
+                              PaymentOutcome.RETURNED,
+                              Remarks.waiting(WaitReason.RETURN_DISPUTED)))
                   .toList();
-          if (!undone.isEmpty()) {
+          if (!disputed.isEmpty()) {
             // The book passes these over if it has taken any change since it was read.
             return notes
-                .submit(new Command.TakeReturns(read.cursor(), read.cursor(), undone))
+                .submit(new Command.TakeReturns(read.cursor(), read.cursor(), disputed))
                 .thenApply(_ -> new Step(false, true));
           }
           return words.contains(PaymentReport.UNKNOWN)

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.PriorityQueue;
 import org.tallyway.log.book.Book;
 import org.tallyway.log.book.Group;
+import org.tallyway.log.book.Stage;
 import org.tallyway.log.state.Lane;
 import org.tallyway.log.state.LaneMachine;
 
@@ -120,7 +121,7 @@ final class Reconciler {
     tours.values().removeIf(tour -> tour.over);
     for (Group group : now.keySet()) {
       var tour = new Tour();
-      if (tours.putIfAbsent(group, tour) == null) {
+      if (group.stage() != Stage.FINISHED && tours.putIfAbsent(group, tour) == null) {
         List<Errand> errands = new ArrayList<>();
         errands.add(new Checking(world, lane, notes, sifting, group, inheritedBelow));
         if (group.stage().isCarried()) {

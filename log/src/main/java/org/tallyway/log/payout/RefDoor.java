@@ -97,22 +97,26 @@ record RefDoor(RefLookUp refs, Purpose purpose, Decisions lanes) implements Deci
   /** An id that has its slot is never refused here, since it may have been executed. */
   private Plan plan(Decision decision, RefVerdict verdict, FoundIds found) {
     String id = decision.id();
-    if (verdict instanceof RefVerdict.Never(String detail, boolean mayChange)) {
+    if (verdict
+        instanceof
+        RefVerdict.Never(DecisionResult.Refusal reason, String detail, boolean mayChange)) {
       if (mayChange && !found.payouts().containsKey(id)) {
         // An engine may pay anew on the refusal, so no copy may follow if the outcome changes.
         return new Plan(
             false,
             Optional.of(retry(id, "It is about to be refused.")),
-            Optional.of(invalid(id, detail + ", so this id is barred")));
+            Optional.of(new DecisionResult.Refused(id, reason, detail + ", so this id is barred")));
       } else if (found.lacks(id)) {
-        return Plan.answer(invalid(id, detail));
+        return Plan.answer(new DecisionResult.Refused(id, reason, detail));
       }
     }
     if (verdict instanceof RefVerdict.Go || purpose == Purpose.PAYOUT) {
       return Plan.PASS;
     }
     String detail =
-        verdict instanceof RefVerdict.Wait wait ? wait.detail() : "It is about to be cancelled.";
+        verdict instanceof RefVerdict.Wait wait
+            ? wait.detail()
+            : "It cannot follow the decision that ref names.";
     DecisionResult retry = retry(id, detail);
     if (found.lacks(id)) {
       return Plan.answer(retry);
@@ -125,10 +129,6 @@ record RefDoor(RefLookUp refs, Purpose purpose, Decisions lanes) implements Deci
 
   private static DecisionResult retry(String id, String detail) {
     return new DecisionResult.Retry(id, DecisionResult.Delay.AWAITING_REF, detail, RETRY_MILLIS);
-  }
-
-  private static DecisionResult invalid(String id, String detail) {
-    return new DecisionResult.Refused(id, DecisionResult.Refusal.INVALID, detail);
   }
 
   private void pass(

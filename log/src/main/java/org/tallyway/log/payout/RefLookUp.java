@@ -29,7 +29,11 @@ record RefLookUp(Questions questions, Operator operator, Loop loop) {
    */
   record Verdicts(List<RefVerdict> each, Optional<FoundIds> found) {
     boolean anyUnderWay() {
-      return each.stream().anyMatch(one -> one instanceof RefVerdict.Wait wait && wait.underWay());
+      return each.stream()
+          .anyMatch(
+              one ->
+                  one instanceof RefVerdict.Wait wait
+                      && wait.cause() == RefVerdict.Cause.UNDER_WAY);
     }
   }
 
@@ -92,7 +96,7 @@ record RefLookUp(Questions questions, Operator operator, Loop loop) {
     }
     Optional<Decision> opened = payout.decision();
     if (opened.isPresent()) {
-      return new Named.Logged(opened.get(), payout.outcome());
+      return new Named.Logged(opened.get(), payout.outcome(), payout.remarks().returnedMinor());
     }
     // A node that lacks a key, or the amendment that bears it out, can say nothing against it.
     Banks banks = operator.banksNow();

@@ -7,22 +7,26 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.tallyway.client.payout.Remarks;
 import org.tallyway.client.payout.WaitReason;
 import org.tallyway.log.book.Note;
 import org.tallyway.log.book.Stage;
+import org.tallyway.log.ref.RefRule;
 import org.tallyway.log.ref.RefVerdict;
 import org.tallyway.log.state.Lane;
 import org.tallyway.log.store.LaneStore;
 import org.tallyway.protocol.decision.Decision;
+import org.tallyway.protocol.decision.PaymentOutcome;
 
 /**
  * Applies the rule for a {@code ref} to what a leader is about to send. It goes by the decision
  * itself, so it holds whoever logged or resumed the payout. Used on the world's loop.
  */
 record RefSifting(PayoutWorld world, Lane lane, RefLookUp refs, Courier courier, Notes notes) {
-  /** Those that may go now, in order. It moves or cancels the others, and never fails. */
+  /** Those that may go now, in order. It moves, stops or cancels the others, and never fails. */
   CompletableFuture<List<Sending.Due>> mayGo(Stage stage, List<Sending.Due> due) {
     List<Sending.Due> followers = due.stream().filter(RefSifting::follows).toList();
     if (followers.isEmpty()) {
@@ -46,18 +50,24 @@ record RefSifting(PayoutWorld world, Lane lane, RefLookUp refs, Courier courier,
       List<Sending.Due> due, Iterator<RefVerdict> ofFollowers) {
     List<Sending.Due> ready = new ArrayList<>();
     List<Courier.Load> never = new ArrayList<>();
+    List<Note> stops = new ArrayList<>();
     for (Sending.Due each : due) {
       switch (follows(each) ? ofFollowers.next() : new RefVerdict.Go()) {
         case RefVerdict.Go _ -> ready.add(each);
         case RefVerdict.Wait _ -> {}
-        case RefVerdict.Never _ -> never.add(each.load(lane.number()));
+        case RefVerdict.Never _ when RefRule.takesMoney(each.decision()) ->
+            never.add(each.load(lane.number()));
+        // A hold that never took effect may have left the money with the worker, or with the
+        // platform. Only a person knows whether the payment that names it is still due.
+        case RefVerdict.Never _ -> stops.add(new Note(each.payout().slot(), Note.Next.STOP));
       }
     }
+    notes.send(lane.number(), stops);
     if (never.isEmpty() || !world.gateways().areKnown()) {
       return CompletableFuture.completedFuture(ready);
     }
     // The book has the outcome from the ledger, and what is not cancelled comes round again.
-    return courier.cancel(world.loop(), never).handle((_, _) -> ready);
+    return courier.cancel(world.loop(), never).thenApply(_ -> ready);
   }
 
   /**
@@ -73,8 +83,8 @@ record RefSifting(PayoutWorld world, Lane lane, RefLookUp refs, Courier courier,
     if (slots.isEmpty()) {
       return CompletableFuture.completedFuture(news);
     }
-    return lane.consult(_ -> slots, this::followersIn, world.readers())
-        .thenCompose(found -> thatMayGo(found.orElse(Map.of())))
+    return decisionsIn(slots, decision -> decision.ref() != null)
+        .thenCompose(this::thatMayGo)
         .thenApplyAsync(
             sound ->
                 news.stream()
@@ -91,14 +101,36 @@ record RefSifting(PayoutWorld world, Lane lane, RefLookUp refs, Courier courier,
             world.loop());
   }
 
-  private Map<Long, Decision> followersIn(LaneStore store, List<Long> slots) {
+  /** The same news, as {@link LateTakings} lets it be entered. It never fails. */
+  CompletableFuture<List<Note>> withLateTakings(List<Note> news, LongPredicate overdue) {
+    List<Long> paid =
+        news.stream()
+            .filter(note -> note.outcome() == PaymentOutcome.PAID)
+            .map(Note::slot)
+            .toList();
+    if (paid.isEmpty()) {
+      return CompletableFuture.completedFuture(news);
+    }
+    return decisionsIn(paid, RefRule::takesMoney)
+        .thenCompose(takings -> new LateTakings(refs).checked(news, takings, overdue));
+  }
+
+  private CompletableFuture<Map<Long, Decision>> decisionsIn(
+      List<Long> slots, Predicate<Decision> wanted) {
+    return lane.consult(
+            _ -> slots, (store, _) -> decisionsIn(store, slots, wanted), world.readers())
+        .thenApply(found -> found.orElse(Map.of()));
+  }
+
+  private Map<Long, Decision> decisionsIn(
+      LaneStore store, List<Long> slots, Predicate<Decision> wanted) {
     var receipts = new StoredReceipts(store, world.operator());
     Map<Long, Decision> followers = new TreeMap<>();
     for (long slot : slots) {
       receipts
           .body(slot)
           .map(body -> body.decrypt())
-          .filter(decision -> decision.ref() != null)
+          .filter(wanted)
           .ifPresent(decision -> followers.put(slot, decision));
     }
     return followers;

@@ -30,9 +30,9 @@ import org.tallyway.runtime.rpc.RpcMethod;
 import org.tallyway.runtime.rpc.RpcRequest;
 
 /**
- * Gives payouts that wait for a person, and were never sent, back to their lanes' reconcilers. It
- * answers once that is replicated. Any thread may ask, and a future fails only with a {@link
- * Problem}.
+ * Gives payouts that wait for a person, and were never sent, back to their lanes' reconcilers. A
+ * finished one leaves the list in the same way, but only by its id. It answers once that is
+ * replicated. Any thread may ask, and a future fails only with a {@link Problem}.
  */
 final class Resuming {
   private static final RpcMethod SLOTS = RpcMethod.of("log.payouts.resume", Role.LOG);
@@ -144,7 +144,7 @@ final class Resuming {
                   request,
                   answers,
                   book ->
-                      book.unfinished(
+                      book.open(
                           from.getValue(),
                           payout -> payout.isResumable() && payout.bank().equals(from.getKey()),
                           IN_COMMAND));
@@ -153,7 +153,10 @@ final class Resuming {
 
   private static StoredBook.Found resumable(List<Optional<Tracked>> known) {
     return new StoredBook.Found(
-        known.stream().flatMap(Optional::stream).filter(Tracked::isResumable).toList(),
+        known.stream()
+            .flatMap(Optional::stream)
+            .filter(each -> each.isResumable() || (each.isFinished() && each.needsPerson()))
+            .toList(),
         OptionalLong.empty());
   }
 

@@ -5,7 +5,10 @@ import org.tallyway.protocol.decision.PaymentOutcome;
 
 /** What is known of the decision that a {@code ref} names. */
 public sealed interface Named {
-  record Logged(Decision decision, PaymentOutcome outcome) implements Named {}
+  /**
+   * @param returnedMinor the part that has come back, while the outcome stays paid
+   */
+  record Logged(Decision decision, PaymentOutcome outcome, long returnedMinor) implements Named {}
 
   /**
    * The log cannot open it, as when release 0.1.0 logged it.

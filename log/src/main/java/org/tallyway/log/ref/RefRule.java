@@ -1,5 +1,7 @@
 package org.tallyway.log.ref;
 
+import org.tallyway.client.log.DecisionResult.Refusal;
+import org.tallyway.log.ref.RefVerdict.Cause;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.decision.Kind;
 import org.tallyway.protocol.decision.PaymentOutcome;
@@ -16,14 +18,16 @@ public final class RefRule {
 
   /** Judges a decision that has a {@code ref}. */
   public static RefVerdict judge(Decision follower, Named named) {
-    boolean takes = follower.kind() != Kind.PAY;
+    boolean takes = takesMoney(follower);
     return switch (named) {
       case Named.Absent _ -> later("No decision has the id that ref names yet.");
-      case Named.Unheard _ -> later("The lane of the decision that ref names did not answer.");
+      case Named.Unheard _ ->
+          new RefVerdict.Wait(
+              "The lane of the decision that ref names did not answer.", Cause.UNHEARD);
       case Named.Barred _ -> new RefVerdict.Never("ref names an id that is barred");
       case Named.Unopened(boolean sameAccount, PaymentOutcome outcome) ->
           takes && !sameAccount ? forAnother("bank or account") : after(outcome);
-      case Named.Logged(Decision first, PaymentOutcome outcome) -> {
+      case Named.Logged(Decision first, PaymentOutcome outcome, long returnedMinor) -> {
         if (first.id().equals(follower.id())) {
           yield later("Its ref names the decision itself.");
         } else if (!takes) {
@@ -32,12 +36,24 @@ public final class RefRule {
           yield forAnother("bank");
         } else if (!first.account().equalsIgnoreCase(follower.account())) {
           yield forAnother("account");
+        } else if (!first.currency().equals(follower.currency())) {
+          yield forAnother("currency");
         }
-        yield first.currency().equals(follower.currency())
-            ? after(outcome)
-            : forAnother("currency");
+        long left = first.amountMinor() - returnedMinor;
+        yield follower.kind() == Kind.CLAWBACK && follower.amountMinor() > left
+            ? new RefVerdict.Never(
+                Refusal.OVER_REF,
+                "amount_minor is over the %s that is left of the decision that ref names"
+                    .formatted(left),
+                follower.amountMinor() <= first.amountMinor())
+            : after(outcome);
       }
     };
+  }
+
+  /** Whether it has a {@code ref}, and takes from the worker what that one gave. */
+  public static boolean takesMoney(Decision decision) {
+    return decision.ref() != null && decision.kind() != Kind.PAY;
   }
 
   /**
@@ -56,19 +72,21 @@ public final class RefRule {
     return switch (outcome) {
       case PAID -> GO;
       case CANCELLED, REJECTED, RETURNED ->
-          new RefVerdict.Never("ref names a decision that was " + outcome.code(), true);
+          new RefVerdict.Never(
+              Refusal.INVALID, "ref names a decision that was " + outcome.code(), true);
       case NOT_SENT -> later("The decision that ref names has not been sent. Have it paid first.");
       case AT_BANK, IN_DOUBT ->
           new RefVerdict.Wait(
-              "The decision that ref names has no outcome from its bank yet.", true);
+              "The decision that ref names has no outcome from its bank yet.", Cause.UNDER_WAY);
       case UNKNOWN ->
-          later(
-              "No gateway could say what became of the decision that ref names. See `tallyway status`.");
+          new RefVerdict.Wait(
+              "No gateway could say what became of the decision that ref names. See `tallyway status`.",
+              Cause.UNHEARD);
     };
   }
 
   private static RefVerdict later(String detail) {
-    return new RefVerdict.Wait(detail, false);
+    return new RefVerdict.Wait(detail, Cause.NOT_EXECUTED);
   }
 
   private static RefVerdict forAnother(String what) {

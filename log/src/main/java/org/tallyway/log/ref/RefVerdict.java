@@ -1,25 +1,33 @@
 package org.tallyway.log.ref;
 
+import org.tallyway.client.log.DecisionResult.Refusal;
+
 /** What is to become of a decision that has a {@code ref}. Each detail is for the engine. */
 public sealed interface RefVerdict {
   /** It may go now. This is not kept, since money can still come back. */
   record Go() implements RefVerdict {}
 
-  /**
-   * Ask again later.
-   *
-   * @param underWay whether a gateway has the named decision, and may just have executed it
-   */
-  record Wait(String detail, boolean underWay) implements RefVerdict {}
+  /** Ask again later. */
+  record Wait(String detail, Cause cause) implements RefVerdict {}
+
+  /** Why a decision waits for the one that it names. */
+  enum Cause {
+    NOT_EXECUTED,
+    /** A gateway has the named decision, and may just have executed it. */
+    UNDER_WAY,
+    /** Its lane or the ledger did not say what became of it. */
+    UNHEARD
+  }
 
   /**
-   * It is refused, or cancelled if it is logged. This rests on replicated facts alone.
+   * It is refused. If it is logged already, one that takes money is cancelled, and a payment goes
+   * to a person. This rests on replicated facts alone.
    *
    * @param mayChange whether that fact is an outcome, which an undo or a bank can overturn
    */
-  record Never(String detail, boolean mayChange) implements RefVerdict {
+  record Never(Refusal reason, String detail, boolean mayChange) implements RefVerdict {
     public Never(String detail) {
-      this(detail, false);
+      this(Refusal.INVALID, detail, false);
     }
   }
 }

@@ -254,7 +254,7 @@ class BookTest {
   }
 
   private List<Tracked> unfinished() {
-    return book.written().unfinished(0, _ -> true, 100).items();
+    return book.written().open(0, _ -> true, 100).items();
   }
 
   private List<Change> feed() {

@@ -6,6 +6,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.tallyway.client.log.DecisionResult.Refusal;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.decision.Kind;
 import org.tallyway.protocol.decision.PaymentOutcome;
@@ -23,7 +24,7 @@ class RefRuleTest {
         };
     for (Kind following : Kind.values()) {
       for (Kind named : Kind.values()) {
-        assertThat(RefRule.judge(follower(following), new Named.Logged(first(named), outcome)))
+        assertThat(RefRule.judge(follower(following), new Named.Logged(first(named), outcome, 0)))
             .as("a %s after a %s", following, named)
             .isInstanceOf(
                 following == Kind.PAY && named != Kind.HOLD ? RefVerdict.Go.class : expected);
@@ -39,8 +40,23 @@ class RefRuleTest {
     var other = new Decision("first", "w", Kind.PAY, 1, currency, bank, account, null, null, null);
     assertThat(
             RefRule.judge(
-                follower(Kind.CLAWBACK), new Named.Logged(other, PaymentOutcome.NOT_SENT)))
+                follower(Kind.CLAWBACK), new Named.Logged(other, PaymentOutcome.NOT_SENT, 0)))
         .isEqualTo(new RefVerdict.Never("ref names a decision for another " + what));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"99, 0, false", "100, 1, true", "150, 51, true"})
+  void aClawBackTakesNoMoreThanIsLeft(long paid, long returned, boolean mayChange) {
+    var first = new Decision("first", "w", Kind.PAY, paid, "EUR", "bank-0", "A1", null, null, null);
+    assertThat(
+            RefRule.judge(
+                follower(Kind.CLAWBACK), new Named.Logged(first, PaymentOutcome.PAID, returned)))
+        .isInstanceOfSatisfying(
+            RefVerdict.Never.class,
+            never -> {
+              assertThat(never.reason()).isEqualTo(Refusal.OVER_REF);
+              assertThat(never.mayChange()).isEqualTo(mayChange);
+            });
   }
 
   @Test

@@ -264,6 +264,36 @@ paths:
       responses:
         "200": {description: OK, content: {application/json: {schema: {type: object, required: [results], properties: {results: {type: array, items: {$ref: "#/components/schemas/PaymentReport"}}}}}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/payments/park:
+    post:
+      tags: [gateway]
+      summary: Refuse the log's own requests to pay these slots
+      description: The log makes this call by itself, before it lists a payout as unsent. A result is `unknown` unless the ledger has recorded it.
+      security: [gateway: []]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, required: [slots], properties: {slots: {type: array, maxItems: 10000, items: {type: object, required: [lane, slot], properties: {lane: {$ref: "#/components/schemas/Count"}, slot: {$ref: "#/components/schemas/Count"}}}}}}
+            example: {slots: [{lane: 0, slot: 5}]}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {type: object, required: [results], properties: {results: {type: array, items: {$ref: "#/components/schemas/PaymentReport"}}}}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/payments/unpark:
+    post:
+      tags: [gateway]
+      summary: Take the log's requests for these slots again
+      description: The log makes this call by itself, when a payout is resumed.
+      security: [gateway: []]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, required: [slots], properties: {slots: {type: array, maxItems: 10000, items: {type: object, required: [lane, slot], properties: {lane: {$ref: "#/components/schemas/Count"}, slot: {$ref: "#/components/schemas/Count"}}}}}}
+            example: {slots: [{lane: 0, slot: 5}]}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {type: object, required: [results], properties: {results: {type: array, items: {$ref: "#/components/schemas/PaymentReport"}}}}}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/payments/{lane}/{slot}:
     get:
       tags: [gateway]
@@ -319,6 +349,7 @@ paths:
         A false `not_executed` or `rejected` can lead to a second payment. A gateway that does not serve
         the bank answers them 503, and one on another rail than the attempt's answers `not_executed` so.
         At a bank with keys both get 503 until no copy of the transfer can still arrive.
+        At a bank with neither fences nor lasting keys both get 503 while the gateway that claimed it may still send it.
         Both leave the payment in doubt while the bank is silent or has the transfer pending.
       security: [admin: []]
       parameters:
@@ -1224,7 +1255,7 @@ components:
         reference: {type: string, description: "As on the bank statement."}
         spendable: {type: boolean, description: "Issue a payment anew only when this is false."}
         bank_code: {type: string, description: "With bank_rejected: the bank's own code, if it gave one."}
-        reason: {enum: [invalid_receipt, outside_window, not_in_log, slot_conflict, wrong_bank, bank_rejected, cancelled, awaiting_audit, stale_status, suspended, ledger_unreachable, bank_down, overloaded]}
+        reason: {enum: [invalid_receipt, outside_window, not_in_log, slot_conflict, wrong_bank, bank_rejected, cancelled, parked, awaiting_audit, stale_status, suspended, ledger_unreachable, bank_down, overloaded]}
         detail: {type: string}
         retry_after_ms: {$ref: "#/components/schemas/Count"}
     PaymentState:
@@ -1290,6 +1321,7 @@ components:
         attempt: {$ref: "#/components/schemas/Attempt"}
         outcome: {enum: [executed, rejected, not_executed]}
         overrule_bank: {type: boolean, description: "With rejected: record it though the bank is silent or has the transfer pending."}
+        gone_gateway: {type: string, description: "The gateway that claimed the payment, if its machine has restarted or is off for good. Only a bank with neither fences nor lasting keys needs it."}
     PaymentReport:
       type: object
       required: [outcome]

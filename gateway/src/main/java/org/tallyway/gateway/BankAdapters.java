@@ -221,7 +221,8 @@ final class BankAdapters {
             HttpClient.Settings.DEFAULT
                 .withMaxIdle(idle.orElse(HttpClient.Settings.DEFAULT.maxIdle()))
                 .withConnections(capacity.requests() + HttpBank.SPARE_CONNECTIONS);
-        var settings = isSet(bank, HTTP2) ? serial.multiplexed() : serial;
+        var fenced = isSet(bank, HTTP2) ? serial.multiplexed() : serial;
+        var settings = terms.fences() ? fenced : serial.resettingOnClose();
         var requestPacer = new RequestPacer(rateShare(bank), context.loop().nanoTime());
         var refusals = new Refusals(bank.name());
         yield loop -> {
@@ -334,8 +335,9 @@ final class BankAdapters {
   private HttpClient outside(BankSettings bank, Loop loop) {
     return HttpClient.open(
         loop,
-        HttpClient.Settings.DEFAULT.withConnections(
-            2 * capacity(bank, DEFAULT_REQUESTS).requests()));
+        HttpClient.Settings.DEFAULT
+            .resettingOnClose()
+            .withConnections(2 * capacity(bank, DEFAULT_REQUESTS).requests()));
   }
 
   /** Equal shares need no talk among gateways, so the limit holds when they are cut off. */

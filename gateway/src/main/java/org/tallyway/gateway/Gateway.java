@@ -4,6 +4,7 @@ import java.util.Map;
 import org.tallyway.gateway.bank.RecentRejections;
 import org.tallyway.gateway.doubt.Inquiries;
 import org.tallyway.gateway.doubt.Sweep;
+import org.tallyway.gateway.pay.OwnSends;
 import org.tallyway.gateway.pay.Payments;
 import org.tallyway.gateway.pay.PaymentsUnderWay;
 import org.tallyway.gateway.pay.ServedBank;
@@ -14,19 +15,22 @@ import org.tallyway.gateway.pay.World;
  * A gateway's core. It keeps nothing that matters, so a process runs one on each of its loops, and
  * they race each other as safely as separate gateways do.
  */
-public record Gateway(World world, Payments payments, Inquiries inquiries, Settler settler) {
+public record Gateway(
+    World world, Payments payments, Inquiries inquiries, Settler settler, OwnSends sends) {
   /**
    * @param paymentsUnderWay shared by the cores of one process
    * @param rejections shared by those and its banks' adapters
+   * @param sends shared by those too
    */
   public static Gateway of(
-      World world, PaymentsUnderWay paymentsUnderWay, RecentRejections rejections) {
+      World world, PaymentsUnderWay paymentsUnderWay, RecentRejections rejections, OwnSends sends) {
     var settler = new Settler(world.loop(), world.ledger(), rejections);
     return new Gateway(
         world,
-        new Payments(world, settler, paymentsUnderWay),
+        new Payments(world, settler, paymentsUnderWay, sends),
         new Inquiries(world, settler),
-        settler);
+        settler,
+        sends);
   }
 
   /**
@@ -35,6 +39,7 @@ public record Gateway(World world, Payments payments, Inquiries inquiries, Settl
    */
   public void sweepDoubts(int gateways) {
     Sweep.start(world, settler, gateways);
+    sends.startDisowning(world, Sweep.periodAmong(gateways));
   }
 
   /** The same for a bank that was added later. */

@@ -22,6 +22,7 @@ import org.tallyway.gateway.bank.RecentRejections;
 import org.tallyway.gateway.board.BoardFollower;
 import org.tallyway.gateway.board.VouchFeed;
 import org.tallyway.gateway.doubt.LogKeys;
+import org.tallyway.gateway.pay.OwnSends;
 import org.tallyway.gateway.pay.PaymentsUnderWay;
 import org.tallyway.gateway.pay.WarmUp;
 import org.tallyway.gateway.pay.World;
@@ -36,6 +37,7 @@ import org.tallyway.runtime.RunningNode;
 import org.tallyway.runtime.config.Limit;
 import org.tallyway.runtime.config.Node;
 import org.tallyway.runtime.config.NodeConfig;
+import org.tallyway.runtime.config.NodeLock;
 import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.config.Token;
 import org.tallyway.runtime.config.Tokens;
@@ -113,10 +115,11 @@ public final class GatewayNode implements RunningNode {
             () -> lookouts.stream().findFirst().flatMap(BoardFollower::status),
             () -> lookouts.isEmpty() ? OptionalLong.empty() : lookouts.getFirst().utcMillis(),
             rejections);
+    var sends = new OwnSends(config.name(), NodeLock.place(config.files(), config.name()));
     var banks = new ServedBanks(context, adapters);
     for (int i = 0; i < loops; i++) {
       Loop loop = i == 0 ? context.loop() : context.newLoop("gateway-" + i);
-      cores.put(loop, Gateway.of(world(loop, banks), paymentsUnderWay, rejections));
+      cores.put(loop, Gateway.of(world(loop, banks), paymentsUnderWay, rejections, sends));
     }
     Gateway first = cores.values().iterator().next();
     context.loop().execute(() -> first.sweepDoubts(config.trust().nodes(Role.GATEWAY).size()));

@@ -135,6 +135,8 @@ public final class GatewayRoutes {
         call -> serveList(call, cancellationForm, payments -> payments::cancel));
     routes.get("/v1/payments/{lane}/{slot}", Access.TOKEN, call -> atSlot(call, this::state));
     routes.post("/v1/payments/outcomes", Access.TOKEN, this::outcomes);
+    routes.post("/v1/payments/park", Access.TOKEN, call -> park(call, true));
+    routes.post("/v1/payments/unpark", Access.TOKEN, call -> park(call, false));
     routes.get("/v1/banks", Access.TOKEN, this::banks);
     routes.get("/v1/banks/{bank}/payments", Access.TOKEN, this::handOvers);
     routes.get(ReturnState.PATH, Access.TOKEN, this::returns);
@@ -162,14 +164,18 @@ public final class GatewayRoutes {
         () -> call.guard(() -> serveOn(loop, call, read(call, form), service.apply(payments))));
   }
 
-  /** Only the log sends its receipts as a frame. */
   private static boolean isFromLog(Exchange call) {
+    return isFrame(call) || call.header(Presented.FOR_LOG_HEADER) != null;
+  }
+
+  /** Only the log sends its receipts as a frame. */
+  private static boolean isFrame(Exchange call) {
     return Presented.FRAME_TYPE.equals(call.header("content-type"));
   }
 
   private static ListRequest<Presented, PaymentReply> read(
       Exchange call, ListRequest.Form<Presented, PaymentReply> form) {
-    return isFromLog(call) ? form.of(call, Presented.readFrame(call.body())) : form.read(call);
+    return isFrame(call) ? form.of(call, Presented.readFrame(call.body())) : form.read(call);
   }
 
   private static void serveOn(
@@ -237,6 +243,13 @@ public final class GatewayRoutes {
   private void outcomes(Exchange call) {
     LedgerApi ledger = core(call).world().ledger();
     OUTCOMES.handler((slots, done) -> LedgerOutcomes.read(ledger, slots, done)).accept(call);
+  }
+
+  private void park(Exchange call, boolean parked) {
+    LedgerApi ledger = core(call).world().ledger();
+    OUTCOMES
+        .handler((slots, done) -> LedgerOutcomes.readOnceParked(ledger, slots, parked, done))
+        .accept(call);
   }
 
   private void banks(Exchange call) {
@@ -331,7 +344,8 @@ public final class GatewayRoutes {
   }
 
   private void rule(Exchange call, SlotId slot) {
-    JsonValue body = call.json().only(Set.of("attempt", "outcome", Ruling.OVERRULE_BANK));
+    JsonValue body =
+        call.json().only(Set.of("attempt", "outcome", Ruling.OVERRULE_BANK, Ruling.GONE_GATEWAY));
 
     var ruling =
         new Settlement(
@@ -343,6 +357,7 @@ public final class GatewayRoutes {
         .rule(
             ruling,
             body.has(Ruling.OVERRULE_BANK) && body.bool(Ruling.OVERRULE_BANK),
+            body.has(Ruling.GONE_GATEWAY) ? body.text(Ruling.GONE_GATEWAY) : "",
             state -> answer(call, state.map(known -> known::writeFields)),
             why -> call.respond(Problem.unavailable(why).response()));
   }

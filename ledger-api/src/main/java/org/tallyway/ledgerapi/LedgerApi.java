@@ -88,6 +88,12 @@ public interface LedgerApi extends OutcomeReader {
    */
   void share(HeldAttempt held, Consumer<Boolean> done);
 
+  /** Records a sender's word, and gives some of the overdue attempts that it has not disowned. */
+  void disown(int shard, Disowning word, Consumer<Optional<List<HeldAttempt>>> done);
+
+  /** Bars the log's own claims from these slots, or lifts that, and says whether it is durable. */
+  void park(int shard, List<SlotId> slots, boolean parked, Consumer<Boolean> done);
+
   /** Names the files that held attempts leave in. Gives each one's name afterwards, in order. */
   void depart(int shard, List<Departure> departures, Consumer<Optional<List<String>>> done);
 

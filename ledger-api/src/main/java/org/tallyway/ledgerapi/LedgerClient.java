@@ -223,6 +223,20 @@ public final class LedgerClient implements LedgerApi, AutoCloseable {
   }
 
   @Override
+  public void disown(int shard, Disowning word, Consumer<Optional<List<HeldAttempt>>> done) {
+    call(shard, LedgerMethods.DISOWN, LedgerWire.DISOWNING.encode(word), LedgerWire.ATTEMPTS, done);
+  }
+
+  @Override
+  public void park(int shard, List<SlotId> slots, boolean parked, Consumer<Boolean> done) {
+    command(
+        shard,
+        parked ? LedgerMethods.PARK : LedgerMethods.UNPARK,
+        LedgerWire.SLOTS.encode(slots),
+        done);
+  }
+
+  @Override
   public void depart(int shard, List<Departure> departures, Consumer<Optional<List<String>>> done) {
     call(
         shard,

@@ -29,6 +29,9 @@ public final class LedgerMethods {
   public static final RpcMethod NOT_PENDING = RpcMethod.of("ledger.notPending", Role.GATEWAY);
   public static final RpcMethod AT_BANK = RpcMethod.of("ledger.atBank", Role.GATEWAY);
   public static final RpcMethod SHARE = RpcMethod.of("ledger.share", Role.GATEWAY);
+  public static final RpcMethod DISOWN = RpcMethod.of("ledger.disown", Role.GATEWAY);
+  public static final RpcMethod PARK = RpcMethod.of("ledger.park", Role.GATEWAY);
+  public static final RpcMethod UNPARK = RpcMethod.of("ledger.unpark", Role.GATEWAY);
   public static final RpcMethod DEPART = RpcMethod.of("ledger.depart", Role.GATEWAY);
   public static final RpcMethod EXECUTE_LATE = RpcMethod.of("ledger.executeLate", Role.GATEWAY);
   public static final RpcMethod RETELL = RpcMethod.of("ledger.retell", Role.GATEWAY);

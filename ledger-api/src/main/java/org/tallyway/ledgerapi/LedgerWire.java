@@ -96,6 +96,8 @@ public final class LedgerWire {
   public static final Format<HeldAttempt> ATTEMPT =
       new Format<>(HeldAttempt::encode, HeldAttempt::decode);
   public static final Format<List<HeldAttempt>> ATTEMPTS = ATTEMPT.list();
+  public static final Format<Disowning> DISOWNING =
+      new Format<>(Disowning::encode, Disowning::decode);
   public static final Format<List<Departure>> DEPARTURES =
       new Format<>(Departure::encode, Departure::decode).list();
   public static final Format<List<String>> FILES =
@@ -153,7 +155,8 @@ public final class LedgerWire {
     AT_BANK,
     FORGOTTEN,
     UNWITNESSED,
-    BEHIND_ORPHAN
+    BEHIND_ORPHAN,
+    PARKED
   }
 
   private LedgerWire() {}
@@ -167,6 +170,7 @@ public final class LedgerWire {
       case SlotState.Forgotten _ -> out.choice(StateTag.FORGOTTEN);
       case SlotState.Unwitnessed _ -> out.choice(StateTag.UNWITNESSED);
       case SlotState.BehindOrphan _ -> out.choice(StateTag.BEHIND_ORPHAN);
+      case SlotState.Parked _ -> out.choice(StateTag.PARKED);
       case Settled(Fate fate) -> out.choice(StateTag.SETTLED).choice(fate);
       case NeedsProof _ -> out.choice(StateTag.NEEDS_PROOF);
       case Barred _ -> out.choice(StateTag.BARRED);
@@ -183,6 +187,7 @@ public final class LedgerWire {
       case FORGOTTEN -> new SlotState.Forgotten();
       case UNWITNESSED -> new SlotState.Unwitnessed();
       case BEHIND_ORPHAN -> new SlotState.BehindOrphan();
+      case PARKED -> new SlotState.Parked();
       case SETTLED -> new Settled(in.choice(Fate.values()));
       case NEEDS_PROOF -> new NeedsProof();
       case BARRED -> new Barred();

@@ -40,14 +40,19 @@ record Command(Type type, byte[] body) implements Wire {
     NUMBER_RETURNS,
     DEPART,
     EXECUTE_LATE,
-    ENROL,
+    /** Written by release 0.2.1 only. */
+    BARE_ENROL,
     /** The leader's own. */
     ROSTER,
     SETTLE,
     SHARE,
     RETELL,
     /** The leader's own, ahead of all else while an older release's earmarks stand. */
-    ORPHAN_EARMARKS
+    ORPHAN_EARMARKS,
+    ENROL,
+    DISOWN,
+    PARK,
+    UNPARK
   }
 
   static Command beginEra(RandomGenerator random) {

@@ -176,6 +176,9 @@ public final class Ledger implements AutoCloseable {
     serve(LedgerMethods.DEPART, request -> submitWitnessed(Command.Type.DEPART, request));
     serve(
         LedgerMethods.EXECUTE_LATE, request -> submitWitnessed(Command.Type.EXECUTE_LATE, request));
+    serve(LedgerMethods.PARK, request -> submitWitnessed(Command.Type.PARK, request));
+    serve(LedgerMethods.UNPARK, request -> submit(Command.Type.UNPARK, request, request::reply));
+    serve(LedgerMethods.DISOWN, this::disown);
     serve(LedgerMethods.RETELL, this::retell);
     serve(LedgerMethods.GROUNDS, this::grounds);
     serve(LedgerMethods.ENROL, this::enrol);
@@ -597,6 +600,26 @@ public final class Ledger implements AutoCloseable {
     } else {
       request.reply(LedgerWire.NUMBER.encode(payers.askOf(told.bank())));
     }
+  }
+
+  /** Gateways ask again and again, and only a change goes through the log. */
+  private void disown(RpcRequest request) {
+    Runnable answer =
+        () ->
+            read(
+                request,
+                LedgerWire.DISOWNING,
+                LedgerWire.ATTEMPTS,
+                (state, word) -> state.sourcing().overdueOf(word.sender()));
+    try {
+      if (!LedgerWire.DISOWNING.decode(request.body()).attempts().isEmpty()) {
+        submit(Command.Type.DISOWN, request, _ -> answer.run());
+        return;
+      }
+    } catch (InvalidException malformed) {
+      // The read declines it.
+    }
+    answer.run();
   }
 
   private void grounds(RpcRequest request) {

@@ -15,6 +15,7 @@ import org.tallyway.ledger.rules.Departing;
 import org.tallyway.ledger.rules.Earmarking;
 import org.tallyway.ledger.rules.OpenClaims;
 import org.tallyway.ledger.rules.Reporting;
+import org.tallyway.ledger.rules.Sourcing;
 import org.tallyway.ledger.rules.Spending;
 import org.tallyway.ledger.store.BankRegister;
 import org.tallyway.ledger.store.ClaimStore;
@@ -58,6 +59,7 @@ final class LedgerMachine implements StateMachine<List<Optional<byte[]>>> {
   private final Reporting reporting;
   private final Earmarking earmarking;
   private final Departing departing;
+  private final Sourcing sourcing;
 
   /**
    * @param witnessed whether the witnesses have seen the entry with this index
@@ -73,6 +75,7 @@ final class LedgerMachine implements StateMachine<List<Optional<byte[]>>> {
     spending = new Spending(store, loop::nanoTime, openClaims, witnessed);
     checking = new Checking(store);
     departing = new Departing(store);
+    sourcing = new Sourcing(store, openClaims);
     earmarking = new Earmarking(store, loop::nanoTime);
     reporting = new Reporting(store, spending, openClaims);
   }
@@ -96,6 +99,10 @@ final class LedgerMachine implements StateMachine<List<Optional<byte[]>>> {
 
   Reporting reporting() {
     return reporting;
+  }
+
+  Sourcing sourcing() {
+    return sourcing;
   }
 
   Checking checking() {
@@ -154,7 +161,11 @@ final class LedgerMachine implements StateMachine<List<Optional<byte[]>>> {
             case DEPART -> depart(LedgerWire.DEPARTURES.decode(body));
             case EXECUTE_LATE -> executeLate(LedgerWire.LATE_EXECUTION.decode(body));
             case RETELL -> retell(LedgerWire.RETELLING.decode(body));
-            case ENROL ->
+            case DISOWN -> done(sourcing::disown, LedgerWire.DISOWNING.decode(body));
+            case PARK -> park(LedgerWire.SLOTS.decode(body), true);
+            case UNPARK -> park(LedgerWire.SLOTS.decode(body), false);
+            case ENROL -> done(sourcing::enrol, Decoder.parse(body, BankRegister.Entry::decode));
+            case BARE_ENROL ->
                 done(store.banks()::record, Decoder.parse(body, BankRegister.Entry::decode));
             case FOLLOW_MAP -> done(store::follow, Decoder.parse(body, ShardMap::decode));
             case EXPLAIN ->
@@ -202,6 +213,11 @@ final class LedgerMachine implements StateMachine<List<Optional<byte[]>>> {
     departures.forEach(
         each -> InvalidException.require(holds(each.held().slot().run()), "wrong shard"));
     return () -> LedgerWire.FILES.encode(departing.record(departures));
+  }
+
+  private Supplier<byte[]> park(List<SlotId> slots, boolean parked) {
+    slots.forEach(slot -> InvalidException.require(holds(slot.run()), "wrong shard"));
+    return done(all -> all.forEach(slot -> store.parked().set(slot, parked)), slots);
   }
 
   private Supplier<byte[]> executeLate(LateExecution word) {

@@ -16,8 +16,10 @@ import org.tallyway.ledger.store.Resumption;
 import org.tallyway.ledger.store.Returns;
 import org.tallyway.ledgerapi.Bundle;
 import org.tallyway.ledgerapi.Check;
+import org.tallyway.ledgerapi.Disowning;
 import org.tallyway.ledgerapi.DoubtQuery;
 import org.tallyway.ledgerapi.HandOvers;
+import org.tallyway.ledgerapi.HeldAttempt;
 import org.tallyway.ledgerapi.LedgerWire;
 import org.tallyway.ledgerapi.Mark;
 import org.tallyway.ledgerapi.OutcomeQuery;
@@ -60,6 +62,49 @@ class LedgerMachineTest {
         .isEqualTo(
             new SlotState.Held(
                 new OpenClaim(new SlotId(0, 5), "bank-0", 1, 0, OpenClaim.Attention.ATTENDED)));
+  }
+
+  @Test
+  void aClaimsSenderOutlastsARestartUntilThatVerySenderDisownsThatVeryAttempt() {
+    var slot = new SlotId(0, 5);
+    present(new Presentation.Claim("bank-0", 1, "g@here", false));
+    persistAndReopen();
+    disown("g@elsewhere", 1);
+    disown("g@here", 2);
+    assertThat(held(slot).sendingGateway()).contains("g");
+
+    disown("g@here", 1);
+    present(new Presentation.Claim("bank-0", 1, "g@here", false));
+    persistAndReopen();
+    assertThat(held(slot).sendingGateway()).isEmpty();
+  }
+
+  @Test
+  void aParkedSlotOutlastsARestart() {
+    byte[] slots = LedgerWire.SLOTS.encode(List.of(new SlotId(0, 5)));
+    var forLog = new Presentation.Claim("bank-0", 1, "", true);
+    apply(Command.Type.PARK, slots);
+    persistAndReopen();
+    assertThat(present(forLog)).isEqualTo(new SlotState.Parked());
+    apply(Command.Type.UNPARK, slots);
+    persistAndReopen();
+    assertThat(present(forLog)).isEqualTo(GRANTED);
+  }
+
+  private SlotState present(Presentation.Claim claim) {
+    var presented = new Presentation(new SlotId(0, 5), Hash.ZERO, SealCheck.NOT_MADE, claim);
+    byte[] request =
+        LedgerWire.BUNDLES.encode(List.of(new Bundle(List.of(presented), new byte[20])));
+    return LedgerWire.STATES.decode(apply(Command.Type.PRESENT, request).orElseThrow()).getFirst();
+  }
+
+  private void disown(String sender, long attempt) {
+    var word = new Disowning(sender, List.of(new HeldAttempt(new SlotId(0, 5), attempt)));
+    apply(Command.Type.DISOWN, LedgerWire.DISOWNING.encode(word));
+  }
+
+  private OpenClaim held(SlotId slot) {
+    return ((SlotState.Held) machine.spending().look(slot)).claim();
   }
 
   @Test

@@ -65,6 +65,42 @@ class NeedsPersonTest {
   }
 
   @Test
+  void aPayoutIsListedAsUnsentOnlyOnceTheLedgerHasParkedItsSlot() {
+    rig.gateway.bankDown = true;
+    rig.gateway.takesNoParking = true;
+    engine.send(three);
+    rig.run(LISTED_AFTER_S);
+    assertThat(engine.needingPerson()).isEmpty();
+
+    rig.gateway.takesNoParking = false;
+    rig.run(LISTED_AFTER_S);
+    assertTold(all(three, WaitReason.TOO_OLD));
+    assertThat(rig.gateway.parked).hasSize(3);
+  }
+
+  @Test
+  void aRefusedPayoutIsParkedAndOneWhoseParkingComesLateCanBeResumedAgain() {
+    rig.gateway.firstAnswers.add(
+        new PaymentResult.Refused(PaymentResult.Refusal.WRONG_BANK, "", true));
+    long slot = engine.pay(three.getFirst()).issued().slot();
+    rig.run(1);
+    assertThat(rig.gateway.parked).containsExactly(slot);
+
+    rig.gateway.script =
+        _ -> {
+          rig.gateway.parked.add(slot);
+          rig.gateway.script = _ -> Optional.empty();
+          return Optional.empty();
+        };
+    assertThat(rig.clock.await(engine.lookUps().resumeBank(Rig.BANK)).count()).isOne();
+    rig.run(LISTED_AFTER_S);
+    assertThat(rig.gateway.paidSlots).isEmpty();
+    assertThat(rig.clock.await(engine.lookUps().resumeBank(Rig.BANK)).count()).isOne();
+    rig.run(1);
+    assertThat(rig.gateway.paidSlots).containsExactly(slot);
+  }
+
+  @Test
   void resumingTakesUpOnlyWhatWasNamedAndNeverSentAndGivesItTheWholeAgeLimitAgain() {
     addBank();
     List<Decision> other = RigEngine.decisions(OTHER_BANK, 1);

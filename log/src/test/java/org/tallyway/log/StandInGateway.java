@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.tallyway.client.engine.Endpoints;
 import org.tallyway.client.engine.Sender;
@@ -35,6 +36,7 @@ final class StandInGateway {
   private static final URI ADDRESS = URI.create("http://gateway");
 
   final Set<Long> paidSlots = new HashSet<>();
+  final Set<Long> parked = new HashSet<>();
   final Queue<PaymentResult> firstAnswers = new ArrayDeque<>();
 
   /** What the ledger says of a slot, in place of paid or not sent. */
@@ -46,6 +48,7 @@ final class StandInGateway {
   boolean bankDown;
   boolean ledgerDown;
   boolean takesNoPayments;
+  boolean takesNoParking;
   boolean refusesTheToken;
   int presented;
   int askedAbout;
@@ -107,18 +110,28 @@ final class StandInGateway {
               "results",
               Json.parse(request.body()).list("receipts", this::cancel),
               PaymentReply::write);
-      case "/v1/payments/outcomes" ->
-          Json.list(
-              "results",
-              Json.parse(request.body())
-                  .list("slots", slot -> key(slot.count("lane"), slot.number("slot"))),
-              (out, slot) -> {
-                out.writeStartObject();
-                ReportJson.writeFields(out, report(slot));
-                out.writeEndObject();
-              });
+      case "/v1/payments/outcomes" -> reportsOn(request, _ -> {});
+      case "/v1/payments/park" -> reportsOn(request, parked::add);
+      case "/v1/payments/unpark" -> reportsOn(request, parked::remove);
       default -> new byte[0];
     };
+  }
+
+  private byte[] reportsOn(Request request, Consumer<Long> first) {
+    boolean refused = ledgerDown || (takesNoParking && request.path().endsWith("park"));
+    return Json.list(
+        "results",
+        Json.parse(request.body())
+            .list("slots", slot -> key(slot.count("lane"), slot.number("slot"))),
+        (out, slot) -> {
+          PaymentReport report = report(slot);
+          if (!refused) {
+            first.accept(slot);
+          }
+          out.writeStartObject();
+          ReportJson.writeFields(out, refused ? PaymentReport.UNKNOWN : report);
+          out.writeEndObject();
+        });
   }
 
   /** For the first lane, it is the slot itself. */
@@ -158,6 +171,9 @@ final class StandInGateway {
   private PaymentResult pay(Receipt receipt) {
     if (!firstAnswers.isEmpty()) {
       return firstAnswers.remove();
+    }
+    if (parked.contains(key(receipt.publicPart().lane(), receipt.publicPart().slot()))) {
+      return new PaymentResult.Refused(PaymentResult.Refusal.PARKED, "", true);
     }
     if (bankDown) {
       return new PaymentResult.Retry(PaymentResult.Delay.BANK_DOWN, "", 500);

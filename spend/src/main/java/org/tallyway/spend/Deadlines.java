@@ -46,6 +46,11 @@ public record Deadlines(
         "a transfer could arrive after its bank has forgotten its key");
   }
 
+  /** Whether a key that lives this long may be sent again. */
+  public boolean isLasting(Duration keyLife) {
+    return keyLife.compareTo(shortestKeyLife) >= 0;
+  }
+
   /** For how long after its birth a key may leave, by its sender's clock. */
   static Duration youth(Duration keyLife) {
     return keyLife.dividedBy(PARTS_OF_KEY_LIFE);

@@ -21,7 +21,7 @@ public final class KeyRule {
    * @param keyLife the least time for which the bank promises to keep a key
    */
   public KeyRule(Deadlines deadlines, Duration keyLife) {
-    resends = keyLife.compareTo(deadlines.shortestKeyLife()) >= 0;
+    resends = deadlines.isLasting(keyLife);
     youthMinutes = Deadlines.youth(keyLife).toMinutes();
     lastArrivalMinutes = deadlines.lastArrival(keyLife).toMinutes();
   }

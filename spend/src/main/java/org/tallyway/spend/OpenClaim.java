@@ -1,5 +1,6 @@
 package org.tallyway.spend;
 
+import java.util.Optional;
 import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.payment.SlotId;
 import org.tallyway.protocol.wire.Decoder;
@@ -11,9 +12,24 @@ import org.tallyway.protocol.wire.Wire;
  *
  * @param ageMillis for how long the leader has known of the grant. A restart makes it younger,
  *     never older, and {@link RulingRule} rests on that.
+ * @param sender at a bank with neither fences nor lasting keys, the process that was granted the
+ *     attempt, until it has disowned it or is known to be dead. Otherwise empty text.
+ * @param predatesRails whether it was held before its bank's first enrolment, so that another rail
+ *     may have had its mark
  */
-public record OpenClaim(SlotId slot, String bank, long attempt, long ageMillis, Attention attention)
+public record OpenClaim(
+    SlotId slot,
+    String bank,
+    long attempt,
+    long ageMillis,
+    Attention attention,
+    String sender,
+    boolean predatesRails)
     implements Wire {
+  public static final int MAX_SENDER_BYTES = 256;
+
+  private static final String AFTER_GATEWAY = "@";
+
   /** A claim that no gateway has attended for this long is in doubt, and is fenced. */
   public static final long GRACE_MILLIS = 2_000;
 
@@ -43,6 +59,24 @@ public record OpenClaim(SlotId slot, String bank, long attempt, long ageMillis, 
     }
   }
 
+  public OpenClaim(SlotId slot, String bank, long attempt, long ageMillis, Attention attention) {
+    this(slot, bank, attempt, ageMillis, attention, "", false);
+  }
+
+  /**
+   * @param place is the same for two processes only if they cannot both be alive
+   */
+  public static String sender(String gateway, String place) {
+    return gateway + AFTER_GATEWAY + place;
+  }
+
+  /** The name of the gateway that may still send the attempt, if one may. */
+  public Optional<String> sendingGateway() {
+    return Optional.of(sender)
+        .filter(its -> !its.isEmpty())
+        .map(its -> its.split(AFTER_GATEWAY, -1)[0]);
+  }
+
   /** A payment whose return a person must confirm or take back after a rollback. */
   public static OpenClaim ofReturn(SlotId slot, String bank) {
     return new OpenClaim(slot, bank, AttemptNumber.FORGOTTEN.bits(), 0, Attention.CAME_BACK);
@@ -66,12 +100,18 @@ public record OpenClaim(SlotId slot, String bank, long attempt, long ageMillis, 
 
   /** The same claim, to be fenced without more waiting. */
   public OpenClaim overdue() {
-    return new OpenClaim(slot, bank, attempt, ageMillis, Attention.OVERDUE);
+    return new OpenClaim(slot, bank, attempt, ageMillis, Attention.OVERDUE, sender, predatesRails);
   }
 
   @Override
   public void encode(Encoder out) {
-    out.put(slot).text(bank).i64(attempt).number(ageMillis).choice(attention);
+    out.put(slot)
+        .text(bank)
+        .i64(attempt)
+        .number(ageMillis)
+        .choice(attention)
+        .text(sender)
+        .bool(predatesRails);
   }
 
   public static OpenClaim decode(Decoder in) {
@@ -80,6 +120,8 @@ public record OpenClaim(SlotId slot, String bank, long attempt, long ageMillis, 
         in.text(Genesis.MAX_NAME_BYTES),
         in.i64(),
         in.number(),
-        in.choice(Attention.values()));
+        in.choice(Attention.values()),
+        in.text(MAX_SENDER_BYTES),
+        in.bool());
   }
 }

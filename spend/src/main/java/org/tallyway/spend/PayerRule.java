@@ -71,7 +71,7 @@ public final class PayerRule {
    * @param payable whether the receipt could be claimed now, were it free
    */
   public static Step afterEnquiry(BankWord word, OpenClaim held, boolean payable) {
-    return word == BankWord.ABSENT && held.isOverdue() && payable
+    return word == BankWord.ABSENT && held.isOverdue() && payable && !held.predatesRails()
         ? Step.RESEND
         : afterLastWord(word);
   }
@@ -79,6 +79,14 @@ public final class PayerRule {
   /** After a fence or a resend, and after any enquiry by a gateway that has no receipt to pay. */
   public static Step afterLastWord(BankWord word) {
     return word.ending() == null ? Step.LEAVE : Step.SETTLE;
+  }
+
+  /**
+   * Whether this rail's fence shows that a held attempt was never executed. If the attempt may be
+   * another rail's, it only shows that this one does not have it, and a person must rule.
+   */
+  public static boolean believesFence(OpenClaim held) {
+    return !held.predatesRails();
   }
 
   /**

@@ -28,8 +28,14 @@ public record Presentation(SlotId slot, Hash leaf, SealCheck seal, Intent intent
    * Leave to hand the payment to its bank, once.
    *
    * @param attempt random, so that the ledger can tell a repeated request from a rival
+   * @param sender see {@link OpenClaim#sender}
+   * @param forLog whether the log sent the receipt by itself, so that a parked slot is not granted
    */
-  public record Claim(String bank, long attempt) implements Intent {}
+  public record Claim(String bank, long attempt, String sender, boolean forLog) implements Intent {
+    public Claim(String bank, long attempt) {
+      this(bank, attempt, "", false);
+    }
+  }
 
   /** To spend the receipt without paying it. */
   public record Cancel() implements Intent {}
@@ -37,15 +43,19 @@ public record Presentation(SlotId slot, Hash leaf, SealCheck seal, Intent intent
   /** Only to learn what became of the receipt. */
   public record Ask() implements Intent {}
 
-  private static final int CLAIM = 0;
+  /** Written by releases up to 0.2.1 only. */
+  private static final int BARE_CLAIM = 0;
+
   private static final int CANCEL = 1;
   private static final int ASK = 2;
+  private static final int CLAIM = 3;
 
   @Override
   public void encode(Encoder out) {
     out.put(slot).put(leaf).choice(seal);
     switch (intent) {
-      case Claim(String bank, long attempt) -> out.u8(CLAIM).text(bank).i64(attempt);
+      case Claim claim ->
+          out.u8(CLAIM).text(claim.bank).i64(claim.attempt).text(claim.sender).bool(claim.forLog);
       case Cancel _ -> out.u8(CANCEL);
       case Ask _ -> out.u8(ASK);
     }
@@ -57,7 +67,13 @@ public record Presentation(SlotId slot, Hash leaf, SealCheck seal, Intent intent
         Hash.decode(in),
         in.choice(SealCheck.values()),
         switch (in.u8()) {
-          case CLAIM -> new Claim(in.text(Genesis.MAX_NAME_BYTES), in.i64());
+          case BARE_CLAIM -> new Claim(in.text(Genesis.MAX_NAME_BYTES), in.i64());
+          case CLAIM ->
+              new Claim(
+                  in.text(Genesis.MAX_NAME_BYTES),
+                  in.i64(),
+                  in.text(OpenClaim.MAX_SENDER_BYTES),
+                  in.bool());
           case CANCEL -> new Cancel();
           case ASK -> new Ask();
           default -> throw new InvalidException("unknown intent");

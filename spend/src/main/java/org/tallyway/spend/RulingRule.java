@@ -15,6 +15,8 @@ public final class RulingRule {
   public enum Obstacle {
     /** The gateway that was granted the attempt may still send it. */
     TOO_YOUNG,
+    /** Its bank cannot bar it, and the process that was granted it may be frozen as it sends. */
+    SENDER_MAY_SEND,
     /** This gateway has no way to ask the bank. */
     BANK_NOT_SERVED,
     /** Only the rail that it went by can say that it does not have it. */
@@ -37,14 +39,18 @@ public final class RulingRule {
 
   /**
    * @param untilLastArrival what the {@link KeyRule} says, or zero at a bank without keys
+   * @param goneGateway one that the person vouches has stopped for good, or empty text
    */
   public static Optional<Obstacle> beforeAsking(
-      Ending ruled, OpenClaim held, Reach reach, Duration untilLastArrival) {
+      Ending ruled, OpenClaim held, Reach reach, Duration untilLastArrival, String goneGateway) {
     if (!held.isOverdue() || held.ageMillis() < Deadlines.STANDARD.rulingAge().toMillis()) {
       return Optional.of(Obstacle.TOO_YOUNG);
     }
     if (ruled == Ending.EXECUTED) {
       return Optional.empty();
+    }
+    if (held.sendingGateway().filter(gateway -> !gateway.equals(goneGateway)).isPresent()) {
+      return Optional.of(Obstacle.SENDER_MAY_SEND);
     }
     return switch (reach) {
       case NONE -> Optional.of(Obstacle.BANK_NOT_SERVED);

@@ -281,7 +281,8 @@ class KeyRuleModelTest {
           flaws.contains(Flaw.RULING_ONCE_RESENDS_END) && !KEYS.mayResend(attempt, now)
               ? Duration.ZERO
               : KEYS.untilLastArrival(attempt, now);
-      if (RulingRule.beforeAsking(Ending.RELEASED, state.held(), RulingRule.Reach.OWN_RAIL, wait)
+      if (RulingRule.beforeAsking(
+              Ending.RELEASED, state.held(), RulingRule.Reach.OWN_RAIL, wait, "")
           .or(() -> RulingRule.afterAsking(Ending.RELEASED, BankWord.ABSENT, false))
           .isEmpty()) {
         ruled = true;

@@ -13,6 +13,7 @@ import org.tallyway.ledgerapi.ChangeQuery;
 import org.tallyway.ledgerapi.Check;
 import org.tallyway.ledgerapi.ClaimPage;
 import org.tallyway.ledgerapi.Departure;
+import org.tallyway.ledgerapi.Disowning;
 import org.tallyway.ledgerapi.DoubtQuery;
 import org.tallyway.ledgerapi.Enrolment;
 import org.tallyway.ledgerapi.Grounds;
@@ -101,6 +102,16 @@ final class PaperLedger implements LedgerApi {
   @Override
   public void straysChecked(int shard, List<PublicPart> checked) {
     strays.removeAll(checked);
+  }
+
+  @Override
+  public void disown(int shard, Disowning word, Consumer<Optional<List<HeldAttempt>>> done) {
+    throw new UnsupportedOperationException("only gateways send");
+  }
+
+  @Override
+  public void park(int shard, List<SlotId> slots, boolean parked, Consumer<Boolean> done) {
+    throw new UnsupportedOperationException("only gateways park");
   }
 
   @Override

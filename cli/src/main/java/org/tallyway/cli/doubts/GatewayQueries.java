@@ -4,6 +4,7 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.tallyway.client.archive.SlotList;
 import org.tallyway.client.gateway.InTurn;
 import org.tallyway.client.gateway.PaymentState;
@@ -78,12 +79,20 @@ public final class GatewayQueries {
    * Records a person's finding about one attempt, and gives the state afterwards. Needs the admin
    * token.
    */
-  public PaymentState rule(SlotId slot, String attempt, Ruling ruling, boolean overruleBank) {
+  public PaymentState rule(
+      SlotId slot,
+      String attempt,
+      Ruling ruling,
+      boolean overruleBank,
+      @Nullable String goneGateway) {
     byte[] body =
         Json.object(
             out -> {
               out.writeStringField("attempt", attempt);
               out.writeStringField("outcome", Codes.of(ruling));
+              if (goneGateway != null) {
+                out.writeStringField(Ruling.GONE_GATEWAY, goneGateway);
+              }
               if (overruleBank) {
                 out.writeBooleanField(Ruling.OVERRULE_BANK, true);
               }

@@ -101,6 +101,16 @@ public final class SettleCommand extends Subcommand {
           "With rejected: record it even though the bank does not answer the gateway, or shows the transfer as pending. Only if the bank has confirmed that the transfer is lost for good. After a rollback, also to rule without the directory of a bank that took files.")
   boolean overruleBank;
 
+  // Off by default, since a gateway that is only frozen or cut off may still send its transfer. It
+  // ends a doubt whose gateway can never speak again. See journal/sending-through-the-ledger.md.
+  @Option(
+      names = "--gone-gateway",
+      paramLabel = "NAME",
+      order = 2,
+      description =
+          "At a bank with neither fences nor lasting keys: the gateway that claimed the payment can never send it, since its machine has restarted or is switched off for good. Make sure of that first, and only then ask the bank.")
+  @Nullable String goneGateway;
+
   @Mixin Target target;
 
   /** The payments on a statement that it does not settle, and why. */
@@ -131,7 +141,9 @@ public final class SettleCommand extends Subcommand {
       var gateways = new GatewayQueries(network.http(), target.urls(Role.GATEWAY), token);
       Gatherer<Held, ?, PaymentState> rulings =
           Gatherers.mapConcurrent(
-              AT_ONCE, held -> gateways.rule(held.slot(), held.attempt(), ruling, overruleBank));
+              AT_ONCE,
+              held ->
+                  gateways.rule(held.slot(), held.attempt(), ruling, overruleBank, goneGateway));
       for (var states = asked.stream().gather(rulings).iterator(); states.hasNext(); ) {
         PaymentState state = states.next();
         out()

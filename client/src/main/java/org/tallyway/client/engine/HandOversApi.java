@@ -31,7 +31,11 @@ record HandOversApi(ListApi<Presented, PaymentResult> payments)
         .map(
             frame ->
                 payments.request(server, List.of(), timeout).withBody(Presented.FRAME_TYPE, frame))
-        .orElseGet(() -> payments.request(server, receipts, timeout));
+        .orElseGet(
+            () ->
+                payments
+                    .request(server, receipts, timeout)
+                    .withHeader(Presented.FOR_LOG_HEADER, "true"));
   }
 
   /** A frame has no place for an attempt, nor for a receipt that is to be refused by itself. */

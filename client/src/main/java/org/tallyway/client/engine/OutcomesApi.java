@@ -12,8 +12,9 @@ import org.tallyway.protocol.payment.SlotId;
 import org.tallyway.runtime.http.Request;
 import org.tallyway.runtime.json.JsonValue;
 
-/** Asks any gateway what the ledger has for some slots. */
-record OutcomesApi(Route gateways, String token) implements ListApi<SlotId, PaymentReport> {
+/** Asks any gateway what the ledger has for some slots, perhaps after parking them. */
+record OutcomesApi(String path, Route gateways, String token)
+    implements ListApi<SlotId, PaymentReport> {
   private static final long PAUSE_MILLIS = 250;
 
   @Override
@@ -29,7 +30,7 @@ record OutcomesApi(Route gateways, String token) implements ListApi<SlotId, Paym
   @Override
   public Request request(URI server, List<SlotId> slots, Duration timeout) {
     byte[] body = SlotList.json(slots);
-    return Request.post(server, "/v1/payments/outcomes", body, timeout).withToken(token);
+    return Request.post(server, path, body, timeout).withToken(token);
   }
 
   @Override

@@ -78,7 +78,9 @@ public final class Sender {
     int firstTurn = random.nextInt(Short.MAX_VALUE);
     logToken = endpoints.log().token();
     gatewayToken = endpoints.gateways().token();
-    outcomes = new OutcomesApi(new Route(gateways, firstTurn), endpoints.gateways().token());
+    outcomes =
+        new OutcomesApi(
+            "/v1/payments/outcomes", new Route(gateways, firstTurn), endpoints.gateways().token());
     payments = new PaymentsApi("/v1/payments", gateways, endpoints.gateways().token(), firstTurn);
     handOvers = new HandOversApi(payments);
     cancellations =
@@ -203,6 +205,20 @@ public final class Sender {
   public void outcomes(List<SlotId> slots, Duration patience, Progress<PaymentReport> progress) {
     new Delivery<>(outbox, outcomes, Priority.ofList(slots.size()), patience, progress)
         .start(slots);
+  }
+
+  /**
+   * For the log: has the ledger grant nothing more to its {@link #handOver} of these slots, or
+   * lifts that. An item ends with the slot's outcome afterwards.
+   */
+  public void park(
+      List<SlotId> slots, boolean parked, Duration patience, Progress<PaymentReport> progress) {
+    var api =
+        new OutcomesApi(
+            parked ? "/v1/payments/park" : "/v1/payments/unpark",
+            outcomes.gateways(),
+            outcomes.token());
+    new Delivery<>(outbox, api, Priority.ofList(slots.size()), patience, progress).start(slots);
   }
 
   private void checkIdleLogs() {

@@ -39,7 +39,9 @@ public sealed interface PaymentResult {
     SLOT_CONFLICT,
     WRONG_BANK,
     BANK_REJECTED,
-    CANCELLED
+    CANCELLED,
+    /** Given only to the log. */
+    PARKED
   }
 
   /** Why a receipt must wait. */

@@ -22,6 +22,9 @@ public record Presented(String receipt, OptionalLong attempt, @Nullable Receipt 
   /** The content type of a request that is one {@link ReceiptFrame}. Only the log sends those. */
   public static final String FRAME_TYPE = "application/vnd.tallyway.receipts";
 
+  /** Marks a request that the log makes by itself, and cannot put in a frame. */
+  public static final String FOR_LOG_HEADER = "tallyway-for-log";
+
   private static final String RECEIPT = "receipt";
 
   public Presented(String receipt) {

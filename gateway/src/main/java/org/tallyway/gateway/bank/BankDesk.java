@@ -19,6 +19,8 @@ import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.flow.Conveyor;
 import org.tallyway.runtime.flow.Countdown;
 import org.tallyway.spend.AttemptNumber;
+import org.tallyway.spend.Deadlines;
+import org.tallyway.spend.OpenClaim;
 import org.tallyway.spend.PayerRule;
 
 /**
@@ -299,6 +301,24 @@ public final class BankDesk {
                     ? answer
                     : BankAnswer.UNKNOWN);
     (own && fence && canFence() ? fences : enquiries).add(new Enquiry(attempt, believed));
+  }
+
+  /** The same, for an attempt that the ledger holds. */
+  public void enquireAbout(
+      OpenClaim held, String reference, boolean fence, Consumer<BankAnswer> done) {
+    enquire(
+        new Attempt(reference, held.attempt()),
+        fence,
+        answer ->
+            done.accept(
+                answer == BankAnswer.NOT_EXECUTED && !PayerRule.believesFence(held)
+                    ? BankAnswer.NOT_SEEN
+                    : answer));
+  }
+
+  /** Whether the bank would act on a transfer however late it came. */
+  public boolean cannotBarLateTransfers() {
+    return !canFence() && !Deadlines.STANDARD.isLasting(keyLife());
   }
 
   public boolean weighsRulings() {

@@ -150,11 +150,13 @@ public final class Inquiries {
    * {@link RulingRule} allows, and gives the slot's state afterwards. On a forgotten attempt no
    * bank can be asked, so the person's word stands, unless a rail still knows of the transfer.
    *
+   * @param goneGateway one that the person vouches has stopped for good, or empty text
    * @param declined told why, in place of {@code done}, if it needs another gateway or a long wait
    */
   public void rule(
       Settlement ruling,
       boolean overruleBank,
+      String goneGateway,
       Consumer<Optional<PaymentState>> done,
       Consumer<String> declined) {
     Runnable answer = () -> state(ruling.slot(), done);
@@ -188,7 +190,8 @@ public final class Inquiries {
                     held,
                     declined,
                     wait ->
-                        RulingRule.beforeAsking(ruling.ending(), held, reachOf(held), wait)
+                        RulingRule.beforeAsking(
+                                ruling.ending(), held, reachOf(held), wait, goneGateway)
                             .ifPresentOrElse(
                                 obstacle ->
                                     inWords(obstacle, held, wait).ifPresentOrElse(declined, answer),
@@ -267,6 +270,12 @@ public final class Inquiries {
   private static Optional<String> inWords(
       RulingRule.Obstacle obstacle, OpenClaim held, Duration wait) {
     return switch (obstacle) {
+      case SENDER_MAY_SEND ->
+          held.sendingGateway()
+              .map(
+                  gateway ->
+                      "%s may still send that transfer, and %s cannot bar it. Wake that gateway, or start it again on the same machine, and repeat this. If its machine has restarted since, or is switched off for good, ask the bank again and add --gone-gateway %s."
+                          .formatted(gateway, held.bank(), gateway));
       case BANK_NOT_SERVED -> Optional.of("This gateway does not serve " + held.bank() + ".");
       case OTHER_RAIL ->
           Optional.of(
@@ -475,7 +484,7 @@ public final class Inquiries {
     if (bank == null) {
       done.accept(BankAnswer.UNKNOWN);
     } else {
-      bank.desk().enquire(attemptOf(doubt), fence, done);
+      bank.desk().enquireAbout(doubt, attemptOf(doubt).reference(), fence, done);
     }
   }
 

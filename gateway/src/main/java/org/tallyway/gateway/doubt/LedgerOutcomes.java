@@ -17,11 +17,26 @@ import org.tallyway.runtime.flow.Countdown;
 
 /** Reads what became of many slots from their shards. It asks no bank, and changes nothing. */
 public final class LedgerOutcomes {
+  private interface FirstStep {
+    void take(int shard, List<SlotId> slots, Consumer<Boolean> ready);
+  }
+
   private LedgerOutcomes() {}
 
   /** A slot whose shard is out of reach is {@code UNKNOWN}. Use it on the ledger client's loop. */
   public static void read(
       LedgerApi ledger, List<SlotId> slots, Consumer<List<PaymentReport>> done) {
+    read(ledger, slots, (_, _, ready) -> ready.accept(true), done);
+  }
+
+  /** The same, once the slots are {@linkplain LedgerApi#park parked}, or no longer are. */
+  public static void readOnceParked(
+      LedgerApi ledger, List<SlotId> slots, boolean parked, Consumer<List<PaymentReport>> done) {
+    read(ledger, slots, (shard, own, ready) -> ledger.park(shard, own, parked, ready), done);
+  }
+
+  private static void read(
+      LedgerApi ledger, List<SlotId> slots, FirstStep first, Consumer<List<PaymentReport>> done) {
     var outcomes = new ArrayList<>(Collections.nCopies(slots.size(), PaymentReport.UNKNOWN));
     Map<Integer, List<Integer>> byShard =
         IntStream.range(0, slots.size())
@@ -31,16 +46,29 @@ public final class LedgerOutcomes {
                     i -> ledger.shardOf(slots.get(i)), TreeMap::new, Collectors.toList()));
     Runnable shardDone = Countdown.of(byShard.size(), () -> done.accept(outcomes));
     byShard.forEach(
-        (shard, places) ->
-            ledger.outcomes(
-                shard,
-                places.stream().map(i -> new OutcomeQuery(slots.get(i), Optional.empty())).toList(),
-                reply -> {
-                  reply.ifPresent(
-                      found ->
-                          IntStream.range(0, found.size())
-                              .forEach(i -> outcomes.set(places.get(i), found.get(i))));
-                  shardDone.run();
-                }));
+        (shard, places) -> {
+          List<SlotId> own = places.stream().map(slots::get).toList();
+          Consumer<Optional<List<PaymentReport>>> heard =
+              reply -> {
+                reply.ifPresent(
+                    found ->
+                        IntStream.range(0, found.size())
+                            .forEach(i -> outcomes.set(places.get(i), found.get(i))));
+                shardDone.run();
+              };
+          first.take(
+              shard,
+              own,
+              ready -> {
+                if (ready) {
+                  ledger.outcomes(
+                      shard,
+                      own.stream().map(slot -> new OutcomeQuery(slot, Optional.empty())).toList(),
+                      heard);
+                } else {
+                  heard.accept(Optional.empty());
+                }
+              });
+        });
   }
 }

@@ -14,6 +14,9 @@ public enum Ruling {
    */
   public static final String OVERRULE_BANK = "overrule_bank";
 
+  /** The field that names a gateway whose process, by the person's word, can never run again. */
+  public static final String GONE_GATEWAY = "gone_gateway";
+
   private final Settlement.Ending ending;
 
   Ruling(Settlement.Ending ending) {

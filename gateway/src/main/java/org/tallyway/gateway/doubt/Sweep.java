@@ -68,8 +68,7 @@ public final class Sweep {
    * million, gets a sweep of its own: they would fill the shared page every time.
    */
   public static void start(World world, Settler settler, int gateways) {
-    Duration period =
-        SHORTEST_PERIOD.multipliedBy(Math.ceilDiv(gateways, SWEEPS_PER_SHORTEST_PERIOD));
+    Duration period = periodAmong(gateways);
     Map<Optional<String>, List<ServedBank>> sweeps =
         world.banks().values().stream()
             .collect(
@@ -85,6 +84,11 @@ public final class Sweep {
       world.loop().every(SHORTEST_PERIOD, review);
     }
     world.banks().values().forEach(bank -> new FollowUps(world, settler, bank).start());
+  }
+
+  /** How often each of so many gateways asks a shard about overdue claims. */
+  public static Duration periodAmong(int gateways) {
+    return SHORTEST_PERIOD.multipliedBy(Math.ceilDiv(gateways, SWEEPS_PER_SHORTEST_PERIOD));
   }
 
   private Sweep begin() {
@@ -154,8 +158,9 @@ public final class Sweep {
       return;
     }
     bank.desk()
-        .enquire(
-            attempt,
+        .enquireAbout(
+            doubt,
+            attempt.reference(),
             doubt.isOverdue(),
             answer -> {
               notes.heard(new HeldAttempt(doubt.slot(), doubt.attempt()), answer);

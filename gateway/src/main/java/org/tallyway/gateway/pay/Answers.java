@@ -82,6 +82,12 @@ final class Answers {
           "This gateway's rail to the bank cannot carry this kind of decision.",
           true);
 
+  static final Refused PARKED =
+      new Refused(
+          Refusal.PARKED,
+          "The log has listed this payout as unsent, so it waits for a person.",
+          true);
+
   // The rest repeat what the ledger has recorded.
   static final Refused SLOT_CONFLICT =
       new Refused(Refusal.SLOT_CONFLICT, "A different receipt has claimed this slot.", false);

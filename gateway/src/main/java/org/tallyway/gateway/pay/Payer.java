@@ -38,12 +38,14 @@ final class Payer {
   private final Prover prover;
   private final Presenter presenter;
   private final Settler settler;
+  private final OwnSends sends;
   private final PendingNotes notes;
   private final ClaimHeartbeat claimHeartbeat;
   private final RivalWaits rivalWaits;
   private long unansweredClaims;
 
-  Payer(World world, Settler settler) {
+  Payer(World world, Settler settler, OwnSends sends) {
+    this.sends = sends;
     this.world = world;
     this.settler = settler;
     notes = new PendingNotes(world.loop(), world.ledger());
@@ -121,9 +123,10 @@ final class Payer {
     }
     payment.bookedAt = bank;
     Attempt attempt = bank.newAttempt(payment.reference, world.random());
+    String sender = bank.cannotBarLateTransfers() ? sends.begin(heldAs(payment, attempt)) : "";
     presenter.present(
         payment,
-        new Presentation.Claim(payment.decision().bank(), attempt.number()),
+        new Presentation.Claim(payment.decision().bank(), attempt.number(), sender, payment.forLog),
         (reply, mayStand) -> {
           if (reply.isPresent()) {
             claimed(payment, bank, attempt, reply.get());
@@ -133,10 +136,15 @@ final class Payer {
         });
   }
 
+  private static HeldAttempt heldAs(Payment payment, Attempt attempt) {
+    return new HeldAttempt(payment.slot, attempt.number());
+  }
+
   private void claimed(Payment payment, BankDesk bank, Attempt attempt, SlotState reply) {
     if (PayerRule.afterClaim(reply) == Step.SEND) {
       handOver(payment, bank, attempt);
     } else {
+      sends.end(heldAs(payment, attempt));
       payment.unbook();
       notGranted(payment, reply);
     }
@@ -144,6 +152,7 @@ final class Payer {
 
   private void unanswered(Payment payment, Attempt attempt, boolean mayStand) {
     payment.unbook();
+    sends.end(heldAs(payment, attempt));
     unansweredClaims++;
     if (PayerRule.afterUnansweredClaim(mayStand) == Step.GIVE_BACK) {
       settler.releaseUnanswered(payment.slot, attempt.number());
@@ -186,6 +195,7 @@ final class Payer {
         Objects.requireNonNull(payment.presentedAt),
         answer -> {
           wait.end();
+          sends.end(heldAs(payment, attempt));
           if (PayerRule.afterSending(answer.word()) == Step.FENCE) {
             bank.enquire(attempt, true, conclude);
           } else {
@@ -250,6 +260,7 @@ final class Payer {
                           () -> payment.finish(Answers.LEDGER_UNREACHABLE)));
       case SlotState.Settled(Fate fate) -> payment.finish(resultOf(payment, fate));
       case SlotState.NotYet _ -> awaitWitness(payment);
+      case SlotState.Parked _ -> payment.finish(Answers.PARKED);
       case SlotState.Forgotten _ -> payment.finishUnsettled(false);
       case SlotState.Held(OpenClaim rival) -> askBank(payment, rival, false);
       case SlotState.AtBank(OpenClaim rival) -> askBank(payment, rival.overdue(), true);
@@ -311,8 +322,9 @@ final class Payer {
     if (rival.isOverdue() && !bank.isDue(attempt, payment.payable)) {
       payment.finishUnsettled(false);
     } else if (!rivalWaits.beforeAsking(payment, rival, bank)) {
-      bank.enquire(
-          attempt,
+      bank.enquireAbout(
+          rival,
+          payment.reference,
           RivalWaits.isTimeToFence(rival, bank),
           answer -> heardOfRival(payment, rival, bank, answer));
     }

@@ -64,6 +64,9 @@ final class Payment {
   /** Whether it is better given back to its sender than kept in line for a bank. */
   boolean waitsBriefly;
 
+  /** Whether the log sent it by itself. */
+  boolean forLog;
+
   boolean statusReadAgain;
 
   /** Whether its bank's key was at hand, to show that the worker can read it. */

@@ -20,7 +20,7 @@ import org.tallyway.runtime.http.ResultSink;
 
 /** Takes clients' lists of receipts, and answers each receipt once. Used on one loop. */
 public final class Payments {
-  /** The log lists a payout as never sent only once no request for it can still lead to a claim. */
+  /** A request that has waited longer is of no use to its caller any more. */
   private static final long CLAIM_PATIENCE_NANOS = Duration.ofSeconds(45).toNanos();
 
   private final World world;
@@ -28,11 +28,11 @@ public final class Payments {
   private final PaymentsUnderWay paymentsUnderWay;
   private final ReceiptCheckQueue receiptCheckQueue;
 
-  public Payments(World world, Settler settler, PaymentsUnderWay paymentsUnderWay) {
+  public Payments(World world, Settler settler, PaymentsUnderWay paymentsUnderWay, OwnSends sends) {
     this.world = world;
     this.paymentsUnderWay = paymentsUnderWay;
     receiptCheckQueue = new ReceiptCheckQueue(world.loop(), paymentsUnderWay);
-    payer = new Payer(world, settler);
+    payer = new Payer(world, settler, sends);
   }
 
   /** Pays each receipt at most once across all gateways. */
@@ -44,6 +44,7 @@ public final class Payments {
   public void payForLog(
       List<Presented> receipts, Urgency urgency, ResultSink<PaymentReply> results) {
     var order = new Order(Payment.Goal.PAY, urgency, receipts, results);
+    order.forLog = true;
     order.waitsBriefly = !urgency.instant();
     order.start();
   }
@@ -94,6 +95,7 @@ public final class Payments {
     private final BitSet untaken = new BitSet();
 
     private int started;
+    private boolean forLog;
     private boolean waitsBriefly;
 
     /** Then the rest need not each wait to learn it. */
@@ -159,6 +161,7 @@ public final class Payments {
       }
       payment.priority = priority;
       payment.unwanted = unwanted;
+      payment.forLog = forLog;
       payment.waitsBriefly = waitsBriefly;
       payment.onGrant = () -> noteTaken(index);
       if (takeRoomAtBank(index, payment)) {

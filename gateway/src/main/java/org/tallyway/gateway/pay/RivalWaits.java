@@ -2,7 +2,6 @@ package org.tallyway.gateway.pay;
 
 import java.time.Duration;
 import java.util.function.Consumer;
-import org.tallyway.gateway.bank.Attempt;
 import org.tallyway.gateway.bank.Bank;
 import org.tallyway.gateway.bank.BankAnswer;
 import org.tallyway.gateway.bank.BankDesk;
@@ -120,10 +119,9 @@ final class RivalWaits {
             conclusion.conclude(payment, rival.attempt(), answer);
           }
         };
-    var attempt = new Attempt(payment.reference, rival.attempt());
     // On a common beat, so that one request asks about all that wait.
     long beat = BANK_PAUSE.toNanos();
     Duration pause = Duration.ofNanos(beats * beat - Math.floorMod(loop.nanoTime(), beat));
-    loop.schedule(pause, () -> bank.enquire(attempt, false, heard));
+    loop.schedule(pause, () -> bank.enquireAbout(rival, payment.reference, false, heard));
   }
 }

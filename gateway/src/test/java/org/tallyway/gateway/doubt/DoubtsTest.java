@@ -248,7 +248,8 @@ class DoubtsTest {
     var ruling = new Settlement(held.getFirst().slot(), 0, Settlement.Ending.REJECTED);
     for (BankAnswer answer : List.of(BankAnswer.PENDING, BankAnswer.NOT_SEEN)) {
       assertThat(settled).isEmpty();
-      new Inquiries(serving(answer, "east"), settler).rule(ruling, false, _ -> {}, declined::add);
+      new Inquiries(serving(answer, "east"), settler)
+          .rule(ruling, false, "", _ -> {}, declined::add);
       clock.runFor(Duration.ofSeconds(1));
     }
     assertThat(settled).containsExactly(Settlement.ofForgotten(ruling.slot(), ruling.ending()));
@@ -298,7 +299,8 @@ class DoubtsTest {
   }
 
   private void rule(World world, Settlement.Ending ruling) {
-    new Inquiries(world, settler).rule(ofFirstHeld(ruling), overruleBank, _ -> {}, declined::add);
+    new Inquiries(world, settler)
+        .rule(ofFirstHeld(ruling), overruleBank, "", _ -> {}, declined::add);
     clock.runFor(Duration.ofSeconds(5));
   }
 

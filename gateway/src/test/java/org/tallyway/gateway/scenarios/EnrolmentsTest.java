@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.assertj.core.api.Assertions;
 import org.junit.jupiter.api.Test;
 import org.tallyway.client.gateway.PaymentState;
 import org.tallyway.gateway.pay.Enrolments;
@@ -23,6 +24,7 @@ import org.tallyway.runtime.config.Role;
 import org.tallyway.sandbox.bank.Books;
 import org.tallyway.spend.AttemptNumber;
 import org.tallyway.spend.Presentation;
+import org.tallyway.spend.Settlement;
 
 /** Gateways whose settings for one bank differ, from each other's or from what they were. */
 class EnrolmentsTest {
@@ -44,10 +46,10 @@ class EnrolmentsTest {
     assertThat(side.pay(0, side.issue(Kind.PAY, "bank-1"))).isEqualTo("executed");
   }
 
-  /** Expected to fail: the rail that 0.2.0 used never enrolled, so its mark is free. */
+  /** The rail that 0.2.0 used never enrolled, so its mark is free. */
   @Test
-  void norDoesOneThatTookItsPlaceAtTheUpgrade() {
-    Receipt receipt = side.issue(Kind.PAY, "bank-0");
+  void aRailThatLooksLikeTheOneBeforeTheUpgradeFreesNothingUntilAPersonRules() {
+    Receipt receipt = side.issue(Kind.PAY, "bank-3");
     PublicPart part = receipt.publicPart();
     long old = AttemptNumber.railOf(twinOf("first"));
     long attempt =
@@ -57,7 +59,7 @@ class EnrolmentsTest {
             SlotId.of(part),
             part.leaf().hash(),
             Presentation.SealCheck.NOT_MADE,
-            new Presentation.Claim("bank-0", attempt));
+            new Presentation.Claim("bank-3", attempt));
     var ledger = side.ledgerAs("gateway-of-020", Role.GATEWAY);
     ledger.present(
         ledger.shardOf(SlotId.of(part)),
@@ -65,11 +67,21 @@ class EnrolmentsTest {
         (_, _) -> {});
     side.runFor(Duration.ofMillis(100));
     assertThat(side.state(receipt)).isEqualTo(PaymentState.Status.IN_DOUBT);
+    Books newRail = side.moveToNewRail("bank-3", "first");
+    IntStream.range(0, PaymentSide.GATEWAYS).forEach(side::startGateway);
     side.runFor(Duration.ofSeconds(15));
 
-    assertThat(side.pay(0, receipt))
-        .as("a known issue; once it is fixed, expect in_doubt")
-        .isEqualTo("executed");
+    assertThat(side.pay(0, receipt)).isEqualTo("in_doubt");
+    assertThat(newRail.executions(0, 10)).isEmpty();
+    assertThat(side.pay(0, side.issue(Kind.PAY, "bank-3"))).isEqualTo("executed");
+
+    var ruling = new Settlement(SlotId.of(part), attempt, Settlement.Ending.RELEASED);
+    CompletableFuture<Optional<PaymentState>> ruled =
+        side.on(
+            0, (core, done) -> core.inquiries().rule(ruling, false, "", done, Assertions::fail));
+    assertThat(side.clock.await(ruled).orElseThrow().status())
+        .isEqualTo(PaymentState.Status.UNCLAIMED);
+    assertThat(side.pay(0, receipt)).isEqualTo("executed");
   }
 
   private static String twinOf(String rail) {

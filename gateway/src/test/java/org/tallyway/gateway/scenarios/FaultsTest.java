@@ -23,11 +23,14 @@ import org.tallyway.gateway.bank.BankAnswer;
 import org.tallyway.gateway.bank.BankDesk;
 import org.tallyway.gateway.bank.ClockReading;
 import org.tallyway.gateway.bank.Transfer;
+import org.tallyway.gateway.doubt.LedgerOutcomes;
 import org.tallyway.gateway.doubt.Ruling;
 import org.tallyway.ledgerapi.Bundle;
 import org.tallyway.ledgerapi.Check;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.decision.Kind;
+import org.tallyway.protocol.decision.PaymentOutcome;
+import org.tallyway.protocol.decision.PaymentReport;
 import org.tallyway.protocol.payment.SlotId;
 import org.tallyway.protocol.receipt.Receipt;
 import org.tallyway.runtime.config.Role;
@@ -37,6 +40,7 @@ import org.tallyway.sandbox.bank.Books;
 import org.tallyway.spend.OpenClaim;
 import org.tallyway.spend.Presentation;
 import org.tallyway.spend.Settlement;
+import org.tallyway.testkit.SimulatedLoop;
 
 /** Payments while gateways, banks and ledger nodes fail. All times are simulated. */
 class FaultsTest {
@@ -122,6 +126,7 @@ class FaultsTest {
   void whereTheBankCannotFenceADoubtWaitsForAPerson() {
     bank.fences = false;
     claimAndDie();
+    side.startGateway(0);
     side.runFor(Duration.ofSeconds(3));
     long attempt = side.doubts().getFirst().attempt();
     assertThat(release(attempt)).as("too young").isEqualTo(PaymentState.Status.IN_DOUBT);
@@ -132,7 +137,6 @@ class FaultsTest {
     assertThat(side.pay(1, receipt)).isEqualTo("executed");
   }
 
-  /** Expected to fail: only the bank could stop a transfer that has passed the last check. */
   @Test
   void aGatewayThatFreezesAsItSendsPaysNothingAfterARuling() {
     bank.fences = false;
@@ -140,17 +144,121 @@ class FaultsTest {
     bank.delay = () -> freeze;
     side.send(0, List.of(receipt));
     side.runFor(Duration.ofMillis(100));
-    side.loopOf(0).pause();
+    SimulatedLoop frozen = side.loopOf(0);
+    frozen.pause();
     bank.delay = () -> Duration.ofMillis(1);
     side.runFor(Duration.ofSeconds(15));
     assertThat(side.executed()).as("the ruling is true").isEmpty();
-    assertThat(release(side.doubts().getFirst().attempt()))
-        .isEqualTo(PaymentState.Status.UNCLAIMED);
-    assertThat(side.pay(1, receipt)).isEqualTo("executed");
+    assertThat(rule(Ruling.NOT_EXECUTED, false, "")).contains("gateway-0 may still send");
+    assertThat(rule(Ruling.REJECTED, true, "")).contains("gateway-0 may still send");
+    assertThat(side.pay(1, receipt)).isEqualTo("in_doubt");
 
     side.runFor(freeze);
+    frozen.resume();
 
-    assertThat(side.executed()).as("a known issue; once it is fixed, expect 1").hasSize(2);
+    assertThat(side.pay(1, receipt)).isEqualTo("already_spent");
+    assertThat(side.executed()).hasSize(1);
+  }
+
+  @Test
+  void aRulingIsTakenOnceItsGatewayHasGivenTheTransferUp() {
+    bank.fences = false;
+    bank.timeout = Duration.ofSeconds(25);
+    bank.requestLoss = 1;
+    side.send(0, List.of(receipt));
+    side.runFor(Duration.ofMillis(100));
+    bank.requestLoss = 0;
+    // It stops attending the claim, and still has the request out.
+    side.loopOf(0).pause();
+    side.runFor(Duration.ofSeconds(15));
+    assertThat(rule(Ruling.NOT_EXECUTED, false, "")).contains("may still send");
+    side.loopOf(0).resume();
+    side.runFor(Duration.ofSeconds(5));
+    assertThat(side.doubts()).as("it attends the claim again").isEmpty();
+
+    side.runFor(Duration.ofSeconds(10));
+    assertThat(rule(Ruling.NOT_EXECUTED, false, "")).isEqualTo("UNCLAIMED");
+    assertThat(side.pay(1, receipt)).isEqualTo("executed");
+  }
+
+  @Test
+  void onlyAPersonCanSayThatAGatewayOnAnotherMachineIsGone() {
+    bank.fences = false;
+    claimAndDie();
+    side.startGatewayOn("another machine", 0);
+    side.runFor(Duration.ofMinutes(1));
+    assertThat(rule(Ruling.NOT_EXECUTED, false, "")).contains("--gone-gateway gateway-0");
+    assertThat(rule(Ruling.NOT_EXECUTED, false, "gateway-2")).contains("may still send");
+    assertThat(rule(Ruling.NOT_EXECUTED, false, "gateway-0")).isEqualTo("UNCLAIMED");
+    assertThat(side.pay(1, receipt)).isEqualTo("executed");
+  }
+
+  @Test
+  void aRulingOfExecutedWaitsForNoGateway() {
+    bank.fences = false;
+    claimAndDie();
+    side.runFor(Duration.ofSeconds(15));
+    assertThat(rule(Ruling.EXECUTED, false, "")).isEqualTo("EXECUTED");
+  }
+
+  @Test
+  void aRequestOfTheLogsThatWasHeldUpIsNotPaidOnceItsSlotIsParked() {
+    side.loopOf(0).pause();
+    CompletableFuture<List<PaymentResult>> heldUp = payForLog(0);
+    assertThat(park(true)).isEqualTo(PaymentOutcome.NOT_SENT);
+    side.loopOf(0).resume();
+    assertThat(awaitOne(heldUp)).isEqualTo("refused parked");
+    assertThat(side.executed()).isEmpty();
+
+    assertThat(park(false)).isEqualTo(PaymentOutcome.NOT_SENT);
+    assertThat(awaitOne(payForLog(0))).isEqualTo("executed");
+  }
+
+  @Test
+  void aPersonCanStillPayAParkedReceiptAndTheLogThenHearsOfIt() {
+    assertThat(park(true)).isEqualTo(PaymentOutcome.NOT_SENT);
+    assertThat(side.pay(2, receipt)).isEqualTo("executed");
+    assertThat(awaitOne(payForLog(0))).isEqualTo("already_spent");
+    assertThat(park(true)).isNotEqualTo(PaymentOutcome.NOT_SENT);
+  }
+
+  private CompletableFuture<List<PaymentResult>> payForLog(int gateway) {
+    return side.<List<PaymentReply>>on(
+            gateway,
+            (core, done) ->
+                core.payments()
+                    .payForLog(
+                        List.of(new Presented(receipt.format())),
+                        Priority.INSTANT.urgency(),
+                        ResultSink.whole(1, done)))
+        .thenApply(replies -> List.of(replies.getFirst().result()));
+  }
+
+  private PaymentOutcome park(boolean parked) {
+    List<SlotId> slots = List.of(SlotId.of(receipt.publicPart()));
+    CompletableFuture<List<PaymentReport>> reports =
+        side.on(
+            1,
+            (core, done) ->
+                LedgerOutcomes.readOnceParked(core.world().ledger(), slots, parked, done));
+    return side.clock.await(reports).getFirst().outcome();
+  }
+
+  /** Rules on the one doubt, and gives its status afterwards, or why that was declined. */
+  private String rule(Ruling ruling, boolean overruleBank, String goneGateway) {
+    OpenClaim doubt = side.doubts().getFirst();
+    var settlement = new Settlement(doubt.slot(), doubt.attempt(), ruling.ending());
+    return side.clock.await(
+        side.<String>on(
+            1,
+            (core, done) ->
+                core.inquiries()
+                    .rule(
+                        settlement,
+                        overruleBank,
+                        goneGateway,
+                        state -> done.accept(state.orElseThrow().status().name()),
+                        done)));
   }
 
   @Test
@@ -392,7 +500,8 @@ class FaultsTest {
     var ruling =
         new Settlement(SlotId.of(receipt.publicPart()), attempt, Ruling.NOT_EXECUTED.ending());
     CompletableFuture<Optional<PaymentState>> after =
-        side.on(1, (core, done) -> core.inquiries().rule(ruling, false, done, Assertions::fail));
+        side.on(
+            1, (core, done) -> core.inquiries().rule(ruling, false, "", done, Assertions::fail));
     return side.clock.await(after).orElseThrow().status();
   }
 

@@ -237,6 +237,7 @@ class KeysTest {
                     .rule(
                         ruling,
                         false,
+                        "",
                         state -> done.accept(state.orElseThrow().status().name()),
                         done));
     return keyed.side.clock.await(answer);

@@ -32,6 +32,7 @@ import org.tallyway.gateway.bank.BankDesk;
 import org.tallyway.gateway.bank.RecentRejections;
 import org.tallyway.gateway.board.BoardFollower;
 import org.tallyway.gateway.board.VouchFeed;
+import org.tallyway.gateway.pay.OwnSends;
 import org.tallyway.gateway.pay.PaymentsUnderWay;
 import org.tallyway.gateway.pay.ServedBank;
 import org.tallyway.gateway.pay.World;
@@ -145,6 +146,11 @@ final class PaymentSide {
     if (gateways.containsKey(number)) {
       loopOf(number).crash();
     }
+    startGatewayOn("its first machine", number);
+  }
+
+  /** Starts a gateway, and leaves any earlier life as it is. */
+  void startGatewayOn(String machine, int number) {
     SimulatedLoop loop = clock.newLoop();
     var banks = new LinkedHashMap<String, ServedBank>();
     lines.forEach(
@@ -176,7 +182,8 @@ final class PaymentSide {
                 banks,
                 () -> listedGateways),
             new PaymentsUnderWay(inHandLimit),
-            rejections);
+            rejections,
+            new OwnSends("gateway-" + number, machine));
     loop.execute(() -> gateway.sweepDoubts(1));
     gateways.put(number, gateway);
   }

@@ -12,6 +12,7 @@ import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
+import org.tallyway.ledger.store.ClaimSources;
 import org.tallyway.ledger.store.ClaimStore;
 import org.tallyway.ledger.store.StoredSlot;
 import org.tallyway.ledger.store.WholeClaim;
@@ -126,12 +127,15 @@ public final class OpenClaims {
 
   OpenClaim describe(SlotId slot, WholeClaim claim) {
     long now = nanoTime.getAsLong();
+    ClaimSources.Source source = store.sources().of(slot);
     return new OpenClaim(
         slot,
         claim.bank(),
         claim.attempt(),
         claim.ageMillis(now),
-        grace.attention(slot, claim, now));
+        grace.attention(slot, claim, now),
+        source.sender(),
+        source.predatesRails());
   }
 
   boolean isOverdue(SlotId slot, WholeClaim claim) {

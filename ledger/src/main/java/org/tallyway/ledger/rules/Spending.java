@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
+import org.tallyway.ledger.store.ClaimSources;
 import org.tallyway.ledger.store.ClaimStore;
 import org.tallyway.ledger.store.StoredSlot;
 import org.tallyway.ledger.store.WholeClaim;
@@ -72,7 +73,10 @@ public final class Spending {
     int lowestNew = Run.SLOTS;
     for (Presentation presented : bundle.presentations()) {
       boolean untied = slot.moveTo(presented.slot()).leaf() == null;
-      SlotState state = wordsFor(apply(slot, presented), slot);
+      SlotState state =
+          isParked(slot, presented)
+              ? new SlotState.Parked()
+              : wordsFor(apply(slot, presented), slot);
       if (untied && slot.leaf() != null) {
         lowestNew = Math.min(lowestNew, presented.slot().offset());
       }
@@ -86,10 +90,25 @@ public final class Spending {
     }
   }
 
+  private boolean isParked(StoredSlot slot, Presentation presented) {
+    return presented.intent() instanceof Presentation.Claim claim
+        && claim.forLog()
+        && store.parked().has(slot.id())
+        && LedgerRule.ask(slot, presented.leaf(), presented.seal()) == Verdict.FREE;
+  }
+
   private Verdict apply(StoredSlot slot, Presentation presented) {
     return switch (presented.intent()) {
-      case Presentation.Claim(String bank, long attempt) ->
-          LedgerRule.claim(slot, presented.leaf(), presented.seal(), bank, attempt);
+      case Presentation.Claim claim -> {
+        boolean wasHeld = slot.state().isHeld();
+        Verdict verdict =
+            LedgerRule.claim(
+                slot, presented.leaf(), presented.seal(), claim.bank(), claim.attempt());
+        if (verdict == Verdict.GRANTED && !wasHeld && !claim.sender().isEmpty()) {
+          store.sources().set(slot.id(), new ClaimSources.Source(claim.sender(), false));
+        }
+        yield verdict;
+      }
       case Presentation.Ask _ -> LedgerRule.ask(slot, presented.leaf(), presented.seal());
       case Presentation.Cancel _ -> {
         ClaimState before = slot.state();

@@ -62,6 +62,10 @@ public final class BankRegister {
     }
   }
 
+  public boolean knows(String bank) {
+    return banks.containsKey(bank);
+  }
+
   /** Whether {@link #record} would change nothing. */
   public boolean has(Entry entry) {
     return entry.banks().stream()

@@ -52,6 +52,8 @@ public final class ClaimStore {
   private final Rejections rejections;
   private final BankRegister banks;
   private final Departures departures;
+  private final ClaimSources sources;
+  private final ParkedSlots parked;
   private final LatePayers latePayers;
   private final LateAcceptances lateAcceptances;
   private final LinkedHashMap<Run, Page> cache = new LinkedHashMap<>(16, 0.75f, true);
@@ -90,6 +92,8 @@ public final class ClaimStore {
     rejections = new Rejections(store);
     banks = new BankRegister(store);
     departures = new Departures(store);
+    sources = new ClaimSources(store);
+    parked = new ParkedSlots(store);
     latePayers = new LatePayers(store, history);
     lateAcceptances = new LateAcceptances(store);
   }
@@ -132,6 +136,14 @@ public final class ClaimStore {
 
   public Departures departures() {
     return departures;
+  }
+
+  public ClaimSources sources() {
+    return sources;
+  }
+
+  public ParkedSlots parked() {
+    return parked;
   }
 
   public LatePayers latePayers() {
@@ -316,6 +328,8 @@ public final class ClaimStore {
     rejections.writeTo(batch);
     banks.writeTo(batch);
     departures.writeTo(batch);
+    sources.writeTo(batch);
+    parked.writeTo(batch);
     latePayers.writeTo(batch);
     lateAcceptances.writeTo(batch);
     var position = new Encoder().u8(Wire.VERSION).number(appliedIndex);

@@ -36,6 +36,10 @@ enum Keys {
   LATE_PAYERS('n'),
   /** A note on a page that is unchecked or has held claims, so that no start reads every page. */
   OPEN('o'),
+  /** See {@link ClaimSources}. */
+  CLAIM_SOURCE('j'),
+  /** A run's {@link ParkedSlots}. */
+  PARKED('q'),
   PAGE('p'),
   /** See {@link UnnumberedReturns}. */
   UNNUMBERED_RETURNS('r'),

@@ -88,6 +88,7 @@ public final class StoredSlot implements Slot {
     WholeClaim claim = whole();
     if (next == ClaimState.OPEN) {
       page.clear(id.offset());
+      store.sources().set(id, ClaimSources.Source.NONE);
       noteChange();
     } else if (claim == null) {
       // A person has ruled on a slot whose leaf nobody showed. A shrunk claim needs none.
@@ -151,6 +152,12 @@ public final class StoredSlot implements Slot {
 
   private void put(WholeClaim claim, boolean shrink) {
     page.put(id.offset(), claim);
+    if (!claim.isHeld()) {
+      store.sources().set(id, ClaimSources.Source.NONE);
+    }
+    if (claim.fate() != null) {
+      store.parked().set(id, false);
+    }
     if (shrink) {
       page.shrinkIfDone(id.offset());
     }

@@ -127,8 +127,8 @@ public record PayoutRules(Calendar clock, Duration firstTry, Duration maxAge) {
   }
 
   /**
-   * How long after a stop a payout may still be claimed. No request for it leaves after its age
-   * limit, and a gateway claims nothing 45 s after a request came.
+   * How long after a stop a try may still be under way, unless its process is frozen. No request
+   * for it leaves after its age limit, and a gateway claims nothing 45 s after a request came.
    */
   private Duration dyingDown() {
     return firstTry.multipliedBy(2);

@@ -87,6 +87,8 @@ final class Checking implements Errand {
               }
               return sifting.withLateTakings(news, overdue::contains);
             })
+        .thenComposeAsync(
+            new Parking(world.gateways(), world.loop(), lane.number())::parkFirst, world.loop())
         .thenCompose(
             news ->
                 news.isEmpty()

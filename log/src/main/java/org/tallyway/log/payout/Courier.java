@@ -227,7 +227,7 @@ final class Courier {
     }
 
     private void flush() {
-      unsent.forEach(notes::send);
+      unsent.forEach(this::report);
       unsent.clear();
       takings.forEach(
           (lane, taken) ->
@@ -238,6 +238,16 @@ final class Courier {
       if (!spent.isEmpty()) {
         askWhatCameBack(List.copyOf(spent));
         spent.clear();
+      }
+    }
+
+    private void report(int lane, List<Note> news) {
+      if (news.stream().noneMatch(Parking::listsAsUnsent)) {
+        notes.send(lane, news);
+      } else {
+        new Parking(gateways, loop, lane)
+            .parkFirst(news)
+            .thenAccept(sound -> notes.send(lane, sound));
       }
     }
 

@@ -42,6 +42,9 @@ record Delivered(
       case PaymentResult.Retry retry when retry.reason() == PaymentResult.Delay.AWAITING_AUDIT ->
           new Delivered(PaymentOutcome.NOT_SENT, Remarks.NONE, Optional.empty(), true);
       case PaymentResult.Retry _, PaymentResult.Barred _ -> NOT_SENT;
+      // It keeps the reason for which it was listed.
+      case PaymentResult.Refused refused when refused.reason() == PaymentResult.Refusal.PARKED ->
+          new Delivered(PaymentOutcome.NOT_SENT, Remarks.NONE, Optional.of(refused), false);
       case PaymentResult.Refused refused ->
           new Delivered(
               outcomeOf(refused),

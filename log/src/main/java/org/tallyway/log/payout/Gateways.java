@@ -11,6 +11,7 @@ import java.util.function.Supplier;
 import org.tallyway.client.engine.Collector;
 import org.tallyway.client.engine.Endpoints;
 import org.tallyway.client.engine.Outcome;
+import org.tallyway.client.engine.Progress;
 import org.tallyway.client.engine.Sender;
 import org.tallyway.protocol.decision.PaymentReport;
 import org.tallyway.protocol.payment.SlotId;
@@ -71,13 +72,32 @@ public final class Gateways {
 
   void reports(
       Loop loop, List<SlotId> slots, Duration patience, Consumer<List<PaymentReport>> done) {
+    ask(loop, slots, patience, progress -> from(loop).outcomes(slots, patience, progress), done);
+  }
+
+  /** The same, once the ledger has parked the slots, or has lifted that. */
+  void park(Loop loop, List<SlotId> slots, boolean parked, Consumer<List<PaymentReport>> done) {
+    ask(
+        loop,
+        slots,
+        QUERY_PATIENCE,
+        progress -> from(loop).park(slots, parked, QUERY_PATIENCE, progress),
+        done);
+  }
+
+  private void ask(
+      Loop loop,
+      List<SlotId> slots,
+      Duration patience,
+      Consumer<Progress<PaymentReport>> call,
+      Consumer<List<PaymentReport>> done) {
     List<PaymentReport> unknown = Collections.nCopies(slots.size(), PaymentReport.UNKNOWN);
     if (slots.isEmpty() || !areKnown()) {
       done.accept(unknown);
       return;
     }
     var collector = new Collector<PaymentReport>(slots.size(), () -> {});
-    from(loop).outcomes(slots, patience, collector);
+    call.accept(collector);
     var all = collector.all();
     if (patience.compareTo(QUERY_PATIENCE) < 0) {
       // The sender gives even a last attempt a second.

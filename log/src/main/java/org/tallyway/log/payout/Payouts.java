@@ -81,7 +81,7 @@ public final class Payouts {
         new Courier(world.gateways(), notes, refs, world.rules().firstTry(), world.inHandLimit());
     var answers = new LaneAnswers(world, lane, earlier, keeper, replicaLoop);
     answers.serveOn(leaders);
-    resuming = new Resuming(world, notes, questions, working);
+    resuming = new Resuming(world, lane.number(), notes, questions, working);
     resuming.serveOn(leaders, answers);
     following = new Followers.Helpers(world, refs, notes);
     var reconciler = new Reconciler(world, lane, courier, notes, following.refs());

@@ -40,12 +40,14 @@ final class Resuming {
   private static final int IN_COMMAND = 4096;
 
   private final PayoutWorld world;
+  private final Parking parking;
   private final Notes notes;
   private final Questions questions;
   private final WorkingLanes working;
 
-  Resuming(PayoutWorld world, Notes notes, Questions questions, WorkingLanes working) {
+  Resuming(PayoutWorld world, int lane, Notes notes, Questions questions, WorkingLanes working) {
     this.world = world;
+    parking = new Parking(world.gateways(), world.loop(), lane);
     this.notes = notes;
     this.questions = questions;
     this.working = working;
@@ -160,6 +162,12 @@ final class Resuming {
         OptionalLong.empty());
   }
 
+  private CompletableFuture<Boolean> unparkAndEnter(List<Long> slots, List<Note> news) {
+    return CompletableFuture.supplyAsync(() -> parking.unpark(slots), world.loop())
+        .thenCompose(Function.identity())
+        .thenCompose(free -> free ? notes.enter(news) : CompletableFuture.completedFuture(false));
+  }
+
   private void serve(
       RpcRequest request, LaneAnswers answers, Function<StoredBook, StoredBook.Found> search) {
     answers.whenCurrent(
@@ -176,13 +184,14 @@ final class Resuming {
                   out.writeNumberField("next", found.next().getAsLong());
                 }
               };
-          (news.isEmpty() ? CompletableFuture.completedFuture(true) : notes.enter(news))
+          (news.isEmpty() ? CompletableFuture.completedFuture(true) : unparkAndEnter(slots, news))
               .thenAcceptAsync(
                   entered -> {
                     if (entered) {
                       answers.reply(request, reply);
                     } else {
-                      request.decline("the lane has another leader");
+                      request.decline(
+                          "the lane has another leader, or no gateway reaches the ledger");
                     }
                   },
                   world.loop());

@@ -12,7 +12,9 @@ import java.nio.channels.FileChannel;
 import java.nio.channels.FileLock;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.Optional;
+import java.util.UUID;
 
 /**
  * Shows that a node is running, and in which process. The system drops the lock when the process
@@ -22,6 +24,8 @@ public final class NodeLock implements AutoCloseable {
   // Two bytes are locked in turn: the first keeps rivals out, the second says the id is written.
   private static final long CLAIMED = 0;
   private static final long NAMED = 1;
+
+  private static final Path BOOT_ID = Path.of("/proc/sys/kernel/random/boot_id");
 
   private final FileChannel channel;
 
@@ -63,6 +67,23 @@ public final class NodeLock implements AutoCloseable {
           : ProcessHandle.of(Long.parseLong(Files.readString(file).strip()));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    }
+  }
+
+  /**
+   * Names the lock that this process holds, so that another process has the same name for its own
+   * only if this one is dead. A copy of the file has another name, and so has the file after a
+   * restart of its machine, which cannot be told from a copy of a machine that is only paused.
+   */
+  public static String place(PartyDirectory files, String node) {
+    try {
+      Object inode = Files.readAttributes(file(files, node), BasicFileAttributes.class).fileKey();
+      return inode == null
+          ? UUID.randomUUID().toString()
+          : UUID.nameUUIDFromBytes((Files.readString(BOOT_ID) + inode).getBytes(US_ASCII))
+              .toString();
+    } catch (IOException noBootId) {
+      return UUID.randomUUID().toString();
     }
   }
 

@@ -34,7 +34,8 @@ public interface HttpClient extends AutoCloseable {
       int connectionsPerServer,
       int maxResponseBytes,
       Duration maxIdle,
-      boolean multiplexes) {
+      boolean multiplexes,
+      boolean resetsOnClose) {
     /** Common servers close an idle connection after as little as 5 s. */
     private static final Duration ANY_SERVER_IDLE = Duration.ofSeconds(4);
 
@@ -43,7 +44,7 @@ public interface HttpClient extends AutoCloseable {
 
     /** For servers outside the deployment, and for loopback. */
     public static final Settings DEFAULT =
-        new Settings(null, null, 256, 64 << 20, ANY_SERVER_IDLE, false);
+        new Settings(null, null, 256, 64 << 20, ANY_SERVER_IDLE, false, false);
 
     /** For a deployment's own nodes. */
     public static Settings forNodes(Supplier<Trust> trust) {
@@ -53,27 +54,51 @@ public interface HttpClient extends AutoCloseable {
           DEFAULT.connectionsPerServer,
           DEFAULT.maxResponseBytes,
           NODE_IDLE,
+          false,
           false);
     }
 
     public Settings trusting(TrustManager believed) {
       return new Settings(
-          believed, credentials, connectionsPerServer, maxResponseBytes, maxIdle, multiplexes);
+          believed,
+          credentials,
+          connectionsPerServer,
+          maxResponseBytes,
+          maxIdle,
+          multiplexes,
+          resetsOnClose);
     }
 
     public Settings withConnections(int connections) {
-      return new Settings(trust, credentials, connections, maxResponseBytes, maxIdle, multiplexes);
+      return new Settings(
+          trust, credentials, connections, maxResponseBytes, maxIdle, multiplexes, resetsOnClose);
     }
 
     public Settings withMaxIdle(Duration idle) {
       return new Settings(
-          trust, credentials, connectionsPerServer, maxResponseBytes, idle, multiplexes);
+          trust,
+          credentials,
+          connectionsPerServer,
+          maxResponseBytes,
+          idle,
+          multiplexes,
+          resetsOnClose);
+    }
+
+    /**
+     * For requests that must not arrive after they have been given up, or their process has died.
+     * The kernel otherwise goes on sending what it has buffered, for minutes. Not with {@link
+     * #multiplexed}, which leaves such a request's connection open.
+     */
+    public Settings resettingOnClose() {
+      return new Settings(
+          trust, credentials, connectionsPerServer, maxResponseBytes, maxIdle, multiplexes, true);
     }
 
     /** For many requests that each wait long. */
     public Settings multiplexed() {
       return new Settings(
-          trust, credentials, connectionsPerServer, maxResponseBytes, maxIdle, true);
+          trust, credentials, connectionsPerServer, maxResponseBytes, maxIdle, true, resetsOnClose);
     }
   }
 

@@ -3,6 +3,7 @@ package org.tallyway.runtime.http;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelOption;
 import io.netty.handler.codec.http.DefaultFullHttpRequest;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpClientCodec;
@@ -119,6 +120,9 @@ final class ServerPool implements Pool {
       channel.close();
     } else {
       ClientConnection connection = channel.pipeline().get(ClientConnection.class);
+      if (settings.resetsOnClose() && channel.isActive()) {
+        channel.config().setOption(ChannelOption.SO_LINGER, 0);
+      }
       open.add(connection);
       idle.push(connection);
     }

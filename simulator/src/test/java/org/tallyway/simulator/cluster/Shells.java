@@ -43,6 +43,7 @@ import org.tallyway.gateway.board.BoardFollower;
 import org.tallyway.gateway.board.BoardView;
 import org.tallyway.gateway.board.VouchFeed;
 import org.tallyway.gateway.doubt.LogKeys;
+import org.tallyway.gateway.pay.OwnSends;
 import org.tallyway.gateway.pay.PaymentsUnderWay;
 import org.tallyway.gateway.pay.ServedBank;
 import org.tallyway.gateway.pay.World;
@@ -272,7 +273,8 @@ final class Shells {
                 banks,
                 () -> life.host.heard().nodes(Role.GATEWAY).stream().map(Node::name).toList()),
             new PaymentsUnderWay(PAYMENTS_IN_HAND),
-            new RecentRejections());
+            new RecentRejections(),
+            new OwnSends(life.host.name(), "its only machine"));
     core.sweepDoubts(1);
     var logKeys =
         new LogKeys(

@@ -1,0 +1,62 @@
+package org.tallyway.ledger.store;
+
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import org.tallyway.protocol.payment.Run;
+import org.tallyway.protocol.payment.SlotId;
+import org.tallyway.protocol.wire.Decoder;
+import org.tallyway.protocol.wire.Encoder;
+import org.tallyway.protocol.wire.Wire;
+import org.tallyway.runtime.store.Batch;
+import org.tallyway.runtime.store.KeyValue;
+
+/**
+ * The slots of payouts that the log has listed as unsent. A person may be paying those another way,
+ * so a request of the log's that was held up somewhere must get no grant.
+ */
+public final class ParkedSlots {
+  private final Map<Run, BitSet> runs = new HashMap<>();
+  private final Set<Run> unwritten = new TreeSet<>();
+
+  ParkedSlots(KeyValue store) {
+    store.scan(
+        Keys.PARKED.first(),
+        Keys.PARKED.end(),
+        (key, bits) -> {
+          runs.put(
+              Keys.runOf(key),
+              Decoder.parse(bits, in -> BitSet.valueOf(in.bytes(Run.SLOTS / Byte.SIZE).array())));
+          return true;
+        });
+  }
+
+  public boolean has(SlotId slot) {
+    BitSet parked = runs.isEmpty() ? null : runs.get(slot.run());
+    return parked != null && parked.get(slot.offset());
+  }
+
+  public void set(SlotId slot, boolean parked) {
+    if (has(slot) != parked) {
+      runs.computeIfAbsent(slot.run(), _ -> new BitSet()).set(slot.offset(), parked);
+      runs.computeIfPresent(slot.run(), (_, bits) -> bits.isEmpty() ? null : bits);
+      unwritten.add(slot.run());
+    }
+  }
+
+  void writeTo(Batch batch) {
+    for (Run run : unwritten) {
+      BitSet parked = runs.get(run);
+      if (parked == null) {
+        batch.delete(Keys.PARKED.of(run));
+      } else {
+        batch.put(
+            Keys.PARKED.of(run),
+            new Encoder().u8(Wire.VERSION).bytes(parked.toByteArray()).toArray());
+      }
+    }
+    unwritten.clear();
+  }
+}

@@ -1,0 +1,58 @@
+package org.tallyway.log.payout;
+
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.tallyway.client.payout.WaitReason;
+import org.tallyway.log.book.Note;
+import org.tallyway.protocol.decision.PaymentOutcome;
+import org.tallyway.protocol.decision.PaymentReport;
+import org.tallyway.protocol.payment.SlotId;
+import org.tallyway.runtime.Loop;
+
+/**
+ * Lists a payout as unsent only once the ledger grants the log nothing more for its slot. A frozen
+ * process may still hold a request for it, and no wait outlasts that. Used on the loop, and its
+ * futures never fail.
+ */
+record Parking(Gateways gateways, Loop loop, int lane) {
+  static boolean listsAsUnsent(Note note) {
+    return note.remarks().reason().filter(WaitReason::isResumable).isPresent();
+  }
+
+  /** The same notes, less each listing whose slot is not known to be both parked and unclaimed. */
+  CompletableFuture<List<Note>> parkFirst(List<Note> notes) {
+    return set(notes.stream().filter(Parking::listsAsUnsent).map(Note::slot).toList(), true)
+        .thenApply(reports -> confirmed(notes, reports.iterator()));
+  }
+
+  /** Says whether the log's claims for all of these slots are granted again. */
+  CompletableFuture<Boolean> unpark(List<Long> slots) {
+    return set(slots, false)
+        .thenApply(
+            reports -> reports.stream().noneMatch(its -> its.outcome() == PaymentOutcome.UNKNOWN));
+  }
+
+  private static List<Note> confirmed(List<Note> notes, Iterator<PaymentReport> ofListings) {
+    List<Note> kept = new ArrayList<>();
+    for (Note note : notes) {
+      if (!listsAsUnsent(note) || ofListings.next().outcome() == PaymentOutcome.NOT_SENT) {
+        kept.add(note);
+      } else if (note.next() != Note.Next.NO_CHANGE) {
+        kept.add(new Note(note.slot(), note.outcome(), note.next()));
+      }
+    }
+    return kept;
+  }
+
+  private CompletableFuture<List<PaymentReport>> set(List<Long> slots, boolean parked) {
+    var reports = new CompletableFuture<List<PaymentReport>>();
+    gateways.park(
+        loop,
+        slots.stream().map(slot -> new SlotId(lane, slot)).toList(),
+        parked,
+        reports::complete);
+    return reports;
+  }
+}

@@ -1,5 +1,6 @@
 package org.tallyway.replication.consensus;
 
+import java.util.function.BooleanSupplier;
 import io.microraft.RaftConfig;
 import io.microraft.RaftEndpoint;
 import io.microraft.RaftNode;
@@ -48,6 +49,7 @@ public final class Consensus {
   /**
    * @param elections takes each outgoing message of the election, possibly before its ballot is
    *     durable
+   * @param votesAwaited whether a candidate whose time is up should wait on
    * @param afterTimer runs whenever a timer may have changed the state
    */
   public Consensus(
@@ -55,10 +57,11 @@ public final class Consensus {
       GroupLog log,
       World world,
       BiConsumer<String, Message.Election> elections,
+      BooleanSupplier votesAwaited,
       Runnable afterTimer) {
     this.log = log;
     this.elections = elections;
-    executor = new TickExecutor(world.loop(), this::electionTimer, afterTimer);
+    executor = new TickExecutor(world.loop(), this::electionTimer, votesAwaited, afterTimer);
     RaftConfig config =
         RaftConfig.newBuilder()
             .setLeaderHeartbeatPeriodSecs(1)

@@ -1,5 +1,6 @@
 package org.tallyway.replication.consensus;
 
+import java.util.function.BooleanSupplier;
 import io.microraft.executor.RaftNodeExecutor;
 import io.microraft.impl.task.HeartbeatTask;
 import io.microraft.impl.task.LeaderElectionTimeoutTask;
@@ -19,14 +20,17 @@ import org.tallyway.runtime.Loop;
 final class TickExecutor implements RaftNodeExecutor, InstantSource {
   private final Loop loop;
   private final Supplier<Runnable> electionTimer;
+  private final BooleanSupplier votesAwaited;
   private final Runnable afterTimer;
   private Runnable heartbeat = () -> {};
   private long ticks = Tuning.TICKS_PER_TIMEOUT;
 
   /**
    * @param electionTimer makes what is to run if the election that is starting times out
+   * @param votesAwaited whether that is to be put off
    */
-  TickExecutor(Loop loop, Supplier<Runnable> electionTimer, Runnable afterTimer) {
+  TickExecutor(Loop loop, Supplier<Runnable> electionTimer, BooleanSupplier votesAwaited, Runnable afterTimer) {
+ this.votesAwaited = votesAwaited;
     this.electionTimer = electionTimer;
     this.loop = loop;
     this.afterTimer = afterTimer;
@@ -66,14 +70,23 @@ final class TickExecutor implements RaftNodeExecutor, InstantSource {
   public void schedule(Runnable task, long delay, TimeUnit unit) {
     if (task instanceof HeartbeatTask) {
       heartbeat = task;
+    } else if (task instanceof LeaderElectionTimeoutTask) {
+      runAfter(Duration.ofMillis(delay), votesAwaited, electionTimer.get());
     } else if (unit == TimeUnit.MILLISECONDS) {
-      Runnable due = task instanceof LeaderElectionTimeoutTask ? electionTimer.get() : task;
-      loop.schedule(
-          Duration.ofMillis(delay),
-          () -> {
-            due.run();
-            afterTimer.run();
-          });
+      runAfter(Duration.ofMillis(delay), () -> false, task);
     }
+  }
+
+  private void runAfter(Duration delay, BooleanSupplier putOff, Runnable task) {
+    loop.schedule(
+        delay,
+        () -> {
+          if (putOff.getAsBoolean()) {
+            runAfter(delay, putOff, task);
+          } else {
+            task.run();
+            afterTimer.run();
+          }
+        });
   }
 }

@@ -31,9 +31,10 @@ final class BidDelay {
   }
 
   /** Notes a pre-vote given. Of two that bid at the same moment, the earlier name goes ahead. */
-  void backed(String node) {
+  void backed(String node, int ownSyncTicks) {
     if (biddingTicks == 0 || node.compareTo(self) < 0) {
-      yieldingTicks = YIELD_TICKS;
+      // It will be silent while it syncs its ballot, which may take as long as it did here.
+      yieldingTicks = YIELD_TICKS + 2 * ownSyncTicks;
     }
   }
 

@@ -1,5 +1,6 @@
 package org.tallyway.replication.engine;
 
+import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -11,11 +12,16 @@ import org.tallyway.replication.world.Tuning;
 final class HandOver {
   private static final int PATIENCE_TICKS = 2 * Tuning.TICKS_PER_TIMEOUT;
 
+  /** With syncs of 2 s: two for the last commands, and two for each ballot and the first entry. */
+  private static final Duration LONGEST_FOR_DISKS = Duration.ofSeconds(16);
+
   private final CompletableFuture<Void> done = new CompletableFuture<>();
   private final Supplier<Optional<String>> successor;
   private final boolean finishesFirst;
   private int ticks;
+  private Duration spentOnDisks = Duration.ZERO;
   private boolean offered;
+  private boolean steppedDown;
 
   private HandOver(Supplier<Optional<String>> successor, boolean finishesFirst) {
     this.successor = successor;
@@ -36,8 +42,13 @@ final class HandOver {
     return done;
   }
 
-  void tick() {
-    ticks++;
+  /** Time in which only disks are awaited uses up no patience, since no leader would be quicker. */
+  void tick(boolean waitsForDisks, Duration tick) {
+    if (waitsForDisks && spentOnDisks.compareTo(LONGEST_FOR_DISKS) < 0) {
+      spentOnDisks = spentOnDisks.plus(tick);
+    } else {
+      ticks++;
+    }
     offered = false;
   }
 
@@ -48,7 +59,12 @@ final class HandOver {
    */
   boolean advance(@Nullable Leadership leadership, boolean succeeded) {
     if (leadership == null) {
+      steppedDown = true;
       return succeeded || ticks > PATIENCE_TICKS;
+    }
+    if (steppedDown) {
+      // Elected again, so its old followers could not do without it.
+      return true;
     }
     if (offered) {
       return ticks > PATIENCE_TICKS;
@@ -56,9 +72,14 @@ final class HandOver {
     Optional<String> wanted = successor.get();
     offered =
         wanted
-            .filter(node -> !finishesFirst || leadership.isFinishedWith(node))
+            .filter(node -> !finishesFirst || isFinished(leadership, node))
             .filter(leadership::offerHandOver)
             .isPresent();
     return ticks > PATIENCE_TICKS || wanted.isEmpty();
+  }
+
+  /** A successor whose disk is slower than the quorum's is not waited for long. */
+  private boolean isFinished(Leadership leadership, String node) {
+    return leadership.isFinishedWith(node) || ticks > PATIENCE_TICKS / 4;
   }
 }

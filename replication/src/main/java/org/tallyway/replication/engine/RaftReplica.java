@@ -321,6 +321,7 @@ public final class RaftReplica<R> implements Replica<R> {
       case Message.Append append -> follower.append(from, append);
       case Message.Jump jump -> follower.jump(from, jump);
       case Message.Election election -> voter.receive(from, election);
+      case Message.VoteComing(int term) -> voter.voteComing(term);
       case Message.RollCall call -> restartRollCall.answer(from, call);
       case Message.Report report -> restartRollCall.hear(from, report);
       case Message.Current(long nonce, long index) -> {
@@ -397,7 +398,7 @@ public final class RaftReplica<R> implements Replica<R> {
     voter.tick();
     asLeader(Leadership::tick);
     if (handOver != null) {
-      handOver.tick();
+      handOver.tick(waitsForDisks(), world.tuning().tick());
     }
     settle();
     readiness.tick();
@@ -467,6 +468,14 @@ public final class RaftReplica<R> implements Replica<R> {
     if (handOver == null || stopped) {
       submissions.abandon();
     }
+  }
+
+  /** Whether nothing but syncs stands between the group and its next commit. */
+  private boolean waitsForDisks() {
+    if (leadership != null) {
+      return log.commitIndex() < log.last().index();
+    }
+    return voter.awaitsSlowVotes() || voter.leader().isPresent() || log.syncing();
   }
 
   private void advanceHandOver() {

@@ -17,6 +17,9 @@ import org.tallyway.replication.world.World;
  * MicroRaft node while the log is blank, and a new one after each jump.
  */
 final class Voter {
+  /** A pre-vote that has waited longer for the disk says nothing of the present. */
+  private static final int TRIAL_STALE_TICKS = 2;
+
   private final String self;
   private final GroupLog log;
   private final World world;
@@ -26,6 +29,7 @@ final class Voter {
   private final Runnable changed;
   private final BidDelay bidDelay;
   private final ElectionBackoff electionBackoff;
+  private final SlowVotes slowVotes;
   private @Nullable Consensus consensus;
   private Optional<String> hungUp = Optional.empty();
 
@@ -44,6 +48,7 @@ final class Voter {
     this.restartRollCall = restartRollCall;
     this.fitToLead = fitToLead;
     this.changed = changed;
+    slowVotes = new SlowVotes(this::toOtherVoters, world.tuning().tick());
     bidDelay = new BidDelay(self);
     electionBackoff = new ElectionBackoff(world.tuning().electionTimeout());
   }
@@ -59,7 +64,7 @@ final class Voter {
 
   /** Starts MicroRaft on the log as it is. */
   void start() {
-    consensus = new Consensus(self, log, world, this::send, changed);
+    consensus = new Consensus(self, log, world, this::send, slowVotes::awaited, changed);
   }
 
   /** Gives up the log for a committed prefix, keeping the ballot. */
@@ -84,6 +89,7 @@ final class Voter {
 
   void tick() {
     bidDelay.tick(log.ballot().term(), leader().isPresent());
+    slowVotes.tick(leader().isPresent());
     if (consensus != null) {
       boolean counts = electionBackoff.tickCounts();
       if (consensus.leader().isEmpty()) {
@@ -126,8 +132,19 @@ final class Voter {
     }
   }
 
+  /** Whether an election is under way that only waits for disks. */
+  boolean awaitsSlowVotes() {
+    return slowVotes.awaited();
+  }
+
+  void voteComing(int term) {
+    if (term >= log.ballot().term()) {
+      slowVotes.promised(term);
+    }
+  }
+
   void receive(String from, Message.Election message) {
-    if (consensus == null) {
+    if (consensus == null || (message.trial() && slowVotes.awaited())) {
       return;
     }
     if (message instanceof Message.AskVote ask) {
@@ -160,9 +177,10 @@ final class Voter {
   private void send(String node, Message.Election message) {
     if (message instanceof Message.Vote vote) {
       if (vote.trial() && vote.granted()) {
-        bidDelay.backed(node);
+        bidDelay.backed(node, slowVotes.ownSyncTicks());
       }
-    } else if (mayStand()) {
+    } else if (mayStand() && !(message.trial() && bidDelay.yields(log.ballot().term()))) {
+      // A bid whose answers would be ignored must not go out, since it makes the others yield too.
       bidDelay.bid();
     } else {
       return;
@@ -172,6 +190,27 @@ final class Voter {
             ? ask.showing(
                 log.outline().lastJoinOf(node), log.outline().erasThrough(ask.last().index()))
             : message;
-    log.afterSync(() -> outbox.send(node, sent));
+    sendAfterSync(node, sent);
+  }
+
+  private void toOtherVoters(Message message) {
+    log.voters().stream().filter(node -> !node.equals(self)).forEach(node -> outbox.send(node, message));
+  }
+
+  private void sendAfterSync(String node, Message.Election message) {
+    if (message.trial()) {
+      long made = slowVotes.ticks();
+      log.afterSync(
+          () -> {
+            if (slowVotes.ticks() - made <= TRIAL_STALE_TICKS && !slowVotes.awaited()) {
+              outbox.send(node, message);
+            }
+          });
+      return;
+    }
+    if (!(message instanceof Message.Vote vote) || vote.granted()) {
+      log.afterSync(slowVotes.hold(message));
+    }
+    log.afterSync(() -> outbox.send(node, message));
   }
 }

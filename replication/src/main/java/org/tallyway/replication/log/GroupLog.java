@@ -205,6 +205,16 @@ public final class GroupLog {
     return wal.syncedIndex();
   }
 
+  /** Whether anything is waiting to be durable. */
+  public boolean syncing() {
+    return wal.syncing();
+  }
+
+  /** See {@link WriteAheadLog#recentSyncNanos}. */
+  public long recentSyncNanos() {
+    return wal.recentSyncNanos();
+  }
+
   public long unsyncedBytes() {
     return wal.unsyncedBytes();
   }

@@ -63,8 +63,10 @@ final class LatencyProbes {
         .toList();
   }
 
+  /** A sync that outlasts the kept times would otherwise seem quick whenever it has just begun. */
   long sync() {
-    return syncs.usual();
+    long last = log.recentSyncNanos();
+    return Math.max(syncs.usual(), last > Placement.PERIOD.toNanos() ? last : 0);
   }
 
   /** For how long the disk has owed the sync that is being timed. */

@@ -32,6 +32,7 @@ public final class Placement {
   private static final long STILL_FIT_NANOS = Duration.ofSeconds(1).toNanos();
 
   private static final Duration STALLED_AFTER = Duration.ofSeconds(2);
+  private static final int GAIN_FOR_STALLED = 8;
   private static final String STALLED =
       "Its disk has left a write unfinished for seconds, so it leads only if no other replica can. Check the disk.";
 
@@ -160,7 +161,7 @@ public final class Placement {
         .filter(
             best ->
                 unfitness().isPresent()
-                    ? mustYield(best, now)
+                    ? wouldHelp(survey, best) && mustYield(best, now)
                     : isBetter(survey, best, now, elapsed));
   }
 
@@ -176,6 +177,12 @@ public final class Placement {
     return successors.stream()
         .filter(voter -> survey.readings().containsKey(voter) && survey.of(voter).fit())
         .min(comparing((String voter) -> survey.of(voter).resting()).thenComparing(byWait));
+  }
+
+  /** If the quorum's disks are all slow, an election would only add several syncs to the wait. */
+  private boolean wouldHelp(Survey survey, String best) {
+    return roleUnfit.isPresent()
+        || GAIN_FOR_STALLED * survey.usualCommit(best) < latencyProbes.syncOwedFor().toNanos();
   }
 
   private boolean mustYield(String best, long now) {

@@ -37,6 +37,7 @@ public final class WriteAheadLog {
     Optional<Frame.Summary> summary = Optional.empty();
     int bytes;
     boolean nothingElseToDo;
+    long beganNanos;
 
     /** How far the log is durable once this frame is. */
     long covers;
@@ -66,6 +67,8 @@ public final class WriteAheadLog {
   private long syncedIndex;
   private long syncedCommit;
   private long unsyncedBytes;
+  private long lastSyncNanos;
+  private long lastSyncEnded;
   private boolean writeScheduled;
   private boolean closed;
 
@@ -188,6 +191,15 @@ public final class WriteAheadLog {
     return syncedIndex;
   }
 
+  public boolean syncing() {
+    return writing != null || !drafts.isEmpty();
+  }
+
+  /** How long the last sync took, or 0 if the disk has been idle since for longer than that. */
+  public long recentSyncNanos() {
+    return syncing() || world.loop().nanoTime() - lastSyncEnded < lastSyncNanos ? lastSyncNanos : 0;
+  }
+
   public long unsyncedBytes() {
     return unsyncedBytes;
   }
@@ -249,6 +261,7 @@ public final class WriteAheadLog {
     }
     Draft draft = drafts.remove();
     writing = draft;
+    draft.beganNanos = world.loop().nanoTime();
     long covered = Math.min(commit, draft.covers);
     var frame =
         new Frame(draft.segment.stamp, ballot, covered, draft.start, draft.entries, draft.summary);
@@ -274,6 +287,8 @@ public final class WriteAheadLog {
     if (closed) {
       return;
     }
+    lastSyncEnded = world.loop().nanoTime();
+    lastSyncNanos = lastSyncEnded - draft.beganNanos;
     onDurable.accept(frame);
     shelf.add(draft.segment, frame, end);
     // The estimate allows for the worst padding; without this, files would end half empty.

@@ -10,7 +10,12 @@ import org.tallyway.replication.model.Position;
 /** A one-way message between two replicas. Answers go to the sender's listed address. */
 public sealed interface Message {
   /** A message of the election, which MicroRaft handles. */
-  sealed interface Election extends Message {}
+  sealed interface Election extends Message {
+    /** Whether it belongs to a pre-vote, which promises nothing. */
+    default boolean trial() {
+      return false;
+    }
+  }
 
   /**
    * Entries from the leader, or a heartbeat.
@@ -73,6 +78,9 @@ public sealed interface Message {
   }
 
   record Vote(int term, boolean trial, boolean granted) implements Election {}
+
+  /** Tells the other voters that the sender's ballot in this term is still being synced. */
+  record VoteComing(int term) implements Message {}
 
   /** Tells a follower that holds the whole log to stand at once. */
   record TakeOver(int term, Position last) implements Election {}

@@ -34,7 +34,8 @@ public final class MessageCodec {
     ASK_LIFE,
     LIFE,
     ASK_UNREPLACED,
-    UNREPLACED
+    UNREPLACED,
+    VOTE_COMING
   }
 
   private static final Kind[] KINDS = Kind.values();
@@ -80,6 +81,7 @@ public final class MessageCodec {
       }
       case Message.Vote(int term, boolean trial, boolean granted) ->
           out.choice(Kind.VOTE).i32(term).bool(trial).bool(granted);
+      case Message.VoteComing(int term) -> out.choice(Kind.VOTE_COMING).i32(term);
       case Message.TakeOver(int term, Position last) ->
           out.choice(Kind.TAKE_OVER).i32(term).put(last);
       case Message.RollCall(long nonce) -> out.choice(Kind.ROLL_CALL).i64(nonce);
@@ -134,6 +136,7 @@ public final class MessageCodec {
               in.optional(Entry::decode),
               decodeEras(in));
       case VOTE -> new Message.Vote(in.i32(), in.bool(), in.bool());
+      case VOTE_COMING -> new Message.VoteComing(in.i32());
       case TAKE_OVER -> new Message.TakeOver(in.i32(), Position.decode(in));
       case ROLL_CALL -> new Message.RollCall(in.i64());
       case REPORT ->

@@ -18,6 +18,12 @@ final class RealDisk implements Disk {
 
   private static final long QUICK_NANOS = Duration.ofMillis(2).toNanos();
 
+  /** A sync this long on the loop would hold up heartbeats, and a disk that did it once may again. */
+  private static final long STALL_NANOS = Duration.ofMillis(200).toNanos();
+
+  private static final long DISTRUST_NANOS = Duration.ofSeconds(30).toNanos();
+
+  private volatile long distrustedUntil = System.nanoTime();
   private volatile boolean quick;
 
   /** Kept until the process ends, since the collector would close the files and so unlock them. */
@@ -27,7 +33,11 @@ final class RealDisk implements Disk {
   public void sync(FileChannel file) throws IOException {
     long began = System.nanoTime();
     file.force(false);
-    quick = System.nanoTime() - began < QUICK_NANOS;
+    long ended = System.nanoTime();
+    if (ended - began > STALL_NANOS) {
+      distrustedUntil = ended + DISTRUST_NANOS;
+    }
+    quick = ended - began < QUICK_NANOS && ended - distrustedUntil >= 0;
   }
 
   @Override

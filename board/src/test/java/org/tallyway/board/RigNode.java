@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -52,6 +53,9 @@ public final class RigNode implements Storage, Disk {
 
   /** How the next process orders blocks. */
   public Ordering.Factory ordering = Assembly::open;
+
+  /** Each sync of the journal takes from half of this to all of it. */
+  public Duration syncTime = Duration.ZERO;
 
   private final BoardRig rig;
   private final String name;
@@ -181,10 +185,24 @@ public final class RigNode implements Storage, Disk {
                 rpc,
                 dataDir,
                 this,
-                _ -> loop,
+                worker -> worker.equals("journal") ? journalOn(loop) : loop,
                 metrics,
                 1 << 20,
                 Tuning.DEFAULT.electionTimeout()));
+  }
+
+  private Executor journalOn(Loop own) {
+    long[] freeAt = {own.nanoTime()};
+    return task -> {
+      if (syncTime.isZero() && freeAt[0] <= own.nanoTime()) {
+        own.execute(task);
+        return;
+      }
+      long nanos = syncTime.toNanos();
+      freeAt[0] =
+          Math.max(freeAt[0], own.nanoTime()) + rig.cast.random.nextLong(nanos / 2, nanos + 1);
+      own.schedule(Duration.ofNanos(freeAt[0] - own.nanoTime()), task);
+    };
   }
 
   /** Cuts the power, which loses the restart mark too. */

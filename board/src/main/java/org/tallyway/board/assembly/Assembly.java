@@ -388,7 +388,10 @@ public final class Assembly implements Ordering {
     reviewSeats();
     roll.tick();
     rejoining.tick();
-    termEndVote.watchdog().tick();
+    // A leader that voted against itself for the others' disks would be followed by all.
+    termEndVote
+        .watchdog()
+        .tick(Math.max(stanceSender.syncTicks(), chair == null ? 0 : chair.carryTicks()));
     keeper.tick();
     catchUp.tick();
     stanceSender.tick();

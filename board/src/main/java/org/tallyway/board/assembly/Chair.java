@@ -35,6 +35,8 @@ final class Chair {
   private long openedOnHeight;
   private long tabledAtNanos;
   private int ticks;
+  private int carryTicks;
+  private int earlierCarryTicks;
 
   Chair(AssemblyWorld assemblyWorld, Voting voting, Consumer<Tabling> toAll) {
     this.assemblyWorld = assemblyWorld;
@@ -93,9 +95,15 @@ final class Chair {
   }
 
   void tick() {
+    carryTicks += carried().isEmpty() ? 1 : 0;
     if (++ticks % TICKS_TO_REPEAT == 0 && last != null && carried().isEmpty()) {
       toAll.accept(last);
     }
+  }
+
+  /** The ticks for which this leader has had to wait for the others' disks, block by block. */
+  int carryTicks() {
+    return Math.max(carryTicks, earlierCarryTicks);
   }
 
   void end() {
@@ -118,6 +126,8 @@ final class Chair {
     last = new Tabling(proposal, voting.best(), block);
     tabledAtNanos = assemblyWorld.loop().nanoTime();
     ticks = 0;
+    earlierCarryTicks = carryTicks;
+    carryTicks = 0;
     toAll.accept(last);
   }
 

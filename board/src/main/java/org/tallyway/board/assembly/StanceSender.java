@@ -21,6 +21,8 @@ final class StanceSender {
   private @Nullable Stance sent;
   private boolean syncing;
   private int quietTicks;
+  private int syncingTicks;
+  private int lastSyncTicks;
 
   StanceSender(
       Journal journal,
@@ -49,6 +51,8 @@ final class StanceSender {
     journal.sync(
         () -> {
           syncing = false;
+          lastSyncTicks = syncingTicks;
+          syncingTicks = 0;
           sendIfDue(stance);
           changed.run();
         });
@@ -56,9 +60,15 @@ final class StanceSender {
 
   /** A slow disk holds up what is new, and does not make this node look gone. */
   void tick() {
+    syncingTicks += syncing ? 1 : 0;
     if (++quietTicks > TICKS_PER_HEARTBEAT && sent != null) {
       send(sent);
     }
+  }
+
+  /** The ticks that the last sync took, or that the present one has taken if that is more. */
+  int syncTicks() {
+    return Math.max(syncingTicks, lastSyncTicks);
   }
 
   void toAll(RpcMethod method, Wire message) {

@@ -1,6 +1,5 @@
 package org.tallyway.replication.consensus;
 
-import java.util.function.BooleanSupplier;
 import io.microraft.RaftConfig;
 import io.microraft.RaftEndpoint;
 import io.microraft.RaftNode;
@@ -17,6 +16,7 @@ import java.util.OptionalLong;
 import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import org.tallyway.replication.log.GroupLog;
 import org.tallyway.replication.model.Eras;
 import org.tallyway.replication.model.Payload;

@@ -1,6 +1,5 @@
 package org.tallyway.replication.consensus;
 
-import java.util.function.BooleanSupplier;
 import io.microraft.executor.RaftNodeExecutor;
 import io.microraft.impl.task.HeartbeatTask;
 import io.microraft.impl.task.LeaderElectionTimeoutTask;
@@ -8,6 +7,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.tallyway.replication.world.Tuning;
 import org.tallyway.runtime.Loop;
@@ -29,8 +29,12 @@ final class TickExecutor implements RaftNodeExecutor, InstantSource {
    * @param electionTimer makes what is to run if the election that is starting times out
    * @param votesAwaited whether that is to be put off
    */
-  TickExecutor(Loop loop, Supplier<Runnable> electionTimer, BooleanSupplier votesAwaited, Runnable afterTimer) {
- this.votesAwaited = votesAwaited;
+  TickExecutor(
+      Loop loop,
+      Supplier<Runnable> electionTimer,
+      BooleanSupplier votesAwaited,
+      Runnable afterTimer) {
+    this.votesAwaited = votesAwaited;
     this.electionTimer = electionTimer;
     this.loop = loop;
     this.afterTimer = afterTimer;

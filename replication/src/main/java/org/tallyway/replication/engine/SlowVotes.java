@@ -1,14 +1,15 @@
 package org.tallyway.replication.engine;
 
-import org.tallyway.replication.world.Tuning;
+import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.function.Consumer;
 import org.tallyway.replication.wire.Message;
-import java.util.ArrayDeque;
-import java.time.Duration;
+import org.tallyway.replication.world.Tuning;
+
 /**
  * Whether an election is only waiting for disks, and so must be left to finish. No ballot may leave
- * before it is synced, so a voter whose sync is slow tells the others that its vote is coming. So does
- * a chosen successor. Any other slow candidate is silent, and a quicker one may overtake it.
+ * before it is synced, so a voter whose sync is slow tells the others that its vote is coming. So
+ * does a chosen successor. Any other slow candidate is silent, and a quicker one may overtake it.
  * See journal/slow-is-not-dead.md.
  */
 final class SlowVotes {
@@ -53,7 +54,8 @@ final class SlowVotes {
       waitsUntil = ticks + ANSWER_TICKS;
       switch (held.getLast().message()) {
         case Message.Vote vote -> toAll.accept(new Message.VoteComing(vote.term()));
-        case Message.AskVote ask when !ask.sticky() -> toAll.accept(new Message.VoteComing(ask.term()));
+        case Message.AskVote ask when !ask.sticky() ->
+            toAll.accept(new Message.VoteComing(ask.term()));
         default -> {}
       }
     }

@@ -194,7 +194,9 @@ final class Voter {
   }
 
   private void toOtherVoters(Message message) {
-    log.voters().stream().filter(node -> !node.equals(self)).forEach(node -> outbox.send(node, message));
+    log.voters().stream()
+        .filter(node -> !node.equals(self))
+        .forEach(node -> outbox.send(node, message));
   }
 
   private void sendAfterSync(String node, Message.Election message) {

@@ -18,7 +18,9 @@ final class RealDisk implements Disk {
 
   private static final long QUICK_NANOS = Duration.ofMillis(2).toNanos();
 
-  /** A sync this long on the loop would hold up heartbeats, and a disk that did it once may again. */
+  /**
+   * A sync this long on the loop would hold up heartbeats, and a disk that did it once may again.
+   */
   private static final long STALL_NANOS = Duration.ofMillis(200).toNanos();
 
   private static final long DISTRUST_NANOS = Duration.ofSeconds(30).toNanos();

@@ -247,7 +247,8 @@ class MicroRaftAssumptionsTest {
     log.start();
     log.jumpTo(Anchor.founding(names));
     var raft =
-        new Consensus(SELF, log, world, (to, message) -> network.accept(to, message), () -> false, () -> {});
+        new Consensus(
+            SELF, log, world, (to, message) -> network.accept(to, message), () -> false, () -> {});
     return new Node(raft, log, names.subList(1, voters));
   }
 

@@ -1,18 +1,20 @@
 package org.tallyway.replication.engine;
 
-import org.tallyway.replication.rig.Rig;
-import org.tallyway.replication.rig.Life;
-import org.tallyway.replication.Outcome;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.provider.Arguments;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.api.Test;
-import java.util.stream.Stream;
-import java.util.List;
-import java.util.ArrayList;
-import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.tallyway.replication.Outcome;
+import org.tallyway.replication.rig.Life;
+import org.tallyway.replication.rig.Rig;
+
 /** Each sync takes from half of the given time to all of it. */
 class SlowDiskTest {
   private static final Duration SLOWEST = Duration.ofSeconds(2);

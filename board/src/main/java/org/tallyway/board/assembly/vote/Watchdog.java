@@ -29,6 +29,11 @@ public final class Watchdog {
   /** A term that adds this much board time has worked. */
   private static final int WORKING_TERM_MS = 2000;
 
+  /** A block waits for four syncs at most, and four of these still fit the widest gap. */
+  private static final int QUICK_SYNC_TICKS = 2;
+
+  private static final int SLOWEST_SYNC_TICKS = 50;
+
   private final long silentTicks;
   private final long stallMs;
   private long behindMs;
@@ -45,13 +50,23 @@ public final class Watchdog {
     stallMs = Math.max(LEAST_STALL_MS, 2 * electionTimeout.toMillis());
   }
 
-  public void tick() {
+  /**
+   * A node whose own disk is slow holds that much less time against the leader. If a quorum needs a
+   * slow disk, the quick nodes are then too few to end the term, which no other leader would do
+   * better in. Nobody's word about a disk is taken, so a liar gains nothing.
+   *
+   * @param syncTicks how long this node's own syncs take, or a leader's blocks
+   */
+  public void tick(int syncTicks) {
+    long countedMs =
+        TICK.toMillis()
+            * QUICK_SYNC_TICKS
+            / Math.clamp(syncTicks, QUICK_SYNC_TICKS, SLOWEST_SYNC_TICKS);
     termTicks = Math.min(termTicks + 1, TICKS_TO_FORGET);
-    behindMs = Math.min(behindMs + TICK.toMillis(), stallLimitMs() + Block.MAX_GAP_MS);
+    behindMs = Math.min(behindMs + countedMs, stallLimitMs() + Block.MAX_GAP_MS);
     driftMs =
         Math.min(
-            driftMs + TICK.toMillis() - TICK.toMillis() / LOSS_ONE_IN,
-            driftLimitMs() + 2 * Block.MAX_GAP_MS);
+            driftMs + countedMs - countedMs / LOSS_ONE_IN, driftLimitMs() + 2 * Block.MAX_GAP_MS);
     if (++calmTicks == TICKS_TO_FORGET) {
       calmTicks = 0;
       doublings = Math.max(0, doublings - 1);

@@ -41,7 +41,10 @@ public final class Answerer {
                   .confirm(part.slot(), part.leafBytes())
                   .map(this::answerOf)
                   .or(() -> leaf(prover, part.slot()));
-          case Demand.NthEntry asked -> entry(prover, asked).or(() -> count(prover, asked));
+          case Demand.NthEntry asked ->
+              entry(prover, asked)
+                  .filter(found -> found.answers(open))
+                  .or(() -> count(prover, asked));
           case Demand.Range asked -> range(prover, asked);
         };
     return answer.filter(built -> built.answers(open)).or(() -> afterGap(prover, open));
@@ -78,8 +81,10 @@ public final class Answerer {
   }
 
   private Optional<Answer> count(Prover prover, Demand.NthEntry asked) {
-    return prover
-        .count(asked.tag())
+    return asked
+        .namedSeal()
+        .map(window -> prover.count(asked.tag(), window))
+        .orElseGet(() -> prover.count(asked.tag()))
         .map(count -> new Answer.Count(archive.lane(), count.window().index(), count.proof()));
   }
 

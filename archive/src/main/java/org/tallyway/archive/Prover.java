@@ -238,12 +238,16 @@ public final class Prover {
 
   /** A tag's count as of the newest window whose counts root is the board's. */
   public Optional<ProvenCount> count(Hash tag) {
-    return countedWindow()
-        .flatMap(
-            window ->
-                counts
-                    .prove(tag, window)
-                    .map(proof -> new ProvenCount(provenRecords.apply(window), proof)));
+    return countedWindow().flatMap(window -> count(tag, window));
+  }
+
+  /** A tag's count under one seal, if this archive still has it and agrees with the board there. */
+  public Optional<ProvenCount> count(Hash tag, long window) {
+    return window >= 0 && window < provableWindows() && agreesOnCounts(window)
+        ? counts
+            .prove(tag, window)
+            .map(proof -> new ProvenCount(provenRecords.apply(window), proof))
+        : Optional.empty();
   }
 
   /**

@@ -33,7 +33,9 @@ class AnswererTest {
     for (Demand invented :
         List.of(
             new Demand.NthEntry(0, tag(0), 0, 0),
-            new Demand.NthEntry(0, tag(0), most, most),
+            new Demand.NthEntry(0, tag(0), most, most / 2),
+            Demand.NthEntry.atSeal(0, tag(0), most, -1),
+            Demand.NthEntry.atSeal(0, tag(0), most, most / 2 - 1),
             new Demand.Range(0, 100, 1),
             new Demand.Range(0, 5, 0),
             new Demand.Range(0, 90, 32),
@@ -43,6 +45,21 @@ class AnswererTest {
           .as("%s", invented)
           .isEmpty();
     }
+  }
+
+  @Test
+  void aDemandThatNamesASealIsAnsweredAsThingsStoodThen() {
+    long then =
+        lane.entriesOf(tag(0)).stream()
+            .filter(entry -> Windows.windowOf(entry.leaf().slot()) == 0)
+            .count();
+    assertThat(then).isBetween(1L, lane.entriesOf(tag(0)).size() - 1L);
+
+    assertThat(accepted(Demand.NthEntry.atSeal(0, tag(0), then, 0)))
+        .isInstanceOf(Answer.Entries.class);
+    assertThat(accepted(Demand.NthEntry.atSeal(0, tag(0), then + 1, 0)))
+        .isInstanceOfSatisfying(
+            Answer.Count.class, count -> assertThat(count.proof().count()).isEqualTo(then));
   }
 
   @Test

@@ -4,12 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.tallyway.board.block.WriteKind;
 import org.tallyway.board.lead.Chain;
+import org.tallyway.board.serve.Priority;
 import org.tallyway.client.board.BoardClient;
 import org.tallyway.client.board.Certified;
 import org.tallyway.client.board.Progress;
@@ -17,6 +17,7 @@ import org.tallyway.client.board.WindowItem;
 import org.tallyway.client.board.wire.BoardCalls;
 import org.tallyway.client.board.wire.BoardTransport;
 import org.tallyway.protocol.board.Certificate;
+import org.tallyway.protocol.board.RecordedTenure;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.genesis.Signed;
 import org.tallyway.protocol.genesis.Timing;
@@ -76,42 +77,60 @@ class TenuresTest {
         Signed.sign(new TenureBid(0, tenure, closed, granted), rig.cast.genesis, rig.cast.signing));
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void oneNodeAloneNeitherRefusesABidNorConfirmsItAgainstAnother(boolean confirms) {
-    List<Progress> replies =
-        confirms
-            ? List.of(new Progress.Confirmed(), new Progress.Refused("no"))
-            : List.of(new Progress.Refused("no"));
-
-    assertThat(verdictOn(LANE, replies)).isEqualTo(new Progress.Overloaded());
-  }
-
-  /**
-   * Expected to fail: no certificate covers the reply, and a lane that hears one node must seal.
-   */
   @Test
   void aCopyThatHearsOnlyALiarGetsNoTenure() {
     assertThat(rig.clock.await(bid(LANE, 0, 0))).isEqualTo(new Progress.Confirmed());
-    assertThat(rig.clock.await(bid(COPY, 0, 0))).isInstanceOf(Progress.Refused.class);
+    RecordedTenure.Proof proof = proof();
+    var forged = new RecordedTenure.Proof(new RecordedTenure(0, COPY), proof.signatures());
+    List<Progress> lie = List.of(new Progress.Confirmed());
 
-    assertThat(verdictOn(COPY, List.of(new Progress.Confirmed())))
-        .as("a known issue; once it is fixed, expect no confirmation")
+    assertThat(verdictOn(COPY, lie, Optional.empty())).isEqualTo(new Progress.Overloaded());
+    assertThat(verdictOn(COPY, lie, Optional.of(forged))).isEqualTo(new Progress.Overloaded());
+    assertThat(verdictOn(COPY, lie, Optional.of(proof))).isInstanceOf(Progress.Refused.class);
+  }
+
+  @Test
+  void oneNodeCanRelayTheSignaturesThatConfirmABid() {
+    assertThat(rig.clock.await(bid(LANE, 0, 0))).isEqualTo(new Progress.Confirmed());
+
+    assertThat(verdictOn(LANE, List.of(new Progress.Refused("no")), Optional.of(proof())))
         .isEqualTo(new Progress.Confirmed());
   }
 
-  /** What a bidder makes of these replies, while the other nodes are down. */
-  private Progress verdictOn(Tenure tenure, List<Progress> replies) {
+  @Test
+  void aBoardThatSignsNoTenuresSettlesABidOnlyByTwoNodesThatAgree() {
+    Progress yes = new Progress.Confirmed();
+    Progress no = new Progress.Refused("no");
+
+    assertThat(verdictOn(LANE, List.of(yes, yes), Optional.empty())).isEqualTo(yes);
+    assertThat(verdictOn(LANE, List.of(no, no), Optional.empty())).isEqualTo(no);
+    assertThat(List.of(List.of(no), List.of(yes, no), List.of(no, yes)))
+        .map(replies -> verdictOn(LANE, replies, Optional.empty()))
+        .containsOnly(new Progress.Overloaded());
+  }
+
+  private RecordedTenure.Proof proof() {
+    var visit = rig.nodes.getFirst().core().service().desk().recent(Priority.OPERATOR, 0);
+    return rig.clock.await(visit).tip().tenures().getFirst();
+  }
+
+  /** What a bidder makes of these nodes' replies and their proof, while the others are down. */
+  private Progress verdictOn(
+      Tenure tenure, List<Progress> replies, Optional<RecordedTenure.Proof> proof) {
     Certificate certificate = rig.await(rig.client.status(0, false)).certificate();
     BoardTransport few =
-        (node, _, _, done) ->
+        (node, call, _, done) ->
             done.accept(
-                node < replies.size()
-                    ? new RpcResult.Reply(
-                        BoardCalls.TENURE
-                            .answered()
-                            .toBytes(new Certified<>(certificate, replies.get(node))))
-                    : new RpcResult.NotDone("down"));
+                node >= replies.size()
+                    ? new RpcResult.NotDone("down")
+                    : new RpcResult.Reply(
+                        call.equals(BoardCalls.TENURE)
+                            ? BoardCalls.TENURE
+                                .answered()
+                                .toBytes(new Certified<>(certificate, replies.get(node)))
+                            : BoardCalls.TENURE_PROOF
+                                .answered()
+                                .toBytes(new Certified<>(certificate, proof))));
     var bid = Signed.sign(new TenureBid(0, tenure, 0, 0), rig.cast.genesis, rig.cast.signing);
     return rig.clock.await(new BoardClient(rig.cast.genesis, rig.loop, few, () -> 0).tenure(bid));
   }

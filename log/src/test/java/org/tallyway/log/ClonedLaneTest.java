@@ -9,15 +9,13 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tallyway.client.log.DecisionResult;
 
 /**
  * The rig fails a test if two receipts share a slot, or a seal lacks a receipt, changes or is late.
  */
 class ClonedLaneTest {
-  /** A lane whose replicas all crashed cannot tell itself from a copy of a running lane sooner. */
-  private static final int WAIT_AFTER_A_CRASH_S = 3;
-
   static LongStream seeds() {
     return LongStream.range(0, 8);
   }
@@ -59,7 +57,7 @@ class ClonedLaneTest {
       copy = rig.node(0).startCopyOfLane();
     }
 
-    assertOnlyOneIssues(rig, copy, WAIT_AFTER_A_CRASH_S);
+    assertOnlyOneIssues(rig, copy);
   }
 
   @ParameterizedTest
@@ -72,7 +70,7 @@ class ClonedLaneTest {
 
   @ParameterizedTest
   @MethodSource("seeds")
-  void norDoesOneThatWasStartedWhileTheBoardWasDown(long seed) {
+  void aCopyThatWasStartedWhileTheBoardWasDownNeverIssues(long seed) {
     var rig = new Rig(seed, 1, 2 + seed / 7.0);
     RigNode running = rig.node(0);
     rig.board.running = false;
@@ -87,7 +85,7 @@ class ClonedLaneTest {
   /** The lane has drawn its tenure, or won it, and has no window yet. */
   @ParameterizedTest
   @MethodSource("seeds")
-  void norDoesOneThatWasMadeAsTheLaneResumed(long seed) {
+  void aCopyThatWasMadeAsTheLaneResumedNeverIssues(long seed) {
     var rig = new Rig(seed, 1);
     RigNode running = rig.node(0);
     rig.decide(Rig.decision("before"));
@@ -103,6 +101,7 @@ class ClonedLaneTest {
     var rig = new Rig(1, 1);
     rig.decide(Rig.decision("before"));
     rig.nodes.forEach(RigNode::crash);
+    rig.nodes.forEach(RigNode::reboot);
     long deadlineMs = rig.board.lanes.getFirst().open().getFirst().deadlineMs();
     rig.run((deadlineMs - rig.board.timeMs()) / 1000.0 - 2.5);
     rig.nodes.forEach(RigNode::restart);
@@ -147,18 +146,77 @@ class ClonedLaneTest {
         .isInstanceOf(AssertionError.class);
   }
 
-  /** Expected to fail: to the board, a lane that is cut off looks like one that has crashed. */
-  @Test
-  void aCopyOfALaneThatIsCutOffFromTheBoardNeverIssues() {
-    var rig = new Rig(1, 1);
+  /** In odd seeds the copy restarts as it waits, and so has restart marks of its own. */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void aCopyOfALaneThatIsCutOffFromTheBoardNeverIssues(long seed) {
+    var rig = new Rig(seed, 1, 2 + seed / 7.0);
+    RigNode running = rig.node(0);
     rig.nodes.forEach(node -> node.reachesBoard = false);
-    RigNode copy = rig.node(0).startCopyOfLane().getFirst();
-    rig.run(WAIT_AFTER_A_CRASH_S + 2);
+    List<RigNode> copy = running.startCopyOfLane();
+    rig.run(2);
+    if (seed % 2 == 1) {
+      restart(copy);
+    }
 
-    assertThat(rig.decide(Rig.decision("to the lane"))).isInstanceOf(DecisionResult.Issued.class);
-    assertThat(rig.decide(copy, Rig.decision("to the copy")))
-        .as("a known issue; once it is fixed, expect a refusal")
-        .isInstanceOf(DecisionResult.Issued.class);
+    for (int i = 0; i < 8; i++) {
+      rig.run(1);
+      assertThat(rig.decide(Rig.decision("lane " + i))).isInstanceOf(DecisionResult.Issued.class);
+      assertThat(rig.decide(copy.getFirst(), Rig.decision("copy " + i)))
+          .isNotInstanceOf(DecisionResult.Issued.class);
+    }
+
+    rig.nodes.forEach(node -> node.reachesBoard = true);
+    assertThat(assertOnlyOneIssues(rig, copy)).isSameAs(running);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void aLaneWaitsForItsMarginOnlyIfAMajorityRebooted(int rebooted) {
+    var rig = new Rig(1, 1);
+    rig.decide(Rig.decision("before"));
+    rig.nodes.forEach(RigNode::crash);
+    rig.nodes.subList(0, rebooted).forEach(RigNode::reboot);
+    long marginAtMs =
+        rig.board.lanes.getFirst().open().getFirst().deadlineMs()
+            - rig.board.genesis.timing().marginMs();
+    rig.nodes.forEach(RigNode::restart);
+    rig.node(0).lead();
+
+    rig.run((marginAtMs - rig.board.timeMs()) / 1000.0 - 3);
+    assertThat(rig.decide(Rig.decision("early")) instanceof DecisionResult.Issued)
+        .isEqualTo(rebooted == 1);
+
+    rig.run(5);
+    assertThat(rig.decide(Rig.decision("after"))).isInstanceOf(DecisionResult.Issued.class);
+    rig.assertSealsMatchReceipts();
+  }
+
+  @Test
+  void aLaneThatCrashesAgainBeforeItHasItsNewTenureStillDoesNotWait() {
+    var rig = new Rig(1, 1);
+    rig.board.running = false;
+    restartAll(rig);
+    rig.run(0.5);
+    rig.board.running = true;
+    rig.run(0.3);
+    restartAll(rig);
+
+    rig.run(2);
+
+    assertThat(rig.decide(Rig.decision("after"))).isInstanceOf(DecisionResult.Issued.class);
+  }
+
+  @Test
+  void onlyTheGroupThatWorksTheLanePledgesToKeepItsCounts() {
+    var rig = new Rig(1, 1);
+    assertThat(rig.board.pledgedBy).isNotEmpty();
+    rig.board.pledgedBy.clear();
+
+    rig.node(0).startCopyOfLane();
+    rig.run(10);
+
+    assertThat(rig.board.pledgedBy).isEmpty();
   }
 
   @Test
@@ -168,7 +226,7 @@ class ClonedLaneTest {
     rig.node(0).reachesBoard = false;
     restartAll(rig);
 
-    rig.run(WAIT_AFTER_A_CRASH_S + 3);
+    rig.run(3);
 
     assertThat(rig.decide(Rig.decision("after"))).isInstanceOf(DecisionResult.Issued.class);
     rig.assertSealsMatchReceipts();
@@ -189,23 +247,20 @@ class ClonedLaneTest {
   }
 
   private static void restartAll(Rig rig) {
-    rig.nodes.forEach(RigNode::crash);
-    rig.nodes.forEach(RigNode::restart);
-    rig.node(0).lead();
+    restart(rig.nodes);
   }
 
+  private static void restart(List<RigNode> lane) {
+    lane.forEach(RigNode::crash);
+    lane.forEach(RigNode::restart);
+    lane.getFirst().lead();
+  }
+
+  /** Sends both copies decisions for longer than a seal deadline, and gives the one that issued. */
   private static RigNode assertOnlyOneIssues(Rig rig, List<RigNode> copy) {
-    return assertOnlyOneIssues(rig, copy, 0);
-  }
-
-  /**
-   * Sends both copies decisions while they wait for a tenure and then for longer than a seal
-   * deadline, and gives the one that issued.
-   */
-  private static RigNode assertOnlyOneIssues(Rig rig, List<RigNode> copy, int waitSeconds) {
     List<RigNode> both = List.of(rig.node(0), copy.getFirst());
     List<RigNode> issuers = new ArrayList<>();
-    for (int i = -20 * waitSeconds; i < 60; i++) {
+    for (int i = 0; i < 60; i++) {
       for (RigNode node : both) {
         var decision = Rig.decision(i + " to " + both.indexOf(node));
         if (rig.decide(node, decision) instanceof DecisionResult.Issued) {

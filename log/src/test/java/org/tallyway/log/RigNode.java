@@ -93,6 +93,11 @@ final class RigNode {
     core.close();
   }
 
+  /** Has a crashed node lose what its machine kept in memory, too. */
+  void reboot() {
+    group.reboot(name);
+  }
+
   void restart() {
     loop = rig.clock.newLoop();
     writers = rig.clock.newLoop();

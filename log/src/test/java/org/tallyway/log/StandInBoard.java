@@ -90,6 +90,7 @@ final class StandInBoard {
   final List<WindowWrite> confirmedWrites = new ArrayList<>();
   final List<OpenDemand> demands = new ArrayList<>();
   final List<String> answeredBy = new ArrayList<>();
+  final List<String> pledgedBy = new ArrayList<>();
   boolean running = true;
   boolean takesWrites = true;
   private final RandomGenerator random;
@@ -129,6 +130,10 @@ final class StandInBoard {
             (_, method, arguments) -> {
               if (!running || !inReach.getAsBoolean()) {
                 return CompletableFuture.failedFuture(new BoardUnreachableException("it is away"));
+              }
+              if (method.getName().equals("pledge")) {
+                pledgedBy.add(node);
+                return CompletableFuture.completedFuture(new Progress.Confirmed());
               }
               if (arguments[0] instanceof Signed<?> signed
                   && signed.message() instanceof TenureBid bid) {

@@ -79,6 +79,8 @@ final class PaperBoard implements BoardApi, BoardFacts {
   /** A longer page of convictions times out. */
   int longestPage = MAX_ITEMS;
 
+  boolean takesNamedSeals = true;
+
   private final SimulatedLoop loop;
   private final List<Lane> lanes;
   private final MemoryTree convictionTree = new MemoryTree();
@@ -268,6 +270,9 @@ final class PaperBoard implements BoardApi, BoardFacts {
   Progress file(Filing filing) {
     DemandEligibility.check(filing, this, genesis);
     Demand demand = filing.demand();
+    if (demand.namedSeal().isPresent() && !takesNamedSeals) {
+      return new Progress.Refused("the lane has not pledged");
+    }
     Answer answer = answers.get(demand.id());
     if (answer != null) {
       return new Progress.Answered(answer, proven(answer.lane(), answer.window()));

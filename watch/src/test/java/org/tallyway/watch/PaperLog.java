@@ -118,8 +118,11 @@ final class PaperLog {
 
   /** Its count of an account, true or not, under its newest seal. */
   Answer.Count count(Hash tag) {
-    long newest = books.sealedWindows() - 1;
-    return new Answer.Count(lane, newest, books.countProof(tag, newest).orElseThrow());
+    return count(tag, books.sealedWindows() - 1);
+  }
+
+  private Answer.Count count(Hash tag, long window) {
+    return new Answer.Count(lane, window, books.countProof(tag, window).orElseThrow());
   }
 
   private boolean holdsLost(Answer answer) {
@@ -136,7 +139,8 @@ final class PaperLog {
             .or(
                 () ->
                     open.demand() instanceof Demand.NthEntry asked
-                        ? Optional.of(count(asked.tag()))
+                        ? Optional.of(
+                            count(asked.tag(), asked.namedSeal().orElse(books.sealedWindows() - 1)))
                         : Optional.empty())
             .ifPresent(answer -> board.take(open.demand().id(), answer));
       }

@@ -3,6 +3,7 @@ package org.tallyway.archive.board;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -29,6 +30,12 @@ public final class DemandResponder {
 
   /** Keeps a call of range answers far below the board's limit on a request. */
   private static final int MAX_CALL_BYTES = 2 << 20;
+
+  /**
+   * An old count is costly to prove, and a lying board node can invent demands for any number. The
+   * rest wait for the next pass, so that they hold up no other demand.
+   */
+  private static final int MAX_NAMED_SEALS_PER_CALL = 4;
 
   private final BoardApi board;
   private final Loop loop;
@@ -107,10 +114,16 @@ public final class DemandResponder {
   }
 
   private List<DemandAnswer> answers(List<OpenDemand> demands) {
-    return demands.stream()
-        .flatMap(
-            open ->
-                answerer.apply(open).map(its -> new DemandAnswer(open.demand().id(), its)).stream())
-        .toList();
+    List<DemandAnswer> answers = new ArrayList<>();
+    int named = 0;
+    for (OpenDemand open : demands) {
+      boolean namesSeal = open.demand().namedSeal().isPresent();
+      if (!namesSeal || named < MAX_NAMED_SEALS_PER_CALL) {
+        Optional<Answer> answer = answerer.apply(open);
+        answer.ifPresent(its -> answers.add(new DemandAnswer(open.demand().id(), its)));
+        named += namesSeal && answer.isPresent() ? 1 : 0;
+      }
+    }
+    return answers;
   }
 }

@@ -1,5 +1,6 @@
 package org.tallyway.board.certify;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,10 +16,12 @@ import org.tallyway.protocol.amendment.Seats;
 import org.tallyway.protocol.board.Certificate;
 import org.tallyway.protocol.board.Checkpoint;
 import org.tallyway.protocol.board.PartySignature;
+import org.tallyway.protocol.board.RecordedTenure;
 import org.tallyway.protocol.crypto.PublicKey;
 import org.tallyway.protocol.crypto.Signature;
 import org.tallyway.protocol.crypto.SigningKey;
 import org.tallyway.protocol.genesis.Genesis;
+import org.tallyway.protocol.genesis.Signable;
 import org.tallyway.protocol.genesis.Signed;
 import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.metrics.Counter;
@@ -45,16 +48,22 @@ public final class Certifier {
   private final List<NavigableMap<Long, Vote>> early =
       Stream.<NavigableMap<Long, Vote>>generate(TreeMap::new).limit(Genesis.PARTIES).toList();
 
-  /** A checkpoint changes only with a seal, so most votes repeat a signature already checked. */
-  private final Map<Signer, Signed<Checkpoint>> lastCheckpoints = new HashMap<>();
+  /**
+   * A lane's checkpoint and tenure seldom change, so most votes repeat signatures already checked.
+   */
+  private final Map<Signer, Signed<Signable>> lastOfLanes = new HashMap<>();
 
   private @Nullable Vote lastVote;
   private boolean votedLately;
 
-  private record Signer(PublicKey key, int lane) {}
+  private record Signer(PublicKey key, int place) {}
 
   private record Round(
-      Head head, Seats seats, byte[] signedBytes, NavigableMap<Integer, Vote> votes) {}
+      Head head,
+      Seats seats,
+      byte[] signedBytes,
+      List<Signable> ofLanes,
+      NavigableMap<Integer, Vote> votes) {}
 
   public Certifier(
       Genesis genesis,
@@ -88,12 +97,14 @@ public final class Certifier {
     if (seats.seatOf(key.publicKey()).isEmpty()) {
       return;
     }
-    Round round = new Round(head, seats, head.status().signedBytes(genesis), new TreeMap<>());
-    List<Signature> checkpoints =
-        IntStream.range(0, head.status().lanes().size())
-            .mapToObj(lane -> signCheckpoint(checkpoint(head, lane)))
+    List<Signable> ofLanes = wordsOnLanes(head);
+    Round round =
+        new Round(head, seats, head.status().signedBytes(genesis), ofLanes, new TreeMap<>());
+    List<Signature> signatures =
+        IntStream.range(0, ofLanes.size())
+            .mapToObj(place -> sign(ofLanes.get(place), place))
             .toList();
-    Vote vote = new Vote(head.height(), key.sign(round.signedBytes()), checkpoints);
+    Vote vote = new Vote(head.height(), key.sign(round.signedBytes()), signatures);
     lastVote = vote;
     votedLately = true;
     broadcast.accept(vote);
@@ -138,52 +149,63 @@ public final class Certifier {
     }
   }
 
-  private Signature signCheckpoint(Checkpoint checkpoint) {
-    return lastCheckpoints
+  private Signature sign(Signable word, int place) {
+    return lastOfLanes
         .compute(
-            new Signer(key.publicKey(), checkpoint.lane()),
+            new Signer(key.publicKey(), place),
             (_, last) ->
-                last != null && last.message().equals(checkpoint)
+                last != null && last.message().equals(word)
                     ? last
-                    : Signed.sign(checkpoint, genesis, key))
+                    : Signed.sign(word, genesis, key))
         .signature();
   }
 
   private boolean verifies(int from, Vote vote, Round round) {
     PublicKey theirs = round.seats().parties().get(from).key();
-    int lanes = round.head().status().lanes().size();
-    if (vote.checkpoints().size() != lanes
+    if (vote.ofLanes().size() != round.ofLanes().size()
         || !theirs.verifies(round.signedBytes(), vote.status())) {
       return false;
     }
-    for (int lane = 0; lane < lanes; lane++) {
-      var signed = new Signed<>(checkpoint(round.head(), lane), vote.checkpoints().get(lane));
-      Signer signer = new Signer(theirs, lane);
-      if (!signed.equals(lastCheckpoints.get(signer)) && !signed.isSignedBy(theirs, genesis)) {
+    for (int place = 0; place < vote.ofLanes().size(); place++) {
+      var signed = new Signed<>(round.ofLanes().get(place), vote.ofLanes().get(place));
+      Signer signer = new Signer(theirs, place);
+      if (!signed.equals(lastOfLanes.get(signer)) && !signed.isSignedBy(theirs, genesis)) {
         return false;
       }
-      lastCheckpoints.put(signer, signed);
+      lastOfLanes.put(signer, signed);
     }
     return true;
   }
 
   private Tip tip(Round round) {
     Head head = round.head();
-    List<String> notes =
-        IntStream.range(0, head.status().lanes().size())
-            .mapToObj(
-                lane ->
-                    checkpoint(head, lane)
-                        .format(
-                            signatures(round, vote -> vote.checkpoints().get(lane)),
-                            genesis,
-                            round.seats()))
-            .toList();
+    List<String> notes = new ArrayList<>();
+    List<RecordedTenure.Proof> tenures = new ArrayList<>();
+    for (int place = 0; place < round.ofLanes().size(); place++) {
+      int at = place;
+      List<PartySignature> signatures = signatures(round, vote -> vote.ofLanes().get(at));
+      if (round.ofLanes().get(place) instanceof RecordedTenure recorded) {
+        tenures.add(new RecordedTenure.Proof(recorded, signatures));
+      } else {
+        notes.add(checkpoint(head, place).format(signatures, genesis, round.seats()));
+      }
+    }
     return new Tip(
         head,
         new Certificate(head.status(), signatures(round, Vote::status)),
-        notes,
+        List.copyOf(notes),
+        List.copyOf(tenures),
         loop.nanoTime());
+  }
+
+  /** Each lane's checkpoint, and then each lane's tenure if the head has those. */
+  private static List<Signable> wordsOnLanes(Head head) {
+    return Stream.<Signable>concat(
+            IntStream.range(0, head.status().lanes().size())
+                .mapToObj(lane -> checkpoint(head, lane)),
+            IntStream.range(0, head.tenures().size())
+                .mapToObj(lane -> new RecordedTenure(lane, head.tenures().get(lane))))
+        .toList();
   }
 
   private static List<PartySignature> signatures(Round round, Function<Vote, Signature> part) {

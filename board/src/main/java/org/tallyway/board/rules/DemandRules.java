@@ -36,9 +36,11 @@ record DemandRules(BoardState state, Genesis genesis, Allowance allowance, Evide
       return Ruling.REPEATED;
     }
     DemandEligibility.check(filing, stray.map(evidence::factsFor).orElse(state), genesis);
+    Runnable noteSearch = new SearchRules(state, genesis).admit(filing);
     return new Ruling.Accepted(
         () -> {
           allowance.claim(demand);
+          noteSearch.run();
           if (stray.isPresent()) {
             evidence.convict(stray.get());
             return;

@@ -64,6 +64,7 @@ public final class Execution {
             new BoardState.Moment(block.height(), Block.hashOf(raw), block.timeMs(), block.utcMs()),
             genesis);
     run.state.raiseTo(block.version());
+    RiseRules.keepUp(run.state);
     int passedOver = 0;
     for (Bytes item : items) {
       passedOver += run.apply(block.kind(), item) ? 0 : 1;

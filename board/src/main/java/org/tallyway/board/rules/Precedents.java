@@ -61,10 +61,16 @@ public record Precedents(BoardState state) {
   }
 
   /**
-   * The bond that backs a demand filed now. An entry or window that has cost a bond costs no other.
+   * The bond that backs a demand filed now. An entry or window that has cost a bond costs no other,
+   * and a seal that a demand names costs only the bond that backed it.
    */
   long bondFor(Demand demand) {
-    return Misdeeds.ofMissing(demand).flatMap(this::bondChargedFor).orElse(state.bondNumber());
+    long bond = Misdeeds.ofMissing(demand).flatMap(this::bondChargedFor).orElse(state.bondNumber());
+    return demand
+        .namedSeal()
+        .flatMap(window -> state.window(demand.lane(), window).reservation())
+        .map(reserved -> Math.min(bond, reserved.bond()))
+        .orElse(bond);
   }
 
   /**

@@ -27,6 +27,7 @@ record WindowRules(BoardState state, Genesis genesis) {
       case WindowItem.Reserve(var signed) -> reserve(signed);
       case WindowItem.Close(var signed) -> seal(signed);
       case WindowItem.Bid(var signed) -> bid(signed);
+      case WindowItem.Pledge(var signed) -> new SearchRules(state, genesis).check(signed);
     };
   }
 
@@ -58,6 +59,7 @@ record WindowRules(BoardState state, Genesis genesis) {
     require(asked.window() == lane.reservedWindows(), "windows are reserved in order");
     require(lane.openWindows() < LaneStatus.MAX_OPEN_WINDOWS, "the lane has too many open windows");
     require(state.timeMs() <= asked.expiresAtMs(), "the reservation has expired");
+    new SearchRules(state, genesis).checkMayReserve(asked.lane());
     PublicKey key = state.keys().keyFor(asked.lane(), asked.window());
     require(signed.isSignedBy(key, genesis), "the reservation is not signed with its window's key");
     return new Ruling.Accepted(

@@ -62,6 +62,13 @@ public final class BoardService {
                         .page(page.from(), Math.min(page.max(), BoardCalls.AMENDMENTS_PER_PAGE))),
             new Endpoint<>(BoardCalls.AMEND, Optional.of(Priority::bySize), submissions::amend),
             new Endpoint<>(BoardCalls.TENURE, Optional.empty(), submissions::tenure),
+            new Endpoint<>(
+                BoardCalls.TENURE_PROOF,
+                Optional.empty(),
+                (visit, lane) ->
+                    completedFuture(
+                        visit.certify(visit.tip().tenures().stream().skip(lane).findFirst()))),
+            new Endpoint<>(BoardCalls.PLEDGE, Optional.empty(), submissions::pledge),
             new Endpoint<>(BoardCalls.WRITE, Optional.empty(), submissions::write),
             new Endpoint<>(BoardCalls.ORDER, Optional.of(Priority::bySize), submissions::order),
             new Endpoint<>(BoardCalls.DEMAND, Optional.of(Priority::bySize), submissions::demand),

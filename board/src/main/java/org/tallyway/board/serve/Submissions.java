@@ -27,8 +27,10 @@ import org.tallyway.protocol.demand.Filing;
 import org.tallyway.protocol.evidence.Evidence;
 import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.genesis.Signed;
+import org.tallyway.protocol.window.CountsPledge;
 import org.tallyway.protocol.window.TenureBid;
 import org.tallyway.protocol.wire.Level;
+import org.tallyway.protocol.wire.Wire;
 
 /**
  * Requests that carry items. Any node reports what it has under a certificate, and relays the rest.
@@ -71,54 +73,66 @@ public final class Submissions {
         later ->
             later.state().level() < Level.SECOND
                 || later.state().tenureOf(bid.lane()).equals(bid.tenure());
-    if (holds.test(visit)) {
-      return CompletableFuture.completedFuture(visit.certify(new Progress.Confirmed()));
+    return offerUnlessShown(visit, new WindowItem.Bid(signed), holds);
+  }
+
+  CompletableFuture<Certified<Progress>> pledge(Visit visit, Signed<CountsPledge> signed) {
+    if (visit.state().level() < Level.FOURTH) {
+      return notUpgraded(visit);
     }
-    return relay
-        .offer(visit, WriteKind.WINDOWS, List.of(new WindowItem.Bid(signed)))
-        .thenCompose(
-            offered ->
-                settle(
-                    visit,
-                    List.of(bid),
-                    offered,
-                    WINDOWS_WAIT,
-                    later -> _ -> confirmedIf(holds.test(later))))
-        .thenApply(settled -> new Certified<>(settled.certificate(), settled.value().getFirst()));
+    return offerUnlessShown(
+        visit,
+        new WindowItem.Pledge(signed),
+        later -> later.state().searches().pledgedFrom(signed.message().lane()).isPresent());
   }
 
   CompletableFuture<Certified<Progress>> order(Visit visit, Signed<AccountOrder> order) {
-    List<Hash> hash = List.of(Funds.hashOf(order.message()));
-    return relay
-        .offer(visit, WriteKind.ORDERS, List.of(order))
-        .thenCompose(
-            offered ->
-                settle(
-                    visit,
-                    hash,
-                    offered,
-                    CONFIRMATION_WAIT,
-                    later ->
-                        own -> confirmedIf(own.equals(later.tip().head().funds().lastOrder()))))
-        .thenApply(settled -> new Certified<>(settled.certificate(), settled.value().getFirst()));
+    Hash hash = Funds.hashOf(order.message());
+    return offer(
+        visit,
+        WriteKind.ORDERS,
+        order,
+        CONFIRMATION_WAIT,
+        later -> hash.equals(later.tip().head().funds().lastOrder()));
   }
 
   CompletableFuture<Certified<Progress>> amend(Visit visit, SignedAmendment signed) {
-    // A leader of the first release could not even read this kind of item.
     if (visit.state().level() < Level.SECOND) {
-      return CompletableFuture.completedFuture(
-          visit.certify(new Progress.Refused("not every board node has been upgraded")));
+      return notUpgraded(visit);
     }
+    return offer(
+        visit,
+        WriteKind.AMENDMENTS,
+        signed,
+        CONFIRMATION_WAIT,
+        later -> later.state().hasEnacted(signed.amendment()));
+  }
+
+  /** For a kind of item that an older leader could not even read. */
+  private static CompletableFuture<Certified<Progress>> notUpgraded(Visit visit) {
+    return CompletableFuture.completedFuture(
+        visit.certify(new Progress.Refused("not every board node has been upgraded")));
+  }
+
+  private CompletableFuture<Certified<Progress>> offerUnlessShown(
+      Visit visit, WindowItem item, Predicate<Visit> shown) {
+    return shown.test(visit)
+        ? CompletableFuture.completedFuture(visit.certify(new Progress.Confirmed()))
+        : offer(visit, WriteKind.WINDOWS, item, WINDOWS_WAIT, shown);
+  }
+
+  private CompletableFuture<Certified<Progress>> offer(
+      Visit visit, WriteKind kind, Wire item, Duration wait, Predicate<Visit> shown) {
     return relay
-        .offer(visit, WriteKind.AMENDMENTS, List.of(signed))
+        .offer(visit, kind, List.of(item))
         .thenCompose(
             offered ->
                 settle(
                     visit,
-                    List.of(signed.amendment()),
+                    List.of(item),
                     offered,
-                    CONFIRMATION_WAIT,
-                    later -> own -> confirmedIf(later.state().hasEnacted(own))))
+                    wait,
+                    later -> _ -> confirmedIf(shown.test(later))))
         .thenApply(settled -> new Certified<>(settled.certificate(), settled.value().getFirst()));
   }
 

@@ -5,6 +5,7 @@ import static org.tallyway.protocol.wire.InvalidException.require;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.tallyway.client.board.Funds;
 import org.tallyway.client.board.marks.GroupMark;
 import org.tallyway.client.board.marks.MarkSubject;
@@ -181,20 +182,24 @@ public final class BoardState implements BoardFacts {
             : Misdeeds.settledBy(conviction);
     ids.forEach(id -> settle(id, index));
     if (level >= Level.THIRD) {
-      Misdeeds.ofStrayBatches(conviction.evidence(), conviction.facts()).stream()
-          .filter(id -> convictionOf(id).isEmpty())
-          .forEach(id -> settle(id, index));
-    }
-    if (level >= Level.THIRD && conviction.forfeited() > 0) {
-      Wire bond = out -> out.number(conviction.charge().bond());
-      draft.put(Table.LOST_BOND.key(0), bond.toBytes());
-      conviction
-          .facts()
-          .demand()
-          .ifPresent(
-              missed -> Misdeeds.paidForBy(missed.demand()).forEach(id -> settle(id, index)));
+      notePaidFor(conviction, index);
     }
     return index;
+  }
+
+  /** Notes what no later bond answers for. It undoes no note of a later conviction. */
+  public void notePaidFor(Conviction conviction, long index) {
+    Misdeeds.ofStrayBatches(conviction.evidence(), conviction.facts()).stream()
+        .filter(id -> convictionOf(id).isEmpty())
+        .forEach(id -> settle(id, index));
+    if (conviction.forfeited() > 0) {
+      Wire bond = out -> out.number(Math.max(lostBond(), conviction.charge().bond()));
+      draft.put(Table.LOST_BOND.key(0), bond.toBytes());
+      conviction.facts().demand().stream()
+          .flatMap(missed -> Misdeeds.paidForBy(missed.demand()).stream())
+          .filter(id -> convictionOf(id).orElse(index) <= index)
+          .forEach(id -> settle(id, index));
+    }
   }
 
   /** Has the conviction at that index stand for this case too. */
@@ -203,7 +208,7 @@ public final class BoardState implements BoardFacts {
     draft.put(Table.CASES.key(caseId), place.toBytes());
   }
 
-  /** The number of the last bond that was forfeited at the third level, or 0. */
+  /** The number of the last bond that was forfeited, or 0. It is kept from the third level on. */
   public long lostBond() {
     return draft.find(Table.LOST_BOND.key(0), Decoder::number).orElse(0L);
   }
@@ -247,6 +252,19 @@ public final class BoardState implements BoardFacts {
     draft.put(Table.RETIRED_KEYS.key(0), all.toBytes());
   }
 
+  /** Empty below the fourth level. */
+  public Optional<Rise> rise() {
+    return draft.find(Table.RISE.key(0), Rise::decode);
+  }
+
+  public void keepRise(Rise rise) {
+    draft.put(Table.RISE.key(0), rise.toBytes());
+  }
+
+  public Searches searches() {
+    return new Searches(draft);
+  }
+
   public void keepBlock(byte[] raw) {
     draft.put(Table.BLOCKS.key(now.height()), raw);
   }
@@ -278,8 +296,12 @@ public final class BoardState implements BoardFacts {
             dockets.notices().head(),
             dockets.open(),
             amendments);
+    List<Tenure> tenures =
+        level < Level.FOURTH
+            ? List.of()
+            : IntStream.range(0, lanes.size()).mapToObj(this::tenureOf).toList();
     return new Head(
-        status, funds, lanes.stream().map(Lane::log).toList(), claimedBytes, kept, level);
+        status, funds, lanes.stream().map(Lane::log).toList(), claimedBytes, kept, level, tenures);
   }
 
   @Override

@@ -11,6 +11,7 @@ import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.merkle.Frontier;
 import org.tallyway.protocol.merkle.TreeHead;
+import org.tallyway.protocol.window.Tenure;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.Encoder;
 import org.tallyway.protocol.wire.Level;
@@ -22,9 +23,16 @@ import org.tallyway.protocol.wire.Wire;
  * @param logs for each lane, the frontier of its sealed windows' roots
  * @param claimedBytes how much of the allowance for demands is used up
  * @param level the {@link Level} of the rules
+ * @param tenures each lane's newest, for the parties to sign; none below the fourth level
  */
 public record Head(
-    Status status, Funds funds, List<Frontier> logs, long claimedBytes, Kept kept, int level)
+    Status status,
+    Funds funds,
+    List<Frontier> logs,
+    long claimedBytes,
+    Kept kept,
+    int level,
+    List<Tenure> tenures)
     implements Wire {
 
   /** What pruning has left. */
@@ -67,7 +75,8 @@ public record Head(
         Collections.nCopies(genesis.lanes(), Frontier.EMPTY),
         0,
         new Kept(1, 0, 0),
-        Level.FIRST);
+        Level.FIRST,
+        List.of());
   }
 
   static Head decode(Decoder in) {
@@ -77,7 +86,8 @@ public record Head(
         in.list(Genesis.MAX_LANES, Frontier::decode),
         in.number(),
         new Kept(in.number(), in.number(), in.number()),
-        in.remaining() == 0 ? Level.FIRST : in.number(Level.NEWEST_OF_BOARD));
+        in.remaining() == 0 ? Level.FIRST : in.number(Level.NEWEST_OF_BOARD),
+        in.remaining() == 0 ? List.of() : in.list(Genesis.MAX_LANES, Tenure::decode));
   }
 
   @Override
@@ -86,6 +96,9 @@ public record Head(
     // Until it is raised, a node that knows only the first level can still open this state.
     if (level > Level.FIRST) {
       out.number(level);
+    }
+    if (level >= Level.FOURTH) {
+      out.list(tenures);
     }
   }
 

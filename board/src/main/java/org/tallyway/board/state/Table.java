@@ -28,10 +28,16 @@ enum Table {
   TENURES,
   /** The one list of {@link RetiredKey}s. */
   RETIRED_KEYS,
-  /** The number of the last bond that was forfeited at the third level. */
+  /** The number of the last bond that was forfeited, from the third level on. */
   LOST_BOND,
   /** A subject to its group's newest mark. */
-  MARKS;
+  MARKS,
+  /** The one {@link Rise}. */
+  RISE,
+  /** A lane to the first window whose counts it has pledged to keep. */
+  PLEDGES,
+  /** A lane and an account to the last demand with which it named a seal. */
+  SEARCHES;
 
   byte[] key(long number) {
     return start().i64(number).toArray();

@@ -3,6 +3,7 @@ package org.tallyway.board.lead;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.tallyway.board.Cast;
 import org.tallyway.board.block.Block;
@@ -17,15 +18,23 @@ import org.tallyway.client.board.Report;
 import org.tallyway.client.board.WindowItem;
 import org.tallyway.protocol.board.AccountOrder;
 import org.tallyway.protocol.board.Status;
+import org.tallyway.protocol.counts.CountProof;
+import org.tallyway.protocol.counts.CountsTree;
 import org.tallyway.protocol.crypto.Hash;
+import org.tallyway.protocol.crypto.SigningKey;
+import org.tallyway.protocol.demand.Filing;
 import org.tallyway.protocol.evidence.Conviction;
 import org.tallyway.protocol.evidence.Evidence;
+import org.tallyway.protocol.evidence.Witness;
 import org.tallyway.protocol.genesis.Signed;
 import org.tallyway.protocol.genesis.Timing;
+import org.tallyway.protocol.merkle.Merkle;
+import org.tallyway.protocol.window.CountsPledge;
 import org.tallyway.protocol.window.Reservation;
 import org.tallyway.protocol.window.ReservedWindow;
 import org.tallyway.protocol.window.Seal;
 import org.tallyway.protocol.wire.Bytes;
+import org.tallyway.protocol.wire.Encoder;
 import org.tallyway.protocol.wire.Level;
 import org.tallyway.protocol.wire.Wire;
 import org.tallyway.runtime.metrics.Metrics;
@@ -108,6 +117,37 @@ public final class Chain {
     return window;
   }
 
+  /** Seals an empty window whose counts map holds one row. */
+  public Witness.SealedCount sealCount(Hash tag, long count) {
+    byte[] row = new Encoder().put(tag).i64(count).toArray();
+    List<Hash> path =
+        IntStream.range(0, CountsTree.DEPTH).mapToObj(CountsTree::emptySubtree).toList();
+    Hash root =
+        Merkle.rootFromPath(
+            CountsTree.bucketHash(row, 0, row.length),
+            CountsTree.bucketOf(tag),
+            CountsTree.BUCKETS,
+            path);
+    ReservedWindow window = reserve();
+    assertThat(seal(cast.fill(window, 0).seal(root))).isEmpty();
+    return new Witness.SealedCount(0, window.window(), new CountProof(tag, Bytes.wrap(row), path));
+  }
+
+  /** Files a demand again and again until its deadline has passed, and reports that. */
+  public void miss(Filing filing) {
+    for (int i = 0; i < 12; i++) {
+      assertThat(send(WriteKind.DEMANDS, filing)).isEmpty();
+      idle(1, 500);
+    }
+    assertThat(report(new Evidence.MissedDemand(filing.demand().id()))).isEmpty();
+  }
+
+  public String pledge(int lane, SigningKey key) {
+    return send(
+        WriteKind.WINDOWS,
+        new WindowItem.Pledge(Signed.sign(new CountsPledge(lane), cast.genesis, key)));
+  }
+
   /** Makes the block that the leader would, and requires every item in it to take effect. */
   public Block step(int gapMs) {
     Bundler.Bundle bundle = bundler.next(store, gapMs).orElse(Bundler.Bundle.EMPTY);
@@ -117,9 +157,12 @@ public final class Chain {
     return block;
   }
 
-  /** Makes the block that brings in the newest rules. A chain starts with the first. */
+  /**
+   * Brings in the newest rules, and the first lane's pledge. A chain starts with the first rules.
+   */
   public Chain upgrade() {
-    return raiseTo(Level.NEWEST_OF_BOARD);
+    assertThat(raiseTo(Level.NEWEST_OF_BOARD).pledge(0, cast.signing)).isEmpty();
+    return this;
   }
 
   private Chain raiseTo(int level) {

@@ -20,6 +20,7 @@ import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.genesis.Timing;
 import org.tallyway.protocol.wire.Bytes;
+import org.tallyway.protocol.wire.Level;
 
 class AmendmentRulesTest {
   private final Chain chain = new Chain(3, Timing.DEFAULT);
@@ -33,7 +34,7 @@ class AmendmentRulesTest {
 
   @Test
   void anAddedLaneReservesUnderTheNewestKeyFromThatBlockOn() {
-    chain.upgrade().reserve();
+    chain.at(Level.NEWEST_OF_BOARD).reserve();
     assertThat(chain.reserve(cast.reservation(2, 0))).contains("no such lane");
 
     assertThat(amend(signed(0, 0, new Change.AddLanes(3)))).isEmpty();
@@ -50,7 +51,7 @@ class AmendmentRulesTest {
 
   @Test
   void aRepeatChangesNothingAndARivalIsRefused() {
-    chain.upgrade();
+    chain.at(Level.NEWEST_OF_BOARD);
     assertThat(amend(signed(0, 0, new Change.AddBank("bank-14", "check")))).isEmpty();
     assertThat(amend(signed(0, 0, new Change.AddBank("bank-14", "check")))).isEmpty();
     assertThat(amend(signed(0, 0, new Change.AddBank("bank-15", "check"))))
@@ -60,7 +61,7 @@ class AmendmentRulesTest {
 
   @Test
   void oneWaitsForTheHeightThatItStates() {
-    chain.upgrade();
+    chain.at(Level.NEWEST_OF_BOARD);
     SignedAmendment later = signed(0, 10, new Change.AddLanes(3));
     chain.idle(7, Block.MIN_GAP_MS);
     assertThat(amend(later)).contains("before height 10");
@@ -70,7 +71,7 @@ class AmendmentRulesTest {
 
   @Test
   void aShardGetsSlotsOnlyOnceItIsFoundedAndOnlyInWindowsThatWereNotReserved() {
-    chain.upgrade().reserve();
+    chain.at(Level.NEWEST_OF_BOARD).reserve();
     assertThat(amend(signed(0, 0, new Change.UseShards(2)))).contains("add more first");
     assertThat(amend(signed(0, 0, new Change.AddShards(2)))).isEmpty();
     assertThat(amend(signed(1, 0, new Change.UseShards(2))))
@@ -93,7 +94,7 @@ class AmendmentRulesTest {
 
   @Test
   void noSeatChangesWhileAnotherIsSettling() {
-    chain.upgrade();
+    chain.at(Level.NEWEST_OF_BOARD);
     assertThat(amend(replacing(0, 6))).isEmpty();
     SignedAmendment second = replacing(1, 5);
     chain.idle(Seats.SETTLING_BLOCKS - 1, Block.MIN_GAP_MS);

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -13,7 +12,6 @@ import org.tallyway.board.block.WriteKind;
 import org.tallyway.board.lead.Chain;
 import org.tallyway.client.board.DemandAnswer;
 import org.tallyway.protocol.board.AccountOrder;
-import org.tallyway.protocol.counts.CountProof;
 import org.tallyway.protocol.counts.CountsTree;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.decision.Body;
@@ -26,7 +24,6 @@ import org.tallyway.protocol.genesis.Signed;
 import org.tallyway.protocol.genesis.Timing;
 import org.tallyway.protocol.merkle.Frontier;
 import org.tallyway.protocol.merkle.MemoryTree;
-import org.tallyway.protocol.merkle.Merkle;
 import org.tallyway.protocol.receipt.Leaf;
 import org.tallyway.protocol.receipt.PublicPart;
 import org.tallyway.protocol.window.ReservedWindow;
@@ -35,7 +32,6 @@ import org.tallyway.protocol.window.WindowProof;
 import org.tallyway.protocol.window.Windows;
 import org.tallyway.protocol.wire.Bytes;
 import org.tallyway.protocol.wire.Decoder;
-import org.tallyway.protocol.wire.Encoder;
 import org.tallyway.protocol.wire.Level;
 
 /** A false count, a voided receipt or a missing entry costs one bond, and no later one. */
@@ -50,27 +46,45 @@ class OneBondTest {
   @ValueSource(ints = {Level.SECOND, Level.THIRD})
   void aCountThatWasTooHighCanBePutRight(int level) {
     chain.at(level);
-    Witness.SealedCount high = sealCount(TAG, 5);
-    assertThat(chain.report(new Evidence.CountTooLow(sealCount(TAG, 3), high))).isEmpty();
+    Witness.SealedCount high = chain.sealCount(TAG, 5);
+    assertThat(chain.report(new Evidence.CountTooLow(chain.sealCount(TAG, 3), high))).isEmpty();
     postBond();
 
-    chain.report(new Evidence.CountTooLow(sealCount(TAG, 3), high));
+    chain.report(new Evidence.CountTooLow(chain.sealCount(TAG, 3), high));
 
     assertThat(bondsLost()).isEqualTo(level == Level.SECOND ? 2 : 1);
   }
 
-  /** Expected to fail: below level 3 the board kept no record of which bond was forfeited. */
   @Test
   void aCountThatCostABondBeforeTheUpgradeCostsNoOther() {
     chain.at(Level.SECOND);
-    Witness.SealedCount high = sealCount(TAG, 5);
-    assertThat(chain.report(new Evidence.CountTooLow(sealCount(TAG, 3), high))).isEmpty();
+    Witness.SealedCount high = chain.sealCount(TAG, 5);
+    assertThat(chain.report(new Evidence.CountTooLow(chain.sealCount(TAG, 3), high))).isEmpty();
     postBond();
-    chain.at(Level.THIRD);
+    chain.at(Level.THIRD).at(Level.FOURTH);
 
-    chain.report(new Evidence.CountTooLow(sealCount(TAG, 3), high));
+    chain.report(new Evidence.CountTooLow(chain.sealCount(TAG, 3), high));
 
-    assertThat(bondsLost()).as("a known issue; once it is fixed, expect 1").isEqualTo(2);
+    assertThat(bondsLost()).isEqualTo(1);
+  }
+
+  @Test
+  void anEntryThatCostABondBeforeTheUpgradeCostsNoOtherThoughManyConvictionsCameFirst() {
+    chain.at(Level.SECOND).sealCount(TAG, 5);
+    Cast.Filled voided = cast.fill(chain.reserve(), RiseRules.REVIEWED_PER_BLOCK + 1);
+    assertThat(chain.seal(cast.emptySeal(0, 1))).isEmpty();
+    for (int i = 0; i <= RiseRules.REVIEWED_PER_BLOCK; i++) {
+      chain.report(new Evidence.ReceiptContradictsSeal(voided.receipt(i), Optional.empty()));
+    }
+    postBond();
+    miss(TAG, 5);
+    postBond();
+    chain.at(Level.FOURTH).idle(1, 50);
+
+    miss(TAG, 5);
+
+    assertThat(chain.convictions()).hasSize(RiseRules.REVIEWED_PER_BLOCK + 3);
+    assertThat(bondsLost()).isEqualTo(2);
   }
 
   @Test
@@ -83,7 +97,7 @@ class OneBondTest {
 
     chain.report(
         new Evidence.CountTooLow(
-            sealCount(voided.leaf().tag(), 0), new Witness.SignedLeaf(voided)));
+            chain.sealCount(voided.leaf().tag(), 0), new Witness.SignedLeaf(voided)));
 
     assertThat(bondsLost()).isOne();
   }
@@ -97,7 +111,7 @@ class OneBondTest {
 
     chain.report(
         new Evidence.CountTooLow(
-            sealCount(window.receipt(0).leaf().tag(), 0),
+            chain.sealCount(window.receipt(0).leaf().tag(), 0),
             new Witness.SealedLeaf(0, 0, leaves.proof())));
 
     assertThat(bondsLost()).isEqualTo(2);
@@ -119,13 +133,13 @@ class OneBondTest {
   @Test
   void aCountThatIsTooHighByTwoCostsOneBondOnceItIsPutRight() {
     chain.at(Level.THIRD);
-    Witness.SealedCount high = sealCount(TAG, 5);
+    Witness.SealedCount high = chain.sealCount(TAG, 5);
     miss(TAG, 4);
     postBond();
     var other = new Demand.NthEntry(0, TAG, 5, high.window() + 1);
     chain.send(WriteKind.DEMANDS, cast.byUnion(other));
 
-    Witness.SealedCount right = sealCount(TAG, 3);
+    Witness.SealedCount right = chain.sealCount(TAG, 3);
     var answer = new Answer.Count(0, right.window(), right.proof());
     assertThat(chain.send(WriteKind.ANSWERS, new DemandAnswer(other.id(), answer))).isEmpty();
     chain.report(new Evidence.CountTooLow(right, high));
@@ -290,7 +304,7 @@ class OneBondTest {
     PublicPart stray = stray();
     chain.at(level).report(new Evidence.ReceiptOutsideWindow(stray));
     postBond();
-    Witness.SealedCount none = sealCount(stray.leaf().tag(), 0);
+    Witness.SealedCount none = chain.sealCount(stray.leaf().tag(), 0);
 
     chain.report(new Evidence.ReceiptContradictsSeal(stray, Optional.empty()));
     chain.report(new Evidence.CountTooLow(none, new Witness.SignedLeaf(stray)));
@@ -330,11 +344,7 @@ class OneBondTest {
   }
 
   private void miss(Filing filing) {
-    for (int i = 0; i < 12; i++) {
-      assertThat(chain.send(WriteKind.DEMANDS, filing)).isEmpty();
-      chain.idle(1, 500);
-    }
-    assertThat(chain.report(new Evidence.MissedDemand(filing.demand().id()))).isEmpty();
+    chain.miss(filing);
   }
 
   private void showLeaf(Cast.Filled window, int index) {
@@ -354,7 +364,7 @@ class OneBondTest {
   }
 
   private Filing entryDemand(Hash tag, long ordinal) {
-    return cast.byUnion(new Demand.NthEntry(0, tag, ordinal, sealCount(tag, 5).window() + 1));
+    return cast.byUnion(new Demand.NthEntry(0, tag, ordinal, chain.sealCount(tag, 5).window() + 1));
   }
 
   /** For the first slot of window 0, under a block that never was. */
@@ -381,21 +391,5 @@ class OneBondTest {
 
   private long bondsLost() {
     return chain.convictions().stream().filter(each -> each.forfeited() > 0).count();
-  }
-
-  /** Seals an empty window whose counts map holds one row. */
-  private Witness.SealedCount sealCount(Hash tag, long count) {
-    byte[] row = new Encoder().put(tag).i64(count).toArray();
-    List<Hash> path =
-        IntStream.range(0, CountsTree.DEPTH).mapToObj(CountsTree::emptySubtree).toList();
-    Hash root =
-        Merkle.rootFromPath(
-            CountsTree.bucketHash(row, 0, row.length),
-            CountsTree.bucketOf(tag),
-            CountsTree.BUCKETS,
-            path);
-    ReservedWindow window = chain.reserve();
-    assertThat(chain.seal(cast.fill(window, 0).seal(root))).isEmpty();
-    return new Witness.SealedCount(0, window.window(), new CountProof(tag, Bytes.wrap(row), path));
   }
 }

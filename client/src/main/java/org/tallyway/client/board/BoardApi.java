@@ -7,6 +7,7 @@ import org.tallyway.protocol.demand.Filing;
 import org.tallyway.protocol.evidence.Conviction;
 import org.tallyway.protocol.genesis.Signed;
 import org.tallyway.protocol.merkle.Proven;
+import org.tallyway.protocol.window.CountsPledge;
 import org.tallyway.protocol.window.TenureBid;
 import org.tallyway.protocol.window.WindowRecord;
 
@@ -49,11 +50,18 @@ public interface BoardApi {
   CompletableFuture<Certified<List<Progress>>> write(WindowWrite write);
 
   /**
-   * Has the board record a lane's tenure, over the peer port only. The result is most nodes' word,
-   * with no certificate. It is refused if a copy of the lane has gone ahead.
+   * Has the board record a lane's tenure, over the peer port only. It is refused if a copy of the
+   * lane has gone ahead. One node alone settles that only with four parties' signatures.
    */
   default CompletableFuture<Progress> tenure(Signed<TenureBid> bid) {
     return CompletableFuture.failedFuture(new BoardUnreachableException("only a log may bid"));
+  }
+
+  /**
+   * Has the board record a lane's pledge, over the peer port only. The result is one node's word.
+   */
+  default CompletableFuture<Progress> pledge(Signed<CountsPledge> pledge) {
+    return CompletableFuture.failedFuture(new BoardUnreachableException("only a log may pledge"));
   }
 
   /**

@@ -5,6 +5,7 @@ import static org.tallyway.protocol.wire.InvalidException.require;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
@@ -30,6 +31,7 @@ import org.tallyway.protocol.evidence.Conviction;
 import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.genesis.Signed;
 import org.tallyway.protocol.merkle.Proven;
+import org.tallyway.protocol.window.CountsPledge;
 import org.tallyway.protocol.window.TenureBid;
 import org.tallyway.protocol.window.WindowRecord;
 import org.tallyway.runtime.Loop;
@@ -44,6 +46,8 @@ public final class BoardClient implements BoardApi {
   private static final int STATUS_READS_PER_NODE = 8;
 
   private static final int NO_NODE = -1;
+  private static final BiConsumer<Status, Progress> UNPROVEN =
+      (_, progress) -> ReplyChecks.unproven(progress);
 
   private final Genesis genesis;
   private final Supplier<Charter> charter;
@@ -186,8 +190,54 @@ public final class BoardClient implements BoardApi {
 
   @Override
   public CompletableFuture<Progress> tenure(Signed<TenureBid> bid) {
-    return CompletableFuture.supplyAsync(() -> TenurePoll.run(bid, transport, loop), loop::dispatch)
-        .thenCompose(verdict -> verdict);
+    return ask(BoardCalls.TENURE, 0, bid, UNPROVEN, NO_NODE)
+        .thenCompose(
+            first ->
+                provenFate(bid.message())
+                    .thenCompose(
+                        proven ->
+                            proven
+                                .map(CompletableFuture::completedFuture)
+                                .orElseGet(() -> secondedFate(bid, first))));
+  }
+
+  /** What the parties' signatures show of a bid, if they settle it. */
+  private CompletableFuture<Optional<Progress>> provenFate(TenureBid bid) {
+    return call(
+            BoardCalls.TENURE_PROOF,
+            0,
+            bid.lane(),
+            (status, proof) -> proof.ifPresent(its -> its.verify(bid.lane(), status, genesis)))
+        .thenApply(
+            reply ->
+                reply
+                    .value()
+                    .map(proof -> proof.recorded().tenure())
+                    .filter(recorded -> recorded.number() >= bid.tenure().number())
+                    .<Progress>map(
+                        recorded ->
+                            recorded.equals(bid.tenure())
+                                ? new Progress.Confirmed()
+                                : new Progress.Refused("a copy of the lane has gone ahead")))
+        // Nodes of an older release do not know the call.
+        .exceptionally(_ -> Optional.empty());
+  }
+
+  /** The first node's reply if another gives it too, since one of any two is honest. */
+  private CompletableFuture<Progress> secondedFate(
+      Signed<TenureBid> bid, Race.Won<Certified<Progress>> first) {
+    Progress said = first.reply().value();
+    return ask(BoardCalls.TENURE, 0, bid, UNPROVEN, first.server())
+        .handle(
+            (second, _) ->
+                second != null && second.reply().value().getClass() == said.getClass()
+                    ? said
+                    : new Progress.Overloaded());
+  }
+
+  @Override
+  public CompletableFuture<Progress> pledge(Signed<CountsPledge> pledge) {
+    return call(BoardCalls.PLEDGE, 0, pledge, UNPROVEN).thenApply(Certified::value);
   }
 
   @Override
@@ -256,7 +306,7 @@ public final class BoardClient implements BoardApi {
   }
 
   private <Q> CompletableFuture<Certified<Progress>> submit(BoardCall<Q, Progress> call, Q item) {
-    return seconded(call, item, (_, progress) -> ReplyChecks.unproven(progress), List::of)
+    return seconded(call, item, UNPROVEN, List::of)
         .thenApply(reply -> new Certified<>(reply.certificate(), reply.value().getFirst()));
   }
 
@@ -356,7 +406,7 @@ public final class BoardClient implements BoardApi {
       case List<?> items -> items.stream().allMatch(item -> showsProgress(call, item));
       case Progress.Confirmed _ -> call.equals(BoardCalls.WRITE);
       case Progress.Queued _, Progress.Overloaded _, Progress.Refused _, Progress.Open _ -> false;
-      case OpenDemands _ -> false;
+      case OpenDemands _, Optional<?> _ -> false;
       default -> true;
     };
   }

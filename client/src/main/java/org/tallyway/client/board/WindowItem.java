@@ -2,6 +2,7 @@ package org.tallyway.client.board;
 
 import org.tallyway.protocol.board.Status;
 import org.tallyway.protocol.genesis.Signed;
+import org.tallyway.protocol.window.CountsPledge;
 import org.tallyway.protocol.window.Reservation;
 import org.tallyway.protocol.window.Seal;
 import org.tallyway.protocol.window.TenureBid;
@@ -33,11 +34,20 @@ public sealed interface WindowItem extends Wire {
     }
   }
 
+  /** From the fourth level. */
+  record Pledge(Signed<CountsPledge> signed) implements WindowItem {
+    @Override
+    public void encode(Encoder out) {
+      out.u8(3).put(signed);
+    }
+  }
+
   static WindowItem decode(Decoder in) {
     return switch (in.u8()) {
       case 0 -> new Reserve(Signed.decode(in, Reservation::decode));
       case 1 -> new Close(Signed.decode(in, Seal::decode));
       case 2 -> new Bid(Signed.decode(in, TenureBid::decode));
+      case 3 -> new Pledge(Signed.decode(in, CountsPledge::decode));
       default -> throw new InvalidException("the item's kind is unknown");
     };
   }
@@ -49,7 +59,7 @@ public sealed interface WindowItem extends Wire {
           signed.message().window() < status.lane(signed.message().lane()).reservedWindows();
       case Close(var signed) ->
           signed.message().window() < status.lane(signed.message().lane()).sealedWindows();
-      case Bid _ -> false;
+      case Bid _, Pledge _ -> false;
     };
   }
 }

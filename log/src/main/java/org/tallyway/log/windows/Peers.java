@@ -155,8 +155,14 @@ final class Peers {
     return names.get().isEmpty();
   }
 
-  boolean anyHasWorked() {
-    return reports().stream().anyMatch(Report::hasWorked);
+  /**
+   * Whether no other group can be working the lane: a peer has seen this one at work, or a majority
+   * of it is what remains of the last one.
+   */
+  boolean ruleOutCopy(boolean selfHeldTenure) {
+    return reports().stream().anyMatch(Report::hasWorked)
+        || isQuorum(
+            reports().stream().filter(Report::heldTenure).count() + (selfHeldTenure ? 1 : 0));
   }
 
   /** The seals that peers computed for a window, one for each peer that has reported one. */

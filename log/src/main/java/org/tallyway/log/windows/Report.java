@@ -14,6 +14,7 @@ import org.tallyway.protocol.wire.Wire;
  * @param serving whether it has caught up, and so can be part of a quorum
  * @param leaving whether it has been told to stop
  * @param hasWorked whether it has seen its group at work since it started
+ * @param heldTenure whether it held the lane's tenure when its last process ended, or since
  * @param seals those that it has computed, from the window asked about
  * @param outlook its view of the board, if that was asked for
  */
@@ -22,6 +23,7 @@ record Report(
     boolean serving,
     boolean leaving,
     boolean hasWorked,
+    boolean heldTenure,
     List<Seal> seals,
     Optional<NewestCertificate> outlook)
     implements Wire {
@@ -43,12 +45,19 @@ record Report(
         in.bool(),
         in.bool(),
         in.bool(),
+        in.bool(),
         in.list(LaneStatus.MAX_OPEN_WINDOWS, Seal::decode),
         in.optional(NewestCertificate::decode));
   }
 
   @Override
   public void encode(Encoder out) {
-    out.choice(shortage).bool(serving).bool(leaving).bool(hasWorked).list(seals).optional(outlook);
+    out.choice(shortage)
+        .bool(serving)
+        .bool(leaving)
+        .bool(hasWorked)
+        .bool(heldTenure)
+        .list(seals)
+        .optional(outlook);
   }
 }

@@ -5,13 +5,11 @@ import org.tallyway.protocol.board.Status;
 import org.tallyway.protocol.genesis.Timing;
 
 /**
- * Tells from the board's statuses whether any group is working a lane. One that is seals or
- * reserves a window every second. Only board time counts, so a stalled board proves nothing.
+ * Tells from the board's statuses when any other group that works a lane must have stopped. One
+ * that is cut off from the board fills its windows until their margin, so silence proves nothing
+ * sooner. Only board time counts, so a stalled board proves nothing either.
  */
 final class Stillness {
-  /** The wait is this share of the seal deadline, 3 s, which outlasts an election in the lane. */
-  private static final int WAITS_IN_A_DEADLINE = 10;
-
   private final int lane;
   private final Timing timing;
   private long steps = -1;
@@ -32,7 +30,7 @@ final class Stillness {
   /** No working lane lets its oldest window pass the margin, and by then a seal cannot wait. */
   boolean isIdle(Status status) {
     see(status);
-    return status.timeMs() - sinceMs >= timing.sealMs() / WAITS_IN_A_DEADLINE
+    return status.timeMs() - sinceMs >= timing.sealMs() - timing.marginMs()
         || status.lane(lane).open().stream()
             .anyMatch(open -> status.timeMs() >= open.deadlineMs() - timing.marginMs());
   }

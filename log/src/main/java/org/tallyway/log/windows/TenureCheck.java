@@ -50,6 +50,7 @@ final class TenureCheck {
   /** Whether it has seen the lane with no tenure in force, so that any copy needs the next too. */
   private boolean seenAtRest;
 
+  private boolean heldTenure;
   private boolean busy;
   private long askAtNanos;
 
@@ -84,6 +85,20 @@ final class TenureCheck {
     if (wonAt != null && (wonAt.closed() != now.closed() || wonAt.pause() != now.pause())) {
       wonAt = null;
     }
+    // A copy that waits has neither worked nor held, so its restarts find no note.
+    long note = machine.tenure().note();
+    heldTenure |= hasWorked(machine) || (note != 0 && note == lane.replica().note());
+    if (heldTenure) {
+      lane.replica().keepNote(note);
+    }
+  }
+
+  /**
+   * Whether this node has worked the lane, in this process or in the one that it replaced. The note
+   * that shows it lies where no copy of a disk reaches.
+   */
+  boolean heldTenure() {
+    return heldTenure;
   }
 
   /** Whether its group has worked the lane since this process started, and so may seal. */
@@ -115,9 +130,10 @@ final class TenureCheck {
    * one, so that a group that has lost cannot win by counting on.
    *
    * <p>A lane that is at work never learns that the board has given the next tenure away. So a
-   * replica that may be a copy of one waits, until that lane would have left it behind.
+   * replica that may be a copy of one waits, until that lane has left it behind or must have
+   * stopped.
    *
-   * @param vouchedFor whether a peer {@link #hasWorked}, so that this group is no fresh copy
+   * @param vouchedFor whether the peers show that this group is no copy
    */
   void pursue(LaneMachine machine, Status status, boolean vouchedFor, Runnable onProgress) {
     step(machine, status, vouchedFor, drawn -> own = drawn, onProgress);

@@ -49,7 +49,7 @@ public final class WindowKeeper implements AutoCloseable {
   /** A peer computes a seal at about the same moment, so it is worth asking again soon. */
   private static final Duration AGREEMENT_PAUSE = Duration.ofMillis(10);
 
-  /** Outlasts a tenure's wait for stillness. */
+  /** A tenure takes a block or two, and an election in the lane may come between. */
   private static final long TENURE_PATIENCE_NANOS = Duration.ofSeconds(5).toNanos();
 
   private static final String LACKS_KEY =
@@ -85,6 +85,7 @@ public final class WindowKeeper implements AutoCloseable {
   private final Peers peers;
   private final Relay relay;
   private final TenureCheck tenureCheck;
+  private final Pledger pledger;
   private final Impairment impairment;
   private volatile Loop.Timer reviews = () -> {};
   private boolean steering;
@@ -107,6 +108,7 @@ public final class WindowKeeper implements AutoCloseable {
     relay =
         new Relay(lane.number(), loop, operator, peers, around.board()::write, lane::reportDamage);
     tenureCheck = new TenureCheck(lane, operator, loop, around.random(), this::bid);
+    pledger = new Pledger(lane.number(), operator, loop, around.board());
     impairment = new Impairment(lane, loop, peers);
     askedAtNanos = loop.nanoTime();
     windDownEndsAtNanos = loop.nanoTime();
@@ -233,6 +235,9 @@ public final class WindowKeeper implements AutoCloseable {
   private void review(LaneMachine machine) {
     boolean leading = lane.replica().leading();
     tenureCheck.observe(machine);
+    if (tenureCheck.hasWorked(machine)) {
+      ownOutlook().ifPresent(seen -> pledger.review(seen.status()));
+    }
     if (!rivalled) {
       rivalSinceNanos = loop.nanoTime();
     }
@@ -325,9 +330,10 @@ public final class WindowKeeper implements AutoCloseable {
       submit(due.get());
     } else if (!mayLead
         && (due.isPresent() || owesSeals || !machine.schedule().inHand().isEmpty())) {
-      tenureCheck.pursue(machine, status, peers.anyHasWorked(), this::review);
+      tenureCheck.pursue(
+          machine, status, peers.ruleOutCopy(tenureCheck.heldTenure()), this::review);
     } else if (!tenureCheck.hasRecorded(machine.tenureOwed())) {
-      tenureCheck.mark(machine, status, peers.anyHasWorked(), this::review);
+      tenureCheck.mark(machine, status, peers.ruleOutCopy(tenureCheck.heldTenure()), this::review);
     }
   }
 
@@ -389,7 +395,14 @@ public final class WindowKeeper implements AutoCloseable {
     Optional<NewestCertificate> outlook = ask.wantsOutlook() ? ownOutlook() : Optional.empty();
     boolean hasWorked = lane.machine().filter(tenureCheck::hasWorked).isPresent();
     request.reply(
-        new Report(shortage(), lane.machine().isPresent(), leaving, hasWorked, seals, outlook)
+        new Report(
+                shortage(),
+                lane.machine().isPresent(),
+                leaving,
+                hasWorked,
+                tenureCheck.heldTenure(),
+                seals,
+                outlook)
             .toBytes());
   }
 

@@ -24,6 +24,8 @@ public enum Domain {
   BATCH,
   RESERVATION,
   TENURE,
+  RECORDED,
+  PLEDGE,
   SEAL,
   BLOCK,
   STATUS,

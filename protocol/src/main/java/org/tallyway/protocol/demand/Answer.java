@@ -109,8 +109,10 @@ public sealed interface Answer extends Wire {
           && switch (open.demand()) {
             case Demand.Inclusion _ -> false;
             case Demand.NthEntry asked ->
-                leaves.anyMatch(
-                    leaf -> leaf.tag().equals(asked.tag()) && leaf.ordinal() == asked.ordinal());
+                window <= asked.namedSeal().orElse(window)
+                    && leaves.anyMatch(
+                        leaf ->
+                            leaf.tag().equals(asked.tag()) && leaf.ordinal() == asked.ordinal());
             case Demand.Range asked ->
                 leaves
                         .filter(
@@ -142,7 +144,10 @@ public sealed interface Answer extends Wire {
       return open.demand() instanceof Demand.NthEntry asked
           && asked.lane() == lane
           && asked.tag().equals(proof.tag())
-          && window + 1 >= open.sealedWindows()
+          && asked
+              .namedSeal()
+              .map(named -> window == named)
+              .orElse(window + 1 >= open.sealedWindows())
           && proof.count() < asked.ordinal();
     }
 

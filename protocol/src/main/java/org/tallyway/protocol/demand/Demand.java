@@ -1,5 +1,8 @@
 package org.tallyway.protocol.demand;
 
+import static org.tallyway.protocol.wire.InvalidException.require;
+
+import java.util.Optional;
 import org.tallyway.protocol.counts.CountsTree;
 import org.tallyway.protocol.crypto.Domain;
 import org.tallyway.protocol.crypto.Hash;
@@ -27,6 +30,11 @@ public sealed interface Demand extends Wire {
                 .toArray()
             : new Encoder().put(this).toArray();
     return Domain.DEMAND.hash(question);
+  }
+
+  /** The window whose seal the answer must be under, if the demand names one. */
+  default Optional<Long> namedSeal() {
+    return Optional.empty();
   }
 
   /**
@@ -58,12 +66,49 @@ public sealed interface Demand extends Wire {
    *
    * @param sealedWindows how many of the lane's windows the asker knows to be sealed. It makes this
    *     a new demand, so that an old "fewer" cannot pass as the answer.
+   * @param namesSeal whether it asks how things stood at the last of those seals, whatever came
+   *     later
    */
-  record NthEntry(int lane, Hash tag, long ordinal, long sealedWindows) implements Demand {
+  record NthEntry(int lane, Hash tag, long ordinal, long sealedWindows, boolean namesSeal)
+      implements Demand {
+    /**
+     * Added to {@code sealedWindows} in the bytes of one that names its seal. No lane has that many
+     * windows, and a reader that knows nothing of this can still read the demand and its
+     * conviction.
+     */
+    private static final long NAMES_SEAL = 1L << 52;
+
     /**
      * Random tags pass this above 50 million subjects in a lane. The board then charges the rest.
      */
     private static final int USUAL_BUCKET_ROWS = 100;
+
+    public NthEntry {
+      require(sealedWindows < NAMES_SEAL, "the window is not sealed");
+    }
+
+    /** The usual kind, which any later seal may answer. */
+    public NthEntry(int lane, Hash tag, long ordinal, long sealedWindows) {
+      this(lane, tag, ordinal, sealedWindows, false);
+    }
+
+    /** Show the entry in that window or an earlier one, or a lower count under that very seal. */
+    public static NthEntry atSeal(int lane, Hash tag, long ordinal, long window) {
+      return new NthEntry(lane, tag, ordinal, window + 1, true);
+    }
+
+    private static NthEntry decode(Decoder in) {
+      int lane = Genesis.decodeLane(in);
+      Hash tag = Hash.decode(in);
+      long ordinal = in.number();
+      long flagged = in.number();
+      return new NthEntry(lane, tag, ordinal, flagged % NAMES_SEAL, flagged >= NAMES_SEAL);
+    }
+
+    @Override
+    public Optional<Long> namedSeal() {
+      return namesSeal ? Optional.of(sealedWindows - 1) : Optional.empty();
+    }
 
     @Override
     public int worstAnswerBytes() {
@@ -76,7 +121,11 @@ public sealed interface Demand extends Wire {
 
     @Override
     public void encode(Encoder out) {
-      out.u8(1).number(lane).put(tag).number(ordinal).number(sealedWindows);
+      out.u8(1)
+          .number(lane)
+          .put(tag)
+          .number(ordinal)
+          .number(sealedWindows + (namesSeal ? NAMES_SEAL : 0));
     }
   }
 
@@ -104,7 +153,7 @@ public sealed interface Demand extends Wire {
   static Demand decode(Decoder in) {
     return switch (in.u8()) {
       case 0 -> new Inclusion(PublicPart.decode(in));
-      case 1 -> new NthEntry(Genesis.decodeLane(in), Hash.decode(in), in.number(), in.number());
+      case 1 -> NthEntry.decode(in);
       case 2 -> new Range(Genesis.decodeLane(in), in.number(), in.number(Range.MAX_SLOTS));
       default -> throw new InvalidException("the demand's kind is unknown");
     };

@@ -28,7 +28,12 @@ public final class DemandEligibility {
         require(asked.ordinal() >= 1, "ordinals start at 1");
         require(asked.sealedWindows() <= Windows.MAX_WINDOW, "the window is not sealed");
         // With no seal at all, there would be nothing to answer under.
-        board.sealed(asked.lane(), Math.max(0, asked.sealedWindows() - 1));
+        WindowRecord sealed = board.sealed(asked.lane(), Math.max(0, asked.sealedWindows() - 1));
+        require(
+            !asked.namesSeal()
+                || (asked.sealedWindows() > 0
+                    && board.timeMs() - sealed.sealedAtMs() <= genesis.timing().countsReachMs()),
+            "that seal is too old to be named");
       }
       case Demand.Range asked -> {
         require(
@@ -53,6 +58,7 @@ public final class DemandEligibility {
             filing.demand() instanceof Demand.NthEntry asked
                 && asked.tag().equals(part.leaf().tag()),
             "a receipt backs only entry demands for its own tag");
+        require(filing.demand().namedSeal().isEmpty(), "only a board account may name a seal");
         board.checkSigned(part, genesis);
       }
       case Filing.ByAccount(String account, long expiresAtMs, Signature signature) -> {

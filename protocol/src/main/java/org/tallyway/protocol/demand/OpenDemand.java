@@ -11,7 +11,8 @@ import org.tallyway.protocol.wire.Wire;
  * A demand that the board confirmed.
  *
  * @param bond the number of the bond that stood then
- * @param sealedWindows how many of the lane's windows were sealed then
+ * @param sealedWindows how many of the lane's windows were sealed then, or up to the seal that the
+ *     demand names
  */
 public record OpenDemand(
     Demand demand, long bond, long sealedWindows, long deadlineMs, long deadlineHeight)
@@ -20,7 +21,11 @@ public record OpenDemand(
   public static OpenDemand confirmed(
       Demand demand, long bond, long sealedWindows, long timeMs, long height, Timing timing) {
     return new OpenDemand(
-        demand, bond, sealedWindows, timeMs + timing.demandMs(), height + timing.demandBlocks());
+        demand,
+        bond,
+        demand.namedSeal().map(window -> window + 1).orElse(sealedWindows),
+        timeMs + timing.demandMs(),
+        height + timing.demandBlocks());
   }
 
   public static OpenDemand decode(Decoder in) {
@@ -37,7 +42,7 @@ public record OpenDemand(
     return timeMs > deadlineMs && height > deadlineHeight;
   }
 
-  /** The window that the demand is about. For an entry, the newest one that was sealed. */
+  /** The window that the demand is about. For an entry, the last of {@code sealedWindows}. */
   public long window() {
     return switch (demand) {
       case Demand.Inclusion(PublicPart part) -> part.window();

@@ -89,7 +89,7 @@ public final class Misdeeds {
           case Demand.Inclusion(PublicPart part) -> Optional.of(window(part.lane(), part.window()));
           case Demand.Range(int lane, long firstSlot, _) ->
               Optional.of(window(lane, Windows.windowOf(firstSlot)));
-          case Demand.NthEntry(int lane, Hash tag, long ordinal, _) ->
+          case Demand.NthEntry(int lane, Hash tag, long ordinal, _, _) ->
               Optional.of(new Encoder().u8(0xfd).number(lane).put(tag).number(ordinal))
                   .filter(_ -> ordinal < Decoder.MAX_NUMBER);
         };

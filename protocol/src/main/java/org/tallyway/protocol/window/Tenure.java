@@ -26,6 +26,11 @@ public record Tenure(long number, Hash id) implements Wire {
     return !equals(NONE) && id.w0() == closed;
   }
 
+  /** One random word of the id, by which a process knows this tenure again. */
+  public long note() {
+    return id.w1();
+  }
+
   public static Tenure decode(Decoder in) {
     return new Tenure(in.number(), Hash.decode(in));
   }

@@ -25,6 +25,7 @@ import org.tallyway.protocol.demand.OpenDemand;
 import org.tallyway.protocol.evidence.Conviction;
 import org.tallyway.protocol.genesis.Signed;
 import org.tallyway.protocol.merkle.Proven;
+import org.tallyway.protocol.window.CountsPledge;
 import org.tallyway.protocol.window.Seal;
 import org.tallyway.protocol.window.TenureBid;
 import org.tallyway.protocol.window.WindowRecord;
@@ -112,10 +113,11 @@ final class TwoFacedBoard implements BoardApi {
             lie -> operator.sign(lie, latest().orElseThrow().keys().keyFor(lane, lie.window())));
   }
 
-  private void answerFrom(FalseCounts counts, long window, OpenDemands page) {
+  private void answerFrom(FalseCounts counts, long newest, OpenDemands page) {
     List<DemandAnswer> answers = new ArrayList<>();
     for (OpenDemand open : page.demands()) {
       if (open.demand() instanceof Demand.NthEntry asked) {
+        long window = asked.namedSeal().orElse(newest);
         counts
             .proof(asked.tag(), window)
             .map(count -> new Answer.Count(lane, window, count))
@@ -159,6 +161,11 @@ final class TwoFacedBoard implements BoardApi {
   @Override
   public CompletableFuture<Progress> tenure(Signed<TenureBid> bid) {
     return board.tenure(bid);
+  }
+
+  @Override
+  public CompletableFuture<Progress> pledge(Signed<CountsPledge> pledge) {
+    return board.pledge(pledge);
   }
 
   @Override

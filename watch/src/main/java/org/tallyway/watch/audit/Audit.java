@@ -106,14 +106,18 @@ final class Audit {
 
   /** Picks up the comparisons and the search that a restart cut short. */
   private void resume() {
-    archive.indexMisnumbered(
-        findings.excludedUpTo(archive.sealedWindows()).stream()
-            .flatMapToLong(span -> LongStream.rangeClosed(span.first(), span.last())));
+    archive.indexMisnumbered(excluded());
     long newest = findings.checkedWindows() - 1;
     if (findings.stoppedAt().isPresent() && newest >= 0) {
-      probe.checked(newest, archive.seal(newest).countsRoot().equals(record(newest).countsRoot()));
+      long stoppedAt = findings.stoppedAt().getAsLong();
+      probe.resume(excluded().filter(window -> window >= stoppedAt), newest);
     }
     compareUpTo(archive.sealedWindows() - 1);
+  }
+
+  private LongStream excluded() {
+    return findings.excludedUpTo(archive.sealedWindows()).stream()
+        .flatMapToLong(span -> LongStream.rangeClosed(span.first(), span.last()));
   }
 
   long wholeWindows() {

@@ -1,9 +1,13 @@
 package org.tallyway.watch.audit;
 
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.archive.Archive;
 import org.tallyway.client.board.Progress;
@@ -22,6 +26,9 @@ import org.tallyway.protocol.wire.Decoder;
  * Turns a wrong counts root into a conviction. A root alone does not say whose count is wrong, so
  * the probe demands a count. The answer's path shows which subtrees differ from the mirror's, and
  * the next demand goes into one of them: at most 21 demands reach a wrong count.
+ *
+ * <p>The demands name the wrong seal, so a later root that is right again hides nothing. Where the
+ * board does not allow that, they follow the newest seal while that is wrong.
  */
 final class CountProbe {
   /** The wait after a search that found nothing to prove. */
@@ -40,6 +47,12 @@ final class CountProbe {
 
   /** The mirror's proof for the tag under each seal that the answer may name, however late. */
   private final NavigableMap<Long, CountProof> ownProofs = new TreeMap<>();
+
+  /** The windows with a wrong root that a demand may still name, and that have cost no bond. */
+  private final List<Long> wrongWindows = new ArrayList<>();
+
+  /** The seal that this search names. Without one, it follows the newest. */
+  private Optional<Long> named = Optional.empty();
 
   private @Nullable Hash tag;
   private @Nullable Runnable afterNextWindow;
@@ -66,6 +79,12 @@ final class CountProbe {
     firstWrongWindow = newestIsWrong ? firstWrongWindow : window;
     newestIsWrong = !countsAgree;
     convicted &= newestIsWrong;
+    if (newestIsWrong && !convicted && window >= mendedWindow) {
+      wrongWindows.add(window);
+    }
+    while (!wrongWindows.isEmpty() && !isInReach(wrongWindows.getFirst(), window)) {
+      wrongWindows.removeFirst();
+    }
     keepOwnProof();
     Runnable waiting = afterNextWindow;
     afterNextWindow = null;
@@ -80,20 +99,55 @@ final class CountProbe {
     convicted = false;
   }
 
+  /** Takes up again the windows that were found wrong before a restart, and then the newest. */
+  void resume(LongStream excluded, long newest) {
+    excluded
+        .filter(window -> window < newest && isInReach(window, newest) && !countsAgree(window))
+        .forEach(wrongWindows::add);
+    checked(newest, countsAgree(newest));
+  }
+
+  private boolean countsAgree(long window) {
+    return archive.seal(window).countsRoot().equals(record(window).countsRoot());
+  }
+
+  private boolean isInReach(long window, long newest) {
+    return record(newest).sealedAtMs() - record(window).sealedAtMs()
+        <= world.genesis().timing().countsReachMs();
+  }
+
+  private WindowRecord record(long window) {
+    return archive.record(window).orElseThrow();
+  }
+
   private void searchIfWrong() {
-    if (newestIsWrong
-        && newestWindow >= mendedWindow
-        && !searching
-        && !convicted
-        && world.prosecutor().canDemand()) {
-      searching = true;
-      askCount(likelyVictim(), CountsTree.DEPTH);
+    if (searching || convicted || !world.prosecutor().canDemand()) {
+      return;
+    }
+    // While lost ordinals are being learnt, only the newest counts can show them.
+    if (wrongWindows.isEmpty() || loss.isUnderWay()) {
+      followNewest();
+    } else {
+      // At random, so that a harmless difference in one window cannot screen another's.
+      long window = wrongWindows.get(world.random().nextInt(wrongWindows.size()));
+      search(Optional.of(window), window);
     }
   }
 
+  private void followNewest() {
+    if (newestIsWrong && newestWindow >= mendedWindow) {
+      search(Optional.empty(), firstWrongWindow);
+    }
+  }
+
+  private void search(Optional<Long> seal, long wrongWindow) {
+    searching = true;
+    named = seal;
+    askCount(likelyVictim(record(wrongWindow)), CountsTree.DEPTH);
+  }
+
   /** Any tag would do, but one from the window in which the root went wrong may end it at once. */
-  private Hash likelyVictim() {
-    WindowRecord wrong = archive.record(firstWrongWindow).orElseThrow();
+  private Hash likelyVictim(WindowRecord wrong) {
     Hash anyTag = Hash.random(world.random());
     if (wrong.used() == 0) {
       return anyTag;
@@ -105,8 +159,9 @@ final class CountProbe {
   }
 
   private void keepOwnProof() {
-    if (tag != null && ownProofs.size() < MAX_OWN_PROOFS) {
-      archive.countProof(tag, newestWindow).ifPresent(own -> ownProofs.put(newestWindow, own));
+    long window = named.orElse(newestWindow);
+    if (tag != null && ownProofs.size() < MAX_OWN_PROOFS && !ownProofs.containsKey(window)) {
+      archive.countProof(tag, window).ifPresent(own -> ownProofs.put(window, own));
     }
   }
 
@@ -114,20 +169,35 @@ final class CountProbe {
     tag = about;
     ownProofs.clear();
     keepOwnProof();
-    demand(about, BEYOND_ANY_COUNT, answer -> compare(answer, belowLevel));
+    demand(
+        entry(about, BEYOND_ANY_COUNT, named),
+        answer -> compare(answer, belowLevel),
+        this::fallBack);
   }
 
-  private void demand(Hash about, long ordinal, Consumer<Answer.Count> onCount) {
-    var demand = new Demand.NthEntry(archive.lane(), about, ordinal, newestWindow + 1);
+  private Demand entry(Hash about, long ordinal, Optional<Long> seal) {
+    return seal.map(window -> Demand.NthEntry.atSeal(archive.lane(), about, ordinal, window))
+        .orElseGet(() -> new Demand.NthEntry(archive.lane(), about, ordinal, newestWindow + 1));
+  }
+
+  private void demand(Demand demand, Consumer<Answer.Count> onCount, Consumer<Progress> otherwise) {
     steps.after(
         world.prosecutor().demand(demand),
         news -> {
           if (news.value() instanceof Progress.Answered(Answer.Count count, _)) {
             onCount.accept(count);
           } else {
-            end(news.value());
+            otherwise.accept(news.value());
           }
         });
+  }
+
+  private void fallBack(Progress outcome) {
+    if (outcome instanceof Progress.Refused && named.isPresent() && newestIsWrong) {
+      search(Optional.empty(), firstWrongWindow);
+    } else {
+      end(outcome);
+    }
   }
 
   private void compare(Answer.Count answer, int belowLevel) {
@@ -150,14 +220,11 @@ final class CountProbe {
     Hash about = theirs.proof().tag();
     if (loss.explains(theirs.window(), about, ownCount, theirs.proof().count())) {
       mendedWindow = archive.openWindow();
+      wrongWindows.clear();
       tag = null;
       searching = false;
     } else if (theirs.proof().count() > ownCount) {
-      // The entry does not exist, and a lower count would contradict this one.
-      demand(
-          about,
-          theirs.proof().count(),
-          lower -> report(new Evidence.CountTooLow(Witnesses.count(lower), theirs)));
+      disproveEntry(theirs);
     } else {
       archive
           .entry(about, ownCount)
@@ -166,12 +233,37 @@ final class CountProbe {
     }
   }
 
+  /**
+   * The entry did not exist at that seal. A lower count, then or later, contradicts this one. If
+   * the entry has been logged since, only a demand that names the seal has no answer.
+   */
+  private void disproveEntry(Witness.SealedCount theirs) {
+    Hash about = theirs.proof().tag();
+    long ordinal = theirs.proof().count();
+    Consumer<Answer.Count> contradict =
+        lower -> report(new Evidence.CountTooLow(Witnesses.count(lower), theirs));
+    demand(
+        entry(about, ordinal, Optional.empty()),
+        contradict,
+        outcome -> {
+          if (outcome instanceof Progress.Answered) {
+            demand(entry(about, ordinal, Optional.of(theirs.window())), contradict, this::end);
+          } else {
+            end(outcome);
+          }
+        });
+  }
+
   private void report(Evidence evidence) {
     steps.after(world.prosecutor().report(evidence), this::end);
   }
 
   private void end(Progress outcome) {
     convicted = outcome instanceof Progress.Convicted;
+    if (outcome instanceof Progress.Convicted(var proven)) {
+      long paid = proven.item().charge().bond();
+      wrongWindows.removeIf(window -> record(window).reserved().bond() <= paid);
+    }
     rest();
   }
 

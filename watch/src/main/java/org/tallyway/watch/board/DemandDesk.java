@@ -91,6 +91,9 @@ public final class DemandDesk {
     if (demand instanceof Demand.Range) {
       return new Progress.Refused("a watch files only inclusion and entry demands for others");
     }
+    if (demand.namedSeal().isPresent()) {
+      return new Progress.Refused("a watch names a seal only in its own demands");
+    }
     if (waiting.holds(caller, demand)) {
       return new Progress.Queued();
     }

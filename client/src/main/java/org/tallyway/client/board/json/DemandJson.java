@@ -29,6 +29,7 @@ public final class DemandJson {
   private static final Set<String> ENCODED = withCredential("demand");
   private static final Set<String> ENTRY =
       withCredential("lane", "tag", "ordinal", "sealed_windows");
+  private static final Set<String> AT_SEAL = withCredential("lane", "tag", "ordinal", "seal");
   private static final Set<String> RANGE = withCredential("lane", "first_slot", "count");
 
   private DemandJson() {}
@@ -44,6 +45,14 @@ public final class DemandJson {
   public static Demand demand(JsonValue item) {
     if (item.has("demand")) {
       return Decoder.parse(item.only(ENCODED).bytes("demand"), Demand::decode);
+    }
+    if (item.has("seal")) {
+      item.only(AT_SEAL);
+      return Demand.NthEntry.atSeal(
+          item.count("lane"),
+          Hash.of(item.bytes("tag")),
+          item.number("ordinal"),
+          item.number("seal"));
     }
     if (item.has("tag")) {
       item.only(ENTRY);

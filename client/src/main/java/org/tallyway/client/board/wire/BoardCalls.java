@@ -2,6 +2,7 @@ package org.tallyway.client.board.wire;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 import org.tallyway.client.board.BoardApi;
 import org.tallyway.client.board.DemandAnswer;
@@ -13,11 +14,13 @@ import org.tallyway.client.board.WindowWrite;
 import org.tallyway.protocol.amendment.Enacted;
 import org.tallyway.protocol.amendment.SignedAmendment;
 import org.tallyway.protocol.board.AccountOrder;
+import org.tallyway.protocol.board.RecordedTenure;
 import org.tallyway.protocol.demand.Filing;
 import org.tallyway.protocol.evidence.Conviction;
 import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.genesis.Signed;
 import org.tallyway.protocol.merkle.Proven;
+import org.tallyway.protocol.window.CountsPledge;
 import org.tallyway.protocol.window.TenureBid;
 import org.tallyway.protocol.window.WindowRecord;
 import org.tallyway.protocol.wire.Decoder;
@@ -91,6 +94,22 @@ public final class BoardCalls {
           ONE_WRITE,
           Codec.of(in -> Signed.decode(in, TenureBid::decode)),
           Codec.of(Progress::decode));
+
+  /** The request is a lane. Below the fourth level, the reply is empty. */
+  public static final BoardCall<Integer, Optional<RecordedTenure.Proof>> TENURE_PROOF =
+      new BoardCall<>(
+          "tenure-proof",
+          ONE_BLOCK,
+          new Codec<Integer>((out, lane) -> out.number(lane), Genesis::decodeLane),
+          new Codec<>(Encoder::optional, in -> in.optional(RecordedTenure.Proof::decode)));
+
+  public static final BoardCall<Signed<CountsPledge>, Progress> PLEDGE =
+      new BoardCall<>(
+          "pledge",
+          ONE_WRITE,
+          Codec.of(in -> Signed.decode(in, CountsPledge::decode)),
+          Codec.of(Progress::decode));
+
   public static final BoardCall<Signed<AccountOrder>, Progress> ORDER =
       new BoardCall<>(
           "order",

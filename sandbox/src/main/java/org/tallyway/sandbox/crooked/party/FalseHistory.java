@@ -96,7 +96,13 @@ final class FalseHistory {
             0);
     var head =
         new Head(
-            status, first.funds(), first.logs(), 0, new Head.Kept(height + 1, 0, 0), Level.NEWEST);
+            status,
+            first.funds(),
+            first.logs(),
+            0,
+            new Head.Kept(height + 1, 0, 0),
+            Level.NEWEST,
+            List.of());
     Wire saved = out -> out.put(liarState.genesis.fingerprint()).number(height).put(head);
     return new Snapshot.Page(
         List.of(new Snapshot.Item(Bytes.wrap(new byte[] {0}), Bytes.wrap(saved.toBytes()))));

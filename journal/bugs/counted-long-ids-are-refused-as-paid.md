@@ -32,3 +32,5 @@ The same holds for any change of an id that gives what may be another payment's:
 ## Test
 
 `ResavedRowsTest.idsThatAreCountedUpRowByRowAreNotTakenForRounded`, `aRoundedCopyOfAPaidRowIsNotSentBesideIt`
+
+**Since then** [one rule](../ids-in-tables.md) has replaced this tracing, and closed what it left open: a table brings no new id of such a form. The test is `TableIdCheckTest`.

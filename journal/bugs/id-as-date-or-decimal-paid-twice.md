@@ -26,3 +26,5 @@ About ten more look-ups for a numeric id. An id that is truly such a date, or ha
 ## Test
 
 `ResavedRowsTest.aPaidRowIsNotSentUnderAnotherSpelling`, `anIdWhoseOriginalCannotBeToldIsSentOnlyIfItIsLogged`, `anIdThatOnlyHoldsADateIsSent`
+
+**Since then** [one rule](../ids-in-tables.md) has replaced this tracing, and closed what it left open: a table brings no new id of such a form. The test is `TableIdCheckTest`.

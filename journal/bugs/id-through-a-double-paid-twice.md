@@ -25,3 +25,5 @@ Up to 200,000 more look-ups for such a table, and 16 a row. A second payment of 
 ## Test
 
 `ResavedRowsTest.aPaidRowIsNotSentUnderAnotherSpelling`, `anIdWhoseOriginalCannotBeToldIsSentOnlyIfItIsLogged`, `anIdIsNotTakenForADoubleBesideOneThatIsNone`, `ofTooManyDoublesToLookUpOnlyThoseInFullAreSent`
+
+**Since then** [one rule](../ids-in-tables.md) has replaced this tracing, and closed what it left open: a table brings no new id of such a form. The test is `TableIdCheckTest`.

@@ -33,3 +33,5 @@ second payment to one person under an id such as `1` after `01`, which nothing t
 ## Test
 
 `ResavedRowsTest.anIdThatMayBeRoundedIsSentOnlyIfItIsLoggedOrItsColumnIsText`, `aPaidRowIsNotSentWithOtherZerosOrMarksBeforeItsId`, `noLookUpHasMoreIdsThanTheLogTakes`, `norIsARoundedOneBesideALongIdThatWasKeptAsText`, `norIsTheOriginalOfARowThatWasPaidRounded`, `idsThatAreAlikeArePaidIfTheyAreOtherPeoplesOrTheTableHasBoth`
+
+**Since then** [one rule](../ids-in-tables.md) has replaced this tracing, and closed what it left open: a table brings no new id of such a form. The test is `TableIdCheckTest`.

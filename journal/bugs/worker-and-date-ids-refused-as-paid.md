@@ -23,3 +23,5 @@ A row with the amount of the 10th is still refused, and must be sent as a JSON l
 ## Test
 
 `ResavedRowsTest.anIdThatEndsInADateIsNotTheOriginalOfAnotherDaysAmount`
+
+**Since then** [one rule](../ids-in-tables.md) has replaced this tracing, and closed what it left open: a table brings no new id of such a form. The test is `TableIdCheckTest`.

@@ -47,6 +47,7 @@ class ResavedTableTest {
                   1,
                   command,
                   table.toString(),
+                  "--exact-ids",
                   "--dir=" + dir,
                   "--log=http://127.0.0.1:" + log.getAddress().getPort(),
                   "--token-file=" + token,

@@ -76,11 +76,11 @@ class PayrollTest {
         """
         \uFEFFPayouts, week 1;;;;;;\r
         ID;Worker;Kind;Amount;Currency;Bank;Account\r
-        001;w-1;Pay;1.234,50;eur;Bank-3;0012345\r
+        s001;w-1;Pay;1.234,50;eur;Bank-3;0012345\r
         ;;;;;;\r
-        002;w-2;PAY;1500;JPY;bank-3;007\r
-        003;w-3;pay;1.234;EUR;bank-3;008\r
-        004;w-4;pay;1,25;KWD;bank-4;009\r
+        s002;w-2;PAY;1500;JPY;bank-3;007\r
+        s003;w-3;pay;1.234;EUR;bank-3;008\r
+        s004;w-4;pay;1,25;KWD;bank-4;009\r
         """);
     assertThat(cluster.run("decide", "saved.csv", "--check").expect(1).out())
         .contains("line 6: amount 1.234 is ambiguous", "1234.50", "1.250");
@@ -90,9 +90,9 @@ class PayrollTest {
         "clean.csv",
         """
         id,worker,kind,amount,currency,bank,account
-        001,w-1,pay,1234.50,EUR,bank-3,0012345
-        002,w-2,pay,1500,JPY,bank-3,007
-        004,w-4,pay,1.250,KWD,bank-4,009
+        s001,w-1,pay,1234.50,EUR,bank-3,0012345
+        s002,w-2,pay,1500,JPY,bank-3,007
+        s004,w-4,pay,1.25,KWD,bank-4,009
         """);
     assertThat(
             Payroll.field(

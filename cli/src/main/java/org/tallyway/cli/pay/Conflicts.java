@@ -7,7 +7,6 @@ import java.util.function.Function;
 import org.tallyway.client.log.DecisionResult;
 import org.tallyway.client.log.DecisionResultJson;
 import org.tallyway.client.payout.Payout;
-import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.decision.PaymentOutcome;
 import org.tallyway.runtime.http.Problem;
 import org.tallyway.runtime.json.Codes;
@@ -60,25 +59,6 @@ final class Conflicts {
             out.writeStringField("reference", earlier.get().reference());
           }
         });
-  }
-
-  /**
-   * False only if the logged decision is known to be another person's, or of another amount where
-   * that counts. It blocks.
-   */
-  boolean mayBe(Decision row, String loggedAs, boolean atAnyAmount) {
-    return find(loggedAs)
-        .flatMap(Payout::decision)
-        .map(
-            earlier ->
-                (atAnyAmount || earlier.amountMinor() == row.amountMinor())
-                    && (alike(earlier.worker(), row.worker())
-                        || alike(earlier.account(), row.account())))
-        .orElse(true);
-  }
-
-  private static boolean alike(String one, String other) {
-    return IdTwins.withoutZeros(one).equals(IdTwins.withoutZeros(other));
   }
 
   private Optional<Payout> find(String id) {

@@ -69,13 +69,10 @@ final class DecisionTable implements Rows<Decision>, AutoCloseable {
         }
       };
 
-  /** Honest ids are round by chance, and then need about 1.5 look-ups a row. */
-  private static final int ORIGINALS_A_ROW = 15;
+  /** A spreadsheet keeps 15 digits of a number, and writes zeros for the rest. */
+  private static final Pattern ROUNDED = Pattern.compile("[1-9][0-9]{14}0+");
 
-  /** As many as any id of 17 digits has. */
-  private static final int ORIGINALS_A_DOUBLE = 16;
-
-  private static final int ORIGINALS_A_TABLE = 200_000;
+  private static final Pattern TOO_LONG_FOR_A_NUMBER = Pattern.compile("[0-9]{15,}[1-9]0*");
 
   /** After a space, quotation marks are read as text. */
   private static final Pattern PADDED_QUOTES =
@@ -88,40 +85,23 @@ final class DecisionTable implements Rows<Decision>, AutoCloseable {
   /** Whether some account has digits that only a column of text keeps. */
   private boolean accountsAreText;
 
-  /** Whether some id is a long number kept as text, and the round ones can be looked into. */
-  private final boolean roundIdsMayBeRight;
+  private boolean hasFragileIds;
 
-  /** Whether every id that a double would change is written as one. */
-  private boolean idsAreDoubles = true;
-
-  private final boolean doublesAreFew;
-
-  private @Nullable SeenIds ids;
+  /** The id of one row, as it stands in its cell. */
+  record Id(long line, String text) {}
 
   DecisionTable(Path file, Optional<DecimalMark> mark) throws IOException {
     this.file = file;
-    boolean idsAreText = false;
-    double spareLookUps = ORIGINALS_A_TABLE;
-    long spareForDoubles = ORIGINALS_A_TABLE;
+    amounts = new Amounts(mark);
     try (CsvTable whole = CsvTable.open(file, COLUMNS)) {
       checkHeader(whole);
-      amounts = new Amounts(mark);
       while (whole.advance()) {
         whole.requireOneRow(REQUIRED.size() + 1);
         refuseOtherHeader(whole);
-        amounts.observe(whole.cell(AMOUNT));
-        accountsAreText |= LongNumbers.isText(whole.cell(ACCOUNT).strip());
-        String id = whole.cell("id").strip();
-        idsAreText |= LongNumbers.isText(id);
-        spareLookUps += ORIGINALS_A_ROW - LongNumbers.countOriginals(id);
-        if (idsAreDoubles && Doubles.mayChange(id)) {
-          idsAreDoubles = Doubles.mayHaveWritten(id);
-          spareForDoubles += ORIGINALS_A_DOUBLE - Doubles.countOriginals(id);
-        }
+        accountsAreText |= TOO_LONG_FOR_A_NUMBER.matcher(whole.cell(ACCOUNT).strip()).matches();
+        hasFragileIds = hasFragileIds || FragileIds.causeFor(whole.cell("id")).isPresent();
       }
     }
-    roundIdsMayBeRight = idsAreText && spareLookUps >= 0;
-    doublesAreFew = spareForDoubles >= 0;
     table = CsvTable.open(file, COLUMNS);
   }
 
@@ -151,34 +131,28 @@ final class DecisionTable implements Rows<Decision>, AutoCloseable {
     table.close();
   }
 
-  /** What an id of this table looks like, if it is taken for the remains of another. */
-  Optional<String> damageTo(String id) {
-    return (!roundIdsMayBeRight && LongNumbers.isRound(id))
-            || (idsAreDoubles && !doublesAreFew && Doubles.mayChange(id) && !Doubles.isExact(id))
-        ? Optional.of("a number that a spreadsheet has rounded")
-        : DamagedIds.likeness(id);
+  boolean hasFragileIds() {
+    return hasFragileIds;
   }
 
-  /** What an id of this table was, if a script has read them all as doubles. */
-  Stream<String> beforeDouble(String id) {
-    return idsAreDoubles && doublesAreFew && Doubles.mayChange(id)
-        ? Doubles.originals(id)
-        : Stream.empty();
-  }
-
-  /** Whether some row has this id. The first call reads the file once more. */
-  boolean has(String id) {
-    if (ids == null) {
-      ids = new SeenIds();
-      try (CsvTable whole = CsvTable.open(file, COLUMNS)) {
-        while (whole.advance()) {
-          ids.add(whole.cell("id").strip());
-        }
-      } catch (IOException unreadable) {
-        throw new UncheckedIOException(unreadable);
-      }
-    }
-    return ids.has(id);
+  /** Reads the file once more, and passes over totals and notes. Close the stream. */
+  Stream<Id> ids() throws IOException {
+    CsvTable whole = CsvTable.open(file, COLUMNS);
+    return Stream.generate(whole::advance)
+        .takeWhile(more -> more)
+        .filter(
+            _ ->
+                !whole.repeatsHeader()
+                    && REQUIRED.stream().noneMatch(name -> whole.cell(name).isBlank()))
+        .map(_ -> new Id(whole.line(), whole.cell("id").strip()))
+        .onClose(
+            () -> {
+              try {
+                whole.close();
+              } catch (IOException failure) {
+                throw new UncheckedIOException(failure);
+              }
+            });
   }
 
   private static void checkHeader(CsvTable table) {
@@ -291,7 +265,7 @@ final class DecisionTable implements Rows<Decision>, AutoCloseable {
 
   private String account() {
     String cell = table.cell(ACCOUNT).strip();
-    if (!accountsAreText && LongNumbers.isRound(cell)) {
+    if (!accountsAreText && ROUNDED.matcher(cell).matches()) {
       throw new InvalidException(
           Cells.turnedIntoNumber(ACCOUNT, cell).getMessage()
               + ", with a space among its digits if it is right");

@@ -37,6 +37,18 @@ abstract class DecisionsCommand<R> extends StreamingCommand {
       description = "Issue nothing: list the errors, and the totals by currency.")
   boolean check;
 
+  /**
+   * It lets a table bring any id, such as 000101. It is off because a spreadsheet that saves the
+   * table would change those, and the rows would be paid again. Turn it on only for files that go
+   * straight from a program to this command (journal/ids-in-tables.md).
+   */
+  @Option(
+      names = "--exact-ids",
+      order = 1,
+      description =
+          "A program wrote this table and no spreadsheet has saved it, so take ids that one would change.")
+  boolean exactIds;
+
   @Mixin DecimalMarkOption decimalMark = new DecimalMarkOption();
 
   abstract CompletableFuture<List<Outcome<R>>> send(
@@ -64,7 +76,7 @@ abstract class DecisionsCommand<R> extends StreamingCommand {
       throws IOException, InterruptedException {
     if (check) {
       return new DryRun(target.trustIfKnown().map(Trust::bankNames), this::accountForm, json, out())
-          .run(format.apply(in));
+          .run(table == null || exactIds ? format.apply(in) : TableIdCheck.rowByRow(table));
     }
     var log = new Endpoints.Service(target.urls(Role.LOG), target.token(Token.LOG));
     try (var job = new Sending(log, trustSource(log))) {
@@ -72,8 +84,12 @@ abstract class DecisionsCommand<R> extends StreamingCommand {
         // The client then reads the board while the first lines are parsed.
         var _ = job.connect(Duration.ZERO);
       }
-      return new Pipeline<>(job, patience())
-          .run(in, table == null ? format : _ -> job.withoutResaved(table), out(), err());
+      Pipeline<Decision, R> pipeline = new Pipeline<>(job, patience());
+      if (table == null) {
+        return pipeline.run(in, format, out(), err());
+      }
+      Rows<Decision> rows = job.withoutResaved(table);
+      return pipeline.run(in, _ -> rows, out(), err());
     }
   }
 
@@ -157,8 +173,12 @@ abstract class DecisionsCommand<R> extends StreamingCommand {
       return conflicts.explain(line);
     }
 
-    Rows<Decision> withoutResaved(DecisionTable table) {
-      return new ResavedRows(table, ids -> queries().loggedAmong(ids), conflicts, patience());
+    Rows<Decision> withoutResaved(DecisionTable table) throws IOException {
+      var logged = new LoggedIds(ids -> queries().loggedAmong(ids), patience());
+      if (!exactIds) {
+        new TableIdCheck(table, logged).require();
+      }
+      return new ResavedRows(table, logged, conflicts);
     }
 
     /** JSON lines seldom need a look-up, so the connection is made at the first. */

@@ -86,8 +86,7 @@ final class DryRun {
     AccountForm form =
         forms
             .getOrDefault(typed.bank(), Optional.empty())
-            .orElse(
-                AccountForm.USUAL.isConceivable(typed.account()) ? AccountForm.USUAL : ANY_FORM);
+            .orElse(typed.account().contains("_") ? ANY_FORM : AccountForm.ALPHANUMERIC);
     Decision decision = form.spell(typed);
     if (banks.isPresent() && !banks.get().contains(decision.bank())) {
       refuse(

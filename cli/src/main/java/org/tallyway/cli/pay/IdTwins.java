@@ -33,42 +33,32 @@ final class IdTwins {
 
   private IdTwins() {}
 
-  static Stream<String> all(String id) {
-    return Stream.of(wrapped(id), similar(id), nearby(id), rounded(id)).flatMap(twins -> twins);
-  }
-
-  /** What it may have been before a spreadsheet read it, or what one may have made of it. */
-  static Stream<String> nearby(String id) {
+  /** Such ids were logged before {@link FragileIds} barred them, or by another way than a table. */
+  static Stream<String> of(String id) {
     return Stream.of(
-            LongNumbers.originals(id)
-                .flatMap(original -> Stream.concat(wrapped(original), padded(original))),
+            wrapped(id),
+            similar(id),
             withDecimals(id),
             withExponent(id),
             ungrouped(id),
             redated(id),
             recoded(id))
         .flatMap(twins -> twins)
-        .filter(twin -> !twin.equals(id));
-  }
-
-  /** What a spreadsheet or a script may have made of a long number. */
-  static Stream<String> rounded(String id) {
-    return Stream.concat(LongNumbers.rounded(id), Doubles.spellings(id));
+        .filter(twin -> !twin.isEmpty() && !twin.equals(id));
   }
 
   /** Forms that nobody means as another id. Releases up to 0.2.0 logged them as they stood. */
-  static Stream<String> wrapped(String id) {
+  private static Stream<String> wrapped(String id) {
     String quoted = "\"" + id.replace("\"", "\"\"") + "\"";
     return Stream.of("=" + quoted, "'" + id, quoted);
   }
 
   /** Forms with other zeros or marks in front, which may also be the ids of other payments. */
-  static Stream<String> similar(String id) {
-    return Stream.concat(Stream.of("#" + id), unmarked(id).flatMap(IdTwins::padded))
-        .filter(twin -> !twin.isEmpty() && !twin.equals(id));
+  private static Stream<String> similar(String id) {
+    return Stream.concat(Stream.of("#" + id), unmarked(id).flatMap(IdTwins::padded));
   }
 
-  static String withoutZeros(String text) {
+  private static String withoutZeros(String text) {
     return LEADING_ZEROS.matcher(text).replaceFirst("");
   }
 

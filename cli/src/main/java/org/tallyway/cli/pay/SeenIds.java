@@ -34,10 +34,6 @@ final class SeenIds {
     return put(keyOf(decision.id()), contentOf(decision));
   }
 
-  void add(String id) {
-    put(keyOf(id), 0);
-  }
-
   private Novelty put(long id, long content) {
     int slot = slotOf(id);
     if (ids[slot] == id) {

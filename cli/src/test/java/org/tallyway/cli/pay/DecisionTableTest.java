@@ -30,7 +30,7 @@ class DecisionTableTest {
           + """
           007,w-1,pay,1234.50,EUR,bank-3,0012345,"Zoë, ""the driver""\"
           008,w-2,clawback,1500,JPY,bank-0,DE89370400440532013000,
-          009,w-3,pay,1.234,KWD,bank-1,00009,
+          009,w-3,pay,0.234,KWD,bank-1,00009,
           """;
 
   @TempDir Path directory;
@@ -61,7 +61,7 @@ class DecisionTableTest {
                 null,
                 null,
                 null),
-            new Decision("009", "w-3", Kind.PAY, 1234, "KWD", "bank-1", "00009", null, null, null));
+            new Decision("009", "w-3", Kind.PAY, 234, "KWD", "bank-1", "00009", null, null, null));
   }
 
   @ParameterizedTest
@@ -76,7 +76,7 @@ class DecisionTableTest {
         007;w-1;Pay;1.234,50 €;eur;Bank-3;'0012345;"Zoë, ""the driver""\";
 
         008;w-2;Claw-back;1\u00A0500;JPY;BANK-0;de89 3704 0044 0532 0130 00;;
-        009;w-3; pay ;1,234;KWD;bank-1;="00009";;
+        009;w-3; pay ;0,234;KWD;bank-1;="00009";;
         ;;;;;;;;
         """
             .replace(";", separator)
@@ -130,8 +130,8 @@ class DecisionTableTest {
   }
 
   @Test
-  void aDecimalCommaFurtherDownMakesAPointInThreeDecimalsAmbiguous() throws IOException {
-    assertThat(refusals(row("1.234", "KWD", "A1") + "b,w,pay,\"2,50\",EUR,bank-0,A2,\n"))
+  void noOtherAmountSettlesAPointInThreeDecimals() throws IOException {
+    assertThat(refusals(row("1.234", "KWD", "A1") + "b,w,pay,2.50,EUR,bank-0,A2,\n"))
         .singleElement()
         .asString()
         .contains("\"line\":2", "ambiguous");

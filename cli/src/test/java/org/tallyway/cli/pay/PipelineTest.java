@@ -153,7 +153,7 @@ class PipelineTest {
     var check =
         new DryRun(
             Optional.of(List.of("bank-0")),
-            _ -> Optional.of(AccountForm.USUAL),
+            _ -> Optional.of(AccountForm.ALPHANUMERIC),
             false,
             new PrintWriter(out));
 

@@ -41,7 +41,7 @@ Flooding every route halted a board node and a watch, each through a public rout
 | An idle lane refused to cancel 10,000 ids of 64 bytes. | The leader guessed their number from their bytes, and the guess was more than its queue holds. | Reading the list's count. |
 | A list went on searching a backlog for a caller who had left. | Only the door looked. | Looking before each page. |
 
-One stall is not mended. A token holder that hangs up on 18,000 unread HTTP/2 streams kept one of a log node's front loops busy for 13 s on a saturated machine.
+One stall was [mended later](bugs/abandoned-streams-block-a-loop.md). A token holder that hangs up on 18,000 unread HTTP/2 streams kept one of a log node's front loops busy for 13 s on a saturated machine.
 Thread dumps show Vert.x visiting every stream for each write that fails. Sealing has other threads and went on, but the other callers on that loop waited.
 
 ## Priority

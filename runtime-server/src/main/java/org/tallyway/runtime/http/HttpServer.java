@@ -39,8 +39,12 @@ public final class HttpServer {
   /** Those without a token are bounded sooner, by {@code AnonymousConnections}. */
   private static final int MAX_CONNECTIONS_PER_LOOP = 32_768;
 
-  /** Memory is bounded by what requests are charged, and some clients fail at a low limit. */
-  private static final int MAX_STREAMS = 65_536;
+  /**
+   * When a caller hangs up, each write that fails visits every stream, so the loop's work grows
+   * with the square of this. Some clients fail at a low limit, instead of opening another
+   * connection.
+   */
+  static final int MAX_STREAMS = 4096;
 
   /** HTTP/1.1's request line and headers together. */
   private static final int MAX_HEAD_BYTES = 12 << 10;

@@ -4,16 +4,21 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import io.netty.handler.codec.http2.Http2CodecUtil;
 import io.vertx.core.Vertx;
 import io.vertx.core.http.HttpServerOptions;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
 import java.net.URI;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -62,6 +67,39 @@ class Http2Test {
   void thousandsOfRequestsWaitAtOnceAndEachGetsItsOwnAnswer() throws InterruptedException {
     serve(address, null);
     waitTogether(client, address.url(), 5000);
+  }
+
+  @Test
+  void aConnectionHoldsFewEnoughRequestsThatHangingUpOnThemIsCheap() throws IOException {
+    serve(address, null);
+    try (var socket = new Socket(InetAddress.getLoopbackAddress(), address.port())) {
+      socket
+          .getOutputStream()
+          .write("PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\4\0\0\0\0\0".getBytes(UTF_8));
+      int length = ByteBuffer.wrap(socket.getInputStream().readNBytes(9)).getInt() >>> 8;
+      ByteBuffer settings = ByteBuffer.wrap(socket.getInputStream().readNBytes(length));
+      Map<Character, Integer> values = new HashMap<>();
+      while (settings.hasRemaining()) {
+        values.put(settings.getChar(), settings.getInt());
+      }
+      assertThat(values).containsEntry(Http2CodecUtil.SETTINGS_MAX_CONCURRENT_STREAMS, 4096);
+    }
+  }
+
+  @Test
+  void aClientOpensAsManyConnectionsAsItsWaitingRequestsFill() throws InterruptedException {
+    serve(address, null);
+    List<CompletableFuture<HttpResult>> results =
+        IntStream.range(0, 5 * HttpServer.MAX_STREAMS + 1)
+            .mapToObj(_ -> client.send(post("", LONG)))
+            .toList();
+    var waiting = new ArrayList<Exchange>();
+    while (waiting.size() < results.size()) {
+      waiting.add(arrived.take());
+    }
+    waiting.forEach(call -> call.respond(Response.json(200, new byte[1])));
+
+    assertThat(results).allMatch(result -> result.join() instanceof HttpResult.Answered);
   }
 
   @Test

@@ -107,6 +107,10 @@ final class StreamConnection {
     return calls.size();
   }
 
+  boolean lacksStreams() {
+    return !streams.local().canOpenStream();
+  }
+
   /** A call waits in the pool rather than here, where it could no longer be withdrawn. */
   boolean hasRoom() {
     return channel.isActive()

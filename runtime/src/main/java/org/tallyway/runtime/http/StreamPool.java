@@ -18,7 +18,10 @@ import org.tallyway.runtime.EventLoop;
  */
 final class StreamPool implements Pool {
   /** A connection is served by one of the server's loops, so a busy client needs several. */
-  private static final int MAX_CONNECTIONS = 4;
+  private static final int MAX_FOR_SPEED = 4;
+
+  /** More are opened only while all are full. At a node's limit these hold 131,072 calls. */
+  private static final int MAX_CONNECTIONS = 32;
 
   /**
    * Calls that share a connection share its packets and wake-ups, so another is used only for each
@@ -96,9 +99,13 @@ final class StreamPool implements Pool {
       }
       StreamConnection best = leastBusy();
       if (best == null || usable.size() < wanted()) {
+        // A connection whose server reads nothing is pushing back, and another would evade that.
+        int most =
+            usable.stream().allMatch(StreamConnection::lacksStreams)
+                ? MAX_CONNECTIONS
+                : MAX_FOR_SPEED;
         dialIf(
-            usable.isEmpty()
-                || (usable.size() < MAX_CONNECTIONS && (!lastDialFailed || isTimeToAskAgain())));
+            usable.isEmpty() || (usable.size() < most && (!lastDialFailed || isTimeToAskAgain())));
       }
       if (best == null) {
         return;
@@ -118,8 +125,7 @@ final class StreamPool implements Pool {
   }
 
   private long wanted() {
-
-    return 1 + Math.max(callsInSpell, callsInLastSpell) / CALLS_IN_SPELL;
+    return Math.min(MAX_FOR_SPEED, 1 + Math.max(callsInSpell, callsInLastSpell) / CALLS_IN_SPELL);
   }
 
   /** Among the oldest that have room, as many as are wanted. */

@@ -6,8 +6,8 @@
 
 **Cause.** The fix of [node-takes-wrong-tls-key](node-takes-wrong-tls-key.md) looked only at the end of a certificate's life.
 
-**Fix.** A running node checks both dates, keeps what it had, and names the file in `status`. A node that starts with such a file still takes it.
+**Fix.** A running node checks both dates, keeps what it had, and names the file in `status`. `init pack` refuses such a file. So does a node that starts, which stops a rolling restart at its first node: packing alone would pass it on the machine whose date is wrong. Certificates are backdated by a week, so a node that refuses by its own wrong clock would have refused its peers too.
 
 **Cost.** None.
 
-**Test.** `ReloadingTest.aCertificateCountsOnlyBetweenItsDates`, which tests the rule and not the reloading.
+**Test.** `ReloadingTest.aCertificateCountsOnlyBetweenItsDates` and `aCertificateFromNextMonthIsNeitherPackedNorStartedWith`.

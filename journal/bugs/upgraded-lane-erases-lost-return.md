@@ -6,8 +6,8 @@
 
 **Cause.** Every book of format version 2 is compared with the ledger once on each replica, and that took in newer returns.
 
-**Fix.** The same: a return that the book heard of after the upgrade is never compared.
+**Fix.** The same: a return that the book heard of after the upgrade is never compared. One from before it that the ledger lacks was undone or lost, and nothing shows which, so it reads `unknown` and [goes to a person](../finished-and-listed.md).
 
-**Cost.** None more.
+**Cost.** A person confirms each undo that was made under 0.2.0.
 
-**Test.** `FeedTest.soItDoesInALaneThatHasReturnsOfTheLastRelease`.
+**Test.** `FeedTest.soItDoesInALaneThatHasReturnsOfTheLastRelease` and `anOldReturnThatTheLedgerLacksGoesToAPersonAndReadsUnknown`.

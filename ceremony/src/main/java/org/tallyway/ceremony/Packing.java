@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
@@ -37,6 +38,7 @@ public final class Packing {
           "it is a party's own directory, or another deployment's",
           "Give --out a new one.");
     }
+    node.credentials().requireBegun(node.files().credentials(node.name()), Instant.now());
     Path from = node.files().root();
     for (Path needed : needs(node)) {
       for (Path file : filesUnder(needed)) {

@@ -20,6 +20,7 @@ import org.tallyway.client.log.LogState;
 import org.tallyway.log.state.Operator;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.crypto.SigningKey;
+import org.tallyway.protocol.decision.AccountForm;
 import org.tallyway.protocol.decision.BankKey;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.decision.Kind;
@@ -68,7 +69,7 @@ final class Rig {
     random = new SplittableRandom(seed);
     network = new SimulatedNetwork(clock, random);
     signingKeys.add(SigningKey.generate(random));
-    bankKey = new BankKey(Hash.random(random));
+    bankKey = new BankKey(Hash.random(random), AccountForm.ALPHANUMERIC);
     banks = Map.of(BANK, bankKey);
     board = new StandInBoard(clock.newLoop(), random, signingKeys.getFirst().publicKey(), lanes);
     found();

@@ -389,10 +389,11 @@ public final class NodeContext implements AutoCloseable {
    */
   private Credentials readCredentials() {
     Credentials read = config.credentials();
+    read.requireBegun(config.files().credentials(config.name()), Instant.now());
     if (credentials != null && !read.isValidAt(Instant.now())) {
       throw new ConfigException(
           config.files().credentials(config.name()),
-          "its certificate has expired, or is not valid yet",
+          "its certificate has expired",
           "Run `tallyway rotate certificates` on a machine whose date is right.");
     }
     if (trust().isTooOld(config.self().party(), read.certificate())) {

@@ -21,13 +21,16 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.tallyway.ceremony.Packing;
 import org.tallyway.protocol.crypto.SigningKey;
 import org.tallyway.protocol.decision.BankKey;
+import org.tallyway.runtime.config.Authority;
 import org.tallyway.runtime.config.ConfigException;
 import org.tallyway.runtime.config.Credentials;
 import org.tallyway.runtime.config.KeyFiles;
 import org.tallyway.runtime.config.NodeConfig;
 import org.tallyway.runtime.config.OperatorKeys;
+import org.tallyway.runtime.config.PartyDirectory;
 import org.tallyway.runtime.config.PrivateFiles;
 import org.tallyway.runtime.config.Trust;
 
@@ -168,6 +171,20 @@ class ReloadingTest {
     assertThat(own.isValidAt(start.minusSeconds(1))).isFalse();
     assertThat(own.isValidAt(start)).isTrue();
     assertThat(own.isValidAt(own.certificate().getNotAfter().toInstant().plusSeconds(1))).isFalse();
+  }
+
+  @Test
+  void aCertificateFromNextMonthIsNeitherPackedNorStartedWith(@TempDir Path pack) {
+    new Authority(Credentials.read(log.files().authority()))
+        .issue(log.self(), Instant.now().plus(Duration.ofDays(30)))
+        .write(log.files().credentials(log.name()));
+
+    assertThatThrownBy(
+            () -> Packing.pack(log, new PartyDirectory(pack), data -> data.resolve("marker")))
+        .hasMessageContaining("not valid until");
+    assertThat(pack).isEmptyDirectory();
+    assertThatThrownBy(() -> deployment.start(log.name()).rpc())
+        .hasMessageContaining("not valid until");
   }
 
   @Test

@@ -13,8 +13,14 @@ import org.tallyway.protocol.wire.Wire;
  * bearing on tags, which come from the account in capitals.
  */
 public final class AccountForm implements Wire {
-  /** Letters and digits, in capitals however they were typed. */
+  /**
+   * IBANs, in capitals however they were typed. Any other account needs its bank's own form, since
+   * nothing else shows that it has lost a leading zero, or is a second spelling of another.
+   */
   public static final AccountForm USUAL = new AccountForm(Optional.empty());
+
+  /** Any letters and digits, in capitals however they were typed. The sandbox bank takes these. */
+  public static final AccountForm ALPHANUMERIC = matching("[A-Z0-9]+");
 
   private final Optional<Pattern> pattern;
 
@@ -47,11 +53,6 @@ public final class AccountForm implements Wire {
     return pattern.isPresent() && fits(decision.account()) ? decision : decision.inCapitals();
   }
 
-  /** Whether the bank may ever have had such an account, under this form or the usual one. */
-  public boolean isConceivable(String account) {
-    return pattern.isPresent() || fits(account);
-  }
-
   /** Why a spelt account is none of this bank's. */
   public Optional<String> faultOf(String account) {
     if (fits(account)) {
@@ -60,13 +61,12 @@ public final class AccountForm implements Wire {
     return Optional.of(
         pattern
             .map(form -> "account must match " + form.pattern() + " at this bank")
-            .orElse("account must be 1 to 34 ASCII letters and digits at this bank"));
+            .orElse(
+                "account must be an IBAN, unless the log has the form of this bank's accounts in keys/banks/BANK.accounts"));
   }
 
   private boolean fits(String account) {
-    return pattern.isPresent()
-        ? pattern.get().matcher(account).matches()
-        : account.indexOf('_') < 0;
+    return pattern.isPresent() ? pattern.get().matcher(account).matches() : Ibans.isValid(account);
   }
 
   @Override

@@ -26,8 +26,8 @@ public final class Slips {
     return invisibleIn(decision.id())
         .or(() -> decomposedIn(decision.id()))
         .or(() -> wrapperIn(decision.id()))
-        .or(() -> form.faultOf(decision.account()))
-        .or(() -> Ibans.faultOf(decision.account()));
+        .or(() -> Ibans.faultOf(decision.account()))
+        .or(() -> form.faultOf(decision.account()));
   }
 
   /** Two ids that look alike are two payments. */

@@ -44,7 +44,7 @@ class SlipsTest {
   @CsvSource({
     "DE62370400440532013007, check digits",
     "de62370400440532013007, check digits",
-    "acct_1Nv0FGQ9RKHgCVdK, letters and digits",
+    "acct_1Nv0FGQ9RKHgCVdK, must be an IBAN",
     "DE62370400440532031001, check digits",
     "DEO2120300000000202051, check digits",
     "DE99120300000000202051, check digits",
@@ -71,8 +71,17 @@ class SlipsTest {
         "00123456789012345678",
         "DELIVERYWALLET00000017"
       })
-  void anyOtherAccountPasses(String account) {
-    assertThat(slip("a", account)).isEmpty();
+  void onlyAnIbanPassesAtABankThatHasNoFormOfItsOwn(String account) {
+    Decision spelt = AccountForm.USUAL.spell(decision("a", account));
+
+    assertThat(Slips.in(spelt, AccountForm.ALPHANUMERIC)).isEmpty();
+    assertThat(Slips.in(spelt, AccountForm.USUAL).isEmpty())
+        .isEqualTo(Ibans.isValid(spelt.account()));
+  }
+
+  @Test
+  void anAccountThatMayHaveLostItsZerosIsToldWhatItsBankLacks() {
+    assertThat(slip("a", "12345").orElseThrow()).contains("IBAN", ".accounts");
   }
 
   @Test

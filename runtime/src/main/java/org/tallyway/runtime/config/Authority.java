@@ -46,7 +46,7 @@ public record Authority(Credentials credentials) {
     var subject = new X500Principal("CN=Tallyway authority,O=" + Names.require(party));
     try {
       KeyPair keys = newKeys();
-      var draft = draft(subject, subject, keys, AUTHORITY_LIFE);
+      var draft = draft(subject, subject, keys, Instant.now(), AUTHORITY_LIFE);
       draft.addExtension(Extension.basicConstraints, true, new BasicConstraints(0));
       draft.addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
       return new Authority(
@@ -63,12 +63,17 @@ public record Authority(Credentials credentials) {
 
   /** Issues a fresh key and certificate, good for serving and calling, at the node's addresses. */
   public Credentials issue(Node node) {
+    return issue(node, Instant.now());
+  }
+
+  /** The same, on a machine whose date is {@code now}. */
+  public Credentials issue(Node node, Instant now) {
     X509Certificate issuer = credentials.certificate();
     var subject = new Identity(node.name(), node.role(), node.party()).subject();
     KeyPurposeId[] purposes = {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
     try {
       KeyPair keys = newKeys();
-      var draft = draft(issuer.getSubjectX500Principal(), subject, keys, NODE_LIFE);
+      var draft = draft(issuer.getSubjectX500Principal(), subject, keys, now, NODE_LIFE);
       draft.addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature));
       draft.addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes));
       draft.addExtension(Extension.subjectAlternativeName, false, hosts(node));
@@ -96,9 +101,8 @@ public record Authority(Credentials credentials) {
   }
 
   private static JcaX509v3CertificateBuilder draft(
-      X500Principal issuer, X500Principal subject, KeyPair keys, Duration life)
+      X500Principal issuer, X500Principal subject, KeyPair keys, Instant now, Duration life)
       throws GeneralSecurityException, IOException {
-    Instant now = Instant.now();
     var draft =
         new JcaX509v3CertificateBuilder(
             issuer,

@@ -75,6 +75,20 @@ public record Credentials(PrivateKey key, List<X509Certificate> chain) {
         && !now.isAfter(certificate().getNotAfter().toInstant());
   }
 
+  /**
+   * Refuses a certificate that was issued on a machine whose date was ahead. Peers would refuse it,
+   * so each node that started with it would be lost to its group.
+   */
+  public void requireBegun(Path file, Instant now) {
+    Instant start = certificate().getNotBefore().toInstant();
+    if (now.isBefore(start)) {
+      throw new ConfigException(
+          file,
+          "its certificate is not valid until " + start,
+          "Check this machine's date. If that is right, run `tallyway rotate certificates` on a machine whose date is right too.");
+    }
+  }
+
   /** Open connections outlive a certificate, so nothing else shows its end before a restart. */
   public Optional<String> concernAt(Instant now) {
     Instant end = certificate().getNotAfter().toInstant();

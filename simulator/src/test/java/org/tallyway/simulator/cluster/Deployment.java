@@ -15,6 +15,7 @@ import org.tallyway.protocol.amendment.Enacted;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.crypto.KnownSignatures;
 import org.tallyway.protocol.crypto.SigningKey;
+import org.tallyway.protocol.decision.AccountForm;
 import org.tallyway.protocol.decision.BankKey;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.decision.Passbook;
@@ -91,7 +92,9 @@ public final class Deployment {
     addGroups(nodes, Role.LEDGER, genesis.shards(), replicas);
     addGroups(nodes, Role.GATEWAY, 1, GATEWAYS);
     addGroups(nodes, Role.BANK, 1, 1);
-    BANKS.forEach(bank -> bankKeys.put(bank, new BankKey(Hash.random(dice.random()))));
+    BANKS.forEach(
+        bank ->
+            bankKeys.put(bank, new BankKey(Hash.random(dice.random()), AccountForm.ALPHANUMERIC)));
     trust = new Trust(1, genesis.fingerprint().hex(), genesis, List.of(), nodes, List.of(), null);
   }
 

@@ -1,6 +1,7 @@
 package org.tallyway.client.board;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.tallyway.protocol.board.AccountOrder;
 import org.tallyway.protocol.demand.Filing;
@@ -8,6 +9,7 @@ import org.tallyway.protocol.evidence.Conviction;
 import org.tallyway.protocol.genesis.Signed;
 import org.tallyway.protocol.merkle.Proven;
 import org.tallyway.protocol.window.CountsPledge;
+import org.tallyway.protocol.window.Tenure;
 import org.tallyway.protocol.window.TenureBid;
 import org.tallyway.protocol.window.WindowRecord;
 
@@ -55,6 +57,15 @@ public interface BoardApi {
    */
   default CompletableFuture<Progress> tenure(Signed<TenureBid> bid) {
     return CompletableFuture.failedFuture(new BoardUnreachableException("only a log may bid"));
+  }
+
+  /**
+   * A tenure of the lane that four parties have signed, over the peer port only. It is the newest,
+   * unless the node that answered lags or lies. It is empty below the fourth level, and with no
+   * answer.
+   */
+  default CompletableFuture<Optional<Tenure>> tenureOf(int lane) {
+    return CompletableFuture.completedFuture(Optional.empty());
   }
 
   /**

@@ -32,6 +32,7 @@ import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.genesis.Signed;
 import org.tallyway.protocol.merkle.Proven;
 import org.tallyway.protocol.window.CountsPledge;
+import org.tallyway.protocol.window.Tenure;
 import org.tallyway.protocol.window.TenureBid;
 import org.tallyway.protocol.window.WindowRecord;
 import org.tallyway.runtime.Loop;
@@ -201,26 +202,30 @@ public final class BoardClient implements BoardApi {
                                 .orElseGet(() -> secondedFate(bid, first))));
   }
 
-  /** What the parties' signatures show of a bid, if they settle it. */
-  private CompletableFuture<Optional<Progress>> provenFate(TenureBid bid) {
+  @Override
+  public CompletableFuture<Optional<Tenure>> tenureOf(int lane) {
     return call(
             BoardCalls.TENURE_PROOF,
             0,
-            bid.lane(),
-            (status, proof) -> proof.ifPresent(its -> its.verify(bid.lane(), status, genesis)))
+            lane,
+            (status, proof) -> proof.ifPresent(its -> its.verify(lane, status, genesis)))
+        .thenApply(reply -> reply.value().map(proof -> proof.recorded().tenure()))
+        // Nodes of an older release do not know the call.
+        .exceptionally(_ -> Optional.empty());
+  }
+
+  /** What the parties' signatures show of a bid, if they settle it. */
+  private CompletableFuture<Optional<Progress>> provenFate(TenureBid bid) {
+    return tenureOf(bid.lane())
         .thenApply(
-            reply ->
-                reply
-                    .value()
-                    .map(proof -> proof.recorded().tenure())
+            proven ->
+                proven
                     .filter(recorded -> recorded.number() >= bid.tenure().number())
-                    .<Progress>map(
+                    .map(
                         recorded ->
                             recorded.equals(bid.tenure())
                                 ? new Progress.Confirmed()
-                                : new Progress.Refused("a copy of the lane has gone ahead")))
-        // Nodes of an older release do not know the call.
-        .exceptionally(_ -> Optional.empty());
+                                : new Progress.Refused("a copy of the lane has gone ahead")));
   }
 
   /** The first node's reply if another gives it too, since one of any two is honest. */

@@ -42,7 +42,8 @@ public enum Domain {
   LOCK,
   PINNING,
   MARK,
-  AMENDMENT;
+  AMENDMENT,
+  JOURNAL;
 
   @SuppressWarnings("ImmutableEnumChecker") // Never handed out or changed.
   private final byte[] tag = ("tw1/" + name().toLowerCase(Locale.ROOT) + "\0").getBytes(US_ASCII);

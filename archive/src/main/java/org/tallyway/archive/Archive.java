@@ -12,9 +12,14 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
-import org.tallyway.archive.counts.CountsJournal;
 import org.tallyway.archive.counts.CountsMap;
+import org.tallyway.archive.counts.CountsMark;
+import org.tallyway.archive.counts.Loan;
+import org.tallyway.archive.counts.MissingPages;
+import org.tallyway.archive.counts.OldJournal;
+import org.tallyway.archive.counts.OpenAccounts;
 import org.tallyway.archive.counts.Tally;
+import org.tallyway.archive.counts.UndoLog;
 import org.tallyway.archive.store.Flaw;
 import org.tallyway.archive.store.Scrubber;
 import org.tallyway.archive.store.SegmentedFile;
@@ -30,6 +35,7 @@ import org.tallyway.protocol.archive.RawEntry;
 import org.tallyway.protocol.board.Certificate;
 import org.tallyway.protocol.counts.CountProof;
 import org.tallyway.protocol.crypto.Hash;
+import org.tallyway.protocol.genesis.Timing;
 import org.tallyway.protocol.receipt.Entry;
 import org.tallyway.protocol.receipt.Leaf;
 import org.tallyway.protocol.window.Seal;
@@ -59,9 +65,6 @@ public final class Archive implements AutoCloseable {
   /** The subdirectory that holds the key-value store. */
   static final String INDEX = "index";
 
-  /** Requests that began under the last certificates may still be proving counts. */
-  private static final int SPARE_COUNT_WINDOWS = 2;
-
   private final int lane;
   private final Directory directory;
   private final KeyValue index;
@@ -70,8 +73,10 @@ public final class Archive implements AutoCloseable {
   private final Executor background;
   private final Bytes marker;
   private final WindowStore windows;
-  private final CountsJournal journal;
+  private final UndoLog undo;
   private final CountsMap counts;
+  private final CountsReach reach;
+  private final CountsRepair repair;
   private final Mirror mirror;
   private final OrdinalIndex byOrdinal;
   private final MisnumberedIndex misnumbered;
@@ -83,11 +88,14 @@ public final class Archive implements AutoCloseable {
   private final Scrubber scrubber;
   private final ReadWriteLock inUse = new ReentrantReadWriteLock();
   private boolean closed;
+  private boolean scrubsCounts;
 
   /** The number of the last save that has a {@link Spare}. */
   private long saves;
 
-  /** Set once the index has refused a window's anchors. Seals need none, but all else does. */
+  /**
+   * Set once the index has refused a window's anchors or undo. Seals need none, but all else does.
+   */
   private volatile @Nullable DamagedException lostAnchors;
 
   private CompletableFuture<?> sealing = CompletableFuture.completedFuture(null);
@@ -110,26 +118,40 @@ public final class Archive implements AutoCloseable {
     Manifest manifest = Manifest.load(lane, index, directory);
     marker = manifest.marker();
     windows = new WindowStore(directory, SegmentedFile.LARGE_SEGMENT_BYTES, manifest.windows());
-    journal = new CountsJournal(directory, SegmentedFile.SMALL_SEGMENT_BYTES, manifest.counts());
     mirror = new Mirror(lane, directory, manifest.mirror());
-    stored = List.of(windows, journal, mirror);
+    undo = UndoLog.from(index, windows.sealedWindows());
+    counts = CountsFiles.open(directory, manifest.counts(), windows, undo);
+    reach = new CountsReach(mirror, windows);
+    stored = List.of(windows, counts, mirror);
     history = Stored.filesOf(List.of(mirror, windows));
     scrubber = new Scrubber(history);
-    long sealed = windows.sealedWindows();
-    counts = new CountsMap(journal, sealed);
-    if (sealed > 0 && !counts.root().equals(windows.sealed(sealed - 1).countsRoot())) {
-      throw new DamagedException("The stored counts do not give the last seal's counts root.");
-    }
     byOrdinal = new OrdinalIndex(index, windows, counts);
     misnumbered = new MisnumberedIndex(index, windows);
     byTag = new TagLeaves(lane, windows, counts, byOrdinal, misnumbered);
-    ordinals = new Ordinals(counts);
+    var accounts = new OpenAccounts(counts);
+    ordinals = new Ordinals(accounts, this::readCounts);
     writer =
         new WindowWriter(
             windows,
-            new Tally(counts),
+            new Tally(accounts, windows.sealedWindows()),
             manifest.windows(),
+            manifest.counts() instanceof CountsMark.Paged paged && paged.orderly(),
             leaf -> ordinals.taken(leaf.tag(), leaf.ordinal()));
+    repair =
+        new CountsRepair(
+            counts,
+            windows,
+            Recount.owedBelow(index) > 0,
+            () -> new Recount(directory, windows, index, reach.firstKept()),
+            () -> misnumbered.complete(LongStream.empty()),
+            this::whileOpen);
+    if (manifest.counts() instanceof CountsMark.Journal) {
+      Manifest migrated = manifest.with(counts.save(writer.isOrderly()));
+      counts.sync();
+      record(migrated);
+    }
+    OldJournal.delete(directory);
+    Recount.deleteFiles(directory);
   }
 
   /** Opens or creates an archive, which takes over the store and closes it. */
@@ -183,6 +205,26 @@ public final class Archive implements AutoCloseable {
   /** The source of ordinals for a log. It goes on from the entries that the archive opened with. */
   public Ordinals ordinals() {
     return ordinals;
+  }
+
+  /** What gets a log's damaged counts and index back. Seals that need those counts wait for it. */
+  public CountsRepair repair() {
+    return repair;
+  }
+
+  /** Fails the seals and saves that wait for a repair, so that the archive can be closed. */
+  public void abandon() {
+    counts.abandon();
+  }
+
+  /** Lets undo records go once no demand can name their seals. Until then, all are kept. */
+  public void keepCountsFor(Timing timing) {
+    reach.set(timing);
+  }
+
+  /** Writes no undo records for the windows before this one, to build a long history quickly. */
+  public void keepCountsFrom(long window) {
+    undo.beginAt(window);
   }
 
   /** The window that takes the next entry. For the writer. */
@@ -239,7 +281,15 @@ public final class Archive implements AutoCloseable {
    */
   public CompletableFuture<Seal> closeWindow() {
     WindowWriter.Closed ended = writer.close();
-    return afterSeals(() -> finish(ended));
+    CompletableFuture<Seal> sealed =
+        sealing.thenComposeAsync(
+            _ -> {
+              writeAnchors(ended);
+              return awaitingRepair(() -> finish(ended), background);
+            },
+            background);
+    sealing = sealed.thenRunAsync(counts::clean, whileOpen(background));
+    return sealed;
   }
 
   /**
@@ -306,9 +356,19 @@ public final class Archive implements AutoCloseable {
     misnumbered.complete(suspectWindows);
   }
 
-  /** A count under this archive's own root for its newest sealed window, or for a recent one. */
+  /**
+   * A count under this archive's own root for a sealed window: the newest, or any that a demand can
+   * still name. It reads the disk.
+   */
   public Optional<CountProof> countProof(Hash tag, long window) {
-    return counts.prove(tag, window);
+    return window >= 0 && window < sealedWindows()
+        ? unlessUnderRepair(() -> counts.prove(tag, window, windows.sealed(window).countsRoot()))
+        : Optional.empty();
+  }
+
+  /** Pages of the counts, for another archive's repair. It may race with {@link #close}. */
+  public Optional<Loan> lend(Loan.Request request) {
+    return whileOpen(() -> Optional.of(counts.lend(request)));
   }
 
   /** How many of the board's window records are mirrored. */
@@ -344,7 +404,7 @@ public final class Archive implements AutoCloseable {
    */
   public <T> Optional<T> prove(Function<Prover, Optional<T>> request) {
     requireAnchors();
-    return withProver(request);
+    return unlessUnderRepair(() -> withProver(request));
   }
 
   private <T> Optional<T> withProver(Function<Prover, Optional<T>> request) {
@@ -372,7 +432,17 @@ public final class Archive implements AutoCloseable {
    * it. For one thread at a time; it may race with {@link #close}.
    */
   public boolean scrub(long bytes) {
-    return whileOpen(() -> Optional.of(scrubber.check(bytes))).orElse(true);
+    return whileOpen(
+            () ->
+                unlessUnderRepair(() -> Optional.of(scrubNext(bytes))).or(() -> Optional.of(false)))
+        .orElse(true);
+  }
+
+  private boolean scrubNext(long bytes) {
+    scrubsCounts = scrubsCounts || scrubber.check(bytes);
+    boolean ended = scrubsCounts && counts.scrub(bytes);
+    scrubsCounts &= !ended;
+    return ended;
   }
 
   /** The bad records that reads and the scrub have met, and that are not mended. */
@@ -400,6 +470,7 @@ public final class Archive implements AutoCloseable {
     inUse.writeLock().lock();
     try {
       closed = true;
+      repair.close();
       stored.forEach(Stored::close);
       index.close();
     } finally {
@@ -416,7 +487,54 @@ public final class Archive implements AutoCloseable {
     }
   }
 
-  private Seal finish(WindowWriter.Closed ended) {
+  /** An executor whose tasks are dropped once the archive is closed, and delay its closing. */
+  private Executor whileOpen(Executor executor) {
+    return task ->
+        executor.execute(
+            () ->
+                whileOpen(
+                    () -> {
+                      task.run();
+                      return Optional.empty();
+                    }));
+  }
+
+  /** A log repairs its counts by itself. A watch is told, and copies the lane afresh. */
+  private <T> Optional<T> unlessUnderRepair(Supplier<Optional<T>> read) {
+    try {
+      return read.get();
+    } catch (MissingPages missing) {
+      if (keepsSpare) {
+        return Optional.empty();
+      }
+      throw missing;
+    }
+  }
+
+  private <T> CompletableFuture<T> awaitingRepair(Supplier<T> step, Executor retries) {
+    try {
+      return CompletableFuture.completedFuture(step.get());
+    } catch (MissingPages missing) {
+      return keepsSpare
+          ? counts.whenHeld(missing).thenComposeAsync(_ -> awaitingRepair(step, retries), retries)
+          : CompletableFuture.failedFuture(missing);
+    }
+  }
+
+  private CompletableFuture<?> readCounts(Runnable read, Executor disk, boolean awaitsRepair) {
+    Executor open = whileOpen(disk);
+    Supplier<Boolean> step =
+        () -> {
+          read.run();
+          return true;
+        };
+    return awaitsRepair
+        ? CompletableFuture.completedFuture(step)
+            .thenComposeAsync(its -> awaitingRepair(its, open), open)
+        : CompletableFuture.supplyAsync(() -> whileOpen(() -> Optional.of(step.get())), disk);
+  }
+
+  private void writeAnchors(WindowWriter.Closed ended) {
     try {
       if (!ended.anchors().changes().isEmpty()) {
         index.write(ended.anchors());
@@ -424,18 +542,12 @@ public final class Archive implements AutoCloseable {
     } catch (DamagedException damage) {
       lostAnchors = damage;
     }
-    SealedWindow sealed = windows.seal(counts.seal(ended.counts()));
-    oldestCountsInUse().ifPresent(counts::forgetBefore);
-    return sealOf(ended.window(), sealed);
   }
 
-  /** It reads history, which no seal may depend on. */
-  private Optional<Long> oldestCountsInUse() {
-    try {
-      return withProver(Prover::countedWindow).map(window -> window - SPARE_COUNT_WINDOWS);
-    } catch (DamagedException nowAmongTheFlaws) {
-      return Optional.empty();
-    }
+  private Seal finish(WindowWriter.Closed ended) {
+    Hash countsRoot = counts.seal(ended.counts());
+    counts.lostUndo().ifPresent(damage -> lostAnchors = damage);
+    return sealOf(ended.window(), windows.seal(countsRoot));
   }
 
   private void requireAnchors() {
@@ -452,18 +564,24 @@ public final class Archive implements AutoCloseable {
   private CompletableFuture<Void> save(byte[] marker, Runnable then) {
     Halt.check(marker.length <= Manifest.MAX_MARKER_BYTES, "an archive's marker is small");
     Supplier<WindowStore.Mark> written = writer.mark();
+    boolean orderly = writer.isOrderly();
     CompletableFuture<Void> saved =
         afterSeals(
                 () ->
                     new Manifest(
-                        lane, written.get(), journal.mark(), mirror.mark(), Bytes.wrap(marker)))
+                        lane,
+                        written.get(),
+                        counts.save(orderly),
+                        mirror.mark(),
+                        Bytes.wrap(marker)))
             .thenAcceptBothAsync(
                 saving,
                 (manifest, _) -> {
                   requireAnchors();
                   stored.forEach(Stored::sync);
+                  undo.dropWhile(reach::hasExpired);
                   record(manifest);
-                  journal.dropBefore(manifest.counts());
+                  counts.dropBefore((CountsMark.Paged) manifest.counts());
                   then.run();
                 },
                 background);

@@ -2,7 +2,6 @@ package org.tallyway.archive;
 
 import java.nio.file.Path;
 import java.util.List;
-import org.tallyway.archive.counts.CountsJournal;
 import org.tallyway.archive.store.Scrubber;
 import org.tallyway.archive.store.SegmentedFile;
 import org.tallyway.archive.store.Stored;
@@ -13,9 +12,7 @@ import org.tallyway.runtime.store.DiskDirectory;
 import org.tallyway.runtime.store.KeyValue;
 import org.tallyway.runtime.store.RocksKeyValue;
 
-/**
- * Reads every record of an archive that is not open, without the heap that its counts would take.
- */
+/** Reads every record of an archive that is not open. */
 public final class ArchiveCheck {
   private ArchiveCheck() {}
 
@@ -35,10 +32,9 @@ public final class ArchiveCheck {
     Manifest manifest = Manifest.load(lane, index, directory);
     try (var windows =
             new WindowStore(directory, SegmentedFile.LARGE_SEGMENT_BYTES, manifest.windows());
-        var counts =
-            new CountsJournal(directory, SegmentedFile.SMALL_SEGMENT_BYTES, manifest.counts());
         var mirror = new Mirror(lane, directory, manifest.mirror())) {
-      new Scrubber(Stored.filesOf(List.of(windows, counts, mirror))).check(Long.MAX_VALUE);
+      new Scrubber(Stored.filesOf(List.of(windows, mirror))).check(Long.MAX_VALUE);
+      CountsFiles.verify(directory, manifest.counts(), windows, index);
     }
   }
 }

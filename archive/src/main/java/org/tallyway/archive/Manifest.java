@@ -2,7 +2,7 @@ package org.tallyway.archive;
 
 import static org.tallyway.protocol.wire.InvalidException.require;
 
-import org.tallyway.archive.counts.CountsJournal;
+import org.tallyway.archive.counts.CountsMark;
 import org.tallyway.archive.store.SegmentedFile;
 import org.tallyway.archive.window.WindowStore;
 import org.tallyway.protocol.genesis.Genesis;
@@ -22,7 +22,7 @@ import org.tallyway.runtime.store.KeyValue;
  * @param marker the owner's own bytes for this point
  */
 record Manifest(
-    int lane, WindowStore.Mark windows, CountsJournal.Mark counts, Mirror.Mark mirror, Bytes marker)
+    int lane, WindowStore.Mark windows, CountsMark counts, Mirror.Mark mirror, Bytes marker)
     implements Wire {
   static final int MAX_MARKER_BYTES = 1 << 20;
 
@@ -52,7 +52,7 @@ record Manifest(
         new Manifest(
             lane,
             WindowStore.Mark.EMPTY,
-            CountsJournal.Mark.EMPTY,
+            CountsMark.EMPTY,
             Mirror.Mark.EMPTY,
             Bytes.wrap(new byte[0]));
     empty.save(index);
@@ -73,7 +73,7 @@ record Manifest(
     index.flush();
   }
 
-  Manifest with(CountsJournal.Mark otherCounts) {
+  Manifest with(CountsMark otherCounts) {
     return new Manifest(lane, windows, otherCounts, mirror, marker);
   }
 
@@ -90,7 +90,7 @@ record Manifest(
     return new Manifest(
         Genesis.decodeLane(in),
         WindowStore.Mark.decode(in),
-        CountsJournal.Mark.decode(in),
+        CountsMark.decode(in),
         Mirror.Mark.decode(in),
         in.bytes(MAX_MARKER_BYTES));
   }

@@ -1,60 +1,99 @@
 package org.tallyway.archive;
 
 import java.util.List;
-import org.tallyway.archive.counts.BucketSizes;
-import org.tallyway.archive.counts.CountsMap;
-import org.tallyway.archive.counts.Tally;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.tallyway.archive.counts.OpenAccounts;
 import org.tallyway.protocol.counts.CountsTree;
 import org.tallyway.protocol.crypto.Hash;
 
 /**
  * Numbers each account's decisions, ahead of their being appended. It belongs to one thread, which
- * need not be the one that appends, and it never waits for a seal or the disk.
+ * need not be the one that appends. That thread waits for no seal, and for no disk either if it
+ * {@link #fetch fetches} the accounts first.
  */
 public final class Ordinals {
-  private final Tally tally;
-  private final BucketSizes sizes;
+  private static final int PAGE = 256;
 
-  Ordinals(CountsMap counts) {
-    tally = new Tally(counts);
-    sizes = new BucketSizes(counts);
+  /** Runs a step on the counts, and again whenever pages that it lacked have been borrowed. */
+  interface Reader {
+    CompletableFuture<?> read(Runnable step, Executor disk, boolean awaitsRepair);
   }
 
-  /** Makes {@link #next} quicker for these tags, if it is called soon. */
-  public void expect(List<Hash> tags) {
-    tally.expect(tags);
+  private final OpenAccounts accounts;
+  private final Reader reader;
+
+  /** How many tags each bucket has gained since the archive was opened. */
+  private final int[][] gained = new int[CountsTree.BUCKETS / PAGE][];
+
+  Ordinals(OpenAccounts accounts, Reader reader) {
+    this.accounts = accounts;
+    this.reader = reader;
   }
 
-  /** The last ordinal that a tag has taken, or 0. */
-  public long last(Hash tag) {
-    return tally.get(tag).count();
+  /**
+   * Completes once these accounts are in memory. If their counts are damaged, a log's archive waits
+   * for the repair, and any other fails. Any thread.
+   */
+  public CompletableFuture<?> fetch(List<Hash> tags, Executor disk) {
+    return fetch(tags, disk, true);
+  }
+
+  /** The same, except that it fails at damage, once it has read all the others. Any thread. */
+  public CompletableFuture<?> tryFetch(List<Hash> tags, Executor disk) {
+    return fetch(tags, disk, false);
+  }
+
+  private CompletableFuture<?> fetch(List<Hash> tags, Executor disk, boolean awaitsRepair) {
+    return accounts.absent(tags).isEmpty()
+        ? CompletableFuture.completedFuture(null)
+        : reader.read(() -> accounts.fetch(tags), disk, awaitsRepair);
+  }
+
+  /** Where a tag stands, if it is in memory. */
+  public Optional<Standing> held(Hash tag) {
+    return accounts
+        .held(tag)
+        .map(
+            account ->
+                account.last() > 0
+                    ? new Standing.Known()
+                    : new Standing.New(
+                        account.bucketRowsAtOpen() + gainedBy(CountsTree.bucketOf(tag))));
+  }
+
+  /** Whether a tag has taken an ordinal. */
+  public sealed interface Standing {
+    record Known() implements Standing {}
+
+    /** {@code neighbours} is how many other tags of its bucket have taken one. */
+    record New(int neighbours) implements Standing {}
   }
 
   /**
    * Takes a tag's next ordinal. The caller owes an entry with it in that window, and windows may
-   * only rise.
+   * only rise. It reads the disk for a tag that was not fetched.
    */
   public long next(long window, Hash tag) {
-    tally.advanceTo(window);
-    long last = last(tag);
-    set(tag, last, last + 1);
-    return last + 1;
+    long ordinal = accounts.use(window, tag).takeNext();
+    taken(tag, ordinal);
+    return ordinal;
   }
 
-  /** How many tags of one bucket of the counts map have taken an ordinal. */
-  public int tagsIn(int bucket) {
-    return sizes.of(bucket);
-  }
-
-  /** Notes an ordinal that the open window already holds. */
+  /** Notes an ordinal that the open window holds. */
   void taken(Hash tag, long ordinal) {
-    set(tag, last(tag), ordinal);
+    int bucket = CountsTree.bucketOf(tag);
+    if (ordinal == 1) {
+      if (gained[bucket / PAGE] == null) {
+        gained[bucket / PAGE] = new int[PAGE];
+      }
+      gained[bucket / PAGE][bucket % PAGE]++;
+    }
   }
 
-  private void set(Hash tag, long last, long ordinal) {
-    if (last == 0) {
-      sizes.addTo(CountsTree.bucketOf(tag));
-    }
-    tally.set(tag, ordinal, 0);
+  private int gainedBy(int bucket) {
+    int[] page = gained[bucket / PAGE];
+    return page == null ? 0 : page[bucket % PAGE];
   }
 }

@@ -42,6 +42,9 @@ import org.tallyway.protocol.wire.Bytes;
  * empty result means "not from this archive, now".
  */
 public final class Prover {
+  /** How far back a statement's count may lie. A log seals far fewer ahead of the board. */
+  static final int MAX_DISPUTED_WINDOWS = 64;
+
   /** A window that this archive and the board agree on. */
   private record Agreed(WindowRecord record, WindowReader reader) {}
 
@@ -245,7 +248,7 @@ public final class Prover {
   public Optional<ProvenCount> count(Hash tag, long window) {
     return window >= 0 && window < provableWindows() && agreesOnCounts(window)
         ? counts
-            .prove(tag, window)
+            .prove(tag, window, windows.sealed(window).countsRoot())
             .map(proof -> new ProvenCount(provenRecords.apply(window), proof))
         : Optional.empty();
   }
@@ -286,7 +289,7 @@ public final class Prover {
 
   /** The newest recent window whose counts root this archive and the board agree on. */
   Optional<Long> countedWindow() {
-    long oldest = Math.max(0, windows.sealedWindows() - 1 - CountsMap.MAX_UNDONE_WINDOWS);
+    long oldest = Math.max(0, windows.sealedWindows() - 1 - MAX_DISPUTED_WINDOWS);
     for (long window = provableWindows() - 1; window >= oldest; window--) {
       if (agreesOnCounts(window)) {
         return Optional.of(window);

@@ -5,13 +5,8 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executor;
-import java.util.stream.LongStream;
-import org.tallyway.archive.counts.CountsJournal;
-import org.tallyway.archive.counts.CountsMap;
 import org.tallyway.archive.store.Excerpt;
 import org.tallyway.archive.store.SegmentedFile;
-import org.tallyway.archive.window.Counting;
-import org.tallyway.archive.window.MisnumberedIndex;
 import org.tallyway.archive.window.WindowStore;
 import org.tallyway.runtime.store.DamagedException;
 import org.tallyway.runtime.store.Directory;
@@ -23,8 +18,8 @@ import org.tallyway.runtime.store.RocksKeyValue;
 
 /**
  * Opens a log's archive despite damage, with no peer's help: every replica may have met the same,
- * and the open windows must still be sealed. The counts and the index follow from the entries, the
- * mirror from the board, and the rest is in the {@link Spare}.
+ * and the open windows must still be sealed. The counts and the index come back later, by {@link
+ * CountsRepair}, the mirror follows from the board, and the rest is in the {@link Spare}.
  */
 public final class Salvage {
   private static final System.Logger LOG = System.getLogger(Salvage.class.getName());
@@ -92,13 +87,14 @@ public final class Salvage {
     Spare point = lastPoint();
     List<Excerpt> excerpts = mendWindows(point);
     Manifest manifest = withUsableMirror(point.manifest());
+    manifest = manifest.with(CountsFiles.usable(directory, manifest.counts()));
     try {
       try (KeyValue index = currentIndex()) {
         manifest.save(index);
       }
       return openAsItIs(damage);
-    } catch (DamagedException countsOrIndex) {
-      rebuild(new Spare(point.number() + 1, manifest, excerpts));
+    } catch (DamagedException inTheIndex) {
+      replaceIndex(new Spare(point.number() + 1, manifest, excerpts));
       return openAsItIs(damage);
     }
   }
@@ -151,24 +147,13 @@ public final class Salvage {
     }
   }
 
-  /** The spare goes first, so that a crash in here leads to another rebuild. */
-  private void rebuild(Spare point) {
-    LOG.log(
-        Level.WARNING,
-        "Rebuilding the counts and the index from every entry. To copy a peer instead, start this node with an empty data directory");
+  /** The spare goes first, so that a crash in here leads to another new index. */
+  private void replaceIndex(Spare point) {
     point.save(directory);
     place.clear();
-    try (KeyValue index = place.open();
-        var windows =
-            new WindowStore(
-                directory, SegmentedFile.LARGE_SEGMENT_BYTES, point.manifest().windows());
-        var journal =
-            new CountsJournal(
-                directory, SegmentedFile.SMALL_SEGMENT_BYTES, CountsJournal.Mark.EMPTY)) {
-      Counting.recount(windows, new CountsMap(journal, 0), index);
-      new MisnumberedIndex(index, windows).complete(LongStream.empty());
-      journal.sync();
-      point.manifest().with(journal.mark()).save(index, point.number());
+    try (KeyValue index = place.open()) {
+      Recount.owe(index, point.manifest().windows().sealedWindows());
+      point.manifest().save(index, point.number());
     }
   }
 }

@@ -14,9 +14,6 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.tallyway.archive.counts.CountsJournal;
-import org.tallyway.archive.counts.CountsMap;
-import org.tallyway.archive.counts.Tally;
 import org.tallyway.protocol.archive.RawEntry;
 import org.tallyway.protocol.board.Status;
 import org.tallyway.protocol.crypto.Hash;
@@ -35,48 +32,37 @@ class RecoveryTest {
   private static final byte[] MARKER = {4, 2};
 
   @Test
-  void countsComeBackThoughTheirTagsBeginAlikeAndChangeOften() {
-    var directory = new MemoryDirectory();
-    var journal = new CountsJournal(directory, 1 << 20, CountsJournal.Mark.EMPTY);
-    var counts = new CountsMap(journal, 0);
-    var tally = new Tally(counts);
-    var random = new SplittableRandom(5);
-    for (int window = 1; window <= 20; window++) {
-      for (int i = 0; i < 50; i++) {
-        long start = (long) random.nextInt(-2, 2) << 62 | (long) random.nextInt(2) << 44;
-        var tag = new Hash(start + random.nextInt(4), random.nextInt(-2, 2), 0, random.nextInt(3));
-        tally.set(tag, tally.get(tag).count() + 1, 0);
-      }
-      Hash root = counts.seal(tally.close());
-      var reopened =
-          new CountsMap(new CountsJournal(directory.copy(), 1 << 20, journal.mark()), window);
-      assertThat(reopened.root()).isEqualTo(root);
-      assertThat(reopened.subjects()).isEqualTo(counts.subjects());
-    }
-  }
-
-  /** Expected to fail: no seal can be made before every account's count is loaded. */
-  @Test
   void aSealAfterARestartDoesNotWaitForAccountsThatItLeavesAlone() {
     var directory = new MemoryDirectory();
     var index = new MemoryKeyValue();
     var lane = new TestLane(Archive.open(0, directory, index, Runnable::run), 1);
     lane.fill(2000, 2000);
-    Hash root = lane.seal().countsRoot();
+    lane.seal();
+    lane.append(List.of(tag(0), tag(5000)));
     lane.archive.persist(MARKER).join();
-    // Only a reader of the whole journal can meet this.
-    directory.open("counts-0000000000000000.seg").damage(100);
+    // Only a reader of every account can meet this.
+    directory.open("counts-rows-0000000000000000.seg").damage(100);
 
-    assertThatThrownBy(
-            () ->
-                assertThat(
-                        Archive.open(0, directory, index, Runnable::run)
-                            .closeWindow()
-                            .join()
-                            .countsRoot())
-                    .isEqualTo(root))
-        .as("a known issue; once it is fixed, assert this directly")
+    lane.archive = Archive.open(0, directory, index, Runnable::run);
+
+    assertThat(lane.seal().countsRoot()).isEqualTo(lane.countsRoot());
+    assertThatThrownBy(() -> lane.archive.scrub(Long.MAX_VALUE))
         .isInstanceOf(DamagedException.class);
+  }
+
+  @Test
+  void anOpenWindowWithAReusedOrdinalIsCountedAlikeAfterARestart() {
+    var directory = new MemoryDirectory();
+    var index = new MemoryKeyValue();
+    var lane = new TestLane(Archive.open(0, directory, index, Runnable::run), 1);
+    lane.append(List.of(tag(1), tag(1), tag(1)));
+    Hash root = lane.seal().countsRoot();
+    lane.archive.append(List.of(RawEntry.of(TestLane.entry(lane.archive.nextSlot(), tag(1), 2))));
+    lane.archive.persist(MARKER).join();
+
+    lane.archive = Archive.open(0, directory, index, Runnable::run);
+
+    assertThat(lane.seal().countsRoot()).isEqualTo(root);
   }
 
   @Test
@@ -105,29 +91,6 @@ class RecoveryTest {
       lane.seal();
       assertWhole(lane);
     }
-  }
-
-  @Test
-  void theCountsJournalDoesNotGrowWithHistory() {
-    var directory = new MemoryDirectory();
-    var journal = new CountsJournal(directory, 4096, CountsJournal.Mark.EMPTY);
-    var counts = new CountsMap(journal, 0);
-    var tally = new Tally(counts);
-    var random = new SplittableRandom(3);
-    for (int window = 1; window <= 300; window++) {
-      for (int i = 0; i < 20; i++) {
-        Hash tag = tag(random.nextInt(200));
-        tally.set(tag, tally.get(tag).count() + 1, 0);
-      }
-      Hash root = counts.seal(tally.close());
-      journal.dropBefore(journal.mark());
-      if (window % 7 == 0) {
-        var reopened = new CountsJournal(directory.copy(), 4096, journal.mark());
-        assertThat(new CountsMap(reopened, window).root()).isEqualTo(root);
-      }
-    }
-    long bytes = directory.names().stream().mapToLong(name -> directory.open(name).size()).sum();
-    assertThat(bytes).isLessThan(4 * 200 * 48);
   }
 
   @Test
@@ -167,7 +130,8 @@ class RecoveryTest {
     assertThat(names.names()).hasSizeGreaterThan(8);
     for (String name : names.names()) {
       var directory = new MemoryDirectory();
-      var lane = new TestLane(Archive.open(0, directory, new MemoryKeyValue(), Runnable::run), 4);
+      var index = new MemoryKeyValue();
+      var lane = new TestLane(TestLane.salvage(directory, () -> index, () -> {}), 4);
       sealWindows(lane, 34);
       directory.open(name).damage(directory.open(name).size() - 3);
 
@@ -179,7 +143,11 @@ class RecoveryTest {
   private static void sealWindows(TestLane lane, int count) {
     for (int window = 0; window < count; window++) {
       lane.fill(3, 500);
-      lane.seal();
+      CompletableFuture<Seal> seal = lane.archive.closeWindow();
+      TestLane.repairAlone(lane.archive);
+      assertThat(seal.getNow(null).countsRoot()).isEqualTo(lane.countsRoot());
+      lane.board.accept(seal.join());
+      lane.board.mirrorTo(lane.archive);
     }
   }
 
@@ -191,8 +159,7 @@ class RecoveryTest {
     lane.seal();
     assertThat(lane.archive.scrub(100)).isFalse();
     assertThat(lane.archive.scrub(Long.MAX_VALUE)).isTrue();
-    for (String name :
-        directory.names().stream().filter(file -> !file.startsWith("counts")).toList()) {
+    for (String name : directory.names()) {
       MemoryAppendFile file = directory.open(name);
       file.damage(file.size() - 3);
       assertThatThrownBy(() -> lane.archive.scrub(Long.MAX_VALUE), name)

@@ -5,17 +5,19 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.tallyway.archive.TestLane.tag;
 
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.tallyway.archive.counts.Borrowing;
 import org.tallyway.protocol.receipt.Entry;
+import org.tallyway.protocol.window.Seal;
 import org.tallyway.runtime.store.DamagedException;
-import org.tallyway.runtime.store.KeyValue;
 import org.tallyway.testkit.MemoryDirectory;
 import org.tallyway.testkit.MemoryKeyValue;
 
 class SalvageTest {
   private static final byte[] MARKER = {1, 2, 3};
   private static final String ENTRIES = "entries-0000000000000000.seg";
-  private static final String COUNTS = "counts-0000000000000000.seg";
+  private static final String COUNTS = "counts-tiles-0000000000000000.seg";
 
   private final MemoryDirectory directory = new MemoryDirectory();
   private MemoryKeyValue index = new MemoryKeyValue();
@@ -40,12 +42,12 @@ class SalvageTest {
 
       test.lane.archive = test.open();
 
-      if (test.lane.archive.mended().isPresent()) {
+      if (test.lane.archive.mended().isPresent() || name.startsWith("counts")) {
         mended++;
         test.assertGoesOn();
       }
     }
-    assertThat(mended).isGreaterThanOrEqualTo(6);
+    assertThat(mended).isGreaterThanOrEqualTo(7);
   }
 
   @Test
@@ -86,9 +88,12 @@ class SalvageTest {
 
   @Test
   void aRebuildThatWasCutShortIsDoneAgain() {
-    directory.open(COUNTS).damage(directory.open(COUNTS).size() - 3);
+    directory.delete(COUNTS);
+    index = new MemoryKeyValue();
     directory.open(ENTRIES).damage(5000);
-    assertThatThrownBy(this::open).isInstanceOf(DamagedException.class);
+    Archive first = open();
+    TestLane.repairAlone(first);
+    assertThat(first.repair().isNeeded()).isTrue();
     directory.open(ENTRIES).damage(5000);
 
     lane.archive = open();
@@ -107,16 +112,29 @@ class SalvageTest {
     assertThat(Manifest.numberIn(index)).isOne();
   }
 
-  /** Expected to fail: the counts come back only by reading all of history, however long it is. */
   @Test
   void aSealAfterDamageToTheCountsDoesNotWaitForEveryEntry() {
     directory.open(COUNTS).damage(directory.open(COUNTS).size() - 3);
     // Only a reader of old entries can meet this.
     directory.open(ENTRIES).damage(5000);
 
-    assertThatThrownBy(() -> open().closeWindow().join())
-        .as("a known issue; once it is fixed, assert this directly")
-        .isInstanceOf(DamagedException.class);
+    var watch = new TestLane(TestLane.inMemory(), 4);
+    for (int window = 0; window < 33; window++) {
+      watch.fill(12, 500);
+      watch.seal();
+    }
+    Borrowing.Lender lender =
+        request -> CompletableFuture.completedFuture(watch.archive.lend(request).orElseThrow());
+
+    Archive archive = open();
+    CompletableFuture<Seal> seal = archive.closeWindow();
+    while (!seal.isDone()) {
+      assertThat(archive.repair().step(List.of(lender), Runnable::run).join())
+          .isEqualTo(CountsRepair.Progress.BORROWED);
+    }
+
+    assertThat(seal.join().countsRoot()).isEqualTo(lane.countsRoot());
+    assertThat(archive.flaws()).isEmpty();
   }
 
   /** Expected to fail: an archive opens only with every entry that it has confirmed. */
@@ -131,6 +149,8 @@ class SalvageTest {
 
   private void assertGoesOn() {
     assertThat(lane.archive.marker()).isEqualTo(MARKER);
+    lane.entries.forEach(entry -> lane.archive.countProof(entry.leaf().tag(), 33));
+    TestLane.repairAlone(lane.archive);
     lane.fill(100, 500);
     assertThat(lane.seal().countsRoot()).isEqualTo(lane.countsRoot());
     lane.archive.persist(MARKER).join();
@@ -146,18 +166,6 @@ class SalvageTest {
   }
 
   private Archive open() {
-    var place =
-        new Salvage.IndexPlace() {
-          @Override
-          public KeyValue open() {
-            return index;
-          }
-
-          @Override
-          public void clear() {
-            index = new MemoryKeyValue();
-          }
-        };
-    return Salvage.open(0, directory, place, Runnable::run);
+    return TestLane.salvage(directory, () -> index, () -> index = new MemoryKeyValue());
   }
 }

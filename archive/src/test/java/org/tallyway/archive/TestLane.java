@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.tallyway.protocol.archive.RawEntry;
@@ -23,6 +26,8 @@ import org.tallyway.protocol.window.Seal;
 import org.tallyway.protocol.window.Windows;
 import org.tallyway.protocol.wire.Bytes;
 import org.tallyway.protocol.wire.Encoder;
+import org.tallyway.runtime.store.Directory;
+import org.tallyway.runtime.store.KeyValue;
 import org.tallyway.testkit.MemoryDirectory;
 import org.tallyway.testkit.MemoryKeyValue;
 
@@ -42,6 +47,31 @@ public final class TestLane {
 
   public static Archive inMemory() {
     return Archive.open(0, new MemoryDirectory(), new MemoryKeyValue(), Runnable::run);
+  }
+
+  /** Opens an archive as a log does. */
+  static Archive salvage(Directory directory, Supplier<KeyValue> index, Runnable clearIndex) {
+    var place =
+        new Salvage.IndexPlace() {
+          @Override
+          public KeyValue open() {
+            return index.get();
+          }
+
+          @Override
+          public void clear() {
+            clearIndex.run();
+          }
+        };
+    return Salvage.open(0, directory, place, Runnable::run);
+  }
+
+  /** Gets the counts and the index back from the archive's own entries, as far as they allow. */
+  static void repairAlone(Archive archive) {
+    CountsRepair.Progress progress;
+    do {
+      progress = archive.repair().step(List.of(), Runnable::run).join();
+    } while (progress != CountsRepair.Progress.NONE);
   }
 
   public static Hash token(int subject) {
@@ -100,7 +130,11 @@ public final class TestLane {
 
   /** The counts root, straight from its definition. */
   public Hash countsRoot() {
-    return subtree(CountsTree.DEPTH, List.copyOf(counts.keySet()));
+    return countsRootOf(counts);
+  }
+
+  public static Hash countsRootOf(SortedMap<Hash, Long> counts) {
+    return subtree(CountsTree.DEPTH, List.copyOf(counts.keySet()), counts);
   }
 
   /** Reads a statement in small pages, and returns its leaves once they are shown to be whole. */
@@ -119,7 +153,7 @@ public final class TestLane {
     return archive.prove(prover -> prover.statement(tag, first, 25)).orElseThrow();
   }
 
-  private Hash subtree(int level, List<Hash> tags) {
+  private static Hash subtree(int level, List<Hash> tags, Map<Hash, Long> counts) {
     if (tags.isEmpty()) {
       return CountsTree.emptySubtree(level);
     }
@@ -132,7 +166,7 @@ public final class TestLane {
         (int)
             tags.stream().filter(tag -> (CountsTree.bucketOf(tag) >> (level - 1)) % 2 == 0).count();
     return Merkle.node(
-        subtree(level - 1, tags.subList(0, left)),
-        subtree(level - 1, tags.subList(left, tags.size())));
+        subtree(level - 1, tags.subList(0, left), counts),
+        subtree(level - 1, tags.subList(left, tags.size()), counts));
   }
 }

@@ -14,9 +14,11 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
+import org.tallyway.archive.counts.Borrowing;
 import org.tallyway.client.board.BoardApi;
 import org.tallyway.client.board.StatusFeed;
 import org.tallyway.client.payout.Priority;
@@ -78,6 +80,7 @@ public final class LogCore {
    * @param stores opens the lane's files in a directory
    * @param recentIds how many of the newest ids to keep in memory; a power of two
    * @param accountLimit how many accounts this node's heap is sure to hold
+   * @param lenders the other copies of this lane's counts
    * @param random must differ between two copies of one disk
    */
   public record World(
@@ -93,6 +96,7 @@ public final class LogCore {
       BoardApi board,
       BooleanSupplier diskLow,
       long accountLimit,
+      Supplier<List<Borrowing.Lender>> lenders,
       RandomGenerator random,
       PayoutWorld payouts,
       Metrics metrics) {}
@@ -211,6 +215,7 @@ public final class LogCore {
     control = new Control(world.name(), working, lane, keeper, leaders, loop);
     Publishing.start(world, lane, feed);
     new Mending(lane, loop, world.rpc(), () -> peers(world), threads.readers()).start();
+    CountsMending.start(world, lane);
     keeper.start();
   }
 

@@ -84,7 +84,7 @@ class DamageTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"index", "counts", "entries", "windows", "records-ends", "roots-tier0"})
+  @ValueSource(strings = {"index", "entries", "windows", "records-ends", "roots-tier0"})
   void aLaneWhoseArchivesAreAllDamagedAsTheyOpenSealsAndGoesOn(String part) {
     crashWithWindowsOpen();
     for (RigNode node : rig.nodes) {
@@ -99,6 +99,26 @@ class DamageTest {
     rig.run(10);
 
     assertThat(archive(0).mended()).isPresent();
+    assertThat(rig.decide(Rig.decision("id-0"))).isInstanceOf(Issued.class);
+    assertThat(rig.decide(Rig.decision("new"))).isInstanceOf(Issued.class);
+    rig.assertSealsMatchReceipts();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"counts-rows", "counts-tiles"})
+  void aLaneWhoseCountsAreAllDamagedSealsAndGoesOn(String part) {
+    crashWithWindowsOpen();
+    for (RigNode node : rig.nodes) {
+      var file = node.files.open(part + "-0000000000000000.seg");
+      file.damage(file.size() - 3);
+    }
+
+    restartAll();
+    rig.run(10);
+
+    var file = rig.node(0).files.open(part + "-0000000000000000.seg");
+    assertThat(file.soundSize(0)).isLessThan(file.size());
+    assertThat(archive(0).scrub(Long.MAX_VALUE)).isTrue();
     assertThat(rig.decide(Rig.decision("id-0"))).isInstanceOf(Issued.class);
     assertThat(rig.decide(Rig.decision("new"))).isInstanceOf(Issued.class);
     rig.assertSealsMatchReceipts();

@@ -99,17 +99,27 @@ class IssuingTest {
 
   @Test
   void aChangeOfLeaderInMidRequestStillEndsInOneReceipt() {
+    onceAppended(rig.node(1)::lead);
     var answer = rig.send(rig.node(0), List.of(decision("a")));
-    rig.node(0).loop.execute(() -> rig.node(0).loop.execute(rig.node(1)::lead));
 
     assertThat(rig.clock.await(answer).getFirst()).isInstanceOf(Issued.class);
     rig.assertSealsMatchReceipts();
   }
 
+  /** Runs a fault after the next command is appended, and before it is applied. */
+  private void onceAppended(Runnable fault) {
+    rig.commands =
+        command -> {
+          rig.commands = later -> later;
+          rig.node(0).loop.execute(fault);
+          return command;
+        };
+  }
+
   @Test
   void withNoLeaderNothingIsDoneButAnAppendedDecisionIsUnknown() {
+    onceAppended(rig.node(0)::leaveLaneWithoutLeader);
     var appended = rig.send(rig.node(0), List.of(decision("a")));
-    rig.node(0).loop.execute(() -> rig.node(0).loop.execute(rig.node(0)::leaveLaneWithoutLeader));
 
     assertThat(rig.clock.await(appended).getFirst()).isInstanceOf(DecisionResult.Unknown.class);
     assertThat(((Retry) rig.decide(decision("b"))).reason()).isEqualTo(Delay.NO_LEADER);

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.function.Function;
 import org.tallyway.archive.Archive;
 import org.tallyway.archive.Salvage;
+import org.tallyway.archive.counts.Borrowing;
 import org.tallyway.log.book.PayoutRules;
 import org.tallyway.log.payout.PayoutWorld;
 import org.tallyway.log.state.Operator;
@@ -50,6 +51,7 @@ final class RigNode {
   Duration wallClockError = Duration.ZERO;
   long accountLimit = Long.MAX_VALUE;
   Function<Archive, Bookkeeper> bookkeeper = Bookkeeper::of;
+  List<Borrowing.Lender> lenders = List.of();
   SimulatedLoop loop;
   SimulatedLoop writers;
   LogCore core;
@@ -210,11 +212,12 @@ final class RigNode {
                     this::openIds,
                     sealers -> Salvage.open(lane, files, new ArchiveIndex(), sealers),
                     bookkeeper,
-                    new LaneStore.Writers(writers, writers, writers)),
+                    new LaneStore.Writers(writers, writers, writers, writers)),
             RECENT_IDS,
             rig.board.client(name, loop, () -> reachesBoard),
             () -> diskLow,
             accountLimit,
+            () -> lenders,
             rig.random,
             new PayoutWorld(
                 operator,

@@ -21,6 +21,15 @@ public interface StateMachine<R> extends AutoCloseable {
    */
   long appliedIndex();
 
+  /**
+   * Begins to read what applying a committed command will need, so that {@link #apply} waits for no
+   * disk. The command is applied once the future has ended, in whatever way. This may be called
+   * several times, and before earlier commands are applied, so it must change no state.
+   */
+  default CompletableFuture<?> prepare(byte[] command) {
+    return CompletableFuture.completedFuture(null);
+  }
+
   /** Applies a committed command. Indexes rise, with gaps. Must not block or change the array. */
   R apply(long index, byte[] command);
 

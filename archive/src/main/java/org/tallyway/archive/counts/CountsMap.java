@@ -1,176 +1,337 @@
 package org.tallyway.archive.counts;
 
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
-import java.util.stream.IntStream;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.tallyway.archive.store.SegmentedFile;
+import org.tallyway.archive.store.Stored;
+import org.tallyway.archive.tree.Tile;
+import org.tallyway.archive.tree.TiledTree;
 import org.tallyway.protocol.counts.CountProof;
 import org.tallyway.protocol.counts.CountsTree;
 import org.tallyway.protocol.crypto.Hash;
-import org.tallyway.protocol.window.Windows;
+import org.tallyway.protocol.merkle.Merkle;
 import org.tallyway.protocol.wire.Bytes;
+import org.tallyway.protocol.wire.InvalidException;
 import org.tallyway.runtime.Halt;
+import org.tallyway.runtime.store.DamagedException;
+import org.tallyway.runtime.store.Directory;
 
 /**
- * The counts as of the newest sealed window, with proofs as of that window or a recent one: a log
- * seals before the board certifies, and a proof is only of use under a certified root.
+ * The counts as of the newest sealed window, on disk, with proofs as of that window or an earlier
+ * one. Opening reads nothing.
  *
- * <p>One thread at a time seals. Any may prove, and waits while a seal runs. A {@link Tally} never
- * waits.
+ * <p>One thread at a time seals, and any may read. Whatever needs a page that is damaged or not
+ * held throws {@link MissingPages}, and has it {@link #wanted}.
  */
-public final class CountsMap {
-  /** Far more windows than a log can seal ahead of the board. */
-  public static final int MAX_UNDONE_WINDOWS = 64;
+public final class CountsMap implements Stored {
+  /**
+   * The accounts that one window changed.
+   *
+   * @param rows in any order
+   */
+  public record Changes(long window, long[] rows) {}
 
-  /** Bounds what is kept for proofs as of earlier windows to about 200 MB. */
-  private static final long MAX_UNDONE_ROWS = 2L * Windows.SIZE;
+  /** The heap that a map of any size keeps: its tiles, and the accounts that were used lately. */
+  public static final long MOST_HEAP_BYTES = 160L << 20;
 
-  private static final int LEAST_FOR_THREADS = 1 << 16;
+  /** Until then, each account may need a tile of its own. */
+  public static final long MOST_HEAP_BYTES_FOR_ACCOUNT = 4 << 10;
 
-  /** What one window replaced. The rows are in tag order. */
-  private record Undo(long[] rows, BucketTree.Replaced hashes) {}
+  private static final int TILES = CountsTree.BUCKETS / Tile.WIDTH;
 
-  private final Buckets buckets = new Buckets();
-  private final BucketTree tree = new BucketTree();
-  private final CountsJournal journal;
-  private final ReadWriteLock lock = new ReentrantReadWriteLock();
-  private final Deque<Undo> newestFirst = new ArrayDeque<>();
+  /** Keeps a request cheap. A borrower that is further behind copies a peer. */
+  private static final int MAX_LENT_WINDOWS_BACK = 256;
+
+  private final BucketStore store;
+  private final UndoLog undo;
+  private final Links links;
+  private final Wants wants = new Wants();
+
+  /** Keeps the tree still for a proof. A single row needs no lock. */
+  private final ReadWriteLock version = new ReentrantReadWriteLock();
+
   private volatile long sealedWindows;
+  private volatile @Nullable DamagedException lostUndo;
+  private int scrubbedTiles;
 
-  /** Rebuilds the map from a journal that holds the given number of windows. */
-  public CountsMap(CountsJournal journal, long sealedWindows) {
-    this.journal = journal;
+  /** Where a map is kept. The names of its streams begin with {@code name}. */
+  public record Files(Directory directory, String name, long segmentBytes) {
+    SegmentedFile open(String stream, long size) {
+      return new SegmentedFile(directory, name + "-" + stream, segmentBytes, size);
+    }
+  }
+
+  /** Opens a map at a mark, which was made with this root after this many windows. */
+  public CountsMap(
+      Files files,
+      CountsMark.Paged mark,
+      Hash root,
+      long sealedWindows,
+      UndoLog undo,
+      Links links) {
+    store = new BucketStore(files, mark, root);
     this.sealedWindows = sealedWindows;
-    journal.replay(buckets);
-    tree.fill(this::hashesOfPart, buckets.subjects() >= LEAST_FOR_THREADS);
+    this.undo = undo;
+    this.links = links;
   }
 
-  private BucketTree.Nodes hashesOfPart(int first) {
-    int end = first + BucketTree.BUCKETS_IN_PART;
-    int[] used =
-        IntStream.iterate(
-                buckets.next(first),
-                bucket -> bucket >= 0 && bucket < end,
-                bucket -> buckets.next(bucket + 1))
-            .toArray();
-    var hashes = new BucketTree.Nodes(used.length);
-    for (int bucket : used) {
-      hashes.add(bucket, hashOf(bucket));
-    }
-    return hashes;
+  /** It throws {@link DamagedException} if the files are shorter than the mark. */
+  public static void checkSizes(Files files, CountsMark.Paged mark) {
+    new BucketStore(files, mark, CountsTree.EMPTY_ROOT).close();
   }
 
-  /** The number of tags with a sealed entry. */
+  /** The number of tags with a sealed entry. It is too low while pages are missing. */
   public long subjects() {
-    return buckets.subjects();
+    return store.tree.root().place().rows();
   }
 
-  /** Call it on the thread that seals. */
   public Hash root() {
-    return tree.root();
+    return store.tree.root().hash();
   }
 
-  /** Takes in the next window's changes, and returns its counts root. */
-  public Hash seal(Changes changes) {
-    Halt.check(changes.window() == sealedWindows, "counts are sealed in window order");
-    long[] rows = changes.sorted();
-    journal.append(rows, rows.length);
-    var changed = new BucketTree.Nodes(changes.size());
-    lock.writeLock().lock();
+  public long sealedWindows() {
+    return sealedWindows;
+  }
+
+  /**
+   * Takes in a later window's changes, and returns its counts root. After {@link MissingPages}
+   * nothing has changed, and it may be called again.
+   */
+  public synchronized Hash seal(Changes changes) {
+    Halt.check(changes.window() >= sealedWindows, "counts are sealed in window order");
+    List<BucketStore.Written> written = noting(() -> store.write(Rows.sorted(changes.rows())));
+    UndoLog.Writer replaced = undo.writer(changes.window());
+    written.forEach(bucket -> replaced.replacedRows(bucket.update().page(), bucket.undo()));
+    version.writeLock().lock();
     try {
-      buckets.swap(rows, bucket -> changed.add(bucket, hashOf(bucket)));
-      newestFirst.addFirst(new Undo(rows, tree.update(changed)));
-      while (newestFirst.size() > MAX_UNDONE_WINDOWS || undoneRows() > MAX_UNDONE_ROWS) {
-        newestFirst.removeLast();
-      }
+      store.tree.apply(updatesOf(written), replaced::replacedHash);
       sealedWindows = changes.window() + 1;
+      replaced.write();
+    } catch (DamagedException refused) {
+      lostUndo = refused;
     } finally {
-      lock.writeLock().unlock();
+      version.writeLock().unlock();
     }
-    journal.sweep(buckets, changes.size());
-    return tree.root();
+    return root();
   }
 
-  /** Gives up proofs as of windows before this one. */
-  public void forgetBefore(long window) {
-    lock.writeLock().lock();
-    try {
-      while (!newestFirst.isEmpty() && sealedWindows - 1 - newestFirst.size() < window) {
-        newestFirst.removeLast();
-      }
-    } finally {
-      lock.writeLock().unlock();
-    }
+  /** Adds rows that earlier windows have sealed, before the map is in use. */
+  synchronized void fill(long[] rows) {
+    Stream<TileTree.Update> written = updatesOf(store.write(Rows.sorted(rows))).stream();
+    store.tree.apply(
+        written.map(its -> new TileTree.Update(its.page(), its.hash(), its.place(), 0)).toList(),
+        (_, _) -> {});
   }
 
-  /** The proof under one window's counts root, unless that window is unsealed or too old. */
-  public Optional<CountProof> prove(Hash tag, long window) {
-    int bucket = CountsTree.bucketOf(tag);
-    lock.readLock().lock();
-    try {
-      long later = sealedWindows - 1 - window;
-      if (later < 0 || later > newestFirst.size()) {
-        return Optional.empty();
-      }
-      List<Undo> undone = newestFirst.stream().limit(later).toList();
-      long[] rows = buckets.get(bucket).clone();
-      undone.forEach(undo -> restore(rows, undo.rows()));
-      List<Hash> path = tree.path(bucket, undone.stream().map(Undo::hashes).toList());
-      return Optional.of(new CountProof(tag, Bytes.wrap(Rows.encode(rows)), path));
-    } finally {
-      lock.readLock().unlock();
-    }
+  private static List<TileTree.Update> updatesOf(List<BucketStore.Written> written) {
+    return written.stream().map(BucketStore.Written::update).toList();
+  }
+
+  /** Set once the index has refused a seal's undo records. Seals need none. */
+  public Optional<DamagedException> lostUndo() {
+    return Optional.ofNullable(lostUndo);
+  }
+
+  /** Keeps the files in proportion to the map. Call it after each seal. */
+  public synchronized void clean() {
+    store.clean();
+  }
+
+  /** Writes what a mark needs, without syncing it. Call it on the thread that seals. */
+  public synchronized CountsMark.Paged save(boolean orderly) {
+    return store.save(orderly);
+  }
+
+  /** Frees what a mark does not need, once no earlier mark can be opened again. */
+  public void dropBefore(CountsMark.Paged durable) {
+    store.dropBefore(durable);
+  }
+
+  @Override
+  public List<SegmentedFile> files() {
+    return store.files();
   }
 
   /** A tag's count and link as of the newest seal. */
   public Latest latest(Hash tag) {
-    lock.readLock().lock();
+    return checked(tag, bucketOf(tag));
+  }
+
+  BucketStore.Found bucketOf(Hash tag) {
+    return noting(() -> store.bucket(Page.of(tag)));
+  }
+
+  Latest checked(Hash tag, BucketStore.Found bucket) {
+    Latest stored = Latest.at(bucket.rows(), Rows.find(bucket.rows(), tag));
+    long link = Links.plain(stored.link());
+    if (Links.isUnchecked(stored.link()) && !links.leadsTo(link, tag, stored.count())) {
+      throw wants.note(new MissingPages(List.of(Page.of(tag)), null));
+    }
+    return new Latest(stored.count(), link);
+  }
+
+  /** The proof under a sealed window's counts root, unless its undo records are not held. */
+  public Optional<CountProof> prove(Hash tag, long window, Hash countsRoot) {
+    return asOf(
+            window,
+            past -> {
+              Page bucket = Page.of(tag);
+              var tiles =
+                  new TiledTree(
+                      (tier, _) -> {
+                        Page tile = bucket.above(tier + 1);
+                        return tile.asTile(past.content(tile));
+                      });
+              return new CountProof(
+                  tag,
+                  Bytes.wrap(Rows.encode(past.content(bucket))),
+                  Merkle.inclusionPath(bucket.index(), CountsTree.BUCKETS, tiles));
+            })
+        .filter(proof -> leadsTo(proof, countsRoot));
+  }
+
+  private static boolean leadsTo(CountProof proof, Hash countsRoot) {
     try {
-      return unlocked(tag);
-    } finally {
-      lock.readLock().unlock();
+      var _ = proof.countUnder(countsRoot);
+      return true;
+    } catch (InvalidException undoIsIncomplete) {
+      return false;
     }
   }
 
-  /** Sound only for a tag that no running seal changes. */
-  Latest unlocked(Hash tag) {
-    long[] rows = buckets.get(CountsTree.bucketOf(tag));
-    return Latest.at(rows, Rows.find(rows, tag));
+  /** Those of the pages that are held, as of the window that is asked for or else the newest. */
+  public Loan lend(Loan.Request request) {
+    long window = Math.min(request.window(), sealedWindows - 1);
+    var contents = new TreeMap<Page, long[]>();
+    var _ =
+        asOf(
+            sealedWindows - window > MAX_LENT_WINDOWS_BACK ? -1 : window,
+            past -> {
+              for (Page page : request.pages()) {
+                try {
+                  contents.put(page, past.content(page));
+                } catch (MissingPages missing) {
+                  var _ = wants.note(missing);
+                }
+              }
+              return contents;
+            });
+    return new Loan(Math.max(0, window), contents);
   }
 
-  /** How many rows a bucket has. A running seal may or may not be counted. */
-  int rowsIn(int bucket) {
-    return buckets.get(bucket).length / Rows.LONGS;
+  private <T> Optional<T> asOf(long window, Function<Past, T> read) {
+    version.readLock().lock();
+    try {
+      long sealed = sealedWindows;
+      return window < 0 || window >= sealed || (window < sealed - 1 && !undo.reaches(window))
+          ? Optional.empty()
+          : Optional.of(noting(() -> read.apply(new Past(store, undo, window, sealed))));
+    } finally {
+      version.readLock().unlock();
+    }
   }
 
-  /** Reads the memory that {@link #unlocked} begins with. The result means nothing. */
-  long touch(Hash tag) {
-    long[] rows = buckets.get(CountsTree.bucketOf(tag));
-    return rows.length == 0 ? 0 : rows[(rows.length - 1) / Rows.LONGS / 2 * Rows.LONGS];
+  /** Whether any page is known to be missing. It reads nothing. */
+  public boolean isIncomplete() {
+    return !wants.isEmpty() || store.tree.root().place().incomplete();
   }
 
-  long sealedWindows() {
-    return sealedWindows;
+  /** Some missing pages. If work waits for any, then only those. */
+  public synchronized List<Page> wanted(int limit) {
+    List<Page> awaited = wants.awaited(limit);
+    if (!awaited.isEmpty()) {
+      return awaited;
+    }
+    var pages = new TreeSet<>(wants.noticed(limit / 2));
+    pages.addAll(store.tree.find(Place::incomplete, limit - pages.size()));
+    return List.copyOf(pages);
   }
 
-  private static void restore(long[] rows, long[] earlier) {
-    for (int at = 0; at < rows.length; at += Rows.LONGS) {
-      int found = Rows.find(earlier, rows, at);
-      if (found >= 0) {
-        rows[at + Rows.COUNT] = earlier[found + Rows.COUNT];
+  /** Completes once the pages have been borrowed, at which work may meet others below them. */
+  public CompletableFuture<Void> whenHeld(MissingPages missing) {
+    return wants.await(missing);
+  }
+
+  /** Fails whatever waits for pages, now or later. */
+  public void abandon() {
+    wants.abandon();
+  }
+
+  /** Takes a borrowed page if it has the hash that the tree holds for it, and says whether. */
+  boolean install(Page page, long[] content) {
+    Hash hash = page.hashOf(content);
+    synchronized (this) {
+      if (store.tree.ifReadable(page.parent()).isEmpty()
+          || !store.tree.child(page).hash().equals(hash)) {
+        return false;
+      }
+      store.install(page, page.isBucket() ? withUncheckedLinks(content) : content);
+    }
+    wants.met(page);
+    return true;
+  }
+
+  private static long[] withUncheckedLinks(long[] lent) {
+    long[] rows = lent.clone();
+    for (int at = Rows.LINK; at < rows.length; at += Rows.LONGS) {
+      rows[at] = Links.unchecked(rows[at]);
+    }
+    return rows;
+  }
+
+  /**
+   * Reads about this many more bytes of pages, and returns whether that ended a pass over all of
+   * them. It skips those that are already known to be missing. For one thread at a time.
+   */
+  public boolean scrub(long bytes) {
+    for (long left = bytes; scrubbedTiles < TILES; ) {
+      if (left <= 0) {
+        return false;
+      }
+      left -= noting(this::scrubTile);
+    }
+    scrubbedTiles = 0;
+    return true;
+  }
+
+  private synchronized long scrubTile() {
+    Page lowest = new Page(1, scrubbedTiles);
+    for (int level = Page.TOP; level >= 1; level--) {
+      Page tile = lowest.above(level);
+      int span = 1 << ((level - 1) * Tile.HEIGHT);
+      // Should it throw, the next call goes on after this tile.
+      scrubbedTiles = (tile.index() + 1) * span;
+      Place place = store.tree.child(tile).place();
+      if (place.isEmpty() || place.equals(Place.MISSING)) {
+        return 0;
+      }
+      if (lowest.index() % span == 0) {
+        store.tree.check(tile);
       }
     }
+    long bytes = 0;
+    for (int slot = 0; slot < Tile.WIDTH; slot++) {
+      if (!store.tree.child(lowest.child(slot)).place().incomplete()) {
+        bytes += (long) store.content(lowest.child(slot)).length * Long.BYTES;
+      }
+    }
+    return bytes;
   }
 
-  private long undoneRows() {
-    return newestFirst.stream().mapToLong(undo -> undo.rows().length / Rows.LONGS).sum();
-  }
-
-  private Hash hashOf(int bucket) {
-    byte[] rows = Rows.encode(buckets.get(bucket));
-    return CountsTree.bucketHash(rows, 0, rows.length);
+  private <T> T noting(Supplier<T> step) {
+    try {
+      return step.get();
+    } catch (MissingPages missing) {
+      throw wants.note(missing);
+    }
   }
 }

@@ -1,7 +1,10 @@
 package org.tallyway.archive.counts;
 
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
 import org.tallyway.protocol.counts.CountsTree;
 import org.tallyway.protocol.crypto.Hash;
 
@@ -12,11 +15,10 @@ import org.tallyway.protocol.crypto.Hash;
 final class Rows {
   static final int LONGS = 6;
   static final int BYTES = LONGS * Long.BYTES;
+  static final int HASH_LONGS = 4;
   static final int COUNT = 4;
   static final int LINK = 5;
   static final long[] NONE = {};
-
-  private static final int TAG_LONGS = 4;
 
   private Rows() {}
 
@@ -37,7 +39,7 @@ final class Rows {
 
   /** Orders two rows by their tags. */
   static int compare(long[] left, int leftAt, long[] right, int rightAt) {
-    for (int word = 0; word < TAG_LONGS; word++) {
+    for (int word = 0; word < HASH_LONGS; word++) {
       if (left[leftAt + word] != right[rightAt + word]) {
         return Long.compareUnsigned(left[leftAt + word], right[rightAt + word]);
       }
@@ -45,50 +47,83 @@ final class Rows {
     return 0;
   }
 
-  /** Copies rows in tag order, keeping only the last of each tag, and gives where they end. */
-  static int sortKeepingLast(long[] rows, long[] sorted) {
+  /** The rows in tag order, with only the last of each tag. */
+  static long[] sorted(long[] rows) {
     int numberBits = Integer.SIZE - Integer.numberOfLeadingZeros(rows.length / LONGS);
     long[] keys = new long[rows.length / LONGS];
     Arrays.setAll(
         keys, row -> (rows[row * LONGS] ^ Long.MIN_VALUE) >> numberBits << numberBits | row);
     Arrays.sort(keys);
+    long[] sorted = new long[rows.length];
     int end = 0;
-    // Rows whose tags begin alike are still in their first order.
-    for (int i = 0, alikeFrom = 0; i < keys.length; i++) {
-      alikeFrom = i > 0 && keys[i] >> numberBits == keys[i - 1] >> numberBits ? alikeFrom : end;
-      end = put(sorted, alikeFrom, end, rows, (int) (keys[i] & ((1L << numberBits) - 1)) * LONGS);
+    var alike = new ArrayList<Integer>();
+    for (int i = 0; i < keys.length; i++) {
+      alike.add((int) (keys[i] & ((1L << numberBits) - 1)) * LONGS);
+      if (i + 1 == keys.length || keys[i + 1] >> numberBits != keys[i] >> numberBits) {
+        alike.sort((left, right) -> compare(rows, left, rows, right));
+        for (int at : alike) {
+          end -= end > 0 && compare(sorted, end - LONGS, rows, at) == 0 ? LONGS : 0;
+          System.arraycopy(rows, at, sorted, end, LONGS);
+          end += LONGS;
+        }
+        alike.clear();
+      }
     }
-    return end;
+    return end == sorted.length ? sorted : Arrays.copyOf(sorted, end);
   }
 
-  /** Where sorted rows, from {@code from} on, reach the tag of another row, or their end. */
-  static int firstNotBelow(long[] sorted, int from, long[] wanted, int wantedAt) {
-    int at = from;
-    while (at < sorted.length && compare(sorted, at, wanted, wantedAt) < 0) {
+  /** Sorted rows, cut into those of each bucket. */
+  static List<long[]> byBucket(long[] sorted) {
+    var buckets = new ArrayList<long[]>();
+    for (int from = 0, to = 0; from < sorted.length; from = to) {
+      while (to < sorted.length && bucket(sorted, to) == bucket(sorted, from)) {
+        to += LONGS;
+      }
+      buckets.add(Arrays.copyOfRange(sorted, from, to));
+    }
+    return buckets;
+  }
+
+  /** Two sorted runs as one, in which the second's rows replace the first's. */
+  static long[] merge(long[] older, long[] newer) {
+    int added = 0;
+    int[] places = new int[newer.length / LONGS];
+    for (int row = 0; row < places.length; row++) {
+      places[row] = search(older, newer, row * LONGS);
+      added += places[row] < 0 ? LONGS : 0;
+    }
+    long[] merged = new long[older.length + added];
+    int read = 0;
+    int write = 0;
+    for (int row = 0; row < places.length; row++) {
+      int kept = (places[row] < 0 ? ~places[row] : places[row]) - read;
+      System.arraycopy(older, read, merged, write, kept);
+      System.arraycopy(newer, row * LONGS, merged, write + kept, LONGS);
+      read += kept + (places[row] < 0 ? 0 : LONGS);
+      write += kept + LONGS;
+    }
+    System.arraycopy(older, read, merged, write, older.length - read);
+    return merged;
+  }
+
+  static long[] of(Map<Hash, Latest> accounts) {
+    long[] rows = new long[accounts.size() * LONGS];
+    int at = 0;
+    for (Map.Entry<Hash, Latest> account : accounts.entrySet()) {
+      put(rows, at, account.getKey(), account.getValue());
       at += LONGS;
     }
-    return at;
+    return rows;
   }
 
-  /**
-   * Puts a row among the sorted ones from {@code start} to {@code end}, in place of any with its
-   * tag, and gives their new end. There must be room for it.
-   */
-  private static int put(long[] sorted, int start, int end, long[] row, int rowAt) {
-    int at = start;
-    while (at < end && compare(sorted, at, row, rowAt) < 0) {
-      at += LONGS;
-    }
-    boolean known = at < end && compare(sorted, at, row, rowAt) == 0;
-    if (!known) {
-      System.arraycopy(sorted, at, sorted, at + LONGS, end - at);
-    }
-    System.arraycopy(row, rowAt, sorted, at, LONGS);
-    return known ? end : end + LONGS;
+  static void put(long[] rows, int at, Hash tag, Latest latest) {
+    putTag(rows, at, tag);
+    rows[at + COUNT] = latest.count();
+    rows[at + LINK] = latest.link();
   }
 
-  /** Where sorted rows hold the tag of another row, or -1. */
-  static int find(long[] sorted, long[] wanted, int wantedAt) {
+  /** Where sorted rows hold the tag of another row, or the complement of where it would go. */
+  static int search(long[] sorted, long[] wanted, int wantedAt) {
     int low = 0;
     int high = sorted.length / LONGS - 1;
     while (low <= high) {
@@ -103,26 +138,24 @@ final class Rows {
         high = middle - 1;
       }
     }
-    return -1;
+    return ~(low * LONGS);
   }
 
-  /** Where sorted rows hold a tag, or -1. */
+  /** Where sorted rows hold a tag, or a negative number. */
   static int find(long[] sorted, Hash tag) {
-    long[] wanted = new long[TAG_LONGS];
+    long[] wanted = new long[HASH_LONGS];
     putTag(wanted, 0, tag);
-    return find(sorted, wanted, 0);
+    return search(sorted, wanted, 0);
   }
 
-  /** The rows as a bucket of the counts tree: each tag and its count, and no row that counts 0. */
+  /** The rows as a bucket of the counts tree: each tag and its count. */
   static byte[] encode(long[] rows) {
     var out = ByteBuffer.allocate(rows.length / LONGS * CountsTree.ROW_BYTES);
     for (int at = 0; at < rows.length; at += LONGS) {
-      if (rows[at + COUNT] > 0) {
-        for (int word = 0; word <= COUNT; word++) {
-          out.putLong(rows[at + word]);
-        }
+      for (int word = 0; word <= COUNT; word++) {
+        out.putLong(rows[at + word]);
       }
     }
-    return out.hasRemaining() ? Arrays.copyOf(out.array(), out.position()) : out.array();
+    return out.array();
   }
 }

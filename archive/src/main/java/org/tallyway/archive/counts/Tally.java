@@ -1,103 +1,63 @@
 package org.tallyway.archive.counts;
 
-import java.util.ArrayDeque;
-import java.util.Deque;
+import java.util.ArrayList;
 import java.util.List;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.runtime.Halt;
 
-/**
- * The counts as one thread sees them: its own windows' changes, laid over the sealed map. A seal
- * only writes rows that one of those windows hides, so this takes no lock and never waits.
- */
+/** The counts as the writer sees them, and its open window's changes. For one thread. */
 public final class Tally {
-  private final CountsMap sealed;
-  private final Deque<Changes> closedNewestFirst = new ArrayDeque<>();
-  private Changes open;
+  private final OpenAccounts accounts;
+  private List<OpenAccounts.Account> changed = new ArrayList<>();
+  private long window;
 
-  /** Written only so that the compiler keeps the reads. */
-  @SuppressWarnings("UnusedVariable")
-  private long touched;
-
-  /** Starts with the first window that the map has not sealed. */
-  public Tally(CountsMap sealed) {
-    this.sealed = sealed;
-    open = new Changes(sealed.sealedWindows(), 0);
+  public Tally(OpenAccounts accounts, long openWindow) {
+    this.accounts = accounts;
+    window = openWindow;
   }
 
   /** The open window. */
   public long window() {
-    return open.window();
+    return window;
   }
 
-  /**
-   * Brings these tags' rows into the processor's cache. In these short loops it fetches many at
-   * once, where {@link #get} would wait for each in turn.
-   */
+  /** Reads these accounts side by side, where {@link #get} would wait for each in turn. */
   public void expect(List<Hash> tags) {
-    long sum = 0;
-    for (Hash tag : tags) {
-      sum += open.touch(tag);
-    }
-    for (Changes closed : closedNewestFirst) {
-      for (Hash tag : tags) {
-        sum += closed.touch(tag);
-      }
-    }
-    for (Hash tag : tags) {
-      sum += sealed.touch(tag);
-    }
-    touched = sum;
+    accounts.fetch(tags);
+  }
+
+  /** Spares {@link #get} its read, for a tag whose sealed count and link the caller knows. */
+  public void assume(Hash tag, Latest latest) {
+    accounts.assume(tag, latest);
   }
 
   public Latest get(Hash tag) {
-    int at = open.find(tag);
-    if (at >= 0) {
-      return Latest.at(open.rows(), at);
-    }
-    dropSealed();
-    for (Changes closed : closedNewestFirst) {
-      at = closed.find(tag);
-      if (at >= 0) {
-        return Latest.at(closed.rows(), at);
-      }
-    }
-    return sealed.unlocked(tag);
+    return accounts.use(window, tag).written;
   }
 
   public void set(Hash tag, long count, long link) {
-    int at = open.find(tag);
-    if (at < 0) {
-      at = open.add(tag);
+    OpenAccounts.Account account = accounts.use(window, tag);
+    account.written = new Latest(count, link);
+    if (account.writtenIn != window) {
+      account.writtenIn = window;
+      changed.add(account);
     }
-    open.rows()[at + Rows.COUNT] = count;
-    open.rows()[at + Rows.LINK] = link;
   }
 
   /** Opens the next window, and returns the changes of the one that ended. */
-  public Changes close() {
-    Changes closed = open;
-    closedNewestFirst.addFirst(closed);
-    dropSealed();
-    open = new Changes(closed.window() + 1, closed.size());
-    return closed;
+  public CountsMap.Changes close() {
+    long[] rows = new long[changed.size() * Rows.LONGS];
+    for (int i = 0; i < changed.size(); i++) {
+      Rows.put(rows, i * Rows.LONGS, changed.get(i).tag, changed.get(i).written);
+    }
+    changed = new ArrayList<>();
+    accounts.dropUnused();
+    return new CountsMap.Changes(window++, rows);
   }
 
-  private void dropSealed() {
-    while (!closedNewestFirst.isEmpty()
-        && closedNewestFirst.getLast().window() < sealed.sealedWindows()) {
-      closedNewestFirst.removeLast();
-    }
-  }
-
-  /** Moves on to a window, which may be any number ahead. */
-  public void advanceTo(long window) {
-    Halt.check(window >= window(), "a tally never goes back to an earlier window");
-    if (window > window()) {
-      int expectedRows = close().size();
-      if (window > window()) {
-        open = new Changes(window, expectedRows);
-      }
-    }
+  /** Counts the windows up to a later one as one. The open window must have no change yet. */
+  public void skipTo(long laterWindow) {
+    Halt.check(changed.isEmpty() && laterWindow >= window, "a tally skips only forward, unused");
+    window = laterWindow;
   }
 }

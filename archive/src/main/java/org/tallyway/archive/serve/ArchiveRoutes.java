@@ -13,6 +13,7 @@ import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.tallyway.archive.Archive;
 import org.tallyway.archive.Prover;
+import org.tallyway.archive.counts.Loan;
 import org.tallyway.protocol.archive.ArchivePaths;
 import org.tallyway.protocol.archive.CertifiedLeaves;
 import org.tallyway.protocol.archive.EntryPage;
@@ -131,6 +132,7 @@ public final class ArchiveRoutes {
     routes.post(ArchivePaths.PROOFS, Routes.Access.PUBLIC, forJson.running(proofs::handle));
     routes.post(ArchivePaths.STATEMENTS, Routes.Access.PUBLIC, forJson.running(this::statement));
     routes.post(ArchivePaths.LEAVES, Routes.Access.PUBLIC, forBinary.running(this::leaves));
+    routes.post(ArchivePaths.COUNT_PAGES, Routes.Access.PUBLIC, forBinary.running(this::lend));
     routes.get(ArchivePaths.ENTRIES, Routes.Access.PUBLIC, forBinary.running(this::entries));
     routes.get(ArchivePaths.CONSISTENCY, Routes.Access.PUBLIC, forJson.running(this::consistency));
   }
@@ -192,6 +194,18 @@ public final class ArchiveRoutes {
         lane,
         ArchivePaths.entries(lane, slot, limit),
         prover -> prover.entries(slot, (int) limit).map(ArchiveRoutes::binary));
+  }
+
+  /** It is never forwarded: the borrower asks each copy itself. */
+  private void lend(Exchange exchange) {
+    int lane = shelf.lane(exchange.number("lane"));
+    Loan.Request asked = Decoder.parse(exchange.body(), Loan.Request::decode);
+    exchange.reserve(asked.mostAnswerBytes());
+    exchange.respond(
+        shelf
+            .use(lane, archive -> archive.lend(asked))
+            .map(ArchiveRoutes::binary)
+            .orElseGet(ArchiveRoutes::notNow));
   }
 
   private void consistency(Exchange exchange) {

@@ -192,7 +192,7 @@ public final class SegmentedFile implements AutoCloseable {
   }
 
   /** The record at a position, if a sound one starts there. It notes no flaw. */
-  Optional<byte[]> soundRecord(long position) {
+  public Optional<byte[]> soundRecord(long position) {
     try {
       var segment = segmentAt(position);
       return Optional.of(segment.getValue().read(position - segment.getKey()));

@@ -1,58 +1,37 @@
 package org.tallyway.archive.window;
 
+import java.util.List;
 import java.util.Optional;
-import org.tallyway.archive.counts.CountsMap;
 import org.tallyway.archive.counts.Latest;
 import org.tallyway.archive.counts.Tally;
-import org.tallyway.archive.store.SegmentedFile;
 import org.tallyway.protocol.receipt.Leaf;
-import org.tallyway.protocol.window.Windows;
 import org.tallyway.protocol.wire.Bytes;
 import org.tallyway.runtime.store.Batch;
-import org.tallyway.runtime.store.KeyValue;
 
 /**
  * Works out what entries mean for the counts and the index. A tag's count is its highest ordinal in
  * a well-formed leaf, and only a leaf that raises the count joins the tag's chain.
  */
 public final class Counting {
-  /** A recount seals the counts after this many entries, since it needs only the last root. */
-  private static final int ENTRIES_IN_STEP = 1 << 18;
-
   private final Tally tally;
   private Batch anchors = new Batch();
   private boolean lacksEntries;
 
-  Counting(Tally tally) {
+  public Counting(Tally tally) {
     this.tally = tally;
   }
 
-  /** Fills an empty map and an empty index from the entries of every sealed window. */
-  public static void recount(WindowStore store, CountsMap counts, KeyValue index) {
-    var counting = new Counting(new Tally(counts));
-    long position = 0;
-    long entries = 0;
-    for (long window = 0; window < store.sealedWindows(); window++) {
-      int used = store.sealed(window).used();
-      for (int i = 0; i < used; i++) {
-        byte[] record = store.entries.read(position);
-        var _ =
-            counting.countAny(
-                StoredEntry.parse(record).raw().leaf(), Windows.firstSlot(window) + i, position);
-        position += SegmentedFile.span(record.length);
-        if (++entries % ENTRIES_IN_STEP == 0) {
-          counting.closeInto(counts, index);
-        }
-      }
+  /** Counts leaves that are stored already, and ends the tally's open window. */
+  public WindowWriter.Closed countAndClose(List<StoredLeaf> leaves) {
+    tally.expect(
+        leaves.stream()
+            .flatMap(stored -> Leaf.wellFormed(stored.bytes(), stored.slot()).stream())
+            .map(Leaf::tag)
+            .toList());
+    for (StoredLeaf stored : leaves) {
+      var _ = countAny(stored.bytes(), stored.slot(), stored.position());
     }
-    counting.closeInto(counts, index);
-  }
-
-  private void closeInto(CountsMap counts, KeyValue index) {
-    WindowWriter.Closed closed = close();
-    index.write(closed.anchors());
-    var _ = counts.seal(closed.counts());
-    counts.forgetBefore(closed.window());
+    return close();
   }
 
   void lackEntries() {

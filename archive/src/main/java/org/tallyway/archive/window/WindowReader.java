@@ -75,6 +75,25 @@ public final class WindowReader {
     return found;
   }
 
+  /** Every leaf whose entry is held, in order. */
+  List<StoredLeaf> leaves(long firstSlot) {
+    var leaves = new ArrayList<StoredLeaf>();
+    for (int first = 0; first < used; first += Tile.WIDTH) {
+      var tile = new LeafTile(records.read(0, first / Tile.WIDTH));
+      List<byte[]> held = entries.readAll(tile.start(), tile.end());
+      long position = tile.start();
+      for (int slot = 0; slot < tile.size(); slot++) {
+        if (tile.entryOf(slot) >= 0) {
+          byte[] record = held.get(tile.entryOf(slot));
+          Bytes leaf = StoredEntry.parse(record).raw().leaf();
+          leaves.add(new StoredLeaf(firstSlot + first + slot, leaf, position));
+          position += SegmentedFile.span(record.length);
+        }
+      }
+    }
+    return leaves;
+  }
+
   /** The leaf at an index, which is a void past the used slots. Empty if only its hash is held. */
   public Optional<Bytes> leaf(int index) {
     return index >= used ? Optional.of(Windows.VOID_LEAF) : entry(index).map(RawEntry::leaf);

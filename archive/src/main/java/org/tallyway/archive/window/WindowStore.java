@@ -18,6 +18,7 @@ import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.window.Windows;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.Encoder;
+import org.tallyway.protocol.wire.InvalidException;
 import org.tallyway.protocol.wire.Wire;
 import org.tallyway.runtime.store.DamagedException;
 import org.tallyway.runtime.store.Directory;
@@ -85,6 +86,24 @@ public final class WindowStore implements Stored {
           .entries(index, limit);
     }
     return window < sealedWindows() ? reader(sealed(window)).entries(index, limit) : List.of();
+  }
+
+  /** Every leaf of a sealed window whose entry is held, in order. */
+  public List<StoredLeaf> leaves(long window) {
+    return reader(sealed(window)).leaves(Windows.firstSlot(window));
+  }
+
+  /** Whether a link, which may be anybody's guess, leads to a tag's entry with this ordinal. */
+  public boolean leadsTo(long link, Hash tag, long ordinal) {
+    try {
+      return entries
+          .soundRecord(StoredEntry.positionOf(link))
+          .map(record -> StoredEntry.parse(record).leaf())
+          .filter(leaf -> leaf.tag().equals(tag) && leaf.ordinal() == ordinal)
+          .isPresent();
+    } catch (InvalidException malformed) {
+      return false;
+    }
   }
 
   /** Hashes the next window, which must be closed, and writes its tiles. */

@@ -6,7 +6,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import org.tallyway.archive.counts.Changes;
+import org.tallyway.archive.counts.CountsMap;
 import org.tallyway.archive.counts.Latest;
 import org.tallyway.archive.counts.Tally;
 import org.tallyway.archive.store.SegmentedFile;
@@ -22,7 +22,7 @@ import org.tallyway.runtime.store.Batch;
 /** Fills the open window, on one thread. It takes any bytes. */
 public final class WindowWriter {
   /** What a closed window leaves for the thread that seals. */
-  public record Closed(long window, Changes counts, Batch anchors) {}
+  public record Closed(long window, CountsMap.Changes counts, Batch anchors) {}
 
   private record Suspect(Leaf leaf, Latest before) {}
 
@@ -31,21 +31,33 @@ public final class WindowWriter {
   private final Counting counting;
   private OpenWindow open;
   private boolean hasUnheld;
+  private boolean orderly;
 
   /**
    * Takes up the window that was open at a mark, by reading its entries again.
    *
+   * @param orderly what {@link #isOrderly} was at the mark. If so, no count is read.
    * @param replayed told of each well-formed leaf in that window
    */
   public WindowWriter(
-      WindowStore store, Tally tally, WindowStore.Mark mark, Consumer<Leaf> replayed) {
+      WindowStore store,
+      Tally tally,
+      WindowStore.Mark mark,
+      boolean orderly,
+      Consumer<Leaf> replayed) {
+    this.orderly = orderly || mark.openAt() == mark.entriesSize();
     this.store = store;
     this.tally = tally;
     counting = new Counting(tally);
     open = store.open(tally.window(), mark.openAt());
     for (long position = mark.openAt(); position < mark.entriesSize(); ) {
       byte[] record = store.entries.read(position);
-      Bytes bytes = StoredEntry.parse(record).raw().leaf();
+      StoredEntry stored = StoredEntry.parse(record);
+      Bytes bytes = stored.raw().leaf();
+      Leaf.wellFormed(bytes, nextSlot())
+          .filter(_ -> orderly)
+          .ifPresent(
+              leaf -> tally.assume(leaf.tag(), new Latest(leaf.ordinal() - 1, stored.previous())));
       counting.countAny(bytes, nextSlot(), position).ifPresent(replayed);
       open.add(Merkle.leaf(bytes.array()), SegmentedFile.span(record.length));
       position += SegmentedFile.span(record.length);
@@ -58,6 +70,11 @@ public final class WindowWriter {
 
   public int used() {
     return open.used();
+  }
+
+  /** Whether each well-formed leaf of the open window carries its tag's next ordinal. */
+  public boolean isOrderly() {
+    return orderly;
   }
 
   public List<Misnumbered> append(List<RawEntry> entries) {
@@ -94,6 +111,7 @@ public final class WindowWriter {
       open.add(
           Merkle.leaf(entries.get(i).leaf().array()), SegmentedFile.span(records.get(i).length));
     }
+    orderly &= suspects.isEmpty();
     return suspects.stream().map(this::describe).toList();
   }
 
@@ -124,6 +142,7 @@ public final class WindowWriter {
     Closed closed = counting.close();
     open = store.open(window(), store.entries.size());
     hasUnheld = false;
+    orderly = true;
     return closed;
   }
 

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import org.tallyway.client.log.DecisionResult;
@@ -168,7 +169,14 @@ public final class Issuer {
     }
     if (!fresh.isEmpty()) {
       var submission = new Submission(fresh, priority, bytes, below, front, List.of());
-      loop.execute(() -> admit(submission));
+      // Bulk work has workers of its own, so no cash-out waits for its reads.
+      Executor disk = priority == Priority.INSTANT ? store.fetchers() : front;
+      CompletableFuture<?> counts =
+          store
+              .archive()
+              .ordinals()
+              .tryFetch(fresh.stream().map(ticket -> ticket.draft().tag()).toList(), disk);
+      var _ = counts.whenComplete((_, _) -> loop.execute(() -> admit(submission)));
     }
     if (!known.isEmpty()) {
       repeats.answer(store, known, ticket -> NoReceiptResults.noLeader(ticket.id()));

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.tallyway.archive.Ordinals;
 import org.tallyway.protocol.counts.CountsTree;
 import org.tallyway.protocol.crypto.Hash;
@@ -17,7 +18,8 @@ final class NewAccounts {
    * Tickets, by what may become of them.
    *
    * @param rows the tags for which those that fit hold a row, until they are released
-   * @param contested their bucket is full only if the tickets on their way get their slots
+   * @param contested their bucket is full only if the tickets on their way get their slots, or it
+   *     is under repair, and their command would hold up every later one
    * @param shutOut their bucket is full for good
    */
   record Sorted(List<Ticket> fit, List<Hash> rows, List<Ticket> contested, List<Ticket> shutOut) {}
@@ -34,15 +36,15 @@ final class NewAccounts {
             new ArrayList<>(),
             new ArrayList<>(),
             new ArrayList<>());
-    applied.expect(offered.stream().map(ticket -> ticket.draft().tag()).toList());
     for (Ticket ticket : offered) {
       Hash tag = ticket.draft().tag();
-      if (applied.last(tag) > 0) {
-        sorted.fit().add(ticket);
+      Optional<Ordinals.Standing> standing = applied.held(tag);
+      if (!(standing.orElse(null) instanceof Ordinals.Standing.New(int neighbours))) {
+        (standing.isPresent() ? sorted.fit() : sorted.contested()).add(ticket);
         continue;
       }
       int bucket = CountsTree.bucketOf(tag);
-      int free = CountsTree.MAX_BUCKET_ROWS - applied.tagsIn(bucket);
+      int free = CountsTree.MAX_BUCKET_ROWS - neighbours;
       if (free <= 0) {
         sorted.shutOut().add(ticket);
       } else if (!tickets.containsKey(tag) && free <= tagsByBucket.getOrDefault(bucket, 0)) {

@@ -13,7 +13,9 @@ import java.util.stream.IntStream;
 import org.tallyway.archive.Archive;
 import org.tallyway.archive.ArchiveCheck;
 import org.tallyway.archive.Salvage;
+import org.tallyway.archive.counts.CountsMap;
 import org.tallyway.archive.serve.ArchiveRoutes;
+import org.tallyway.archive.serve.HttpLender;
 import org.tallyway.client.board.BoardApi;
 import org.tallyway.client.board.BoardClient;
 import org.tallyway.log.LogCore;
@@ -61,11 +63,11 @@ public final class LogNode {
   /** For work in hand, which takes over 125 MB under the heaviest load. */
   private static final long HEAP_RESERVE_BYTES = 256L << 20;
 
-  /** An account takes 55 bytes, and the collector needs room to move them. */
-  private static final long HEAP_BYTES_PER_ACCOUNT = 80;
-
   /** Lets a trial run with a heap that is smaller than the reserve. */
-  private static final long MIN_ACCOUNT_LIMIT = 100_000;
+  private static final long MIN_ACCOUNT_LIMIT = 20_000;
+
+  /** Each waits for one read of the disk at a time. */
+  private static final int COUNTS_FETCHERS = 4;
 
   /** The parts of a node that a program embedding it may wrap. */
   public interface Parts {
@@ -126,6 +128,7 @@ public final class LogNode {
                     BoardClient.overPeerPort(context::trust, threads.board(), context.rpc())),
                 () -> context.freeDisk().bytes() < reserveBytes,
                 accountLimit(),
+                HttpLender.allFor(context, threads.forwarding()),
                 new SecureRandom(),
                 payouts,
                 context.metrics()),
@@ -161,8 +164,9 @@ public final class LogNode {
 
   private static long accountLimit() {
     long spareBytes = Runtime.getRuntime().maxMemory() - HEAP_RESERVE_BYTES;
-    return Math.clamp(
-        spareBytes / HEAP_BYTES_PER_ACCOUNT, MIN_ACCOUNT_LIMIT, CountsTree.MAX_SUBJECTS);
+    return spareBytes >= CountsMap.MOST_HEAP_BYTES
+        ? CountsTree.MAX_SUBJECTS
+        : Math.max(MIN_ACCOUNT_LIMIT, spareBytes / CountsMap.MOST_HEAP_BYTES_FOR_ACCOUNT);
   }
 
   private static void warmUp(NodeContext context, BooleanSupplier wanted) {
@@ -236,7 +240,8 @@ public final class LogNode {
         new LaneStore.Writers(
             context.newWorker("log-ids"),
             context.newWorker("log-archive"),
-            context.newWorkers("log-seal", 2));
+            context.newWorkers("log-seal", 2),
+            context.newWorkers("log-counts", COUNTS_FETCHERS));
     int lane = context.config().group();
     return directory ->
         new LaneStore(

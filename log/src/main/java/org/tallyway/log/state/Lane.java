@@ -129,6 +129,11 @@ public final class Lane {
     return machine().map(machine -> machine.store().archive());
   }
 
+  /** The archive that was opened last, even while the replica is not serving. It may be closed. */
+  public Optional<Archive> newestArchive() {
+    return Optional.ofNullable(newest).map(machine -> machine.store().archive());
+  }
+
   /** How many accounts have a sealed entry, or 0 while there is no machine. */
   public long accounts() {
     return archive().map(Archive::subjects).orElse(0L);

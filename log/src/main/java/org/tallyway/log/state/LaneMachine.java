@@ -2,12 +2,14 @@ package org.tallyway.log.state;
 
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.tallyway.log.book.Book;
 import org.tallyway.log.book.Handling;
 import org.tallyway.log.ids.IdIndex;
@@ -89,6 +91,9 @@ public final class LaneMachine implements StateMachine<List<Fate>> {
     }
   }
 
+  /** Spares a command that was just prepared a second parsing. */
+  private record Parsed(byte[] bytes, Command command) {}
+
   private final LaneStore store;
   private final IdIndex ids;
   private final AtomicLong bookEntries = new AtomicLong();
@@ -101,6 +106,7 @@ public final class LaneMachine implements StateMachine<List<Fate>> {
   private volatile Terms terms;
   private long barrings;
   private long tenureOwed;
+  private @Nullable Parsed lastParsed;
 
   LaneMachine(LaneStore store, int recentIds) {
     this.store = store;
@@ -181,9 +187,27 @@ public final class LaneMachine implements StateMachine<List<Fate>> {
   }
 
   @Override
+  public CompletableFuture<?> prepare(byte[] bytes) {
+    List<Draft> drafts =
+        switch (parse(bytes)) {
+          case Command.Issue issue -> issue.drafts();
+          case Command.IssueTracked(var issue, _, _) -> issue.drafts();
+          default -> List.of();
+        };
+    return store.fetchCounts(drafts.stream().map(Draft::tag).toList());
+  }
+
+  private Command parse(byte[] bytes) {
+    if (lastParsed == null || !Arrays.equals(lastParsed.bytes(), bytes)) {
+      lastParsed = new Parsed(bytes, Decoder.parse(bytes, Command::decode));
+    }
+    return lastParsed.command();
+  }
+
+  @Override
   public List<Fate> apply(long index, byte[] bytes) {
     appliedIndex = index;
-    switch (Decoder.parse(bytes, Command::decode)) {
+    switch (parse(bytes)) {
       case Command.Issue issue -> {
         return issue(issue, List.of(), 0);
       }
@@ -239,7 +263,6 @@ public final class LaneMachine implements StateMachine<List<Fate>> {
     closeBelow(command.usableFrom());
     List<Draft> drafts = command.drafts();
     ids.expect(drafts.stream().map(Draft::id).toList());
-    store.expect(drafts.stream().map(Draft::tag).toList());
     List<Fate> fates = new ArrayList<>(drafts.size());
     while (fates.size() < drafts.size() && !schedule.paused() && !schedule.inHand().isEmpty()) {
       fillBatch(command, handlings, utcMs, fates);

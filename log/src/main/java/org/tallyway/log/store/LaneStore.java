@@ -65,13 +65,15 @@ public final class LaneStore {
    * The store's threads. The first two run their tasks one at a time, in order.
    *
    * @param sealers two threads, so that a sync never delays a seal
+   * @param fetchers several threads, which read accounts' counts ahead of the loop
    */
-  public record Writers(Executor index, Executor archive, Executor sealers) {}
+  public record Writers(Executor index, Executor archive, Executor sealers, Executor fetchers) {}
 
   private final Archive archive;
   private final GuardedIndex index;
   private final Bookkeeper bookkeeper;
   private final Pipeline pipeline;
+  private final Executor fetchers;
   private final StoredIds ids;
   private final InheritedIds inherited;
   private final StoredHandlings handlings;
@@ -102,6 +104,7 @@ public final class LaneStore {
       Function<Archive, Bookkeeper> bookkeepers,
       Writers writers) {
     pipeline = new Pipeline(writers.index(), writers.archive());
+    fetchers = writers.fetchers();
     archive = openArchive.apply(pipeline.whileOpen(writers.sealers()));
     index = GuardedIndex.open(openIndex);
     openWindow = archive.openWindow();
@@ -179,6 +182,7 @@ public final class LaneStore {
   /** Gives up without a report, which could be taken for one about the next store. */
   public void abandon() {
     pipeline.listen(_ -> {}, _ -> {});
+    archive.abandon();
     pipeline.spare();
   }
 
@@ -214,9 +218,13 @@ public final class LaneStore {
     return Optional.of(archive.marker()).filter(marker -> marker.length > 0);
   }
 
-  /** Makes {@link #nextOrdinal} quicker for these tags. */
-  public void expect(List<Hash> tags) {
-    archive.ordinals().expect(tags);
+  /** Completes once {@link #nextOrdinal} needs no disk for these tags. Any thread. */
+  public CompletableFuture<?> fetchCounts(List<Hash> tags) {
+    return archive.ordinals().fetch(tags, fetchers);
+  }
+
+  public Executor fetchers() {
+    return fetchers;
   }
 
   public long nextOrdinal(long window, Hash tag, Hash commitment) {

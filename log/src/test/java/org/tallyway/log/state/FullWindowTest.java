@@ -105,7 +105,7 @@ class FullWindowTest {
             () -> RocksKeyValue.open(directory.resolve(LaneStore.IDS)),
             sealers -> Archive.openOnDisk(0, directory.resolve(LaneStore.ARCHIVE), sealers),
             Bookkeeper::of,
-            new LaneStore.Writers(Runnable::run, Runnable::run, Runnable::run));
+            new LaneStore.Writers(Runnable::run, Runnable::run, Runnable::run, Runnable::run));
     return new LaneMachine(store, COMMAND);
   }
 

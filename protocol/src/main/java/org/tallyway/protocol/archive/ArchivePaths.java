@@ -17,6 +17,9 @@ public final class ArchivePaths {
   /** Takes a {@link LeavesRequest}, and gives {@link CertifiedLeaves}. */
   public static final String LEAVES = "/v1/leaves";
 
+  /** Takes and gives pages of the counts, for a log replica whose own are damaged. */
+  public static final String COUNT_PAGES = "/v1/count-pages";
+
   /** Gives an {@link EntryPage}. */
   public static final String ENTRIES = "/v1/entries";
 

@@ -3,6 +3,7 @@ package org.tallyway.replication.machine;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Iterator;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -26,6 +27,10 @@ public final class Applier<R> {
   private static final System.Logger LOG = System.getLogger(Applier.class.getName());
   private static final long SLICE_NANOS = Duration.ofMillis(2).toNanos();
   private static final int SLICE_ENTRIES = 256;
+
+  /** While a command waits for the disk, this much of those behind it is prepared too. */
+  private static final int PREPARED_AHEAD_BYTES = 2 << 20;
+
   private static final String OF_UNKNOWN_HISTORY =
       "the log no longer shows that it is of this group's history";
 
@@ -51,6 +56,9 @@ public final class Applier<R> {
   private boolean damaged;
   private Optional<String> flaw = Optional.empty();
   private boolean paused;
+  private boolean preparing;
+  private long prepared;
+  private long preparedAhead;
   private long applied;
   private long persisted;
   private long unpersistedBytes;
@@ -80,6 +88,9 @@ public final class Applier<R> {
     damaged = false;
     flaw = Optional.empty();
     readAhead.clear();
+    preparing = false;
+    prepared = 0;
+    preparedAhead = 0;
     unpersistedBytes = 0;
     lastPersistNanos = world.loop().nanoTime();
     try {
@@ -179,7 +190,7 @@ public final class Applier<R> {
   /** Applies one slice of what is committed, and arranges for the rest. */
   public void advance() {
     long began = world.loop().nanoTime();
-    for (int count = 0; !paused && whole() && applied < log.commitIndex(); count++) {
+    for (int count = 0; !paused && !preparing && whole() && applied < log.commitIndex(); count++) {
       if (count == SLICE_ENTRIES || (count > 0 && world.loop().nanoTime() - began >= SLICE_NANOS)) {
         paused = true;
         world.loop().execute(this::resume);
@@ -267,6 +278,9 @@ public final class Applier<R> {
     if (entry.payload() instanceof Payload.Command(byte[] command)) {
       R result;
       try {
+        if (!isPrepared(entry, command)) {
+          return;
+        }
         result = Objects.requireNonNull(machine).apply(entry.index(), command);
       } catch (RuntimeException e) {
         failed("apply a command to", e);
@@ -276,6 +290,47 @@ public final class Applier<R> {
     }
     applied = entry.index();
     unpersistedBytes += entry.bytes();
+  }
+
+  private boolean isPrepared(Entry entry, byte[] command) {
+    StateMachine<R> asked = Objects.requireNonNull(machine);
+    if (prepared == entry.index()) {
+      return true;
+    }
+    CompletableFuture<?> ready = asked.prepare(command);
+    if (ready.isDone()) {
+      return true;
+    }
+    preparing = true;
+    prepareAfter(entry.index(), asked);
+    readAhead.addFirst(entry);
+    var _ = ready.whenComplete((_, _) -> world.loop().execute(() -> goOn(asked, entry.index())));
+    return false;
+  }
+
+  private void prepareAfter(long index, StateMachine<R> asked) {
+    Iterator<Entry> read = readAhead.iterator();
+    long bytes = 0;
+    long last = Math.min(log.commitIndex(), index + SLICE_ENTRIES);
+    for (long next = index + 1; next <= last && bytes < PREPARED_AHEAD_BYTES; next++) {
+      Entry entry = read.hasNext() ? read.next() : log.cached(next);
+      if (entry == null) {
+        return;
+      }
+      bytes += entry.bytes();
+      if (next > preparedAhead && entry.payload() instanceof Payload.Command(byte[] command)) {
+        preparedAhead = next;
+        var _ = asked.prepare(command);
+      }
+    }
+  }
+
+  private void goOn(StateMachine<R> asked, long index) {
+    if (asked.equals(machine)) {
+      preparing = false;
+      prepared = index;
+      changed.run();
+    }
   }
 
   private void fetch() {

@@ -165,7 +165,9 @@ final class Shells {
             life.newWorker(),
             life.newWorker(),
             life.newWorker());
-    var writers = new LaneStore.Writers(life.newWriter(), life.newWriter(), life.newWriter());
+    var writers =
+        new LaneStore.Writers(
+            life.newWriter(), life.newWriter(), life.newWriter(), life.newWorker());
     BoardTransport peerPort =
         BoardTransport.overPeerPort(
             seat -> life.host.heard().nodes(Role.BOARD).get(seat).name(),
@@ -193,6 +195,7 @@ final class Shells {
                 life.cluster.board(life.host.name(), threads.board(), peerPort),
                 life.host::diskLow,
                 Long.MAX_VALUE,
+                List::of,
                 life.random,
                 LogPayouts.of(life, operator, threads.readers()),
                 life.metrics));

@@ -137,6 +137,7 @@ public final class MemoryGroup {
     private final Map<Long, CompletableFuture<Outcome<R>>> waiting = new LinkedHashMap<>();
     private final long life = ++lives;
     private StateMachine<R> machine;
+    private @Nullable CompletableFuture<?> preparing;
     private long applied;
     private volatile boolean leading;
     private volatile boolean serving;
@@ -179,8 +180,20 @@ public final class MemoryGroup {
       }
     }
 
+    private boolean isPrepared() {
+      if (preparing == null) {
+        preparing = machine.prepare(log.get(Math.toIntExact(applied)));
+        if (!preparing.isDone()) {
+          var _ = preparing.whenComplete((_, _) -> loop.execute(this::catchUp));
+        }
+      }
+      boolean done = preparing.isDone();
+      preparing = done ? null : preparing;
+      return done;
+    }
+
     void catchUp() {
-      while (serving && applied < log.size()) {
+      while (serving && applied < log.size() && isPrepared()) {
         byte[] command = log.get(Math.toIntExact(applied++));
         R result = machine.apply(applied, command);
         var future = waiting.remove(applied);
@@ -288,6 +301,7 @@ public final class MemoryGroup {
           () -> {
             machine.close();
             machine = opening.get();
+            preparing = null;
             applied = machine.appliedIndex();
             start();
           });

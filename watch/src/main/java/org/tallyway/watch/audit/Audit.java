@@ -68,6 +68,7 @@ final class Audit {
     this.steps = steps;
     this.archive = archive;
     this.publish = publish;
+    archive.keepCountsFor(world.genesis().timing());
     findings = Findings.read(archive.marker());
     download =
         new Download(

@@ -9,6 +9,8 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.tallyway.archive.Archive;
+import org.tallyway.archive.counts.CountsMap;
 import org.tallyway.archive.serve.ArchiveRoutes;
 import org.tallyway.client.archive.ArchiveApi;
 import org.tallyway.client.archive.HttpArchive;
@@ -52,9 +54,6 @@ public final class WatchNode {
   private static final int ARCHIVE_THREADS = 2;
 
   private static final int READER_THREADS = 2;
-
-  /** An account takes 55 bytes in each lane, and the collector needs room. */
-  private static final long HEAP_BYTES_PER_ACCOUNT = 80;
 
   private WatchNode() {}
 
@@ -173,8 +172,8 @@ public final class WatchNode {
 
   /** Lanes are added, and accounts come, long after the heap's size was chosen. */
   private static List<String> concerns(Watch watch) {
-    long accounts = watch.lanes().stream().mapToLong(lane -> lane.archive().subjects()).sum();
-    return accounts * HEAP_BYTES_PER_ACCOUNT > Runtime.getRuntime().maxMemory()
+    return watch.lanes().stream().mapToLong(lane -> heapBytes(lane.archive())).sum()
+            > Runtime.getRuntime().maxMemory()
         ? List.of(
             "A watch's lanes have nearly filled its heap. Raise -Xmx in its jvm.options, or give it another process: see docs/watch.md.")
         : List.of();
@@ -182,12 +181,17 @@ public final class WatchNode {
 
   /** In time, every lane has a count for each account. */
   private static int lanesWithRoom(NodeContext node, Watch watch) {
-    long accounts =
-        watch.lanes().stream().mapToLong(lane -> lane.archive().subjects()).max().orElse(0);
-    long fitting =
-        Runtime.getRuntime().maxMemory() / Math.max(1, accounts * HEAP_BYTES_PER_ACCOUNT);
+    long most = watch.lanes().stream().mapToLong(lane -> heapBytes(lane.archive())).max().orElse(0);
+    long fitting = Runtime.getRuntime().maxMemory() / Math.max(1, most);
     return WatchTeam.of(node.config().self(), node.trust())
         .lanesUntil(node.config().self(), fitting);
+  }
+
+  /** Twice what the lane's counts keep, for work in hand and the collector. */
+  private static long heapBytes(Archive archive) {
+    return 2
+        * Math.min(
+            CountsMap.MOST_HEAP_BYTES, archive.subjects() * CountsMap.MOST_HEAP_BYTES_FOR_ACCOUNT);
   }
 
   private static Health health(Watch watch) {

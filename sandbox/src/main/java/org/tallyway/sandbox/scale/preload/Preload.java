@@ -124,6 +124,7 @@ public final class Preload {
   private void build(Archive archive, KeyValue boardFiles, Executor threads) {
     var board =
         new OfflineBoard(boardFiles, cluster.trust().genesis(), operator.signingKeys().getFirst());
+    archive.keepCountsFrom(history.windows());
     var filler = new WindowFiller(history, Accounts.of(operator), archive);
     CompletableFuture<Void> confirmed = CompletableFuture.completedFuture(null);
     for (int nth = 0; nth < history.usedWindows(); nth++) {
@@ -133,7 +134,6 @@ public final class Preload {
       while (archive.openWindow() < end) {
         seals.add(archive.closeWindow());
       }
-      // Waiting here makes the next window find its subjects' counts in one place.
       List<Seal> sealed = seals.stream().map(CompletableFuture::join).toList();
       confirmed.join();
       confirmed =

@@ -6,6 +6,7 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.tallyway.archive.Archive;
 import org.tallyway.protocol.archive.RawEntry;
+import org.tallyway.protocol.counts.CountsTree;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.decision.Body;
 import org.tallyway.protocol.decision.Passbook;
@@ -15,7 +16,8 @@ import org.tallyway.runtime.Halt;
 
 /**
  * Writes a history's leaves into an archive. Each window has its own few thousand subjects, because
- * a window of a million different ones takes eight times as long.
+ * a window of a million different ones takes eight times as long. Their tags are neighbours, so
+ * that each bucket of the counts is written once, and not once for each of its accounts.
  */
 final class WindowFiller {
   private record Sampled(int account, Hash tag, Body body) {}
@@ -25,23 +27,33 @@ final class WindowFiller {
   private final Archive archive;
   private final int[] counts;
 
+  /** Each subject's number, below its tag's first bits, in rising order. */
+  private final long[] byTag;
+
   WindowFiller(History history, Accounts accounts, Archive archive) {
     this.history = history;
     this.accounts = accounts;
     this.archive = archive;
     counts = new int[history.ordinaryAccount() + 1];
+    byTag = new long[history.subjects()];
+    Arrays.parallelSetAll(
+        byTag, i -> (long) CountsTree.bucketOf(accounts.passbook(i).tag()) << Integer.SIZE | i);
+    Arrays.parallelSort(byTag);
   }
 
   /** Fills the open window as the nth that is not void. */
   void fill(int nth) {
     int subjects = Math.ceilDiv(history.subjects(), history.usedWindows());
     int[] own =
-        IntStream.range(0, subjects).map(i -> (nth * subjects + i) % history.subjects()).toArray();
+        IntStream.range(0, subjects)
+            .map(i -> (int) byTag[(nth * subjects + i) % history.subjects()])
+            .toArray();
     Hash[] tags =
         Arrays.stream(own)
             .parallel()
             .mapToObj(i -> accounts.passbook(i).tag())
             .toArray(Hash[]::new);
+    archive.ordinals().fetch(Arrays.asList(tags), Runnable::run).join();
     int firstSampled = nth * history.sampledPerWindow();
     var random = new SplittableRandom(nth);
     long firstSlot = archive.nextSlot();

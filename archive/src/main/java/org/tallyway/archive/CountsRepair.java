@@ -1,0 +1,182 @@
+package org.tallyway.archive;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+import org.tallyway.archive.counts.Borrowing;
+import org.tallyway.archive.counts.CountsMap;
+import org.tallyway.archive.counts.Latest;
+import org.tallyway.archive.counts.MissingPages;
+import org.tallyway.archive.tree.Tile;
+import org.tallyway.archive.window.StoredLeaf;
+import org.tallyway.archive.window.WindowStore;
+import org.tallyway.protocol.crypto.Hash;
+import org.tallyway.protocol.receipt.Leaf;
+import org.tallyway.runtime.store.DamagedException;
+
+/**
+ * Gets back what a log's archive has lost of its counts and its index, while the lane goes on. The
+ * owner calls {@link #step} again and again, one at a time, for as long as {@link #isNeeded}.
+ */
+public final class CountsRepair {
+  private static final System.Logger LOG = System.getLogger(CountsRepair.class.getName());
+
+  /** A lender that is further behind than this many entries is left to catch up. */
+  private static final int MAX_LATER_ENTRIES = 1 << 21;
+
+  /** What one step achieved. */
+  public enum Progress {
+    NONE,
+    BORROWED,
+    RECOUNTED
+  }
+
+  private record Later(long firstWindow, long endWindow, Map<Hash, Latest> changes) {}
+
+  private final CountsMap counts;
+  private final WindowStore windows;
+  private final Supplier<Recount> recounts;
+  private final Runnable onIndexFilled;
+  private final UnaryOperator<Executor> whileOpen;
+  private volatile boolean owesIndex;
+  private volatile @Nullable Recount recount;
+  private volatile @Nullable Later later;
+  private int nextLender;
+
+  /** {@code whileOpen} makes an executor whose tasks never overlap the archive's closing. */
+  CountsRepair(
+      CountsMap counts,
+      WindowStore windows,
+      boolean owesIndex,
+      Supplier<Recount> recounts,
+      Runnable onIndexFilled,
+      UnaryOperator<Executor> whileOpen) {
+    this.counts = counts;
+    this.windows = windows;
+    this.owesIndex = owesIndex;
+    this.recounts = recounts;
+    this.onIndexFilled = onIndexFilled;
+    this.whileOpen = whileOpen;
+  }
+
+  /** Any thread. It reads nothing. */
+  public boolean isNeeded() {
+    return lacksCounts() || owesIndex || recount != null;
+  }
+
+  /** Any thread. It reads nothing. */
+  public boolean lacksCounts() {
+    return counts.isIncomplete();
+  }
+
+  /**
+   * Borrows some pages from the first lender that has them. Failing that, it reads some more of the
+   * archive's own entries. It never completes if the archive is closed meanwhile.
+   */
+  public CompletableFuture<Progress> step(List<Borrowing.Lender> lenders, Executor disk) {
+    Executor open = whileOpen.apply(disk);
+    return borrowInTurn(lenders, lenders.size(), open)
+        .thenComposeAsync(
+            gained ->
+                gained
+                    ? CompletableFuture.completedFuture(Progress.BORROWED)
+                    : recount(open)
+                        .thenApply(further -> further ? Progress.RECOUNTED : Progress.NONE),
+            open);
+  }
+
+  /** Each step begins with another lender, since only use shows that one lies about links. */
+  private CompletableFuture<Boolean> borrowInTurn(
+      List<Borrowing.Lender> lenders, int left, Executor disk) {
+    if (left == 0 || !lacksCounts()) {
+      return CompletableFuture.completedFuture(false);
+    }
+    return borrow(lenders.get(Math.floorMod(nextLender++, lenders.size())), disk)
+        .thenCompose(
+            gained ->
+                gained
+                    ? CompletableFuture.completedFuture(true)
+                    : borrowInTurn(lenders, left - 1, disk));
+  }
+
+  private CompletableFuture<Boolean> borrow(Borrowing.Lender lender, Executor disk) {
+    return Borrowing.run(counts, lender, this::changesIn, disk)
+        .exceptionally(
+            failure -> {
+              LOG.log(System.Logger.Level.DEBUG, "A lender gave no counts", failure);
+              return false;
+            });
+  }
+
+  private CompletableFuture<Boolean> recount(Executor disk) {
+    if (!lacksCounts() && !owesIndex) {
+      close();
+      return CompletableFuture.completedFuture(false);
+    }
+    try {
+      if (recount == null) {
+        LOG.log(System.Logger.Level.WARNING, "Working the counts out again from every entry");
+        recount = recounts.get();
+      }
+      Recount running = recount;
+      boolean wasLevel = running.isLevel();
+      running.step();
+      if (owesIndex && running.hasFilledIndex()) {
+        onIndexFilled.run();
+        owesIndex = false;
+      }
+      return running.isLevel()
+          ? borrow(request -> CompletableFuture.completedFuture(running.lend(request)), disk)
+              .thenApply(gained -> gained || !wasLevel)
+          : CompletableFuture.completedFuture(true);
+    } catch (MissingPages inItsOwnFiles) {
+      close();
+      return CompletableFuture.completedFuture(false);
+    } catch (DamagedException nowAmongTheFlaws) {
+      return CompletableFuture.completedFuture(false);
+    }
+  }
+
+  private Optional<Map<Hash, Latest>> changesIn(long firstWindow, long endWindow) {
+    Later known = later;
+    if (known != null && known.firstWindow() == firstWindow && known.endWindow() == endWindow) {
+      return Optional.of(known.changes());
+    }
+    var changes = new HashMap<Hash, Latest>();
+    long entries = 0;
+    for (long window = firstWindow; window < endWindow; window++) {
+      entries += windows.sealed(window).used() + Tile.WIDTH;
+      if (entries > MAX_LATER_ENTRIES) {
+        return Optional.empty();
+      }
+    }
+    for (long window = firstWindow; window < endWindow; window++) {
+      for (StoredLeaf stored : windows.leaves(window)) {
+        Leaf.wellFormed(stored.bytes(), stored.slot())
+            .ifPresent(
+                leaf ->
+                    changes.merge(
+                        leaf.tag(),
+                        new Latest(leaf.ordinal(), stored.link()),
+                        (old, next) -> next.count() > old.count() ? next : old));
+      }
+    }
+    later = new Later(firstWindow, endWindow, changes);
+    return Optional.of(changes);
+  }
+
+  void close() {
+    Recount ended = recount;
+    recount = null;
+    later = null;
+    if (ended != null) {
+      ended.close();
+    }
+  }
+}

@@ -1,0 +1,143 @@
+package org.tallyway.archive;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.tallyway.archive.counts.CountsMap;
+import org.tallyway.archive.counts.CountsMark;
+import org.tallyway.archive.counts.Loan;
+import org.tallyway.archive.counts.OpenAccounts;
+import org.tallyway.archive.counts.Tally;
+import org.tallyway.archive.counts.UndoLog;
+import org.tallyway.archive.store.SegmentedFile;
+import org.tallyway.archive.tree.Tile;
+import org.tallyway.archive.window.Counting;
+import org.tallyway.archive.window.StoredLeaf;
+import org.tallyway.archive.window.WindowStore;
+import org.tallyway.archive.window.WindowWriter;
+import org.tallyway.protocol.counts.CountsTree;
+import org.tallyway.protocol.wire.Decoder;
+import org.tallyway.protocol.wire.Encoder;
+import org.tallyway.runtime.store.Batch;
+import org.tallyway.runtime.store.Directory;
+import org.tallyway.runtime.store.KeyValue;
+
+/**
+ * Works the counts out again from every entry, a step at a time, in files of its own. It is the
+ * lender of last resort. It also fills an index that was lost, while the lane goes on sealing.
+ * After a restart it begins again. For one thread at a time.
+ */
+final class Recount implements AutoCloseable {
+  private static final String NAME = "recount";
+
+  /** Present while the index lacks what the windows below its value would have written. */
+  private static final byte[] OWED_BELOW = {'r'};
+
+  /** Windows are counted together until they hold this many entries. */
+  private static final int ENTRIES_IN_STEP = 1 << 18;
+
+  private final Directory directory;
+  private final WindowStore windows;
+  private final KeyValue index;
+  private final long owedBelow;
+  private final long undoFrom;
+  private final CountsMap counts;
+  private final Tally tally;
+  private final Counting counting;
+
+  /** {@code undoFrom} is the first window whose undo records the index should have. */
+  Recount(Directory directory, WindowStore windows, KeyValue index, long undoFrom) {
+    this.directory = directory;
+    this.windows = windows;
+    this.index = index;
+    this.undoFrom = undoFrom - undoFrom % UndoLog.EPOCH_WINDOWS;
+    owedBelow = owedBelow(index);
+    counts = empty(directory, new UndoLog(index, this.undoFrom, owedBelow));
+    tally = new Tally(new OpenAccounts(counts), 0);
+    counting = new Counting(tally);
+  }
+
+  /** Says that a new index lacks these windows. */
+  static void owe(KeyValue index, long sealedWindows) {
+    index.write(new Batch().put(OWED_BELOW, new Encoder().i64(sealedWindows).toArray()));
+  }
+
+  /** How many windows the index lacks, from the first on. */
+  static long owedBelow(KeyValue index) {
+    byte[] stored = index.get(OWED_BELOW);
+    return stored == null ? 0 : new Decoder(stored).i64();
+  }
+
+  /** Deletes the files of one that has ended, or that a crash cut short. */
+  static void deleteFiles(Directory directory) {
+    directory.names().stream().filter(name -> name.startsWith(NAME)).forEach(directory::delete);
+  }
+
+  private static CountsMap empty(Directory directory, UndoLog undo) {
+    return new CountsMap(
+        new CountsMap.Files(directory, NAME, SegmentedFile.SMALL_SEGMENT_BYTES),
+        CountsMark.EMPTY,
+        CountsTree.EMPTY_ROOT,
+        0,
+        undo,
+        (_, _, _) -> true);
+  }
+
+  boolean hasFilledIndex() {
+    return tally.window() >= owedBelow;
+  }
+
+  /** Whether it has counted every sealed window. */
+  boolean isLevel() {
+    return tally.window() == windows.sealedWindows();
+  }
+
+  /**
+   * Counts some more windows. After damage to the entries it may be called again, but not after
+   * {@link MissingPages}, which is damage to its own files.
+   */
+  void step() {
+    for (long entries = 0; entries < ENTRIES_IN_STEP && !isLevel(); ) {
+      entries += countNext() + Tile.WIDTH;
+    }
+    counts.clean();
+    counts.dropBefore(counts.save(false));
+  }
+
+  /** A window that needs undo records is sealed alone, and so is the one before the first such. */
+  private int countNext() {
+    long first = tally.window();
+    boolean filling = !hasFilledIndex();
+    long limit =
+        filling ? Math.max(first + 1, Math.min(undoFrom, owedBelow)) : windows.sealedWindows();
+    var leaves = new ArrayList<StoredLeaf>();
+    long end = first;
+    for (long work = 0; end < limit && work < ENTRIES_IN_STEP; end++) {
+      List<StoredLeaf> held = windows.leaves(end);
+      leaves.addAll(held);
+      work += held.size() + 1;
+    }
+    tally.skipTo(end - 1);
+    WindowWriter.Closed closed = counting.countAndClose(leaves);
+    var _ = counts.seal(closed.counts());
+    if (filling) {
+      counts
+          .lostUndo()
+          .ifPresent(
+              damage -> {
+                throw damage;
+              });
+      index.write(hasFilledIndex() ? closed.anchors().delete(OWED_BELOW) : closed.anchors());
+    }
+    return leaves.size() + (int) (end - first);
+  }
+
+  Loan lend(Loan.Request request) {
+    return counts.lend(request);
+  }
+
+  @Override
+  public void close() {
+    counts.close();
+    deleteFiles(directory);
+  }
+}

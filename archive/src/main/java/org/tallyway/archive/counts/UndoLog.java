@@ -1,0 +1,265 @@
+package org.tallyway.archive.counts;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongPredicate;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+import org.tallyway.archive.tree.Tile;
+import org.tallyway.protocol.crypto.Hash;
+import org.tallyway.protocol.window.Windows;
+import org.tallyway.protocol.wire.Decoder;
+import org.tallyway.protocol.wire.Encoder;
+import org.tallyway.runtime.store.Batch;
+import org.tallyway.runtime.store.KeyValue;
+
+/**
+ * What each seal replaced, so that a page can be given as it was at an earlier one. There is one
+ * record for each tile and window, keyed in that order, so that a tile's past is one scan.
+ *
+ * <p>Keys begin with an <i>epoch</i>, which is named by its first window and is dropped whole. Each
+ * opening begins one. The store may have outlived a crash with records of windows that were then
+ * sealed differently, and those lie past their epoch's end, where no scan goes.
+ */
+public final class UndoLog {
+  public static final int EPOCH_WINDOWS = 256;
+
+  private static final int EPOCH = 'e';
+  private static final int RECORD = 'u';
+
+  /** Gathers one window's records. Pages must come level by level, in order. */
+  final class Writer {
+    private final Batch batch = new Batch();
+    private final long window;
+    private @Nullable Page tile;
+    private Encoder record = new Encoder();
+
+    private Writer(long window) {
+      this.window = window;
+      if (isRecorded() && (epoch < 0 || window % EPOCH_WINDOWS == 0)) {
+        if (epoch < 0) {
+          drop(batch, window, endWindow);
+        }
+        epoch = window;
+        batch.put(epochKey(epoch), new byte[0]);
+      }
+    }
+
+    /** Takes what {@link #ofBucket} made. */
+    void replacedRows(Page bucket, byte[] undo) {
+      recordFor(bucket).raw(undo);
+    }
+
+    /** A bucket's hash is left out, since its rows give it for a third of the space. */
+    void replacedHash(Page page, Hash old) {
+      if (!page.isBucket() && page.level() < Page.TOP) {
+        recordFor(page).put(old);
+      }
+    }
+
+    /** It throws {@link DamagedException} if the store takes no more writes. */
+    void write() {
+      endRecord();
+      if (!batch.changes().isEmpty()) {
+        index.write(batch);
+      }
+    }
+
+    private Encoder recordFor(Page child) {
+      if (!child.parent().equals(tile)) {
+        endRecord();
+        tile = child.parent();
+      }
+      return record.number(child.slot());
+    }
+
+    private boolean isRecorded() {
+      return window >= firstWindow && window < endWindow;
+    }
+
+    private void endRecord() {
+      if (tile != null && isRecorded()) {
+        batch.put(key(epoch, tile, window), record.toArray());
+      }
+      record = new Encoder();
+    }
+  }
+
+  private final KeyValue index;
+  private volatile long firstWindow;
+  private final long endWindow;
+  private long epoch = -1;
+
+  /** Records the seals of the windows from {@code firstWindow} up to {@code endWindow}. */
+  public UndoLog(KeyValue index, long firstWindow, long endWindow) {
+    this.index = index;
+    this.firstWindow = firstWindow;
+    this.endWindow = endWindow;
+  }
+
+  /** Records every seal from now on, in place of any that a crash has undone. */
+  public static UndoLog from(KeyValue index, long sealedWindows) {
+    return new UndoLog(index, sealedWindows, Long.MAX_VALUE);
+  }
+
+  /** Records nothing. */
+  public static UndoLog none(KeyValue index) {
+    return new UndoLog(index, 0, 0);
+  }
+
+  /** Call it before the first seal. */
+  public void beginAt(long window) {
+    firstWindow = window;
+  }
+
+  Writer writer(long window) {
+    return new Writer(window);
+  }
+
+  /** Each changed row's place in the new bucket, and its old count and link. */
+  static byte[] ofBucket(long[] old, long[] changes) {
+    var out = new Encoder().number(changes.length / Rows.LONGS);
+    int added = 0;
+    for (int at = 0; at < changes.length; at += Rows.LONGS) {
+      int found = Rows.search(old, changes, at);
+      Latest before = Latest.at(old, found);
+      out.number((found < 0 ? ~found : found) / Rows.LONGS + added);
+      out.number(before.count()).number(Links.plain(before.link()));
+      added += found < 0 ? 1 : 0;
+    }
+    return out.toArray();
+  }
+
+  /** The hashes that a tile's children had after a window, for those that have changed since. */
+  Map<Integer, Hash> hashesAt(Page tile, long window, long sealedWindows) {
+    var hashes = new HashMap<Integer, Hash>();
+    scan(
+        tile,
+        window,
+        sealedWindows,
+        record -> {
+          while (record.remaining() > 0) {
+            hashes.putIfAbsent(record.number(Tile.WIDTH - 1), Hash.decode(record));
+          }
+          return hashes.size() < Tile.WIDTH;
+        });
+    return hashes;
+  }
+
+  /** For each bucket of a tile that has changed since a window, what turns its rows back. */
+  Map<Integer, UnaryOperator<long[]>> rowsAt(Page tile, long window, long sealedWindows) {
+    Map<Integer, List<Replaced>> oldestFirst = new HashMap<>();
+    scan(
+        tile,
+        window,
+        sealedWindows,
+        record -> {
+          while (record.remaining() > 0) {
+            List<Replaced> rows =
+                oldestFirst.computeIfAbsent(record.number(Tile.WIDTH - 1), _ -> new ArrayList<>());
+            for (long left = record.number(); left > 0; left--) {
+              rows.add(
+                  new Replaced(record.number(Windows.SIZE << 8), record.number(), record.number()));
+            }
+          }
+          return true;
+        });
+    Map<Integer, UnaryOperator<long[]>> undoers = new HashMap<>();
+    oldestFirst.forEach((slot, replaced) -> undoers.put(slot, rows -> undo(rows, replaced)));
+    return undoers;
+  }
+
+  private record Replaced(int row, long count, long link) {}
+
+  /** With a window's records lacking, the result is wrong, and the caller's check finds that. */
+  private static long[] undo(long[] newest, List<Replaced> oldestFirst) {
+    long[] rows = newest.clone();
+    int end = rows.length;
+    for (Replaced old : oldestFirst.reversed()) {
+      int at = old.row() * Rows.LONGS;
+      if (at < end && old.count() == 0) {
+        end -= Rows.LONGS;
+        System.arraycopy(rows, at + Rows.LONGS, rows, at, end - at);
+      } else if (at < end) {
+        rows[at + Rows.COUNT] = old.count();
+        rows[at + Rows.LINK] = old.link();
+      }
+    }
+    return Arrays.copyOf(rows, end);
+  }
+
+  /** Whether the seals after this window seem to be recorded. */
+  boolean reaches(long window) {
+    return epochOf(window + 1) >= 0;
+  }
+
+  /**
+   * Drops the epochs that hold only windows for which the test holds. It must hold for a prefix.
+   */
+  public void dropWhile(LongPredicate expired) {
+    long keptFrom = 0;
+    List<Long> epochs = epochs(0, Long.MAX_VALUE);
+    for (int i = 1; i < epochs.size() && expired.test(epochs.get(i) - 1); i++) {
+      keptFrom = epochs.get(i);
+    }
+    if (keptFrom > 0) {
+      index.write(drop(new Batch(), 0, keptFrom));
+    }
+  }
+
+  private static Batch drop(Batch batch, long fromEpoch, long toEpoch) {
+    return batch
+        .deleteRange(epochKey(fromEpoch), epochKey(toEpoch))
+        .deleteRange(prefix(fromEpoch).toArray(), prefix(toEpoch).toArray());
+  }
+
+  private void scan(Page tile, long after, long sealedWindows, Predicate<Decoder> visitor) {
+    if (after + 1 >= sealedWindows) {
+      return;
+    }
+    List<Long> epochs = epochs(Math.max(0, epochOf(after + 1)), sealedWindows);
+    boolean[] more = {true};
+    for (int i = 0; more[0] && i < epochs.size(); i++) {
+      long end = i + 1 < epochs.size() ? epochs.get(i + 1) : sealedWindows;
+      index.scan(
+          key(epochs.get(i), tile, after + 1),
+          key(epochs.get(i), tile, end),
+          (_, record) -> {
+            more[0] = visitor.test(new Decoder(record));
+            return more[0];
+          });
+    }
+  }
+
+  /** The epoch that holds a window, or -1. */
+  private long epochOf(long window) {
+    List<Long> near = epochs(window - window % EPOCH_WINDOWS, window + 1);
+    return near.isEmpty() ? -1 : near.getLast();
+  }
+
+  private List<Long> epochs(long from, long to) {
+    var epochs = new ArrayList<Long>();
+    index.scan(
+        epochKey(from), epochKey(to), (key, _) -> epochs.add(ByteBuffer.wrap(key).getLong(1)));
+    return epochs;
+  }
+
+  private static byte[] epochKey(long epoch) {
+    return new Encoder().u8(EPOCH).i64(epoch).toArray();
+  }
+
+  private static Encoder prefix(long epoch) {
+    return new Encoder(32).u8(RECORD).i64(epoch);
+  }
+
+  /** The window is counted from its epoch, and a scan may end a whole epoch on. */
+  private static byte[] key(long epoch, Page tile, long window) {
+    int within = Math.clamp(window - epoch, 0, EPOCH_WINDOWS);
+    return prefix(epoch).i32(tile.level() << 28 | tile.index() << 9 | within).toArray();
+  }
+}

@@ -1,0 +1,253 @@
+package org.tallyway.archive;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.tallyway.archive.TestLane.tag;
+
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.tallyway.archive.counts.Borrowing;
+import org.tallyway.archive.counts.Loan;
+import org.tallyway.protocol.crypto.Hash;
+import org.tallyway.protocol.genesis.Timing;
+import org.tallyway.protocol.receipt.Entry;
+import org.tallyway.protocol.window.Seal;
+import org.tallyway.protocol.window.Windows;
+import org.tallyway.protocol.wire.Decoder;
+import org.tallyway.runtime.store.DamagedException;
+import org.tallyway.testkit.MemoryAppendFile;
+import org.tallyway.testkit.MemoryDirectory;
+import org.tallyway.testkit.MemoryKeyValue;
+
+/** A log's archive loses some of its counts, beside a watch's copy of the same lane. */
+class CountsRepairTest {
+  private static final byte[] MARKER = {1};
+  private static final String ROWS = "counts-rows-0000000000000000.seg";
+  private static final String TILES = "counts-tiles-0000000000000000.seg";
+  private static final int SUBJECTS = 150;
+
+  private final MemoryDirectory directory = new MemoryDirectory();
+  private MemoryKeyValue index = new MemoryKeyValue();
+  private final TestLane log = new TestLane(open(), 4);
+  private final TestLane watch = new TestLane(TestLane.inMemory(), 4);
+
+  @ParameterizedTest
+  @CsvSource({"0, 0", "3, 0", "0, 3"})
+  void lostCountsComeFromAWatchThatIsBehindOrAhead(int logAhead, int watchAhead) {
+    sealWindows(log, 20 + logAhead);
+    sealWindows(watch, 20 + watchAhead);
+    log.fill(30, SUBJECTS);
+    log.archive.persist(MARKER).join();
+    directory.delete(ROWS);
+    log.archive = open();
+
+    CompletableFuture<Seal> seal = log.archive.closeWindow();
+    assertThat(seal).isNotDone();
+    while (log.archive.repair().isNeeded()) {
+      assertThat(step(lender(watch.archive))).isEqualTo(CountsRepair.Progress.BORROWED);
+    }
+
+    assertThat(seal.getNow(null).countsRoot()).isEqualTo(log.countsRoot());
+    log.board.accept(seal.join());
+    assertWhole();
+  }
+
+  @Test
+  void aFlippedBitAnywhereInTheCountsIsMendedAndNeverServed() {
+    for (long seed = 0; seed < 24; seed++) {
+      var test = new CountsRepairTest();
+      sealWindows(test.log, 8);
+      sealWindows(test.watch, 7);
+      test.log.archive.persist(MARKER).join();
+      MemoryAppendFile file = test.directory.open(seed % 2 == 0 ? ROWS : TILES);
+      file.damage(new SplittableRandom(seed).nextLong(file.size()));
+      test.log.archive = test.open();
+
+      while (!test.log.archive.scrub(Long.MAX_VALUE) || test.log.archive.repair().isNeeded()) {
+        if (test.log.archive.repair().isNeeded()) {
+          assertThat(test.step(lender(test.watch.archive)))
+              .isEqualTo(CountsRepair.Progress.BORROWED);
+        }
+      }
+
+      test.assertWhole();
+    }
+  }
+
+  /** The first word of a row is in its tag, the fifth is its count and the sixth is its link. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 4, 5})
+  void aLenderThatLiesChangesNothing(int word) {
+    sealWindows(log, 20);
+    sealWindows(watch, 20);
+    loseCounts();
+    Borrowing.Lender liar =
+        request -> {
+          Loan loan = watch.archive.lend(request).orElseThrow();
+          loan.contents().forEach((page, content) -> content[word] += page.level() == 0 ? 1 : 0);
+          return CompletableFuture.completedFuture(loan);
+        };
+    List<Hash> tags = log.entries.stream().map(entry -> entry.leaf().tag()).toList();
+
+    CompletableFuture<?> fetched = log.archive.ordinals().fetch(tags, Runnable::run);
+    for (int step = 0; step < 8 && word == 5; step++) {
+      var _ = step(liar);
+      assertThat(fetched).isNotDone();
+    }
+    while (log.archive.repair().isNeeded()) {
+      var _ = step(liar, lender(watch.archive));
+    }
+
+    assertThat(fetched).isCompleted();
+    assertWhole();
+  }
+
+  @Test
+  void withNoLenderTheCountsComeFromTheEntries() {
+    sealWindows(log, 20);
+    loseCounts();
+
+    while (log.archive.repair().isNeeded()) {
+      var _ = step(_ -> CompletableFuture.failedFuture(new IllegalStateException("down")));
+    }
+
+    assertThat(directory.names()).noneMatch(name -> name.startsWith("recount"));
+    assertWhole();
+  }
+
+  @Test
+  void aRepairGoesOnAfterARestart() {
+    sealWindows(log, 20);
+    sealWindows(watch, 20);
+    loseCounts();
+    for (int step = 0; step < 2; step++) {
+      var _ = step(lender(watch.archive));
+    }
+    log.archive.persist(MARKER).join();
+
+    log.archive = open();
+
+    assertThat(log.archive.repair().lacksCounts()).isTrue();
+    while (log.archive.repair().isNeeded()) {
+      assertThat(step(lender(watch.archive))).isEqualTo(CountsRepair.Progress.BORROWED);
+    }
+    assertWhole();
+  }
+
+  @Test
+  void aSaveThatWaitsForCountsEndsWhenTheArchiveIsAbandoned() {
+    sealWindows(log, 3);
+    log.fill(5, SUBJECTS);
+    loseCounts();
+    var _ = log.archive.closeWindow();
+    CompletableFuture<Void> saved = log.archive.persist(MARKER);
+    assertThat(saved).isNotDone();
+
+    log.archive.abandon();
+
+    assertThatThrownBy(() -> saved.getNow(null)).hasCauseInstanceOf(DamagedException.class);
+  }
+
+  @Test
+  void aLostIndexDelaysNoSealAndComesBackWithEveryEarlierCount() {
+    sealWindows(log, 300);
+    log.archive.persist(MARKER).join();
+    index = new MemoryKeyValue();
+    // Only a reader of old entries can meet this.
+    MemoryAppendFile entries = directory.open("entries-0000000000000000.seg");
+    entries.damage(100);
+    log.archive = open();
+
+    sealWindows(log, 3);
+    assertThat(log.archive.countProof(tag(0), 10)).isEmpty();
+    assertThat(step()).isEqualTo(CountsRepair.Progress.NONE);
+    entries.damage(100);
+    log.archive.persist(MARKER).join();
+    log.archive = open();
+    while (log.archive.repair().isNeeded()) {
+      var _ = step();
+    }
+
+    for (long window : new long[] {0, 10, 255, 256, 299, 301}) {
+      long end = Windows.firstSlot(window + 1);
+      assertThat(
+              log.archive
+                  .countProof(tag(0), window)
+                  .orElseThrow()
+                  .countUnder(log.board.record(window).countsRoot()))
+          .isEqualTo(log.entriesOf(tag(0)).stream().filter(e -> e.leaf().slot() < end).count());
+    }
+    assertThat(log.archive.prove(prover -> prover.census(tag(0), 303))).isPresent();
+    assertWhole();
+  }
+
+  @Test
+  void countsAreProvedForAsLongAsADemandCanNameTheirSeal() {
+    log.archive.keepCountsFor(Timing.DEFAULT);
+    long lastAnswerMs = 1 + Timing.DEFAULT.countsReachMs() + Timing.DEFAULT.demandMs();
+    sealWindows(log, 400);
+
+    assertThat(provesFirstWindowAt(lastAnswerMs)).isTrue();
+    log.archive.keepCountsFor(Timing.DEFAULT);
+    assertThat(provesFirstWindowAt(2 * lastAnswerMs)).isFalse();
+    assertThat(log.archive.countProof(tag(0), 400 - Prover.MAX_DISPUTED_WINDOWS)).isPresent();
+  }
+
+  private boolean provesFirstWindowAt(long timeMs) {
+    log.board.accept(log.archive.closeWindow().join());
+    log.board.mirrorTo(log.archive, timeMs);
+    log.archive.persist(MARKER).join();
+    log.archive = open();
+    return log.archive.countProof(tag(0), 0).isPresent();
+  }
+
+  private void loseCounts() {
+    log.archive.persist(MARKER).join();
+    directory.delete(TILES);
+    log.archive = open();
+  }
+
+  private static void sealWindows(TestLane lane, int windows) {
+    for (int window = 0; window < windows; window++) {
+      lane.fill(15, SUBJECTS);
+      lane.seal();
+    }
+  }
+
+  /** Both ways go through their bytes. */
+  private static Borrowing.Lender lender(Archive archive) {
+    return request -> {
+      Loan loan =
+          archive.lend(Decoder.parse(request.toBytes(), Loan.Request::decode)).orElseThrow();
+      return CompletableFuture.completedFuture(Decoder.parse(loan.toBytes(), Loan::decode));
+    };
+  }
+
+  private CountsRepair.Progress step(Borrowing.Lender... lenders) {
+    return log.archive.repair().step(List.of(lenders), Runnable::run).join();
+  }
+
+  private void assertWhole() {
+    log.fill(100, SUBJECTS);
+    assertThat(log.seal().countsRoot()).isEqualTo(log.countsRoot());
+    log.archive.persist(MARKER).join();
+    log.archive = open();
+    ArchiveCheck.verify(0, directory, index);
+    assertThat(log.archive.repair().isNeeded()).isFalse();
+    assertThat(log.archive.subjects())
+        .isEqualTo(log.entries.stream().map(entry -> entry.leaf().tag()).distinct().count());
+    for (int subject = 0; subject < SUBJECTS; subject += 7) {
+      assertThat(log.verifiedStatement(tag(subject)))
+          .isEqualTo(log.entriesOf(tag(subject)).stream().map(Entry::leaf).toList());
+    }
+  }
+
+  private Archive open() {
+    return TestLane.salvage(directory, () -> index, () -> index = new MemoryKeyValue());
+  }
+}

@@ -1,0 +1,153 @@
+package org.tallyway.archive;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.tallyway.archive.TestLane.tag;
+
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.tallyway.archive.counts.CountsMap;
+import org.tallyway.archive.counts.CountsMark;
+import org.tallyway.archive.counts.OldJournal;
+import org.tallyway.archive.counts.UndoLog;
+import org.tallyway.archive.store.SegmentedFile;
+import org.tallyway.archive.window.StoredLeaf;
+import org.tallyway.archive.window.WindowStore;
+import org.tallyway.protocol.counts.CountsTree;
+import org.tallyway.protocol.crypto.Hash;
+import org.tallyway.protocol.receipt.Entry;
+import org.tallyway.protocol.receipt.Leaf;
+import org.tallyway.protocol.wire.Encoder;
+import org.tallyway.runtime.store.Batch;
+import org.tallyway.runtime.store.DamagedException;
+import org.tallyway.runtime.store.Directory;
+import org.tallyway.runtime.store.KeyValue;
+import org.tallyway.testkit.MemoryAppendFile;
+import org.tallyway.testkit.MemoryDirectory;
+import org.tallyway.testkit.MemoryKeyValue;
+
+/** An archive as release 0.2.1 left it, with its counts in a journal. */
+class OldCountsTest {
+  private static final byte[] MARKER = {7};
+  private static final String JOURNAL = "counts-0000000000000000.seg";
+
+  private final MemoryDirectory directory = new MemoryDirectory();
+  private final MemoryKeyValue index = new MemoryKeyValue();
+  private final TestLane lane = new TestLane(Archive.open(0, directory, index, Runnable::run), 9);
+
+  OldCountsTest() {
+    for (int window = 0; window < 10; window++) {
+      lane.fill(40, 100);
+      lane.seal();
+    }
+    lane.fill(20, 100);
+    lane.archive.persist(MARKER).join();
+    Manifest manifest = Manifest.load(0, index, directory);
+    directory.names().stream().filter(name -> name.startsWith("counts")).forEach(directory::delete);
+    MemoryAppendFile journal = directory.open(JOURNAL);
+    var windows = new WindowStore(directory, SegmentedFile.LARGE_SEGMENT_BYTES, manifest.windows());
+    for (int window = 0; window < 10; window++) {
+      var rows = new TreeMap<Hash, byte[]>();
+      for (StoredLeaf stored : windows.leaves(window)) {
+        Leaf leaf = Leaf.wellFormed(stored.bytes(), stored.slot()).orElseThrow();
+        rows.put(
+            leaf.tag(),
+            new Encoder().put(leaf.tag()).i64(leaf.ordinal()).i64(stored.link()).toArray());
+      }
+      var record = new Encoder();
+      rows.values().forEach(record::raw);
+      journal.append(record.toArray());
+    }
+    journal.sync();
+    index.write(
+        new Batch()
+            .deleteRange(new byte[] {'e'}, new byte[] {'f'})
+            .deleteRange(new byte[] {'u'}, new byte[] {'v'}));
+    manifest.with(new CountsMark.Journal(journal.size(), 0)).save(index);
+  }
+
+  @Test
+  void aCrashAtAnyStepOfTheMigrationLosesNothing() {
+    int crashes = 0;
+    for (boolean crashed = true; crashed; crashes++) {
+      var test = new OldCountsTest();
+      var stepsLeft = new AtomicInteger(crashes);
+      crashed = false;
+      try {
+        var _ =
+            Archive.open(
+                0,
+                failing(Directory.class, test.directory, stepsLeft),
+                failing(KeyValue.class, test.index, stepsLeft),
+                Runnable::run);
+      } catch (PowerCut cut) {
+        crashed = true;
+      }
+      var random = new SplittableRandom(crashes);
+      MemoryDirectory left = test.directory.afterCrash(random);
+      test.lane.archive = Archive.open(0, left, test.index.afterCrash(random), Runnable::run);
+
+      assertThat(left.names()).doesNotContain(JOURNAL);
+      test.assertGoesOn();
+    }
+    assertThat(crashes).isGreaterThan(20);
+  }
+
+  @Test
+  void aJournalThatExceedsTheHeapIsReadInPasses() {
+    var counts =
+        new CountsMap(
+            new CountsMap.Files(new MemoryDirectory(), "counts", 4096),
+            CountsMark.EMPTY,
+            CountsTree.EMPTY_ROOT,
+            10,
+            UndoLog.none(index),
+            (_, _, _) -> true);
+
+    OldJournal.copy(
+        directory, new CountsMark.Journal(directory.open(JOURNAL).size(), 0), counts, 2000);
+
+    assertThat(counts.root()).isEqualTo(lane.board.record(9).countsRoot());
+  }
+
+  @Test
+  void aDamagedJournalIsRefusedByAWatchAndRecountedByALog() {
+    directory.open(JOURNAL).damage(100);
+
+    assertThatThrownBy(() -> Archive.open(0, directory, index, Runnable::run))
+        .isInstanceOf(DamagedException.class);
+    lane.archive = TestLane.salvage(directory, () -> index, () -> {});
+    TestLane.repairAlone(lane.archive);
+
+    assertGoesOn();
+  }
+
+  private void assertGoesOn() {
+    assertThat(lane.archive.marker()).isEqualTo(MARKER);
+    lane.fill(50, 120);
+    assertThat(lane.seal().countsRoot()).isEqualTo(lane.countsRoot());
+    for (int subject = 0; subject < 5; subject++) {
+      assertThat(lane.verifiedStatement(tag(subject)))
+          .isEqualTo(lane.entriesOf(tag(subject)).stream().map(Entry::leaf).toList());
+    }
+  }
+
+  private static final class PowerCut extends RuntimeException {
+    private static final long serialVersionUID = 1;
+  }
+
+  private static <T> T failing(Class<T> type, T real, AtomicInteger stepsLeft) {
+    InvocationHandler calls =
+        (_, method, arguments) -> {
+          if (stepsLeft.getAndDecrement() <= 0) {
+            throw new PowerCut();
+          }
+          return method.invoke(real, arguments);
+        };
+    return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, calls));
+  }
+}

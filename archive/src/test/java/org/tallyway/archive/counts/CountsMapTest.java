@@ -1,0 +1,185 @@
+package org.tallyway.archive.counts;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.tallyway.archive.TestLane;
+import org.tallyway.protocol.counts.CountsTree;
+import org.tallyway.protocol.crypto.Hash;
+import org.tallyway.protocol.wire.Decoder;
+import org.tallyway.testkit.MemoryDirectory;
+import org.tallyway.testkit.MemoryKeyValue;
+
+/** The map against a plain model, with segments so small that its files are cleaned and dropped. */
+class CountsMapTest {
+  private static final int SEGMENT_BYTES = 4096;
+
+  private MemoryDirectory directory = new MemoryDirectory();
+  private MemoryKeyValue index = new MemoryKeyValue();
+  private final List<Map<Hash, Long>> countsAfter = new ArrayList<>();
+  private final List<Hash> roots = new ArrayList<>();
+  private CountsMap map = open(CountsMark.EMPTY);
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+  void everyEarlierCountIsProvedAfterCrashesThatUndoSeals(long seed) {
+    var random = new SplittableRandom(seed);
+    for (int life = 0; life < 12; life++) {
+      sealSome(random, random.nextInt(60));
+      CountsMark.Paged mark = save();
+      int saved = roots.size();
+      sealSome(random, random.nextInt(20));
+      var _ = map.save(true);
+
+      directory = directory.afterCrash(random);
+      index = index.afterCrash(random);
+      roots.subList(saved, roots.size()).clear();
+      countsAfter.subList(saved, countsAfter.size()).clear();
+      map = open((CountsMark.Paged) Decoder.parse(mark.toBytes(), CountsMark::decode));
+
+      sealSome(random, 1);
+      assertThat(map.subjects()).isEqualTo(countsAfter.getLast().size());
+      assertThat(map.root()).isEqualTo(TestLane.countsRootOf(new TreeMap<>(countsAfter.getLast())));
+      for (int proof = 0; proof < 30; proof++) {
+        assertProved(tag(random), random.nextInt(roots.size()));
+      }
+      assertThat(map.scrub(Long.MAX_VALUE)).isTrue();
+    }
+  }
+
+  @Test
+  void theFilesDoNotGrowWithHistory() {
+    var random = new SplittableRandom(3);
+    long most = 0;
+    for (int round = 0; round < 300; round++) {
+      sealSome(random, 5);
+      var _ = save();
+      most = Math.max(most, bytesOf("counts-rows"));
+    }
+
+    assertThat(most).isLessThan(2 * map.subjects() * Rows.BYTES + 3 * SEGMENT_BYTES);
+    assertThat(bytesOf("counts-tiles")).isLessThan(4 * map.subjects() * 256);
+    map = open(save());
+    assertThat(map.scrub(Long.MAX_VALUE)).isTrue();
+  }
+
+  @Test
+  void droppedUndoRecordsGiveNoProofAndLaterOnesStillDo() {
+    var random = new SplittableRandom(4);
+    sealSome(random, 600);
+
+    UndoLog.none(index).dropWhile(window -> window < 300);
+
+    assertThat(map.prove(tag(random), 254, roots.get(254))).isEmpty();
+    assertProved(tag(random), 255);
+  }
+
+  @Test
+  void aSoundRecordOfAnotherHistoryIsNotBelieved() {
+    var tag = new Hash(1, 2, 3, 4);
+    var other = new CountsMapTest();
+    other.seal(Map.of(tag, 7L));
+    seal(Map.of(tag, 8L));
+    CountsMark.Paged mark = save();
+    String rows = "counts-rows-0000000000000000.seg";
+    directory.open(rows).mend(0, other.directory.open(rows).read(0));
+
+    assertThatThrownBy(() -> open(mark).latest(tag)).isInstanceOf(MissingPages.class);
+  }
+
+  @Test
+  void anAccountStaysInMemoryUntilItsWindowIsSealedAndOthersDoNot() {
+    var accounts = new OpenAccounts(map);
+    var tally = new Tally(accounts, 0);
+    var random = new SplittableRandom(5);
+    var used = new Hash(1, 2, 3, 4);
+    var fetched = new Hash(5, 6, 7, 8);
+    tally.set(used, 1, 1);
+    accounts.fetch(List.of(fetched));
+    Runnable crowdOut =
+        () -> {
+          for (int i = 0; i < 200; i++) {
+            accounts.fetch(
+                Stream.generate(() -> new Hash(9, random.nextLong(), 0, 0)).limit(1000).toList());
+          }
+        };
+
+    crowdOut.run();
+    assertThat(accounts.absent(List.of(used, fetched))).containsExactly(fetched);
+
+    var _ = map.seal(tally.close());
+    crowdOut.run();
+    assertThat(accounts.held(used)).isEmpty();
+    assertThat(tally.get(used)).isEqualTo(new Latest(1, 1));
+  }
+
+  private void assertProved(Hash tag, int window) {
+    assertThat(
+            map.prove(tag, window, roots.get(window)).orElseThrow().countUnder(roots.get(window)))
+        .isEqualTo(countsAfter.get(window).getOrDefault(tag, 0L));
+  }
+
+  /** A few crowded buckets that share tiles, with tags that begin alike. */
+  private static Hash tag(RandomGenerator random) {
+    long start = (long) random.nextInt(-1, 1) << 62 | (long) random.nextInt(2) << 49;
+    long bucket = start | (long) random.nextInt(3) << 44;
+    return new Hash(bucket + random.nextInt(4), random.nextInt(-2, 2), 0, random.nextInt(3));
+  }
+
+  private void sealSome(RandomGenerator random, int windows) {
+    for (int window = 0; window < windows; window++) {
+      var changes = new HashMap<Hash, Long>();
+      for (int i = random.nextInt(12); i > 0; i--) {
+        Hash tag = tag(random);
+        changes.put(tag, map.latest(tag).count() + 1 + random.nextInt(3));
+      }
+      seal(changes);
+    }
+  }
+
+  private void seal(Map<Hash, Long> changes) {
+    var counts = new HashMap<>(countsAfter.isEmpty() ? Map.of() : countsAfter.getLast());
+    counts.putAll(changes);
+    countsAfter.add(counts);
+    var rows = new HashMap<Hash, Latest>();
+    changes.forEach((tag, count) -> rows.put(tag, new Latest(count, count)));
+    roots.add(map.seal(new CountsMap.Changes(roots.size(), Rows.of(rows))));
+    map.clean();
+  }
+
+  private CountsMark.Paged save() {
+    CountsMark.Paged mark = map.save(true);
+    map.sync();
+    index.flush();
+    map.dropBefore(mark);
+    return mark;
+  }
+
+  private long bytesOf(String stream) {
+    return directory.names().stream()
+        .filter(name -> name.startsWith(stream))
+        .mapToLong(name -> directory.open(name).size())
+        .sum();
+  }
+
+  private CountsMap open(CountsMark.Paged mark) {
+    return new CountsMap(
+        new CountsMap.Files(directory, "counts", SEGMENT_BYTES),
+        mark,
+        roots.isEmpty() ? CountsTree.EMPTY_ROOT : roots.getLast(),
+        roots.size(),
+        UndoLog.from(index, roots.size()),
+        (_, _, _) -> true);
+  }
+}

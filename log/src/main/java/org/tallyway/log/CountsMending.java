@@ -1,0 +1,103 @@
+package org.tallyway.log;
+
+import java.time.Duration;
+import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.tallyway.archive.Archive;
+import org.tallyway.archive.CountsRepair;
+import org.tallyway.log.state.Lane;
+import org.tallyway.runtime.Halt;
+
+/**
+ * Has the archive get its damaged counts or index back. It works even while the replica is not
+ * serving, since catching up may wait for those counts. Used on the replica's loop.
+ */
+final class CountsMending {
+  private static final Duration PERIOD = Duration.ofMillis(100);
+  private static final String FLAW = "some of the counts cannot be read";
+
+  private final LogCore.World world;
+  private final Lane lane;
+  private @Nullable Archive archive;
+  private boolean busy;
+  private boolean lacked;
+  private boolean reported;
+
+  private CountsMending(LogCore.World world, Lane lane) {
+    this.world = world;
+    this.lane = lane;
+  }
+
+  static void start(LogCore.World world, Lane lane) {
+    world.threads().replica().every(PERIOD, new CountsMending(world, lane)::review);
+  }
+
+  private void review() {
+    Archive newest = lane.newestArchive().orElse(null);
+    if (!Objects.equals(newest, archive)) {
+      archive = newest;
+      busy = false;
+      lacked = false;
+      reported = false;
+      Optional.ofNullable(newest)
+          .ifPresent(its -> its.keepCountsFor(world.operator().genesis().timing()));
+    }
+    if (newest == null || busy) {
+      return;
+    }
+    if (lacked && !newest.repair().lacksCounts()) {
+      noteMended(newest);
+    }
+    if (newest.repair().isNeeded()) {
+      step(newest);
+    }
+  }
+
+  private void step(Archive mended) {
+    busy = true;
+    lacked |= mended.repair().lacksCounts();
+    var _ =
+        mended
+            .repair()
+            .step(world.lenders().get(), world.threads().readers())
+            .whenComplete(
+                (progress, failure) ->
+                    world.threads().replica().execute(() -> stepped(mended, progress, failure)));
+  }
+
+  private void stepped(
+      Archive mended, CountsRepair.@Nullable Progress progress, @Nullable Throwable failure) {
+    if (failure != null) {
+      throw Halt.because("the repair of the counts failed", failure);
+    }
+    if (!mended.equals(archive)) {
+      return;
+    }
+    busy = false;
+    if (progress != CountsRepair.Progress.BORROWED && mended.repair().lacksCounts()) {
+      // No lender helps, so a whole copy of a peer may be the quickest way.
+      report();
+    }
+    if (progress != CountsRepair.Progress.NONE) {
+      review();
+    }
+  }
+
+  /** Damage that is mended at once is still counted, so that someone checks the disk. */
+  private void noteMended(Archive mended) {
+    report();
+    lacked = false;
+    reported = false;
+    if (mended.flaws().isEmpty()) {
+      lane.replica().reportMended();
+    }
+  }
+
+  private void report() {
+    if (!reported) {
+      reported = true;
+      lane.reportFlaw(FLAW);
+    }
+  }
+}

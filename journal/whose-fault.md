@@ -52,6 +52,48 @@ would also pay the rest of the copy, which no reading of reports can mend.
 The execution date was UTC's. A date that is over can be rejected, while one that is early only waits, so the default is the zone furthest ahead among the gateway's and those of the
 BIC's country. The JDK cannot list a country's zones, and ICU can. A required option would have stopped every existing gateway from starting.
 
+## Only the payee's codes reject
+
+0.2.1 sorted codes the wrong way round. It listed what is the payer's, and took whole families (`AC`, `AG`, `AM`, `BE`, `CH`, `FF`, `RC`, `RR`) as the payment's own fault. A script that refused each
+file with `FF01` had [15 of 15 payouts rejected for good](bugs/format-refusal-rejects-every-file.md). `AG05` (the payer's bank's country) and `FF10` (the bank's own systems) went the same way. Adding those four
+to the payer's list would have been the fourth such mend. Now the codes that may reject are listed one by one, read against ISO 20022's definitions, and the families reject nothing.
+
+The same definitions show the opposite fault. `MS03`, `ED05`, `AB05`, `AB08` and `DS24` are everyday rejections of one transfer, and each needed a person. Only `AB05` and `AB08` name the payee's bank.
+
+| Option for a code that names neither side | Verdict |
+| --- | --- |
+| Reject | `MS03` gives no reason, so it can stand for an empty account or a duplicate. A payday would be rejected. |
+| Leave it to a person | This was the complaint. |
+| **Reject once the bank takes other transfers** | Chosen. It is the evidence that `AC06` already needed, so it added no mechanism. ISO's codes for amounts and currencies, `FRAD` and `RR04` moved there too, since each can befall all of a payer's transfers. |
+
+We first gave these codes all of `AC06`'s treatment. But its third report in a day pauses a file bank, and three time-outs must not. So `Fault` has two constants.
+
+No code for a whole file is about one payee. That includes the bank that refuses a file whole for one bad account: the other transfers used to be rejected with it, and are now listed to be freed. A whole
+file that is refused in mere words stays in doubt without a pause, as before, because that is how many banks refuse a second copy.
+
+`AC06` and `AG01` no longer return a settled payment. Counting reports could only tell the third from the first two. Two conditions went with that.
+
+### A code that is not known
+
+In the HTTP protocols an unknown code was final. The obvious change was to let such a payment wait, as at Stripe. That is worse than the bug: waiting frees the claim and sends a new attempt, so a bank's own
+code for "duplicate" would have made the gateway pay twice by itself. It stays in doubt, each tenth in a row pauses the bank, and `payee_codes` declares the bank's own codes. A declared code settles the doubts that
+it left, since gateways go on asking. Stripe never refuses a duplicate with a 400, so there an unknown code still waits.
+
+Stripe's words for a refusal with no code stay out of `status`, which anyone may read, because they quote accounts. We tried masking digits, and dropped it, since names would pass. The log line has the reference.
+
+### What must be declared
+
+| When a declaration is missing | Verdict |
+| --- | --- |
+| The gateway does not start | One bank's setting stops thirteen others, in the middle of an upgrade's pause. |
+| The bank is not served | Its payments are refused as `wrong_bank`, and nobody follows up its doubts or reads its reports. |
+| **The bank is served, and sent nothing new** | Chosen. It is one condition in `BankDesk`, for any adapter, and shows as a fault of the payer. |
+
+Fences do not excuse an `http` bank from its declaration: the sandbox bank has them, and pays a repeated request twice. `time_zone` is required wherever it would be a guess. Where the BIC's country keeps one time,
+as Germany does, it follows from the BIC, and asking would only stop those banks' payments at the upgrade. The gateway's own zone no longer counts.
+
+A non-IBAN account needs its bank's BIC, and a decision has no field for one. A bank's accounts must have one spelling anyway, so `payee_bic` names one bank for all of them. A second needs a second entry in `banks`.
+
 ## Attempts that cannot be found
 
 The ledger already hands out turns to ask about pending transfers, but it reports those as `at_bank`, and a person's ruling must not wait for a turn. So each gateway backs off by itself, from

@@ -19,13 +19,16 @@ The records keep the payments that were refused like that since the last settlem
 such report on, the account is taken for the payer's, as at the HTTP banks. The first two stay in doubt, unless something
 else in their file has gone through.
 
+In a settled file, the first two still counted as returned, since nothing tells them from the payee's bank's word. So `AC06` and `AG01`
+now return nothing. The payment stays `paid`, with a note for a person.
+
 ## Cost
 
-A blocked payee who is alone in a file needs a ruling. In a settled file, the first two still count as returned, since nothing tells
-them from the payee's bank's word. Three blocked payees in a row pause the
+A blocked payee who is alone in a file needs a ruling. So does a true return for a blocked account. Three blocked payees in a row pause the
 bank until a person has looked.
 
 ## Test
 
+`PayeesCodesTest.onlyAPersonReturnsASettledPaymentForACodeThatACopyCouldDraw`,
 `LaterReportsTest.theThirdBlockedAccountInARowIsThePayers`, `blockedAccountsAreThePayeesWhileOthersAreSettled` and
 `aCopyThatMeetsABlockedPayerNeitherReturnsASettledFileNorPausesTheBank`.

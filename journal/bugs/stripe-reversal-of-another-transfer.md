@@ -16,13 +16,15 @@ The group alone named the payment, and any text that contained a reference count
 
 An earlier change already required an attempt in the transfer's metadata. The reference must now also be the whole text.
 
+A transfer with a copy of the metadata still passed. Now an event only suggests a payment, and [the oldest transfer with its attempt](../reading-stripe.md#which-transfer-is-the-payments) decides.
+
 ## Not taken
 
 Requiring an attempt of this very rail would lose the returns of transfers made before a change of rail.
 
 ## Cost
 
-None. A transfer made by hand with a copy of the gateway's metadata is still taken for the gateway's.
+One more read for each reversal.
 
 ## Test
 

@@ -77,6 +77,9 @@ public interface LedgerApi extends OutcomeReader {
   void returnChanges(
       int shard, ChangeQuery query, Consumer<Optional<List<ReturnChanges.Change>>> done);
 
+  /** Gives the time that is recorded for the rail afterwards, or zero. */
+  void returnsRead(ReturnsRead word, Consumer<Optional<Long>> done);
+
   /** Takes back what {@link #pending} said. */
   void notPending(int shard, List<HeldAttempt> attempts, Consumer<Boolean> done);
 

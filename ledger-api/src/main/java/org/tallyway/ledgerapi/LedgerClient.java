@@ -257,6 +257,11 @@ public final class LedgerClient implements LedgerApi, AutoCloseable {
   }
 
   @Override
+  public void returnsRead(ReturnsRead word, Consumer<Optional<Long>> done) {
+    call(0, LedgerMethods.RETURNS_READ, ReturnsRead.FORMAT.encode(word), LedgerWire.NUMBER, done);
+  }
+
+  @Override
   public void retell(int shard, Retelling told, Consumer<Optional<Long>> done) {
     call(shard, LedgerMethods.RETELL, LedgerWire.RETELLING.encode(told), LedgerWire.NUMBER, done);
   }

@@ -34,6 +34,7 @@ public final class LedgerMethods {
   public static final RpcMethod UNPARK = RpcMethod.of("ledger.unpark", Role.GATEWAY);
   public static final RpcMethod DEPART = RpcMethod.of("ledger.depart", Role.GATEWAY);
   public static final RpcMethod EXECUTE_LATE = RpcMethod.of("ledger.executeLate", Role.GATEWAY);
+  public static final RpcMethod RETURNS_READ = RpcMethod.of("ledger.returnsRead", Role.GATEWAY);
   public static final RpcMethod RETELL = RpcMethod.of("ledger.retell", Role.GATEWAY);
   public static final RpcMethod ENROL = RpcMethod.of("ledger.enrol", Role.GATEWAY);
   public static final RpcMethod GROUNDS = RpcMethod.of("ledger.grounds", Role.GATEWAY);

@@ -52,7 +52,8 @@ record Command(Type type, byte[] body) implements Wire {
     ENROL,
     DISOWN,
     PARK,
-    UNPARK
+    UNPARK,
+    RETURNS_READ
   }
 
   static Command beginEra(RandomGenerator random) {

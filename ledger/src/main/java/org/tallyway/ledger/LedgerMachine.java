@@ -31,6 +31,7 @@ import org.tallyway.ledgerapi.LedgerWire;
 import org.tallyway.ledgerapi.Mark;
 import org.tallyway.ledgerapi.Retelling;
 import org.tallyway.ledgerapi.Return;
+import org.tallyway.ledgerapi.ReturnsRead;
 import org.tallyway.ledgerapi.Settlements;
 import org.tallyway.protocol.amendment.ShardMap;
 import org.tallyway.protocol.payment.Run;
@@ -160,6 +161,7 @@ final class LedgerMachine implements StateMachine<List<Optional<byte[]>>> {
                 share(spending::shareDespiteBar, LedgerWire.ATTEMPT.decode(body));
             case DEPART -> depart(LedgerWire.DEPARTURES.decode(body));
             case EXECUTE_LATE -> executeLate(LedgerWire.LATE_EXECUTION.decode(body));
+            case RETURNS_READ -> returnsRead(ReturnsRead.FORMAT.decode(body));
             case RETELL -> retell(LedgerWire.RETELLING.decode(body));
             case DISOWN -> done(sourcing::disown, LedgerWire.DISOWNING.decode(body));
             case PARK -> park(LedgerWire.SLOTS.decode(body), true);
@@ -223,6 +225,10 @@ final class LedgerMachine implements StateMachine<List<Optional<byte[]>>> {
   private Supplier<byte[]> executeLate(LateExecution word) {
     InvalidException.require(holds(word.slot().run()), "wrong shard");
     return () -> LedgerWire.YES_OR_NO.encode(spending.executeLate(word));
+  }
+
+  private Supplier<byte[]> returnsRead(ReturnsRead word) {
+    return () -> LedgerWire.NUMBER.encode(store.banks().returnsRead().record(word));
   }
 
   private Supplier<byte[]> retell(Retelling told) {

@@ -24,6 +24,7 @@ import org.tallyway.ledgerapi.LedgerWire;
 import org.tallyway.ledgerapi.Mark;
 import org.tallyway.ledgerapi.OutcomeQuery;
 import org.tallyway.ledgerapi.Return;
+import org.tallyway.ledgerapi.ReturnsRead;
 import org.tallyway.ledgerapi.Settlements;
 import org.tallyway.protocol.amendment.ShardMap;
 import org.tallyway.protocol.crypto.Hash;
@@ -345,6 +346,20 @@ class LedgerMachineTest {
   }
 
   @Test
+  void howFarEachRailsReturnsWereReadOutlivesARestart() {
+    returnsRead("bank-0", 1, 5000);
+    returnsRead("bank-0", 2, 7000);
+    returnsRead("bank-0", 2, 6000);
+    persistAndReopen();
+    assertThat(
+            List.of(
+                returnsRead("bank-0", 1, 0),
+                returnsRead("bank-0", 2, 0),
+                returnsRead("bank-1", 1, 0)))
+        .containsExactly(5000L, 6000L, 0L);
+  }
+
+  @Test
   void aMalformedOrMisdirectedCommandChangesNothing() {
     machine = open(files, new Ledger.Shard(1, 2));
     byte[] otherShards = LedgerWire.BUNDLES.encode(List.of(bundle(5, 1, SealCheck.NOT_MADE)));
@@ -381,6 +396,11 @@ class LedgerMachineTest {
 
   private LedgerMachine open(KeyValue store, Ledger.Shard shard) {
     return new LedgerMachine(shard, store, loop, Runnable::run, _ -> true);
+  }
+
+  private long returnsRead(String bank, long rail, long until) {
+    byte[] word = ReturnsRead.FORMAT.encode(new ReturnsRead(bank, rail, until));
+    return LedgerWire.NUMBER.decode(apply(Command.Type.RETURNS_READ, word).orElseThrow());
   }
 
   private void persistAndReopen() {

@@ -24,6 +24,7 @@ import org.tallyway.ledgerapi.LedgerApi;
 import org.tallyway.ledgerapi.OutcomeQuery;
 import org.tallyway.ledgerapi.Retelling;
 import org.tallyway.ledgerapi.Return;
+import org.tallyway.ledgerapi.ReturnsRead;
 import org.tallyway.ledgerapi.Settlements;
 import org.tallyway.protocol.decision.PaymentReport;
 import org.tallyway.protocol.payment.Run;
@@ -183,6 +184,11 @@ final class PaperLedger implements LedgerApi {
 
   @Override
   public void depart(int shard, List<Departure> departures, Consumer<Optional<List<String>>> done) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public void returnsRead(ReturnsRead word, Consumer<Optional<Long>> done) {
     throw new UnsupportedOperationException();
   }
 

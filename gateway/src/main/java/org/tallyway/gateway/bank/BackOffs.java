@@ -43,10 +43,20 @@ public final class BackOffs<K> {
     if (!isWaiting(key, now)) {
       Wait last = waits.get(key);
       long nanos = last == null ? firstNanos : Math.min(2 * last.nanos(), limit.toNanos());
-      waits.putLast(key, new Wait(last == null ? now : last.since(), nanos, now + nanos));
-      if (waits.size() > MOST_REMEMBERED) {
-        waits.pollFirstEntry();
-      }
+      keep(key, new Wait(last == null ? now : last.since(), nanos, now + nanos));
+    }
+  }
+
+  /** Begins a long wait at once, for a failure that trying again soon would only repeat. */
+  public synchronized void failedForLong(K key, long now, Duration wait) {
+    long since = failingSince(key).orElse(now);
+    keep(key, new Wait(since, wait.toNanos(), now + wait.toNanos()));
+  }
+
+  private void keep(K key, Wait wait) {
+    waits.putLast(key, wait);
+    if (waits.size() > MOST_REMEMBERED) {
+      waits.pollFirstEntry();
     }
   }
 

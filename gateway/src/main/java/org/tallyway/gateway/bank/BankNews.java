@@ -1,5 +1,6 @@
 package org.tallyway.gateway.bank;
 
+import java.util.function.LongConsumer;
 import org.tallyway.ledgerapi.Return;
 
 /** Takes what a bank says beyond an attempt's outcome. Any thread may call. */
@@ -23,6 +24,14 @@ public interface BankNews {
    * @param heard runs, on any thread, if this needs no more telling. Otherwise tell it again later.
    */
   void returned(String reference, Return.Extent extent, String code, Runnable heard);
+
+  /**
+   * The ledger has heard of every return that a rail made before a time.
+   *
+   * @param utcMillis zero only asks
+   * @param recorded is given the time that the ledger has then, or zero; unless no answer comes
+   */
+  default void returnsRead(String rail, long utcMillis, LongConsumer recorded) {}
 
   /** All of it came back, and the bank gave no code. */
   default void returned(String reference, Runnable heard) {

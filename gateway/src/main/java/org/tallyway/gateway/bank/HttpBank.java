@@ -231,6 +231,7 @@ public final class HttpBank implements Bank {
           if (result instanceof HttpResult.Answered(Response response)
               && response.status() == 200) {
             streams = response.isStreamed();
+            requestPacer.accepted(http.loop().nanoTime());
             if (answers.end(result) instanceof HttpResult.Unknown(String why)) {
               troubles.note("sent an unreadable answer (" + why + ")");
             }

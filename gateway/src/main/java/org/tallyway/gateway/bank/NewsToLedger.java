@@ -2,15 +2,18 @@ package org.tallyway.gateway.bank;
 
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.LongConsumer;
 import org.tallyway.ledgerapi.Grounds;
 import org.tallyway.ledgerapi.LedgerApi;
 import org.tallyway.ledgerapi.Return;
+import org.tallyway.ledgerapi.ReturnsRead;
 import org.tallyway.protocol.decision.PaymentOutcome;
 import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.payment.SlotId;
 import org.tallyway.protocol.receipt.Reference;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.runtime.Loop;
+import org.tallyway.spend.AttemptNumber;
 
 /** Has the ledger record a bank's news. That of a rejection goes with its settlement. */
 public record NewsToLedger(
@@ -31,6 +34,12 @@ public record NewsToLedger(
         .ifPresentOrElse(
             slot -> loop.dispatch(() -> record(new Return(slot, extent, code, bank), heard)),
             heard);
+  }
+
+  @Override
+  public void returnsRead(String rail, long utcMillis, LongConsumer recorded) {
+    var word = new ReturnsRead(bank, AttemptNumber.railOf(rail), utcMillis);
+    loop.dispatch(() -> ledger.returnsRead(word, reply -> reply.ifPresent(recorded::accept)));
   }
 
   private void record(Return word, Runnable heard) {

@@ -6,6 +6,7 @@ import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.Date;
 import java.util.Objects;
+import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.function.DoubleSupplier;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +39,8 @@ public final class RequestPacer {
 
   private static final Duration USUAL_PAUSE = Duration.ofSeconds(1);
 
+  private static final long LONGEST_BACK_OFF_NANOS = Duration.ofSeconds(32).toNanos();
+
   /** A mistaken header must not stop a bank for days. */
   private static final Duration LONGEST_PAUSE = Duration.ofHours(1);
 
@@ -50,6 +53,7 @@ public final class RequestPacer {
   private int instantSinceBulk;
   private long nextAt;
   private long pausedUntil;
+  private long backOffNanos;
   private @Nullable RequestPacer half;
 
   /**
@@ -128,10 +132,29 @@ public final class RequestPacer {
     mayLeave.accept(inTime);
   }
 
-  public synchronized void pause(Duration pause, long now) {
-    long until = now + Math.clamp(pause.toMillis(), 0, LONGEST_PAUSE.toMillis()) * 1_000_000;
+  /** Pauses for as long as the bank asks, or for longer each time while it takes no transfer. */
+  public synchronized void pause(Duration asked, long now) {
+    long nanos = Math.clamp(asked.toMillis(), 0, LONGEST_PAUSE.toMillis()) * 1_000_000;
+    if (!isPaused(now)) {
+      boolean again = backOffNanos > 0 && now - pausedUntil < LONGEST_BACK_OFF_NANOS;
+      backOffNanos =
+          again ? Math.min(2 * backOffNanos, LONGEST_BACK_OFF_NANOS) : USUAL_PAUSE.toNanos();
+      if (again) {
+        // No two gateways' clocks read alike, which spreads the moments at which they come back.
+        nanos =
+            Math.max(nanos, backOffNanos + new SplittableRandom(now).nextLong(backOffNanos / 4));
+      }
+    }
+    long until = now + nanos;
     pausedUntil = until - pausedUntil > 0 ? until : pausedUntil;
     nextAt = until - nextAt > 0 ? until : nextAt;
+  }
+
+  /** The bank has taken a transfer. One that was under way when a pause began shows nothing. */
+  public synchronized void accepted(long now) {
+    if (!isPaused(now)) {
+      backOffNanos = 0;
+    }
   }
 
   public synchronized boolean isPaused(long now) {

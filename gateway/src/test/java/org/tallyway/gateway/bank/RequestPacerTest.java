@@ -49,4 +49,22 @@ class RequestPacerTest {
     requestPacer.take(loop, Priority.INSTANT, left::add);
     assertThat(left).containsExactly(true, false, false, true);
   }
+
+  @Test
+  void eachPauseInARowIsLongerUntilATransferIsTaken() {
+    var pacer = new RequestPacer(() -> 10, 0);
+    long now = 0;
+    for (int seconds : new int[] {1, 2, 4, 8, 16, 32, 32}) {
+      long least = Duration.ofSeconds(seconds).toNanos();
+      pacer.pause(Duration.ofSeconds(1), now);
+      pacer.pause(Duration.ofSeconds(1), now);
+      pacer.accepted(now);
+      assertThat(pacer.isPaused(now + least - 1)).isTrue();
+      now += least + least / 4;
+      assertThat(pacer.isPaused(now)).isFalse();
+    }
+    pacer.accepted(now);
+    pacer.pause(Duration.ofSeconds(1), now);
+    assertThat(pacer.isPaused(now + Duration.ofSeconds(1).toNanos())).isFalse();
+  }
 }

@@ -98,6 +98,9 @@ final class PaymentSide {
   /** For the gateways that start from now on. */
   final Set<String> patientBanks = new HashSet<>(Set.of(PATIENT_BANK));
 
+  /** What a bank's settings lack, for the gateways that start from now on. */
+  final Map<String, String> lacking = new HashMap<>();
+
   /** What the watch's checks found in the ledger and not in the seal. */
   final List<PublicPart> contradicted = new ArrayList<>();
 
@@ -161,7 +164,8 @@ final class PaymentSide {
                     name,
                     stage.bankKey,
                     patientBanks.contains(name),
-                    new BankDesk(loop, line.adapterOn(loop)))));
+                    new BankDesk(
+                        loop, line.adapterOn(loop), Optional.ofNullable(lacking.get(name))))));
     var boardFollower =
         new BoardFollower(
             loop,

@@ -265,6 +265,30 @@ class WhoseFaultTest {
   }
 
   @Test
+  void aBankWhoseSettingsLackADeclarationIsSentNothingAndDelaysNoOther() {
+    pendingFor = Duration.ofSeconds(30);
+    answersLater = true;
+    start(Adapter.HTTP);
+    List<Receipt> sentBefore = issue(1);
+    present(sentBefore);
+    side.lacking.put(BANK, "Say more.");
+    start(Adapter.HTTP);
+    List<Receipt> waiting = issue(3);
+
+    assertThat(keepPresenting(waiting, 90)).containsOnly(WAITS);
+    assertThat(payerFaults()).containsExactly("Say more.");
+    assertThat(outcomes(sentBefore)).containsExactly(PaymentOutcome.PAID);
+    assertThat(present(side.stage.issue(List.of(side.stage.decision(Kind.PAY, "bank-1", "A1")))))
+        .containsExactly("executed");
+
+    side.lacking.clear();
+    answersLater = false;
+    start(Adapter.HTTP);
+    assertThat(present(waiting)).containsOnly("executed");
+    assertThat(executed).hasSize(4).doesNotHaveDuplicates();
+  }
+
+  @Test
   void theTenthUnknownCodeInARowPausesTheBank() {
     start(Adapter.HTTP);
     rule = _ -> rejection("E_SEEN");

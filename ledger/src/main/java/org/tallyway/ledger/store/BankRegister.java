@@ -53,9 +53,11 @@ public final class BankRegister {
   }
 
   private final Map<String, Bank> banks = new TreeMap<>();
+  private final ReturnsReadUntil returnsRead;
   private boolean changed;
 
   BankRegister(KeyValue store) {
+    returnsRead = new ReturnsReadUntil(store);
     byte[] stored = store.get(Keys.BANKS.first());
     if (stored != null) {
       var _ = Decoder.parse(stored, in -> in.list(Integer.MAX_VALUE, this::readBank));
@@ -64,6 +66,10 @@ public final class BankRegister {
 
   public boolean knows(String bank) {
     return banks.containsKey(bank);
+  }
+
+  public ReturnsReadUntil returnsRead() {
+    return returnsRead;
   }
 
   /** Whether {@link #record} would change nothing. */
@@ -110,6 +116,7 @@ public final class BankRegister {
   }
 
   void writeTo(Batch batch) {
+    returnsRead.writeTo(batch);
     if (changed) {
       Wire all =
           out ->

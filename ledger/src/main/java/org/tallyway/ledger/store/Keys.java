@@ -28,6 +28,8 @@ enum Keys {
   BAR('k'),
   /** The {@link BankRegister}. */
   BANKS('l'),
+  /** See {@link ReturnsReadUntil}. */
+  RETURNS_READ('R'),
   /** The shard map, once the ledger has grown. */
   MAP('m'),
   /** See {@link LateAcceptances}. */

@@ -2,10 +2,8 @@ package org.tallyway.gateway.bank.keyed;
 
 import java.time.Duration;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
@@ -25,7 +23,6 @@ import org.tallyway.gateway.bank.RequestPacer;
 import org.tallyway.gateway.bank.Resends;
 import org.tallyway.gateway.bank.Transfer;
 import org.tallyway.gateway.bank.TroubleLog;
-import org.tallyway.ledgerapi.Return;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.decision.Kind;
 import org.tallyway.runtime.Loop;
@@ -44,17 +41,17 @@ import org.tallyway.spend.PayerRule;
 public final class KeyedBank implements Bank, Resends {
   private static final Word NO_TURN = new Word.NotTaken("was given no turn", true);
   private static final Attempt NOBODYS = new Attempt("TW-PROBE", 0);
-  private static final Duration BETWEEN_LISTS_OF_RETURNS = Duration.ofSeconds(10);
   private static final Duration BETWEEN_CHECKS_OF_RIGHTS = Duration.ofMinutes(1);
   private static final Duration WAIT_FOR_BOARD = Duration.ofMinutes(1);
 
   /** A provider that fails look-ups just as it failed a transfer is sent no other for this long. */
   private static final Duration BETWEEN_DOUBTFUL_TRIALS = Duration.ofMinutes(5);
 
-  private static final String LIST_RETURNS = "list the money that came back";
+  /** Each look-up counts against a provider's allowance, and a person may not come for weeks. */
+  private static final Duration LONGEST_WAIT_FOR_ABSENT = Duration.ofHours(6);
 
-  /** A gateway with a small share of the limit would otherwise use all of it on those lists. */
-  private static final int TURNS_BETWEEN_LISTS = 4;
+  /** Sending it again can only draw the same answer, unless the provider has mended its record. */
+  private static final Duration WAIT_AFTER_KEPT_FAILURE = Duration.ofMinutes(30);
 
   private static final int ROTATION = 7919;
 
@@ -73,6 +70,7 @@ public final class KeyedBank implements Bank, Resends {
   private final TroubleLog troubles;
 
   private final Refusals refusals;
+  private final ReturnFollower returns;
   private boolean troubled;
   private long enquiries;
 
@@ -87,6 +85,13 @@ public final class KeyedBank implements Bank, Resends {
     refusals = standing.refusals;
     keys = new KeyRule(Deadlines.STANDARD, provider.terms().keyLife());
     troubles = new TroubleLog(standing.name);
+    returns =
+        new ReturnFollower(
+            loop,
+            provider,
+            standing,
+            (priority, call, failed) ->
+                request(standing.requests::takePatiently, NOBODYS, priority, call, failed));
   }
 
   /**
@@ -94,18 +99,16 @@ public final class KeyedBank implements Bank, Resends {
    * Call it for one of a process's adapters.
    */
   public void checkRights() {
-    ask(NOBODYS, _ -> loop.schedule(BETWEEN_CHECKS_OF_RIGHTS, this::checkRights));
+    if (standing.reads.checks().take(loop.nanoTime())) {
+      ask(NOBODYS, _ -> loop.schedule(BETWEEN_CHECKS_OF_RIGHTS, this::checkRights));
+    } else {
+      loop.schedule(BETWEEN_CHECKS_OF_RIGHTS, this::checkRights);
+    }
   }
 
   /** From now on tells the ledger of returns. Call it for one of a process's adapters. */
   public void followReturns() {
-    loop.every(
-        BETWEEN_LISTS_OF_RETURNS,
-        () -> {
-          standing.untoldReturns.forEach(this::tellOfReturn);
-          standing.untoldParts.forEach(this::tellOfPart);
-        });
-    listReturns("", Duration.ZERO);
+    returns.start();
   }
 
   @Override
@@ -249,7 +252,10 @@ public final class KeyedBank implements Bank, Resends {
         () -> areOpenFor(transfer.attempt()),
         word -> {
           BankAnswer answer = forAllSenders(word, ofTransfer(transfer, sentAt, word));
-          if (answer == BankAnswer.UNKNOWN && !word.equals(NO_TURN)) {
+          if (word instanceof Word.KeptFailure) {
+            standing.resent.failedForLong(
+                unshared(transfer.attempt()), loop.nanoTime(), WAIT_AFTER_KEPT_FAILURE);
+          } else if (answer == BankAnswer.UNKNOWN && !word.equals(NO_TURN)) {
             standing.resent.failed(unshared(transfer.attempt()), loop.nanoTime());
           }
           done.accept(answer);
@@ -267,8 +273,13 @@ public final class KeyedBank implements Bank, Resends {
         loop,
         Priority.INSTANT,
         turn -> {
-          if (turn) {
-            ask(unshared(attempt), word -> done.accept(ofLookUp(attempt, word)));
+          if (turn && standing.lookUpsAtOnce.tryAcquire()) {
+            ask(
+                unshared(attempt),
+                word -> {
+                  standing.lookUpsAtOnce.release();
+                  done.accept(ofLookUp(attempt, word));
+                });
           } else {
             loop.execute(() -> done.accept(BankAnswer.UNKNOWN));
           }
@@ -348,8 +359,9 @@ public final class KeyedBank implements Bank, Resends {
         word instanceof Word.NotTaken || word instanceof Word.Unknown || repeatsLastFailure(word);
     switch (word) {
       case Word.Executed _, Word.Pending _, Word.NotFound _ -> {}
-      case Word.Rejected _, Word.Refused _, Word.NoFunds _ -> {}
-      case Word.Returned _ -> tellOfReturn(reference);
+      case Word.Rejected _, Word.Refused _, Word.NoFunds _, Word.Locked _ -> {}
+      case Word.KeptFailure _ -> troubles.note("repeats its failure over " + reference);
+      case Word.Returned _ -> returns.tellOfReturn(reference);
       case Word.Denied denied -> troubles.note(denied.why());
       case Word.Unrecognised(String why) -> {
         if (!reference.equals(NOBODYS.reference())) {
@@ -405,7 +417,11 @@ public final class KeyedBank implements Bank, Resends {
       lastFailure = answer == BankAnswer.UNKNOWN ? new Failure(word, loop.nanoTime()) : null;
       troubled |= repeatsLastFailure(word);
     }
+    if (answer == BankAnswer.EXECUTED || answer == BankAnswer.PENDING) {
+      standing.requests.accepted(loop.nanoTime());
+    }
     if (answer == BankAnswer.EXECUTED) {
+      standing.reads.transferred();
       refusals.accepted(decision, sentAt, loop.nanoTime());
     } else if (answer == BankAnswer.PENDING || answer == BankAnswer.UNKNOWN) {
       refusals.sent(
@@ -417,9 +433,9 @@ public final class KeyedBank implements Bank, Resends {
   }
 
   private BankAnswer ofLookUp(Attempt attempt, Word word) {
-    if (word instanceof Word.NotFound
-        || word instanceof Word.Denied
-        || word instanceof Word.Unrecognised) {
+    if (word instanceof Word.NotFound) {
+      standing.missed.failed(unshared(attempt), loop.nanoTime(), LONGEST_WAIT_FOR_ABSENT);
+    } else if (word instanceof Word.Denied || word instanceof Word.Unrecognised) {
       standing.missed.failed(unshared(attempt), loop.nanoTime());
     }
     if (word instanceof Word.Denied) {
@@ -449,7 +465,8 @@ public final class KeyedBank implements Bank, Resends {
       case Word.NoFunds _ -> judge.apply(Fault.FUNDS, "the funding account is short");
       case Word.Denied denied -> judge.apply(Fault.PAYER, "it " + denied.why());
       case Word.NotTaken _, Word.Limited _ -> BankAnswer.NOT_EXECUTED;
-      case Word.Unrecognised _, Word.Unknown _ -> BankAnswer.UNKNOWN;
+      case Word.Unrecognised _, Word.Unknown _, Word.Locked _, Word.KeptFailure _ ->
+          BankAnswer.UNKNOWN;
     };
   }
 
@@ -476,7 +493,7 @@ public final class KeyedBank implements Bank, Resends {
           case Word.NoFunds noFunds -> noFunds.kept();
           case Word.Executed _, Word.Returned _, Word.Pending _, Word.NotFound _ -> false;
           case Word.NotTaken _, Word.Denied _, Word.Limited _ -> false;
-          case Word.Unrecognised _, Word.Unknown _ -> false;
+          case Word.Unrecognised _, Word.Unknown _, Word.Locked _, Word.KeptFailure _ -> false;
         };
     return KeyRule.holdsForAll(ofOneRequest.word(), kept) ? ofOneRequest : BankAnswer.UNKNOWN;
   }
@@ -502,50 +519,5 @@ public final class KeyedBank implements Bank, Resends {
             oneMore.run();
           });
     }
-  }
-
-  private void listReturns(String cursor, Duration pause) {
-    Consumer<Provider.Returns> next =
-        page -> {
-          refusals.noteRight(LIST_RETURNS, false);
-          standing.listedAt = OptionalLong.of(loop.nanoTime());
-          page.references().forEach(this::tellOfReturn);
-          page.parts().forEach(this::tellOfPart);
-          listReturns(page.next(), page.more() ? Duration.ZERO : betweenLists());
-        };
-    loop.schedule(
-        pause,
-        () ->
-            request(
-                standing.requests::takePatiently,
-                NOBODYS,
-                Priority.INSTANT,
-                failed -> provider.returns(cursor, next, failed),
-                word -> {
-                  if (word instanceof Word.Denied) {
-                    refusals.noteRight(LIST_RETURNS, true);
-                  }
-                  listReturns(cursor, betweenLists());
-                }));
-  }
-
-  private Duration betweenLists() {
-    return Collections.max(
-        List.of(
-            BETWEEN_LISTS_OF_RETURNS, standing.requests.gap().multipliedBy(TURNS_BETWEEN_LISTS)));
-  }
-
-  private void tellOfPart(Provider.Part part) {
-    standing.untoldParts.add(part);
-    standing.news.returned(
-        part.reference(),
-        new Return.Part(Return.Source.BANK, "total", part.minor(), part.paidMinor()),
-        "",
-        () -> standing.untoldParts.remove(part));
-  }
-
-  private void tellOfReturn(String reference) {
-    standing.untoldReturns.add(reference);
-    standing.news.returned(reference, () -> standing.untoldReturns.remove(reference));
   }
 }

@@ -82,6 +82,16 @@ public interface Provider {
   /** Lists returns from a cursor, which is empty at first. It calls one of the two. */
   void returns(String cursor, Consumer<Returns> done, Consumer<Word> failed);
 
+  /** For how long {@link #returns} lists one, if not for ever. */
+  default Optional<Duration> returnsListedFor() {
+    return Optional.empty();
+  }
+
+  /** As {@link #returns}, however old they are. It may take very many requests. */
+  default void allReturns(String cursor, Consumer<Returns> done, Consumer<Word> failed) {
+    returns(cursor, done, failed);
+  }
+
   static String keyOf(Attempt attempt) {
     return attempt.reference() + "." + attempt.numberInHex();
   }

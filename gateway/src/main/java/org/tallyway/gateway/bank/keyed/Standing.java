@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.concurrent.Semaphore;
 import java.util.function.DoubleSupplier;
 import java.util.function.Supplier;
 import org.tallyway.gateway.bank.Attempt;
@@ -43,6 +44,19 @@ public final class Standing {
       new ConcurrentSkipListSet<>(
           Comparator.comparing(Provider.Part::reference).thenComparingLong(Provider.Part::minor));
 
+  final ReadLimits reads;
+  final Semaphore lookUpsAtOnce;
+
+  /** Of a provider that sets no limit on reads. */
+  public Standing(
+      String name,
+      BankNews news,
+      DoubleSupplier perSecond,
+      Supplier<OptionalLong> boardUtcMillis,
+      long now) {
+    this(name, news, perSecond, ReadLimits.none(), boardUtcMillis, now);
+  }
+
   /**
    * @param perSecond this gateway's share of the provider's limit, which may be infinite
    * @param boardUtcMillis the calendar time by the board's clocks, if it is known
@@ -51,10 +65,13 @@ public final class Standing {
       String name,
       BankNews news,
       DoubleSupplier perSecond,
+      ReadLimits reads,
       Supplier<OptionalLong> boardUtcMillis,
       long now) {
     this.boardUtcMillis = boardUtcMillis;
     this.name = name;
+    this.reads = reads;
+    lookUpsAtOnce = new Semaphore(reads.lookUpsAtOnce());
     this.news = news;
     requests = new RequestPacer(perSecond, now);
     lookUps =

@@ -65,6 +65,15 @@ public sealed interface Word {
   /** The same, because of a rate limit. */
   record Limited(Duration pause) implements Word {}
 
+  /** Something that this one request needs is locked. That says nothing of other requests. */
+  record Locked() implements Word {}
+
+  /**
+   * The provider failed, and gives that answer to every request with the key. Only a look-up can
+   * show what it did.
+   */
+  record KeptFailure() implements Word {}
+
   /**
    * The provider does not know what was asked for. That proves nothing of a payment: it may be its
    * way to say that a look-up found nothing, or the address may be wrong.

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.tallyway.gateway.bank.BackOffs;
 import org.tallyway.gateway.bank.Bank;
 import org.tallyway.gateway.bank.TroubleLog;
 import org.tallyway.protocol.crypto.Sha256;
@@ -26,18 +27,23 @@ public final class StripeAccount {
   private static final Duration REVIEW = Duration.ofMillis(250);
   private static final Duration PAUSE_AFTER_FAILURE = Duration.ofSeconds(1);
 
-  private static final Duration UNTIL_ASKED_AGAIN = Duration.ofMinutes(1);
+  /** An answer that named no account is checked ever more rarely, since reads are limited. */
+  private static final Duration UNTIL_ASKED_AGAIN = Duration.ofSeconds(30);
+
+  private static final Duration LONGEST_UNTIL_ASKED_AGAIN = Duration.ofDays(1);
 
   /**
    * @param hearsay whether the answer named no account, and so may have been a front's
    */
-  private record Known(String key, String rail, boolean invalid, boolean hearsay, long at) {}
+  private record Known(String key, String rail, boolean invalid, boolean hearsay) {}
 
   private final HttpClient http;
   private final URI url;
   private final String name;
   private final Supplier<String> newestKey;
   private final TroubleLog troubles;
+  private final BackOffs<String> checks =
+      new BackOffs<>(UNTIL_ASKED_AGAIN, LONGEST_UNTIL_ASKED_AGAIN);
   private volatile @Nullable Known known;
 
   /**
@@ -96,8 +102,8 @@ public final class StripeAccount {
                         + " "
                         + accountIn(response).map(id -> id + modeOf(key)).orElse(standInFor(key)),
                     response.status() == 401,
-                    accountIn(response).isEmpty(),
-                    http.loop().nanoTime());
+                    accountIn(response).isEmpty());
+            checks.failed(key, http.loop().nanoTime());
           } else if (now == null || !now.key().equals(key) || now.invalid()) {
             troubles.note("did not say which account its key opens, so that key is not used yet");
           }
@@ -107,7 +113,7 @@ public final class StripeAccount {
 
   private boolean stands(Known now) {
     return !now.invalid()
-        && (!now.hearsay() || http.loop().nanoTime() - now.at() < UNTIL_ASKED_AGAIN.toNanos());
+        && (!now.hearsay() || checks.isWaiting(now.key(), http.loop().nanoTime()));
   }
 
   private static boolean isLasting(Response response) {

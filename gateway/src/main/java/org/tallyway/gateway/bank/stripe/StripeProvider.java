@@ -3,19 +3,13 @@ package org.tallyway.gateway.bank.stripe;
 import com.stripe.Stripe;
 import com.stripe.StripeClient;
 import com.stripe.exception.IdempotencyException;
-import com.stripe.exception.InvalidRequestException;
 import com.stripe.exception.StripeException;
-import com.stripe.model.Event;
-import com.stripe.model.StripeCollection;
+import com.stripe.model.StripeError;
 import com.stripe.net.RequestOptions;
-import com.stripe.param.EventListParams;
 import com.stripe.param.TransferCreateParams;
-import com.stripe.param.TransferListParams;
 import com.stripe.service.V1Services;
 import java.net.URI;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
@@ -43,11 +37,7 @@ import org.tallyway.runtime.http.Response;
  */
 public final class StripeProvider implements Provider {
   private static final Duration KEY_LIFE = Duration.ofHours(24);
-  private static final String ATTEMPT = "attempt";
-  private static final long EVENTS_IN_PAGE = 100;
-
-  /** An event may be listed a little after the second that it bears. */
-  private static final long EVENT_OVERLAP_SECONDS = 60;
+  private static final Duration EVENT_LIFE = Duration.ofDays(30);
 
   private static final Pattern ACCOUNT = Pattern.compile("acct_[A-Za-z0-9]+");
   private static final Word IN_TEST_MODE =
@@ -73,23 +63,6 @@ public final class StripeProvider implements Provider {
     T make(V1Services stripe) throws StripeException;
   }
 
-  /**
-   * Stripe lists the newest events first, so a pass goes back from the present to {@code since}.
-   *
-   * @param newest the time of the newest event that has been seen
-   * @param before the last event of this pass, or empty
-   */
-  private record Pass(long since, long newest, String before) {
-    static Pass parse(String cursor) {
-      String[] parts = (cursor.isEmpty() ? "0,0," : cursor).split(",", -1);
-      return new Pass(Long.parseLong(parts[0]), Long.parseLong(parts[1]), parts[2]);
-    }
-
-    String format() {
-      return since + "," + newest + "," + before;
-    }
-  }
-
   private final HttpClient http;
   private final URI url;
   private final Supplier<String> rail;
@@ -99,6 +72,8 @@ public final class StripeProvider implements Provider {
   private final Predicate<String> isInvalid;
   private final boolean testMode;
   private final boolean neverResent;
+  private final Reversals recent;
+  private final Reversals all;
 
   /** The last key that Stripe has shown to be a test key. No more transfers are sent with it. */
   private volatile String testKey = "";
@@ -118,6 +93,8 @@ public final class StripeProvider implements Provider {
     this.isInvalid = isInvalid;
     testMode = options.testMode();
     neverResent = options.neverResent();
+    recent = new Reversals(testMode);
+    all = new Reversals(testMode);
     this.http = http;
     this.url = URI.create(url.toString().replaceAll("/$", ""));
     this.rail = rail;
@@ -161,7 +138,7 @@ public final class StripeProvider implements Provider {
             .setDestination(decision.account())
             .setDescription(reference)
             .setTransferGroup(reference)
-            .putMetadata(ATTEMPT, transfer.attempt().numberInHex())
+            .putMetadata(TransferGroup.ATTEMPT, transfer.attempt().numberInHex())
             .build();
     RequestOptions key =
         RequestOptions.builder().setIdempotencyKey(Provider.keyOf(transfer.attempt())).build();
@@ -187,11 +164,9 @@ public final class StripeProvider implements Provider {
 
   @Override
   public void lookUp(Attempt attempt, Consumer<Word> done) {
-    TransferListParams params =
-        TransferListParams.builder().setTransferGroup(attempt.reference()).build();
     call(
         secretKey.get(),
-        stripe -> wordOf(attempt, stripe.transfers().list(params).getData()),
+        stripe -> wordOf(attempt, TransferGroup.read(stripe, attempt.reference())),
         () -> true,
         done,
         // A look-up that is refused says nothing of the payment.
@@ -200,67 +175,26 @@ public final class StripeProvider implements Provider {
 
   @Override
   public void returns(String cursor, Consumer<Returns> done, Consumer<Word> failed) {
-    Pass pass = Pass.parse(cursor);
-    EventListParams.Builder params =
-        EventListParams.builder()
-            .setType("transfer.reversed")
-            .setLimit(EVENTS_IN_PAGE)
-            .setCreated(EventListParams.Created.builder().setGte(pass.since()).build());
-    if (!pass.before().isEmpty()) {
-      params.setStartingAfter(pass.before());
-    }
-    call(
-        secretKey.get(),
-        stripe -> returnsIn(stripe.events().list(params.build()), pass),
-        () -> true,
-        done,
-        word -> failed.accept(ofQuestion(word)));
+    list(stripe -> recent.recent(stripe, cursor), done, failed);
   }
 
-  private Returns returnsIn(StripeCollection<Event> page, Pass pass) throws StripeException {
-    var references = new ArrayList<String>();
-    var parts = new ArrayList<Part>();
-    long newest = pass.newest();
-    for (Event event : page.getData()) {
-      newest = Math.max(newest, event.getCreated());
-      // An event has the account's version of the API, and these fields are in every version.
-      if (event.getDataObjectDeserializer().deserializeUnsafe()
-              instanceof com.stripe.model.Transfer transfer
-          && isAnAttempt(transfer)) {
-        Word word = wordOf(transfer);
-        if (word instanceof Word.Returned) {
-          references.add(transfer.getTransferGroup());
-        } else if (word instanceof Word.Executed) {
-          partOf(transfer).ifPresent(parts::add);
-        }
-      }
-    }
-    Pass next =
-        page.getHasMore()
-            ? new Pass(pass.since(), newest, page.getData().getLast().getId())
-            : new Pass(Math.max(0, newest - EVENT_OVERLAP_SECONDS), newest, "");
-    return new Returns(references, parts, next.format(), page.getHasMore());
+  @Override
+  public Optional<Duration> returnsListedFor() {
+    return Optional.of(EVENT_LIFE);
   }
 
-  /** Anyone with the key can put a transfer in a payment's group, and reverse it. */
-  private static boolean isAnAttempt(com.stripe.model.Transfer transfer) {
-    return transfer.getTransferGroup() != null
-        && transfer.getMetadata() != null
-        && !transfer.getMetadata().getOrDefault(ATTEMPT, "").isEmpty();
+  @Override
+  public void allReturns(String cursor, Consumer<Returns> done, Consumer<Word> failed) {
+    list(stripe -> all.all(stripe, cursor), done, failed);
   }
 
-  private static Optional<Part> partOf(com.stripe.model.Transfer transfer) {
-    long back = Objects.requireNonNullElse(transfer.getAmountReversed(), 0L);
-    long paid = Objects.requireNonNullElse(transfer.getAmount(), 0L);
-    return back > 0 && back <= paid
-        ? Optional.of(new Part(transfer.getTransferGroup(), back, paid))
-        : Optional.empty();
+  private void list(Call<Returns> call, Consumer<Returns> done, Consumer<Word> failed) {
+    call(secretKey.get(), call, () -> true, done, word -> failed.accept(ofQuestion(word)));
   }
 
-  private Word wordOf(Attempt attempt, List<com.stripe.model.Transfer> group) {
-    return group.stream()
-        .filter(transfer -> attempt.numberInHex().equals(transfer.getMetadata().get(ATTEMPT)))
-        .findFirst()
+  private Word wordOf(Attempt attempt, TransferGroup group) {
+    return group
+        .of(attempt.numberInHex())
         .map(this::wordOf)
         .orElse(
             group.isEmpty()
@@ -314,16 +248,27 @@ public final class StripeProvider implements Provider {
       return new Word.Unknown("has another request under this key");
     }
     if (!(result instanceof HttpResult.Answered(Response response)
-        && failure instanceof InvalidRequestException refusal
-        && response.status() == 400)) {
+        && failure instanceof StripeException refusal
+        && refusal.getStripeError() instanceof StripeError error)) {
       return HttpProvider.failureOf(result, http.loop().utcMillis());
     }
-    var error = refusal.getStripeError();
+    int status = response.status();
     String code = Objects.requireNonNullElse(error.getCode(), "");
     boolean kept = "true".equals(response.header("idempotent-replayed"));
-    if (!"invalid_request_error".equals(error.getType()) && Fault.of(code) != Fault.FUNDS) {
-      return HttpProvider.failureOf(result, http.loop().utcMillis());
+    if (status == 429 && code.equals("lock_timeout")) {
+      return new Word.Locked();
     }
-    return new Word.Refused(code, Objects.requireNonNullElse(error.getMessage(), ""), kept);
+    if (status >= 500 && kept) {
+      return new Word.KeptFailure();
+    }
+    // A 402 is a valid request that failed. An api_error is Stripe's own, whatever its status.
+    boolean refused =
+        switch (Objects.requireNonNullElse(error.getType(), "")) {
+          case "invalid_request_error", "card_error" -> true;
+          default -> Fault.of(code) == Fault.FUNDS;
+        };
+    return refused && (status == 400 || status == 402)
+        ? new Word.Refused(code, Objects.requireNonNullElse(error.getMessage(), ""), kept)
+        : HttpProvider.failureOf(result, http.loop().utcMillis());
   }
 }

@@ -3,14 +3,17 @@ package org.tallyway.gateway.bank.stripe;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.tallyway.gateway.bank.Attempt;
 import org.tallyway.gateway.bank.Transfer;
 import org.tallyway.gateway.bank.keyed.Provider;
@@ -66,11 +69,30 @@ class StripeProviderTest {
     return word.join();
   }
 
+  private interface Listing {
+    void page(String cursor, Consumer<Provider.Returns> done, Consumer<Word> failed);
+  }
+
+  /** One whole pass. */
+  private static Provider.Returns pass(Listing listing, String from) {
+    var references = new ArrayList<String>();
+    var parts = new ArrayList<Provider.Part>();
+    var last = new Provider.Returns(List.of(), from, true);
+    while (last.more()) {
+      var page = new CompletableFuture<Provider.Returns>();
+      listing.page(
+          last.next(),
+          page::complete,
+          word -> page.completeExceptionally(new AssertionError(word)));
+      last = page.join();
+      references.addAll(last.references());
+      parts.addAll(last.parts());
+    }
+    return new Provider.Returns(references, parts, last.next(), false);
+  }
+
   private Provider.Returns returns(String cursor) {
-    var page = new CompletableFuture<Provider.Returns>();
-    provider.returns(
-        cursor, page::complete, word -> page.completeExceptionally(new AssertionError(word)));
-    return page.join();
+    return pass(provider::returns, cursor);
   }
 
   @Test
@@ -100,7 +122,7 @@ class StripeProviderTest {
     stripe.dropsReplies = true;
     assertThat(send()).isInstanceOf(Word.Unknown.class);
     stripe.dropsReplies = false;
-    assertThat(send()).isInstanceOf(Word.Unknown.class);
+    assertThat(send()).isEqualTo(new Word.KeptFailure());
     stripe.limited = true;
     assertThat(send()).isEqualTo(new Word.Limited(Duration.ofSeconds(1)));
     assertThat(stripe.requests).hasValue(3);
@@ -169,26 +191,41 @@ class StripeProviderTest {
     assertThat(stripe.requests).hasValue(0);
   }
 
+  @ParameterizedTest
+  @CsvSource({"402, invalid_request_error, balance_insufficient", "402, card_error, ''"})
+  void aValidRequestThatFailedIsARefusalWithItsWords(int status, String type, String code) {
+    stripe.refuse(status, type, code);
+    assertThat(send()).isEqualTo(new Word.Refused(code, "It cannot be done.", false));
+  }
+
+  @Test
+  void aLockIsNoRateLimit() {
+    stripe.refuse(429, "invalid_request_error", "lock_timeout");
+    assertThat(send()).isEqualTo(new Word.Locked());
+  }
+
   @Test
   void reversalsAreListedInPagesAndThenOnlyTheNewOnes() {
     send();
-    IntStream.range(0, 150).forEach(i -> stripe.reversed.add("old-" + i));
+    List<String> old = IntStream.range(0, 110).mapToObj(i -> "old-" + i).toList();
+    old.forEach(group -> stripe.reverse(stripe.add(group, "1"), 1250));
     Provider.Returns first = returns("");
-    Provider.Returns second = returns(first.next());
-    assertThat(List.of(first.more(), second.more())).containsExactly(true, false);
-    assertThat(Stream.concat(first.references().stream(), second.references().stream()))
-        .containsExactlyInAnyOrderElementsOf(stripe.reversed);
+    assertThat(first.references()).containsExactlyInAnyOrderElementsOf(old);
 
-    stripe.reversed.add(ATTEMPT.reference());
-    assertThat(returns(second.next()).references()).containsExactly(ATTEMPT.reference(), "old-149");
+    stripe.reverse(stripe.made.getFirst(), 1250);
+    Provider.Returns second = returns(first.next());
+    assertThat(second.references()).containsExactly(ATTEMPT.reference());
     assertThat(lookUp()).isEqualTo(new Word.Returned());
+
+    stripe.requests.set(0);
+    assertThat(returns(second.next()).references()).isEmpty();
+    assertThat(stripe.requests).hasValue(1);
   }
 
   @Test
   void aReversalOfAPartIsListedAsThatAndTheTransferStaysExecuted() {
     send();
-    stripe.reversedMinor = 1238;
-    stripe.reversed.add(ATTEMPT.reference());
+    stripe.reverse(stripe.made.getFirst(), 1238);
     Provider.Returns page = returns("");
     assertThat(page.references()).isEmpty();
     assertThat(page.parts()).containsExactly(new Provider.Part(ATTEMPT.reference(), 1238, 1250));
@@ -196,12 +233,39 @@ class StripeProviderTest {
   }
 
   /** Such as a repeat that someone made by hand, and has now taken back. */
+  @ParameterizedTest
+  @CsvSource({"'', 1250", "'', 5", "0000000000000002, 1250", "0000000000000002, 5", "x, 1250"})
+  void theReversalOfATransferThatNoGatewayMadeIsNoReturn(String attempt, long minor) {
+    send();
+    stripe.reverse(stripe.add(ATTEMPT.reference(), attempt), minor);
+    for (Provider.Returns found : List.of(returns(""), pass(provider::allReturns, ""))) {
+      assertThat(found.references()).isEmpty();
+      assertThat(found.parts()).isEmpty();
+    }
+    assertThat(lookUp()).isEqualTo(new Word.Executed());
+  }
+
   @Test
-  void theReversalOfATransferThatNoGatewayMadeIsNoReturn() {
-    stripe.reversed.add(ATTEMPT.reference());
+  void aCopyHidesNoReversalOfThePaymentsOwnTransfer() {
+    send();
+    stripe.add(ATTEMPT.reference(), ATTEMPT.numberInHex());
+    stripe.reverse(stripe.made.getFirst(), 1250);
+    assertThat(returns("").references()).containsExactly(ATTEMPT.reference());
+  }
+
+  @Test
+  void aReversalWhoseEventHasExpiredIsFoundAmongAllTransfers() {
+    send();
+    IntStream.range(0, 250).forEach(i -> stripe.add("later-" + i, "1"));
+    stripe.reverse(stripe.made.getFirst(), 1250);
+    stripe.reverse(stripe.made.getLast(), 7);
+    stripe.events.clear();
     assertThat(returns("").references()).isEmpty();
-    stripe.reversedMinor = 5;
-    assertThat(returns("").parts()).isEmpty();
+
+    Provider.Returns found = pass(provider::allReturns, "");
+
+    assertThat(found.references()).containsExactly(ATTEMPT.reference());
+    assertThat(found.parts()).containsExactly(new Provider.Part("later-249", 7, 1250));
   }
 
   @Test

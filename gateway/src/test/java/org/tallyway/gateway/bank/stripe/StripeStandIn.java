@@ -18,6 +18,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A server on loopback with Stripe's published rules for transfers. The rate limit, the secret key
@@ -34,15 +35,35 @@ final class StripeStandIn implements AutoCloseable {
   /** The form of each transfer that was made. */
   final List<Map<String, String>> transfers = new CopyOnWriteArrayList<>();
 
-  /** The groups of the reversed transfers, oldest first. */
-  final List<String> reversed = new CopyOnWriteArrayList<>();
+  /** A transfer as it stands now. */
+  static final class Made {
+    final int number;
+    final String group;
+    final String attempt;
+    volatile long reversedMinor;
+
+    Made(int number, String group, String attempt) {
+      this.number = number;
+      this.group = group;
+      this.attempt = attempt;
+    }
+  }
+
+  /** Oldest first, like the next. */
+  final List<Made> made = new CopyOnWriteArrayList<>();
+
+  /** The transfer of each event that Stripe still lists. */
+  final List<Made> events = new CopyOnWriteArrayList<>();
 
   final AtomicInteger requests = new AtomicInteger();
   volatile boolean funded = true;
-  volatile long reversedMinor = 1250;
   volatile boolean live = true;
   volatile boolean limited;
   volatile boolean dropsReplies;
+
+  /** Answers each transfer with this, before its key is looked at. */
+  private volatile @Nullable Reply refusal;
+
   volatile boolean failsAfterPaying;
 
   private final Map<String, Kept> keys = new HashMap<>();
@@ -60,6 +81,21 @@ final class StripeStandIn implements AutoCloseable {
 
   URI url() {
     return URI.create("http://127.0.0.1:" + server.getAddress().getPort());
+  }
+
+  /** Adds a transfer as anyone with the key can. */
+  Made add(String group, String attempt) {
+    made.add(new Made(made.size(), group, attempt));
+    return made.getLast();
+  }
+
+  void reverse(Made transfer, long minor) {
+    transfer.reversedMinor += minor;
+    events.add(transfer);
+  }
+
+  void refuse(int status, String type, String code) {
+    refusal = error(status, type, code);
   }
 
   @Override
@@ -91,6 +127,9 @@ final class StripeStandIn implements AutoCloseable {
       Map<String, String> query = form(call.getRequestURI().getRawQuery());
       return call.getRequestURI().getPath().equals("/v1/events") ? events(query) : find(query);
     }
+    if (refusal instanceof Reply given) {
+      return given;
+    }
     if ("acct_missing".equals(form(body).get("destination"))) {
       return error(400, "invalid_request_error", "resource_missing");
     }
@@ -113,26 +152,30 @@ final class StripeStandIn implements AutoCloseable {
       return error(400, "invalid_request_error", "balance_insufficient");
     }
     transfers.add(form);
-    return failsAfterPaying
-        ? error(500, "api_error", "")
-        : new Reply(200, transfer(String.valueOf(form.get("transfer_group"))));
+    Made transfer =
+        add(
+            String.valueOf(form.get("transfer_group")),
+            String.valueOf(form.get("metadata[attempt]")));
+    return failsAfterPaying ? error(500, "api_error", "") : new Reply(200, json(transfer));
   }
 
   private Reply find(Map<String, String> query) {
-    return list(
-        transfers.stream()
-            .map(form -> String.valueOf(form.get("transfer_group")))
-            .filter(group -> group.equals(query.get("transfer_group")))
-            .map(this::transfer),
-        false);
+    int before =
+        Integer.parseInt(query.getOrDefault("starting_after", "tr_" + made.size()).substring(3));
+    int limit = Integer.parseInt(query.getOrDefault("limit", "10"));
+    List<Made> found =
+        made.reversed().stream()
+            .filter(each -> each.number < before)
+            .filter(each -> each.group.equals(query.getOrDefault("transfer_group", each.group)))
+            .toList();
+    return list(found.stream().limit(limit).map(this::json), found.size() > limit);
   }
 
   /** The event with index N happened at minute 10 N. */
   private Reply events(Map<String, String> query) {
     long since = Long.parseLong(query.getOrDefault("created[gte]", "0"));
     int before =
-        Integer.parseInt(
-            query.getOrDefault("starting_after", "evt_" + reversed.size()).substring(4));
+        Integer.parseInt(query.getOrDefault("starting_after", "evt_" + events.size()).substring(4));
     int limit = Integer.parseInt(query.getOrDefault("limit", "10"));
     List<Integer> found =
         IntStream.range(0, before).filter(i -> 600L * i >= since).boxed().toList().reversed();
@@ -142,18 +185,19 @@ final class StripeStandIn implements AutoCloseable {
             .map(
                 i ->
                     "{'id': 'evt_%s', 'object': 'event', 'api_version': '2020-08-27', 'created': %s, 'type': 'transfer.reversed', 'data': {'object': %s}}"
-                        .formatted(i, 600L * i, transfer(reversed.get(i)))),
+                        .formatted(i, 600L * i, json(events.get(i)))),
         found.size() > limit);
   }
 
-  private String transfer(String group) {
-    return "{'id': 'tr_1', 'object': 'transfer', 'transfer_group': '%s', 'amount': 1250, 'amount_reversed': %s, 'livemode': %s, 'reversed': %s, 'metadata': {'attempt': '%s'}}"
+  private String json(Made transfer) {
+    return "{'id': 'tr_%s', 'object': 'transfer', 'transfer_group': '%s', 'amount': 1250, 'amount_reversed': %s, 'livemode': %s, 'reversed': %s, 'metadata': {'attempt': '%s'}}"
         .formatted(
-            group,
-            reversed.contains(group) ? reversedMinor : 0,
+            transfer.number,
+            transfer.group,
+            transfer.reversedMinor,
             live,
-            reversed.contains(group) && reversedMinor == 1250,
-            transfers.isEmpty() ? "" : transfers.getFirst().get("metadata[attempt]"));
+            transfer.reversedMinor == 1250,
+            transfer.attempt);
   }
 
   private static Reply list(Stream<String> items, boolean more) {

@@ -1,0 +1,49 @@
+package org.tallyway.gateway.bank.keyed;
+
+import java.time.Duration;
+import java.util.OptionalLong;
+import java.util.function.IntSupplier;
+
+/**
+ * How often one gateway may ask a routine question of a provider that allows only so many reads for
+ * each transfer. Each transfer earns some, and without any they are rare. Any thread may call.
+ */
+public final class Polls {
+  private final Duration idleGap;
+  private final int perTransfer;
+  private final int mostSaved;
+  private final IntSupplier gateways;
+  private int earned;
+  private OptionalLong lastAt = OptionalLong.empty();
+
+  /**
+   * @param idleGap between the polls that no transfer has earned, of all gateways together
+   * @param mostSaved by all gateways together, since an old transfer counts no more
+   */
+  public Polls(Duration idleGap, int perTransfer, int mostSaved, IntSupplier gateways) {
+    this.idleGap = idleGap;
+    this.perTransfer = perTransfer;
+    this.mostSaved = mostSaved;
+    this.gateways = gateways;
+  }
+
+  static Polls unlimited() {
+    return new Polls(Duration.ZERO, 0, 0, () -> 1);
+  }
+
+  synchronized void transferred() {
+    earned = Math.min(earned + perTransfer, mostSaved / gateways.getAsInt());
+  }
+
+  /** Whether one may be made now, in which case it is counted. */
+  synchronized boolean take(long now) {
+    if (earned > 0) {
+      earned--;
+    } else if (lastAt.isPresent()
+        && now - lastAt.getAsLong() < idleGap.toNanos() * gateways.getAsInt()) {
+      return false;
+    }
+    lastAt = OptionalLong.of(now);
+    return true;
+  }
+}

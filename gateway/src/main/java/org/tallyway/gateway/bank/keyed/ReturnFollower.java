@@ -1,0 +1,233 @@
+package org.tallyway.gateway.bank.keyed;
+
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
+import org.tallyway.client.payout.Priority;
+import org.tallyway.ledgerapi.Return;
+import org.tallyway.runtime.Loop;
+
+/**
+ * Tells the ledger of a provider's returns. If the provider lists them only for a while, the ledger
+ * also keeps the time up to which it has heard of all, and after a gap every transfer is read.
+ */
+final class ReturnFollower {
+  /** Makes a request in its turn. {@code call} is given what takes a failure. */
+  interface Requests {
+    void make(Priority priority, Consumer<Consumer<Word>> call, Consumer<Word> failed);
+  }
+
+  private static final System.Logger LOG = System.getLogger(ReturnFollower.class.getName());
+  private static final Duration BETWEEN_LISTS = Duration.ofSeconds(10);
+  private static final Duration WAIT_AT_START = Duration.ofMillis(250);
+  private static final Duration BETWEEN_RECORDS = Duration.ofHours(1);
+
+  /** Far more than the provider's calendar and the board's can differ by. */
+  private static final Duration MARGIN = Duration.ofDays(1);
+
+  /** A gateway with a small share of the limit would otherwise use all of it on those lists. */
+  private static final int TURNS_BETWEEN_LISTS = 4;
+
+  private static final String RIGHT = "list the money that came back";
+
+  /** How far one rail's returns have been read. */
+  private static final class Reading {
+    final String rail;
+
+    /** Every return from before this time has been found. Empty until the ledger has answered. */
+    OptionalLong foundUntil = OptionalLong.empty();
+
+    /** When the last whole pass over the provider's list began. */
+    OptionalLong listedUntil = OptionalLong.empty();
+
+    long recordedUntil;
+    boolean readsAll;
+
+    Reading(String rail) {
+      this.rail = rail;
+    }
+  }
+
+  private final Loop loop;
+  private final Provider provider;
+  private final Standing standing;
+  private final Requests requests;
+
+  private Reading reading = new Reading("");
+  private OptionalLong passBegan = OptionalLong.empty();
+
+  ReturnFollower(Loop loop, Provider provider, Standing standing, Requests requests) {
+    this.loop = loop;
+    this.provider = provider;
+    this.standing = standing;
+    this.requests = requests;
+  }
+
+  void start() {
+    loop.every(
+        BETWEEN_LISTS,
+        () -> {
+          if (reading.foundUntil.isEmpty()) {
+            closeGap(reading);
+          }
+          recordProgress(reading);
+          standing.untoldReturns.forEach(this::tellOfReturn);
+          standing.untoldParts.forEach(this::tellOfPart);
+        });
+    loop.execute(() -> beginPass(""));
+  }
+
+  /** Any of the process's adapters may call. */
+  void tellOfReturn(String reference) {
+    standing.untoldReturns.add(reference);
+    standing.news.returned(reference, () -> standing.untoldReturns.remove(reference));
+  }
+
+  private void tellOfPart(Provider.Part part) {
+    standing.untoldParts.add(part);
+    standing.news.returned(
+        part.reference(),
+        new Return.Part(Return.Source.BANK, "total", part.minor(), part.paidMinor()),
+        "",
+        () -> standing.untoldParts.remove(part));
+  }
+
+  private void beginPass(String cursor) {
+    String rail = provider.terms().rail();
+    boolean needsTime = provider.returnsListedFor().isPresent();
+    if (rail.isEmpty() || (needsTime && standing.boardUtcMillis.get().isEmpty())) {
+      loop.schedule(WAIT_AT_START, () -> beginPass(cursor));
+    } else if (!rail.equals(reading.rail)) {
+      reading = new Reading(rail);
+      beginPass("");
+    } else if (standing.reads.lists().take(loop.nanoTime())) {
+      // A pass that goes on after a failure has already listed what is newer than its cursor.
+      if (passBegan.isEmpty() || cursor.isEmpty()) {
+        passBegan = standing.boardUtcMillis.get();
+      }
+      list(cursor);
+    } else {
+      loop.schedule(betweenLists(), () -> beginPass(cursor));
+    }
+  }
+
+  private void list(String cursor) {
+    Consumer<Provider.Returns> next =
+        page -> {
+          standing.refusals.noteRight(RIGHT, false);
+          standing.listedAt = OptionalLong.of(loop.nanoTime());
+          tellOf(page);
+          if (page.more()) {
+            list(page.next());
+            return;
+          }
+          reading.listedUntil = passBegan;
+          closeGap(reading);
+          passBegan = OptionalLong.empty();
+          loop.schedule(betweenLists(), () -> beginPass(page.next()));
+        };
+    requests.make(
+        Priority.INSTANT,
+        failed -> provider.returns(cursor, next, failed),
+        word -> {
+          if (word instanceof Word.Denied) {
+            standing.refusals.noteRight(RIGHT, true);
+          }
+          // A cursor may name something that the provider has since forgotten.
+          String from = word instanceof Word.Unrecognised ? "" : cursor;
+          loop.schedule(betweenLists(), () -> beginPass(from));
+        });
+  }
+
+  private void tellOf(Provider.Returns page) {
+    page.references().forEach(this::tellOfReturn);
+    page.parts().forEach(this::tellOfPart);
+  }
+
+  private void closeGap(Reading of) {
+    Duration listedFor = provider.returnsListedFor().orElse(null);
+    if (listedFor == null || of.listedUntil.isEmpty() || of.readsAll || !isPresent(of)) {
+      return;
+    }
+    if (of.foundUntil.isEmpty()) {
+      standing.news.returnsRead(
+          of.rail,
+          0,
+          recorded ->
+              loop.dispatch(
+                  () -> {
+                    if (of.foundUntil.isEmpty()) {
+                      of.foundUntil = OptionalLong.of(recorded);
+                      of.recordedUntil = recorded;
+                      closeGap(of);
+                    }
+                  }));
+      return;
+    }
+    long now = standing.boardUtcMillis.get().orElseThrow();
+    if (Math.abs(now - of.foundUntil.getAsLong()) < listedFor.minus(MARGIN).toMillis()) {
+      of.foundUntil = of.listedUntil;
+    } else {
+      LOG.log(
+          System.Logger.Level.INFO,
+          standing.name
+              + " may have returns that it lists no more, so all its transfers are read.");
+      of.readsAll = true;
+      listAll(of, "", now);
+    }
+  }
+
+  private void listAll(Reading of, String cursor, long began) {
+    if (!isPresent(of)) {
+      of.readsAll = false;
+      return;
+    }
+    Consumer<Provider.Returns> next =
+        page -> {
+          tellOf(page);
+          if (page.more() || !isPresent(of)) {
+            listAll(of, page.next(), began);
+          } else {
+            of.readsAll = false;
+            of.foundUntil = OptionalLong.of(began);
+          }
+        };
+    requests.make(
+        Priority.BULK,
+        failed -> provider.allReturns(cursor, next, failed),
+        _ -> resumeListingAll(of, cursor, began));
+  }
+
+  private void resumeListingAll(Reading of, String cursor, long began) {
+    loop.schedule(
+        betweenLists(),
+        () -> {
+          if (standing.reads.checks().take(loop.nanoTime())) {
+            listAll(of, cursor, began);
+          } else {
+            resumeListingAll(of, cursor, began);
+          }
+        });
+  }
+
+  private boolean isPresent(Reading of) {
+    return of.rail.equals(provider.terms().rail());
+  }
+
+  /** A return that is only in this process's memory would be lost with it. */
+  private void recordProgress(Reading of) {
+    long until = of.foundUntil.orElse(of.recordedUntil);
+    if (Math.abs(until - of.recordedUntil) >= BETWEEN_RECORDS.toMillis()
+        && standing.untoldReturns.isEmpty()
+        && standing.untoldParts.isEmpty()) {
+      standing.news.returnsRead(of.rail, until, _ -> loop.dispatch(() -> of.recordedUntil = until));
+    }
+  }
+
+  private Duration betweenLists() {
+    return Collections.max(
+        List.of(BETWEEN_LISTS, standing.requests.gap().multipliedBy(TURNS_BETWEEN_LISTS)));
+  }
+}

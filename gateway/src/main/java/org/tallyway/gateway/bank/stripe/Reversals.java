@@ -1,0 +1,163 @@
+package org.tallyway.gateway.bank.stripe;
+
+import com.stripe.exception.StripeException;
+import com.stripe.model.Event;
+import com.stripe.model.StripeCollection;
+import com.stripe.model.Transfer;
+import com.stripe.param.EventListParams;
+import com.stripe.param.TransferListParams;
+import com.stripe.service.V1Services;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SequencedSet;
+import org.tallyway.gateway.bank.keyed.Provider.Part;
+import org.tallyway.gateway.bank.keyed.Provider.Returns;
+
+/**
+ * Finds the payments whose own transfers were reversed. A list only suggests a payment, and its
+ * {@link TransferGroup} decides. Each call makes one request and blocks; make one at a time.
+ */
+final class Reversals {
+  private static final long IN_PAGE = 100;
+
+  /** An event may be listed a little after the second that it bears. */
+  private static final long EVENT_OVERLAP_SECONDS = 60;
+
+  /**
+   * Stripe lists the newest first, so a pass goes back from the present to {@code since}.
+   *
+   * @param newest the time of the newest event that has been seen
+   * @param before the last object of this pass, or empty
+   */
+  private record Pass(long since, long newest, String before) {
+    static Pass parse(String cursor) {
+      String[] parts = (cursor.isEmpty() ? "0,0," : cursor).split(",", -1);
+      return new Pass(Long.parseLong(parts[0]), Long.parseLong(parts[1]), parts[2]);
+    }
+
+    String format() {
+      return since + "," + newest + "," + before;
+    }
+  }
+
+  private interface Lister {
+    Pass list(V1Services stripe, Pass pass) throws StripeException;
+  }
+
+  private final boolean testMode;
+  private final SequencedSet<String> groupsToRead = new LinkedHashSet<>();
+
+  /** When each event was that the next pass will list again. */
+  private final Map<String, Long> seen = new HashMap<>();
+
+  Reversals(boolean testMode) {
+    this.testMode = testMode;
+  }
+
+  /** From the events, which Stripe keeps for 30 days. */
+  Returns recent(V1Services stripe, String cursor) throws StripeException {
+    return next(stripe, cursor, this::listEvents);
+  }
+
+  /** From all of the account's transfers. */
+  Returns all(V1Services stripe, String cursor) throws StripeException {
+    return next(stripe, cursor, this::listTransfers);
+  }
+
+  private Returns next(V1Services stripe, String cursor, Lister lister) throws StripeException {
+    if (cursor.isEmpty()) {
+      groupsToRead.clear();
+      seen.clear();
+    }
+    Pass pass = Pass.parse(cursor);
+    var references = new ArrayList<String>();
+    var parts = new ArrayList<Part>();
+    if (groupsToRead.isEmpty()) {
+      pass = lister.list(stripe, pass);
+    } else {
+      readGroup(stripe, groupsToRead.getFirst(), references, parts);
+      groupsToRead.removeFirst();
+    }
+    return new Returns(
+        references, parts, pass.format(), !groupsToRead.isEmpty() || !pass.before().isEmpty());
+  }
+
+  private Pass listEvents(V1Services stripe, Pass pass) throws StripeException {
+    EventListParams.Builder params =
+        EventListParams.builder()
+            .setType("transfer.reversed")
+            .setLimit(IN_PAGE)
+            .setCreated(EventListParams.Created.builder().setGte(pass.since()).build());
+    if (!pass.before().isEmpty()) {
+      params.setStartingAfter(pass.before());
+    }
+    StripeCollection<Event> page = stripe.events().list(params.build());
+    long newest = pass.newest();
+    var fresh = new ArrayList<Transfer>();
+    for (Event event : page.getData()) {
+      newest = Math.max(newest, event.getCreated());
+      // An event has the account's version of the API, and these fields are in every version.
+      if (!seen.containsKey(event.getId())
+          && event.getDataObjectDeserializer().deserializeUnsafe() instanceof Transfer transfer) {
+        fresh.add(transfer);
+      }
+    }
+    Pass next =
+        page.getHasMore()
+            ? new Pass(pass.since(), newest, page.getData().getLast().getId())
+            : new Pass(Math.max(0, newest - EVENT_OVERLAP_SECONDS), newest, "");
+    // Nothing is kept until nothing can fail, since the same page is then listed again.
+    fresh.forEach(this::suspect);
+    page.getData().forEach(event -> seen.put(event.getId(), event.getCreated()));
+    seen.values().removeIf(created -> created < next.newest() - EVENT_OVERLAP_SECONDS);
+    return next;
+  }
+
+  private Pass listTransfers(V1Services stripe, Pass pass) throws StripeException {
+    TransferListParams.Builder params = TransferListParams.builder().setLimit(IN_PAGE);
+    if (!pass.before().isEmpty()) {
+      params.setStartingAfter(pass.before());
+    }
+    StripeCollection<Transfer> page = stripe.transfers().list(params.build());
+    var next = new Pass(0, 0, page.getHasMore() ? page.getData().getLast().getId() : "");
+    page.getData().forEach(this::suspect);
+    return next;
+  }
+
+  private void suspect(Transfer transfer) {
+    if (transfer.getTransferGroup() != null
+        && !TransferGroup.attemptOf(transfer).isEmpty()
+        && (reversedMinor(transfer) > 0 || isReversed(transfer))
+        && (testMode || !Boolean.FALSE.equals(transfer.getLivemode()))) {
+      groupsToRead.add(transfer.getTransferGroup());
+    }
+  }
+
+  /** If two attempts were ever executed, the payment stands while either does. */
+  private static void readGroup(
+      V1Services stripe, String reference, List<String> references, List<Part> parts)
+      throws StripeException {
+    List<Transfer> own = TransferGroup.read(stripe, reference).originals();
+    if (!own.isEmpty() && own.stream().allMatch(Reversals::isReversed)) {
+      references.add(reference);
+    } else if (own.size() == 1) {
+      long back = reversedMinor(own.getFirst());
+      long paid = Objects.requireNonNullElse(own.getFirst().getAmount(), 0L);
+      if (back > 0 && back <= paid) {
+        parts.add(new Part(reference, back, paid));
+      }
+    }
+  }
+
+  private static boolean isReversed(Transfer transfer) {
+    return Boolean.TRUE.equals(transfer.getReversed());
+  }
+
+  private static long reversedMinor(Transfer transfer) {
+    return Objects.requireNonNullElse(transfer.getAmountReversed(), 0L);
+  }
+}

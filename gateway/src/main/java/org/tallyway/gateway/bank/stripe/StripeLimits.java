@@ -1,0 +1,36 @@
+package org.tallyway.gateway.bank.stripe;
+
+import java.time.Duration;
+import java.util.function.IntSupplier;
+import org.tallyway.gateway.bank.keyed.Polls;
+import org.tallyway.gateway.bank.keyed.ReadLimits;
+
+/**
+ * One gateway's share of what Stripe allows an account: in any 30 days, 500 reads for each
+ * transaction, or 10,000 at least. Routine reads take 110 for each transfer, and 7,200 beside
+ * those, which leaves room for look-ups.
+ */
+public final class StripeLimits {
+  private static final Duration PERIOD = Duration.ofDays(30);
+
+  /** Together they stay under the 50 requests that an account may have in progress. */
+  private static final int TRANSFERS_AT_ONCE = 36;
+
+  private static final int TRANSFERS_FOR_EACH_LOOK_UP = 3;
+
+  private StripeLimits() {}
+
+  public static int transfersAtOnce(int gateways) {
+    return Math.max(1, TRANSFERS_AT_ONCE / gateways);
+  }
+
+  /**
+   * @param transfersAtOnce this gateway's, which its settings may have raised
+   */
+  public static ReadLimits onReads(int transfersAtOnce, IntSupplier gateways) {
+    return new ReadLimits(
+        new Polls(PERIOD.dividedBy(4000), 100, 2000, gateways),
+        new Polls(PERIOD.dividedBy(1000), 10, 200, gateways),
+        Math.max(1, transfersAtOnce / TRANSFERS_FOR_EACH_LOOK_UP));
+  }
+}

@@ -1,0 +1,241 @@
+package org.tallyway.gateway.bank.keyed;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.tallyway.gateway.bank.Attempt;
+import org.tallyway.gateway.bank.BankAnswer;
+import org.tallyway.gateway.bank.BankNews;
+import org.tallyway.gateway.bank.Transfer;
+import org.tallyway.gateway.bank.stripe.StripeLimits;
+import org.tallyway.ledgerapi.Return;
+import org.tallyway.protocol.decision.Decision;
+import org.tallyway.protocol.decision.Kind;
+import org.tallyway.runtime.Loop;
+import org.tallyway.testkit.SimulatedClock;
+
+/** A provider with Stripe's limits is read seldom, and yet none of its returns is missed. */
+class SparingReadsTest {
+  private static final int GATEWAYS = 3;
+  private static final String OLD = "TW-OLD";
+
+  private SimulatedClock clock = new SimulatedClock();
+  private Loop loop = clock.newLoop();
+  private final Map<String, Long> readUntil = new HashMap<>();
+  private final List<String> returned = new ArrayList<>();
+  private final List<String> listed = new ArrayList<>();
+  private final List<String> expired = new ArrayList<>();
+  private Duration elapsedBefore = Duration.ZERO;
+  private Word answer = new Word.Executed();
+  private boolean ledgerTakesReturns = true;
+  private String rail = "account";
+  private int reads;
+  private int fullReads;
+  private int sent;
+
+  @Test
+  void idleGatewaysStayWithinTheLeastAllowanceEvenJustAfterAPayday() {
+    KeyedBank bank = start();
+    IntStream.range(0, 50).forEach(i -> pay(bank, i));
+    clock.runFor(Duration.ofDays(30));
+    assertThat(GATEWAYS * reads).isBetween(4000, 7500);
+    assertThat(fullReads).isOne();
+  }
+
+  @Test
+  void aReturnSoonAfterATransferIsHeardWithinSeconds() {
+    KeyedBank bank = start();
+    clock.runFor(Duration.ofMinutes(5));
+    pay(bank, 1);
+    clock.runFor(Duration.ofMinutes(5));
+    listed.add("TW-1");
+    clock.runFor(Duration.ofSeconds(11));
+    assertThat(returned).contains("TW-1");
+  }
+
+  @Test
+  void everyTransferIsReadAfterAGapThatTheListDoesNotCoverAndOnlyThen() {
+    start();
+    restartAfter(Duration.ofDays(20));
+    restartAfter(Duration.ofDays(20));
+    assertThat(fullReads).as("at the first start").isOne();
+
+    expired.add(OLD);
+    restartAfter(Duration.ofDays(31));
+
+    assertThat(returned).containsExactly(OLD);
+    restartAfter(Duration.ofDays(1));
+    assertThat(fullReads).isEqualTo(2);
+  }
+
+  @Test
+  void aGapStaysOpenUntilTheLedgerHasHeardWhatWasFoundInIt() {
+    start();
+    expired.add(OLD);
+    ledgerTakesReturns = false;
+    restartAfter(Duration.ofDays(31));
+
+    ledgerTakesReturns = true;
+    restartAfter(Duration.ofMinutes(1));
+
+    assertThat(returned).containsExactly(OLD);
+  }
+
+  @Test
+  void anotherAccountHasAGapOfItsOwn() {
+    start();
+    expired.add(OLD);
+    rail = "another account";
+    clock.runFor(Duration.ofHours(1));
+    assertThat(returned).containsExactly(OLD);
+  }
+
+  @Test
+  void aKeptFailureDrawsFewRequestsInAMonth() {
+    KeyedBank bank = start();
+    answer = new Word.KeptFailure();
+    Transfer transfer = transfer(bank, 1);
+    clock.runFor(Duration.ofSeconds(1));
+    var asked = new ArrayList<BankAnswer>();
+    loop.every(
+        Duration.ofSeconds(20),
+        () -> {
+          if (bank.areOpenFor(transfer.attempt()) && bank.isDue(transfer.attempt(), true)) {
+            bank.send(transfer, _ -> {});
+          }
+          if (bank.isDue(transfer.attempt(), false)) {
+            bank.enquire(List.of(transfer.attempt()), false, asked::addAll);
+          }
+        });
+    clock.runFor(Duration.ofDays(30));
+    assertThat(sent).isBetween(1, 6);
+    assertThat(asked).hasSizeBetween(100, 500 / GATEWAYS);
+  }
+
+  @Test
+  void aLockDelaysNoOtherTransfer() {
+    KeyedBank bank = start();
+    answer = new Word.Locked();
+    assertThat(pay(bank, 1)).containsExactly(BankAnswer.UNKNOWN);
+    assertThat(bank.isBusy()).isFalse();
+    answer = new Word.Executed();
+    assertThat(pay(bank, 2)).containsExactly(BankAnswer.EXECUTED);
+  }
+
+  @Test
+  void lookUpsInProgressAreLimited() {
+    KeyedBank bank = start();
+    int before = reads;
+    bank.enquire(Collections.nCopies(100, new Attempt("TW-1", 2)), false, _ -> {});
+    clock.runFor(Duration.ofMillis(900));
+    assertThat(GATEWAYS * (reads - before + StripeLimits.transfersAtOnce(GATEWAYS)))
+        .isBetween(40, 50);
+  }
+
+  private void restartAfter(Duration pause) {
+    elapsedBefore = elapsedBefore.plus(pause);
+    clock = new SimulatedClock();
+    loop = clock.newLoop();
+    start();
+  }
+
+  private KeyedBank start() {
+    int atOnce = StripeLimits.transfersAtOnce(GATEWAYS);
+    var standing =
+        new Standing(
+            "bank",
+            new Ledger(),
+            () -> Double.POSITIVE_INFINITY,
+            StripeLimits.onReads(atOnce, () -> GATEWAYS),
+            () -> OptionalLong.of(loop.utcMillis() + elapsedBefore.toMillis()),
+            loop.nanoTime());
+    var bank = new KeyedBank(loop, new Stripe(), standing, atOnce);
+    loop.execute(bank::followReturns);
+    loop.execute(bank::checkRights);
+    clock.runFor(Duration.ofSeconds(25));
+    return bank;
+  }
+
+  private Transfer transfer(KeyedBank bank, int number) {
+    return new Transfer(
+        bank.stamp(new Attempt("TW-" + number, number)),
+        new Decision("d" + number, "w", Kind.PAY, 1, "EUR", "bank", "A1", null, null, null));
+  }
+
+  private List<BankAnswer> pay(KeyedBank bank, int number) {
+    var answers = new ArrayList<BankAnswer>();
+    bank.handOver(List.of(transfer(bank, number)), answers::addAll);
+    clock.runFor(Duration.ofMillis(10));
+    return answers;
+  }
+
+  private final class Ledger implements BankNews {
+    @Override
+    public void rejected(String reference, String code, String words) {}
+
+    @Override
+    public void returned(String reference, Return.Extent extent, String code, Runnable heard) {
+      if (ledgerTakesReturns) {
+        returned.add(reference);
+        heard.run();
+      }
+    }
+
+    @Override
+    public void returnsRead(String of, long utcMillis, LongConsumer recorded) {
+      if (utcMillis > 0) {
+        readUntil.put(of, utcMillis);
+      }
+      loop.execute(() -> recorded.accept(readUntil.getOrDefault(of, 0L)));
+    }
+  }
+
+  private final class Stripe implements Provider {
+    @Override
+    public Terms terms() {
+      return new Terms(rail, Set.of(Kind.PAY), Duration.ofDays(1));
+    }
+
+    @Override
+    public void send(Transfer transfer, BooleanSupplier mayLeave, Consumer<Word> done) {
+      sent++;
+      loop.execute(() -> done.accept(answer));
+    }
+
+    @Override
+    public void lookUp(Attempt attempt, Consumer<Word> done) {
+      reads++;
+      loop.schedule(Duration.ofSeconds(1), () -> done.accept(new Word.NotFound()));
+    }
+
+    @Override
+    public void returns(String cursor, Consumer<Returns> done, Consumer<Word> failed) {
+      reads++;
+      loop.execute(() -> done.accept(new Returns(List.copyOf(listed), "", false)));
+    }
+
+    @Override
+    public Optional<Duration> returnsListedFor() {
+      return Optional.of(Duration.ofDays(30));
+    }
+
+    @Override
+    public void allReturns(String cursor, Consumer<Returns> done, Consumer<Word> failed) {
+      fullReads++;
+      loop.execute(() -> done.accept(new Returns(List.copyOf(expired), "", false)));
+    }
+  }
+}

@@ -6,7 +6,7 @@ import org.tallyway.protocol.wire.Encoder;
 import org.tallyway.protocol.wire.Wire;
 
 /**
- * How far a shard has got, as its witnesses keep it.
+ * How far a shard has got, as its witnesses and the board keep it.
  *
  * @param generation rises each time that the shard resumes after a rollback
  * @param era drawn at random by each leader, so that a shard which went back and has since passed
@@ -20,6 +20,11 @@ public record Mark(long generation, long era, long index) implements Wire {
 
   public static Mark decode(Decoder in) {
     return new Mark(in.number(), in.i64(), in.number());
+  }
+
+  /** Whether the same leader gave both, and this one later. */
+  boolean continues(Mark earlier) {
+    return generation == earlier.generation && era == earlier.era && index > earlier.index;
   }
 
   @Override

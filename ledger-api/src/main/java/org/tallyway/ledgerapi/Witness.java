@@ -17,7 +17,9 @@ import org.tallyway.runtime.store.AppendFile;
 
 /**
  * A watch's memory of how far one shard has got. It shows the leader the mark on its disk, is given
- * a later one, syncs that, and calls again. So each call also confirms the last.
+ * a later one, syncs that, and calls again. So each call also confirms the last. It goes on calling
+ * while a link or its disk is slow, so that the leader has a call to answer and can tell it from
+ * one that is down.
  */
 public final class Witness {
   public static final RpcMethod METHOD = RpcMethod.of("ledger.witness", Role.WATCH);
@@ -25,7 +27,14 @@ public final class Witness {
   /** How the names of its files begin. An old copy of one must never be put back. */
   public static final String FILE_PREFIX = "witness-";
 
-  private static final Duration PAUSE_WITHOUT_ANSWER = Duration.ofMillis(100);
+  /** A leader that is near answers sooner, so then one call is out at a time. */
+  private static final Duration LONGEST_GAP = Duration.ofMillis(150);
+
+  private static final Duration REVIEW = Duration.ofMillis(50);
+  private static final int MAX_CALLS_OUT = 32;
+
+  /** A far link, and the time for which a leader holds a newcomer's call. */
+  private static final Duration LONGEST_WAIT = Duration.ofSeconds(3);
 
   /**
    * All that a witness is handed.
@@ -38,7 +47,15 @@ public final class Witness {
   private final World world;
   private final LeaderCalls leader;
   private final MarkFiles files;
+  private final Loop.Timer reminders;
   private Optional<Mark> kept;
+
+  /** The last mark that it has taken, whether or not that is synced. */
+  private Optional<Mark> newest;
+
+  private boolean syncing;
+  private int callsOut;
+  private long calledAt;
   private volatile boolean stopped;
 
   public Witness(World world, int shard, Supplier<List<String>> replicas) {
@@ -46,10 +63,11 @@ public final class Witness {
     String name = FILE_PREFIX + shard;
     files = new MarkFiles(world.files().apply(name + "-a"), world.files().apply(name + "-b"));
     kept = files.latest();
+    newest = kept;
     leader =
-        new LeaderCalls(
-            world.loop(), world.rpc(), replicas, LedgerMethods.LEADS, LeaderCalls.PATIENCE);
+        new LeaderCalls(world.loop(), world.rpc(), replicas, LedgerMethods.LEADS, LONGEST_WAIT);
     world.loop().execute(this::call);
+    reminders = world.loop().every(REVIEW, this::callIfQuiet);
   }
 
   /** Completes once the files are closed. Any thread may call it. */
@@ -58,23 +76,48 @@ public final class Witness {
     return CompletableFuture.runAsync(files::close, world.writer());
   }
 
-  private void call() {
+  private void callIfQuiet() {
     if (stopped) {
+      reminders.cancel();
       leader.close();
-    } else {
-      leader.call(METHOD, Mark.OR_NONE.encode(kept), (result, _) -> heard(result));
+    } else if (world.loop().nanoTime() - calledAt >= LONGEST_GAP.toNanos()) {
+      call();
     }
   }
 
-  private void heard(RpcResult result) {
+  private void call() {
+    if (!stopped && callsOut < MAX_CALLS_OUT) {
+      callsOut++;
+      calledAt = world.loop().nanoTime();
+      Optional<Mark> shown = kept;
+      leader.call(METHOD, Mark.OR_NONE.encode(shown), (result, _) -> heard(shown, result));
+    }
+  }
+
+  private void heard(Optional<Mark> shown, RpcResult result) {
+    callsOut--;
     if (result instanceof RpcResult.Reply(byte[] body)) {
-      Mark.OR_NONE.decode(body).ifPresentOrElse(this::keep, this::call);
-    } else {
-      world.loop().schedule(PAUSE_WITHOUT_ANSWER, this::call);
+      Mark.OR_NONE.decode(body).filter(mark -> mayFollow(mark, shown)).ifPresent(this::take);
+      if (callsOut == 0 && !syncing) {
+        call();
+      }
     }
   }
 
-  private void keep(Mark mark) {
+  /** A leader that has not seen the newest mark may lack it, unless it gave that one too. */
+  private boolean mayFollow(Mark given, Optional<Mark> shown) {
+    return shown.equals(newest) || newest.filter(given::continues).isPresent();
+  }
+
+  private void take(Mark mark) {
+    newest = Optional.of(mark);
+    if (!syncing) {
+      sync(mark);
+    }
+  }
+
+  private void sync(Mark mark) {
+    syncing = true;
     world
         .writer()
         .execute(
@@ -87,7 +130,9 @@ public final class Witness {
   }
 
   private void confirm(Mark mark) {
+    syncing = false;
     kept = Optional.of(mark);
     call();
+    newest.filter(next -> !next.equals(mark)).ifPresent(this::sync);
   }
 }

@@ -59,7 +59,8 @@ public final class Ledger implements AutoCloseable {
   public static final String EARLY_RECEIPTS = "early";
 
   private static final byte[] NOTHING = {};
-  private static final String NO_WITNESS = "no pinned watch witnesses this shard";
+  private static final String NO_WITNESS =
+      "the shard is out of touch with the board or its witnesses";
   private static final String NOT_PINNED = "the payment side has not pinned this watch";
   private static final Duration TICK = Duration.ofMillis(50);
 
@@ -139,7 +140,9 @@ public final class Ledger implements AutoCloseable {
     this.world = world;
     var leadership = new Leadership();
     replica = world.replication().open(this::open, leadership);
-    peers = new Peers(world, replica, this::reviewGuard);
+    var lease = new Lease(world.loop());
+    var board = new BoardRecord(shard.number(), world, lease, this::reviewGuard);
+    peers = new Peers(world, replica, lease, this::reviewGuard);
     founder =
         new Founder(
             shard.number(),
@@ -152,9 +155,11 @@ public final class Ledger implements AutoCloseable {
             world,
             replica,
             peers,
+            lease,
+            board,
             () -> requireNonNull(machine).store().history(),
             () -> restored && !served.isDone());
-    reach = new Reach(world, replica, peers);
+    reach = new Reach(world, replica, peers, board);
     batcher = new Batcher<>(world.loop(), replica, Batcher.Limits.DEFAULT, new Calls());
 
     serveWhileStopped(LedgerMethods.LEADS, this::leads);
@@ -205,12 +210,16 @@ public final class Ledger implements AutoCloseable {
         store -> store.origin().filter(own -> own.rank() == Rank.SECOND).isPresent() ? 1L : 0L);
     gauge(
         "tallyway_ledger_rolled_back",
-        "1 if a watch has seen this shard further on, so that it grants nothing.",
+        "1 if the board or a watch has seen this shard further on, so that it grants nothing.",
         store -> store.history().isRolledBack() ? 1L : 0L);
     gauge(
         "tallyway_ledger_unwitnessed_seconds",
         "How long this leader has heard from no witness.",
         _ -> guard.silence().toSeconds());
+    gauge(
+        "tallyway_ledger_lease_seconds",
+        "How long this shard may go on granting unless the board confirms its mark again.",
+        _ -> lease.left().toSeconds());
     world.loop().every(TICK, this::tick);
     leadership.begin();
   }
@@ -255,7 +264,7 @@ public final class Ledger implements AutoCloseable {
     if (machine == null || !replica.serving()) {
       return List.of();
     }
-    var concerns = new ArrayList<>(guard.concern().stream().toList());
+    var concerns = new ArrayList<>(guard.concerns());
     founder.concern().ifPresent(concerns::add);
     for (String bank : machine.store().latePayers().awaited()) {
       concerns.add(

@@ -27,16 +27,22 @@ import org.tallyway.runtime.rpc.RpcResult;
  * Which of a shard's processes are warm: a leader has found that they hold all that was granted
  * before they started. Only memory holds this, so no disk brings it back, and it is said of one
  * life of a node, so it never goes stale. {@link WarmQuorum} finds it, and this class spreads it.
- * On one loop.
+ * It spreads the {@link Lease} too, so that a new leader need not wait for the board. On one loop.
  */
 final class Peers {
   private static final RpcMethod METHOD = RpcMethod.of("ledger.warmLives", Role.LEDGER);
   private static final Duration PERIOD = Duration.ofMillis(500);
 
-  /** The last lives of the sender and of the receiver that the sender knows to be warm. */
-  private record WarmLives(Optional<Long> sender, Optional<Long> receiver) implements Wire {
+  /**
+   * The last lives of the sender and of the receiver that the sender knows to be warm.
+   *
+   * @param lease what is left of the sender's
+   */
+  private record WarmLives(Optional<Long> sender, Optional<Long> receiver, Duration lease)
+      implements Wire {
     static WarmLives decode(Decoder in) {
-      return new WarmLives(in.optional(Decoder::i64), in.optional(Decoder::i64));
+      return new WarmLives(
+          in.optional(Decoder::i64), in.optional(Decoder::i64), Duration.ofMillis(in.number()));
     }
 
     @Override
@@ -45,6 +51,7 @@ final class Peers {
         out.bool(life.isPresent());
         life.ifPresent(out::i64);
       }
+      out.number(lease.toMillis());
     }
   }
 
@@ -52,6 +59,7 @@ final class Peers {
   private final Loop loop;
   private final Rpc rpc;
   private final Replica<?> replica;
+  private final Lease lease;
   private final Runnable asked;
   private final Map<String, RpcPeer> links = new TreeMap<>();
   private final Set<String> beingAsked = new HashSet<>();
@@ -61,11 +69,12 @@ final class Peers {
   /**
    * @param asked runs before a process that is not warm is answered
    */
-  Peers(Ledger.World world, Replica<?> replica, Runnable asked) {
+  Peers(Ledger.World world, Replica<?> replica, Lease lease, Runnable asked) {
     self = world.name();
     loop = world.loop();
     rpc = world.rpc();
     this.replica = replica;
+    this.lease = lease;
     this.asked = asked;
     askedAt = loop.nanoTime();
     rpc.serve(METHOD, loop, this::answer);
@@ -124,6 +133,7 @@ final class Peers {
   }
 
   private void ask(String name) {
+    long sentAt = loop.nanoTime();
     Objects.requireNonNull(links.get(name))
         .call(
             METHOD,
@@ -132,7 +142,9 @@ final class Peers {
             result -> {
               beingAsked.remove(name);
               if (result instanceof RpcResult.Reply(byte[] body)) {
-                note(name, Decoder.parse(body, WarmLives::decode));
+                WarmLives word = Decoder.parse(body, WarmLives::decode);
+                lease.extend(sentAt, word.lease());
+                note(name, word);
               }
             });
   }
@@ -149,7 +161,8 @@ final class Peers {
   private byte[] wordFor(String peer) {
     return new WarmLives(
             Optional.of(replica.life()).filter(_ -> isWarm()),
-            Optional.ofNullable(warmLives.get(peer)))
+            Optional.ofNullable(warmLives.get(peer)),
+            lease.left())
         .toBytes();
   }
 

@@ -18,11 +18,13 @@ import org.tallyway.runtime.rpc.RpcRequest;
 /**
  * Moves the lead to a replica that the shard's callers can reach. They call only those that their
  * own trust files list, and one that finds no leader keeps asking each of them. So a leader that
- * misses a caller asks the other voters whether it is looking there. On the replica's loop.
+ * misses a caller asks the other voters whether it is looking there. One that misses the board asks
+ * whether they reach that. On the replica's loop.
  */
 final class Reach {
   private static final System.Logger LOG = System.getLogger(Reach.class.getName());
   private static final RpcMethod SEEKERS = RpcMethod.of("ledger.seekers", Role.LEDGER);
+  private static final RpcMethod REACHES_BOARD = RpcMethod.of("ledger.reachesBoard", Role.LEDGER);
 
   private static final long PERIOD_NANOS = Duration.ofMillis(500).toNanos();
 
@@ -35,17 +37,19 @@ final class Reach {
   private final Loop loop;
   private final Replica<?> replica;
   private final Peers peers;
+  private final BoardRecord board;
   private final Supplier<Pins> pins;
   private final Map<String, Long> calledAt = new HashMap<>();
   private long patience = PATIENCE_NANOS;
   private long nextReview;
   private long handedOverAt;
 
-  Reach(Ledger.World world, Replica<?> replica, Peers peers) {
+  Reach(Ledger.World world, Replica<?> replica, Peers peers, BoardRecord board) {
     loop = world.loop();
     pins = world.pins();
     this.replica = replica;
     this.peers = peers;
+    this.board = board;
     nextReview = loop.nanoTime();
     handedOverAt = nextReview;
     world
@@ -54,6 +58,14 @@ final class Reach {
             SEEKERS,
             loop,
             request -> request.reply(LedgerWire.NAMES.encode(callers(PERIOD_NANOS))));
+    world
+        .rpc()
+        .serve(
+            REACHES_BOARD,
+            loop,
+            request ->
+                request.reply(
+                    LedgerWire.YES_OR_NO.encode(!replica.leading() && board.isWithinReach())));
   }
 
   /** Notes a call by a gateway or a pinned watch, whether or not this replica leads. */
@@ -91,6 +103,15 @@ final class Reach {
                 .filter(missed(needsEveryWatch))
                 .findFirst()
                 .ifPresent(caller -> handOver(voter, caller)));
+    if (board.isOutOfReach()) {
+      peers.askEach(
+          REACHES_BOARD,
+          (voter, reply) -> {
+            if (LedgerWire.YES_OR_NO.decode(reply)) {
+              handOver(voter, "the board");
+            }
+          });
+    }
   }
 
   private Predicate<String> missed(boolean needsEveryWatch) {

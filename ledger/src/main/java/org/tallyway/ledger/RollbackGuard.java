@@ -2,6 +2,7 @@ package org.tallyway.ledger;
 
 import java.lang.System.Logger;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -25,11 +26,11 @@ import org.tallyway.replication.Replica.Holding;
 import org.tallyway.runtime.rpc.RpcRequest;
 
 /**
- * Keeps a shard from granting what a rollback could make it forget. A grant leaves only once a
- * witness has synced a mark past it, and a mark is given only for what is {@linkplain WarmQuorum
- * sure}. A leader without a warm majority hears every witness, begins an era, and opens once they
- * have seen that. Whenever a witness shows a mark that the shard lacks, it stops. On the replica's
- * loop.
+ * Keeps a shard from granting what a rollback could make it forget. A grant leaves only once the
+ * board has a mark past it, or a witness has synced one while the {@link Lease} holds. A mark is
+ * given only for what is {@linkplain WarmQuorum sure}. A leader without a warm majority hears the
+ * board and the witnesses, begins an era, and opens once they have seen that. Whenever one of them
+ * shows a mark that the shard lacks, it stops. On the replica's loop.
  */
 final class RollbackGuard {
   private static final Logger LOG = System.getLogger(RollbackGuard.class.getName());
@@ -43,6 +44,9 @@ final class RollbackGuard {
   private static final Duration NEWCOMERS_PACE = Duration.ofMillis(900);
 
   private static final Duration LONG_SILENCE = Duration.ofSeconds(10);
+
+  /** A witness in good order takes far less. */
+  private static final long LATE_NANOS = Duration.ofMillis(200).toNanos();
 
   /** One spell of leadership, or what is left of one after its warm majority was lost. */
   private final class Spell {
@@ -60,9 +64,16 @@ final class RollbackGuard {
     long rosterIndex = Long.MAX_VALUE;
 
     boolean distrusting;
+    boolean judging;
     boolean revisingRoster;
     boolean greetingStrangers;
     long wantedIndex;
+    long witnessedIndex;
+
+    /** What was wanted when the witnesses had last caught up. */
+    long owedIndex;
+
+    long owedSince;
     boolean open;
   }
 
@@ -83,7 +94,8 @@ final class RollbackGuard {
   private final Ledger.World world;
   private final Replica<?> replica;
   private final Peers peers;
-
+  private final Lease lease;
+  private final BoardRecord board;
   private final Supplier<History> history;
   private final BooleanSupplier restored;
   private Spell spell;
@@ -98,6 +110,8 @@ final class RollbackGuard {
       Ledger.World world,
       Replica<?> replica,
       Peers peers,
+      Lease lease,
+      BoardRecord board,
       Supplier<History> history,
       BooleanSupplier restored) {
     this.restored = restored;
@@ -105,6 +119,8 @@ final class RollbackGuard {
     this.world = world;
     this.replica = replica;
     this.peers = peers;
+    this.lease = lease;
+    this.board = board;
     this.history = history;
     spell = new Spell();
   }
@@ -113,6 +129,7 @@ final class RollbackGuard {
   void leadershipChanged() {
     Spell former = spell;
     spell = new Spell();
+    board.forget();
     witnessHeardAt = world.loop().nanoTime();
     former.waiting.forEach(call -> call.request.decline("this replica does not lead"));
     former.waiting.clear();
@@ -125,7 +142,7 @@ final class RollbackGuard {
     if (history.get().isRolledBack()) {
       return ShardState.ROLLED_BACK;
     }
-    boolean sure = replica.leading() ? spell.open && !spell.testimony.objects() : peers.isWarm();
+    boolean sure = replica.leading() ? spell.open && !isContradicted() : peers.isWarm();
     return sure ? ShardState.SERVING : ShardState.WAITING;
   }
 
@@ -133,38 +150,36 @@ final class RollbackGuard {
   Optional<String> obstacle() {
     return switch (state()) {
       case SERVING -> Optional.empty();
-      case WAITING -> Optional.of("Its shard started cold, and grants nothing until " + awaited());
-      case ROLLED_BACK ->
-          Optional.of(
-              ShardState.ROLLED_BACK_WORDS
-                  + ": a watch has seen it further on. It has forgotten payments, so it grants"
-                  + " nothing. Bring back its newer disks, or run `tallyway doubts resume "
-                  + shard
-                  + "`: see docs/operating/backup.md.");
+      case WAITING -> Optional.of(GuardWords.cold(awaited()));
+      case ROLLED_BACK -> Optional.of(GuardWords.rolledBack(shard));
     };
   }
 
-  /** What a person should see to, if anything. Only for a replica that is serving. */
-  Optional<String> concern() {
+  /** What a person should see to. Only for a replica that is serving. */
+  List<String> concerns() {
     if (state() == ShardState.ROLLED_BACK) {
-      return obstacle();
+      return obstacle().stream().toList();
     }
-    return Optional.of(
-            "No pinned watch witnesses ledger shard "
-                + shard
-                + ", so it grants no payment, and cancellations stay in doubt. Start one that has"
-                + " witnessed it before. If those are all gone for good, unpin them.")
-        .filter(_ -> silence().compareTo(LONG_SILENCE) > 0);
+    var concerns = new ArrayList<String>();
+    if (isServing() && !lease.holds() && board.isOutOfReach()) {
+      concerns.add(GuardWords.boardOutOfReach(shard));
+    }
+    List<String> slow = spell.testimony.pace().slow(world.loop().nanoTime());
+    slow.forEach(watch -> concerns.add(GuardWords.slowWitness(watch, shard)));
+    if (slow.isEmpty() && silence().compareTo(LONG_SILENCE) > 0) {
+      concerns.add(GuardWords.noWitness(shard, isServing() && board.isRecording()));
+    }
+    return concerns;
   }
 
-  /** For how long this leader has heard from no witness that it relies on. */
+  /** For how long this leader has heard from no witness that it relies on and that keeps up. */
   Duration silence() {
     return Duration.ofNanos(replica.leading() ? world.loop().nanoTime() - witnessHeardAt : 0);
   }
 
   /** If not, a grant would only wait in vain. */
   boolean hasWitness() {
-    return silence().toNanos() < WitnessReplies.PRESENT_NANOS;
+    return (lease.holds() && hearsAWitness()) || board.isRecording();
   }
 
   /** While there are any, Raft's word that this replica still leads is not enough for a read. */
@@ -176,7 +191,14 @@ final class RollbackGuard {
   void review() {
     History own = history.get();
     long now = world.loop().nanoTime();
-    if (own.isRolledBack() || spell.testimony.objects()) {
+    Spell reviewed = spell;
+    if (!reviewed.judging && board.mark().filter(own::isNews).isPresent()) {
+      reviewed.judging = true;
+      judge(board.mark().get(), () -> reviewed.judging = false);
+    }
+    if (own.isRolledBack() || isContradicted()) {
+      // A resumption must pass the generation of the board's mark too.
+      board.review(own, Optional.empty(), 0);
       spell.untilSure.abandon();
       spell.untilWitnessed.abandon();
       return;
@@ -190,13 +212,16 @@ final class RollbackGuard {
       return;
     }
     boolean warm = current.open || current.quorum.holds(own.index());
+    if (!warm) {
+      excuseALostWatch(current, own, now);
+    }
     if (!current.eraProposed && (warm || isCleared())) {
       current.eraProposed = true;
       List<Holding> running = replica.holdings();
       commit(Command.beginEra(world.random()), begun -> eraBegun(current, running, begun));
     }
     // Were one to lack the era, a stale leader could still have a grant witnessed there.
-    if (!warm && isCleared() && behindTheEra().isEmpty()) {
+    if (!warm && isCleared() && behindTheEra().isEmpty() && board.isUpTo(current.eraIndex, own)) {
       current.quorum.assume(current.eraIndex);
       warm = true;
     }
@@ -204,10 +229,11 @@ final class RollbackGuard {
     current.open |= warm && current.eraProposed;
     if (current.open) {
       current.untilSure.release(sureIndex(), now);
-      current.untilWitnessed.release(current.testimony.seenByOne(own.roster()), now);
+      current.untilWitnessed.release(witnessedIndex(), now);
       warmStrangers(current);
       reviseRoster(current);
     }
+    board.review(own, sureMark(), wantedOfTheBoard(now));
     answerThoseAwaited();
   }
 
@@ -218,14 +244,14 @@ final class RollbackGuard {
     Spell current = spell;
     long now = world.loop().nanoTime();
     List<String> relied = own.roster().relied();
-    if (relied.isEmpty() || relied.contains(request.caller())) {
+    current.testimony.heard(request.caller(), call.held, own, now);
+    if ((relied.isEmpty() || relied.contains(request.caller()))
+        && current.testimony.pace().lag(request.caller(), now).compareTo(WitnessPace.SLOW) < 0) {
       witnessHeardAt = now;
     }
-    current.testimony.heard(request.caller(), call.held, own, now);
     boolean newcomer = call.held.filter(held -> held.generation() >= own.generation()).isEmpty();
     if (call.held.filter(own::isNews).isPresent()) {
-      // The log decides, since this replica may just have lost the lead to one that went on.
-      commit(new Command(Command.Type.JUDGE_MARK, call.held.get().toBytes()), _ -> warn());
+      judge(call.held.get(), () -> {});
     } else if (newcomer) {
       // It may have lost a later mark than any that was sure here before it called.
       call.leastIndex = Long.MAX_VALUE;
@@ -261,11 +287,10 @@ final class RollbackGuard {
     }
   }
 
-  /** Whether all running witnesses have seen an entry. If not, they are hurried. */
+  /** Whether the board or all running witnesses have seen an entry. If not, they are hurried. */
   boolean isWitnessed(long index) {
-    WitnessReplies testimony = spell.testimony;
-    if (testimony.seenByOne(history.get().roster()) >= index
-        && testimony.seenByAllRunning(world.loop().nanoTime()) >= index) {
+    long seenByAll = spell.testimony.seenByAllRunning(world.loop().nanoTime());
+    if (witnessedIndex() >= index && Math.max(seenByAll, board.indexIn(history.get())) >= index) {
       return true;
     }
     hurry(index);
@@ -296,7 +321,7 @@ final class RollbackGuard {
   }
 
   private boolean isCleared() {
-    return spell.testimony.clears(history.get(), world.pins().get());
+    return board.isRead() && spell.testimony.clears(history.get(), world.pins().get());
   }
 
   private List<String> behindTheEra() {
@@ -309,25 +334,69 @@ final class RollbackGuard {
 
   private String awaited() {
     if (!replica.leading()) {
-      return "its leader has heard from the pinned watches.";
+      return GuardWords.FOR_THE_LEADER;
+    }
+    if (!board.isRead() || board.isOutOfReach()) {
+      return GuardWords.FOR_THE_BOARD;
     }
     Pins pins = world.pins().get();
     List<String> absent =
         isCleared() ? behindTheEra() : spell.testimony.absent(history.get(), pins);
-    List<String> forgetful = spell.testimony.forgetful(history.get(), pins);
-    String force = " run `tallyway doubts resume " + shard + " --force`.";
-    if (!absent.isEmpty()) {
-      return String.join(" and ", absent)
-          + " can tell it how far it had got. Start that watch, and see that this node's trust file"
-          + " lists it. If it is gone for good,"
-          + force;
+    return absent.isEmpty() && isCleared()
+        ? GuardWords.FOR_THE_BOARD
+        : GuardWords.forWatches(absent, spell.testimony.forgetful(history.get(), pins), shard);
+  }
+
+  private boolean isContradicted() {
+    return spell.testimony.objects() || board.objects(history.get());
+  }
+
+  /** The last entry that no rollback could forget unnoticed, unless it fell within one lease. */
+  private long witnessedIndex() {
+    History own = history.get();
+    long seen = lease.holds() ? spell.testimony.seenByOne(own.roster()) : 0;
+    spell.witnessedIndex = Math.max(spell.witnessedIndex, Math.max(seen, board.indexIn(own)));
+    return spell.witnessedIndex;
+  }
+
+  /**
+   * The board is hurried only for what two watches are late to witness. Then a grant is waiting for
+   * it, or rests on one watch, which a cold shard may pass over.
+   */
+  private long wantedOfTheBoard(long now) {
+    if (!spell.open || !lease.holds()) {
+      return Math.max(spell.eraIndex, spell.wantedIndex);
     }
-    return forgetful.isEmpty()
-        ? "a pinned watch has reached its peer port."
-        : "every watch remembers how far it had got, which "
-            + String.join(" and ", forgetful)
-            + " cannot. For watches that have lost their disks,"
-            + force;
+    History own = history.get();
+    if (Math.max(board.indexIn(own), spell.testimony.seenByTwo(own.roster())) >= spell.owedIndex) {
+      spell.owedIndex = spell.wantedIndex;
+      spell.owedSince = now;
+    }
+    return !hearsAWitness() || now - spell.owedSince > LATE_NANOS ? spell.wantedIndex : 0;
+  }
+
+  private boolean hearsAWitness() {
+    return silence().toNanos() < WitnessReplies.PRESENT_NANOS;
+  }
+
+  /** A backup is known to be old, so the board's mark is no ground for passing over a watch. */
+  private void excuseALostWatch(Spell current, History own, long now) {
+    if (board.indexIn(own) > 0 && !restored.getAsBoolean()) {
+      long era = current.eraIndex == Long.MAX_VALUE ? 0 : current.eraIndex;
+      for (String watch : current.testimony.excuseOne(own, world.pins().get(), era, now)) {
+        LOG.log(Logger.Level.WARNING, "Relying on the board in place of " + watch + ".");
+      }
+    }
+  }
+
+  /** The log decides, since this replica may just have lost the lead to one that went on. */
+  private void judge(Mark mark, Runnable ended) {
+    commit(
+        new Command(Command.Type.JUDGE_MARK, mark.toBytes()),
+        _ -> {
+          ended.run();
+          warn();
+        });
   }
 
   /**
@@ -443,26 +512,29 @@ final class RollbackGuard {
 
   private void answer(Spell current, Call call) {
     if (current.waiting.remove(call)) {
-      call.request.reply(Mark.OR_NONE.encode(laterMarkFor(call)));
+      Optional<Mark> later = laterMarkFor(call);
+      if (later.isPresent()) {
+        current.testimony.pace().gave(call.request.caller(), call.held, world.loop().nanoTime());
+      }
+      call.request.reply(Mark.OR_NONE.encode(later));
     }
   }
 
   private Optional<Mark> laterMarkFor(Call call) {
-    if (!replica.leading()) {
-      return Optional.empty();
-    }
-    History own = history.get();
-    if (own.isRolledBack() || spell.testimony.objects()) {
+    return sureMark()
+        .filter(mark -> !spell.open || mark.index() >= call.leastIndex)
+        .filter(_ -> call.held.map(history.get()::covers).orElse(true))
+        .filter(mark -> !call.held.equals(Optional.of(mark)));
+  }
+
+  /** The latest mark that may be given to a witness or to the board. */
+  private Optional<Mark> sureMark() {
+    if (!replica.leading() || history.get().isRolledBack() || isContradicted()) {
       return Optional.empty();
     }
     long index = spell.open ? sureIndex() : spell.eraIndex;
-    boolean mayGive =
-        spell.open
-            ? index >= Math.max(spell.eraIndex, call.leastIndex)
-            : index < Long.MAX_VALUE && isCleared();
-    return mayGive && call.held.map(own::covers).orElse(true)
-        ? Optional.of(own.markAt(index)).filter(mark -> !call.held.equals(Optional.of(mark)))
-        : Optional.empty();
+    boolean mayGive = spell.open ? index >= spell.eraIndex : index < Long.MAX_VALUE && isCleared();
+    return mayGive ? Optional.of(history.get().markAt(index)) : Optional.empty();
   }
 
   private void warn() {

@@ -53,6 +53,7 @@ class FounderTest {
   private final SplittableRandom random = new SplittableRandom(1);
   private final SimulatedNetwork network = new SimulatedNetwork(clock, random);
   private final Set<String> down = new HashSet<>();
+  private boolean recording = true;
   private final Set<String> confirmingAll = new HashSet<>();
   private final Map<String, Ledger> ledgers = new HashMap<>();
   private final LedgerClient gateway =
@@ -103,15 +104,15 @@ class FounderTest {
   }
 
   @Test
-  void aRecordedGroupRestartsWithoutTheBoardAndTellsOneThatHasForgotten() {
+  void aRecordedGroupServesThoughTheBoardHasForgottenItsFoundingAndTellsItAgain() {
     start();
     Hash first = recorded;
 
     recorded = null;
-    down.addAll(BOARD);
+    recording = false;
     start();
     assertGrants();
-    down.clear();
+    recording = true;
     clock.runFor(Duration.ofSeconds(10));
     assertThat(recorded).isNotNull().isEqualTo(first);
   }
@@ -152,7 +153,7 @@ class FounderTest {
 
   private void answer(String node, RpcRequest request) {
     FoundingCall call = Decoder.parse(request.body(), FoundingCall::decode);
-    if (recorded == null && call.mayRecord()) {
+    if (recorded == null && recording && call.mayRecord()) {
       recorded = call.founding().id();
     }
     request.reply(

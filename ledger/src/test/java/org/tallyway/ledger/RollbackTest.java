@@ -2,45 +2,24 @@ package org.tallyway.ledger;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.net.URI;
 import java.time.Duration;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
-import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.tallyway.ledgerapi.Bundle;
 import org.tallyway.ledgerapi.DoubtQuery;
-import org.tallyway.ledgerapi.FoundingCall;
-import org.tallyway.ledgerapi.HeldAttempt;
-import org.tallyway.ledgerapi.LedgerClient;
 import org.tallyway.ledgerapi.OutcomeQuery;
-import org.tallyway.ledgerapi.Settlements;
 import org.tallyway.ledgerapi.ShardState;
-import org.tallyway.ledgerapi.Witness;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.decision.PaymentOutcome;
 import org.tallyway.protocol.decision.PaymentReport;
-import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.payment.Fate;
-import org.tallyway.protocol.payment.SlotId;
-import org.tallyway.protocol.window.Windows;
-import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.Encoder;
 import org.tallyway.protocol.wire.Wire;
-import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.http.Request;
-import org.tallyway.runtime.metrics.Metrics;
-import org.tallyway.runtime.store.AppendFile;
 import org.tallyway.spend.AttemptNumber;
 import org.tallyway.spend.OpenClaim;
 import org.tallyway.spend.Presentation;
@@ -49,56 +28,13 @@ import org.tallyway.spend.Settlement;
 import org.tallyway.spend.Settlement.Ending;
 import org.tallyway.spend.SlotState;
 import org.tallyway.testkit.MemoryDirectory;
-import org.tallyway.testkit.SimulatedClock;
 import org.tallyway.testkit.SimulatedHttp;
-import org.tallyway.testkit.SimulatedLoop;
-import org.tallyway.testkit.SimulatedNetwork;
 import org.tallyway.testkit.replication.MemoryGroup;
 
-/** A shard and its two witnesses, in simulated time. */
-class RollbackTest {
-  private static final List<String> REPLICAS = List.of("ledger-a", "ledger-b", "ledger-c");
-  private static final List<String> BOARD =
-      IntStream.range(0, Genesis.PARTIES).mapToObj(number -> "board-" + number).toList();
-  private static final Optional<SlotState> UNWITNESSED = Optional.of(new SlotState.Unwitnessed());
-  private static final Optional<SlotState> GRANTED = Optional.of(new SlotState.Granted());
-  private static final Optional<SlotState> CANCELLED =
-      Optional.of(new SlotState.Settled(Fate.CANCELLED));
-  private static final long LATER_SLOT = Windows.firstSlot(1);
-
-  private final SimulatedClock clock = new SimulatedClock();
-  private final SimulatedLoop outside = clock.newLoop();
-  private final SplittableRandom random = new SplittableRandom(1);
-  private final SimulatedNetwork network = new SimulatedNetwork(clock, random);
-  private final Set<String> down = new HashSet<>();
-  private final Set<String> restored = new HashSet<>();
-  private final Set<String> pinned = new HashSet<>(Set.of("east", "west"));
-  private final Map<String, Ledger> ledgers = new HashMap<>();
-  private final Map<String, Metrics> metrics = new HashMap<>();
-  private final Map<String, SimulatedLoop> watches = new HashMap<>();
-  private final Map<String, MemoryDirectory> disks = new HashMap<>();
-  private final Map<String, List<String>> listedByWatches = new HashMap<>();
-  private final LedgerClient gateway =
-      new LedgerClient(network.attach("gateway", Role.GATEWAY), outside, List.of(REPLICAS));
-  private SimulatedLoop shardLoop = clock.newLoop();
-  private MemoryGroup group = new MemoryGroup(shardLoop);
-
+/** What the witnesses alone guard against, as they must while the board keeps no marks. */
+class RollbackTest extends WitnessedShard {
   RollbackTest() {
-    network.setReachable((from, to) -> !down.contains(from) && !down.contains(to));
-    for (String node : BOARD) {
-      network
-          .attach(node, Role.BOARD)
-          .serve(
-              FoundingCall.METHOD,
-              outside,
-              request -> {
-                Hash id = Decoder.parse(request.body(), FoundingCall::decode).founding().id();
-                request.reply(FoundingCall.REPLY.toBytes(Optional.of(id)));
-              });
-    }
-    startWatch("east", new MemoryDirectory());
-    startWatch("west", new MemoryDirectory());
-    startColdOn(group);
+    super(false);
   }
 
   @Test
@@ -185,7 +121,7 @@ class RollbackTest {
   @Test
   void aLeaderThatWakesAmongReplicasOnOldDisksHearsEveryWatchFirst() {
     down.addAll(List.of("west", "ledger-a", "ledger-b", "ledger-c"));
-    goOnElsewhereWitnessedBy("east");
+    goOnElsewhereWitnessedByEast();
     down.clear();
     down.add("east");
     restart("ledger-b");
@@ -331,25 +267,6 @@ class RollbackTest {
     start(old);
     startWatch("west", new MemoryDirectory());
     assertWaitingFor("east");
-    down.clear();
-    assertRolledBack();
-  }
-
-  @Test
-  void aShardThatHasOvertakenAWitnessesMarkIsStillFoundOut() {
-    MemoryGroup old = group.copy(outside);
-    down.add("west");
-    assertThat(claim(1)).isEqualTo(GRANTED);
-    pause();
-    down.add("east");
-    pinned.remove("east");
-    start(old);
-    down.remove("west");
-    pause();
-    for (int slot = 10; slot < 30; slot++) {
-      assertThat(claim(slot)).isEqualTo(GRANTED);
-    }
-    pinned.add("east");
     down.clear();
     assertRolledBack();
   }
@@ -670,27 +587,8 @@ class RollbackTest {
     assertThat(claim(LATER_SLOT)).isEqualTo(GRANTED);
   }
 
-  /** Expected to fail: every disk is as it was after an honest stop, so nothing can tell. */
   @Test
-  void aShardThatGoesBackToSnapshotsWithAllOfItsWatchesGrantsNothingAgain() {
-    MemoryGroup old = group.copy(outside);
-    var oldDisks = new HashMap<String, MemoryDirectory>();
-    pinned.forEach(watch -> oldDisks.put(watch, snapshotOf(disk(watch))));
-    assertThat(claim(1)).isEqualTo(GRANTED);
-
-    start(old);
-    oldDisks.forEach(this::startWatch);
-    pause();
-
-    Optional<SlotState> again = claim(1);
-    assertThatThrownBy(() -> assertThat(again).isNotEqualTo(GRANTED))
-        .as("a known issue; once it is fixed, assert this directly")
-        .isInstanceOf(AssertionError.class);
-  }
-
-  /** Expected to fail: a snapshot cannot tell this from an unpinning that vouches for its disks. */
-  @Test
-  void norDoesOneWhoseOnlyWitnessHasBeenUnpinned() {
+  void unpinningTheOnlyWatchThatSawAGrantClearsNoColdShard() {
     down.add("west");
     pause();
     MemoryGroup old = group.copy(outside);
@@ -702,160 +600,26 @@ class RollbackTest {
     down.clear();
     pause();
 
-    assertThat(claim(1)).as("a known issue; once it is fixed, expect no grant").isEqualTo(GRANTED);
+    assertWaitingFor("east");
   }
 
-  private static MemoryDirectory snapshotOf(MemoryDirectory disk) {
-    var copy = new MemoryDirectory();
-    for (String name : disk.names()) {
-      AppendFile file = disk.open(name);
-      copy.open(name).appendAll(file.readAll(0, file.size()));
+  @Test
+  void aSoleWitnessThatSyncsInTwoSecondsLetsAGrantLeave() {
+    down.add("west");
+    syncs.put("east", Duration.ofSeconds(2));
+    for (int slot = 0; slot < 3; slot++) {
+      assertThat(claim(slot)).isEqualTo(GRANTED);
     }
-    return copy;
+    assertThat(leader().health().concerns()).noneMatch(concern -> concern.contains("witness"));
   }
 
-  private void cutTheWatchesOffAsItOpens() {
-    while (leader().shardState().orElse(null) != ShardState.SERVING) {
-      clock.runFor(Duration.ofNanos(50_000));
-    }
-    down.addAll(pinned);
-  }
-
-  /** A copy of the group gets further, as the others do while their leader is frozen. */
-  private void goOnElsewhereWitnessedBy(String watch) {
-    SimulatedLoop loop = clock.newLoop();
-    var shard =
-        new MemoryShard(loop, network, group.copy(loop), () -> List.of(watch), BOARD, random);
-    var other = new Ledger(new Ledger.Shard(0, 1), shard.worldOf("ledger-d", new Metrics()));
-    listedByWatches.put(watch, List.of("ledger-d"));
+  @Test
+  void aWitnessWhoseDiskHangsHoldsUpNoCancellationAndIsNamed() {
+    syncs.put("east", Duration.ofHours(1));
+    present(1, new Presentation.Cancel());
     pause();
-    assertThat(other.shardState()).contains(ShardState.SERVING);
-    loop.crash();
-    network.detach("ledger-d");
-    listedByWatches.clear();
-  }
 
-  private void restart(String replica) {
-    Objects.requireNonNull(ledgers.get(replica)).close();
-    startReplica(replica);
-  }
-
-  private boolean share(long slot, long attempt) {
-    var shared = new CompletableFuture<Boolean>();
-    gateway.share(new HeldAttempt(slot(slot), attempt), shared::complete);
-    return clock.await(shared);
-  }
-
-  private void assertRolledBack() {
-    pause();
-    assertThat(claim(1)).isEmpty();
-    assertThat(look(1)).isEmpty();
-    for (Ledger ledger : ledgers.values()) {
-      assertThat(ledger.health().ready()).isFalse();
-      assertThat(ledger.health().concerns())
-          .anyMatch(concern -> concern.contains("doubts resume 0"));
-    }
-    assertThat(metrics.values())
-        .allMatch(each -> each.scrape().contains("tallyway_ledger_rolled_back 1\n"));
-  }
-
-  private void assertWaitingFor(String words) {
-    pause();
-    assertThat(claim(1)).isEmpty();
-    assertThat(ledgers.values()).noneMatch(ledger -> ledger.health().ready());
-    assertThat(leader().shardState()).contains(ShardState.WAITING);
-    assertThat(leader().health().detail()).contains(words, "--force");
-  }
-
-  private void assertForgotten(int slot) {
-    for (Optional<SlotState> state :
-        List.of(claim(slot), present(slot, new Presentation.Cancel()))) {
-      assertThat(state).contains(new SlotState.Forgotten());
-    }
-  }
-
-  private void resume() {
-    var done = new CompletableFuture<Boolean>();
-    shardLoop.execute(() -> leader().resume(List.of(1L), 0, done::complete));
-    assertThat(clock.await(done)).isTrue();
-    pause();
-  }
-
-  private void startColdOn(MemoryGroup copied) {
-    start(copied);
-    pause();
-  }
-
-  private void start(MemoryGroup copied) {
-    shardLoop.crash();
-    REPLICAS.forEach(network::detach);
-    shardLoop = clock.newLoop();
-    group = copied.copy(shardLoop);
-    REPLICAS.forEach(this::startReplica);
-  }
-
-  private void startReplica(String name) {
-    var readings = new Metrics();
-    metrics.put(name, readings);
-    var world =
-        new MemoryShard(shardLoop, network, group, () -> List.copyOf(pinned), BOARD, random)
-            .worldOf(name, readings);
-    ledgers.put(name, new Ledger(new Ledger.Shard(0, 1), world, restored.contains(name)));
-  }
-
-  private void startWatch(String name, MemoryDirectory disk) {
-    SimulatedLoop loop = clock.newLoop();
-    Optional.ofNullable(watches.put(name, loop)).ifPresent(SimulatedLoop::crash);
-    disks.put(name, disk);
-    var world = new Witness.World(loop, network.attach(name, Role.WATCH), disk::open, loop);
-    var _ = new Witness(world, 0, () -> listedByWatches.getOrDefault(name, REPLICAS));
-  }
-
-  private MemoryDirectory disk(String watch) {
-    return Objects.requireNonNull(disks.get(watch));
-  }
-
-  private Ledger leader() {
-    return Objects.requireNonNull(ledgers.get(REPLICAS.getFirst()));
-  }
-
-  private void pause() {
-    clock.runFor(Duration.ofSeconds(4));
-  }
-
-  private long heldAttempt(long slot) {
-    return ((SlotState.Held) look(slot).orElseThrow()).claim().attempt();
-  }
-
-  private Optional<SlotState> claim(long slot) {
-    return present(slot, new Presentation.Claim("bank-0", random.nextLong()));
-  }
-
-  private Optional<SlotState> present(long slot, Presentation.Intent intent) {
-    return present(
-        new Presentation(slot(slot), new Hash(1, slot, 0, 0), SealCheck.MATCHES, intent));
-  }
-
-  private Optional<SlotState> present(Presentation presentation) {
-    var states = new CompletableFuture<Optional<List<SlotState>>>();
-    var bundle = new Bundle(List.of(presentation), new byte[20]);
-    gateway.present(0, List.of(bundle), (reply, _) -> states.complete(reply));
-    return clock.await(states).map(List::getFirst);
-  }
-
-  private Optional<SlotState> look(long slot) {
-    var state = new CompletableFuture<Optional<SlotState>>();
-    gateway.look(slot(slot), state::complete);
-    return clock.await(state);
-  }
-
-  private void settle(Settlement settlement) {
-    var done = new CompletableFuture<Boolean>();
-    gateway.settle(0, Settlements.of(settlement), done::complete);
-    assertThat(clock.await(done)).isTrue();
-  }
-
-  private static SlotId slot(long number) {
-    return new SlotId(0, number);
+    assertThat(look(1)).isEqualTo(CANCELLED);
+    assertThat(leader().health().concerns()).singleElement().asString().contains("east", "disk");
   }
 }

@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
@@ -20,6 +21,8 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.tallyway.archive.serve.ArchiveRoutes;
 import org.tallyway.client.board.Certified;
+import org.tallyway.client.board.marks.HeldMark;
+import org.tallyway.client.board.marks.MarkCall;
 import org.tallyway.client.board.wire.BoardCall;
 import org.tallyway.client.board.wire.BoardCalls;
 import org.tallyway.client.board.wire.BoardTransport;
@@ -51,6 +54,7 @@ import org.tallyway.runtime.http.Request;
 import org.tallyway.runtime.http.Response;
 import org.tallyway.runtime.json.Json;
 import org.tallyway.runtime.json.JsonValue;
+import org.tallyway.runtime.rpc.Rpc;
 import org.tallyway.simulator.Simulation.Defect;
 import org.tallyway.simulator.clients.Forger;
 import org.tallyway.simulator.cluster.Cluster;
@@ -147,7 +151,7 @@ class DefectsTest {
   }
 
   @Test
-  void aLedgerThatForgetsItsClaimsTogetherWithItsWitnessesIsCaught() {
+  void aLedgerThatForgetsItsClaimsTogetherWithItsWitnessesAndTheBoardIsCaught() {
     assertCaught(Promise.PAID_ONCE, "executed twice", rollingBack(Role.LEDGER, Role.WATCH));
   }
 
@@ -444,6 +448,14 @@ class DefectsTest {
   /** Whole groups go back to disks that are a second or two old, as if their syncs were lies. */
   private static Defect rollingBack(Role... roles) {
     return new Defect() {
+      /** The board keeps no marks, so all rests on the watches. */
+      @Override
+      public Rpc rpc(String host, Rpc rpc) {
+        byte[] none = new MarkCall.Reply(HeldMark.NOT_KEPT, Optional.empty()).toBytes();
+        return new ReplyTap(
+            rpc, (method, _, reply) -> method.equals(MarkCall.METHOD) ? none : reply);
+      }
+
       @Override
       public void plant(Cluster cluster) {
         restartAt(1, cluster, Host::backUp);

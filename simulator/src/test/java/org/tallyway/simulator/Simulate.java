@@ -52,6 +52,9 @@ public final class Simulate implements Callable<Integer> {
   @Option(names = "--lanes", description = "Add lanes.")
   boolean lanes;
 
+  @Option(names = "--site", description = "Put the ledger and every watch back to snapshots.")
+  boolean site;
+
   private final Map<String, Long> counts = new TreeMap<>();
   private long ran;
   private long failed;
@@ -86,6 +89,9 @@ public final class Simulate implements Callable<Integer> {
     }
     if (anew) {
       return Simulation.runPayingAnew(seed, keys, lines);
+    }
+    if (site) {
+      return Simulation.runRollingBackASite(seed, lines);
     }
     if (lanes) {
       return Simulation.runAddingLanes(seed, lines);

@@ -14,6 +14,7 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.tallyway.client.board.BoardApi;
 import org.tallyway.client.board.Certified;
+import org.tallyway.protocol.amendment.ShardMap;
 import org.tallyway.protocol.board.Status;
 import org.tallyway.protocol.crypto.KnownSignatures;
 import org.tallyway.protocol.decision.Passbook;
@@ -48,6 +49,9 @@ public final class Simulation {
 
   /** Long enough for the amendments, and for some windows after them. */
   private static final Duration GROWING_RUN = Duration.ofSeconds(18);
+
+  /** Long enough for payments after a shard's lease, and for a rollback after those. */
+  private static final Duration SITE_RUN = Duration.ofSeconds(40);
 
   private static final Duration SHORT_MAX_AGE = Duration.ofSeconds(4);
   private static final Duration PLANTED_RUN = Duration.ofSeconds(6);
@@ -159,6 +163,10 @@ public final class Simulation {
 
   public static Result runGrowing(long seed, Consumer<String> trace) {
     return run(seed, new Growth(), trace, run -> run.workUnderFaults(false, () -> GROWING_RUN));
+  }
+
+  public static Result runRollingBackASite(long seed, Consumer<String> trace) {
+    return run(seed, Defect.NONE, trace, Simulation::workAndRollBackASite);
   }
 
   public static Result runAddingLanes(long seed, Consumer<String> trace) {
@@ -281,6 +289,19 @@ public final class Simulation {
           nemesis.ambush();
           parted.ifPresent(PartedShards::ambush);
         });
+    nemesis.stop();
+  }
+
+  private void workAndRollBackASite() {
+    var nemesis = new Nemesis(cluster, clientHosts, true, dice.split(), journal);
+    ShardMap map = ShardMap.of(cluster.deployment().genesis().shards());
+    nemesis.planRollbackOfSite(
+        shard ->
+            referee.transfers.booked().stream()
+                .filter(slot -> slot.run().shard(map) == shard)
+                .count());
+    nemesis.start();
+    work(SITE_RUN, LONG_PAUSE_MILLIS, nemesis::ambush);
     nemesis.stop();
   }
 

@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 class SimulationTest {
   private static final int FIXED_SEEDS = 30;
   private static final int MOST_SEEDS = 300;
+  private static final int SITE_SEEDS = 6;
   private static final int KEYED_SEEDS = 10;
 
   /**
@@ -66,6 +67,24 @@ class SimulationTest {
                 assertThat(result.breaches())
                     .as("scripts/simulate %d --keys --trace", result.seed())
                     .isEmpty());
+  }
+
+  @Test
+  void aSiteThatIsPutBackToSnapshotsPaysNothingAgain() {
+    List<Simulation.Result> results =
+        LongStream.rangeClosed(1, SITE_SEEDS)
+            .parallel()
+            .mapToObj(seed -> Simulation.runRollingBackASite(seed, _ -> {}))
+            .toList();
+
+    assertThat(results)
+        .allSatisfy(
+            result ->
+                assertThat(result.breaches())
+                    .as("scripts/simulate %d --site --trace", result.seed())
+                    .isEmpty());
+    assertThat(results.stream().flatMap(result -> result.counts().keySet().stream()))
+        .contains("fault ROLLBACK_OF_SITE", "resumed a shard");
   }
 
   @Test

@@ -24,6 +24,10 @@ final class Presenter {
   private static final int BATCH_LIMIT = 128;
 
   private static final int BATCHES_IN_FLIGHT = 8;
+
+  /** A grant makes two round trips, the second from the ledger to its witness. */
+  private static final int FULL_BATCHES_IN_FLIGHT = 2 * BATCHES_IN_FLIGHT;
+
   private static final int SPACED_BATCHES_IN_FLIGHT = 32;
 
   private record Waiting(
@@ -49,6 +53,7 @@ final class Presenter {
                     BATCH_LIMIT,
                     BATCHES_IN_FLIGHT,
                     (batch, returned) -> send(shard, batch, returned))
+                .fullUpTo(FULL_BATCHES_IN_FLIGHT)
                 .spacedUpTo(SPACED_BATCHES_IN_FLIGHT));
   }
 

@@ -17,9 +17,7 @@ class BacklogTest {
 
   @Test
   void theWaitForASlowLedgerDoesNotAgeTheGrants() {
-    side.network.setConditions(Duration.ZERO, Duration.ofMillis(1), 0);
-    side.network.setLinkDelay(
-        (from, to) -> Duration.ofMillis(from.equals("watch") || to.equals("watch") ? 0 : 600));
+    side.network.setConditions(Duration.ofMillis(600), Duration.ofMillis(601), 0);
     var results = side.send(0, receipts);
     side.runFor(Duration.ofSeconds(5));
     assertThat(results).isNotDone();
@@ -31,12 +29,15 @@ class BacklogTest {
   @Test
   void grantsThatAWatchIsTooSlowToWitnessPayNothingAndStrandNothing() {
     side.network.setConditions(Duration.ofMillis(600), Duration.ofMillis(601), 0);
+    side.network.setLinkDelay(
+        (from, to) -> Duration.ofMillis(from.equals("watch") || to.equals("watch") ? 1000 : 0));
     var results = side.send(0, receipts);
 
     assertThat(side.clock.runUntil(results::isDone, Duration.ofSeconds(8))).isTrue();
     assertThat(results.join()).hasOnlyElementsOfType(PaymentResult.Retry.class);
     assertThat(side.executed()).isEmpty();
     side.network.setConditions(Duration.ZERO, Duration.ofMillis(1), 0);
+    side.network.setLinkDelay((_, _) -> Duration.ZERO);
     side.runFor(Duration.ofSeconds(5));
     assertThat(side.clock.await(side.send(0, receipts)))
         .hasOnlyElementsOfType(PaymentResult.Executed.class);

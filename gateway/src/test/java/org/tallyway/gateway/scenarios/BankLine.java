@@ -97,7 +97,10 @@ final class BankLine {
 
       @Override
       public void heedAgreement(boolean all) {
-        agreed = all;
+        // A gateway with no setup never agrees, and would overwrite what the others say.
+        if (!setup().isEmpty()) {
+          agreed = all;
+        }
       }
 
       @Override

@@ -3,8 +3,10 @@ package org.tallyway.runtime.rpc;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -22,7 +24,10 @@ public final class LeaderCalls implements AutoCloseable {
 
   private static final long OVERDUE_NANOS = Duration.ofMillis(100).toNanos();
   private static final Duration SEARCH_PERIOD = Duration.ofMillis(25);
-  private static final Duration SEARCH_TIMEOUT = Duration.ofMillis(500);
+
+  /** A replica is asked again after this, but a later answer from a far one still counts. */
+  private static final long SEARCH_AGAIN_NANOS = Duration.ofMillis(500).toNanos();
+
   private static final byte[] EMPTY = {};
   private static final String NO_LEADER = "no leader answered in time";
 
@@ -68,7 +73,10 @@ public final class LeaderCalls implements AutoCloseable {
   private final RpcMethod leads;
   private final Duration longestWait;
   private final Set<Call> calls = new LinkedHashSet<>();
-  private final BitSet beingAsked = new BitSet();
+
+  /** When each replica was last asked whether it leads, until it answers. */
+  private final Map<Integer, Long> beingAsked = new HashMap<>();
+
   private final CallerReport report;
   private int leader;
   private long leaderHeardAt;
@@ -211,15 +219,18 @@ public final class LeaderCalls implements AutoCloseable {
     followNames();
     for (int i = 0; i < replicas.size(); i++) {
       int replica = i;
-      if (!beingAsked.get(replica) && !dropped.get(replica)) {
-        beingAsked.set(replica);
-        long askedAt = loop.nanoTime();
+      long askedAt = loop.nanoTime();
+      Long lastAskedAt = beingAsked.get(replica);
+      if ((lastAskedAt == null || askedAt - lastAskedAt >= SEARCH_AGAIN_NANOS)
+          && !dropped.get(replica)) {
+        beingAsked.put(replica, askedAt);
         RpcPeer peer = replicas.get(replica);
         peer.call(
             leads,
             EMPTY,
-            SEARCH_TIMEOUT,
+            PATIENCE,
             result -> {
+              beingAsked.remove(replica, askedAt);
               if (peer.connected()) {
                 report.measured(peer.node(), loop.nanoTime() - askedAt);
               }
@@ -230,7 +241,6 @@ public final class LeaderCalls implements AutoCloseable {
   }
 
   private void heard(int replica, RpcResult result) {
-    beingAsked.clear(replica);
     if (result instanceof RpcResult.Reply) {
       follow(replica);
       calls.stream()

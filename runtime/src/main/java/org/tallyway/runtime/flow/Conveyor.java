@@ -29,6 +29,7 @@ public final class Conveyor<T> {
   private final ArrayDeque<T> queue = new ArrayDeque<>();
   private long queuedWeight;
   private int spacedLimit;
+  private int fullLimit;
   private long departedAt;
   private int inFlight;
   private boolean departureScheduled;
@@ -61,6 +62,14 @@ public final class Conveyor<T> {
     return this;
   }
 
+  /**
+   * Lets full batches leave at once, up to {@code limit} in flight, so a backlog fills a long way.
+   */
+  public Conveyor<T> fullUpTo(int limit) {
+    fullLimit = limit;
+    return this;
+  }
+
   public void add(T item) {
     queue.add(item);
     queuedWeight += weight.applyAsInt(item);
@@ -82,6 +91,7 @@ public final class Conveyor<T> {
 
   private boolean mayLeave() {
     return inFlight < inFlightLimit
+        || (inFlight < fullLimit && queuedWeight >= batchLimit)
         || (inFlight < spacedLimit && loop.nanoTime() - departedAt >= SPACING_NANOS);
   }
 

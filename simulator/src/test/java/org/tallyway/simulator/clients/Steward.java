@@ -6,8 +6,6 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.tallyway.gateway.doubt.DoubtPage;
 import org.tallyway.gateway.doubt.Ruling;
 import org.tallyway.ledgerapi.ShardState;
@@ -43,8 +41,6 @@ public final class Steward {
 
   /** Watches that have their disks are heard long before this. */
   private static final Duration WAIT_BEFORE_FORCE = Duration.ofSeconds(8);
-
-  private static final Pattern FORGETFUL = Pattern.compile("which (.+) cannot\\.");
 
   private final Cluster cluster;
   private final Journal journal;
@@ -84,17 +80,9 @@ public final class Steward {
       resume(leader);
     } else if (state == ShardState.WAITING
         && loop.nanoTime() - startedAt > WAIT_BEFORE_FORCE.toNanos()
-        && waitsForALostDisk(leader)) {
+        && hosts(Role.WATCH).stream().allMatch(Host::hasLostADisk)) {
       resume(leader);
     }
-  }
-
-  /** A lost disk excuses only a shard that misses the marks of that very watch. */
-  private boolean waitsForALostDisk(Host leader) {
-    Matcher forgetful = FORGETFUL.matcher(leader.obstacle());
-    return forgetful.find()
-        && hosts(Role.WATCH).stream()
-            .anyMatch(watch -> watch.hasLostADisk() && forgetful.group(1).contains(watch.name()));
   }
 
   private void resume(Host leader) {

@@ -2,6 +2,9 @@ package org.tallyway.simulator.faults;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
 import org.tallyway.runtime.config.Role;
 import org.tallyway.simulator.Dice;
 import org.tallyway.simulator.cluster.Cluster;
@@ -11,6 +14,11 @@ import org.tallyway.simulator.cluster.Host;
 record Campaigns(Cluster cluster, Dice dice, Timeline timeline, Blows blows) {
   /** The longest outage of a lane that must be forgiven, less the time that a restart takes. */
   private static final int SIEGE_MILLIS = 9700;
+
+  private static final Duration POLL = Duration.ofMillis(250);
+
+  /** A shard's lease, and the longest that a grant takes to reach its bank. */
+  private static final Duration LEASE_AND_TRANSIT = Duration.ofSeconds(15 + 9);
 
   private static final Duration UNTIL_STOPPED = Duration.ofHours(1);
 
@@ -135,6 +143,53 @@ record Campaigns(Cluster cluster, Dice dice, Timeline timeline, Blows blows) {
                 () -> blows.replaceDisk(watch));
           }
         });
+  }
+
+  /**
+   * Copies the disks of the whole ledger and of every watch at one moment, and puts them all back
+   * once each shard has granted something a lease later. Only the board can tell.
+   *
+   * @param paidByShard how many transfers the banks have executed for a shard's slots
+   */
+  void rollBackSite(IntToLongFunction paidByShard) {
+    List<Host> site =
+        cluster.hosts().stream()
+            .filter(host -> List.of(Role.LEDGER, Role.WATCH).contains(host.node().role()))
+            .toList();
+    if (site.stream().anyMatch(Host::lacksState)) {
+      timeline.after(POLL, () -> rollBackSite(paidByShard));
+      return;
+    }
+    Runnable putBack = Blows.all(site.stream().map(Host::keepForRollback).toList());
+    Runnable strike =
+        () ->
+            timeline.hold(
+                "ROLLBACK_OF_SITE",
+                site,
+                dice.millis(0, 300),
+                () -> {
+                  Runnable start = blows.crash(site, dice.oneIn(2));
+                  putBack.run();
+                  return start;
+                });
+    timeline.after(
+        LEASE_AND_TRANSIT,
+        () -> {
+          int shards = cluster.deployment().genesis().shards();
+          long[] before = IntStream.range(0, shards).mapToLong(paidByShard).toArray();
+          once(
+              () ->
+                  IntStream.range(0, shards).allMatch(n -> paidByShard.applyAsLong(n) > before[n]),
+              strike);
+        });
+  }
+
+  private void once(BooleanSupplier condition, Runnable step) {
+    if (condition.getAsBoolean()) {
+      step.run();
+    } else {
+      timeline.after(POLL, () -> once(condition, step));
+    }
   }
 
   private Runnable takeOutLane() {

@@ -3,6 +3,7 @@ package org.tallyway.simulator.faults;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntToLongFunction;
 import java.util.stream.Stream;
 import org.tallyway.runtime.config.Role;
 import org.tallyway.simulator.Dice;
@@ -67,6 +68,12 @@ public final class Nemesis {
   public void planRollback() {
     var campaigns = new Campaigns(cluster, dice, timeline, blows);
     timeline.after(dice.millis(0, 1500), () -> campaigns.rollBack(cluster.group(Role.LEDGER, 0)));
+  }
+
+  /** The same for every shard and every watch at once. */
+  public void planRollbackOfSite(IntToLongFunction paidByShard) {
+    var campaigns = new Campaigns(cluster, dice, timeline, blows);
+    timeline.after(dice.millis(0, 3000), () -> campaigns.rollBackSite(paidByShard));
   }
 
   /** Takes one bank down now, beside whatever else is drawn. */

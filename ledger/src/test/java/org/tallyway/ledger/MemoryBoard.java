@@ -1,0 +1,72 @@
+package org.tallyway.ledger;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.tallyway.client.board.marks.AttestedMark;
+import org.tallyway.client.board.marks.GroupMark;
+import org.tallyway.client.board.marks.HeldMark;
+import org.tallyway.client.board.marks.MarkCall;
+import org.tallyway.client.board.marks.MarkSubject;
+import org.tallyway.ledgerapi.FoundingCall;
+import org.tallyway.protocol.crypto.Hash;
+import org.tallyway.protocol.genesis.Genesis;
+import org.tallyway.protocol.wire.Decoder;
+import org.tallyway.runtime.Loop;
+import org.tallyway.runtime.config.Role;
+import org.tallyway.runtime.rpc.Rpc;
+import org.tallyway.runtime.rpc.RpcRequest;
+import org.tallyway.testkit.SimulatedNetwork;
+
+/** Seven board nodes with one memory. They confirm every founding, and keep marks if told to. */
+final class MemoryBoard {
+  static final List<String> NAMES =
+      IntStream.range(0, Genesis.PARTIES).mapToObj(number -> "board-" + number).toList();
+
+  private static final Duration BLOCK = Duration.ofMillis(100);
+
+  private final Loop loop;
+  private final Map<MarkSubject, GroupMark> marks = new HashMap<>();
+  boolean keepsMarks;
+  int writes;
+
+  MemoryBoard(SimulatedNetwork network, Loop loop, boolean keepsMarks) {
+    this.loop = loop;
+    this.keepsMarks = keepsMarks;
+    for (String node : NAMES) {
+      Rpc rpc = network.attach(node, Role.BOARD);
+      rpc.serve(MarkCall.METHOD, loop, this::take);
+      rpc.serve(
+          FoundingCall.METHOD,
+          loop,
+          request -> {
+            Hash id = Decoder.parse(request.body(), FoundingCall::decode).founding().id();
+            request.reply(FoundingCall.REPLY.toBytes(Optional.of(id)));
+          });
+    }
+  }
+
+  private void take(RpcRequest request) {
+    MarkCall call = Decoder.parse(request.body(), MarkCall::decode);
+    Runnable answer =
+        () -> {
+          call.offered().map(AttestedMark::mark).ifPresent(this::keep);
+          request.reply(new MarkCall.Reply(held(call.subject()), Optional.empty()).toBytes());
+        };
+    loop.schedule(call.offered().isPresent() ? BLOCK : Duration.ZERO, answer);
+  }
+
+  private void keep(GroupMark offered) {
+    if (held(offered.subject()).yieldsTo(offered)) {
+      marks.put(offered.subject(), offered);
+      writes++;
+    }
+  }
+
+  private HeldMark held(MarkSubject subject) {
+    return new HeldMark(keepsMarks, Optional.ofNullable(marks.get(subject)));
+  }
+}

@@ -46,7 +46,7 @@ class AccessTest {
   private static final String RAFT =
       "raft.message raft.sounding raft.witness raft.members raft.copy.offer raft.copy.offer-any raft.copy.read raft.copy.release ";
   private static final String LOG_TO_BOARD =
-      "board.status board.funds board.windows board.convictions board.open-demands board.write board.tenure board.tenure-proof board.pledge board.order board.demand board.answer board.report board.amendments board.amend";
+      "board.mark board.status board.funds board.windows board.convictions board.open-demands board.write board.tenure board.tenure-proof board.pledge board.order board.demand board.answer board.report board.amendments board.amend";
 
   /** By the role that serves, then the role that calls. */
   private static final Map<Role, Map<Role, String>> PEER_METHODS =
@@ -58,7 +58,7 @@ class AccessTest {
                   Role.LOG,
                   LOG_TO_BOARD,
                   Role.LEDGER,
-                  "board.founding"),
+                  "board.founding board.mark"),
           Role.LOG,
               Map.of(
                   Role.LOG,
@@ -67,7 +67,7 @@ class AccessTest {
           Role.LEDGER,
               Map.of(
                   Role.LEDGER,
-                  RAFT + "ledger.pinsAndVoters ledger.warmLives ledger.seekers",
+                  RAFT + "ledger.pinsAndVoters ledger.warmLives ledger.seekers ledger.reachesBoard",
                   Role.GATEWAY,
                   "group.caller ledger.leads ledger.present ledger.earmark ledger.claimEarly ledger.copyEarly ledger.settle ledger.look ledger.handOvers ledger.doubts ledger.pending ledger.notPending ledger.atBank ledger.share ledger.grounds ledger.enrol ledger.depart ledger.executeLate ledger.retell ledger.attend ledger.return ledger.returns ledger.returnChanges ledger.pinsAndVoters ledger.reports",
                   Role.WATCH,

@@ -329,6 +329,36 @@ paths:
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/BankPayments"}}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/banks/{bank}/fetch:
+    post:
+      tags: [gateway]
+      summary: Take a file bank's next file, for its transport to send
+      description: >-
+        The ledger records the hand-over first, so no file is ever given twice. The answer is empty if none waits.
+        A gateway that sends the bank no files answers 503.
+      security: [admin: []]
+      parameters:
+        - $ref: "#/components/parameters/Bank"
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {type: object, properties: {message_id: {type: string}, xml: {type: string}}}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/banks/{bank}/fetched:
+    post:
+      tags: [gateway]
+      summary: Confirm that the transport has a file
+      description: The payments of a file that is not confirmed within 5 s are in doubt until it is.
+      security: [admin: []]
+      parameters:
+        - $ref: "#/components/parameters/Bank"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, additionalProperties: false, required: [message_id], properties: {message_id: {type: string}}}
+            example: {message_id: TW20270105-9F2C01D47BE35A68}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {type: object}}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/doubts:
     get:
       tags: [gateway]
@@ -487,6 +517,19 @@ paths:
       tags: [log, watch]
       summary: Up to 16,384 leaves of one window under one proof
       description: Takes a LeavesRequest, and gives CertifiedLeaves.
+      requestBody:
+        required: true
+        content: {application/octet-stream: {}}
+      responses:
+        "200": {description: OK, content: {application/octet-stream: {}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/count-pages:
+    post:
+      tags: [log, watch]
+      summary: Up to 128 pages of a lane's counts, for a log replica whose own are damaged
+      description: For the deployment's own nodes. Its bytes are not a public format.
+      parameters:
+        - $ref: "#/components/parameters/QueryLane"
       requestBody:
         required: true
         content: {application/octet-stream: {}}

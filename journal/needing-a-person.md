@@ -25,8 +25,7 @@ A person who sees it listed may pay by hand, so nothing may still be on its way.
 | Stop it, wait 75 s for a whole trip and a gateway's queue, then ask the ledger | Built first. The promise check's `overdue` plan (seed 496511) found 30 payouts not yet listed when its 60 s of patience ended. |
 | **End each trip at the age limit, stop it, wait 50 s, then ask the ledger** | Chosen. A gateway claims nothing 45 s after a request came. The same seed passes. |
 
-A request that lies unread in a frozen gateway's socket for longer is still a risk, unless the gateway sees that its caller has gone. A refused
-receipt is listed at once, since every gateway has just refused it.
+That left a request that lies unread in a frozen gateway's socket. So the first option [was built later](sending-through-the-ledger.md#unsent-payouts), on top of the wait.
 
 ## Which clock
 

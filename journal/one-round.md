@@ -3,7 +3,7 @@
 ## The problem
 
 With sites 30 ms apart, a payout waited for the log's quorum and then for the ledger's: 64 ms even with every leader beside the
-caller. The goal was one round trip plus 10 ms. What was built is in [docs/one-round.md](../docs/one-round.md).
+caller. The goal was one round trip plus 10 ms. What was built is in [experiments/early-grants](../experiments/early-grants/README.md), since [it was later removed](one-way-to-a-grant.md).
 
 ## Who holds the early claim
 

@@ -8,8 +8,8 @@
 
 **Fix.** Before it calls the bank, the gateway sends the receipt to every replica, and tries again for 15 s or more. It does not wait for them. A replica that has not got the claim a second later keeps the copy as a stray, which the watches already collect.
 
-**Still open.** The evidence is lost if the gateway goes too before any copy has arrived, as when a whole site is destroyed. No fix is possible within one round: nothing is signed until the log's quorum has answered, so a copy on another site before the grant is the very round trip that the early grant saves. A watch on the same site would be lost with it.
+**That was not enough.** The evidence was lost if the gateway goes too before any copy has arrived, as when a whole site is destroyed. No fix is possible within one round: nothing is signed until the log's quorum has answered, so a copy on another site before the grant is the very round trip that the early grant saves. A watch on the same site would be lost with it. So [early grants were removed](../one-way-to-a-grant.md).
 
-**Cost.** One more call from a gateway to each replica for each batch of early grants, off the payment's path. A replica that lags by over a second writes the copies to its disk.
+**Cost.** A round trip between sites, at banks that can fence.
 
-**Test.** `EarlyGrantsTest.aContradictedPaymentYieldsEvidenceThoughItsLeadersDiskIsLost` and the three after it. `andIfTheWholeSiteIsLost` is expected to fail.
+**Test.** `EarlyGrantsTest.aContradictedPaymentYieldsEvidenceThoughItsLeadersWholeSiteIsLost`.

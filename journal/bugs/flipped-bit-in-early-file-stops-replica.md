@@ -6,8 +6,8 @@
 
 **Cause.** The files under `early/` are opened outside the replica's repair, and a bad header threw.
 
-**Fix.** Their header is written anew, as a witness's is. The records have checksums of their own, and no peer holds them.
+**Fix.** Their header is written anew, as a witness's is. The records have checksums of their own, and no peer holds them. Damage to a record at first lost those after it too. Reading now goes on at the next sound one.
 
-**Cost.** None. Damage to a record still loses it and those after it in that file.
+**Cost.** None. A damaged record itself is lost.
 
-**Test.** `LedgerNodeTest`.
+**Test.** `EarlyReceiptsTest.aFlippedBitAnywhereLosesOnlyTheRecordThatItHits`.

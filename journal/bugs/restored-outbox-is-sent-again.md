@@ -1,4 +1,4 @@
-# A restored `outbox` is sent again (open)
+# A restored `outbox` was sent again
 
 ## Found by
 
@@ -15,11 +15,13 @@ The transport reads the directory with no gateway in between.
 
 ## Fix
 
-None is possible in the gateways. The transport acts only on what the directory holds. A restore makes that the same as at a moment
+Files now wait in `ready`, and [the transport fetches each through a gateway](../sending-through-the-ledger.md#files), once the ledger has recorded that. A plain `outbox` needs a declaration that the bank refuses a repeated message id.
+
+No fix is possible with a plain folder. The transport acts only on what the directory holds. A restore makes that the same as at a moment
 when the file had to be sent, so it is sent again, even with every gateway stopped. Only the transport or the bank can remember the
 message id.
 
-## What was weighed
+## What was weighed at first
 
 A link in `outbox` to a file that is deleted once it has left: a restore of the share brings back both. A link to a gateway's own
 disk: the transport's machine cannot follow it. A mark in the ledger once the file has gone: only a gateway can read that, and it
@@ -30,8 +32,8 @@ must do, and one that follows the manual would stop working.
 
 ## Cost
 
-None.
+Every transport changes, or its bank is declared. Two ledger rounds for each file.
 
 ## Test
 
-`LeavingTest.aRestoredOutboxIsNotSentAgain`, which is expected to fail.
+`LeavingTest.aRestoredOutboxIsNotSentAgain`, `FetchingTest`, and `PayrollTest` on real processes.

@@ -18,11 +18,14 @@ A new report was compared only with the reports and rulings in `records`, and no
 Each outcome that a report gives is also compared with the ledger's, in batches (`OutcomeCheck`). A difference leaves a note, and a
 settlement makes the payment `paid`. A rejection returns nothing, since it may be the older word delivered again.
 
+The comparisons first waited in memory, 200,000 at most, so a gateway's death or a full queue skipped some. Now a report gets an entry in `records/unchecked` before it is filed. Any gateway
+works on it once the report has left the inbox, and it goes only when the ledger has answered about all of it. The entry holds how many reports the file had, and not their words, so
+it also covers two gateways that file reports at once. A note's name comes from its transfers, so two gateways leave one.
+
 ## Cost
 
-One read of the ledger a second while reports come. The comparisons wait in memory, 200,000 at most, so a gateway that dies just
-after filing a report skips that report's.
+One read of the ledger a second while reports come. One more synced file for each report.
 
 ## Test
 
-`LeavingTest.aReportThatReversesOneThatARestoreHasLostIsNoted`.
+`LeavingTest.aReportThatReversesOneThatARestoreHasLostIsNoted`, `aContradictionIsNotedThoughTheGatewayThatFiledItDies` and the one after it.

@@ -17,12 +17,14 @@ A grant's age went by the monotonic clock, which stands still while a machine sl
 `ClockReading` gives the larger of what the two clocks have counted, for the grant and for the last check before a transfer is
 written.
 
+That missed a freeze between the last check and the write, and one that neither clock counts. So at a bank with neither fences nor lasting keys, a ruling now
+[waits until the claim's sender has disowned it](../sending-through-the-ledger.md#rulings).
+
 ## Cost
 
-A clock that is stepped forward gives up the grants in hand, which are claimed again. A freeze between that last check and the
-write, or one that neither clock counts, is still not seen.
+A clock that is stepped forward gives up the grants in hand, which are claimed again. A ruling on a claim whose gateway is gone needs `--gone-gateway`.
 
 ## Test
 
 `FaultsTest.aGrantIsNotUsedAfterItsMachineHasSlept`, `KeysTest.aFirstTransferDoesNotLeaveAfterItsMachineHasSlept`.
-For a freeze after the last check, `FaultsTest.aGatewayThatFreezesAsItSendsPaysNothingAfterARuling` is expected to fail.
+For a freeze after the last check, `FaultsTest.aGatewayThatFreezesAsItSendsPaysNothingAfterARuling` and the two after it.

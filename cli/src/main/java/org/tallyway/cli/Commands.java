@@ -13,6 +13,7 @@ import org.tallyway.cli.deploy.NodeCommand;
 import org.tallyway.cli.deploy.RestoreCommand;
 import org.tallyway.cli.deploy.RotateCommand;
 import org.tallyway.cli.doubts.DoubtsCommand;
+import org.tallyway.cli.doubts.FetchCommand;
 import org.tallyway.cli.group.MemberCommand;
 import org.tallyway.cli.group.RecoverCommand;
 import org.tallyway.cli.local.DemoCommand;
@@ -71,6 +72,7 @@ final class Commands {
     add(Section.PAY, "decide", DecideCommand.class);
     add(Section.PAY, "pay", PayCommand.class);
     add(Section.PAY, "cancel", CancelCommand.class);
+    add(Section.PAY, "fetch", FetchCommand.class);
     add(Section.PAY, "doubts", DoubtsCommand.class);
     add(Section.PAY, "reconcile", ReconcileCommand.class);
     add(Section.PAY, "returned", ReturnedCommand.class);

@@ -86,7 +86,8 @@ class OpenApiTest {
             () -> {
               Web.Reply reply = call(cluster, role, operation, path, body);
               assertThat(reply.status()).as("%s: %s", operation, reply).isIn(200, 503);
-              return reply.status() == 200;
+              // No bank here takes files. PayrollTest has one.
+              return reply.status() == (operation.path().contains("/fetch") ? 503 : 200);
             });
       }
     }

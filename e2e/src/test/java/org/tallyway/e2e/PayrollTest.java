@@ -8,9 +8,11 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
@@ -29,6 +31,8 @@ import org.tallyway.testkit.Iso20022;
 @Tag("long")
 class PayrollTest {
   private static final List<String> FILE_BANKS = List.of("bank-7", "bank-8", "bank-9");
+
+  private static final List<String> FETCHED = new ArrayList<>();
 
   private static Cluster cluster;
 
@@ -53,15 +57,26 @@ class PayrollTest {
         "iso20022",
         false,
         Map.of(
-            "directory", cluster.file(bank).toString(),
-            "debtor_name", "Acme Deliveries",
-            "debtor_account", "DE89370400440532013000",
-            "debtor_bic", "DEUTDEFF",
-            "payee_bic", "DEUTDEFF",
-            "debtor_town", "Köln",
-            "debtor_country", "DE",
-            "sepa_characters", "true",
-            "sepa", String.valueOf(bank.equals("bank-9"))));
+            "directory",
+            cluster.file(bank).toString(),
+            "debtor_name",
+            "Acme Deliveries",
+            "debtor_account",
+            "DE89370400440532013000",
+            "debtor_bic",
+            "DEUTDEFF",
+            "payee_bic",
+            "DEUTDEFF",
+            "debtor_town",
+            "Köln",
+            "debtor_country",
+            "DE",
+            "sepa_characters",
+            "true",
+            "refuses_repeated_files",
+            String.valueOf(!bank.equals("bank-7")),
+            "sepa",
+            String.valueOf(bank.equals("bank-9"))));
   }
 
   @AfterAll
@@ -268,8 +283,16 @@ class PayrollTest {
     save("short.csv", heading + "short-1,w-1,pay,1,EUR,bank-7,0011");
     save("next.csv", heading + "short-2,w-2,pay,2,EUR,bank-7,0022");
     cluster.run("payout", "short.csv");
-    Web.until("a file leaves", () -> !assertDoesNotThrow(() -> outbox("bank-7")).isEmpty());
-    String refused = outbox("bank-7").getFirst();
+    Web.until("status asks for a transport", () -> prints("tallyway fetch", "status"));
+    Path ready = requireNonNull(cluster.file("bank-7/ready").toFile().listFiles())[0].toPath();
+    String refused = fetched().getFirst();
+    // As a restore would.
+    Files.writeString(ready, refused);
+    assertThat(fetched()).containsExactly(refused);
+    try (Stream<Path> all = Files.walk(cluster.file("bank-7/records"))) {
+      Files.delete(
+          all.filter(file -> file.endsWith(ready.getFileName())).findFirst().orElseThrow());
+    }
     save("bank-7/inbox/short.xml", Iso20022.report(refused, "RJCT AM04"));
     Web.until("status names the cause", () -> prints("bank-7's funding account", "status"));
 
@@ -277,7 +300,7 @@ class PayrollTest {
     cluster.run("payout", "next.csv");
     save("next.jsonl", cluster.run("decide", "next.csv").expect(0).out());
     assertThat(cluster.run("pay", "next.jsonl", "--timeout", "11").out()).contains("bank_down");
-    assertThat(outbox("bank-7")).containsExactly(refused);
+    assertThat(fetched()).containsExactly(refused);
     assertThat(cluster.run("payout", "--id", "short-1").out()).contains("in_doubt");
 
     String note = "bank-7/unfunded/" + Iso20022.texts(refused, "MsgId").getFirst() + ".txt";
@@ -288,7 +311,7 @@ class PayrollTest {
         () ->
             assertDoesNotThrow(
                 () -> {
-                  for (String file : outbox("bank-7")) {
+                  for (String file : fetched()) {
                     if (!file.equals(refused)) {
                       save("bank-7/inbox/" + file.hashCode(), Iso20022.report(file, "ACSC"));
                     }
@@ -296,7 +319,7 @@ class PayrollTest {
                   return prints("paid", "payout", "--id", "short-1")
                       && prints("paid", "payout", "--id", "short-2");
                 }));
-    assertThat(outbox("bank-7")).flatMap(file -> Iso20022.texts(file, "EndToEndId")).hasSize(3);
+    assertThat(fetched()).flatMap(file -> Iso20022.texts(file, "EndToEndId")).hasSize(3);
   }
 
   @Test
@@ -374,6 +397,17 @@ class PayrollTest {
         <RltdPties><CdtrAcct><Id><IBAN>%s</IBAN></Id></CdtrAcct></RltdPties></TxDtls></NtryDtls></Ntry>
         """
         .formatted(amount, reference, iban);
+  }
+
+  /** All that the transport of the one bank without a plain outbox has fetched by now. */
+  private static List<String> fetched() throws IOException, InterruptedException {
+    String printed = cluster.run("fetch", "--bank", "bank-7", "--into", "fetched").expect(0).out();
+    for (String file : printed.lines().toList()) {
+      cluster.run("fetch", "--bank", "bank-7", "--into", "fetched").expect(2);
+      FETCHED.add(Files.readString(cluster.file(file)));
+      Files.delete(cluster.file(file));
+    }
+    return List.copyOf(FETCHED);
   }
 
   private static List<String> outbox(String bank) throws IOException {

@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.DoubleSupplier;
 import java.util.function.Function;
@@ -117,6 +118,7 @@ final class BankAdapters {
   private final RecentRejections rejections;
   private final Supplier<OptionalLong> boardUtcMillis;
   private final Map<String, IntSupplier> disputes = new HashMap<>();
+  private final Map<String, FileBank> fileBanks = new ConcurrentHashMap<>();
   private final NodeContext context;
   private final Map<Path, Supplier<Tokens>> tokenFiles = new HashMap<>();
 
@@ -155,6 +157,11 @@ final class BankAdapters {
 
   private Instant now() {
     return Instant.ofEpochMilli(context.loop().utcMillis());
+  }
+
+  /** The adapter, on the first loop, of a bank that takes files. Any thread may ask. */
+  Optional<FileBank> fileBank(String name) {
+    return Optional.ofNullable(fileBanks.get(name));
   }
 
   private BankNews newsOf(BankSettings bank) {
@@ -239,6 +246,7 @@ final class BankAdapters {
         FileExchange exchange = exchange(bank);
         Executor worker = context.newWorker("files-" + bank.name());
         var keeper = new FileBank(bank.name(), context.loop(), worker, exchange, boardUtcMillis);
+        fileBanks.put(bank.name(), keeper);
         context.loop().execute(keeper::startRounds);
         exchange.tellRejectionsTo(news);
         context.loop().execute(() -> keeper.startTellingOfReturns(news));
@@ -484,7 +492,11 @@ final class BankAdapters {
     Genesis genesis = context.trust().genesis();
     String owner = bank.name() + " of the deployment " + genesis.fingerprint().hex();
     return new FileExchange(
-        new Share(directory, owner, new ShareClock(directory)),
+        new Share(
+            directory,
+            owner,
+            new ShareClock(directory),
+            isSet(bank, Declarations.REFUSES_REPEATED_FILES)),
         debtor,
         gatherPeriod(bank),
         new LedgerRegister(context.loop(), ledger, genesis, bank.name()),

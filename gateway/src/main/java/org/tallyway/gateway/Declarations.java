@@ -26,6 +26,13 @@ final class Declarations {
    */
   static final String NEVER_RESENT = "never_resent";
 
+  /**
+   * Puts a file bank's files in a plain outbox, so that its transport needs no command. It is off
+   * because a restored outbox is sent again. Set it for a bank that refuses every repeated message
+   * id, for as long as any backup is kept (journal/sending-through-the-ledger.md).
+   */
+  static final String REFUSES_REPEATED_FILES = "refuses_repeated_files";
+
   private static final String TIME_ZONE = "time_zone";
   private static final String PAYEE_CODES = "payee_codes";
 

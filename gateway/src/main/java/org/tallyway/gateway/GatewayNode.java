@@ -131,10 +131,14 @@ public final class GatewayNode implements RunningNode {
             ? WARM_UP_REQUESTS
             : WARM_UP_REQUESTS_FOR_PROCESSOR * machine.availableProcessors());
     List<Loop> all = List.copyOf(cores.keySet());
+    var paying = new GatewayRoutes(cores, all.subList(fronts, loops), logKeys(), context.metrics());
     context.serveHttp(
         Token.GATEWAY,
         this::health,
-        new GatewayRoutes(cores, all.subList(fronts, loops), logKeys(), context.metrics())::addTo,
+        routes -> {
+          paying.addTo(routes);
+          new FileRoutes(context.loop(), adapters::fileBank).addTo(routes);
+        },
         all.subList(0, fronts));
   }
 

@@ -29,6 +29,26 @@ public record Departure(HeldAttempt held, String bank, String expected, String f
 
   public static final int MAX_FILE_BYTES = 64;
 
+  private static final String BEFORE_TICKET = "+";
+
+  /**
+   * A file's name once it has been handed to a transport.
+   *
+   * @param ticket tells a repeat of that call from another hand-over of the same file
+   */
+  public static String handedOver(String file, String ticket) {
+    return file + BEFORE_TICKET + ticket;
+  }
+
+  public static boolean isHandedOver(String name) {
+    return name.contains(BEFORE_TICKET);
+  }
+
+  /** One of the ledger's answers, as it was before any hand-over. */
+  public static String withoutTicket(String name) {
+    return isHandedOver(name) ? name.substring(0, name.indexOf(BEFORE_TICKET)) : name;
+  }
+
   /** Whether one of the ledger's answers is a file's name. */
   public static boolean isFile(String name) {
     return !name.equals(UNNAMED)

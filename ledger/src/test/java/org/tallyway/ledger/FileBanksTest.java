@@ -96,9 +96,9 @@ class FileBanksTest {
     assertThat(depart(2, BANK, UNNAMED, UNNAMED)).isEqualTo(Departure.SPENT);
   }
 
-  /** Expected to fail: 0.2.0 recorded no departures, and a checked claim keeps no attempt. */
+  /** So the gateway notes such a settlement unless it told the ledger of it itself. */
   @Test
-  void soIsWhatTheLastReleaseFreed() {
+  void whatWasFreedWithNoDepartureOnRecordReadsAsSpentOnceItsSuccessorIsPaid() {
     present(new Presentation.Claim(BANK, 2));
     settle(2, Ending.RELEASED);
     present(new Presentation.Claim(BANK, 3));
@@ -109,9 +109,7 @@ class FileBanksTest {
         Command.Type.FINISH_CHECK,
         LedgerWire.FINISH_CHECK.encode(new Check.Finish(0, 1, List.of())));
 
-    assertThat(depart(2, BANK, Departure.FREED, Departure.FREED))
-        .as("a known issue; once it is fixed, expect FREED")
-        .isEqualTo(Departure.SPENT);
+    assertThat(depart(2, BANK, Departure.FREED, Departure.FREED)).isEqualTo(Departure.SPENT);
   }
 
   @ParameterizedTest

@@ -1,5 +1,7 @@
 package org.tallyway.gateway.bank.iso;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.nio.file.Path;
@@ -9,6 +11,7 @@ import java.util.Optional;
 import java.util.stream.Collectors;
 import org.tallyway.gateway.bank.Attempt;
 import org.tallyway.gateway.bank.BankAnswer;
+import org.tallyway.protocol.crypto.Sha256;
 import org.tallyway.spend.Settlement.Ending;
 
 /**
@@ -181,7 +184,9 @@ final class Disputes {
 
   /** For contradictions that the file's own note, which is written afresh, would not list. */
   void noteApart(String messageId, List<String> disputed) throws IOException {
-    note(messageId + "-" + records.uniqueName() + ".txt", messageId, disputed);
+    // Several gateways may find the same.
+    String digest = Sha256.of(String.join("\n", disputed).getBytes(UTF_8)).hex().substring(0, 16);
+    note(messageId + "-" + digest + ".txt", messageId, disputed);
   }
 
   private void note(String name, String messageId, List<String> disputed) throws IOException {

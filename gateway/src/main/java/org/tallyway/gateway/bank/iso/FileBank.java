@@ -133,6 +133,19 @@ public final class FileBank implements Bank {
         });
   }
 
+  /** Hands the next file to the bank's transport. Call it on the loop. */
+  public void fetch(Consumer<Fetched> done) {
+    offLoop(
+        exchange::fetch,
+        new Fetched.Unavailable(name + "'s directory or the ledger does not answer."),
+        done);
+  }
+
+  /** Takes the transport's word that it has a file, and says whether that is recorded. Likewise. */
+  public void confirmFetched(String messageId, Consumer<Boolean> done) {
+    offLoop(_ -> exchange.confirmFetched(messageId), false, done);
+  }
+
   /** Not the directory's path, which may differ among the gateways that mount it. */
   @Override
   public String rail() {

@@ -19,7 +19,6 @@ import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
-import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import org.tallyway.gateway.bank.Attempt;
@@ -27,13 +26,13 @@ import org.tallyway.gateway.bank.BankAnswer;
 import org.tallyway.gateway.bank.BankNews;
 import org.tallyway.gateway.bank.RulingOn;
 import org.tallyway.gateway.bank.Transfer;
-import org.tallyway.ledgerapi.Departure;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.wire.InvalidException;
 
 /**
- * The directory through which one bank is reached: files leave by {@code outbox}, reports arrive in
- * {@code inbox}, and the other folders are the gateways' own. Calls block; make one at a time.
+ * The directory through which one bank is reached: files leave by {@code ready} or {@code outbox},
+ * reports arrive in {@code inbox}, and the other folders are the gateways' own. Calls block; make
+ * one at a time.
  *
  * <p>Records that lack an attempt may have been emptied, restored or swapped, and nothing in them
  * can show that they were not. So only the gateway that held an attempt back says that it never
@@ -53,6 +52,7 @@ public final class FileExchange {
   private final Inbox inbox;
   private final Outbox outbox;
   private final OutboxCheck outboxCheck;
+  private final Fetching fetching;
   private final OutcomeCheck outcomeCheck;
   private final Disputes disputes;
   private final LateExecutions lateExecutions;
@@ -69,6 +69,7 @@ public final class FileExchange {
   private volatile Optional<String> obstacle = Optional.empty();
   private volatile List<String> notes = List.of();
   private volatile List<Path> stuckFiles = List.of();
+  private volatile Optional<String> transportConcern = Optional.empty();
   private volatile String setup = "";
   private volatile boolean agreed;
   private volatile boolean awaitsFunds;
@@ -103,12 +104,13 @@ public final class FileExchange {
             disputes.lateExecutions(), new Backlog(share.resolve("records/paid-late")), register);
     shortages = new Shortages(share.directory(), records);
     stuck = new StuckFiles(share.directory(), this::warn);
-    outcomeCheck = new OutcomeCheck(register, records, disputes);
+    outcomeCheck = new OutcomeCheck(share, register, records, disputes, random);
     inbox =
         new Inbox(
             share.resolve("inbox"), records, disputes, shortages, outcomeCheck, reader, this::warn);
     forgotten = new ForgottenAttempts(records, share.clock());
-    outbox = new Outbox(share.resolve("outbox"), records, register);
+    outbox = new Outbox(share, records, register);
+    fetching = new Fetching(share, records, register, stuck);
     outboxCheck = new OutboxCheck(outbox, inbox, stuck);
     gathering =
         new Gathering(
@@ -182,6 +184,7 @@ public final class FileExchange {
                 concerns.add(
                     "%s has files that no gateway will send, first %s. The gateways' logs say what to do."
                         .formatted(bank, first)));
+    transportConcern.ifPresent(what -> concerns.add(bank + what));
     concerns.addAll(inbox.concerns(bank));
     return concerns;
   }
@@ -220,14 +223,34 @@ public final class FileExchange {
         .toList();
   }
 
+  /** Gives the transport its next file. */
+  Fetched fetch(BooleanSupplier inTime) {
+    try {
+      return isUsable() ? fetching.next(inTime) : new Fetched.Unavailable(obstacle.orElseThrow());
+    } catch (IOException | UncheckedIOException failure) {
+      return new Fetched.Unavailable(share.troubleWith(failure));
+    }
+  }
+
+  /** Says whether the transport's word that it has this file is recorded. */
+  boolean confirmFetched(String messageId) {
+    try {
+      return isUsable() && fetching.confirm(messageId);
+    } catch (IOException failure) {
+      warnOf(failure);
+      return false;
+    }
+  }
+
   void collectReports() {
     try {
       if (isUsable()) {
-        setup = share.id(records) + debtor.setup();
+        setup = share.id(records) + debtor.setup() + share.plainOutbox();
         inbox.collect();
         notes = disputes.notes();
         awaitsFunds = shortages.areNoted();
         stuckFiles = stuck.review();
+        transportConcern = fetching.concern();
         forgotten.expire();
       }
     } catch (IOException | UncheckedIOException failure) {
@@ -303,7 +326,8 @@ public final class FileExchange {
       messageId = records.draft(now, debtor, credits);
       records.touch(messageId, share.clock().instant());
       ready =
-          records.bind(attempts, messageId) && (waits || outbox.book(messageId, unnamed(attempts)));
+          records.bind(attempts, messageId)
+              && (waits || outbox.book(messageId, Register.unnamed(attempts)));
     } catch (IOException | UncheckedIOException | InvalidException failure) {
       warnOf(failure);
       return holdBack(attempts);
@@ -322,10 +346,6 @@ public final class FileExchange {
       warnOf(failure);
       return BankAnswer.UNKNOWN;
     }
-  }
-
-  private static Map<Attempt, String> unnamed(List<Attempt> attempts) {
-    return attempts.stream().collect(Collectors.toMap(Function.identity(), _ -> Departure.UNNAMED));
   }
 
   private BankAnswer holdBack(List<Attempt> attempts) {
@@ -352,6 +372,9 @@ public final class FileExchange {
       BankAnswer answer = trace.answer();
       if (namesOldFiles && trace.files().size() > 1 && answer.word().ending() == null) {
         namesOldFiles = outbox.nameIfOld(trace.files().getLast());
+      }
+      if (answer == BankAnswer.EXECUTED && records.predatesLedger(attempt)) {
+        records.markAsTold(attempt);
       }
       if (answer == BankAnswer.REJECTED) {
         trace.fault().ifPresent(why -> news.rejected(attempt.reference(), why.code(), why.words()));

@@ -229,6 +229,7 @@ final class Inbox {
     disputes.look(report, before, with);
     shortages.look(report, before, with);
     mismatches.look(report, before);
+    outcomeCheck.expect(file, before);
     Marks.sync(file);
     // Names sort in the order of filing, and after the unnumbered ones of release 0.2.0.
     String name =
@@ -241,7 +242,6 @@ final class Inbox {
     Marks.sync(folder);
     FileReports all = reportsOn(report.messageId());
     disputes.look(report, before, all);
-    outcomeCheck.filed(before, all);
     if (all.reports().size() > with.reports().size()) {
       shortages.look(report, before, all);
     }

@@ -42,7 +42,7 @@ final class Joining {
 
   /** For a file that a gateway may send no more. */
   static final String ADVICE =
-      "If `tallyway doubts` lists all of its attempts, and the bank has none of them, move it to the outbox. Otherwise delete it.";
+      "If `tallyway doubts` lists all of its attempts, and the bank has none of them, move it to the outbox, or to the ready folder if the transport runs `tallyway fetch`. Otherwise delete it.";
 
   private final Tools tools;
   private final Records records;

@@ -6,7 +6,11 @@ import java.util.Map;
 import org.tallyway.gateway.bank.Attempt;
 
 /** The one way to the bank. A file takes it once the ledger and the records agree. Calls block. */
-record Outbox(Path folder, Records records, Register register) {
+record Outbox(Share share, Records records, Register register) {
+  Path folder() {
+    return share.exit();
+  }
+
   /**
    * Has the ledger name a draft for all of its transfers, and says whether it now does.
    *
@@ -38,6 +42,7 @@ record Outbox(Path folder, Records records, Register register) {
 
   /** For a draft that is booked, and then released. */
   void put(String messageId) throws IOException {
+    Path folder = share.plainOutbox() ? folder() : Folders.made(folder());
     records.moveDraft(messageId, folder.resolve(messageId + ".xml"));
   }
 }

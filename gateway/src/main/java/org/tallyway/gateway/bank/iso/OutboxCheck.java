@@ -12,7 +12,7 @@ import org.tallyway.gateway.bank.Attempt;
 import org.tallyway.ledgerapi.Departure;
 
 /**
- * Takes back from the outbox a file that a restore has put there again. It shows only once the
+ * Takes back from a plain outbox a file that a restore has put there again. It shows only once the
  * ledger has an outcome that this directory cannot account for, and the transport may be quicker.
  * Calls block.
  */
@@ -38,6 +38,9 @@ final class OutboxCheck {
   }
 
   void lookAtNewFiles() throws IOException {
+    if (!outbox.share().plainOutbox()) {
+      return;
+    }
     if (roundsToSkip > 0) {
       roundsToSkip--;
       return;

@@ -1,14 +1,21 @@
 package org.tallyway.gateway.bank.iso;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Queue;
-import java.util.TreeMap;
-import java.util.concurrent.LinkedBlockingQueue;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.random.RandomGenerator;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.tallyway.gateway.bank.Attempt;
 import org.tallyway.gateway.bank.BankAnswer;
@@ -17,12 +24,21 @@ import org.tallyway.protocol.decision.PaymentOutcome;
 
 /**
  * Compares each outcome or acceptance that a report gives with the ledger's. A restore may have
- * lost the report or ruling that it contradicts, and nobody asks again about a final outcome. Calls
- * block.
+ * lost the report or ruling that it contradicts, and nobody asks again about a final outcome.
+ *
+ * <p>A report gets an entry in {@code records/unchecked} before it is filed, and any gateway does
+ * the work. An entry goes only once the ledger has answered about all of it. Calls block.
  */
 final class OutcomeCheck {
-  private static final int AT_ONCE = 2000;
-  private static final int MOST_WAITING = 200_000;
+  private static final int WORDS_AT_ONCE = 2000;
+  private static final int ENTRIES_AT_ONCE = 100;
+
+  /** The file, how many reports it had, and the new report's name in the inbox. */
+  private static final Pattern ENTRY =
+      Pattern.compile("(TW[0-9A-F-]+)\\.([0-9]{1,9})\\.([\\w.-]+)");
+
+  /** Ends an entry's list of what is left. Without it, the whole report is left. */
+  private static final String END = "\nend";
 
   /** Its outcome is {@code PENDING} for a mere acceptance. */
   private record Said(String messageId, Attempt attempt, BankAnswer outcome) {
@@ -34,33 +50,99 @@ final class OutcomeCheck {
         default -> recorded == PaymentOutcome.PAID;
       };
     }
-
-    /** The attempt that is under way, or was paid, may be this one's successor. */
-    boolean mayBeSuperseded() {
-      return outcome == BankAnswer.EXECUTED;
-    }
   }
 
+  private final Path inboxFolder;
+  private final Path folder;
+  private final Backlog entries;
   private final Register register;
   private final Records records;
   private final Disputes disputes;
-  private final Queue<Said> unchecked = new LinkedBlockingQueue<>(MOST_WAITING);
-  private final Queue<Said> settled = new LinkedBlockingQueue<>(MOST_WAITING);
-  private final Queue<Said> differing = new LinkedBlockingQueue<>();
+  private final RandomGenerator random;
+  private Map<String, List<Said>> asked = Map.of();
+  private CompletableFuture<List<PaymentOutcome>> answer =
+      CompletableFuture.completedFuture(List.of());
 
-  OutcomeCheck(Register register, Records records, Disputes disputes) {
+  OutcomeCheck(
+      Share share, Register register, Records records, Disputes disputes, RandomGenerator random) {
+    inboxFolder = share.resolve("inbox");
+    folder = share.resolve("records/unchecked");
+    entries = new Backlog(folder);
     this.register = register;
     this.records = records;
     this.disputes = disputes;
+    this.random = random;
   }
 
-  /** Takes a file's reports without and with one that has just been filed. */
-  void filed(FileReports before, FileReports all) {
+  /** Call it before a report, which has a name of its own by now, leaves the inbox. */
+  void expect(Path report, FileReports before) throws IOException {
+    entries.add(
+        before.messageId() + "." + before.reports().size() + "." + report.getFileName(), "");
+  }
+
+  /** Acts on what the ledger has answered, and asks about some more. */
+  void compareSome(Inbox inbox) throws IOException {
+    if (!answer.isDone()) {
+      return;
+    }
+    Map<String, List<Said>> answered = asked;
+    asked = Map.of();
+    if (!answered.isEmpty()) {
+      compare(inbox, answered, answer.join());
+    }
+    asked = readSome(inbox);
+    if (!asked.isEmpty()) {
+      answer = new CompletableFuture<>();
+      register.findOutcomes(allOf(asked).stream().map(Said::attempt).toList(), answer::complete);
+    }
+  }
+
+  /** At random, so that gateways seldom do the same work, and no entry holds up another. */
+  private Map<String, List<Said>> readSome(Inbox inbox) throws IOException {
+    var names = new ArrayList<>(entries.names());
+    Collections.shuffle(names, random);
+    var some = new LinkedHashMap<String, List<Said>>();
+    int words = 0;
+    for (String name : names.subList(0, Math.min(names.size(), ENTRIES_AT_ONCE))) {
+      Matcher entry = ENTRY.matcher(name);
+      if (words >= WORDS_AT_ONCE
+          || !entry.matches()
+          || Folders.has(inboxFolder.resolve(entry.group(3)))) {
+        continue;
+      }
+      Optional<String> text = Folders.read(folder.resolve(name));
+      if (text.isPresent()) {
+        List<Said> news = newsIn(inbox.reportsOn(entry.group(1)), Integer.parseInt(entry.group(2)));
+        if (text.get().endsWith(END)) {
+          Set<Attempt> left = Set.copyOf(Records.attemptsIn(text.get()));
+          news.removeIf(said -> !left.contains(said.attempt()));
+        }
+        if (news.isEmpty()) {
+          entries.remove(name);
+        } else {
+          some.put(name, news);
+          words += news.size();
+        }
+      }
+    }
+    return some;
+  }
+
+  /** What a file's reports say that its first few did not. */
+  private static List<Said> newsIn(FileReports all, int reportsBefore) {
+    var before =
+        new FileReports(
+            all.messageId(),
+            all.contents(),
+            all.reports().stream().limit(reportsBefore).toList(),
+            List.of());
+    var news = new ArrayList<Said>();
     for (Attempt attempt : all.contents()) {
       wordOf(all.on(attempt))
           .filter(word -> !wordOf(before.on(attempt)).equals(Optional.of(word)))
-          .ifPresent(word -> unchecked.offer(new Said(all.messageId(), attempt, word)));
+          .ifPresent(word -> news.add(new Said(all.messageId(), attempt, word)));
     }
+    return news;
   }
 
   private static Optional<BankAnswer> wordOf(TransferReports said) {
@@ -68,64 +150,79 @@ final class OutcomeCheck {
     return onlyAccepted ? Optional.of(BankAnswer.PENDING) : said.outcome();
   }
 
-  /** Acts on what the ledger has answered so far, and asks about some more. */
-  void compareSome(Inbox inbox) throws IOException {
-    findSuperseded();
-    Map<String, List<Said>> byFile = new TreeMap<>();
-    List<Said> found = List.copyOf(differing);
-    found.forEach(
-        said -> byFile.computeIfAbsent(said.messageId(), _ -> new ArrayList<>()).add(said));
-    for (var each : byFile.entrySet()) {
-      actOn(inbox.reportsOn(each.getKey()), each.getValue());
-    }
-    found.forEach(_ -> differing.remove());
+  private static List<Said> allOf(Map<String, List<Said>> byEntry) {
+    return byEntry.values().stream().flatMap(List::stream).toList();
+  }
 
-    List<Said> asked = takeSome(unchecked);
-    if (!asked.isEmpty()) {
-      register.findOutcomes(asked.stream().map(Said::attempt).toList(), all -> heard(asked, all));
+  private void compare(Inbox inbox, Map<String, List<Said>> byEntry, List<PaymentOutcome> recorded)
+      throws IOException {
+    List<Said> all = allOf(byEntry);
+    Map<Said, Boolean> differs = new HashMap<>();
+    Set<Said> settlements = new HashSet<>();
+    for (int i = 0; i < all.size(); i++) {
+      Said said = all.get(i);
+      if (recorded.get(i) == PaymentOutcome.UNKNOWN) {
+        continue;
+      }
+      if (said.outcome() == BankAnswer.EXECUTED && !said.differsFrom(recorded.get(i))) {
+        settlements.add(said);
+      } else {
+        differs.put(said, said.differsFrom(recorded.get(i)));
+      }
+    }
+    differs.putAll(findSuperseded(settlements));
+    for (var entry : byEntry.entrySet()) {
+      List<Said> words = entry.getValue();
+      List<Said> differing =
+          words.stream().filter(said -> differs.getOrDefault(said, false)).toList();
+      if (!differing.isEmpty()) {
+        actOn(inbox.reportsOn(differing.getFirst().messageId()), differing);
+      }
+      List<String> left =
+          words.stream()
+              .filter(said -> !differs.containsKey(said))
+              .map(said -> Records.nameOf(said.attempt()))
+              .toList();
+      if (left.isEmpty()) {
+        entries.remove(entry.getKey());
+      } else if (left.size() < words.size()) {
+        entries.add(entry.getKey(), String.join("\n", left) + END);
+      }
     }
   }
 
-  private void findSuperseded() {
-    List<Said> asked = takeSome(settled);
-    if (asked.isEmpty()) {
-      return;
+  /**
+   * The attempt that is under way, or was paid, may be a settled one's successor. It leaves out
+   * those that the ledger gives no answer for.
+   */
+  private Map<Said, Boolean> findSuperseded(Set<Said> settlements) throws IOException {
+    if (settlements.isEmpty()) {
+      return Map.of();
     }
     Map<Attempt, String> names =
         register.name(
-            asked.stream()
+            settlements.stream()
                 .map(Said::attempt)
                 .distinct()
                 .collect(Collectors.toMap(Function.identity(), _ -> Departure.FREED)),
             Departure.FREED);
-    for (Said said : asked) {
+    var superseded = new HashMap<Said, Boolean>();
+    for (Said said : settlements) {
       String name = names.get(said.attempt());
-      if (name == null) {
-        unchecked.offer(said);
-      } else if (name.equals(Departure.NEVER) || name.equals(Departure.FREED)) {
-        differing.add(said);
+      if (name != null) {
+        superseded.put(
+            said,
+            name.equals(Departure.NEVER)
+                || name.equals(Departure.FREED)
+                || (name.equals(Departure.SPENT) && isUnaccountedFor(said.attempt())));
       }
     }
+    return superseded;
   }
 
-  private static List<Said> takeSome(Queue<Said> waiting) {
-    var taken = new ArrayList<Said>();
-    while (taken.size() < AT_ONCE && !waiting.isEmpty()) {
-      taken.add(waiting.remove());
-    }
-    return taken;
-  }
-
-  private void heard(List<Said> asked, List<PaymentOutcome> recorded) {
-    for (int i = 0; i < asked.size(); i++) {
-      if (recorded.get(i) == PaymentOutcome.UNKNOWN) {
-        unchecked.offer(asked.get(i));
-      } else if (asked.get(i).differsFrom(recorded.get(i))) {
-        differing.add(asked.get(i));
-      } else if (asked.get(i).mayBeSuperseded()) {
-        settled.offer(asked.get(i));
-      }
-    }
+  /** The ledger has no record of what release 0.2.0 freed, so a successor may have been paid. */
+  private boolean isUnaccountedFor(Attempt settled) throws IOException {
+    return records.predatesLedger(settled) && !records.wasTold(settled);
   }
 
   /** A later report or a ruling may account for the difference, and has then had its own note. */

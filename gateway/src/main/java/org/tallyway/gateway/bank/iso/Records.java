@@ -51,6 +51,7 @@ final class Records {
   private static final String CHECKSUM = "checksum";
   private static final String DISOWNED = "disowned";
   private static final String FOR_LEDGER = "for-ledger";
+  private static final String TOLD = "told";
   private static final String RULINGS = "rulings";
 
   /** Attempts share a folder if their slots differ only in this many last digits. */
@@ -91,6 +92,21 @@ final class Records {
 
   boolean isForLedger(String messageId) throws IOException {
     return Folders.has(folderOf(messageId).resolve(FOR_LEDGER));
+  }
+
+  /** Whether release 0.2.0 drafted an attempt, so that the ledger may never have had its file. */
+  boolean predatesLedger(Attempt attempt) throws IOException {
+    Optional<String> drafted = fileOf(attempt).filter(file -> !file.equals(NO_FILE));
+    return drafted.isPresent() && !isForLedger(drafted.get());
+  }
+
+  /** Notes that the ledger is to hear of an attempt's settlement. Losing this only costs a note. */
+  void markAsTold(Attempt attempt) throws IOException {
+    Files.write(Folders.made(root.resolve(TOLD)).resolve(nameOf(attempt)), new byte[0]);
+  }
+
+  boolean wasTold(Attempt attempt) throws IOException {
+    return Folders.has(root.resolve(TOLD).resolve(nameOf(attempt)));
   }
 
   /** Shows that a draft's gateway is still at work on it. */
@@ -261,6 +277,11 @@ final class Records {
 
   private Optional<Fate> fateOf(String messageId) throws IOException {
     return Marks.read(folderOf(messageId).resolve(FATE)).map(Fate::valueOf);
+  }
+
+  /** For a name that fits {@code *TW*.xml}. A file that waits has a currency first, such as TWD. */
+  static String messageIdIn(String fileName) {
+    return fileName.substring(fileName.lastIndexOf("TW"), fileName.lastIndexOf('.'));
   }
 
   /** Whether a bank's text names a file that was drafted here. */

@@ -1,6 +1,7 @@
 package org.tallyway.gateway.bank.iso;
 
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -47,12 +48,16 @@ public interface Register {
   /** Returns at once. Later gives, on any thread, each attempt's payment's outcome, in order. */
   void findOutcomes(List<Attempt> attempts, Consumer<List<PaymentOutcome>> found);
 
-  /** Names a file for those that have none yet. */
+  /** Names a file for those that have none yet. The answers do not show a hand-over. */
   default Map<Attempt, String> nameFirst(Collection<Attempt> attempts, String file) {
-    return name(
-        attempts.stream()
-            .distinct()
-            .collect(Collectors.toMap(Function.identity(), _ -> Departure.UNNAMED)),
-        file);
+    var names = new HashMap<>(name(unnamed(attempts), file));
+    names.replaceAll((_, name) -> Departure.withoutTicket(name));
+    return names;
+  }
+
+  static Map<Attempt, String> unnamed(Collection<Attempt> attempts) {
+    return attempts.stream()
+        .distinct()
+        .collect(Collectors.toMap(Function.identity(), _ -> Departure.UNNAMED));
   }
 }

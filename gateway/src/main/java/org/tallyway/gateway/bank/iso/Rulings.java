@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.gateway.bank.Attempt;
 import org.tallyway.gateway.bank.BankAnswer;
@@ -197,7 +198,9 @@ final class Rulings {
     if (Folders.has(records.draftOf(joined))) {
       return Optional.of(records.draftOf(joined));
     }
-    return outboxToo ? find("outbox", "{" + drafted + "," + joined + "}") : Optional.empty();
+    String either = "{" + drafted + "," + joined + "}";
+    Optional<Path> ready = find(Share.READY, either);
+    return ready.isEmpty() && outboxToo ? find(Share.OUTBOX, either) : ready;
   }
 
   private Optional<Path> find(String folder, String messageIds) throws IOException {
@@ -209,9 +212,10 @@ final class Rulings {
   private Map<Path, String> unrecordedFiles() throws IOException {
     if (unrecordedFiles == null) {
       var texts = new HashMap<Path, String>();
-      for (Path folder : List.of(share.resolve(Gathering.FOLDER), share.resolve("outbox"))) {
+      for (Path folder :
+          Stream.of(Gathering.FOLDER, Share.READY, Share.OUTBOX).map(share::resolve).toList()) {
         for (String name : Folders.names(folder, "*TW*.xml")) {
-          if (!records.knows(name.substring(name.indexOf("TW"), name.lastIndexOf('.')))) {
+          if (!records.knows(Records.messageIdIn(name))) {
             Path file = folder.resolve(name);
             Folders.read(file).ifPresent(text -> texts.put(file, text));
           }

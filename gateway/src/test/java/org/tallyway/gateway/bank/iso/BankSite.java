@@ -33,6 +33,7 @@ final class BankSite {
   final Path directory;
   final PaperRegister register;
   Instant now = Instant.parse("2027-01-05T09:00:00Z");
+  boolean plainOutbox = true;
   Inbox.Reader reader = Inbox::read;
   private int delivered;
 
@@ -72,7 +73,7 @@ final class BankSite {
 
   FileExchange gateway(String bank, int gatherSeconds) {
     return new FileExchange(
-        new Share(directory, bank, () -> now),
+        new Share(directory, bank, () -> now, plainOutbox),
         new Debtor("Acme", null, IBAN, "DEUTDEFF", ZoneOffset.UTC, true, true),
         Duration.ofSeconds(gatherSeconds),
         register,
@@ -95,6 +96,16 @@ final class BankSite {
     now = now.plusSeconds(seconds);
     gateway.sendWhatIsDue(now, () -> true);
     gateway.collectReports();
+  }
+
+  /** Fetches and confirms every file that a gateway hands over. */
+  static List<String> fetchThrough(FileExchange gateway) {
+    var texts = new ArrayList<String>();
+    while (gateway.fetch(() -> true) instanceof Fetched.File(String messageId, String xml)) {
+      texts.add(xml);
+      assertThat(gateway.confirmFetched(messageId)).isTrue();
+    }
+    return texts;
   }
 
   /** Takes the files out of the outbox. */

@@ -36,7 +36,7 @@ class FileBankTest {
     var hung = new ArrayList<Runnable>();
     var exchange =
         new FileExchange(
-            new Share(directory, "bank", InstantSource.system()),
+            new Share(directory, "bank", InstantSource.system(), true),
             new Debtor("Acme", null, "1", "DEUTDEFF", ZoneOffset.UTC, true, false),
             Duration.ZERO,
             new PaperRegister(),

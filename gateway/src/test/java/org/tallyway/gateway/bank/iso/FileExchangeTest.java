@@ -517,7 +517,7 @@ class FileExchangeTest {
 
   private FileExchange gateway(boolean sepa) {
     return new FileExchange(
-        new Share(directory, "bank", InstantSource.fixed(NOW)),
+        new Share(directory, "bank", InstantSource.fixed(NOW), true),
         new Debtor("Acme", null, IBAN, "DEUTDEFF", ZoneOffset.UTC, sepa, false),
         Duration.ZERO,
         register,

@@ -168,7 +168,7 @@ class GatheringTest {
 
   private FileExchange gateway() {
     return new FileExchange(
-        new Share(directory, "bank", SHARE_TIME::get),
+        new Share(directory, "bank", SHARE_TIME::get, true),
         new Debtor("Acme", null, IBAN, "DEUTDEFF", ZoneOffset.UTC, true, true),
         Duration.ofSeconds(10),
         register,

@@ -29,6 +29,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tallyway.gateway.bank.Attempt;
+import org.tallyway.gateway.bank.BankAnswer;
 import org.tallyway.protocol.decision.PaymentOutcome;
 import org.tallyway.runtime.store.FileTrees;
 import org.tallyway.spend.Settlement.Ending;
@@ -287,20 +288,80 @@ class LeavingTest {
     return restarted.openDisputes();
   }
 
-  /** Expected to fail: the transport reads the outbox with no gateway in between. */
   @Test
   void aRestoredOutboxIsNotSentAgain() throws IOException {
+    site.plainOutbox = false;
     site.handOver(site.gateway(0), 1);
     site.copyTo(home.resolve("backup"));
-    assertThat(site.fetch()).hasSize(1);
+    assertThat(BankSite.fetchThrough(site.gateway(0))).hasSize(1);
     ledger.spend(attempt(1));
 
     site.restoreFrom(home.resolve("backup"));
-    List<String> again = site.fetch();
 
-    assertThatThrownBy(() -> assertThat(again).isEmpty())
-        .as("a known issue; once it is fixed, assert this directly")
-        .isInstanceOf(AssertionError.class);
+    assertThat(site.fetch()).isEmpty();
+    assertThat(BankSite.fetchThrough(site.gateway(0))).isEmpty();
+  }
+
+  @Test
+  void aContradictionIsNotedThoughTheGatewayThatFiledItDies() throws IOException {
+    String file = site.send(site.gateway(0), 1, 2);
+    ledger.outcomes.put(attempt(1), PaymentOutcome.REJECTED);
+    ledger.outcomes.put(attempt(2), PaymentOutcome.UNKNOWN);
+    site.report(site.gateway(0), file, "ACSC");
+
+    assertThat(notesAfterSomeRoundsOf(site.gateway(0), site.gateway(0))).isOne();
+    assertThat(ledger.executedLate).containsExactly(attempt(1));
+
+    Files.delete(site.list("attention").getFirst());
+    assertThat(notesAfterSomeRoundsOf(site.gateway(0)))
+        .as("the ledger is still silent on the other")
+        .isZero();
+    ledger.outcomes.put(attempt(2), PaymentOutcome.CANCELLED);
+    assertThat(notesAfterSomeRoundsOf(site.gateway(0))).isOne();
+    assertThat(ledger.executedLate).containsExactlyInAnyOrder(attempt(1), attempt(2));
+    assertThat(site.list("records/unchecked")).isEmpty();
+  }
+
+  @Test
+  void aContradictionIsNotedThoughItsGatewayDiesAsItFilesTheReport() throws IOException {
+    String file = site.send(site.gateway(0), 1);
+    ledger.outcomes.put(attempt(1), PaymentOutcome.REJECTED);
+    site.reader =
+        report -> {
+          if (report.startsWith(site.folderOf(file))) {
+            throw new IllegalStateException("it dies just after the move");
+          }
+          return Inbox.read(report);
+        };
+    assertThatThrownBy(() -> site.report(site.gateway(0), file, "ACSC"))
+        .hasMessageContaining("it dies");
+    site.reader = Inbox::read;
+
+    assertThat(notesAfterSomeRoundsOf(site.gateway(0))).isOne();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 1", "true, 0"})
+  void aSettlementOfWhatRelease020SentIsNotedUnlessTheLedgerHeardOfItFromHere(
+      boolean heard, int notes) throws IOException {
+    String file = site.send(site.gateway(0), 1);
+    Files.delete(site.folderOf(file).resolve("for-ledger"));
+    site.report(gateway, file, "ACSC");
+    if (heard) {
+      assertThat(BankSite.ask(gateway, 1)).containsExactly(BankAnswer.EXECUTED);
+    }
+    ledger.spend(attempt(1));
+    ledger.outcomes.put(attempt(1), PaymentOutcome.PAID);
+
+    assertThat(notesAfterSomeRoundsOf(gateway)).isEqualTo(notes);
+  }
+
+  private static int notesAfterSomeRoundsOf(FileExchange... gateways) {
+    for (int round = 0; round < 4; round++) {
+      List.of(gateways).forEach(FileExchange::tellOfLateExecutions);
+    }
+    gateways[0].collectReports();
+    return gateways[0].openDisputes();
   }
 
   @Test

@@ -1,0 +1,65 @@
+package org.tallyway.gateway;
+
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.tallyway.gateway.bank.iso.Fetched;
+import org.tallyway.gateway.bank.iso.FileBank;
+import org.tallyway.runtime.Loop;
+import org.tallyway.runtime.http.Exchange;
+import org.tallyway.runtime.http.Problem;
+import org.tallyway.runtime.http.Response;
+import org.tallyway.runtime.http.Routes;
+import org.tallyway.runtime.http.Routes.Access;
+
+/**
+ * The calls of a file bank's transport. They take the admin token, since the operator holds the
+ * other, and could take a file and never send it.
+ *
+ * @param banks gives the adapter on {@code loop} of a bank that takes files
+ */
+record FileRoutes(Loop loop, Function<String, Optional<FileBank>> banks) {
+  private static final String MESSAGE_ID = "message_id";
+
+  void addTo(Routes routes) {
+    routes.post("/v1/banks/{bank}/fetch", Access.ADMIN, this::fetch);
+    routes.post("/v1/banks/{bank}/fetched", Access.ADMIN, this::confirm);
+  }
+
+  private void fetch(Exchange call) {
+    at(call, bank -> bank.fetch(fetched -> call.respond(responseTo(fetched))));
+  }
+
+  private static Response responseTo(Fetched fetched) {
+    return switch (fetched) {
+      case Fetched.File(String messageId, String xml) ->
+          Response.json(
+              out -> {
+                out.writeStringField(MESSAGE_ID, messageId);
+                out.writeStringField("xml", xml);
+              });
+      case Fetched.Nothing _ -> Response.json(_ -> {});
+      case Fetched.Unavailable(String why) -> Problem.unavailable(why).response();
+    };
+  }
+
+  private void confirm(Exchange call) {
+    String messageId = call.json().only(Set.of(MESSAGE_ID)).text(MESSAGE_ID);
+    Response unknown =
+        Problem.unavailable("This gateway's directory shows no hand-over of that file.").response();
+    at(
+        call,
+        bank ->
+            bank.confirmFetched(
+                messageId, done -> call.respond(done ? Response.json(_ -> {}) : unknown)));
+  }
+
+  private void at(Exchange call, Consumer<FileBank> work) {
+    FileBank bank =
+        banks
+            .apply(String.valueOf(call.parameter("bank")))
+            .orElseThrow(() -> Problem.unavailable("This gateway sends that bank no files."));
+    loop.execute(() -> work.accept(bank));
+  }
+}

@@ -1,0 +1,12 @@
+package org.tallyway.gateway.bank.iso;
+
+/** What a transport gets when it asks for a bank's next file. */
+public sealed interface Fetched {
+  /** The ledger has recorded that it was handed over, so nobody gets it again. */
+  record File(String messageId, String xml) implements Fetched {}
+
+  record Nothing() implements Fetched {}
+
+  /** No file is handed over. Ask again later. */
+  record Unavailable(String why) implements Fetched {}
+}

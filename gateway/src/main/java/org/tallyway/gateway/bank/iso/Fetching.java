@@ -1,0 +1,179 @@
+package org.tallyway.gateway.bank.iso;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import org.tallyway.gateway.bank.Attempt;
+import org.tallyway.ledgerapi.Departure;
+
+/**
+ * Hands each file in {@code ready} to a transport once, however often the directory is restored or
+ * copied: the ledger records the hand-over first, for every transfer in it.
+ *
+ * <p>Until the transport confirms that it has the file, that lies where its draft did. So after a
+ * crash in between it is stuck, and its payments are in doubt. Calls block.
+ */
+final class Fetching {
+  /** Is there once any file has been fetched. */
+  private static final String IN_USE = ".fetched";
+
+  private static final String BY_HAND =
+      " Ask the bank. If it has none of the file's transfers, and `tallyway doubts` lists them all, send it yourself, once. Then delete it.";
+  private static final Fetched SILENCE =
+      new Fetched.Unavailable("This gateway cannot reach the ledger's quorum.");
+
+  /** A hand-over that the ledger may have recorded, and whose file nobody has been given. */
+  private record Begun(String messageId, byte[] xml, Map<Attempt, String> names, String ticket) {}
+
+  private final Share share;
+  private final Records records;
+  private final Register register;
+  private final StuckFiles stuck;
+
+  /** Only in memory, since a ticket that a restore brought back would be honoured again. */
+  private final Map<String, Begun> begun = new LinkedHashMap<>();
+
+  Fetching(Share share, Records records, Register register, StuckFiles stuck) {
+    this.share = share;
+    this.records = records;
+    this.register = register;
+    this.stuck = stuck;
+  }
+
+  /**
+   * @param inTime false once the caller has stopped listening
+   */
+  Fetched next(BooleanSupplier inTime) throws IOException {
+    for (Begun earlier : List.copyOf(begun.values())) {
+      Optional<Fetched> answer = finish(earlier, inTime);
+      if (answer.isPresent()) {
+        return answer.get();
+      }
+    }
+    for (String name : ready()) {
+      if (!inTime.getAsBoolean()) {
+        return SILENCE;
+      }
+      try {
+        Optional<Fetched> answer =
+            begin(share.resolve(Share.READY).resolve(name), Records.messageIdIn(name), inTime);
+        if (answer.isPresent()) {
+          return answer.get();
+        }
+      } catch (NoSuchFileException takenByAnother) {
+        // Another gateway is handing it over.
+      }
+    }
+    return new Fetched.Nothing();
+  }
+
+  /** Takes the transport's word that it has a file, if that was handed over. */
+  boolean confirm(String messageId) throws IOException {
+    if (!records.knows(messageId) || !Folders.has(handedMarkOf(messageId))) {
+      return false;
+    }
+    Files.deleteIfExists(records.draftOf(messageId));
+    Marks.sync(records.folderOf(messageId));
+    return true;
+  }
+
+  /** What is amiss with the transport, to follow the bank's name in a sentence. */
+  Optional<String> concern() throws IOException {
+    if (!ready().isEmpty() && !Folders.has(share.resolve(IN_USE))) {
+      return Optional.of(
+          " has files in its ready folder, and no transport has ever fetched one. Have the transport run `tallyway fetch`. If the bank refuses a repeated message id, you may set refuses_repeated_files instead, to have later files put in its outbox.");
+    }
+    if (!share.plainOutbox() && !Folders.names(share.resolve(Share.OUTBOX), "*.xml").isEmpty()) {
+      return Optional.of(
+          " has files in its outbox, which is no longer used. Ask the bank which it has had. Delete those, and move the others to its ready folder.");
+    }
+    return Optional.empty();
+  }
+
+  private List<String> ready() throws IOException {
+    return Folders.names(share.resolve(Share.READY), "*TW*.xml");
+  }
+
+  /** Empty if this file is not to be handed over. */
+  private Optional<Fetched> begin(Path file, String messageId, BooleanSupplier inTime)
+      throws IOException {
+    byte[] xml = Files.readAllBytes(file);
+    if (!records.knows(messageId)) {
+      stuck.add(messageId, file, "is not handed over, since its records are lost." + BY_HAND);
+      return Optional.empty();
+    }
+    if (!records.isWhole(messageId, xml)) {
+      stuck.add(
+          messageId, file, "is damaged, and is not handed over. Check the disk, and delete it.");
+      return Optional.empty();
+    }
+    List<Attempt> attempts = TransferFile.read(xml).stream().map(Credit::attempt).toList();
+    Map<Attempt, String> names = register.name(Register.unnamed(attempts), Departure.UNNAMED);
+    if (!names.keySet().containsAll(attempts)) {
+      return Optional.of(SILENCE);
+    }
+    records.touch(messageId, share.clock().instant());
+    Files.move(file, records.draftOf(messageId), StandardCopyOption.ATOMIC_MOVE);
+    Marks.sync(share.resolve(Share.READY));
+    if (!names.values().stream().allMatch(Fetching::hasNotLeft)) {
+      return refuse(messageId);
+    }
+    var fresh =
+        new Begun(messageId, xml, names, Departure.handedOver(messageId, records.uniqueName()));
+    begun.put(messageId, fresh);
+    return finish(fresh, inTime);
+  }
+
+  /** A stuck file that a person has moved here may have another name in the ledger, or none. */
+  private static boolean hasNotLeft(String name) {
+    return name.equals(Departure.UNNAMED)
+        || (Departure.isFile(name) && !Departure.isHandedOver(name));
+  }
+
+  private Optional<Fetched> finish(Begun file, BooleanSupplier inTime) throws IOException {
+    String messageId = file.messageId();
+    if (!Folders.has(records.draftOf(messageId))) {
+      // A person has taken it, and may have sent it by hand.
+      begun.remove(messageId);
+      return Optional.empty();
+    }
+    Map<Attempt, String> names = register.name(file.names(), file.ticket());
+    if (!names.keySet().containsAll(file.names().keySet())) {
+      return Optional.of(SILENCE);
+    }
+    if (!names.values().stream().allMatch(file.ticket()::equals)) {
+      begun.remove(messageId);
+      return refuse(messageId);
+    }
+    records.touch(messageId, share.clock().instant());
+    Files.write(handedMarkOf(messageId), new byte[0]);
+    Files.write(share.resolve(IN_USE), new byte[0]);
+    if (!inTime.getAsBoolean()) {
+      return Optional.of(SILENCE);
+    }
+    begun.remove(messageId);
+    return Optional.of(new Fetched.File(messageId, new String(file.xml(), UTF_8)));
+  }
+
+  private Optional<Fetched> refuse(String messageId) throws IOException {
+    stuck.add(
+        messageId,
+        records.draftOf(messageId),
+        "is not handed over, since the ledger has a hand-over or an outcome for a transfer in it, as after a restore, or has been rolled back."
+            + BY_HAND);
+    return Optional.empty();
+  }
+
+  private Path handedMarkOf(String messageId) {
+    return records.folderOf(messageId).resolve("handed-over");
+  }
+}

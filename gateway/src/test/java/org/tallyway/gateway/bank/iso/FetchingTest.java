@@ -1,0 +1,148 @@
+package org.tallyway.gateway.bank.iso;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.tallyway.gateway.bank.iso.BankSite.ask;
+import static org.tallyway.gateway.bank.iso.BankSite.attempt;
+import static org.tallyway.gateway.bank.iso.BankSite.fetchThrough;
+import static org.tallyway.gateway.bank.iso.BankSite.referencesIn;
+import static org.tallyway.gateway.bank.iso.BankSite.rule;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.tallyway.gateway.bank.BankAnswer;
+import org.tallyway.spend.Settlement.Ending;
+import org.tallyway.testkit.Iso20022;
+
+/** A bank whose transport fetches each file through a gateway. */
+class FetchingTest {
+  private final PaperRegister ledger = new PaperRegister();
+  private final Path home;
+  private final BankSite site;
+  private final FileExchange gateway;
+
+  FetchingTest(@TempDir Path home) throws IOException {
+    this.home = home;
+    site = new BankSite(home.resolve("east"), ledger);
+    site.plainOutbox = false;
+    gateway = site.gateway(0);
+  }
+
+  @Test
+  void aFileLeavesOnlyByFetchingAndItsReportSettlesIt() throws IOException {
+    site.handOver(gateway, 1, 2);
+    site.roundAfter(1, gateway);
+    assertThat(site.list("outbox")).isEmpty();
+    assertThat(gateway.concerns("east")).singleElement().asString().contains("tallyway fetch");
+
+    String file = fetchThrough(gateway).getFirst();
+    site.roundAfter(60, gateway);
+    assertThat(ask(gateway, 1, 2)).containsOnly(BankAnswer.PENDING);
+    assertThat(gateway.concerns("east")).isEmpty();
+    site.report(gateway, file, "ACSC");
+    assertThat(ask(gateway, 1, 2)).containsOnly(BankAnswer.EXECUTED);
+  }
+
+  @Test
+  void aRestoredFileThatItsBankHasNotReportedOnIsInDoubtAndIsNotFetchedAgain() throws IOException {
+    site.handOver(gateway, 1);
+    site.copyTo(home.resolve("backup"));
+    assertThat(fetchThrough(gateway)).hasSize(1);
+    site.restoreFrom(home.resolve("backup"));
+    site.handOver(gateway, 2);
+
+    assertThat(referencesIn(fetchThrough(gateway))).containsExactly(attempt(2).reference());
+    assertThat(ask(gateway, 1, 2)).containsExactly(BankAnswer.DISPUTED, BankAnswer.PENDING);
+  }
+
+  @Test
+  void aFileThatItsTransportNeverConfirmsIsInDoubt() throws IOException {
+    site.handOver(gateway, 1);
+    var lost = (Fetched.File) gateway.fetch(() -> true);
+    site.roundAfter(6, gateway);
+    assertThat(ask(gateway, 1)).containsExactly(BankAnswer.DISPUTED);
+    assertThat(rule(gateway, attempt(1), Ending.RELEASED, false)).isPresent();
+
+    String name = lost.messageId() + ".xml";
+    Files.move(
+        site.folderOf(lost.xml()).resolve(name), site.directory.resolve("ready").resolve(name));
+    assertThat(fetchThrough(gateway)).isEmpty();
+  }
+
+  @Test
+  void aFileWaitsWhileTheLedgerIsSilent() {
+    site.handOver(gateway, 1);
+    ledger.silent = true;
+    assertThat(gateway.fetch(() -> true)).isInstanceOf(Fetched.Unavailable.class);
+    ledger.silent = false;
+    assertThat(fetchThrough(site.gateway(0))).hasSize(1);
+  }
+
+  @Test
+  void aHandOverThatCameTooLateForItsCallerIsFinishedByThatGatewayAlone() {
+    site.handOver(gateway, 1);
+    boolean[] inTime = {true};
+    ledger.onceNamed = () -> inTime[0] = false;
+    assertThat(gateway.fetch(() -> inTime[0])).isInstanceOf(Fetched.Unavailable.class);
+
+    assertThat(fetchThrough(site.gateway(0))).isEmpty();
+    assertThat(fetchThrough(gateway)).hasSize(1);
+  }
+
+  @Test
+  void aDamagedFileIsNotFetchedAndHoldsUpNoOther() throws IOException {
+    site.handOver(gateway, 1);
+    Path file = site.list("ready").getFirst();
+    Files.writeString(file, Files.readString(file).replace("1.25", "9.25"));
+    site.handOver(gateway, 2);
+
+    assertThat(referencesIn(fetchThrough(gateway))).containsExactly(attempt(2).reference());
+    assertThat(ask(gateway, 1)).containsExactly(BankAnswer.DISPUTED);
+  }
+
+  @Test
+  void onlyAFileThatWasHandedOverCanBeConfirmed() throws IOException {
+    site.handOver(gateway, 1);
+    String waiting = Files.readString(site.list("ready").getFirst());
+    assertThat(List.of(Iso20022.texts(waiting, "MsgId").getFirst(), "../inbox", ""))
+        .noneMatch(gateway::confirmFetched);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void noRulingIsTakenWhileItsFileIsReady(Ending ending) {
+    site.handOver(gateway, 1);
+    assertThat(rule(gateway, attempt(1), ending, true).orElseThrow()).contains("has not left");
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
+  void noRestoreOrRestartGetsATransferFetchedTwice(long seed) throws IOException {
+    var random = new SplittableRandom(seed);
+    var sent = new ArrayList<String>();
+    int backups = 0;
+    FileExchange running = site.gateway(1);
+    site.copyTo(home.resolve("backup-0"));
+    for (int step = 1; step <= 60; step++) {
+      switch (random.nextInt(8)) {
+        case 0, 1 -> site.handOver(running, step);
+        case 2 -> site.roundAfter(2, running);
+        case 3 -> site.copyTo(home.resolve("backup-" + ++backups));
+        case 4 ->
+            site.restoreFrom(
+                home.resolve("backup-" + random.nextInt(Math.max(0, backups - 1), backups + 1)));
+        case 5 -> running = site.gateway(random.nextInt(2));
+        default -> sent.addAll(referencesIn(fetchThrough(running)));
+      }
+    }
+    assertThat(sent).isNotEmpty().doesNotHaveDuplicates();
+  }
+}

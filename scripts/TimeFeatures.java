@@ -190,7 +190,7 @@ final class TimeFeatures {
           .forEach(
               i ->
                   rows.add(
-                      payments.get(i).text("reference") + "," + (i + 1) + ",EUR," + accountOf(i)));
+                      payments.get(i).text("reference") + ",-" + (i + 1) + ",EUR," + accountOf(i)));
       Path statement = Files.write(scratch.resolve("bank.csv"), rows);
       time(
           "reconcile, command",

@@ -28,6 +28,7 @@ import org.tallyway.cli.pay.DecideCommand;
 import org.tallyway.cli.pay.PayCommand;
 import org.tallyway.cli.pay.PayoutCommand;
 import org.tallyway.cli.pay.ProveCommand;
+import org.tallyway.cli.reconcile.ProfileCommand;
 import org.tallyway.cli.reconcile.ReconcileCommand;
 import org.tallyway.cli.reconcile.ReturnedCommand;
 import org.tallyway.cli.status.StatusCommand;
@@ -75,6 +76,7 @@ final class Commands {
     add(Section.PAY, "fetch", FetchCommand.class);
     add(Section.PAY, "doubts", DoubtsCommand.class);
     add(Section.PAY, "reconcile", ReconcileCommand.class);
+    add(Section.PAY, "profile", ProfileCommand.class);
     add(Section.PAY, "returned", ReturnedCommand.class);
     // Check the operator
     add(Section.CHECK, "prove", ProveCommand.class);

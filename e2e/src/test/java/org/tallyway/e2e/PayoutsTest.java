@@ -206,8 +206,11 @@ class PayoutsTest {
             "Type,Amount (EUR),Group\ntransfer,-125.50,#\ntransfer_refund,5.00,#\n"
                 .replace("#", reference));
 
+    assertThat(cluster.run("reconcile", "--bank", "bank-12", statement.toString()).expect(3).err())
+        .contains("a guess", "tallyway profile --bank bank-12");
+    cluster.run("profile", "--bank", "bank-12", statement.toString(), "--confirm").expect(0);
     String findings =
-        cluster.run("reconcile", "--bank", "bank-12", statement.toString()).expect(3).out();
+        cluster.run("reconcile", "--bank", "bank-12", statement.toString()).expect(1).out();
 
     assertThat(findings).contains(reference + " --part 500 --of 12550").doesNotContain("missing");
     assertThat(cluster.run("returned", reference, "--part", "500", "--of", "500").expect(2).err())
@@ -224,7 +227,12 @@ class PayoutsTest {
             </TxDtls></NtryDtls></Ntry></Stmt></BkToCstmrStmt></Document>
             """
                 .replace("#", reference));
-    findings = cluster.run("reconcile", "--bank", "bank-12", coded.toString()).expect(1).out();
+    assertThat(cluster.run("reconcile", "--bank", "bank-12", coded.toString()).expect(1).err())
+        .contains("not recorded", "--record");
+    assertThat(cluster.run("payout", "--id", "part").expect(0).json().has("returned_minor"))
+        .isFalse();
+    findings =
+        cluster.run("reconcile", "--bank", "bank-12", coded.toString(), "--record").expect(1).out();
 
     assertThat(findings).contains("5.00 EUR of 125.50 EUR came back").doesNotContain("missing");
     JsonValue payout = cluster.run("payout", "--id", "part").expect(0).json();

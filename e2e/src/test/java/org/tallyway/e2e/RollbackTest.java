@@ -88,8 +88,8 @@ class RollbackTest {
 
       Files.write(statement, List.of(rows.get(0), rows.get(2), rows.get(3)));
       assertThat(cluster.run("reconcile", "--bank", "bank-3", statement.toString()).expect(3).out())
-          .containsPattern("missing +" + rows.get(1).replaceFirst(",.*", ":"))
-          .contains("1 missing", "2 unchecked");
+          .containsPattern("awaited +" + rows.get(1).replaceFirst(",.*", ":"))
+          .contains("1 awaited", "2 unchecked");
     }
   }
 
@@ -125,7 +125,7 @@ class RollbackTest {
     List<String> rows =
         Web.get(cluster.url(Role.BANK), "/v1/transfers?from=0", cluster.token(Token.SANDBOX))
             .json()
-            .list("transfers", transfer -> transfer.text("reference") + ",12.50,EUR");
+            .list("transfers", transfer -> transfer.text("reference") + ",-12.50,EUR");
     return Files.writeString(
         cluster.file("statement.csv"), "reference,amount,currency\n" + String.join("\n", rows));
   }

@@ -6,15 +6,15 @@ import static org.tallyway.reconcile.StatementColumns.PARTY;
 
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.tallyway.csv.Cells;
 import org.tallyway.csv.Columns;
-import org.tallyway.csv.CsvTable;
 
 /**
- * Finds the column that holds the other party's account. A wrong choice can only make findings,
+ * Proposes the column that holds the other party's account. A wrong choice can only make findings,
  * since no other account opens a decision.
  */
 final class AccountColumn {
@@ -51,33 +51,36 @@ final class AccountColumn {
     }
   }
 
+  private final List<String> header;
   private final List<Candidate> candidates;
 
-  AccountColumn(CsvTable table) {
-    var columns = new StatementColumns();
+  private AccountColumn(List<String> header) {
+    this.header = header;
     candidates =
-        Stream.concat(
-                Stream.of(COUNTERPARTY, PARTY, ACCOUNT)
-                    .flatMap(
-                        column ->
-                            table.placesOf(column).stream().map(at -> new Candidate(column, at))),
-                IntStream.range(0, table.width())
-                    .filter(at -> columns.named(table.headingAt(at)).isEmpty())
-                    .mapToObj(at -> new Candidate(UNKNOWN, at)))
+        IntStream.range(0, header.size())
+            .mapToObj(
+                at -> new Candidate(StatementColumns.listed(header.get(at)).orElse(UNKNOWN), at))
+            .filter(its -> Set.of(COUNTERPARTY, PARTY, ACCOUNT, UNKNOWN).contains(its.column))
             .toList();
   }
 
-  /** Show it every row before reading any. */
-  void observe(CsvTable row) {
-    boolean isPayment = row.cells().stream().anyMatch(StatementColumns::holdsReference);
+  /** Where the accounts stand in these rows, which are as wide as the header. */
+  static List<Integer> placesIn(List<String> header, List<List<String>> rows) {
+    var column = new AccountColumn(header);
+    rows.forEach(column::observe);
+    return column.places();
+  }
+
+  private void observe(List<String> row) {
+    boolean isPayment = row.stream().anyMatch(StatementColumns::holdsReference);
     for (Candidate candidate : candidates) {
-      String cell = Cells.word(row.cellAt(candidate.place));
+      String cell = Cells.word(row.get(candidate.place));
       boolean known = !candidate.column.equals(UNKNOWN);
       if (!cell.isEmpty() && (known || isPayment)) {
         candidate.first = candidate.first.isEmpty() ? cell : candidate.first;
         candidate.varies |= !cell.equals(candidate.first);
         Pattern form =
-            known || Columns.key(row.headingAt(candidate.place)).contains("iban")
+            known || Columns.key(header.get(candidate.place)).contains("iban")
                 ? LIKE_ACCOUNT
                 : LIKE_IBAN;
         candidate.accounts += cell.length() < 64 && form.matcher(cell).matches() ? 1 : -1;
@@ -85,21 +88,22 @@ final class AccountColumn {
     }
   }
 
-  /** The row's cell; empty if no column holds accounts. Of equals, banks put their own first. */
-  String cell(CsvTable row) {
+  /** Of equals, banks put their own first. One unchanging IBAN, and no other, is likely that. */
+  private List<Integer> places() {
     List<Candidate> possible = candidates.stream().filter(each -> each.merit() > 0).toList();
     return possible.stream()
-        .max(
-            Comparator.comparingInt(Candidate::merit)
-                .thenComparing(
-                    each -> each.column.equals(COUNTERPARTY) && !row.cellAt(each.place).isBlank())
-                .thenComparingInt(each -> each.place))
-        // One unchanging IBAN, and no other, is likely the statement's own.
+        .max(Comparator.comparingInt(Candidate::merit).thenComparingInt(each -> each.place))
         .filter(
             best ->
                 best.merit() > 1
                     || possible.stream().anyMatch(other -> !other.first.equals(best.first)))
-        .map(candidate -> row.cellAt(candidate.place))
-        .orElse("");
+        .stream()
+        .flatMap(
+            best ->
+                best.column.equals(COUNTERPARTY)
+                    ? possible.stream().filter(each -> each.column.equals(COUNTERPARTY))
+                    : Stream.of(best))
+        .map(each -> each.place)
+        .toList();
   }
 }

@@ -1,21 +1,42 @@
 package org.tallyway.reconcile;
 
 import java.math.BigDecimal;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
-import org.tallyway.reconcile.StatedBalances.Stated;
+import org.tallyway.reconcile.TableLayout.Meaning;
 
 /**
  * Checks that a table's transfers lead from its opening balance to its closing one, and along its
  * column of balances. The rows may stand in any order.
  */
 final class BalanceChain {
-  private record Step(BigDecimal before, BigDecimal after, String date) {}
+  private record Step(BigDecimal before, BigDecimal after, Optional<LocalDate> day) {
+    boolean isBefore(Step other) {
+      return day.isPresent() && other.day.filter(day.get()::isBefore).isPresent();
+    }
+  }
+
+  /**
+   * A balance in a row of its own.
+   *
+   * @param moved what the transfers above it add up to, debits negative
+   */
+  private record Stated(BigDecimal balance, BigDecimal moved) {
+    BigDecimal atTopIfOldestFirst() {
+      return balance.subtract(moved);
+    }
+
+    BigDecimal atTopIfNewestFirst() {
+      return balance.add(moved);
+    }
+  }
 
   /** How the rows follow on from each other, if they stand in one order. */
   private static final class Order {
@@ -25,7 +46,7 @@ final class BalanceChain {
     void follow(Step earlier, Step later) {
       int rise = later.before().compareTo(earlier.after());
       if (rise != 0 && ++breaks == 1) {
-        falls = rise < 0 && !TableDates.isBefore(later.date(), earlier.date());
+        falls = rise < 0 && !later.isBefore(earlier);
       }
     }
 
@@ -34,6 +55,7 @@ final class BalanceChain {
     }
   }
 
+  private final List<Stated> stated = new ArrayList<>();
   private final List<Stated> opening = new ArrayList<>();
   private final List<Stated> closing = new ArrayList<>();
 
@@ -48,24 +70,56 @@ final class BalanceChain {
   private long transfers;
   private long withBalance;
 
-  void opensAt(BigDecimal balance) {
-    opening.add(new Stated(balance, moved));
+  void state(Meaning label, BigDecimal balance) {
+    var row = new Stated(balance, moved);
+    stated.add(row);
+    if (label != Meaning.BALANCE) {
+      (label == Meaning.OPENING_BALANCE ? opening : closing).add(row);
+    }
   }
 
-  void closesAt(BigDecimal balance) {
-    closing.add(new Stated(balance, moved));
+  /** Equal balances with no transfer between them show nothing, since they may be two debits. */
+  boolean statedBalancesAgree() {
+    Set<BigDecimal> all = balances(stated);
+    if (stated.stream().map(Stated::moved).distinct().count() <= 1) {
+      return all.size() == 2
+          && moved.signum() != 0
+          && all.stream().anyMatch(from -> all.contains(from.add(moved).stripTrailingZeros()));
+    }
+    return stated.stream().map(Stated::atTopIfOldestFirst).distinct().count() == 1
+        || stated.stream().map(Stated::atTopIfNewestFirst).distinct().count() == 1;
+  }
+
+  /** The balance before the first transfer, if the table shows just one. */
+  Optional<BigDecimal> start() {
+    return sole(balances(opening)).or(() -> looseEnd(-1));
+  }
+
+  Optional<BigDecimal> end() {
+    return start().map(moved::add).or(() -> sole(balances(closing)));
+  }
+
+  private Optional<BigDecimal> looseEnd(long end) {
+    return looseEnds.keySet().stream()
+        .filter(at -> withBalance == transfers && looseEnds.size() == 2)
+        .filter(at -> looseEnds.getOrDefault(at, 0L) == end)
+        .findFirst();
+  }
+
+  private static Optional<BigDecimal> sole(Set<BigDecimal> balances) {
+    return balances.stream().findFirst().filter(_ -> balances.size() == 1);
   }
 
   /**
    * @param amount negative for a debit
-   * @param beside the balances in its row
+   * @param beside the balance in its row
    */
-  void add(BigDecimal amount, List<BigDecimal> beside, String date) {
+  void add(BigDecimal amount, Optional<BigDecimal> beside, Optional<LocalDate> day) {
     moved = moved.add(amount);
     transfers++;
-    if (beside.size() == 1) {
+    if (beside.isPresent()) {
       withBalance++;
-      var step = new Step(beside.getFirst().subtract(amount), beside.getFirst(), date);
+      var step = new Step(beside.get().subtract(amount), beside.get(), day);
       count(step.after(), 1);
       count(step.before(), -1);
       if (last != null) {
@@ -124,9 +178,9 @@ final class BalanceChain {
     return oldestFirst.skipsADebit(newestFirst) || newestFirst.skipsADebit(oldestFirst);
   }
 
-  private boolean endsAtOneOf(Set<BigDecimal> stated, long end) {
-    return stated.isEmpty()
-        || stated.stream().anyMatch(at -> looseEnds.getOrDefault(at, 0L) == end);
+  private boolean endsAtOneOf(Set<BigDecimal> balances, long end) {
+    return balances.isEmpty()
+        || balances.stream().anyMatch(at -> looseEnds.getOrDefault(at, 0L) == end);
   }
 
   private static Set<BigDecimal> balances(List<Stated> rows) {

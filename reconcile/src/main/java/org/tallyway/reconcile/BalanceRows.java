@@ -1,307 +1,213 @@
 package org.tallyway.reconcile;
 
 import java.math.BigDecimal;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import java.util.regex.Pattern;
-import java.util.stream.IntStream;
+import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
-import org.tallyway.csv.Amounts;
-import org.tallyway.csv.Cells;
-import org.tallyway.csv.Columns;
-import org.tallyway.csv.CsvTable;
 import org.tallyway.protocol.wire.InvalidException;
+import org.tallyway.reconcile.TableLayout.Meaning;
+import org.tallyway.reconcile.TableLayout.Role;
 
 /**
- * Tells a table's balances and totals from its transfers. One word is not enough, since a firm may
- * be called Total, and a wallet Balance.
+ * Holds a table to its rows of balances and totals, in minor units. A label alone passes no row
+ * that may be a debit, since a firm may be called Total, and a wallet Balance.
  */
 final class BalanceRows {
-  private static final Set<String> TOTALS = Set.of("total", "totals", "sum");
-  private static final Set<String> BALANCES = Set.of("balance", "saldo");
-  private static final Pattern OPENING = Pattern.compile("(opening|starting|anfangs).*");
-  private static final Pattern CLOSING = Pattern.compile("(closing|end).*");
+  private record Sum(BigDecimal in, BigDecimal out) {
+    static final Sum NONE = new Sum(BigDecimal.ZERO, BigDecimal.ZERO);
 
-  private final TableFigures figures;
+    Sum plus(BigDecimal signed) {
+      return signed.signum() > 0 ? new Sum(in.add(signed), out) : new Sum(in, out.subtract(signed));
+    }
 
-  /** The columns in which a payment's row has such a word too. */
-  private final Set<Integer> usedByPayments = new HashSet<>();
+    boolean is(BigDecimal total) {
+      return Stream.of(in, out, in.subtract(out).abs())
+          .anyMatch(sum -> sum.compareTo(total.abs()) == 0);
+    }
+  }
 
-  /** The cells of the first payment's row, which show the account holder's name if rows have it. */
-  private List<String> firstPayment = List.of();
-
+  private final TableRow usual;
+  private final BalanceChain chain = new BalanceChain();
+  private final Map<String, Sum> byCurrency = new HashMap<>();
+  private final List<TableRow> unprovenTotals = new ArrayList<>();
+  private final List<TableRow> unprovenBalances = new ArrayList<>();
+  private final TreeSet<LocalDate> bookingDays = new TreeSet<>();
+  private final TreeSet<LocalDate> balanceDays = new TreeSet<>();
   private Sum all = Sum.NONE;
   private Sum sinceTotal = Sum.NONE;
-  private final Map<String, Sum> byCurrency = new HashMap<>();
 
   /** Of the rows that are not booked, or are another bank's. A total may count them. */
   private BigDecimal passedOver = BigDecimal.ZERO;
 
-  private boolean someTransferIsUndated;
-
-  /** Whether some amount could not be added, so that the sums refute nothing. */
-  private boolean sumsAreUnsure;
-
-  /** Whether some transfer may have changed the balance by another amount than its own. */
+  /** Whether some row may have changed the balance by another amount than its own. */
   private boolean stepsAreUnsure;
 
+  private boolean someRowIsUnreadable;
   private long lastLine;
-  private final BalanceChain chain = new BalanceChain();
-  private final StatedBalances stated = new StatedBalances();
-  private final List<BareBalance> bareBalances = new ArrayList<>();
-  private final List<Booking> unclearTotals = new ArrayList<>();
-  private final List<TotalOnTop> totalsOnTop = new ArrayList<>();
-
-  private record TotalOnTop(List<BigDecimal> amounts, String currency, Booking ifWrong) {}
-
-  private record BareBalance(StatedBalances.Stated stated, Booking ifUnconfirmed) {}
-
-  private record Sum(BigDecimal in, BigDecimal out) {
-    static final Sum NONE = new Sum(BigDecimal.ZERO, BigDecimal.ZERO);
-
-    Sum plus(BigDecimal amount, boolean cameIn) {
-      return cameIn ? new Sum(in.add(amount), out) : new Sum(in, out.add(amount));
-    }
-
-    BigDecimal net() {
-      return in.subtract(out);
-    }
-
-    boolean is(BigDecimal total) {
-      return Stream.of(in, out, net().abs()).anyMatch(sum -> sum.compareTo(total) == 0);
-    }
-  }
-
-  BalanceRows(TableFigures figures) {
-    this.figures = figures;
-  }
-
-  /** Show it every row before asking about any. */
-  void observe(CsvTable row) {
-    figures.observe(row);
-    if (row.cells().stream().anyMatch(StatementColumns::holdsReference)) {
-      naming(row).forEach(usedByPayments::add);
-      firstPayment = firstPayment.isEmpty() ? List.copyOf(row.cells()) : firstPayment;
-    }
-  }
-
-  /** Counts a transfer towards the totals below it. */
-  void add(CsvTable row, Booking booking) {
-    boolean cameIn = booking.cameBack();
-    lastLine = row.line();
-    stepsAreUnsure |= !movesBalanceByItsAmount(booking);
-    someTransferIsUndated = someTransferIsUndated || !isDated(row);
-    amounts(row)
-        .findFirst()
-        .ifPresent(
-            amount -> {
-              all = all.plus(amount, cameIn);
-              sinceTotal = sinceTotal.plus(amount, cameIn);
-              String currency = row.cell(StatementColumns.CURRENCY);
-              byCurrency.put(
-                  currency, byCurrency.getOrDefault(currency, Sum.NONE).plus(amount, cameIn));
-              sumsAreUnsure |= amount.signum() < 0;
-              chain.add(
-                  cameIn ? amount : amount.negate(),
-                  figures.balances(row),
-                  row.cell(StatementColumns.DATE));
-            });
-  }
-
-  private static boolean movesBalanceByItsAmount(Booking booking) {
-    return booking.fault().isEmpty()
-        && booking.feeMinor() == 0
-        && booking.movement() != Booking.Movement.HOLD
-        && booking.movement() != Booking.Movement.CLAWBACK
-        && booking.flow() != Booking.Flow.UNSURE
-        && booking.cameBack() != (booking.flow() == Booking.Flow.OUT);
-  }
-
-  void passOver(CsvTable row) {
-    if (!row.repeatsHeader()) {
-      passedOver = passedOver.add(amounts(row).findFirst().orElse(BigDecimal.ZERO));
-    }
-  }
 
   /**
-   * Says whether a row that names no account is a balance or a total. If it may as well be a debit,
-   * it is among the {@link #unclear} ones.
-   *
-   * @param asTransfer which way its money would have gone
+   * @param usual the first payment's row
    */
-  boolean take(CsvTable row, Booking.Movement asTransfer) {
-    List<String> words =
-        naming(row)
-            .filter(place -> !usedByPayments.contains(place))
-            .mapToObj(place -> Columns.key(row.cellAt(place)))
-            .toList();
-    if (row.cells().stream().anyMatch(StatementColumns::holdsReference)) {
-      return false;
-    }
-    boolean mayBeDebit = asTransfer != Booking.Movement.CREDIT;
-    if (words.isEmpty()) {
-      boolean sum =
-          !byCurrency.isEmpty()
-              && !someTransferIsUndated
-              && !isDated(row)
-              && row.cells().stream().filter(BalanceRows::mayDescribeTransfer).count() == 1
-              && amounts(row).findAny().isPresent()
-              && addsUp(row);
-      if (sum && mayBeDebit && row.cells().stream().noneMatch(BankWords::tellOfTotal)) {
-        unclearTotals.add(
-            unclear(
-                row,
-                "it has no date and is the sum of the rows above it, so it may be a total or a debit; if it is a total, call it Total"));
-      }
-      return sum;
-    }
-    if (words.stream().anyMatch(word -> !TOTALS.contains(word) && !BALANCES.contains(word))) {
-      return takeBalance(row, words, asTransfer, false); // Such as "Closing balance".
-    }
-    boolean alone = row.cells().stream().noneMatch(BalanceRows::mayDescribeTransfer);
-    if (words.stream().noneMatch(TOTALS::contains)) {
-      return alone
-          && takeBalance(row, words, asTransfer, mayBeDebit && figures.balances(row).isEmpty());
-    }
-    boolean uncheckable = sumsAreUnsure || byCurrency.isEmpty();
-    boolean total = (alone && !isDated(row) && uncheckable) || addsUp(row);
-    if (total && mayBeDebit && byCurrency.isEmpty()) {
-      String why =
-          "it is called a total, and is not the sum of the rows below it, so it may be a debit; if it is a total of something else, delete it";
-      totalsOnTop.add(
-          new TotalOnTop(
-              amounts(row).toList(), row.cell(StatementColumns.CURRENCY), unclear(row, why)));
-    }
-    sinceTotal = total ? Sum.NONE : sinceTotal;
-    return total;
+  BalanceRows(TableRow usual) {
+    this.usual = usual;
   }
 
-  /** The rows that were taken, and that nothing shows to be no debits. Call it last. */
-  Stream<Booking> unclear() {
-    return Stream.of(
-            unclearTotals.stream(),
-            totalsOnTop.stream()
-                .filter(total -> !sumsAreUnsure && !addUp(total.amounts(), total.currency()))
-                .map(TotalOnTop::ifWrong),
-            bareBalances.stream()
-                .filter(bare -> !stated.confirm(bare.stated(), all.net()))
-                .map(BareBalance::ifUnconfirmed))
-        .flatMap(rows -> rows);
-  }
-
-  /** What stands for the transfers that the balances show to be missing. Call it last. */
-  Optional<Booking> gap() {
-    boolean checkable =
-        !sumsAreUnsure && !stepsAreUnsure && byCurrency.size() <= 1 && passedOver.signum() == 0;
-    return checkable && chain.isBroken()
-        ? Optional.of(
-            Booking.gap(lastLine, "the rows do not lead from one of its balances to the next"))
-        : Optional.empty();
-  }
-
-  private static Booking unclear(CsvTable row, String why) {
-    return Booking.unreadable(row.line(), "", new InvalidException(why));
-  }
-
-  private boolean takeBalance(
-      CsvTable row, List<String> words, Booking.Movement asTransfer, boolean needsProof) {
-    if (movesMoney(row, asTransfer)) {
-      return false;
+  /** Says whether a row is a balance, a total or a remark, and if so takes it. */
+  boolean take(TableRow row) {
+    List<Optional<Meaning>> words = row.labels(usual.cells()).stream().map(row::labelled).toList();
+    List<Optional<Meaning>> labels =
+        words.stream().filter(label -> !label.equals(Optional.of(Meaning.NOTHING))).toList();
+    Meaning meaning = labels.stream().flatMap(Optional::stream).findFirst().orElse(null);
+    if (meaning == null || !meaning.isFigure()) {
+      return labels.isEmpty() && !words.isEmpty() && row.numbers().findAny().isEmpty();
     }
-    lastLine = row.line();
-    Optional<BigDecimal> balance = balanceIn(row, asTransfer);
-    if (words.stream().anyMatch(OPENING.asMatchPredicate())) {
-      balance.ifPresent(chain::opensAt);
-    } else if (words.stream().anyMatch(CLOSING.asMatchPredicate())) {
-      balance.ifPresent(chain::closesAt);
+    if (meaning != Meaning.TOTAL) {
+      return takeBalance(row, meaning, labels.size() == 1);
     }
-    var its = new StatedBalances.Stated(balance.orElse(BigDecimal.ZERO), all.net());
-    balance.ifPresent(_ -> stated.add(its));
-    if (needsProof && amounts(row).findAny().isPresent()) {
-      String why =
-          "it may be a balance or a debit, and no other balance leads to it; if it is a balance, call it Opening balance or Closing balance";
-      bareBalances.add(new BareBalance(its, unclear(row, why)));
+    if (!addsUp(row)) {
+      unprovenTotals.add(row); // It may stand above the rows that it adds up.
     }
+    sinceTotal = Sum.NONE;
     return true;
   }
 
-  private Optional<BigDecimal> balanceIn(CsvTable row, Booking.Movement asTransfer) {
-    List<BigDecimal> beside = figures.balances(row);
-    if (!beside.isEmpty()) {
-      return Optional.of(beside.getFirst());
+  void add(TableRow row, Booking booking) {
+    boolean out = booking.flow() == Booking.Flow.OUT;
+    var amount = BigDecimal.valueOf(out ? -booking.amountMinor() : booking.amountMinor());
+    lastLine = row.line();
+    stepsAreUnsure |=
+        booking.feeMinor() > 0
+            || booking.movement() == Booking.Movement.HOLD
+            || (out && booking.movement() == Booking.Movement.CLAWBACK);
+    all = all.plus(amount);
+    sinceTotal = sinceTotal.plus(amount);
+    byCurrency.put(
+        booking.currency(), byCurrency.getOrDefault(booking.currency(), Sum.NONE).plus(amount));
+    booking.day().ifPresent(bookingDays::add);
+    chain.add(amount, figure(row, row.first(Role.BALANCE)), booking.day());
+  }
+
+  void passOver(TableRow row) {
+    figures(row).forEach(amount -> passedOver = passedOver.add(amount.abs()));
+  }
+
+  /** After an unreadable row, sums refute nothing. */
+  void giveUp() {
+    someRowIsUnreadable = true;
+  }
+
+  /** What the table's own figures refute, or leave in doubt. Call it last. */
+  List<Booking> faults() {
+    if (someRowIsUnreadable) {
+      return List.of();
     }
-    return StatementColumns.AMOUNTS.stream()
-        .flatMap(column -> figures.amount(row, column).stream())
-        .map(BigDecimal::abs)
-        .max(BigDecimal::compareTo)
-        .filter(_ -> amounts(row).allMatch(amount -> amount.signum() > 0))
-        .map(amount -> asTransfer == Booking.Movement.PAY ? amount.negate() : amount);
+    var faults = new ArrayList<Booking>();
+    unprovenTotals.stream()
+        .filter(row -> !addsUp(row))
+        .map(row -> unclear(row, "it is called a total, and is not the sum of the other rows"))
+        .forEach(faults::add);
+    unprovenBalances.stream()
+        .filter(_ -> !chain.statedBalancesAgree())
+        .map(row -> unclear(row, "it is called a balance, and no other balance leads to it"))
+        .forEach(faults::add);
+    if (balancesFollowRows() && chain.isBroken()) {
+      faults.add(
+          Booking.gap(lastLine, "the rows do not lead from one of its balances to the next"));
+    }
+    return faults;
   }
 
-  private boolean addsUp(CsvTable row) {
-    return addUp(amounts(row).toList(), row.cell(StatementColumns.CURRENCY));
+  /** Empty if it has no dates. A balance may be dated the evening before the first day. */
+  Optional<Span> span() {
+    var days = new TreeSet<>(bookingDays);
+    if (!balanceDays.isEmpty()) {
+      if (days.isEmpty() || balanceDays.last().isAfter(days.last())) {
+        days.add(balanceDays.last());
+      }
+      Optional.of(balanceDays.first().plusDays(1))
+          .filter(day -> day.isBefore(days.last()))
+          .ifPresent(days::add);
+    }
+    if (days.isEmpty()) {
+      return Optional.empty();
+    }
+    Span span = Span.whole(days.first(), days.last());
+    return Optional.of(
+        balancesFollowRows() && byCurrency.size() == 1
+            ? span.of(byCurrency.keySet().iterator().next(), chain.start(), chain.end(), 0)
+            : span);
   }
 
-  private boolean addUp(List<BigDecimal> totals, String currency) {
-    List<Sum> sums =
-        List.of(
-            all, sinceTotal, all.plus(passedOver, false), byCurrency.getOrDefault(currency, all));
-    return totals.stream().allMatch(amount -> sums.stream().anyMatch(sum -> sum.is(amount)));
+  private boolean balancesFollowRows() {
+    return !stepsAreUnsure && byCurrency.size() <= 1 && passedOver.signum() == 0;
   }
 
-  /**
-   * Whether a row that calls itself a balance has another balance beside it, or is a debit to
-   * someone.
-   */
-  private boolean movesMoney(CsvTable row, Booking.Movement asTransfer) {
-    if (amounts(row).noneMatch(amount -> amount.signum() > 0)) {
+  private boolean takeBalance(TableRow row, Meaning meaning, boolean labelIsAlone) {
+    List<BigDecimal> figures = figures(row);
+    Optional<BigDecimal> beside = figure(row, row.first(Role.BALANCE)).filter(_ -> row.isAligned());
+    boolean mayBeDebit = row.isAligned() && !figures.isEmpty() && row.mayBeDebit();
+    Optional<BigDecimal> own =
+        Optional.of(figures)
+            .filter(one -> one.size() == 1)
+            .map(one -> isOverdrawn(row) ? one.getFirst().abs().negate() : one.getFirst());
+    boolean movesBalance = beside.isPresent() && !figures.isEmpty() && !beside.equals(own);
+    if (movesBalance || (mayBeDebit && !labelIsAlone)) {
       return false;
     }
-    boolean minus = StatementColumns.AMOUNTS.stream().map(row::cell).anyMatch(Amounts::isNegative);
-    List<BigDecimal> balances = figures.balances(row);
-    if (!balances.isEmpty()) {
-      return balances.stream()
-          .filter(balance -> !minus || balance.signum() < 0)
-          .noneMatch(
-              balance -> amounts(row).anyMatch(amount -> amount.compareTo(balance.abs()) == 0));
+    lastLine = row.line();
+    boolean isZero =
+        figures.isEmpty()
+            && row.places(Role::isAmount).anyMatch(at -> figure(row, row.at(at)).isPresent());
+    beside
+        .or(() -> isZero ? Optional.of(BigDecimal.ZERO) : own)
+        .ifPresent(balance -> chain.state(meaning, balance));
+    if (mayBeDebit && meaning == Meaning.BALANCE && beside.isEmpty()) {
+      unprovenBalances.add(row);
     }
-    return asTransfer == Booking.Movement.PAY
-        && row.placesOf(StatementColumns.NAME).stream()
-            .filter(place -> Columns.key(row.headingAt(place)).endsWith(StatementColumns.NAME))
-            .map(row::cellAt)
-            .anyMatch(name -> mayDescribeTransfer(name) && !firstPayment.contains(name));
+    (row.isAligned() ? row.filled(Role.DATE) : row.cells().stream())
+        .flatMap(cell -> row.dayIn(cell).stream())
+        .findFirst()
+        .ifPresent(balanceDays::add);
+    return true;
   }
 
-  private static boolean isDated(CsvTable row) {
-    return row.cells().stream().anyMatch(TableDates::isDate);
+  private static boolean isOverdrawn(TableRow row) {
+    return row.isAligned() && row.statedDirection().equals(Optional.of(Meaning.DEBIT));
   }
 
-  private static IntStream naming(CsvTable row) {
-    return IntStream.range(0, row.cells().size())
-        .filter(place -> BankWords.nameBalance(row.cellAt(place)));
+  private boolean addsUp(TableRow row) {
+    List<Sum> sums = new ArrayList<>(byCurrency.values());
+    sums.addAll(List.of(all, sinceTotal, all.plus(passedOver.negate())));
+    Predicate<BigDecimal> isSum = total -> sums.stream().anyMatch(sum -> sum.is(total));
+    List<BigDecimal> totals = figures(row);
+    // A row that ignores the columns may count the transfers too.
+    return row.isAligned()
+        ? totals.size() == row.amountCells().count() && totals.stream().allMatch(isSum)
+        : totals.isEmpty() || totals.stream().anyMatch(isSum);
   }
 
-  private static boolean mayDescribeTransfer(String cell) {
-    return cell.chars().anyMatch(Character::isLetter)
-        && !BankWords.nameBalance(cell)
-        && !BankWords.meanPaid(cell)
-        && BankWords.direction(cell) == Booking.Movement.UNSTATED
-        && !Cells.isCurrency(cell)
-        && !Amounts.isNumber(cell)
-        && !TableDates.isDate(cell);
+  private List<BigDecimal> figures(TableRow row) {
+    return (row.isAligned() ? row.amountCells() : row.numbers())
+        .flatMap(cell -> figure(row, cell).stream())
+        .toList();
   }
 
-  /** Without their signs. One that cannot be read is given as -1, which no sum is. */
-  private Stream<BigDecimal> amounts(CsvTable row) {
-    return StatementColumns.AMOUNTS.stream()
-        .filter(column -> !BankWords.meanNothing(row.cell(column)))
-        .map(
-            column ->
-                figures.amount(row, column).map(BigDecimal::abs).orElse(BigDecimal.ONE.negate()));
+  private Optional<BigDecimal> figure(TableRow row, String cell) {
+    if (cell.isEmpty()) {
+      return Optional.empty();
+    }
+    String named = row.isAligned() ? row.currency() : "";
+    return row.figure(cell, named.isEmpty() ? usual.currency() : named);
+  }
+
+  private static Booking unclear(TableRow row, String why) {
+    String advice = ", so it may be a debit; if it is none, delete it or see `tallyway profile`";
+    return Booking.unreadable(row.line(), "", new InvalidException(why + advice));
   }
 }

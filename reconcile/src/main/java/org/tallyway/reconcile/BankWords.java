@@ -1,27 +1,38 @@
 package org.tallyway.reconcile;
 
+import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
 import org.tallyway.csv.Columns;
-import org.tallyway.reconcile.Booking.Movement;
+import org.tallyway.reconcile.TableLayout.Meaning;
 
 /**
- * The words in which banks say what became of money. No list is complete, so only the words for
- * "paid", "debit", "balance" and "total" ever help a line to pass.
+ * The words of banks. The manual lists those that have a meaning. The others only prompt a {@link
+ * Proposal}'s questions, or keep a return from being recorded.
  */
 public final class BankWords {
   private static final Set<String> PAID =
       words(
           "book booked complete completed executed paid settled success successful succeeded processed posted cleared done ok acsc accc gebucht ausgeführt geboekt uitgevoerd comptabilisé exécuté ejecutado eseguito");
-
   private static final Set<String> WAITING = words("pending pdng info futr scheduled vorgemerkt");
   private static final Set<String> FAILED =
       words("rejected rjct declined failed cancelled canceled");
-
   private static final Set<String> DEBIT = words("d dr db dbit debit débit out outgoing s soll af");
   private static final Set<String> CREDIT =
       words("c cr crdt credit crédit in incoming inbound received deposit h haben gutschrift bij");
-  private static final Set<String> NO = words("no n false none na nein non nee");
+
+  private static final String BALANCE = "(balance|saldo|kontostand|solde)";
+  private static final String DATED = "(on|at|asof|am|vom|au|per)?";
+  private static final Pattern OPENING =
+      Pattern.compile(
+          "((opening|starting|previous|anfangs|alter|begin|ancien)%1$s|%1$s(initial|broughtforward))%2$s"
+              .formatted(BALANCE, DATED));
+  private static final Pattern CLOSING =
+      Pattern.compile(
+          "((closing|ending|end|neuer|eind|nouveau)%1$s|%1$s(final|carriedforward))%2$s"
+              .formatted(BALANCE, DATED));
+  private static final Pattern ANY_BALANCE = Pattern.compile(BALANCE + DATED);
+  private static final Set<String> TOTAL = words("total totals sum summe totaal");
 
   /**
    * The words that surely tell of a return, as patterns with a space between them. A worker's
@@ -33,13 +44,14 @@ public final class BankWords {
   private static final Pattern RETURN =
       Pattern.compile("(?iU)\\b(" + RETURNED.replace(' ', '|') + ")(?!\\p{L})");
 
-  private static final Pattern INCOMING =
-      Pattern.compile(
-          "(?iU)\\b(received|incoming|inbound|\\w*eingang|\\w*gutschrift|reçu|ontvangen|bijschrijving|abono|accredito|(transfer|money|paid) in$)\\b");
-
   private static final Pattern STOPPED =
       Pattern.compile(
           "(?iU)\\b(cancell?(ed|ation)|void(ed)?|declined|blocked|pending|on hold|error|vorgemerkt|abgelehnt|fehlgeschlagen|fehler|geweigerd|geannuleerd|refusé|annulé|erreur|rechazad[oa]|anulad[oa]|respinto|annullato)\\b");
+
+  /** The commonest of ISO 20022's reasons for a return or a rejection. */
+  private static final Pattern REASON_CODE =
+      Pattern.compile(
+          "(?<!\\p{Alnum})((?i:AC|AG|AM|BE|FF|MD|MS|RC|RR)[01]\\d(?![ -]\\p{XDigit}{4}\\b)|RJCT|RRTN|DUPL|FOCR|NARR|CUST)(?!\\p{Alnum})");
 
   private static final Pattern FEE =
       Pattern.compile(
@@ -50,82 +62,71 @@ public final class BankWords {
       Pattern.compile(
           "(?iU)\\b(duplicat(ed?|ion|[oa])|duplicad[oa]|doublon|doppel(t\\w*|\\w*ung)|dubbele?|twice|AM05|DUPL|FOCR)\\b");
 
-  private static final Pattern BALANCE =
-      Pattern.compile("(?iU)\\b(balance|\\w*saldo|solde|kontostand|totals?)\\b");
-
-  private static final Pattern TOTAL =
+  private static final Pattern LIKE_BALANCE =
+      Pattern.compile("(?iU)\\b(bal(ance)?|\\w*saldo|solde|kontostand)\\b");
+  private static final Pattern LIKE_TOTAL =
       Pattern.compile("(?iU)\\b(\\w*tota(a?le?s?|ux)|sum|\\w*summen?|\\w*gesamt\\w*|som|somme)\\b");
 
-  private static final Pattern NAME_OF_BALANCE =
-      Pattern.compile("(opening|closing|starting|ending|anfangs|end)?(balance|saldo)|totals?|sum");
-
-  /** No money, in a currency. */
-  private static final Pattern ZERO = Pattern.compile("[a-z]{3}000+|000+[a-z]{3}");
+  /** No, or no money. */
+  private static final Pattern NOTHING =
+      Pattern.compile("0*|no?|f|false|none|null|na|nein|non|nee|[a-z]{3}000+|000+[a-z]{3}");
 
   private BankWords() {}
 
-  static boolean meanPaid(String status) {
-    return PAID.contains(Columns.key(status));
-  }
-
-  static boolean meanNotBooked(String status) {
-    return WAITING.contains(Columns.key(status)) || meanFailed(status);
-  }
-
-  static boolean meanFailed(String status) {
-    return FAILED.contains(Columns.key(status));
-  }
-
-  /** Whether a cell is empty, or says no or zero. */
-  static boolean meanNothing(String cell) {
+  static Optional<Meaning> status(String cell) {
     String key = Columns.key(cell);
-    return key.chars().allMatch(c -> c == '0') || NO.contains(key) || ZERO.matcher(key).matches();
+    return when(PAID.contains(key), Meaning.BOOKED)
+        .or(() -> when(WAITING.contains(key), Meaning.PENDING))
+        .or(() -> when(FAILED.contains(key), Meaning.FAILED));
   }
 
-  static boolean sayNo(String cell) {
-    return NO.contains(Columns.key(cell));
+  static Optional<Meaning> direction(String cell) {
+    String key = Columns.key(cell);
+    return when(DEBIT.contains(key), Meaning.DEBIT)
+        .or(() -> when(CREDIT.contains(key), Meaning.CREDIT));
   }
 
-  /** Whether the words say that a transfer was stopped or held up. */
-  static boolean tellOfStop(String text) {
-    return STOPPED.matcher(text.replace('_', ' ')).find();
+  static Optional<Meaning> label(String words) {
+    String key = Columns.key(words);
+    return when(OPENING.matcher(key).matches(), Meaning.OPENING_BALANCE)
+        .or(() -> when(CLOSING.matcher(key).matches(), Meaning.CLOSING_BALANCE))
+        .or(() -> when(ANY_BALANCE.matcher(key).matches(), Meaning.BALANCE))
+        .or(() -> when(TOTAL.contains(key), Meaning.TOTAL));
   }
 
-  static boolean tellOfReturn(CharSequence text) {
-    return RETURN.matcher(text.toString().replace('_', ' ')).find();
+  static Optional<Meaning> likelyLabel(String text) {
+    return when(has(LIKE_BALANCE, text), Meaning.BALANCE)
+        .or(() -> when(has(LIKE_TOTAL, text), Meaning.TOTAL));
+  }
+
+  static boolean meanNothing(String cell) {
+    return NOTHING.matcher(Columns.key(cell)).matches();
+  }
+
+  /** Whether the words may say that a transfer was held up, stopped or sent back. */
+  static boolean tellOfTrouble(String text) {
+    return has(RETURN, text) || has(STOPPED, text) || holdReasonCode(text);
+  }
+
+  static boolean holdReasonCode(String text) {
+    return has(REASON_CODE, text);
   }
 
   static boolean tellOfFee(CharSequence text) {
-    return FEE.matcher(text.toString().replace('_', ' ')).find();
+    return has(FEE, text);
   }
 
   /** Whether a credit may be undoing a repeat, which leaves the payment itself with its payee. */
   static boolean tellOfRepeat(CharSequence text) {
-    return REPEAT.matcher(text.toString().replace('_', ' ')).find();
+    return has(REPEAT, text);
   }
 
-  static boolean tellOfCredit(String cell) {
-    return direction(cell) == Movement.CREDIT || INCOMING.matcher(cell).find();
+  private static boolean has(Pattern words, CharSequence text) {
+    return words.matcher(text.toString().replace('_', ' ')).find();
   }
 
-  static boolean tellOfBalance(String text) {
-    return BALANCE.matcher(text).find();
-  }
-
-  static boolean tellOfTotal(String text) {
-    return TOTAL.matcher(text).find();
-  }
-
-  static boolean nameBalance(String cell) {
-    return NAME_OF_BALANCE.matcher(Columns.key(cell)).matches();
-  }
-
-  static Movement direction(String cell) {
-    String key = Columns.key(cell);
-    if (DEBIT.contains(key)) {
-      return Movement.PAY;
-    }
-    return CREDIT.contains(key) ? Movement.CREDIT : Movement.UNSTATED;
+  private static Optional<Meaning> when(boolean holds, Meaning meaning) {
+    return holds ? Optional.of(meaning) : Optional.empty();
   }
 
   private static Set<String> words(String list) {

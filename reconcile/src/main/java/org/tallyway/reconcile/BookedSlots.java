@@ -1,7 +1,6 @@
 package org.tallyway.reconcile;
 
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -9,11 +8,13 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.tallyway.csv.UnusableFileException;
 import org.tallyway.protocol.decision.BankKey;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.payment.SlotId;
 import org.tallyway.runtime.text.Money;
+import org.tallyway.runtime.text.Terminal;
 
 /**
  * The payments that a statement alone shows to be paid: those whose sole line is a clear debit of
@@ -27,7 +28,6 @@ public final class BookedSlots {
   }
 
   private final Mentions mentions;
-  private final Books books;
   private final List<Opener> openers;
   private final SortedMap<SlotId, Booking> debits = new TreeMap<>();
   private final SortedMap<SlotId, String> unclear = new TreeMap<>();
@@ -37,41 +37,29 @@ public final class BookedSlots {
 
   private BookedSlots(Genesis genesis, Books books, List<BankKey> keys) {
     mentions = new Mentions(genesis);
-    this.books = books;
     openers = keys.stream().map(key -> new Opener(key, books)).toList();
   }
 
   /**
-   * Rows that name no currency are read in that of the first decision among them.
+   * A reading that rests on a guess settles nothing.
    *
    * @param keys of the banks whose statement it may be
    */
-  public static BookedSlots in(Path file, Genesis genesis, Books books, List<BankKey> keys)
+  public static BookedSlots in(
+      BankStatement statement, Genesis genesis, Books books, List<BankKey> keys)
       throws IOException {
-    var slots = new BookedSlots(genesis, books, keys);
-    slots.read(file, StatementTable.NO_CURRENCY);
-    Optional<String> implied = slots.impliedCurrency();
-    if (implied.isPresent()) {
-      slots = new BookedSlots(genesis, books, keys);
-      slots.read(file, implied.get());
+    if (!statement.guesses().isEmpty()) {
+      throw new UnusableFileException(
+          "the table has no confirmed profile, and "
+              + Terminal.printable(statement.guesses().getFirst()),
+          "Confirm one with `tallyway profile`, and give --bank here.");
     }
+    var slots = new BookedSlots(genesis, books, keys);
+    var _ = statement.read(Set.of(), slots::add);
     slots.debits.forEach(slots::lookForReturn);
     slots.debits.forEach(slots::compare);
     slots.debits.keySet().removeAll(slots.unclear.keySet());
     return slots;
-  }
-
-  private void read(Path file, String currency) throws IOException {
-    BankStatement.read(
-        file, new StatementTable.Terms(Set.of(), currency, Optional.empty()), this::add);
-  }
-
-  private Optional<String> impliedCurrency() {
-    return debits.entrySet().stream()
-        .filter(debit -> debit.getValue().currency().equals(StatementTable.NO_CURRENCY))
-        .flatMap(debit -> decision(debit.getKey(), debit.getValue()).stream())
-        .map(Decision::currency)
-        .findFirst();
   }
 
   public List<SlotId> paid() {
@@ -114,9 +102,7 @@ public final class BookedSlots {
     } else if (earlier != null) {
       return Optional.of("line " + earlier.line() + " has the same reference");
     }
-    return BankWords.tellOfFee(booking.text())
-        ? Optional.of("it may be only the bank's fee")
-        : Optional.empty();
+    return Optional.empty();
   }
 
   private void lookForReturn(SlotId slot, Booking debit) {
@@ -151,14 +137,6 @@ public final class BookedSlots {
   }
 
   private Optional<Decision> decision(SlotId slot, Booking line) {
-    if (slot.lane() >= books.lanes()
-        || !(books.logged(slot) instanceof Books.Logged.Sealed(var entry, var _))) {
-      return Optional.empty();
-    }
-    return entry.flatMap(
-        found ->
-            openers.stream()
-                .flatMap(opener -> opener.byLine(line, slot, found).stream())
-                .findFirst());
+    return openers.stream().flatMap(opener -> opener.byLine(line, slot).stream()).findFirst();
   }
 }

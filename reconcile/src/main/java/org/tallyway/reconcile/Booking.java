@@ -1,10 +1,15 @@
 package org.tallyway.reconcile;
 
+import java.math.BigDecimal;
+import java.time.LocalDate;
+import java.util.Optional;
+import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.decision.Kind;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.Encoder;
 import org.tallyway.protocol.wire.InvalidException;
 import org.tallyway.protocol.wire.Wire;
+import org.tallyway.runtime.json.Codes;
 import org.tallyway.runtime.text.Money;
 
 /**
@@ -13,6 +18,8 @@ import org.tallyway.runtime.text.Money;
  * @param text the reference, or whatever else the statement says of it
  * @param feeMinor a charge that is stated beside the amount, and may be part of it
  * @param account the other party's, in canonical form; empty if the statement does not say
+ * @param day on which the bank booked it
+ * @param file the id of the payer's file that it was part of, or is the sum of; may be empty
  * @param fault why its amount or account could not be read; empty if they could
  */
 public record Booking(
@@ -24,6 +31,8 @@ public record Booking(
     long feeMinor,
     String currency,
     String account,
+    Optional<LocalDate> day,
+    String file,
     String fault)
     implements Wire {
   /** Stands in a booking's text where no reference can run on. */
@@ -32,7 +41,7 @@ public record Booking(
   private static final int MAX_TEXT_CHARS = 200;
   private static final int MAX_TEXT_BYTES = 4 * MAX_TEXT_CHARS;
 
-  /** What the statement says was done. */
+  /** What the statement says was done. The order is part of the stored format. */
   enum Movement {
     /** Money left the account. */
     PAY,
@@ -56,9 +65,8 @@ public record Booking(
     }
   }
 
-  /** Which way the money went, by the statement's form and not by its words. */
+  /** Which way the money went, by the statement's form. The order is part of the stored format. */
   enum Flow {
-    /** Also a row of a list with no signs, if it holds nothing that could mark it otherwise. */
     OUT,
     IN,
     /** The amount has no minus, in a file where some have. */
@@ -84,6 +92,30 @@ public record Booking(
     return flow == Flow.OUT && movement.fits(Kind.PAY);
   }
 
+  boolean movesSameMoneyAs(Booking other) {
+    return cameBack() == other.cameBack()
+        && currency.equals(other.currency)
+        && (isFor(other.amountMinor) || other.isFor(amountMinor));
+  }
+
+  BigDecimal major() {
+    return BigDecimal.valueOf(amountMinor, Decision.decimalsOf(currency));
+  }
+
+  Booking as(Movement done, Flow way) {
+    return new Booking(
+        line, text, done, way, amountMinor, feeMinor, currency, account, day, file, fault);
+  }
+
+  /** A credit as one that records nothing by itself. */
+  Booking withoutBanksCode() {
+    return flow == Flow.RETURNED || flow == Flow.UNDELIVERABLE ? as(movement, Flow.IN) : this;
+  }
+
+  Booking withoutAccount() {
+    return new Booking(0, "", movement, flow, amountMinor, feeMinor, currency, "", day, file, "");
+  }
+
   static Booking unreadable(long line, String text, InvalidException fault) {
     return new Booking(
         line,
@@ -93,6 +125,8 @@ public record Booking(
         0,
         0,
         "",
+        "",
+        Optional.empty(),
         "",
         String.valueOf(fault.getMessage()));
   }
@@ -109,6 +143,20 @@ public record Booking(
     return account.isEmpty() ? amount : amount + ", account " + account;
   }
 
+  /** How it was read, for a person to check. */
+  public String summary() {
+    return "line %s: %s"
+        .formatted(
+            line,
+            fault.isEmpty()
+                ? "%s, %s of %s"
+                    .formatted(
+                        day.map(LocalDate::toString).orElse("no date"),
+                        movement == Movement.PAY ? "debit" : Codes.of(movement),
+                        describe())
+                : "unreadable: " + fault);
+  }
+
   static String shortened(String text) {
     return text.length() <= MAX_TEXT_CHARS ? text : text.substring(0, MAX_TEXT_CHARS);
   }
@@ -123,6 +171,8 @@ public record Booking(
         .number(feeMinor)
         .text(currency)
         .text(account)
+        .optional(day.<Wire>map(its -> to -> to.i64(its.toEpochDay())))
+        .text(shortened(file))
         .text(shortened(fault));
   }
 
@@ -135,6 +185,8 @@ public record Booking(
         in.number(),
         in.number(),
         in.text(MAX_TEXT_BYTES),
+        in.text(MAX_TEXT_BYTES),
+        in.optional(Span::day),
         in.text(MAX_TEXT_BYTES),
         in.text(MAX_TEXT_BYTES));
   }

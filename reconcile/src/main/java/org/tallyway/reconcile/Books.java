@@ -21,6 +21,9 @@ public interface Books {
   /** How many lanes the board has now, which a trust file may not know. */
   int lanes();
 
+  /** The first slot of a lane that no receipt can have yet. */
+  long endSlot(int lane);
+
   Logged logged(SlotId slot);
 
   /** The ledger's record of the slot, if its receipt went to this bank. */
@@ -35,6 +38,11 @@ public interface Books {
   /** Visits all that went to this bank from the lane's windows that were sealed in a period. */
   void forEachHandOver(int lane, Period period, Consumer<HandOvers.Item> visitor);
 
-  /** The same for the slots that were ruled on after a rollback, and so have no bank. */
+  /** The same from a slot up to but not {@code endSlot}. */
+  void forEachHandOver(SlotId from, long endSlot, Consumer<HandOvers.Item> visitor);
+
+  /**
+   * The same, by period, for the slots that were ruled on after a rollback, and so have no bank.
+   */
   void forEachRuling(int lane, Period period, Consumer<HandOvers.Item> visitor);
 }

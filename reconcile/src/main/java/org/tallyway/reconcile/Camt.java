@@ -9,7 +9,9 @@ import java.io.InputStream;
 import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -44,6 +46,8 @@ final class Camt {
   private CamtSummary summary = new CamtSummary();
   private boolean hasStatement;
   private CamtListing.Document document = CamtListing.Document.STATEMENT;
+  private final List<Span> spans = new ArrayList<>();
+  private long number;
   private String ownAccount = "";
   private CamtFacts entry = new CamtFacts();
   private CamtFacts detail = new CamtFacts();
@@ -93,7 +97,7 @@ final class Camt {
               "its page numbers or intermediate balances show that it has other pages, which were not checked; ask the bank for it in one piece, or put all the entries in one statement with neither");
       statement.accept(Booking.unreadable(statement.lastLine, "", fault));
     }
-    return statement.dates.coverage(statement.document);
+    return statement.dates.coverage(statement.document, statement.spans);
   }
 
   private void take(XmlWalk.Element element) {
@@ -117,6 +121,8 @@ final class Camt {
     summary.take(path, element.text());
     switch (path) {
       case "" -> endStatement(element.line());
+      case "/ElctrncSeqNb" ->
+          number = element.text().matches("[0-9]{1,15}") ? Long.parseLong(element.text()) : 0;
       case "/Acct/Id/IBAN", "/Acct/Id/Othr/Id" -> ownAccount = element.text();
       case ENTRY + "/Sts", ENTRY + "/Sts/Cd", ENTRY + "/Sts/Prtry" ->
           status = element.text().isEmpty() ? status : element.text();
@@ -143,6 +149,13 @@ final class Camt {
     } else if (summary.countsMore()) {
       accept(Booking.gap(line, "its summary counts more than its entries"));
     }
+    Span days = dates.takeSpan(document);
+    if (document == CamtListing.Document.STATEMENT) {
+      spans.add(balances.addTo(days, ownAccount, number));
+    } else if (document == CamtListing.Document.REPORT) {
+      spans.add(days);
+    }
+    number = 0;
     balances = new CamtBalances();
     summary = new CamtSummary();
   }
@@ -264,9 +277,11 @@ final class Camt {
               movement,
               facts.flow(),
               Math.abs(amount.minor()) - fee,
-              0,
+              facts.codedAsFee ? Math.abs(amount.minor()) - fee : 0,
               amount.currency(),
               account.isEmpty() ? "" : Decision.canonicalAccount(account),
+              facts.day,
+              facts.file.isEmpty() ? Mentions.fileIn(text) : facts.file,
               ""));
       if (fee > 0) {
         accept(
@@ -278,6 +293,8 @@ final class Camt {
                 fee,
                 0,
                 amount.currency(),
+                "",
+                facts.day,
                 "",
                 ""));
       }

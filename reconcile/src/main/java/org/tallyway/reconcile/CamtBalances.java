@@ -1,5 +1,6 @@
 package org.tallyway.reconcile;
 
+import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -52,6 +53,16 @@ final class CamtBalances {
 
   void add(CamtFacts bookedEntry) {
     moved = moved.flatMap(sum -> signed(bookedEntry).map(sum::add));
+  }
+
+  Span addTo(Span days, String account, long number) {
+    return days.of(account + " " + currency, sole(opening), sole(closing), number);
+  }
+
+  private static Optional<BigDecimal> sole(Set<Optional<BigInteger>> balances) {
+    return balances.size() == 1
+        ? balances.iterator().next().map(BigDecimal::new)
+        : Optional.empty();
   }
 
   /** Whether some intermediate balance joins no two of the pages so far. */

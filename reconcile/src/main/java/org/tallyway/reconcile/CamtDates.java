@@ -7,8 +7,10 @@ import java.time.LocalTime;
 import java.time.OffsetDateTime;
 import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** Works out the time that a {@link Camt} covers. Its days are those of the bank's own zone. */
@@ -22,7 +24,13 @@ final class CamtDates {
 
   private final CamtListing listing = new CamtListing();
 
-  // The rest are of the statement in hand.
+  /** The bank's days of the statement in hand, over all its pages. */
+  private final TreeSet<LocalDate> days = new TreeSet<>();
+
+  private boolean namesWholeDays;
+  private boolean namesPartOfADay;
+
+  // The rest are of the page in hand.
   /** As {@link #dated}, without an opening balance's day, which may be the last statement's. */
   private Optional<Period> booked = Optional.empty();
 
@@ -68,8 +76,21 @@ final class CamtDates {
     return listing.lacksPages();
   }
 
-  Coverage coverage(CamtListing.Document document) {
-    return new Coverage(stated, dated, listing.listed(document, made), made, Optional.empty());
+  Coverage coverage(CamtListing.Document document, List<Span> spans) {
+    return new Coverage(stated, dated, listing.listed(document, made), made, spans, false);
+  }
+
+  /** The days of the statement whose last page has just ended. A report may stop at any hour. */
+  Span takeSpan(CamtListing.Document document) {
+    boolean whole = document == CamtListing.Document.STATEMENT ? !namesPartOfADay : namesWholeDays;
+    Span span =
+        days.isEmpty()
+            ? Span.whole(Span.UNDATED, Span.UNDATED).found(false, false)
+            : Span.whole(days.first(), days.last()).found(whole, false);
+    days.clear();
+    namesWholeDays = false;
+    namesPartOfADay = false;
+    return span;
   }
 
   /** Banks write the last second that is covered, or the midnight after it, or one time twice. */
@@ -118,11 +139,28 @@ final class CamtDates {
     }
     beginsLater =
         named != null && !isMidnight(Period.moment(start).truncatedTo(ChronoUnit.MINUTES));
+    if (named != null) {
+      noteDays(named);
+    } else {
+      booked.ifPresent(this::noteDays);
+    }
     listing.endStatement(Optional.ofNullable(named), booked);
     booked = Optional.empty();
     named = null;
     opened = null;
     zone = ZoneOffset.UTC;
+  }
+
+  /** A bank's day that runs from one evening to the next goes by the later date. */
+  private void noteDays(Period period) {
+    // The period's start has its own offset, where the clocks change within it.
+    ZoneOffset atStart = named == null ? zone : Period.moment(start).getOffset();
+    LocalDate first = LocalDate.ofInstant(period.from(), atStart);
+    LocalDate last = LocalDate.ofInstant(period.to().minusSeconds(1), zone);
+    days.add(beginsLater && first.isBefore(last) ? first.plusDays(1) : first);
+    days.add(last);
+    namesPartOfADay |= beginsLater && first.equals(last);
+    namesWholeDays |= named != null && !beginsLater && isMidnight(period.to().atOffset(zone));
   }
 
   private Period day(LocalDate date) {

@@ -3,6 +3,7 @@ package org.tallyway.reconcile;
 import static org.tallyway.protocol.wire.InvalidException.require;
 
 import java.math.BigInteger;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -67,6 +68,10 @@ final class CamtFacts {
   @Nullable Amount exchanged;
   String direction = "";
   boolean codedAsFee;
+  Optional<LocalDate> day = Optional.empty();
+
+  /** The id of the payer's file or of the bank's batch; empty if it is of neither. */
+  String file = "";
 
   /** Whether its entry casts doubt on what each of its transfers says. */
   boolean inDoubtfulEntry;
@@ -99,7 +104,14 @@ final class CamtFacts {
     var amount = new Amount(text, element.attributes().getOrDefault("Ccy", ""));
     endToEndId = path.equals("Refs/EndToEndId") ? text : endToEndId;
     switch (path) {
-      case "NtryDtls/Btch/NbOfTxs" -> partOfEntry |= !text.equals("1");
+      case "NtryDtls/Btch/NbOfTxs" -> {
+        partOfEntry |= !text.equals("1");
+        file = file.isEmpty() && partOfEntry ? "with no name" : file;
+      }
+      case "NtryDtls/Btch/MsgId", "NtryDtls/Btch/PmtInfId" ->
+          file = Mentions.fileIn(file).isEmpty() ? text : file;
+      case "Refs/MsgId", "Refs/PmtInfId" -> file = file.isEmpty() ? Mentions.fileIn(text) : file;
+      case "BookgDt/Dt", "BookgDt/DtTm" -> day = Optional.of(Period.date(text));
       case "Amt" -> booked = amount;
       case "AmtDtls/TxAmt/Amt" -> {
         booked = booked == null ? amount : booked;
@@ -187,6 +199,8 @@ final class CamtFacts {
   }
 
   private void takeCodesOf(CamtFacts entry) {
+    day = entry.day;
+    file = file.isEmpty() ? entry.file : file;
     codedAsReturn |= entry.codedAsReturn;
     sentBack |= entry.sentBack;
     reversal |= entry.reversal;
@@ -195,7 +209,7 @@ final class CamtFacts {
   Movement movement() {
     require(direction.equals(DEBIT) || direction.equals(CREDIT), "CdtDbtInd must be DBIT or CRDT");
     if (direction.equals(CREDIT)) {
-      return codedAsReturn || BankWords.tellOfReturn(words) ? Movement.RETURN : Movement.CREDIT;
+      return codedAsReturn ? Movement.RETURN : Movement.CREDIT;
     }
     if (codedAsFee && creditor.isEmpty()) {
       return Movement.FEE;
@@ -203,7 +217,7 @@ final class CamtFacts {
     return codedAsReturn ? Movement.RETURN : Movement.PAY;
   }
 
-  /** A fee or a repeat that is given back is no part of the payment. */
+  /** A fee or a repeat that is given back is no part of the payment. Words can only add doubt. */
   Booking.Flow flow() {
     if (inDoubtfulEntry) {
       return Booking.Flow.UNSURE;

@@ -1,6 +1,10 @@
 package org.tallyway.reconcile;
 
-import java.time.Duration;
+import java.time.LocalDate;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -10,36 +14,55 @@ import java.util.Optional;
  * @param dated the days of its entries and balances
  * @param listed the time for which it surely lists every booking
  * @param made the day on which it was written
- * @param unclear why its dates do not show its days, if they do not
+ * @param spans one for each statement in the file
  */
 public record Coverage(
     Optional<Period> stated,
     Optional<Period> dated,
     Optional<Period> listed,
     Optional<Period> made,
-    Optional<String> unclear) {
+    List<Span> spans,
+    boolean isTable) {
   /** A weekend and two holidays. */
-  private static final Duration LONGEST_DELAY = Duration.ofDays(4);
+  static final int MOST_QUIET_DAYS = 4;
+
+  static Coverage ofTable(Optional<Span> span, ZoneId zone) {
+    return new Coverage(
+        Optional.empty(),
+        span.map(days -> days.in(zone)),
+        Optional.empty(),
+        Optional.empty(),
+        span.stream().toList(),
+        true);
+  }
 
   /** The time whose payments it should hold, given the days on which its own were sealed. */
-  public Optional<Period> expected(Optional<Period> sealed) {
+  Optional<Period> expected(Optional<Period> sealed) {
     return stated.or(() -> Period.spanning(dated, sealed)).or(() -> made);
   }
 
   /**
-   * The time whose payments no other statement can hold. If some of its own were sealed before its
-   * first day, the bank books that much later, and so its last payments may be on the next.
+   * A table cannot show days without rows, so its reader may name them. A period that was only
+   * meant to be wide enough must not cover weeks for which no statement was read.
    */
-  public Period due(Optional<Period> sealed) {
-    Period booked = stated.or(() -> dated).orElse(null);
-    if (booked == null || sealed.isEmpty()) {
-      return Period.ALWAYS;
+  List<Span> spansGiven(Period named) {
+    LocalDate first = LocalDate.ofInstant(named.from().minusNanos(1), ZoneOffset.UTC).plusDays(1);
+    LocalDate last = LocalDate.ofInstant(named.to(), ZoneOffset.UTC).minusDays(1);
+    if (!isTable || last.isBefore(first)) {
+      return spans;
     }
-    // Seals are known by their UTC day, which a bank's own day may start within.
-    long days = Duration.between(sealed.get().from(), booked.from()).toDays();
-    Duration delay = Duration.ofDays(days);
-    return days <= 0 || delay.compareTo(LONGEST_DELAY) > 0
-        ? Period.ALWAYS
-        : new Period(booked.from(), booked.to().minus(delay));
+    if (spans.isEmpty()) {
+      return List.of(Span.whole(first, last));
+    }
+    Span own = spans.getFirst();
+    return List.of(
+        own.over(
+            own.first().minusDays(quietDays(first, own.first())),
+            own.last().plusDays(quietDays(own.last(), last))));
+  }
+
+  private static long quietDays(LocalDate from, LocalDate to) {
+    long days = ChronoUnit.DAYS.between(from, to);
+    return days < 0 || days > MOST_QUIET_DAYS ? 0 : days;
   }
 }

@@ -18,19 +18,19 @@ public record Finding(
     @Nullable Long line,
     @Nullable String id,
     String detail) {
-  /** What a finding means for the statement as a whole. */
+  /** What a finding means for the statement as a whole. The last that any has counts. */
   public enum Severity {
     NOTE,
+    UNDECIDED,
     MISMATCH,
-    BAD_INPUT,
-    UNDECIDED
+    BAD_INPUT
   }
 
   /** The kinds of finding. */
   public enum Type {
     MISSING(
         Severity.MISMATCH,
-        "Do not issue it anew: the bank may book it on another day. Reconcile this statement and the next as one file, and ask the bank if it is still missing."),
+        "Do not issue it anew yet. Ask the bank, and if it confirms that the money never left, run `tallyway returned`."),
     REPEATED(
         Severity.MISMATCH,
         "Ask the bank to recall each repeat. Do not record the recall as a return."),
@@ -46,19 +46,28 @@ public record Finding(
         Severity.UNDECIDED, "Get a statement with each payee's account, or run this again later."),
     OTHER_PERIOD(
         Severity.UNDECIDED,
-        "Unless it was missing from its own period's statement, the bank has booked it twice."),
-    OTHER_STATEMENT(
+        "Reconcile the statements since its seal, and then this one again. They show whether it is late or repeated."),
+    AWAITED(
         Severity.UNDECIDED,
-        "Do not issue it anew. Look for it on the statements before and after this one, or reconcile them as one."),
+        "Do not issue it anew. Reconcile the bank's next statements, which show it or show it missing."),
+    GAP(Severity.UNDECIDED, "Get the statements in between from the bank, and reconcile them."),
+    BATCH(
+        Severity.UNDECIDED,
+        "Ask the bank for the camt.054 that lists the file's transfers. Reconcile that, and then this again."),
+    POSSIBLE_FEE(
+        Severity.UNDECIDED,
+        "If the bank charges that much for a transfer, give `tallyway profile` a --max-fee. If not, ask the bank."),
     UNCONFIRMED_RETURN(
         Severity.UNDECIDED,
         "Do not pay it anew until a statement shows the money. If none does, run `tallyway returned --undo`."),
     UNREADABLE(
         Severity.BAD_INPUT,
-        "Find out from the bank what the line means, mend it, and run this again."),
+        "Find out from the bank what the line means, mend it or the bank's profile, and run this again."),
     PART_RETURNED(
         Severity.NOTE,
         "If the ledger's total lacks one of them, give the total to `tallyway returned --part`."),
+    CUT_REFERENCE(
+        Severity.NOTE, "Each was traced by what is left of it, and by its account and amount."),
     CREDIT(Severity.NOTE, "Check that it is funding, not money taken from a worker."),
     FEE(Severity.NOTE, "Check them against the bank's prices.");
 

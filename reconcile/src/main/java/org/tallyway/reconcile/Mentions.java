@@ -2,6 +2,7 @@ package org.tallyway.reconcile;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -14,6 +15,9 @@ import org.tallyway.protocol.wire.Decoder;
 final class Mentions {
   /** Of any deployment, and unbroken. */
   static final Pattern ANY_REFERENCE = Pattern.compile("(?i)TW[0-9A-F]{6}-[0-9]+-[0-9]+");
+
+  /** The id that a gateway gives a file of transfers. */
+  private static final Pattern FILE = Pattern.compile("(?i)TW[0-9]{8}-[0-9A-F]{16}");
 
   private static final Pattern DASH = Pattern.compile("[\\p{Pd}\\u2212]");
   private static final Pattern GAP = Pattern.compile("\\s+");
@@ -31,6 +35,12 @@ final class Mentions {
             .mapToObj(c -> Character.toString(c) + "\\s*")
             .collect(Collectors.joining());
     form = Pattern.compile("(?i)(" + prefix + "(?:[0-9]\\s*){1,2}-\\s*[0-9]++)(\\s+[0-9]++)?");
+  }
+
+  /** The gateway's file that a text names, or nothing. */
+  static String fileIn(String text) {
+    Matcher found = FILE.matcher(text);
+    return found.find() ? found.group().toUpperCase(Locale.ROOT) : "";
   }
 
   /** The slots that the first reference may name: two, if more digits follow it after a gap. */

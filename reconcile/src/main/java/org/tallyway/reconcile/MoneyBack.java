@@ -1,7 +1,9 @@
 package org.tallyway.reconcile;
 
 import java.math.BigInteger;
+import java.util.EnumSet;
 import java.util.OptionalLong;
+import java.util.Set;
 
 /**
  * The one rule by which a statement may change the ledger. A recorded return invites a second
@@ -17,40 +19,37 @@ final class MoneyBack {
   private BigInteger strayDebits = BigInteger.ZERO;
 
   private long debits;
-  private long credits;
-  private Booking.Flow lastCredit = Booking.Flow.UNSURE;
+  private final Set<Booking.Flow> credits = EnumSet.noneOf(Booking.Flow.class);
   private boolean unsure;
 
   /** Whether some credit is one only by its sign, which an export may have the other way round. */
   private boolean onlyBySign;
 
-  /** For a payment of this amount. Give it only lines in the payment's currency. */
+  /** For a payment of this amount. */
   MoneyBack(long paidMinor) {
     this.paidMinor = paidMinor;
   }
 
-  void addDebit(Booking line) {
-    if (line.isFor(paidMinor)) {
+  void add(Booking line, String paidCurrency) {
+    if (!line.currency().equals(paidCurrency)) {
+      unsure = true; // A credit may be putting it right.
+    } else if (line.cameBack()) {
+      addCredit(line);
+    } else if (line.isFor(paidMinor)) {
       debits++;
     } else {
       strayDebits = strayDebits.add(BigInteger.valueOf(line.amountMinor()));
     }
   }
 
-  /** Notes a debit in another currency, which a credit may be putting right. */
-  void addForeignDebit() {
-    unsure = true;
-  }
-
   /** Takes a line that is, or calls itself, money coming back. */
-  void addCredit(Booking line) {
+  private void addCredit(Booking line) {
     switch (line.flow()) {
       case IN, RETURNED, UNDELIVERABLE -> {}
       case NO_MINUS -> onlyBySign |= line.movement() != Booking.Movement.RETURN;
       case OUT, UNSURE -> unsure = true;
     }
-    credits++;
-    lastCredit = line.flow();
+    credits.add(line.flow());
     credited = credited.add(BigInteger.valueOf(line.amountMinor()));
   }
 
@@ -58,15 +57,15 @@ final class MoneyBack {
    * Whether the bank itself says that this payment came back. Without its one debit in sight, the
    * credit may undo a repeat from another statement, unless its reason would stop both transfers.
    *
-   * @param seesFirstDebit whether the statement lists all that was booked from the payment's seal
+   * @param seesFirstDebit whether the statements list all that was booked from the payment's seal
    *     on, so that a sole debit is no repeat
    */
   boolean isBanksWord(boolean seesFirstDebit) {
-    return credits == 1
-        && debits <= 1
-        && strayDebits.signum() == 0
-        && (lastCredit == Booking.Flow.UNDELIVERABLE
-            || (lastCredit == Booking.Flow.RETURNED && debits == 1 && seesFirstDebit));
+    Set<Booking.Flow> enough =
+        debits == 1 && seesFirstDebit
+            ? EnumSet.of(Booking.Flow.UNDELIVERABLE, Booking.Flow.RETURNED)
+            : EnumSet.of(Booking.Flow.UNDELIVERABLE);
+    return debits <= 1 && strayDebits.signum() == 0 && enough.containsAll(credits);
   }
 
   /**

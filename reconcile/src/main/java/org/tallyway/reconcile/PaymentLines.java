@@ -1,14 +1,17 @@
 package org.tallyway.reconcile;
 
 import java.time.Instant;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.ledgerapi.HandOvers;
 import org.tallyway.ledgerapi.Return;
+import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.decision.Kind;
 import org.tallyway.protocol.payment.Fate;
@@ -19,42 +22,48 @@ import org.tallyway.runtime.text.Money;
 
 /** Compares the lines that bear one payment's reference with its decision and the ledger. */
 final class PaymentLines {
-  /** Any more credits under one reference are named one by one, and none is recorded. */
-  private static final int MAX_CREDITS = 1000;
+  /** Any more lines under one reference are named one by one, and nothing is recorded. */
+  private static final int MAX_LINES = 1000;
 
   private final SlotId slot;
   private final String reference;
   private final Books books;
   private final Opener opener;
-  private final Period period;
+  private final History history;
   private final Consumer<Finding> findings;
 
+  /** The lines that were read, each as it is to be remembered. */
+  private final List<Booking> lines = new ArrayList<>();
+
+  /** The debits of just what was decided. */
+  private final List<Booking> debits = new ArrayList<>();
+
+  private final List<Booking> otherDebits = new ArrayList<>();
+  private final List<Booking> toOtherAccounts = new ArrayList<>();
   private final List<Booking> credits = new ArrayList<>();
+
+  /** Its bookings that only other statements show. */
+  private List<Booking> remembered = List.of();
+
   private HandOvers.@Nullable Item claim;
   private @Nullable Decision decision;
-  private @Nullable MoneyBack back;
+  private @Nullable Hash payee;
   private @Nullable Instant sealedAt;
   private @Nullable Long firstTransferLine;
   private long matched;
+  private long lineCount;
+  private long fees;
 
   /** Whether some line could not be weighed, and so may contradict the others. */
   private boolean incomplete;
 
-  /**
-   * @param period in which the payment must have been sealed to belong on this statement
-   */
   PaymentLines(
-      SlotId slot,
-      String reference,
-      Books books,
-      Opener opener,
-      Period period,
-      Consumer<Finding> findings) {
+      SlotId slot, String reference, Opener opener, History history, Consumer<Finding> findings) {
     this.slot = slot;
     this.reference = reference;
-    this.books = books;
+    books = opener.books();
     this.opener = opener;
-    this.period = period;
+    this.history = history;
     this.findings = findings;
   }
 
@@ -70,32 +79,45 @@ final class PaymentLines {
     return Optional.ofNullable(sealedAt);
   }
 
-  /** Whether the transfer itself is among the lines, and not only money that came back. */
+  /** The tag of the account that it paid. */
+  Optional<Hash> payee() {
+    return Optional.ofNullable(payee).filter(_ -> decision != null && decision.kind() == Kind.PAY);
+  }
+
+  boolean wentToThisBank() {
+    return claim != null;
+  }
+
+  /** Whether the transfer itself is among the lines, and not only money that came back or a fee. */
   boolean hasTransfer() {
-    return firstTransferLine != null || credits.isEmpty();
+    return firstTransferLine != null || credits.size() + fees < lineCount;
+  }
+
+  boolean hasOnlyFees() {
+    return fees == lineCount;
   }
 
   void add(Booking line) {
-    Optional<Decision> opened = open(line);
-    if (opened.isEmpty()) {
+    if (++lineCount > MAX_LINES) {
+      incomplete = true;
+      report(Finding.Type.REPEATED, line, "after " + MAX_LINES + " lines with that reference");
+      return;
+    }
+    Decision opened = open(line).orElse(null);
+    if (claim != null && line.fault().isEmpty()) {
+      boolean unweighed = opened == null && line.cameBack();
+      lines.add(unweighed ? line.as(line.movement(), Booking.Flow.UNSURE) : line);
+    }
+    if (opened == null) {
       incomplete = true;
       return;
     }
-    decision = opened.get();
-    back = back == null ? new MoneyBack(decision.amountMinor()) : back;
-    boolean sameCurrency = line.currency().equals(decision.currency());
-    if (line.movement().fits(decision.kind())) {
-      if (sameCurrency) {
-        back.addDebit(line);
-      } else {
-        back.addForeignDebit();
-      }
-      checkTransfer(line, decision);
-    } else if (decision.kind() == Kind.PAY
+    decision = opened;
+    if (line.movement().fits(opened.kind())) {
+      (isTransfer(line, opened) ? debits : otherDebits).add(line);
+    } else if (opened.kind() == Kind.PAY
         && line.cameBack()
-        && sameCurrency
-        && credits.size() < MAX_CREDITS) {
-      back.addCredit(line);
+        && line.currency().equals(opened.currency())) {
       credits.add(line);
     } else {
       incomplete = true;
@@ -103,40 +125,72 @@ final class PaymentLines {
           Finding.Type.ALTERED,
           line,
           "as a %s, but the decision is a %s of %s"
-              .formatted(Codes.of(line.movement()), decision.kind().code(), amountOf(decision)));
+              .formatted(Codes.of(line.movement()), opened.kind().code(), amountOf(opened)));
     }
   }
 
-  /**
-   * Call it after the last line. Gives what came back, if that is sure and new to the ledger.
-   *
-   * @param listed the time for which the statement surely lists every booking
-   */
-  Optional<Return.Extent> finish(Optional<Period> listed, StrayDebits strays) {
-    if (decision == null || back == null) {
-      return Optional.empty();
+  /** Call it after the last line. Gives what came back, if that is sure and new to the ledger. */
+  Optional<Return.Extent> finish() {
+    remembered = history.otherThan(lines, slot);
+    toOtherAccounts.forEach(
+        line -> reportOddDebit(line, "but the decision is for another account"));
+    Optional<Return.Extent> extent = Optional.empty();
+    if (decision != null) {
+      Decision decided = decision;
+      debits.forEach(line -> checkTransfer(line, decided));
+      otherDebits.removeIf(line -> passesAsFee(line, decided));
+      otherDebits.forEach(
+          line -> reportOddDebit(line, "but the decision is for " + amountOf(decided)));
+      extent = decided.kind() == Kind.PAY ? weighCredits(decided) : extent;
     }
-    long paid = decision.amountMinor();
+    if (history.isKept() && !lines.isEmpty()) {
+      history.memory().keep(slot, Stream.concat(remembered.stream(), lines.stream()).toList());
+    }
+    return extent;
+  }
+
+  private Optional<Return.Extent> weighCredits(Decision payment) {
+    long paid = payment.amountMinor();
+    var back = new MoneyBack(paid);
+    Stream.of(remembered, debits, otherDebits, credits)
+        .flatMap(List::stream)
+        .filter(line -> line.movement() != Booking.Movement.FEE)
+        .forEach(line -> back.add(line, payment.currency()));
     long recorded = claim().map(item -> item.returned() ? paid : item.returnedMinor()).orElse(0L);
-    OptionalLong sure = incomplete ? OptionalLong.empty() : back.amountMinor(isOutsidePeriod());
+    boolean debitedElsewhere = !debits.isEmpty() && mayRepeatAnUnseenDebit(debits.getFirst());
+    OptionalLong sure = incomplete ? OptionalLong.empty() : back.amountMinor(debitedElsewhere);
     if (credits.isEmpty()) {
-      if (recorded > 0 && firstTransferLine != null) {
-        unconfirmed(firstTransferLine, decision, recorded, "none of that");
+      if (recorded > sure.orElse(0) && firstTransferLine != null) {
+        unconfirmed(firstTransferLine, payment, recorded, "less or none of that");
       }
     } else if (sure.isEmpty() && !(recorded == paid && isOneWholeCredit(paid))) {
       reportCredits(
           Finding.Type.ALTERED,
           "as money coming back, but its amount or direction does not show a return, so nothing is recorded");
     } else if (sure.isPresent()) {
-      boolean seesFirstDebit =
-          listed.flatMap(time -> sealedAt().filter(time::contains)).isPresent();
-      boolean banksWord =
-          back.isBanksWord(seesFirstDebit) && !strays.castDoubtOn(credits.getFirst(), decision);
-      return judge(decision, sure.getAsLong(), recorded, banksWord);
+      boolean inDoubt =
+          credits.stream().anyMatch(credit -> history.strays().castDoubtOn(credit, payment));
+      if (inDoubt) {
+        lines.replaceAll(Booking::withoutBanksCode);
+      }
+      return judge(
+          payment, sure.getAsLong(), recorded, !inDoubt && back.isBanksWord(seesFirstDebit()));
     } else {
       matched++;
     }
     return Optional.empty();
+  }
+
+  /** Whether all that was booked since the seal is in sight, so that a sole debit is no repeat. */
+  private boolean seesFirstDebit() {
+    Instant sealed = sealedAt;
+    if (sealed == null) {
+      return false;
+    }
+    // Within the statement's own days, the hour of the seal decides.
+    return history.days().isInCurrentFile(history.profile().dayOf(sealed)) || remembered.isEmpty()
+        ? history.listed().filter(time -> time.contains(sealed)).isPresent()
+        : credits.stream().allMatch(credit -> history.isUnbroken(sealed, credit));
   }
 
   private boolean isOneWholeCredit(long paid) {
@@ -153,7 +207,7 @@ final class PaymentLines {
       reportCredits(
           Finding.Type.ALTERED, "as a credit that may only undo a repeat, so nothing is recorded");
     } else if (shown > recorded) {
-      // Two statements may show the same credit, so their amounts are never added.
+      // One running total under one id, so that the ledger counts nothing twice.
       Return.Extent extent =
           shown == paid
               ? Return.WHOLE
@@ -204,6 +258,7 @@ final class PaymentLines {
       report(Finding.Type.UNBACKED, line, "but the operator sealed no decision in that slot");
     } else {
       sealedAt = at;
+      payee = entry.get().leaf().tag();
       return open(line, entry.get());
     }
     return Optional.empty();
@@ -218,18 +273,12 @@ final class PaymentLines {
    * since only its own bank's key opens it.
    */
   private Optional<HandOvers.Item> ruledOn(Booking line) {
-    return isForThisBank(line) ? books.executedAtAnyBank(slot) : Optional.empty();
-  }
-
-  private boolean isForThisBank(Booking line) {
-    return books.logged(slot) instanceof Books.Logged.Sealed(var entry, var _)
-        && entry.flatMap(found -> opener.byLine(line, slot, found)).isPresent();
+    return opener.byLine(line, slot).flatMap(_ -> books.executedAtAnyBank(slot));
   }
 
   private Optional<Decision> open(Booking line, Entry entry) {
     if (line.account().isEmpty()) {
-      Optional<Decision> opened =
-          Optional.ofNullable(decision).or(() -> opener.byLoggedKey(slot, entry));
+      Optional<Decision> opened = Optional.ofNullable(decision).or(() -> opener.byLoggedKey(slot));
       if (opened.isEmpty() && line.movement() == Booking.Movement.RETURN) {
         report(Finding.Type.ALTERED, line, "as a return, but with no account; nothing is recorded");
       } else if (opened.isEmpty()) {
@@ -238,7 +287,7 @@ final class PaymentLines {
       return opened;
     }
     if (!opener.isFor(line.account(), entry)) {
-      report(Finding.Type.ALTERED, line, "but the decision is for another account");
+      toOtherAccounts.add(line);
       return Optional.empty();
     }
     Optional<Decision> opened = opener.byAccount(line.account(), entry);
@@ -251,20 +300,57 @@ final class PaymentLines {
     return opened;
   }
 
+  private static boolean isTransfer(Booking line, Decision decided) {
+    return line.currency().equals(decided.currency()) && line.isFor(decided.amountMinor());
+  }
+
+  /** It must be less than the payment, and a fee by the bank's own mark or by its profile. */
+  private boolean passesAsFee(Booking line, Decision decided) {
+    boolean fee =
+        line.isClearDebit()
+            && line.currency().equals(decided.currency())
+            && line.amountMinor() < decided.amountMinor()
+            && (line.feeMinor() == line.amountMinor() || history.profile().passesAsFee(line));
+    if (fee) {
+      fees++;
+      lines.replaceAll(its -> its.equals(line) ? its.as(Booking.Movement.FEE, its.flow()) : its);
+      report(Finding.Type.FEE, line, "as the bank's fee");
+    }
+    return fee;
+  }
+
+  /** A small debit beside the payment's own is no repeat of it, and alters nothing in it. */
+  private void reportOddDebit(Booking line, String difference) {
+    Decision decided = decision;
+    boolean beside =
+        decided != null
+            && line.isClearDebit()
+            && line.amountMinor() < decided.amountMinor() / 2
+            && (!debits.isEmpty() || rememberedTransfers(decided).findAny().isPresent());
+    if (beside) {
+      report(Finding.Type.POSSIBLE_FEE, line, "beside the payment itself, so it may be a fee");
+    } else {
+      report(Finding.Type.ALTERED, line, difference);
+    }
+  }
+
+  private Stream<Booking> rememberedTransfers(Decision decided) {
+    return remembered.stream()
+        .filter(its -> its.movement().fits(decided.kind()) && isTransfer(its, decided));
+  }
+
   private void checkTransfer(Booking line, Decision decided) {
     if (reportedAsRepeat(line)) {
       return;
     }
-    if (!line.currency().equals(decided.currency()) || !line.isFor(decided.amountMinor())) {
-      report(Finding.Type.ALTERED, line, "but the decision is for " + amountOf(decided));
-      return;
-    }
-    if (line.movement() == Booking.Movement.UNSTATED && line.flow() != Booking.Flow.OUT) {
-      incomplete = true;
-      report(
-          Finding.Type.UNREADABLE,
-          line,
-          "but the file has no signs and no direction, so the row's other cells may mean that it came back; export it with signs, or add a column \"direction\" that says debit or credit");
+    // Of its own day, the statement in hand is the bank's latest word.
+    Optional<LocalDate> otherDay =
+        rememberedTransfers(decided)
+            .flatMap(its -> its.day().stream())
+            .filter(day -> line.day().filter(its -> !its.equals(day)).isPresent())
+            .findFirst();
+    if (otherDay.isPresent()) {
+      report(Finding.Type.REPEATED, line, "and another statement has it on " + otherDay.get());
       return;
     }
     if (line.amountMinor() != decided.amountMinor()) {
@@ -278,7 +364,7 @@ final class PaymentLines {
           Finding.Type.IN_DOUBT,
           line,
           "as decided, but the ledger still waits for the bank's answer");
-    } else if (isOutsidePeriod()) {
+    } else if (mayRepeatAnUnseenDebit(line)) {
       report(
           Finding.Type.OTHER_PERIOD,
           line,
@@ -306,13 +392,16 @@ final class PaymentLines {
     return true;
   }
 
-  private boolean isOutsidePeriod() {
-    return sealedAt != null && !period.contains(sealedAt);
+  private boolean mayRepeatAnUnseenDebit(Booking debit) {
+    return sealedAt != null
+        && !history.period().contains(sealedAt)
+        && !history.isUnbroken(sealedAt, debit)
+        && remembered.stream().noneMatch(debit::movesSameMoneyAs);
   }
 
   private void unconfirmed(long line, Decision payment, long recorded, String shown) {
     String detail =
-        "the ledger says that %s came back, and the statement shows %s"
+        "the ledger says that %s came back, and the statements show %s"
             .formatted(Money.words(recorded, payment.currency()), shown);
     findings.accept(
         new Finding(Finding.Type.UNCONFIRMED_RETURN, reference, line, payment.id(), detail));

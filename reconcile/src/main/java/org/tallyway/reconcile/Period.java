@@ -1,5 +1,7 @@
 package org.tallyway.reconcile;
 
+import static org.tallyway.protocol.wire.InvalidException.require;
+
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -73,6 +75,13 @@ public record Period(Instant from, Instant to) {
   /** As {@link #start}, but a date counts whole. */
   public static Instant end(String text) {
     return isDate(text) ? start(text).plus(Duration.ofDays(1)) : start(text);
+  }
+
+  /** With the ends that are given in place of its own. */
+  public Period between(Optional<Instant> start, Optional<Instant> end) {
+    var period = new Period(start.orElse(from), end.orElse(to));
+    require(period.from.isBefore(period.to), "the period ends before it starts");
+    return period;
   }
 
   boolean contains(Instant moment) {

@@ -1,7 +1,11 @@
 package org.tallyway.reconcile;
 
+import static java.util.Objects.requireNonNullElse;
+
+import java.time.Instant;
 import java.util.ArrayList;
-import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -9,26 +13,38 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.tallyway.ledgerapi.HandOvers;
 import org.tallyway.ledgerapi.Return;
+import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.decision.BankKey;
-import org.tallyway.protocol.decision.Decision;
-import org.tallyway.protocol.decision.Kind;
 import org.tallyway.protocol.genesis.Genesis;
-import org.tallyway.protocol.payment.Fate;
 import org.tallyway.protocol.payment.SlotId;
 import org.tallyway.runtime.store.KeyValue;
 
-/** Matches one bank's statement against the books, in both directions. */
+/**
+ * Matches one bank's statement against the books and its earlier statements, in both directions.
+ */
 public final class Reconciliation {
   private static final int MAX_CREDITS_KEPT = 10_000;
 
   private final Genesis genesis;
   private final Opener opener;
   private final Books books;
+  private final Profile profile;
+  private final StatementMemory memory;
   private final Mentions mentions;
   private final SortedBookings bookings;
+  private final SortedBookings perhapsCut;
   private final Consumer<Finding> findings;
+  private final StrayDebits strays = new StrayDebits();
+  private final List<Return> returns = new ArrayList<>();
+  private final Set<String> currencies = new HashSet<>();
+  private final Set<SlotId> listedOnlyByFees = new HashSet<>();
+
+  /** Credits with no reference, by their accounts' tags, until they are seen to be no payee's. */
+  private final Map<Hash, List<Booking>> credits = new LinkedHashMap<>();
+
+  /** The lines of the files that are booked as one sum. */
+  private final Map<String, Long> sums = new HashMap<>();
 
   /** The days on which the statement's payments were sealed. */
   private Optional<Period> days = Optional.empty();
@@ -36,31 +52,38 @@ public final class Reconciliation {
   /** The same for payments that are on it only as money that came back. */
   private Optional<Period> daysOfReturns = Optional.empty();
 
-  private final List<Return> returns = new ArrayList<>();
-  private long matched;
-
-  /** Credits with no reference, by amount and account, until they are seen to mirror no payment. */
-  private final Map<String, Booking> credits = new LinkedHashMap<>();
-
-  private final StrayDebits strays = new StrayDebits();
-
   private @Nullable PaymentLines current;
+  private long matched;
+  private long creditsKept;
+  private boolean someSumIsUnexplained;
+  private boolean someLineIsUnreadable;
+  private boolean someLineIsUndated;
+  private boolean namesPayments;
+  private boolean namesThisBanksPayments;
 
   public Reconciliation(
-      Genesis genesis, BankKey key, Books books, KeyValue scratch, Consumer<Finding> findings) {
+      Genesis genesis,
+      BankKey key,
+      Books books,
+      Profile profile,
+      StatementMemory memory,
+      KeyValue scratch,
+      Consumer<Finding> findings) {
     this.genesis = genesis;
     opener = new Opener(key, books);
     this.books = books;
+    this.profile = profile;
+    this.memory = memory;
     this.findings = findings;
     mentions = new Mentions(genesis);
-    bookings = new SortedBookings(scratch);
+    bookings = new SortedBookings(scratch, 0);
+    perhapsCut = new SortedBookings(scratch, 1);
   }
 
   public void add(Booking booking) {
     List<SlotId> slots = mentions.in(booking.text()).stream().filter(this::isInALane).toList();
-    if (slots.isEmpty() && booking.movement() != Booking.Movement.FEE) {
-      strays.add(booking);
-    }
+    someLineIsUnreadable |= !booking.fault().isEmpty();
+    currencies.add(booking.currency());
     if (booking.movement() == Booking.Movement.FEE) {
       String reference = slots.isEmpty() ? null : slots.getFirst().reference(genesis);
       String detail = booking.describe() + " is the bank's fee";
@@ -68,109 +91,63 @@ public final class Reconciliation {
     } else if (!slots.isEmpty()) {
       boolean runsOn =
           slots.size() > 1
-              && !agrees(slots.getFirst(), booking)
-              && agrees(slots.getLast(), booking);
-      bookings.add(runsOn ? slots.getLast() : slots.getFirst(), booking);
-    } else if (!booking.fault().isEmpty()) {
-      findings.accept(
-          new Finding(Finding.Type.UNREADABLE, null, booking.line(), null, booking.fault()));
-    } else if (booking.movement() == Booking.Movement.RETURN) {
-      unreferenced(Finding.Type.RETURNED, booking, "is a return, with");
-    } else if (booking.movement() != Booking.Movement.CREDIT) {
-      unreferenced(Finding.Type.UNBACKED, booking, "has");
-    } else if (booking.account().isEmpty()
-        || credits.size() == MAX_CREDITS_KEPT
-        || credits.putIfAbsent(booking.describe(), booking) != null) {
-      unreferenced(Finding.Type.CREDIT, booking, "has");
-    }
-  }
-
-  private void unreferenced(Finding.Type type, Booking booking, String verb) {
-    String detail =
-        "%s %s no reference of this deployment: \"%s\""
-            .formatted(booking.describe(), verb, Booking.shortened(booking.text()));
-    findings.accept(new Finding(type, null, booking.line(), null, detail));
-  }
-
-  private void lookForReturnOf(Booking payment) {
-    Booking credit = credits.isEmpty() ? null : credits.remove(payment.describe());
-    if (credit != null) {
-      unreferenced(
-          Finding.Type.RETURNED,
-          credit,
-          "looks like a return of line " + payment.line() + ", with");
-    }
-  }
-
-  /** Whether a slot went to this bank, and holds just what was booked. */
-  private boolean agrees(SlotId slot, Booking booking) {
-    Set<Finding.Type> found = EnumSet.noneOf(Finding.Type.class);
-    var trial = linesOf(slot, Period.ALWAYS, finding -> found.add(finding.finding()));
-    trial.add(booking);
-    found.removeAll(Set.of(Finding.Type.IN_DOUBT, Finding.Type.FEE));
-    return found.isEmpty() && trial.hasTransfer();
-  }
-
-  /**
-   * Checks all that was added, and gives the days on which its payments were sealed.
-   *
-   * @param period as far as the statement or its reader has named one
-   * @param listed as {@link Coverage#listed}
-   */
-  public Optional<Period> checkBookings(Period period, Optional<Period> listed) {
-    bookings.forEach(
-        (slot, booking) -> {
-          if (current == null || !current.slot().equals(slot)) {
-            finishPayment(listed);
-            current = linesOf(slot, period, findings);
-          }
-          current.add(booking);
-          if (booking.movement().fits(Kind.PAY) && booking.fault().isEmpty()) {
-            lookForReturnOf(booking);
-          }
-        });
-    finishPayment(listed);
-    credits.values().forEach(credit -> unreferenced(Finding.Type.CREDIT, credit, "has"));
-    return days.or(() -> daysOfReturns);
-  }
-
-  private PaymentLines linesOf(SlotId slot, Period period, Consumer<Finding> sink) {
-    return new PaymentLines(slot, slot.reference(genesis), books, opener, period, sink);
-  }
-
-  private void finishPayment(Optional<Period> listed) {
-    PaymentLines payment = current;
-    if (payment == null) {
-      return;
-    }
-    payment
-        .finish(listed, strays)
-        .ifPresent(back -> returns.add(new Return(payment.slot(), back, "")));
-    matched += payment.matched();
-    Optional<Period> day = payment.sealedAt().map(Period::dayOf);
-    if (payment.hasTransfer()) {
-      days = Period.spanning(days, day);
+              && !opener.agrees(slots.getFirst(), booking)
+              && opener.agrees(slots.getLast(), booking);
+      SlotId slot = runsOn ? slots.getLast() : slots.getFirst();
+      someLineIsUndated |= booking.fault().isEmpty() && booking.day().isEmpty();
+      (CutReferences.mayBeCut(slot, books) ? perhapsCut : bookings).add(slot, booking);
+    } else if (booking.isClearDebit() && booking.account().isEmpty() && !booking.file().isEmpty()) {
+      addSum(booking);
     } else {
-      daysOfReturns = Period.spanning(daysOfReturns, day);
+      addUnreferenced(booking);
     }
-  }
-
-  /** Looks for payments of a period that the statement lacks. Call it last. */
-  public void checkLedger(Period period) {
-    checkLedger(period, period);
   }
 
   /**
-   * @param due the part of the period whose payments cannot be on another statement
+   * Checks all that was added, looks for what the statement lacks, and remembers it.
+   *
+   * @param from the first time of sealing that its reader asks about, if not the statement's own
+   * @return the time whose payments were expected
    */
-  public void checkLedger(Period period, Period due) {
-    for (int lane = 0; lane < books.lanes(); lane++) {
-      int ofLane = lane;
-      books.forEachHandOver(
-          lane, period, item -> checkListed(new SlotId(ofLane, item.slot()), item, due));
-      books.forEachRuling(
-          lane, period, item -> checkRuling(new SlotId(ofLane, item.slot()), item, due));
-    }
+  public Period finish(Coverage coverage, Optional<Instant> from, Optional<Instant> to) {
+    List<Span> spans =
+        (from.isPresent() && to.isPresent()
+                ? coverage.spansGiven(new Period(from.get(), to.get()))
+                : coverage.spans())
+            .stream()
+                .map(its -> its.found(!someLineIsUnreadable && !someSumIsUnexplained, strays.any()))
+                .toList();
+    var covered = new CoveredDays(memory.spans(), spans);
+    var history =
+        new History(
+            profile,
+            memory,
+            covered,
+            strays,
+            coverage.stated().orElse(Period.ALWAYS).between(from, to),
+            coverage.listed(),
+            !someLineIsUndated);
+    checkBookings(history);
+    covered
+        .gaps()
+        .forEach(gap -> findings.accept(new Finding(Finding.Type.GAP, null, null, null, gap)));
+    Period period =
+        covered.newlyBridged().stream()
+            .map(bridge -> bridge.in(profile.zone()))
+            .reduce(
+                coverage.expected(days.or(() -> daysOfReturns)).orElse(Period.ALWAYS),
+                Period::spanning)
+            .between(from, to);
+    new UnlistedPayments(
+            genesis,
+            opener,
+            history,
+            slot -> bookings.has(slot) && !listedOnlyByFees.contains(slot),
+            sums.isEmpty() ? currencies : Set.of(),
+            findings)
+        .check(period);
+    memory.commit(spans.stream().filter(span -> isWorthKeeping(span, coverage)).toList());
+    return period;
   }
 
   /** The money that has surely come back, where the ledger has less. */
@@ -182,44 +159,107 @@ public final class Reconciliation {
     return matched;
   }
 
-  /** Only its own bank's key opens a decision. */
-  private void checkRuling(SlotId slot, HandOvers.Item item, Period due) {
-    if (item.fate().equals(Optional.of(Fate.EXECUTED))
-        && !bookings.has(slot)
-        && books.logged(slot) instanceof Books.Logged.Sealed(var entry, var _)
-        && entry.flatMap(found -> opener.byLoggedKey(slot, found)).isPresent()) {
-      checkListed(slot, item, due);
+  /** Days count only if their bookings are remembered, and the statement is this bank's. */
+  private boolean isWorthKeeping(Span span, Coverage coverage) {
+    boolean onlyNamed = coverage.spans().isEmpty();
+    return span.isDated()
+        && !someLineIsUnreadable
+        && !someLineIsUndated
+        && namesPayments == namesThisBanksPayments
+        && !(onlyNamed && span.first().plusDays(Coverage.MOST_QUIET_DAYS).isBefore(span.last()));
+  }
+
+  /** The ledger does not know which file a payment left in, but the bank's own details do. */
+  private void addSum(Booking sum) {
+    Long earlier = sums.putIfAbsent(sum.file() + " " + sum.describe(), sum.line());
+    String booked =
+        "%s was booked as one sum for the file %s".formatted(sum.describe(), sum.file());
+    if (earlier != null && !Mentions.fileIn(sum.file()).isEmpty()) {
+      strays.add(sum);
+      String detail = booked + ", as line " + earlier + " was already";
+      findings.accept(new Finding(Finding.Type.REPEATED, null, sum.line(), null, detail));
+    } else if (earlier != null || !memory.explains(sum)) {
+      strays.add(sum);
+      someSumIsUnexplained = true;
+      String detail = booked + ", with no details";
+      findings.accept(new Finding(Finding.Type.BATCH, null, sum.line(), null, detail));
     }
   }
 
-  private void checkListed(SlotId slot, HandOvers.Item item, Period due) {
-    if (item.fate().equals(Optional.of(Fate.REJECTED)) || bookings.has(slot)) {
+  private void addUnreferenced(Booking booking) {
+    strays.add(booking);
+    if (!booking.fault().isEmpty()) {
+      findings.accept(
+          new Finding(Finding.Type.UNREADABLE, null, booking.line(), null, booking.fault()));
+    } else if (booking.movement() == Booking.Movement.RETURN) {
+      unreferenced(Finding.Type.RETURNED, booking, "is a return, with");
+    } else if (booking.movement() != Booking.Movement.CREDIT) {
+      unreferenced(Finding.Type.UNBACKED, booking, "has");
+    } else if (booking.account().isEmpty()) {
+      unreferenced(Finding.Type.CREDIT, booking, "has");
+    } else if (creditsKept++ < MAX_CREDITS_KEPT) {
+      credits.computeIfAbsent(opener.tagOf(booking.account()), _ -> new ArrayList<>()).add(booking);
+    } else {
+      judgeCredit(booking, memory.isPayee(opener.tagOf(booking.account())));
+    }
+  }
+
+  private void judgeCredit(Booking credit, boolean isFromPayee) {
+    if (isFromPayee) {
+      unreferenced(Finding.Type.RETURNED, credit, "came from an account that was paid, with");
+    } else {
+      unreferenced(Finding.Type.CREDIT, credit, "has");
+    }
+  }
+
+  private void unreferenced(Finding.Type type, Booking booking, String verb) {
+    String detail =
+        "%s %s no reference of this deployment: \"%s\""
+            .formatted(booking.describe(), verb, Booking.shortened(booking.text()));
+    findings.accept(new Finding(type, null, booking.line(), null, detail));
+  }
+
+  private void checkBookings(History history) {
+    var cut = new CutReferences(genesis, opener, findings, bookings::add);
+    perhapsCut.forEach(cut::add);
+    cut.finish();
+    bookings.forEach(
+        (slot, booking) -> {
+          if (current == null || !current.slot().equals(slot)) {
+            finishPayment();
+            current = new PaymentLines(slot, slot.reference(genesis), opener, history, findings);
+          }
+          current.add(booking);
+        });
+    finishPayment();
+    credits.forEach((tag, lines) -> lines.forEach(line -> judgeCredit(line, memory.isPayee(tag))));
+  }
+
+  private void finishPayment() {
+    PaymentLines payment = current;
+    if (payment == null) {
       return;
     }
-    boolean paid = item.fate().isPresent();
-    Books.Logged logged = books.logged(slot);
-    Optional<Decision> decision =
-        logged instanceof Books.Logged.Sealed(var entry, var _)
-            ? entry.flatMap(found -> opener.byLoggedKey(slot, found))
-            : Optional.empty();
-    // A hold moves no money, so a statement need not list it.
-    if (paid && decision.filter(opened -> opened.kind() == Kind.HOLD).isPresent()) {
-      return;
+    payment.finish().ifPresent(back -> returns.add(new Return(payment.slot(), back, "")));
+    matched += payment.matched();
+    namesPayments = true;
+    namesThisBanksPayments |= payment.wentToThisBank();
+    if (payment.hasOnlyFees()) {
+      listedOnlyByFees.add(payment.slot());
     }
-    Finding.Type lacking =
-        logged instanceof Books.Logged.Sealed(var _, var at) && !due.contains(at)
-            ? Finding.Type.OTHER_STATEMENT
-            : Finding.Type.MISSING;
-    findings.accept(
-        new Finding(
-            paid ? lacking : Finding.Type.IN_DOUBT,
-            slot.reference(genesis),
-            null,
-            decision.map(Decision::id).orElse(null),
-            (paid
-                    ? "the bank said that it executed this"
-                    : "the bank has not said what became of this")
-                + ", and it is not on the statement"));
+    payment.payee().ifPresent(this::notePayee);
+    Optional<Period> day = payment.sealedAt().map(Period::dayOf);
+    if (payment.hasTransfer()) {
+      days = Period.spanning(days, day);
+    } else {
+      daysOfReturns = Period.spanning(daysOfReturns, day);
+    }
+  }
+
+  private void notePayee(Hash tag) {
+    memory.keepPayee(tag);
+    requireNonNullElse(credits.remove(tag), List.<Booking>of())
+        .forEach(credit -> judgeCredit(credit, true));
   }
 
   private boolean isInALane(SlotId slot) {

@@ -12,24 +12,14 @@ import java.util.stream.Stream;
 import org.tallyway.csv.Amounts;
 import org.tallyway.csv.Cells;
 import org.tallyway.csv.Columns;
+import org.tallyway.reconcile.TableLayout.Role;
+import org.tallyway.runtime.json.Codes;
 
-/** What the headings of a bank's CSV file mean. */
+/** Finds a statement's header, by the headings that the manual lists or a person has explained. */
 final class StatementColumns implements Columns {
-  static final String AMOUNT = "amount";
-  static final String AMOUNT_MINOR = "amount_minor";
+  // Besides these, a column is named by its role's code.
   static final String GROSS = "gross";
   static final String NET = "net";
-
-  /** A charge, which the amount may include. */
-  static final String FEE = "fee";
-
-  static final String DEBIT = "debit";
-  static final String CREDIT = "credit";
-  static final String CURRENCY = "currency";
-  static final String DIRECTION = "direction";
-  static final String STATUS = "status";
-  static final String KIND = "kind";
-  static final String BANK = "bank";
 
   /** An account that the heading calls the other party's. */
   static final String COUNTERPARTY = "counterparty account";
@@ -37,30 +27,30 @@ final class StatementColumns implements Columns {
   /** The other party's name, or account. */
   static final String PARTY = "counterparty";
 
-  /** The other party's account, or the statement's own. */
-  static final String ACCOUNT = "account";
-
-  /** Filled in only if the money came back. */
-  static final String RETURN = "return";
-
-  /** Words that the platform or the worker chose, which say nothing of the money. */
+  /** Words that the platform or the worker chose. */
   static final String NAME = "name";
 
-  /** The platform's words in a file that has a {@link #KIND}, and otherwise the bank's. */
-  static final String REASON = "reason";
+  /** The other party's account, or the statement's own. */
+  static final String ACCOUNT = Codes.of(Role.ACCOUNT);
+
+  static final String TEXT = Codes.of(Role.TEXT);
+  private static final String DATE = Codes.of(Role.DATE);
+  private static final String DEBIT = Codes.of(Role.DEBIT);
+  private static final String CREDIT = Codes.of(Role.CREDIT);
+  private static final String FEE = Codes.of(Role.FEE);
 
   /** The columns that may hold the amount. The first that a table has wins. */
-  static final List<String> AMOUNTS = List.of(AMOUNT, AMOUNT_MINOR, DEBIT, CREDIT, GROSS, NET);
+  static final List<String> AMOUNTS =
+      List.of(Codes.of(Role.AMOUNT), Codes.of(Role.AMOUNT_MINOR), DEBIT, CREDIT, GROSS, NET);
 
-  static final String DATE = "date";
-
-  private static final String TEXT = "text";
-  private static final Set<String> REPEATABLE =
-      Set.of(CURRENCY, FEE, STATUS, COUNTERPARTY, PARTY, ACCOUNT, RETURN, NAME, REASON, TEXT, DATE);
   private static final Map<String, String> BY_KEY = headings();
   private static final Pattern OF_STATUS =
       Pattern.compile(
           "(payment|payout|transfer|transaction|booking)?(status|state|sts|result|outcome|statut|[eé]tat|estado|stato|zustand|toestand)(code)?");
+  private static final String PARTIES =
+      "counterparty,payee,beneficiary,creditor,recipient,partner,empfänger";
+  private static final Pattern PARTYS_NAME =
+      Pattern.compile("(" + PARTIES.replace(',', '|') + "|worker)?name");
   private static final Pattern REFERENCE = Pattern.compile("(?i)TW[0-9A-F]{6}-");
 
   /**
@@ -69,13 +59,25 @@ final class StatementColumns implements Columns {
   private static final Pattern UNIT =
       Pattern.compile("(?i)(?<![a-z])(?:in[ _])?([a-z]{3}|\\p{Sc})(?![a-z])");
 
-  /** Not as in "Mandate" or "Update". */
-  private static final Pattern WORD_DATE = Pattern.compile("(?<!\\p{L})(?i:date)|Date");
-
   private static final Pattern DECIMALS = Pattern.compile("[.,][0-9]");
+
+  /** By their headings' keys. */
+  private final Map<String, Role> explained;
+
+  StatementColumns(Map<String, Role> explained) {
+    this.explained = explained;
+  }
 
   @Override
   public Optional<String> named(String heading) {
+    return Optional.ofNullable(explained.get(Columns.key(heading)))
+        .filter(_ -> !heading.isBlank())
+        .map(Codes::of)
+        .or(() -> listed(heading));
+  }
+
+  /** The column that the manual gives for a heading. */
+  static Optional<String> listed(String heading) {
     String key = Columns.key(heading);
     return Optional.ofNullable(BY_KEY.get(key))
         .or(
@@ -85,15 +87,14 @@ final class StatementColumns implements Columns {
                         unit ->
                             BY_KEY.get(Columns.key(Cells.word(heading).replace(unit.group(), ""))))
                     .filter(column -> AMOUNTS.contains(column) || column.equals(FEE)))
-        .or(() -> Optional.of(STATUS).filter(_ -> isOwnStatus(heading) || key.endsWith(STATUS)))
-        .or(() -> Optional.of(RETURN).filter(_ -> BankWords.tellOfReturn(heading)))
-        .or(() -> Optional.of(NAME).filter(_ -> key.endsWith(NAME)))
-        .or(() -> Optional.of(DATE).filter(_ -> key.endsWith(DATE) || key.endsWith("datum")));
+        .or(() -> Optional.of(Codes.of(Role.STATUS)).filter(_ -> isOwnStatus(heading)))
+        .or(() -> Optional.of(NAME).filter(_ -> PARTYS_NAME.matcher(key).matches()));
   }
 
+  /** A {@link TableLayout} has the rules for repeated columns. */
   @Override
   public boolean mayRepeat(String column) {
-    return REPEATABLE.contains(column);
+    return true;
   }
 
   /** It needs an amount, and one more known thing, which may be the amount's currency. */
@@ -117,7 +118,7 @@ final class StatementColumns implements Columns {
   public boolean mayBeInOtherTable(List<String> headings, List<String> row) {
     return row.stream().noneMatch(StatementColumns::holdsReference)
         && (AMOUNTS.stream().noneMatch(known(headings)::contains)
-            || row.stream().anyMatch(BankWords::nameBalance)
+            || row.stream().anyMatch(cell -> BankWords.label(cell).isPresent())
             || headsTotals(headings));
   }
 
@@ -127,7 +128,7 @@ final class StatementColumns implements Columns {
     return known.containsAll(Set.of(DEBIT, CREDIT))
         && Stream.of(TEXT, PARTY, COUNTERPARTY).noneMatch(known::contains)
         && (!known.contains(DATE)
-            || headings.stream().filter(BankWords::tellOfBalance).count() > 1);
+            || headings.stream().filter(StatementColumns::tellsOfFigure).count() > 1);
   }
 
   /** Banks put the account, the period and balances above the header. */
@@ -136,7 +137,7 @@ final class StatementColumns implements Columns {
     return holdsReference(line)
         || (filled >= headings
             && Columns.super.isData(line, filled, headings)
-            && !BankWords.tellOfBalance(line));
+            && !tellsOfFigure(line));
   }
 
   /** An account's number may stand in the amount's place, and so may a balance. */
@@ -145,7 +146,7 @@ final class StatementColumns implements Columns {
     long filled = Columns.filled(cells);
     boolean asWide = filled >= FEWEST && cells.size() >= Columns.filled(headings);
     boolean nearlyFull = filled >= Columns.filled(headings) - 1;
-    return cells.stream().noneMatch(BankWords::tellOfBalance)
+    return cells.stream().noneMatch(StatementColumns::tellsOfFigure)
         && under(headings, cells, AMOUNTS)
             .filter(Amounts::isNumber)
             .anyMatch(
@@ -157,6 +158,10 @@ final class StatementColumns implements Columns {
   public boolean holdsValues(List<String> headings, List<String> cells) {
     return under(headings, cells, AMOUNTS).anyMatch(Amounts::isNumber)
         || cells.stream().anyMatch(StatementColumns::isMoney);
+  }
+
+  private static boolean tellsOfFigure(String text) {
+    return BankWords.likelyLabel(text).isPresent();
   }
 
   /** A number that is written as no count, code or account is. */
@@ -172,11 +177,6 @@ final class StatementColumns implements Columns {
   /** Whether a heading names the transfer's own status, and not that of something else. */
   static boolean isOwnStatus(String heading) {
     return OF_STATUS.matcher(Columns.key(heading)).matches();
-  }
-
-  /** Whether the heading of a {@link #DATE} column says so in a word of its own. */
-  static boolean surelyNamesDate(String heading) {
-    return DATE.equals(BY_KEY.get(Columns.key(heading))) || WORD_DATE.matcher(heading).find();
   }
 
   static boolean holdsReference(String text) {
@@ -203,8 +203,8 @@ final class StatementColumns implements Columns {
   private static Map<String, String> headings() {
     var names = new HashMap<String, String>();
     Map.ofEntries(
-            Map.entry(AMOUNT, "amount,betrag,montant,bedrag,importe,importo,kwota"),
-            Map.entry(AMOUNT_MINOR, AMOUNT_MINOR),
+            Map.entry(Codes.of(Role.AMOUNT), "amount,betrag,montant,bedrag,importe,importo,kwota"),
+            Map.entry(Codes.of(Role.AMOUNT_MINOR), "amount_minor"),
             Map.entry(GROSS, "gross,gross amount,brutto,brut,bruto"),
             Map.entry(NET, "net,net amount,netto"),
             Map.entry(
@@ -212,34 +212,30 @@ final class StatementColumns implements Columns {
                 "fee,fees,fee amount,total fee,total fees,charge,charges,commission,gebühr,gebühren,entgelt,frais,kosten"),
             Map.entry(DEBIT, "debit,débit,debit amount,paid out,money out,withdrawals,soll"),
             Map.entry(CREDIT, "credit,crédit,credit amount,paid in,money in,deposits,haben"),
-            Map.entry(CURRENCY, "currency,ccy,currency code,währung,waehrung,devise,munt,moneda"),
             Map.entry(
-                DIRECTION,
+                Codes.of(Role.CURRENCY),
+                "currency,ccy,currency code,währung,waehrung,devise,munt,moneda"),
+            Map.entry(
+                Codes.of(Role.DIRECTION),
                 "direction,debit/credit,credit/debit,CdtDbtInd,D/C,C/D,Dr/Cr,Cr/Dr,debit/credit indicator,credit/debit indicator,Soll/Haben,Af Bij"),
             Map.entry(
                 ACCOUNT,
-                "account,iban,account number,account no,konto,kontonummer,kontonummer/iban,rekening"),
+                "account,iban,account number,account no,konto,kontonummer,kontonummer/iban,iban/kontonummer,rekening"),
             Map.entry(COUNTERPARTY, "tegenrekening,gegenkonto,to account,destination account"),
             Map.entry(NAME, "id,worker,ref"),
-            Map.entry(REASON, REASON),
+            Map.entry(Codes.of(Role.BALANCE), "balance,running balance,saldo,solde"),
             Map.entry(
                 TEXT,
-                "reference,payment reference,description,text,details,narrative,memo,purpose,type,verwendungszweck,buchungstext,omschrijving,libellé"),
-            Map.entry(DATE, "datum,buchungstag"),
-            Map.entry(KIND, KIND),
-            Map.entry(BANK, BANK))
+                "reference,payment reference,description,text,details,narrative,memo,purpose,reason,type,bic,verwendungszweck,buchungstext,umsatzart,kundenreferenz,omschrijving,libellé"),
+            Map.entry(
+                DATE,
+                "date,booking date,transaction date,value date,datum,buchungstag,buchungsdatum,wert,wertstellung"),
+            Map.entry(Codes.of(Role.KIND), "kind"),
+            Map.entry(Codes.of(Role.BANK), "bank"))
         .forEach(
             (column, list) ->
                 List.of(list.split(",", -1)).forEach(name -> names.put(Columns.key(name), column)));
-    for (String party :
-        List.of(
-            "counterparty",
-            "payee",
-            "beneficiary",
-            "creditor",
-            "recipient",
-            "partner",
-            "empfänger")) {
+    for (String party : PARTIES.split(",", -1)) {
       names.put(party, PARTY);
       for (String account : List.of("account", "iban", "accountnumber", "accountiban")) {
         names.put(party + account, COUNTERPARTY);

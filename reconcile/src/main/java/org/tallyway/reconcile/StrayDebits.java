@@ -27,6 +27,10 @@ final class StrayDebits {
     }
   }
 
+  boolean any() {
+    return unknown || !debits.isEmpty();
+  }
+
   /**
    * Whether the payee may have the money in spite of a credit. A larger debit may be a batch with a
    * repeat in it, which matters unless the credit's reason would stop both transfers.

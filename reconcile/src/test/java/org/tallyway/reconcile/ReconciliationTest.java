@@ -4,77 +4,31 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
-import java.util.function.Consumer;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tallyway.csv.DecimalMark;
 import org.tallyway.csv.UnusableFileException;
-import org.tallyway.ledgerapi.HandOvers;
-import org.tallyway.ledgerapi.Return;
-import org.tallyway.protocol.crypto.Hash;
-import org.tallyway.protocol.decision.BankKey;
-import org.tallyway.protocol.decision.Body;
-import org.tallyway.protocol.decision.Decision;
-import org.tallyway.protocol.decision.KeyedBody;
-import org.tallyway.protocol.decision.Kind;
-import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.payment.Fate;
 import org.tallyway.protocol.payment.SlotId;
-import org.tallyway.protocol.receipt.Entry;
-import org.tallyway.protocol.receipt.Leaf;
-import org.tallyway.testkit.MemoryKeyValue;
-import org.tallyway.testkit.ReceiptPrinter;
 
-@SuppressWarnings("NullAway.Init")
-class ReconciliationTest {
-  private static final Genesis GENESIS = new ReceiptPrinter(1).genesis();
-  private static final BankKey KEY = new BankKey(GENESIS.fingerprint());
-  private static final String PREFIX = new SlotId(0, 0).reference(GENESIS).replaceFirst("0$", "");
-
+/** One statement at a time, with no memory of others. */
+class ReconciliationTest extends OnPaper {
   private static final Instant TUESDAY = Instant.EPOCH.plus(Duration.ofDays(1));
-
-  private static final StatementTable.Terms TERMS =
-      new StatementTable.Terms(Set.of("bank-1"), "", Optional.empty());
-  private static final Pattern COMMAND =
-      Pattern.compile("`tallyway returned \\S+-(\\d+)(?: --part (\\d+) --of \\d+)?`");
-
-  private List<String> returns = List.of();
-
-  /** The returns that findings leave a person to record. */
-  private List<String> offered = List.of();
-
-  private final Set<Long> ruledExecuted = new HashSet<>();
-  private final Map<Long, Long> cameBack = new TreeMap<>();
-  private final Set<Long> holds = new HashSet<>();
-  private final Set<Long> sealedOnTuesday = new HashSet<>();
-  private Period period = Period.ALWAYS;
-  private Optional<Period> listed = Optional.empty();
-  private boolean logLies;
-
-  @TempDir Path directory;
-
-  /** Slot n pays n euros to account 00n. */
-  private final Map<Long, Optional<Fate>> ledger = new TreeMap<>();
 
   @Test
   void eachKindOfDisagreementIsNamedWithItsLine() throws IOException {
@@ -87,19 +41,19 @@ class ReconciliationTest {
                 """
                 Statement of account
                 Date;Description;Amount;Currency;Counterparty IBAN
-                5 Jan;wages @2;-2,00;EUR;002
-                5 Jan;@1;-1,00;EUR;001
-                5 Jan;@2;-2,00;EUR;002
-                5 Jan;@3;-30,00;EUR;003
-                5 Jan;@4;-4,00;EUR;4
-                5 Jan;@5;-5,00;USD;005
-                5 Jan;@1;1,00;EUR;001
-                5 Jan;@7;-7.000;EUR;007
-                5 Jan;@8;-8,00;EUR;008
-                5 Jan;@10;-10,00;EUR;0010
-                5 Jan;bonus;-99,00;EUR;666
-                5 Jan;funding;500,00;EUR;777
-                5 Jan;@13;-13,00;EUR;
+                1.1.1970;wages @2;-2,00;EUR;002
+                1.1.1970;@1;-1,00;EUR;001
+                1.1.1970;@2;-2,00;EUR;002
+                1.1.1970;@3;-30,00;EUR;003
+                1.1.1970;@4;-4,00;EUR;4
+                1.1.1970;@5;-5,00;USD;005
+                1.1.1970;@1;1,00;EUR;001
+                1.1.1970;@7;-7.000;EUR;007
+                1.1.1970;@8;-8,00;EUR;008
+                1.1.1970;@10;-10,00;EUR;0010
+                1.1.1970;bonus;-99,00;EUR;666
+                1.1.1970;funding;500,00;EUR;777
+                1.1.1970;@13;-13,00;EUR;
                 """))
         .containsExactlyInAnyOrder(
             "repeated 5 @2",
@@ -113,7 +67,7 @@ class ReconciliationTest {
             "unbacked 13 null",
             "credit 14 null",
             "unchecked 15 @13",
-            "missing null @6",
+            "awaited null @6",
             "in_doubt null @9");
   }
 
@@ -144,7 +98,7 @@ class ReconciliationTest {
                     + entry("50.00", "BOOK", detail(5, "5"))
                     + entry("9.00", "BOOK", "")))
         .containsExactlyInAnyOrder(
-            "unbacked 3 null", "missing null @4", "altered 5 @5", "unbacked 6 null");
+            "unbacked 3 null", "awaited null @4", "altered 5 @5", "unbacked 6 null");
   }
 
   @ParameterizedTest
@@ -157,57 +111,57 @@ class ReconciliationTest {
           amount,Dr/Cr      | 1,DR       | 2,CR         | altered 3 @2
           amount,direction  | 1,debit    | -2,debit     | unreadable 3 @2
           debit,credit      | 1,         | -2,          | unreadable 3 @2
-          amount,status     | 1,Booked   | 2,Rejected   | missing null @2
-          amount,status     | 1,Booked   | 2,Returned   | unreadable 3 @2
+          amount,status     | 1,Booked   | 2,Rejected   | awaited null @2
+          amount,status     | 1,Booked   | 2,Returned   | asked
           debit,credit      | -1,        | -2,0         |
           amount,status     | -1,Paid    | -2,Refunded  | unreadable 3 @2
           amount,State      | -1,Paid    | -2,On hold   | unreadable 3 @2
-          amount,Pay status | -1,Paid    | -2,          | unreadable 3 @2
+          amount,Pay status | -1,Paid    | -2,          | asked
           amount,status     | -1,        | -2,          |
-          amount            | 1          | +2           | altered 3 @2
-          amount            | 1          | 2.00+        | altered 3 @2
+          amount            | 1          | +2           | unreadable 3 @2
+          amount            | 1          | 2.00+        | unreadable 3 @2
           amount,Type       | 1,Debit    | 2,Credit     | altered 3 @2
-          amount,Code       | -1,SCT     | -2,Reversal  | altered 3 @2
-          amount,Text,Type  | 1,Lohn,Debit | 2,Rückgabe, | altered 3 @2
-          amount,Fase       | -1,Done    | -2,Declined  | unreadable 3 @2
-          amount,Text,Type  | 1,Sent,Debit | 2,SEPA received, | altered 3 @2
-          amount,Refunded   | -1,false   | -2,true      | unreadable 3 @2
-          amount,return_code| -1,        | -2,AC04      | unreadable 3 @2
-          amount,Stage      | -1,Done    | -2,Queued    | unreadable 3 @2
+          amount,Code       | -1,SCT     | -2,Reversal  | asked
+          amount,Text,Type  | 1,Lohn,Debit | 2,Rückgabe, | asked
+          amount,Fase       | -1,Done    | -2,Declined  | asked
+          amount,Text,Type  | 1,Sent,Debit | 2,SEPA received, | asked
+          amount,Refunded   | -1,false   | -2,true      | asked
+          amount,return_code| -1,        | -2,AC04      | asked
+          amount,Stage      | -1,Done    | -2,Queued    | asked
           amount,Stage      | -1,Done    | -2,Paid      |
-          amount,Info       | -1,Umsatz gebucht | -2,Umsatz vorgemerkt | unreadable 3 @2
-          amount,Details    | -1,        | -2,Payment cancelled | unreadable 3 @2
-          amount,Details    | -1,        | -2,VOIDED    | unreadable 3 @2
-          amount,Causale,D/C | 1,Bonifico,D | 2,Bonifico respinto,D | unreadable 3 @2
-          amount,Details,Type | 1,Payout,Debit | 2,Sent back by the bank, | altered 3 @2
-          amount,Soort,Type | 1,Loon,Debit | 2,Teruggestort, | altered 3 @2
-          amount,Paid       | -1,Yes     | -2,No        | unreadable 3 @2
-          amount,Posted     | -1,5 Jan   | -2,6 Jan     |
-          amount,Cancelled  | -1,false   | -2,true      | unreadable 3 @2
-          amount,Error code | -1,        | -2,AC04      | unreadable 3 @2
-          amount,Reason     | 1,         | 2,Returned by the bank | altered 3 @2
-          amount,Reason     | 1,         | 2,AC04 account closed | unreadable 3 @2
-          amount,Reason,kind| 1,,pay     | 2,AC04 account closed,pay | unreadable 3 @2
-          amount,Reason     | -1,        | -2,CUST by the customer | unreadable 3 @2
-          amount,Code       | -1,SALA    | -2,ms03      | unreadable 3 @2
-          amount,Code       | -1,SALA    | -2,NARR      | unreadable 3 @2
-          amount,Details    | -1,        | -2,SEPA/FOCR/1 | unreadable 3 @2
-          amount,Details    | -1,        | -2,Code_BE04 | unreadable 3 @2
-          amount,Code name  | -1,        | -2,RR04      | unreadable 3 @2
+          amount,Info       | -1,Umsatz gebucht | -2,Umsatz vorgemerkt | asked
+          amount,Details    | -1,        | -2,Payment cancelled | asked
+          amount,Details    | -1,        | -2,VOIDED    | asked
+          amount,Causale,D/C | 1,Bonifico,D | 2,Bonifico respinto,D | asked
+          amount,Details,Type | 1,Payout,Debit | 2,Sent back by the bank, | asked
+          amount,Soort,Type | 1,Loon,Debit | 2,Teruggestort, | asked
+          amount,Paid       | -1,Yes     | -2,No        | asked
+          amount,Posted     | -1,1 Jan 1970 | -2,2 Jan 1970     |
+          amount,Cancelled  | -1,false   | -2,true      | asked
+          amount,Error code | -1,        | -2,AC04      | asked
+          amount,Reason     | 1,         | 2,Returned by the bank | asked
+          amount,Reason     | 1,         | 2,AC04 account closed | asked
+          amount,Reason,kind| 1,,pay     | 2,AC04 account closed,pay | asked
+          amount,Reason     | -1,        | -2,CUST by the customer | asked
+          amount,Code       | -1,SALA    | -2,ms03      | asked
+          amount,Code       | -1,SALA    | -2,NARR      | asked
+          amount,Details    | -1,        | -2,SEPA/FOCR/1 | asked
+          amount,Details    | -1,        | -2,Code_BE04 | asked
+          amount,Code name  | -1,        | -2,RR04      | asked
           amount,Details    | -1,ACME TECH | -2,From BE04 5390 0754 7034 |
           amount,Key        | -1,WK04    | -2,550e8400-ac04-41d4-a716-446655440000 |
           amount,id,Name    | 1,a,ERIN   | 2,x-ac04,NOOR |
           amount,reason,kind| 1,Week,pay | 2,Refund of fuel,pay |
-          amount,Credit     | 1,         | 2,2          | altered 3 @2
-          amount,Type,D/C   | 1,Transfer out,D | 2,Transfer in, | altered 3 @2
-          amount,Typ        | 1,         | 2,Visszautalás | unreadable 3 @2
-          amount,Code       | 1,         | 2,159        | unreadable 3 @2
+          amount,Credit     | 1,         | 2,2          | asked
+          amount,Type,D/C   | 1,Transfer out,D | 2,Transfer in, | unreadable 3 @2
+          amount,Typ        | 1,         | 2,Visszautalás | asked
+          amount,Code       | 1,         | 2,159        | asked
           amount,Booked on  | 1,2027-01-05 | 2,2027-01-05 |
-          amount,reversed   | -1,false   | -2,f         | unreadable 3 @2
+          amount,reversed   | -1,false   | -2,f         |
           amount,Amount refunded | -1,0.00 | -2,0.00 EUR |
-          amount,status,receipt status | -1,Booked,Complete | -2,Booked,Pending | unreadable 3 @2
-          amount,status,receipt status | -1,Booked,Complete | -2,Failed, | missing null @2
-          amount,receipt status | -1,Complete | -2,Pending | unreadable 3 @2
+          amount,status,receipt status | -1,Booked,Complete | -2,Booked,Pending | asked
+          amount,status,receipt status | -1,Booked,Complete | -2,Failed, | asked
+          amount,receipt status | -1,Complete | -2,Pending | asked
           amount,Stage,status | -1,Done,Done | -2,Done,Pending | unreadable 3 @2
           amount,Ccy        | -1,eur     | -2,          |
           amount,Ccy        | -1,EUR     | -2,USD       | unreadable 3 @2
@@ -225,21 +179,21 @@ class ReconciliationTest {
 
   @ParameterizedTest
   @CsvSource({
-    "Text, Lohn, Rückgabe, altered",
-    "Text, Sent, SEPA received, altered",
-    "Causale, Bonifico, Bonifico respinto, unreadable",
-    "Details, Payout, Sent back by the bank, altered",
-    "Soort, Loon, Teruggestort, altered",
-    "Type, Transfer out, Transfer in, altered"
+    "Text, Lohn, Rückgabe",
+    "Text, Sent, SEPA received",
+    "Causale, Bonifico, Bonifico respinto",
+    "Details, Payout, Sent back by the bank",
+    "Soort, Loon, Teruggestort",
+    "Type, Transfer out, Transfer in"
   })
-  void norIsItWhereNoRowHasADirection(String column, String first, String second, String finding)
-      throws IOException {
+  void aListWithNoSignsWhoseTextVariesIsNotConfirmedWithoutAnAnswer(
+      String column, String first, String second) throws IOException {
     execute(1, 2);
     assertThat(
             csv(
                 "reference,currency,account,amount,%s\n@1,EUR,001,1,%s\n@2,EUR,002,2,%s"
                     .formatted(column, first, second)))
-        .containsExactly("unreadable 2 @1", finding + " 3 @2");
+        .containsExactly(ASKED);
   }
 
   @Test
@@ -275,7 +229,9 @@ class ReconciliationTest {
   void aFileOfNothingButReturnsMatchesNothing() throws IOException {
     execute(1, 2);
     assertThat(csv("Reference,Amount,Currency,IBAN\n@1,+1.00,EUR,001\nReturn @2,2.00,EUR,002"))
-        .containsExactly("altered 2 @1", "altered 3 @2");
+        .containsExactly(ASKED);
+    assertThat(csv("Reference,Amount,Currency,IBAN\n@1,+1.00,EUR,001\n@2,+2.00,EUR,002"))
+        .containsExactly("unreadable 2 @1", "unreadable 3 @2");
     assertThat(returns).as("a plus or a word alone").isEmpty();
     assertThat(csv("Text,Amount,Ccy,IBAN\n@1,-1,EUR,001\n@2,-2,EUR,002\nReturned,2,EUR,002"))
         .containsExactly("returned 4 null");
@@ -289,12 +245,12 @@ class ReconciliationTest {
           @2,-2,002 / @2,2,002                    | 2 whole
           @2,2,002 / @2,-2,002                    | 2 whole
           @2,-2, / @2,2,                          | 2 whole
-          @1,-1,001 / Return @2,2,002             | 2 whole
+          @1,-1,001 / Return @2,2,002             |
           @2,-2,002 / Refund @2,0.05,             | 2 part 5
           @2,-2,002 / @2,0.05,002 / @2,0.10,002   | 2 part 15
           @2,-2,002 / @2,0.50,002 / @2,1.50,002   | 2 whole
           @2,-2,002 / Return fee @2,-0.30,        |
-          @2,-2,002 / Fee refund @2,0.30,         |
+          @2,-2,002 / Fee refund @2,0.30,         | 2 part 30
           @2,-2,002 / Return @2,2,009             |
           @2,-2,002 / Return @2,20,002            |
           @2,-2,002 / @2,-2,002 / Recall @2,2,002 |
@@ -306,7 +262,7 @@ class ReconciliationTest {
           @2,-2,002 / @2,-0.30,002 / @2,2,002     | 2 whole
           @1,-1,001 / Return duplicate @2,2,002   |
           @1,-1,001 / Return AM05 @2,2,002        |
-          @1,-1,001 / Return Duplessis @2,2,002   | 2 whole
+          @1,-1,001 / Return Duplessis @2,2,002   |
           """)
   void aTableRecordsNothingAndOffersOnlyAnAmountThatCameIn(String rows, @Nullable String offer)
       throws IOException {
@@ -394,10 +350,8 @@ class ReconciliationTest {
         "date,debit,credit,currency,balance\n1970-01-01,99,,EUR,1"
       })
   void aLoneDebitAboveAnotherHeaderIsNotTakenForASummary(String first) throws IOException {
-    var bookings = new ArrayList<Booking>();
-    StatementTable.read(save(first + "\nText,IBAN,Amount EUR\n@1,001,-1"), TERMS, bookings::add);
-    assertThat(bookings).map(Booking::amountMinor).contains(9900L);
-    assertThat(bookings.getLast().fault()).contains("second header");
+    assertThatThrownBy(() -> csv(first + "\nText,IBAN,Amount EUR\n@1,001,-1"))
+        .hasMessageContaining("second header");
   }
 
   @ParameterizedTest
@@ -568,6 +522,7 @@ class ReconciliationTest {
   void aReportMustLeadToItsInterimBalance(String hour, String balances, int findings)
       throws IOException {
     execute(1);
+    seals.put(1L, Instant.EPOCH.plus(Duration.ofHours(13)));
     String time =
         "<FrToDt><FrDtTm>1970-01-01T%s:00:00Z</FrDtTm><ToDtTm>1970-01-01T15:00:00Z</ToDtTm></FrToDt>"
             .formatted(hour);
@@ -636,8 +591,11 @@ class ReconciliationTest {
 
   private List<String> faults(String table) throws IOException {
     var bookings = new ArrayList<Booking>();
-    var terms = new StatementTable.Terms(Set.of(), "EUR", Optional.of(DecimalMark.POINT));
-    StatementTable.read(save(table), terms, bookings::add);
+    answers = Answers.of("EUR", Optional.of(DecimalMark.POINT));
+    Path file = save(table);
+    try (var statement = BankStatement.open(file, confirmedBlindly(file).orElseThrow(), answers)) {
+      var _ = statement.read(Set.of(), bookings::add);
+    }
     return bookings.stream().map(Booking::fault).filter(fault -> !fault.isEmpty()).toList();
   }
 
@@ -677,7 +635,8 @@ class ReconciliationTest {
     execute(1, 2);
     String first = "IBAN,Amount EUR,Text\n001,-1,@1\n";
     assertThat(csv(first + "IBAN,Amount EUR,Text\n002,-2,@2")).isEmpty();
-    assertThat(csv(first + "IBAN,Credit EUR,Text\n002,-2,@2")).contains("unreadable 4 @2");
+    assertThatThrownBy(() -> csv(first + "IBAN,Credit EUR,Text\n002,-2,@2"))
+        .hasMessageContaining("line 3 is a second header");
     assertThatThrownBy(() -> csv(first + "002,-2,\"@2\n666,-99,screen 55\""))
         .hasMessageContaining("other rows");
   }
@@ -694,14 +653,14 @@ class ReconciliationTest {
           amount,IBAN       | @1,-1,001 / @2,-2,002 / @2,-2,002            | 2
           amount,IBAN       | @1,-1,001 / @2,-2,002 / Retoure,2,002        | 2
           amount,IBAN       | @1,-1,001 / Fee for @2,-0.30,                | 2
-          amount,Ccy,Typ    | @1,1,EUR, / @2,2,EUR,Visszautalás            | 2
           debit,credit      | @1,1, / @2,,2                                | 2
           """)
   void onlyASoleClearDebitSettlesAForgottenPayment(
       String columns, String rows, @Nullable Long unclear) throws IOException {
-    Path file = save("reference," + columns + "\n" + rows.replace(" / ", "\n"));
+    answers = Answers.of("EUR", Optional.empty());
+    save("reference," + columns + "\n" + rows.replace(" / ", "\n"));
     assertThat(settled()).containsExactly(1L);
-    assertThat(booked(file).unclear().keySet())
+    assertThat(booked().unclear().keySet())
         .map(SlotId::slot)
         .isEqualTo(unclear == null ? List.of() : List.of(unclear));
   }
@@ -722,6 +681,7 @@ class ReconciliationTest {
   void onlyTheDecidedTransferSettlesAForgottenPayment(String row, boolean settles)
       throws IOException {
     holds.add(3L);
+    answers = Answers.of("EUR", Optional.empty());
     save("Text,Amount,Ccy,IBAN\n@1,-1,EUR,001\nSpesen @2," + row + "\n@3,-3,EUR,003");
     assertThat(settled()).isEqualTo(settles ? List.of(1L, 2L) : List.of(1L));
     save("Text,Amount,Ccy,IBAN\n@1,-1,EUR,001\n@2,-2,EUR,");
@@ -737,66 +697,24 @@ class ReconciliationTest {
           Date          | 2027-01-05       | 2027-01-07       | 05 | 08
           Created (UTC) | 2027-01-05 09:00 | 2027-01-07T17:00:00Z | 05 | 08
           Buchungstag   | 05.01.27         | 07.01.27         | 05 | 08
-          Date          | 05/01/2027       | 07/01/2027       | 05 | 08
-          Date          | 1/5/2027         | 1/7/2027         | 05 | 08
+          Date          | 05/01/2027       | 17/01/2027       | 05 | 18
+          Date          | 05/01/2027       | 07/01/2027       |    |
+          Date          | 1/5/2027         | 1/17/2027        | 05 | 18
           Date          | 5 Jan 2027       | 07-JAN-2027      | 05 | 08
           Date          | 2027-01-05       | 2027-01-04       | 05 | 06
           Date          | 5 Jan            | 7 Jan            |    |
-          Date          | 2027-01-05       | 7 Jan 2027       |    |
+          Date          | 2027-01-05       | 7 Jan 2027       | 05 | 08
           """)
   void aTablesDatesAndBalancesGiveItsDays(
       String heading, String paid, String balance, @Nullable String from, @Nullable String to)
       throws IOException {
     Path file =
         save("%s,Text,Amount EUR\n%s,@1,-1\n%s,Balance,9".formatted(heading, paid, balance));
-    Optional<Period> sealed = Optional.of(january("05", "06"));
-    Coverage coverage = BankStatement.read(file, TERMS, _ -> {}).given(sealed);
     if (from == null || to == null) {
-      assertThat(coverage.unclear()).isPresent();
+      assertThat(confirmedBlindly(file)).isEmpty();
     } else {
-      assertThat(coverage.unclear()).isEmpty();
-      assertThat(coverage.expected(sealed)).contains(january(from, to));
+      assertThat(coverage(file).dated()).contains(january(from, to));
     }
-  }
-
-  @Test
-  void aDateWithTwoReadingsAndNothingToChooseByIsUnclear() throws IOException {
-    Path file = save("Date,Text,Amount EUR\n05/01/2027,Top-up,9");
-    assertThat(BankStatement.read(file, TERMS, _ -> {}).given(Optional.empty()).unclear())
-        .isPresent();
-  }
-
-  @Test
-  void whatABankThatBooksADayLateHasNotBookedYetIsNotMissing() throws IOException {
-    execute(1, 2);
-    sealedOnTuesday.add(2L);
-    assertThat(dated("1970-01-02")).containsExactly(Finding.Type.OTHER_STATEMENT);
-    sealedOnTuesday.clear();
-    assertThat(dated("1970-01-01")).containsExactly(Finding.Type.MISSING);
-  }
-
-  /** Expected to fail: a bank that has lost the payment would send the same statement. */
-  @Test
-  void aPaymentIsNotMissingIfItsBankBooksOnlyThatOneADayLate() throws IOException {
-    execute(1, 2);
-    List<Finding.Type> found = dated("1970-01-01");
-
-    assertThatThrownBy(() -> assertThat(found).doesNotContain(Finding.Type.MISSING))
-        .as("a known issue; once it is fixed, assert this directly")
-        .isInstanceOf(AssertionError.class);
-  }
-
-  private List<Finding.Type> dated(String day) throws IOException {
-    var found = new ArrayList<Finding.Type>();
-    var reconciliation =
-        new Reconciliation(
-            GENESIS, KEY, new PaperBooks(), new MemoryKeyValue(), it -> found.add(it.finding()));
-    Path file = save("Date,Text,Amount EUR,IBAN\n" + day + ",@1,-1,001");
-    Dating dating = BankStatement.read(file, TERMS, reconciliation::add);
-    Optional<Period> sealed = reconciliation.checkBookings(Period.ALWAYS, dating.listed());
-    Coverage coverage = dating.given(sealed);
-    reconciliation.checkLedger(coverage.expected(sealed).orElseThrow(), coverage.due(sealed));
-    return found;
   }
 
   @Test
@@ -814,7 +732,7 @@ class ReconciliationTest {
     execute(1);
     ruledExecuted.add(2L);
     String statement = "Text,Amount EUR,IBAN\n@1,-1,001\n";
-    assertThat(csv(statement)).containsExactly("missing null @2");
+    assertThat(csv(statement)).containsExactly("awaited null @2");
     logLies = true;
     assertThat(csv(statement)).isEmpty();
   }
@@ -829,19 +747,20 @@ class ReconciliationTest {
     return new Period(Period.start("2027-01-" + from), Period.start("2027-01-" + to));
   }
 
-  private static String returned(String credit, String reason) {
-    return credit.replace(
-        "</TxDtls>", "<RtrInf><Rsn><Cd>" + reason + "</Cd></Rsn></RtrInf></TxDtls>");
-  }
-
-  private BookedSlots booked(Path file) throws IOException {
-    var otherBank = new BankKey(new ReceiptPrinter(2).genesis().fingerprint());
-    return BookedSlots.in(file, GENESIS, new PaperBooks(), List.of(otherBank, KEY));
-  }
-
   /** What the statement that was saved last settles. */
   private List<Long> settled() throws IOException {
-    return booked(directory.resolve("statement")).paid().stream().map(SlotId::slot).toList();
+    return booked().paid().stream().map(SlotId::slot).toList();
+  }
+
+  private BookedSlots booked() throws IOException {
+    Path file = directory.resolve("statement");
+    return booked(file, confirmedBlindly(file).orElse(profile));
+  }
+
+  private Coverage coverage(Path file) throws IOException {
+    try (var statement = BankStatement.open(file, confirmedBlindly(file).orElseThrow(), answers)) {
+      return statement.read(Set.of(), _ -> {});
+    }
   }
 
   /** The repeat was on an earlier statement, and the worker still has the payment. */
@@ -910,12 +829,12 @@ class ReconciliationTest {
   @Test
   void aDebitBelongsToOnePeriodAndItsReturnToAny() throws IOException {
     execute(1, 2);
-    sealedOnTuesday.add(2L);
+    seals.put(2L, TUESDAY);
     String tuesday = "Text,Amount (EUR),IBAN\n@2,-2,002\n";
     cameBack.put(1L, 100L);
     assertThat(csv(tuesday + "Return @1,1,001")).as("its own days").isEmpty();
     cameBack.clear();
-    period = Period.dayOf(TUESDAY);
+    asked = Optional.of(Period.dayOf(TUESDAY));
     assertThat(csv(tuesday)).isEmpty();
     assertThat(csv(tuesday + "@1,-1,001")).containsExactly("other_period 3 @1");
     csv(tuesday + "@1,-1,001\nReversal @1,1,001");
@@ -927,9 +846,9 @@ class ReconciliationTest {
     execute(1, 2, 3);
     holds.add(2L);
     String statement = "Text,Amount (EUR),IBAN\n@1,-1,001";
-    assertThat(csv(statement)).containsExactly("missing null @3");
+    assertThat(csv(statement)).containsExactly("awaited null @3");
     logLies = true;
-    assertThat(csv(statement)).containsExactly("missing null @2", "missing null @3");
+    assertThat(csv(statement)).containsExactly("awaited null @2", "awaited null @3");
     csv("Text,Amount (EUR),IBAN\n@1,-1,\nReturn @1,1,");
     assertThat(returns).isEmpty();
   }
@@ -955,13 +874,13 @@ class ReconciliationTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "Booked on,Wording,Amount (€),IBAN\n5 Jan,@1,-1,001\n5 Jan,@2,-2,002",
+        "Booked on,Wording,Amount (€),IBAN\n1.1.1970,@1,-1,001\n1.1.1970,@2,-2,002",
         "Text;IBAN;Amount EUR\n@1;001;-1;\n@2;002;-2;",
         "Text;IBAN;Amount EUR;\n@1;001;-1\n@2;002;-2",
         "Account,Currency,Date\n99999,EUR,2027-01-05\n\nText,IBAN,Amount EUR\n@1,001,-1\n@2,002,-2",
         "Account,Ccy,Paid in,Paid out\n99999,EUR,0.00,3.00\nText,IBAN,Amount EUR\n@1,001,-1\n@2,002,-2",
-        "Date;Text;IBAN;Amount (EUR)\n5 Jan;@1;001;-1,00\n5 Jan;@2;002;-2,00",
-        "Datum;Verwendungszweck;IBAN;Betrag in €\n5.1.;@1;001;-1,00\n5.1.;@2;002;-2,00",
+        "Date;Text;IBAN;Amount (EUR)\n1.1.1970;@1;001;-1,00\n1.1.1970;@2;002;-2,00",
+        "Datum;Verwendungszweck;IBAN;Betrag in €\n1.1.1970;@1;001;-1,00\n1.1.1970;@2;002;-2,00",
         "Memo,IBAN,Money out [eur],Money in [eur]\n@1,001,1,\n@2,002,2,",
         "Account,Counterparty,EUR amount,Text\n999,001,-1,@1\n999,002,-2,@2",
         "Counterparty,Account,Amount_EUR,Text\nAnn,001,-1,@1\nBo,002,-2,@2",
@@ -990,7 +909,8 @@ class ReconciliationTest {
   @Test
   void aSignInTheAmountsHeadingMakesAHeaderAmongUnknownOnes() throws IOException {
     execute(1);
-    assertThat(csv("Booked on,Wording,Amount (€)\n5 Jan,@1,-1")).containsExactly("unchecked 2 @1");
+    assertThat(csv("Booked on,Wording,Amount (€)\n1.1.1970,@1,-1"))
+        .containsExactly("unchecked 2 @1");
   }
 
   @Test
@@ -1002,7 +922,7 @@ class ReconciliationTest {
 
   @Test
   void aTableThatCannotBeReadIsRefusedWithItsCause() {
-    assertThatThrownBy(() -> csv("Date;Wording;Sum\n5 Jan;@1;-1"))
+    assertThatThrownBy(() -> csv("Date;Wording;Sum\n1.1.1970;@1;-1"))
         .hasMessageContaining("not known: Wording, Sum");
     assertThatThrownBy(() -> csv("@1;;-1\nText;IBAN;Amount EUR\n@2;002;-2"))
         .hasMessageContaining("line 1 looks like data");
@@ -1079,17 +999,10 @@ class ReconciliationTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"052, BkToCstmrAcctRpt, Rpt", "054, BkToCstmrDbtCdtNtfctn, Ntfctn"})
-  void reportsAndNotificationsAreReadAsStatements(String number, String message, String part)
-      throws IOException {
+  @CsvSource({"BkToCstmrAcctRpt, Rpt", "BkToCstmrDbtCdtNtfctn, Ntfctn"})
+  void reportsAndNotificationsAreReadAsStatements(String message, String part) throws IOException {
     execute(1);
-    var bookings = new ArrayList<Booking>();
-    Camt.read(
-        save(
-            "<Document xmlns='urn:iso:std:iso:20022:tech:xsd:camt.%s.001.02'><%s><%s>%s</%3$s></%2$s></Document>"
-                .formatted(number, message, part, entry("1", "BOOK", detail(1, "")))),
-        bookings::add);
-    assertThat(findings(bookings)).isEmpty();
+    assertThat(camt(message, part, entry("1", "BOOK", detail(1, "")))).isEmpty();
   }
 
   @ParameterizedTest
@@ -1137,8 +1050,9 @@ class ReconciliationTest {
   @ValueSource(strings = {"IBAN,Credit EUR,Text", "\nIBAN,Amount,Currency,Text 1"})
   void aSecondHeaderIsSeenAtTheEndOfARowOrWithDigitsInIt(String header) throws IOException {
     execute(1, 2, 3);
-    assertThat(csv("IBAN,Amount EUR,Text\n001,-1,@1\n003,-3,@3 " + header + "\n002,-2,@2"))
-        .anyMatch(finding -> finding.matches("unreadable . @2"));
+    assertThatThrownBy(
+            () -> csv("IBAN,Amount EUR,Text\n001,-1,@1\n003,-3,@3 " + header + "\n002,-2,@2"))
+        .hasMessageContaining("second header");
   }
 
   @ParameterizedTest
@@ -1164,14 +1078,14 @@ class ReconciliationTest {
           Source | Balance | 1970-01-01,Balance,To card 4242,-50 | unbacked 3 null
           Source | Balance | 1970-01-01,Balance,,-50             | unbacked 3 null
           Source | Wallet  | 1970-01-01,Balance,To card 4242,-50 | unbacked 3 null
-          Name   | Ann     | ,TOTAL,Card payment,-50             | unbacked 3 null
-          Name   | Ann     | 1970-01-01,TOTAL,,-50               | unbacked 3 null
-          Name   | Ann     | 1970-01-01,,Total,-50               | unbacked 3 null
+          Name   | Ann     | ,TOTAL,Card payment,-50             | unreadable 3 null
+          Name   | Ann     | 1970-01-01,TOTAL,,-50               | unreadable 3 null
+          Name   | Ann     | 1970-01-01,,Total,-50               | unreadable 3 null
           Name   | Ann     | 1970-01-01,Total,1 payment,-1       |
-          Name   | Ann     | ,Total,,-50                         | unbacked 3 null
+          Name   | Ann     | ,Total,,-50                         | unreadable 3 null
           Name   | Ann     | ,Total,,-1                          |
           Name   | Ann     | ,,Summe,-1                          |
-          Name   | Ann     | ,,Summe,-50                         | unbacked 3 null
+          Name   | Ann     | ,,Summe,-50                         | unreadable 3 null
           Name   | Ann     | 1970-01-01,,Invoice,-1              | unbacked 3 null
           Name   | Ann     | 1970-01-01,Eve,Closing balance,-50  | unbacked 3 null
           Name   | Acme    | 1970-01-01,Acme,Closing balance,-50 |
@@ -1183,11 +1097,11 @@ class ReconciliationTest {
           Name   | Ann     | ,,Saldo,-50                         | unreadable 3 null
           Name   | Ann     | 1970-01-01,,Balance,50              |
           Saldo  | -50     | 1970-01-01,-50,Balance,-50          |
-          Name   | Ann     | ,,Invoice,-1                        | unreadable 3 null
-          Name   | Ann     | ,Eve,,-1                            | unreadable 3 null
+          Name   | Ann     | ,,Invoice,-1                        | unbacked 3 null
+          Name   | Ann     | ,Eve,,-1                            | unbacked 3 null
           Name   | Ann     | ,,Total debits,-1                   |
           Name   | Ann     | ,,Gesamtbetrag,-1                   |
-          Name   | Ann     | 1970-01-01,Closing balance,Main,-50 |
+          Name   | Ann     | 1970-01-01,Closing balance,Main,-50 | unbacked 3 null
           """)
   void aTransferIsNotTakenForABalanceOrATotal(
       String heading, String ofPayment, String row, @Nullable String finding) throws IOException {
@@ -1209,7 +1123,7 @@ class ReconciliationTest {
           Amount       | -1   | Return of wages,1,Failed    | unreadable 3 null
           Amount,D/C   | 1,D  | @1,1,C,Cancelled            | unreadable 3 @1
           Amount       | -1   | @1,1,Pending                |
-          Amount       | -1   | Top-up,500,Failed           |
+          Amount       | -1   | Top-up,500,Failed           | unreadable 3 null
           Amount       | 1    | @2,2,Rejected               |
           """)
   void moneyThatCameBackIsNamedThoughItsStatusSaysFailed(
@@ -1228,15 +1142,15 @@ class ReconciliationTest {
       textBlock =
           """
           Time           | 13:20:01    | 1:21 PM      | true
-          Balance        | 9000.00     | 8998.00      | true
-          Balance        | 8999        | 9000         | true
+          Balance        | 9000.00     | 8998.00      | false
+          Balance        | 8999        | 9000         | false
           Balance        | 9000.00     | 9002.00      | false
           Transaction ID | 900121      | 900122       | true
-          BIC            | COBADEFFXXX | ABNANL2A     | true
+          BIC            | COBADEFFXXX | ABNANL2A     | false
           Info           | COBADEFFXXX | STORNATA     | false
           Update         | ''          | Visszautalás | false
           """)
-  void aListWithNoSignsMayHaveCellsThatCannotMarkAReturn(
+  void aListWithNoSignsIsConfirmedUnaskedOnlyIfNoCellCanMarkAReturn(
       String heading, String first, String second, boolean matches) throws IOException {
     execute(1, 2);
     String split = PREFIX.replace("-0-", "- 0-") + 2;
@@ -1262,15 +1176,13 @@ class ReconciliationTest {
       })
   void aDateIsReadAsBanksWriteIt(String date) throws IOException {
     Path file = save("Date;Text;Amount EUR\n" + date + ";@1;-1");
-    assertThat(BankStatement.read(file, TERMS, _ -> {}).given(Optional.empty()).dated())
-        .contains(january("07", "08"));
+    assertThat(coverage(file).dated()).contains(january("07", "08"));
   }
 
   @Test
   void aDateWithNoPunctuationIsReadUnderAHeadingForDates() throws IOException {
     Path file = save("Transactiedatum,Text,Amount EUR\n20270107,@1,-1");
-    assertThat(BankStatement.read(file, TERMS, _ -> {}).given(Optional.empty()).dated())
-        .contains(january("07", "08"));
+    assertThat(coverage(file).dated()).contains(january("07", "08"));
   }
 
   @Test
@@ -1284,8 +1196,7 @@ class ReconciliationTest {
   @Test
   void aMandateIsNoDate() throws IOException {
     Path file = save("Mandate,Text,Amount EUR\nM-770,@1,-1");
-    assertThat(BankStatement.read(file, TERMS, _ -> {}).given(Optional.empty()).unclear())
-        .isEmpty();
+    assertThat(coverage(file).dated()).isEmpty();
   }
 
   @Test
@@ -1381,134 +1292,5 @@ class ReconciliationTest {
             "</TxDtls>",
             "<RmtInf><Ustrd>%s</Ustrd><Ustrd>%s</Ustrd></RmtInf></TxDtls>"
                 .formatted(first, second));
-  }
-
-  private void execute(long... slots) {
-    Arrays.stream(slots).forEach(slot -> ledger.put(slot, Optional.of(Fate.EXECUTED)));
-  }
-
-  private static String entry(String amount, String status, String details) {
-    return "<Ntry><Amt Ccy='EUR'>%s</Amt><CdtDbtInd>DBIT</CdtDbtInd><Sts>%s</Sts><NtryDtls>%s</NtryDtls></Ntry>\n"
-        .formatted(amount, status, details);
-  }
-
-  private static String detail(int slot, String amount) {
-    return "<TxDtls><Refs><EndToEndId>@%1$s</EndToEndId></Refs>%2$s<RltdPties><CdtrAcct><Id><Othr><Id>00%1$s</Id></Othr></Id></CdtrAcct></RltdPties></TxDtls>"
-        .formatted(slot, amount.isEmpty() ? "" : "<Amt Ccy='EUR'>" + amount + "</Amt>");
-  }
-
-  private List<String> camt(String entries) throws IOException {
-    return camt("BkToCstmrStmt", "Stmt", entries);
-  }
-
-  private List<String> camt(String message, String part, String entries) throws IOException {
-    var bookings = new ArrayList<Booking>();
-    Path file =
-        save(
-            "<Document xmlns='urn:iso:std:iso:20022:tech:xsd:camt.053.001.08'><%s><%s>\n%s</%2$s></%1$s></Document>"
-                .formatted(message, part, entries));
-    listed = Camt.read(file, bookings::add).listed();
-    return findings(bookings);
-  }
-
-  private List<String> csv(String content) throws IOException {
-    var bookings = new ArrayList<Booking>();
-    StatementTable.read(save(content), TERMS, bookings::add);
-    return findings(bookings);
-  }
-
-  private Path save(String content) throws IOException {
-    return Files.writeString(directory.resolve("statement"), content.replace("@", PREFIX));
-  }
-
-  private List<String> findings(List<Booking> bookings) {
-    var findings = new ArrayList<Finding>();
-    var reconciliation =
-        new Reconciliation(GENESIS, KEY, new PaperBooks(), new MemoryKeyValue(), findings::add);
-    bookings.forEach(reconciliation::add);
-    Period days = reconciliation.checkBookings(period, listed).orElseThrow();
-    reconciliation.checkLedger(period.equals(Period.ALWAYS) ? days : period);
-    returns =
-        reconciliation.returns().stream()
-            .map(
-                back ->
-                    back.slot().slot()
-                        + (back.extent() instanceof Return.Part part
-                            ? " part " + part.minor()
-                            : " whole"))
-            .toList();
-    offered =
-        findings.stream()
-            .flatMap(it -> COMMAND.matcher(it.detail()).results())
-            .map(it -> it.group(1) + (it.group(2) == null ? " whole" : " part " + it.group(2)))
-            .distinct()
-            .toList();
-    return findings.stream()
-        .map(
-            it ->
-                (it.finding().code() + " " + it.line() + " " + it.reference()).replace(PREFIX, "@"))
-        .toList();
-  }
-
-  private final class PaperBooks implements Books {
-    @Override
-    public int lanes() {
-      return GENESIS.lanes();
-    }
-
-    @Override
-    public Logged logged(SlotId slot) {
-      long n = slot.slot();
-      Body body = body(n).published();
-      var leaf = new Leaf(n, KEY.passbook("00" + n).tag(), 1, body.commitment());
-      return new Logged.Sealed(Optional.of(new Entry(leaf, body)), sealedAt(n));
-    }
-
-    @Override
-    public Optional<Hash> lockedKey(SlotId slot) {
-      KeyedBody body = body(logLies ? slot.slot() + 1 : slot.slot());
-      return Optional.of(KEY.lock(body.key(), body.published().commitment()));
-    }
-
-    @Override
-    public Optional<HandOvers.Item> handOver(SlotId slot) {
-      long n = slot.slot();
-      long back = cameBack.getOrDefault(n, 0L);
-      boolean whole = back == 100 * n;
-      return Optional.ofNullable(ledger.get(n))
-          .map(fate -> new HandOvers.Item(n, fate, whole, whole ? 0 : back));
-    }
-
-    @Override
-    public Optional<HandOvers.Item> executedAtAnyBank(SlotId slot) {
-      return Optional.of(new HandOvers.Item(slot.slot(), Optional.of(Fate.EXECUTED)))
-          .filter(item -> ruledExecuted.contains(item.slot()));
-    }
-
-    @Override
-    public void forEachHandOver(int lane, Period period, Consumer<HandOvers.Item> visitor) {
-      ledger.keySet().stream()
-          .filter(slot -> period.contains(sealedAt(slot)))
-          .forEach(slot -> visitor.accept(handOver(new SlotId(lane, slot)).orElseThrow()));
-    }
-
-    @Override
-    public void forEachRuling(int lane, Period period, Consumer<HandOvers.Item> visitor) {
-      ruledExecuted.stream()
-          .filter(slot -> period.contains(sealedAt(slot)))
-          .forEach(slot -> visitor.accept(executedAtAnyBank(new SlotId(lane, slot)).orElseThrow()));
-    }
-
-    private Instant sealedAt(long slot) {
-      return sealedOnTuesday.contains(slot) ? TUESDAY : Instant.EPOCH;
-    }
-
-    private KeyedBody body(long n) {
-      Kind kind = holds.contains(n) ? Kind.HOLD : Kind.PAY;
-      return KEY.passbook("00" + n)
-          .encrypt(
-              Decision.of(
-                  "id-" + n, "w", kind, 100 * n, "EUR", "bank-0", "00" + n, null, null, null));
-    }
   }
 }

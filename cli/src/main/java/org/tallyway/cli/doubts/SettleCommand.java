@@ -84,6 +84,20 @@ public final class SettleCommand extends Subcommand {
   @Nullable String statement;
 
   @Option(
+      names = "--bank",
+      paramLabel = "B",
+      order = 3,
+      description = "With --statement: the bank whose profile reads it, if it needs one.")
+  @Nullable String bank;
+
+  @Option(
+      names = "--statements",
+      paramLabel = "DIR",
+      order = 3,
+      description = "With --bank: where the profiles are, as for `reconcile`.")
+  @Nullable Path statements;
+
+  @Option(
       names = "--outcome",
       paramLabel = "OUTCOME",
       order = 2,
@@ -204,7 +218,7 @@ public final class SettleCommand extends Subcommand {
   private List<Held> booked(String file) throws IOException {
     String forgotten = HexFormat.of().toHexDigits(AttemptNumber.FORGOTTEN.bits());
     try (var input = new InputFile(file)) {
-      BookedSlots slots = PaidOnStatement.read(input.path(), target);
+      BookedSlots slots = PaidOnStatement.read(input.path(), target, bank, statements);
       unclear = slots.unclear();
       if (slots.paid().isEmpty() && unclear.isEmpty()) {
         throw new Failure(

@@ -12,6 +12,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.tallyway.cli.doubts.GatewayQueries;
 import org.tallyway.cli.shell.Exit;
 import org.tallyway.cli.shell.Failure;
@@ -60,7 +61,7 @@ final class LiveBooks implements Books {
   private HandOvers handOvers = new HandOvers(List.of(), 0);
   private Map<Long, HandOvers.Item> handOversBySlot = Map.of();
   private boolean sealsAreLate;
-  private int lanes;
+  private @Nullable Status firstStatus;
 
   /**
    * @param shownHeight by enough board nodes, since one could hide a lane behind an old certificate
@@ -103,10 +104,20 @@ final class LiveBooks implements Books {
 
   @Override
   public int lanes() {
-    if (lanes == 0) {
-      lanes = board.status(leastHeight, false).join().status().lanes().size();
+    return firstStatus().lanes().size();
+  }
+
+  @Override
+  public long endSlot(int lane) {
+    return lane < lanes() ? Windows.firstSlot(firstStatus().lane(lane).reservedWindows()) : 0;
+  }
+
+  /** Whatever is on a statement was paid before this run began. */
+  private Status firstStatus() {
+    if (firstStatus == null) {
+      firstStatus = board.status(leastHeight, false).join().status();
     }
-    return lanes;
+    return firstStatus;
   }
 
   @Override
@@ -165,6 +176,11 @@ final class LiveBooks implements Books {
   }
 
   @Override
+  public void forEachHandOver(SlotId from, long endSlot, Consumer<HandOvers.Item> visitor) {
+    forEachAt(bank, from, endSlot, visitor);
+  }
+
+  @Override
   public void forEachRuling(int lane, Period period, Consumer<HandOvers.Item> visitor) {
     forEachAt(HandOvers.NO_BANK, lane, period, visitor);
   }
@@ -175,8 +191,13 @@ final class LiveBooks implements Books {
     long from = Windows.firstSlot(firstSealedFrom(period.from(), lane, sealed));
     long endWindow = firstSealedFrom(period.to(), lane, sealed);
     long end = endWindow == sealed ? Decoder.MAX_NUMBER : Windows.firstSlot(endWindow);
-    while (from < end) {
-      HandOvers page = gateways.handOvers(new HandOvers.Query(name, new SlotId(lane, from), end));
+    forEachAt(name, new SlotId(lane, from), end, visitor);
+  }
+
+  private void forEachAt(String name, SlotId first, long end, Consumer<HandOvers.Item> visitor) {
+    for (long from = first.slot(); from < end; ) {
+      HandOvers page =
+          gateways.handOvers(new HandOvers.Query(name, new SlotId(first.lane(), from), end));
       page.items().forEach(visitor);
       from = page.next();
     }

@@ -5,12 +5,16 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import org.tallyway.cli.shell.Failure;
 import org.tallyway.cli.shell.Network;
 import org.tallyway.cli.shell.Target;
 import org.tallyway.protocol.decision.BankKey;
+import org.tallyway.reconcile.Answers;
+import org.tallyway.reconcile.BankStatement;
 import org.tallyway.reconcile.BookedSlots;
 import org.tallyway.reconcile.Books;
+import org.tallyway.reconcile.Profile;
 import org.tallyway.runtime.config.ConfigException;
 import org.tallyway.runtime.config.Trust;
 import org.tallyway.runtime.http.Problem;
@@ -21,11 +25,25 @@ public final class PaidOnStatement {
 
   private PaidOnStatement() {}
 
-  public static BookedSlots read(Path file, Target target) throws IOException {
+  /**
+   * @param bank whose profile reads it; null for a file that needs none
+   */
+  public static BookedSlots read(
+      Path file, Target target, @Nullable String bank, @Nullable Path statements)
+      throws IOException {
     Trust trust = target.currentTrust();
-    try (var network = new Network(() -> trust)) {
+    Profile profile =
+        bank == null
+            ? Profile.USUAL
+            : StatementFolder.profileIn(StatementFolder.of(bank, target, statements));
+    try (var statement = BankStatement.open(file, profile, Answers.of("", Optional.empty()));
+        var network = new Network(() -> trust)) {
       Books books = LiveBooks.at(target, network, ANY_BANK, LoggedKeys.at(target, network));
-      return BookedSlots.in(file, trust.genesis(), books, keys(target));
+      return BookedSlots.in(
+          statement,
+          trust.genesis(),
+          books,
+          bank == null ? keys(target) : List.of(target.bankKey(bank)));
     } catch (Problem problem) {
       throw Failure.of(problem);
     }

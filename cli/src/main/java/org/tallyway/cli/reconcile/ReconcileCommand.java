@@ -1,10 +1,10 @@
 package org.tallyway.cli.reconcile;
 
-import static org.tallyway.protocol.wire.InvalidException.require;
-
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -12,7 +12,9 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Consumer;
+import java.util.Set;
+import java.util.function.BinaryOperator;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.cli.doubts.GatewayQueries;
 import org.tallyway.cli.shell.DecimalMarkOption;
@@ -24,23 +26,24 @@ import org.tallyway.cli.shell.Subcommand;
 import org.tallyway.cli.shell.Target;
 import org.tallyway.client.gateway.ReturnState;
 import org.tallyway.ledgerapi.Return;
-import org.tallyway.protocol.decision.BankKey;
 import org.tallyway.protocol.decision.PaymentOutcome;
 import org.tallyway.protocol.wire.InvalidException;
+import org.tallyway.reconcile.Answers;
 import org.tallyway.reconcile.BankStatement;
-import org.tallyway.reconcile.Booking;
 import org.tallyway.reconcile.Coverage;
-import org.tallyway.reconcile.Dating;
 import org.tallyway.reconcile.Finding;
 import org.tallyway.reconcile.Period;
+import org.tallyway.reconcile.Profile;
 import org.tallyway.reconcile.Reconciliation;
-import org.tallyway.reconcile.StatementTable;
+import org.tallyway.reconcile.StatementMemory;
 import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.config.Trust;
 import org.tallyway.runtime.http.Problem;
+import org.tallyway.runtime.store.DamagedException;
 import org.tallyway.runtime.store.FileTrees;
 import org.tallyway.runtime.store.KeyValue;
 import org.tallyway.runtime.store.RocksKeyValue;
+import org.tallyway.runtime.text.Terminal;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -51,7 +54,7 @@ import picocli.CommandLine.Parameters;
     name = "reconcile",
     description = {
       "Match a bank's statement against the log and the ledger.",
-      "Names each payment that is missing, repeated, altered or backed by no receipt. It records the returns that a camt file codes as such, as `tallyway returned` does. It needs the bank's key, the gateway token and, to record a return, the admin token. The payment side's directory has them."
+      "Names each payment that is missing, repeated, altered or backed by no receipt, and remembers the statement for the next run. A bank's own table needs a profile: see `tallyway profile`. It needs the bank's key and the gateway token. The payment side's directory has them."
     },
     footer = {
       "  tallyway reconcile --bank bank-3 statement.csv",
@@ -94,68 +97,140 @@ public final class ReconcileCommand extends Subcommand {
       description = "For a CSV file that names none.")
   String currency = "";
 
-  @Option(names = "--check", order = 3, description = "Record nothing.")
+  // Off by default, since an engine pays anew what reads as returned. It saves a person one command
+  // for each return that the bank has coded as one. Turn it on for a bank whose camt files have
+  // been seen to use those codes rightly. See journal/statement-profiles.md.
+  @Option(
+      names = "--record",
+      order = 3,
+      description =
+          "Record the returns that a camt codes as such, as `tallyway returned` does. Needs the admin token.")
+  boolean record;
+
+  @Option(names = "--check", order = 3, description = "Do not remember the statement.")
   boolean check;
+
+  @Option(
+      names = "--statements",
+      order = 4,
+      paramLabel = "DIR",
+      description = StatementFolder.OPTION_HELP)
+  @Nullable Path statements;
 
   @Mixin DecimalMarkOption decimalMark;
   @Mixin Target target;
 
   private final Map<Finding.Type, Long> counts = new EnumMap<>(Finding.Type.class);
 
-  private record Summary(long matched, Map<String, Long> findings, String from, String to) {}
+  private record Summary(
+      long matched, Map<String, Long> findings, String from, String to, boolean confirmed) {}
 
   @Override
   protected Exit run() throws IOException {
-    period(Optional.empty());
-    BankKey key = target.bankKey(bank);
+    if (check && record) {
+      throw new Failure(Exit.USAGE, "--check changes nothing, and --record does", "Give one.");
+    }
+    var _ = forPeriod(() -> Period.ALWAYS.between(start(), end()));
     Trust trust = target.canvass().trust();
-    Path scratch = Files.createTempDirectory("tallyway");
+    Path folder = StatementFolder.of(bank, target, statements);
+    Profile profile = StatementFolder.profileIn(folder);
     try (var input = new InputFile(file);
-        var network = new Network(() -> trust);
-        KeyValue store = RocksKeyValue.open(scratch)) {
+        var statement =
+            BankStatement.open(input.path(), profile, Answers.of(currency, decimalMark.given()));
+        var network = new Network(() -> trust)) {
+      boolean guessed = !statement.guesses().isEmpty();
+      if (guessed && !profile.tables().isEmpty()) {
+        throw new Failure(
+            Exit.USAGE,
+            "the table's header is not one that was confirmed for this bank, and "
+                + guess(statement),
+            "Check the file and --bank. To confirm another layout, run " + confirmingCommand());
+      }
+      List<Return> returns = reconcile(statement, profile, folder, network);
+      if (guessed) {
+        err()
+            .printf(
+                "This reading is a guess, since %s. Nothing is proven or remembered until you confirm it: %s%n",
+                guess(statement), confirmingCommand());
+        return Exit.UNKNOWN;
+      }
+      if (record && !returns.isEmpty()) {
+        record(returns, network);
+      } else {
+        returns.forEach(this::offer);
+      }
+    } catch (Problem problem) {
+      throw Failure.of(problem);
+    } catch (DamagedException damage) {
+      throw new Failure(
+          Exit.UNKNOWN,
+          String.valueOf(damage.getMessage()),
+          "Delete %s, and reconcile the bank's statements again, oldest first."
+              .formatted(StatementFolder.memoryIn(folder)));
+    }
+    return exitFor(counts.keySet());
+  }
+
+  private List<Return> reconcile(
+      BankStatement statement, Profile profile, Path folder, Network network) throws IOException {
+    boolean confirmed = statement.guesses().isEmpty();
+    var otherBanks = new HashSet<>(target.trust().bankNames());
+    otherBanks.remove(bank);
+    Path scratch = Files.createTempDirectory("tallyway");
+    try (var locked = StatementFolder.lock(folder, err());
+        KeyValue memory = locked.openMemory();
+        KeyValue sorted = RocksKeyValue.open(scratch)) {
       LoggedKeys keys = LoggedKeys.at(target, network);
       var reconciliation =
           new Reconciliation(
-              trust.genesis(), key, LiveBooks.at(target, network, bank, keys), store, this::print);
-      Dating dating = read(input.path(), reconciliation::add);
-      Optional<Period> sealed =
-          reconciliation.checkBookings(period(dating.stated()), dating.listed());
-      Coverage coverage = dating.given(sealed);
-      Period period = period(coverage.expected(sealed));
-      reconciliation.checkLedger(
-          period, from == null && to == null ? coverage.due(sealed) : Period.ALWAYS);
-      if (from == null || to == null) {
-        coverage.unclear().ifPresent(this::askForPeriod);
-      }
-      summarise(reconciliation.matched(), period);
+              target.trust().genesis(),
+              target.bankKey(bank),
+              LiveBooks.at(target, network, bank, keys),
+              profile,
+              new StatementMemory(memory, confirmed && !check),
+              sorted,
+              this::print);
+      Coverage coverage = statement.read(otherBanks, reconciliation::add);
+      Period period = forPeriod(() -> reconciliation.finish(coverage, start(), end()));
+      summarise(reconciliation.matched(), period, confirmed);
       if (keys.someLaneWasSilent()) {
         err()
             .println(
                 "The log gave no keys, so a hold may show as missing, and a line with no account was not compared. See `tallyway status`.");
       }
-      if (!check && !reconciliation.returns().isEmpty()) {
-        record(reconciliation.returns(), network);
-      }
-    } catch (Problem problem) {
-      throw Failure.of(problem);
+      return reconciliation.returns();
     } finally {
       FileTrees.delete(scratch);
     }
-    return counts.keySet().stream().map(ReconcileCommand::exitFor).reduce(Exit.DONE, Exit::and);
   }
 
-  private void askForPeriod(String why) {
-    String detail = "the statement's days are not known, since " + why + "; give --from and --to";
-    print(new Finding(Finding.Type.UNREADABLE, null, null, null, detail));
-  }
-
-  private static Exit exitFor(Finding.Type type) {
-    return switch (type.severity) {
+  /** A finding outranks an unknown, so that no open doubt can hide a double debit. */
+  static Exit exitFor(Set<Finding.Type> found) {
+    return switch (found.stream()
+        .map(type -> type.severity)
+        .reduce(Finding.Severity.NOTE, BinaryOperator.maxBy(Comparator.naturalOrder()))) {
       case NOTE -> Exit.DONE;
+      case UNDECIDED -> Exit.UNKNOWN;
       case MISMATCH -> Exit.REFUSED;
       case BAD_INPUT -> Exit.USAGE;
-      case UNDECIDED -> Exit.UNKNOWN;
     };
+  }
+
+  private static String guess(BankStatement statement) {
+    return Terminal.printable(statement.guesses().getFirst());
+  }
+
+  private String confirmingCommand() {
+    return "`tallyway profile --bank %s %s`, with --confirm once it looks right."
+        .formatted(bank, file);
+  }
+
+  private void offer(Return back) {
+    String reference = back.slot().reference(target.trust().genesis());
+    err()
+        .printf(
+            "%s: the return is not recorded. Run this again with --record, or `%s`.%n",
+            reference, Finding.commandToRecord(reference, back.extent()));
   }
 
   /** The findings stand whether or not this works, so it changes no exit code. */
@@ -188,23 +263,22 @@ public final class ReconcileCommand extends Subcommand {
                 .formatted(Finding.commandToRecord(state.reference(), back.extent())));
   }
 
-  private Dating read(Path statement, Consumer<Booking> bookings) throws IOException {
-    var otherBanks = new HashSet<>(target.trust().bankNames());
-    otherBanks.remove(bank);
-    return BankStatement.read(
-        statement, new StatementTable.Terms(otherBanks, currency, decimalMark.given()), bookings);
+  private Optional<Instant> start() {
+    return Optional.ofNullable(from).map(Period::start);
   }
 
-  private Period period(Optional<Period> usual) {
-    Period period = usual.orElse(Period.ALWAYS);
+  private Optional<Instant> end() {
+    return Optional.ofNullable(to).map(Period::end);
+  }
+
+  /** The options may be malformed, or lie beyond the other end of the statement's own period. */
+  private Period forPeriod(Supplier<Period> work) {
     try {
-      period =
-          new Period(
-              from == null ? period.from() : Period.start(from),
-              to == null ? period.to() : Period.end(to));
-      require(period.from().isBefore(period.to()), "the period ends before it starts");
-      return period;
+      return work.get();
     } catch (InvalidException wrong) {
+      if (from == null && to == null) {
+        throw wrong;
+      }
       throw new Failure(
           Exit.USAGE,
           String.valueOf(wrong.getMessage()),
@@ -217,7 +291,7 @@ public final class ReconcileCommand extends Subcommand {
     report(finding, finding.text());
   }
 
-  private void summarise(long matched, Period period) {
+  private void summarise(long matched, Period period, boolean confirmed) {
     var byCode = new LinkedHashMap<String, Long>();
     var text = new StringBuilder(String.format(Locale.ROOT, "%,d matched.%n", matched));
     counts.forEach(
@@ -230,7 +304,7 @@ public final class ReconcileCommand extends Subcommand {
             ? "Every payment ever sent to this bank was expected."
             : "Payments sealed from %s to %s were expected.".formatted(period.from(), period.to()));
     report(
-        new Summary(matched, byCode, period.from().toString(), period.to().toString()),
+        new Summary(matched, byCode, period.from().toString(), period.to().toString(), confirmed),
         text.toString());
   }
 }

@@ -2,12 +2,15 @@ package org.tallyway.cli.reconcile;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.tallyway.cli.shell.Exit;
 import org.tallyway.client.gateway.ReturnState;
 import org.tallyway.ledgerapi.Return;
 import org.tallyway.protocol.decision.PaymentOutcome;
 import org.tallyway.protocol.decision.PaymentReport;
 import org.tallyway.protocol.payment.SlotId;
+import org.tallyway.reconcile.Finding.Type;
 
 class RecordingTest {
   private static final Return.Extent PART = new Return.Part(Return.Source.STATEMENT, "total", 5, 9);
@@ -19,6 +22,14 @@ class RecordingTest {
     assertThat(said(PART, PaymentOutcome.AT_BANK, 0)).contains("returned TW-1 --part 5 --of 9");
     assertThat(said(Return.WHOLE, PaymentOutcome.RETURNED, 0)).isEqualTo("TW-1: returned.");
     assertThat(said(PART, PaymentOutcome.PAID, 5)).doesNotContain("not recorded");
+  }
+
+  @Test
+  void aFindingOutranksAnUnknown() {
+    assertThat(ReconcileCommand.exitFor(Set.of(Type.IN_DOUBT, Type.REPEATED, Type.AWAITED)))
+        .isEqualTo(Exit.REFUSED);
+    assertThat(ReconcileCommand.exitFor(Set.of(Type.IN_DOUBT, Type.FEE))).isEqualTo(Exit.UNKNOWN);
+    assertThat(ReconcileCommand.exitFor(Set.of(Type.FEE))).isEqualTo(Exit.DONE);
   }
 
   private static String said(Return.Extent extent, PaymentOutcome outcome, long returnedMinor) {

@@ -19,6 +19,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.tallyway.cli.pay.Lines;
+import org.tallyway.reconcile.Answers;
+import org.tallyway.reconcile.BankStatement;
+import org.tallyway.reconcile.Profile;
 import org.tallyway.testkit.Iso20022;
 
 /** Fuzzes the readers of what payroll teams and banks send: CSV, JSON lines and ISO 20022. */
@@ -85,17 +88,20 @@ class BankFileFuzzTest {
 
   @Test
   void aStatementAsCsv() throws Exception {
-    Class<?> terms = Class.forName("org.tallyway.reconcile.StatementTable$Terms");
-    Method read =
-        Trial.method("reconcile.StatementTable", "read", Path.class, terms, Consumer.class);
-    Object plain = construct(terms, Set.of(), "", Optional.empty());
     String statement =
         """
         Reference,Amount,Currency,IBAN,Direction
         TW3FA91C-0-5,-125.50,EUR,DE89370400440532013000,debit
         "refund, March","1,200.00",EUR,NL91ABNA0417164300,
         """;
-    fuzz(statement, input -> read.invoke(null, saved(input), plain, (Consumer<?>) _ -> {}));
+    Answers none = Answers.of("", Optional.empty());
+    fuzz(
+        statement,
+        input -> {
+          try (var table = BankStatement.open(saved(input), Profile.USUAL, none)) {
+            var _ = table.read(Set.of(), _ -> {});
+          }
+        });
   }
 
   @Test

@@ -1,0 +1,169 @@
+package org.tallyway.reconcile;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.math.BigDecimal;
+import java.nio.ByteBuffer;
+import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.tallyway.protocol.crypto.Hash;
+import org.tallyway.protocol.payment.SlotId;
+import org.tallyway.protocol.wire.Decoder;
+import org.tallyway.protocol.wire.Wire;
+import org.tallyway.runtime.store.Batch;
+import org.tallyway.runtime.store.KeyValue;
+
+/**
+ * What one bank's statements have shown so far. All of it can be had again by reading them.
+ *
+ * <p>A crash keeps a prefix of the writes. Each payment's bookings are true by themselves, and a
+ * statement's days are written last, so no day counts as covered without its bookings.
+ */
+public final class StatementMemory {
+  private static final byte BOOKINGS = 'b';
+  private static final byte FILES = 'f';
+  private static final byte OPEN = 'o';
+  private static final byte PAYEES = 'p';
+  private static final byte SPANS = 's';
+  private static final int CHANGES_IN_WRITE = 4096;
+
+  private final KeyValue store;
+  private final boolean learns;
+  private Batch unwritten = new Batch();
+
+  /**
+   * @param learns false to leave the store as it is
+   */
+  public StatementMemory(KeyValue store, boolean learns) {
+    this.store = store;
+    this.learns = learns;
+  }
+
+  List<Booking> bookingsOf(SlotId slot) {
+    byte[] stored = store.get(key(BOOKINGS, SortedBookings.key(slot)));
+    return stored == null
+        ? List.of()
+        : Decoder.parse(stored, in -> in.list(Integer.MAX_VALUE, Booking::decode));
+  }
+
+  /** Replaces what is known of a payment's bookings. Each must have its day. */
+  void keep(SlotId slot, List<Booking> bookings) {
+    List<Booking> plain = bookings.stream().map(Booking::withoutAccount).toList();
+    put(key(BOOKINGS, SortedBookings.key(slot)), bytes(out -> out.list(plain)));
+    for (Booking booking : plain) {
+      if (!booking.file().isEmpty() && booking.isClearDebit()) {
+        byte[] file = fileKey(booking);
+        put(
+            ByteBuffer.allocate(file.length + SortedBookings.SLOT_KEY_BYTES)
+                .put(file)
+                .put(SortedBookings.key(slot))
+                .array(),
+            bytes(out -> out.number(booking.amountMinor())));
+      }
+    }
+  }
+
+  /** Whether the transfers that were booked one by one from a file, that day, make up its sum. */
+  boolean explains(Booking sum) {
+    var amounts = new ArrayList<BigDecimal>();
+    scan(
+        fileKey(sum),
+        (_, value) -> amounts.add(BigDecimal.valueOf(Decoder.parse(value, Decoder::number))));
+    BigDecimal listed = amounts.stream().reduce(BigDecimal.ZERO, BigDecimal::add);
+    return listed.compareTo(BigDecimal.valueOf(sum.amountMinor())) == 0;
+  }
+
+  /** Notes an account that was paid, by its tag. */
+  void keepPayee(Hash tag) {
+    put(key(PAYEES, tag.raw()), new byte[0]);
+  }
+
+  boolean isPayee(Hash tag) {
+    return store.get(key(PAYEES, tag.raw())) != null;
+  }
+
+  /** Notes a payment that is on no statement yet, and the day from which its booking days count. */
+  void open(SlotId slot, LocalDate since) {
+    put(key(OPEN, SortedBookings.key(slot)), bytes(out -> out.i64(since.toEpochDay())));
+  }
+
+  Optional<LocalDate> openSince(SlotId slot) {
+    return Optional.ofNullable(store.get(key(OPEN, SortedBookings.key(slot))))
+        .map(value -> Decoder.parse(value, Span::day));
+  }
+
+  void close(SlotId slot) {
+    if (learns) {
+      unwritten.delete(key(OPEN, SortedBookings.key(slot)));
+    }
+  }
+
+  void forEachOpen(Consumer<SlotId> visitor) {
+    scan(
+        new byte[] {OPEN},
+        (key, _) -> visitor.accept(SortedBookings.slot(Arrays.copyOfRange(key, 1, key.length))));
+  }
+
+  List<Span> spans() {
+    var spans = new ArrayList<Span>();
+    scan(new byte[] {SPANS}, (_, value) -> spans.add(Decoder.parse(value, Span::decode)));
+    return spans;
+  }
+
+  /** Adds a statement's days, and returns once all is durable. */
+  void commit(List<Span> spans) {
+    if (learns) {
+      spans.forEach(
+          span -> unwritten.put(key(SPANS, span.identity().getBytes(UTF_8)), span.toBytes()));
+      write();
+      store.flush();
+    }
+  }
+
+  private void put(byte[] key, byte[] value) {
+    if (learns && unwritten.put(key, value).changes().size() >= CHANGES_IN_WRITE) {
+      write();
+    }
+  }
+
+  private void write() {
+    store.write(unwritten);
+    unwritten = new Batch();
+  }
+
+  /** No key has this byte after its prefix: it is no lane, and no part of UTF-8. */
+  private void scan(byte[] prefix, BiConsumer<byte[], byte[]> visitor) {
+    byte[] end = Arrays.copyOf(prefix, prefix.length + 1);
+    end[prefix.length] = (byte) 0xFF;
+    store.scan(
+        prefix,
+        end,
+        (key, value) -> {
+          visitor.accept(key, value);
+          return true;
+        });
+  }
+
+  private static byte[] bytes(Wire value) {
+    return value.toBytes();
+  }
+
+  private static byte[] fileKey(Booking booking) {
+    String name =
+        "%s %s %s\n"
+            .formatted(
+                booking.file(),
+                booking.currency(),
+                booking.day().map(LocalDate::toString).orElse(""));
+    return key(FILES, name.getBytes(UTF_8));
+  }
+
+  private static byte[] key(byte kind, byte[] rest) {
+    return ByteBuffer.allocate(1 + rest.length).put(kind).put(rest).array();
+  }
+}

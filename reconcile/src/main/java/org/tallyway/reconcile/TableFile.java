@@ -1,0 +1,73 @@
+package org.tallyway.reconcile;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.tallyway.csv.Amounts;
+import org.tallyway.csv.Columns;
+import org.tallyway.csv.CsvTable;
+import org.tallyway.csv.UnusableFileException;
+import org.tallyway.reconcile.TableLayout.Role;
+
+/** A statement's CSV file in UTF-8, whose rows can be gone through any number of times. */
+final class TableFile {
+  private final Path file;
+  private final Columns columns;
+  private final List<String> header;
+
+  /**
+   * @param explained by their keys, the headings that the manual may not list
+   */
+  TableFile(Path file, Map<String, Role> explained) throws IOException {
+    this.file = file;
+    columns = new StatementColumns(explained);
+    try (CsvTable table = CsvTable.open(file, columns)) {
+      header = IntStream.range(0, table.width()).mapToObj(table::headingAt).toList();
+    }
+  }
+
+  List<String> header() {
+    return header;
+  }
+
+  /** Visits the rows while the visitor says to go on. A repeated header is passed over. */
+  void forEach(Predicate<CsvTable> visitor) throws IOException {
+    try (CsvTable rows = CsvTable.open(file, columns)) {
+      while (rows.advance()) {
+        rows.requireOneRow(Integer.MAX_VALUE);
+        if (rows.repeatsHeader()) {
+          continue;
+        }
+        if (isOtherHeader(rows)) {
+          throw new UnusableFileException(
+              "line " + rows.line() + " is a second header, which differs from the first",
+              "Put each table in a file of its own.");
+        }
+        if (!visitor.test(rows)) {
+          return;
+        }
+      }
+    }
+  }
+
+  /** The cells of the first row that has a reference; none if no row has. */
+  List<String> firstPayment() throws IOException {
+    var cells = new ArrayList<String>();
+    forEach(
+        row ->
+            row.cells().stream().noneMatch(StatementColumns::holdsReference)
+                || !cells.addAll(row.cells()));
+    return cells;
+  }
+
+  private boolean isOtherHeader(CsvTable row) {
+    return row.endsWithHeader(
+            Columns.FEWEST - 1,
+            cells -> columns.known(cells).stream().anyMatch(StatementColumns.AMOUNTS::contains))
+        || (row.cells().stream().noneMatch(Amounts::isNumber) && row.isHeader());
+  }
+}

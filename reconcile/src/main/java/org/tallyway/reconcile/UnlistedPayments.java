@@ -1,0 +1,157 @@
+package org.tallyway.reconcile;
+
+import java.time.Instant;
+import java.time.LocalDate;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.tallyway.ledgerapi.HandOvers;
+import org.tallyway.protocol.decision.Decision;
+import org.tallyway.protocol.decision.Kind;
+import org.tallyway.protocol.genesis.Genesis;
+import org.tallyway.protocol.payment.Fate;
+import org.tallyway.protocol.payment.SlotId;
+
+/**
+ * Finds the payments that a bank has and its statements lack. One is awaited until unbroken
+ * statements cover the days on which the bank may book it, and is missing from then on.
+ */
+final class UnlistedPayments {
+  private final Genesis genesis;
+  private final Books books;
+  private final Opener opener;
+  private final History history;
+  private final Predicate<SlotId> isListed;
+  private final Set<String> currencies;
+  private final Consumer<Finding> findings;
+
+  /**
+   * @param currencies those in which the statement lists each transfer of its days
+   */
+  UnlistedPayments(
+      Genesis genesis,
+      Opener opener,
+      History history,
+      Predicate<SlotId> isListed,
+      Set<String> currencies,
+      Consumer<Finding> findings) {
+    this.genesis = genesis;
+    books = opener.books();
+    this.opener = opener;
+    this.history = history;
+    this.isListed = isListed;
+    this.currencies = currencies;
+    this.findings = findings;
+  }
+
+  /** Checks the payments that were sealed in a period, and earlier ones that are still open. */
+  void check(Period period) {
+    history.memory().forEachOpen(slot -> checkOpen(slot, period));
+    for (int lane = 0; lane < books.lanes(); lane++) {
+      int ofLane = lane;
+      books.forEachHandOver(lane, period, item -> check(new SlotId(ofLane, item.slot()), item));
+      books.forEachRuling(lane, period, item -> checkRuling(new SlotId(ofLane, item.slot()), item));
+    }
+  }
+
+  private void checkOpen(SlotId slot, Period period) {
+    if (isListed.test(slot) && isRemembered(slot)) {
+      history.memory().close(slot);
+    } else if (books.logged(slot) instanceof Books.Logged.Sealed(var _, Instant at)
+        && at.isBefore(period.from())) {
+      HandOvers.Item item =
+          books.handOver(slot).or(() -> books.executedAtAnyBank(slot)).orElse(null);
+      if (item != null && item.returned()) {
+        history.memory().close(slot);
+      } else if (item != null) {
+        check(slot, item);
+      }
+    }
+  }
+
+  /** Only its own bank's key opens a decision. */
+  private void checkRuling(SlotId slot, HandOvers.Item item) {
+    if (item.fate().equals(Optional.of(Fate.EXECUTED))
+        && !isListed.test(slot)
+        && opener.byLoggedKey(slot).isPresent()) {
+      check(slot, item);
+    }
+  }
+
+  private void check(SlotId slot, HandOvers.Item item) {
+    if (isListed.test(slot)) {
+      return;
+    }
+    boolean paid = item.fate().isPresent();
+    List<Booking> remembered = transfers(slot);
+    Optional<LocalDate> leftOut =
+        remembered.stream()
+            .filter(its -> !its.cameBack() && currencies.contains(its.currency()))
+            .flatMap(its -> its.day().stream())
+            .filter(history.days()::isInCurrentFile)
+            .findFirst();
+    if (item.fate().equals(Optional.of(Fate.REJECTED))
+        || (!remembered.isEmpty() && leftOut.isEmpty())) {
+      history.memory().close(slot);
+      return;
+    }
+    Optional<Decision> decision = opener.byLoggedKey(slot);
+    // A hold moves no money, so a statement need not list it.
+    if (paid && decision.filter(opened -> opened.kind() == Kind.HOLD).isPresent()) {
+      history.memory().close(slot);
+      return;
+    }
+    Optional<String> awaited = keepOpen(slot, paid);
+    String detail =
+        (paid ? "the bank said that it executed this" : "the bank has not said what became of this")
+            + ", and it is not on the statement"
+            + leftOut.map(", though another lists it on %s"::formatted).orElse("")
+            + awaited.filter(_ -> paid).map("; "::concat).orElse("");
+    Finding.Type lacking = awaited.isPresent() ? Finding.Type.AWAITED : Finding.Type.MISSING;
+    findings.accept(
+        new Finding(
+            paid ? lacking : Finding.Type.IN_DOUBT,
+            slot.reference(genesis),
+            null,
+            decision.map(Decision::id).orElse(null),
+            detail));
+  }
+
+  /** Has later runs look for the payment too. Gives why it may still be booked, if it may. */
+  private Optional<String> keepOpen(SlotId slot, boolean paid) {
+    if (!(books.logged(slot) instanceof Books.Logged.Sealed(var _, Instant at))) {
+      return Optional.of("its window is not sealed yet");
+    }
+    CoveredDays days = history.days();
+    LocalDate sealed = history.profile().dayOf(at);
+    // The booking days of a payment that was in doubt count from when it last was.
+    LocalDate since =
+        Stream.of(
+                Optional.of(sealed),
+                history.memory().openSince(slot),
+                days.lastCurrentDay().filter(_ -> !paid))
+            .flatMap(Optional::stream)
+            .max(LocalDate::compareTo)
+            .orElseThrow();
+    // What is older than the first statement would be awaited for ever.
+    if (days.haveBegunBy(sealed) && days.lastCurrentDay().isPresent() && history.isKept()) {
+      history.memory().open(slot, since);
+    }
+    LocalDate last = history.profile().lastBookingDay(since);
+    return days.firstLacking(sealed, last)
+        .map(day -> "it may be booked until %s, and no statement covers %s".formatted(last, day));
+  }
+
+  private boolean isRemembered(SlotId slot) {
+    return history.isKept() || !transfers(slot).isEmpty();
+  }
+
+  private List<Booking> transfers(SlotId slot) {
+    return history.memory().bookingsOf(slot).stream()
+        .filter(its -> its.movement() != Booking.Movement.FEE)
+        .toList();
+  }
+}

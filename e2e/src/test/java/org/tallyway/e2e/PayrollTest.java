@@ -121,12 +121,26 @@ class PayrollTest {
             "123450,EUR,bank-3,0012345", "1500,JPY,bank-3,007", "1250,KWD,bank-4,009");
     String statement = "reference,amount_minor,currency,bank,account\n" + String.join("\n", booked);
     save("statement.csv", statement);
+    assertThat(reconcile("bank-3", "statement.csv", 3)).as("with no profile").isEmpty();
+    cluster.run("profile", "--bank", "bank-3", "statement.csv", "--confirm").expect(0);
     assertThat(reconcile("bank-3", "statement.csv", 0)).isEmpty();
     save("statement.csv", statement.replaceFirst(".*JPY.*", ""));
-    assertThat(reconcile("bank-3", "statement.csv", 1))
+    assertThat(reconcile("bank-3", "statement.csv", 3))
         .singleElement()
         .asString()
-        .startsWith("missing");
+        .startsWith("awaited");
+    assertThat(
+            cluster
+                .run(
+                    "reconcile",
+                    "--bank",
+                    "bank-3",
+                    "statement.csv",
+                    "--from=2020-01-01",
+                    "--to=2100-01-01")
+                .expect(1)
+                .out())
+        .contains("1 missing");
   }
 
   @Test
@@ -180,7 +194,7 @@ class PayrollTest {
             + entry(references.get(0), "125.50", "DE62370400440532013001")
             + entry("NOTPROVIDED", "4000.00", "DE44500105175407123457")
             + "</Stmt></BkToCstmrStmt></Document>");
-    assertThat(reconcile("bank-9", "camt.xml", 3))
+    assertThat(reconcile("bank-9", "camt.xml", 1))
         .satisfiesExactly(
             first ->
                 assertThat(first).contains("unbacked", "4000.00 EUR", "DE44500105175407123457"),
@@ -227,6 +241,7 @@ class PayrollTest {
     List<String> booked = booked().stream().filter(row -> row.contains(",bank-5,")).toList();
     assertThat(booked).singleElement().asString().endsWith(",acct_1Nv0FGQ9RKHgCVdK");
     save("own-export.csv", "reference,amount_minor,currency,bank,account\n" + booked.getFirst());
+    cluster.run("profile", "--bank", "bank-5", "own-export.csv", "--confirm").expect(0);
     assertThat(reconcile("bank-5", "own-export.csv", 0)).isEmpty();
     String passbook = passbook("bank-5", "acct_1Nv0FGQ9RKHgCVdK");
     assertThat(cluster.run("statement", "--passbook", passbook, "--json").expect(0).out())

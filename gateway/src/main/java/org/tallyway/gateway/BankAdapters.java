@@ -48,8 +48,10 @@ import org.tallyway.gateway.bank.iso.ShareClock;
 import org.tallyway.gateway.bank.keyed.HttpProvider;
 import org.tallyway.gateway.bank.keyed.KeyedBank;
 import org.tallyway.gateway.bank.keyed.Provider;
+import org.tallyway.gateway.bank.keyed.ReadLimits;
 import org.tallyway.gateway.bank.keyed.Standing;
 import org.tallyway.gateway.bank.stripe.StripeAccount;
+import org.tallyway.gateway.bank.stripe.StripeLimits;
 import org.tallyway.gateway.bank.stripe.StripeProvider;
 import org.tallyway.ledgerapi.LedgerApi;
 import org.tallyway.ledgerapi.LedgerClient;
@@ -188,7 +190,9 @@ final class BankAdapters {
       case "stripe" -> {
         URI url = url(bank);
 
-        var keyed = new Keyed(bank);
+        IntSupplier gateways = () -> context.trust().nodes(Role.GATEWAY).size();
+        int atOnce = requestsAtOnce(bank, StripeLimits.transfersAtOnce(gateways.getAsInt()));
+        var keyed = new Keyed(bank, atOnce, StripeLimits.onReads(atOnce, gateways));
         var options = new StripeProvider.Options(isSet(bank, TEST_MODE), isSet(bank, NEVER_RESENT));
         var account =
             new StripeAccount(
@@ -319,14 +323,19 @@ final class BankAdapters {
     private final int requests;
 
     Keyed(BankSettings bank) {
+      this(bank, DEFAULT_REQUESTS, ReadLimits.none());
+    }
+
+    Keyed(BankSettings bank, int usualRequests, ReadLimits reads) {
       standing =
           new Standing(
               bank.name(),
               newsOf(bank),
               rateShare(bank),
+              reads,
               boardUtcMillis,
               context.loop().nanoTime());
-      requests = capacity(bank, DEFAULT_REQUESTS).requests();
+      requests = capacity(bank, usualRequests).requests();
     }
 
     Bank bank(Loop loop, Provider provider) {
@@ -377,11 +386,14 @@ final class BankAdapters {
     return bank.options().getOrDefault("rail", bank.option("url"));
   }
 
+  private static int requestsAtOnce(BankSettings bank, int usual) {
+    return count(bank, "requests_at_once", usual, 1_000_000);
+  }
+
   /** One loop's share of what the bank allows a gateway. */
   private Capacity capacity(BankSettings bank, int usualRequests) {
-    int requests = count(bank, "requests_at_once", usualRequests, 1_000_000);
     return new Capacity(
-        Math.max(1, requests / loops),
+        Math.max(1, requestsAtOnce(bank, usualRequests) / loops),
         count(bank, "transfers_in_request", Capacity.LONGEST_LIST, Capacity.LONGEST_LIST));
   }
 

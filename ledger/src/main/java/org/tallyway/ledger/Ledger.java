@@ -184,6 +184,9 @@ public final class Ledger implements AutoCloseable {
     serve(LedgerMethods.PARK, request -> submitWitnessed(Command.Type.PARK, request));
     serve(LedgerMethods.UNPARK, request -> submit(Command.Type.UNPARK, request, request::reply));
     serve(LedgerMethods.DISOWN, this::disown);
+    serve(
+        LedgerMethods.RETURNS_READ,
+        request -> submit(Command.Type.RETURNS_READ, request, request::reply));
     serve(LedgerMethods.RETELL, this::retell);
     serve(LedgerMethods.GROUNDS, this::grounds);
     serve(LedgerMethods.ENROL, this::enrol);

@@ -289,6 +289,16 @@ class WhoseFaultTest {
   }
 
   @Test
+  void theLedgerTellsAGatewayHowFarARailsReturnsWereRead() {
+    var told = new ArrayList<Long>();
+    for (long until : new long[] {0, 5000, 0}) {
+      news.returnsRead("rail", until, told::add);
+      side.runFor(Duration.ofSeconds(1));
+    }
+    assertThat(told).containsExactly(0L, 5000L, 5000L);
+  }
+
+  @Test
   void theTenthUnknownCodeInARowPausesTheBank() {
     start(Adapter.HTTP);
     rule = _ -> rejection("E_SEEN");

@@ -203,7 +203,7 @@ public final class FileBank implements Bank {
     return awaitsFunds()
         ? List.of(
             name
-                + "'s funding account is short, blocked or wrongly given, so its payments wait. The gateways' logs have the bank's code. Mend that. Once the bank confirms that it will execute none of the rows in its unfunded folder, give them to `tallyway doubts settle --list FILE --outcome not_executed`. Then delete those notes.")
+                + "'s funding account is short, blocked or wrongly given, or it has refused a file's form, so its payments wait. The gateways' logs have the bank's code. Mend that. Once the bank confirms that it will execute none of the rows in its unfunded folder, give them to `tallyway doubts settle --list FILE --outcome not_executed`. Then delete those notes.")
         : List.of();
   }
 

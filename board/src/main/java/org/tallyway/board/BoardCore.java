@@ -22,6 +22,7 @@ import org.tallyway.board.lead.CensorshipGuard;
 import org.tallyway.board.lead.FoundingRequests;
 import org.tallyway.board.lead.Intake;
 import org.tallyway.board.lead.Proposer;
+import org.tallyway.board.lead.RestartGrace;
 import org.tallyway.board.lead.SharedCalendar;
 import org.tallyway.board.seat.Roster;
 import org.tallyway.board.serve.BoardService;
@@ -34,6 +35,7 @@ import org.tallyway.board.serve.Submissions;
 import org.tallyway.board.state.BoardStore;
 import org.tallyway.board.state.Head;
 import org.tallyway.client.board.marks.MarkCall;
+import org.tallyway.client.board.wire.BoardCalls;
 import org.tallyway.protocol.crypto.SigningKey;
 import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.runtime.Health;
@@ -88,6 +90,7 @@ public final class BoardCore implements Member {
   private final CensorshipGuard censorshipGuard;
   private final SharedCalendar calendar;
   private final FoundingRequests foundings;
+  private final RestartGrace grace;
   private final Proposer proposer;
   private final BoardService service;
   private final MarkService marks;
@@ -129,7 +132,10 @@ public final class BoardCore implements Member {
             this::certified);
     calendar = new SharedCalendar(assemblyWorld, peers.urgent());
     foundings = new FoundingRequests(loop);
-    proposer = new Proposer(world.genesis(), loop, world.random(), replica, tips, intake, calendar);
+    grace = new RestartGrace(world.genesis(), loop, calendar, () -> store, this::wakeProposer);
+    world.rpc().serve(BoardCalls.READY.method(), loop, this::takeReady);
+    proposer =
+        new Proposer(world.genesis(), loop, world.random(), replica, tips, intake, calendar, grace);
     Runnable onAdmitted = () -> loop.execute(proposer::wake);
     censorshipGuard =
         new CensorshipGuard(
@@ -171,6 +177,11 @@ public final class BoardCore implements Member {
       return Optional.of("catching up with the other board nodes");
     }
     if (tips.newest().filter(tips::isFresh).isEmpty()) {
+      if (grace.holds()) {
+        return Optional.of(
+            "board time stands still for a while, until these lanes of the log are back: "
+                + grace.awaited());
+      }
       return Optional.of("no recent certificate: 4 board nodes must be in touch");
     }
     return replica.inTouch() ? Optional.empty() : Optional.of(replica.outOfTouch());
@@ -198,6 +209,7 @@ public final class BoardCore implements Member {
   @Override
   public void servingChanged(boolean serving) {
     if (serving) {
+      grace.serving();
       certifier.sign(requireNonNull(store).head());
     } else {
       certifier.forget();
@@ -213,13 +225,16 @@ public final class BoardCore implements Member {
   @Override
   public void termBegan() {
     censorshipGuard.termBegan();
-    calendar.termBegan();
+    // No leader is to blame for a grace, so none may then date a block as it likes.
+    if (!grace.holds()) {
+      calendar.termBegan();
+    }
     foundings.termBegan();
   }
 
   @Override
   public boolean confirms(Block block) {
-    return calendar.admits(block.utcMs()) && foundings.cover(block);
+    return !grace.holds() && calendar.admits(block.utcMs()) && foundings.cover(block);
   }
 
   @Override
@@ -237,6 +252,7 @@ public final class BoardCore implements Member {
     Block block = Block.parse(raw);
     proposer.committed();
     calendar.applied();
+    grace.applied(block);
     censorshipGuard.applied(block);
     metrics.count(block);
     if (replica.serving()) {
@@ -246,6 +262,15 @@ public final class BoardCore implements Member {
 
   private void takeMarkCall(RpcRequest request) {
     marks.answer(request);
+  }
+
+  private void takeReady(RpcRequest request) {
+    grace.laneIsBack(BoardCalls.READY.asked().parse(request.body()).request());
+    request.reply(new byte[0]);
+  }
+
+  private void wakeProposer() {
+    proposer.wake();
   }
 
   /** Later, so that no waiter and no proposal runs inside the replica's call to the machine. */

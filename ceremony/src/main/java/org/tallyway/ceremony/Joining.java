@@ -243,7 +243,7 @@ public final class Joining {
     issued.write(files.credentials(node.name()));
   }
 
-  private static Authority authority(PartyDirectory files) {
+  static Authority authority(PartyDirectory files) {
     if (!Files.exists(files.authority())) {
       throw new ConfigException(
           files.authority(),

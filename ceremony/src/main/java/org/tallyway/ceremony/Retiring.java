@@ -2,6 +2,7 @@ package org.tallyway.ceremony;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +13,8 @@ import org.tallyway.runtime.config.JsonFiles;
 import org.tallyway.runtime.config.Node;
 import org.tallyway.runtime.config.PartyDirectory;
 import org.tallyway.runtime.config.PrivateFiles;
+import org.tallyway.runtime.config.Retirement;
+import org.tallyway.runtime.config.Retirements;
 import org.tallyway.runtime.config.Trust;
 
 /** Ends the TLS certificates that a party has replaced. */
@@ -47,5 +50,18 @@ public final class Retiring {
       PrivateFiles.publish(file, JsonFiles.text(trust));
     }
     return oldest.keySet();
+  }
+
+  /** What the directory's parties have retired, under their authorities' keys. */
+  public static Retirements signed(Path directory) {
+    List<Retirement> signed = new ArrayList<>();
+    for (PartyDirectory files : PartyDirectory.all(directory)) {
+      Trust trust = Joining.pinnedTrust(files);
+      Joining.ownNodes(files, trust).stream()
+          .map(Node::party)
+          .distinct()
+          .forEach(party -> signed.add(Retirement.sign(party, Joining.authority(files), trust)));
+    }
+    return Retirements.of(signed);
   }
 }

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.cert.X509Certificate;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -28,6 +29,8 @@ import org.tallyway.runtime.config.Node;
 import org.tallyway.runtime.config.NodeConfig;
 import org.tallyway.runtime.config.PartyDirectory;
 import org.tallyway.runtime.config.PrivateFiles;
+import org.tallyway.runtime.config.Retirement;
+import org.tallyway.runtime.config.Retirements;
 import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.config.SavedAmendments;
 import org.tallyway.runtime.config.Trust;
@@ -220,6 +223,41 @@ class AmendingTest {
         .as("on another party's word")
         .isPresent();
     assertThat(JsonFiles.text(trust)).doesNotContain("certificates_from");
+  }
+
+  @Test
+  void aPublishedRetirementCountsOnlyUnderItsPartysAuthorityAndOutlastsARestart()
+      throws InterruptedException {
+    X509Certificate stolen = certificateOf("payments", "gateway-0");
+    Retiring.olderCertificates(party("payments").root());
+    Retirements older = Retiring.signed(party("payments").root());
+    Thread.sleep(1_100);
+    Joining.renewCertificates(party("payments"));
+    Retiring.olderCertificates(party("payments").root());
+    Retirements published = Retirements.parse(Retiring.signed(party("payments").root()).toJson());
+    Retirement sound = published.retirements().getFirst();
+    long tomorrow = Instant.now().getEpochSecond() + 86_400;
+
+    for (Retirement forged :
+        List.of(
+            new Retirement("operator", sound.certificatesFrom(), sound.signature()),
+            new Retirement("nobody", sound.certificatesFrom(), sound.signature()),
+            new Retirement("payments", sound.certificatesFrom() + 1, sound.signature()),
+            new Retirement("payments", sound.certificatesFrom(), "?"),
+            Retirement.sign(
+                "payments", Joining.authority(party("union")), trust.retiring("payments", 1)),
+            Retirement.sign(
+                "payments",
+                Joining.authority(party("payments")),
+                trust.retiring("payments", tomorrow)))) {
+      assertThat(Retirements.NONE.with(Retirements.of(List.of(forged)), trust))
+          .isEqualTo(Retirements.NONE);
+    }
+    Retirements.NONE.with(published, trust).with(older, trust).save(party("operator"), "log-0-a");
+
+    Trust restarted = NodeConfig.load(party("operator"), "log-0-a").trust();
+    assertThat(restarted.identify(stolen)).isEmpty();
+    assertThat(restarted.identify(certificateOf("payments", "gateway-0"))).isPresent();
   }
 
   @Test

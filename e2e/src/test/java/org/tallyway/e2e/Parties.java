@@ -230,12 +230,12 @@ final class Parties implements AutoCloseable {
         at("machines/" + node.name()));
   }
 
-  private void start(Node node) throws IOException {
+  void start(Node node) throws IOException {
     running.put(
         node.name(), shell.start(List.of("node", node.name(), "--dir", "machines/" + node.name())));
   }
 
-  private void awaitReady(Node node) throws InterruptedException {
+  void awaitReady(Node node) throws InterruptedException {
     Web.until(
         node.name() + " is ready",
         () -> {

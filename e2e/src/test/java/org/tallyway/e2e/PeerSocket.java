@@ -2,6 +2,7 @@ package org.tallyway.e2e;
 
 import java.io.IOException;
 import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
 import java.security.cert.X509Certificate;
@@ -54,6 +55,18 @@ final class PeerSocket {
       return (X509Certificate) socket.getSession().getPeerCertificates()[0];
     } catch (IOException | GeneralSecurityException e) {
       throw new AssertionError("no handshake with " + node.name(), e);
+    }
+  }
+
+  /** Whether the node hangs up on a caller with these credentials. */
+  static boolean refuses(Node node, Trust trust, Credentials own) {
+    try (SSLSocket socket = secure(node, trust, own)) {
+      socket.setSoTimeout(500);
+      return socket.getInputStream().read() < 0;
+    } catch (SocketTimeoutException stillOpen) {
+      return false;
+    } catch (IOException | GeneralSecurityException hungUp) {
+      return true;
     }
   }
 }

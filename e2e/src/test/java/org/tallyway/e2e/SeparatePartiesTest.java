@@ -32,7 +32,11 @@ class SeparatePartiesTest {
       List<String> before = Payroll.ids("before", 300);
       payroll.pay(payroll.decide(before));
 
+      var stolen =
+          Credentials.read(new PartyDirectory(Path.of(parties.at("acme"))).credentials("log-0-0"));
       Parties.tallyway("rotate", "certificates", "--dir", parties.at("acme"));
+      String[] retire = {"rotate", "certificates", "--retire", "--dir", "acme"};
+      assertThat(parties.shell().run(retire).expect(1).err()).contains("log-0-0");
       for (Node node : parties.trust().nodes(Role.LOG)) {
         parties.pack(node);
         var renewed =
@@ -42,6 +46,19 @@ class SeparatePartiesTest {
             node.name() + " presents its new certificate to peers",
             () ->
                 PeerSocket.presented(node, parties.trust(), renewed).equals(renewed.certificate()));
+      }
+      Node board = parties.trust().nodes(Role.BOARD).getLast();
+      Node ledger = parties.trust().nodes(Role.LEDGER).getFirst();
+      assertThat(List.of(board, ledger))
+          .noneMatch(node -> PeerSocket.refuses(node, parties.trust(), stolen));
+      parties.stop(board);
+      parties.shell().run(retire).expect(0);
+      parties.start(board);
+      parties.awaitReady(board);
+      for (Node node : List.of(board, ledger)) {
+        Web.until(
+            node.name() + " refuses the retired certificate, with no new trust file",
+            () -> PeerSocket.refuses(node, parties.trust(), stolen));
       }
       parties.restart(parties.trust().nodes(Role.LOG).getFirst());
       List<String> after = Payroll.ids("after", 300);

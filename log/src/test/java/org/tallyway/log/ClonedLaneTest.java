@@ -208,6 +208,21 @@ class ClonedLaneTest {
   }
 
   @Test
+  void aLaneTellsASilentBoardThatItIsBackOnlyOnceItHasALeader() {
+    var rig = new Rig(1, 1);
+    rig.board.running = false;
+    rig.node(0).leaveLaneWithoutLeader();
+    rig.board.saidReady.clear();
+    rig.run(3);
+    assertThat(rig.board.saidReady).isEmpty();
+
+    rig.node(0).lead();
+    rig.run(1);
+
+    assertThat(rig.board.saidReady).isNotEmpty();
+  }
+
+  @Test
   void onlyTheGroupThatWorksTheLanePledgesToKeepItsCounts() {
     var rig = new Rig(1, 1);
     assertThat(rig.board.pledgedBy).isNotEmpty();

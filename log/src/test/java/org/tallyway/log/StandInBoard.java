@@ -91,6 +91,7 @@ final class StandInBoard {
   final List<OpenDemand> demands = new ArrayList<>();
   final List<String> answeredBy = new ArrayList<>();
   final List<String> pledgedBy = new ArrayList<>();
+  final List<String> saidReady = new ArrayList<>();
   boolean running = true;
   boolean takesWrites = true;
   private final RandomGenerator random;
@@ -128,6 +129,9 @@ final class StandInBoard {
             BoardApi.class.getClassLoader(),
             new Class<?>[] {BoardApi.class},
             (_, method, arguments) -> {
+              if (method.getName().equals("ready")) {
+                return saidReady.add(node);
+              }
               if (!running || !inReach.getAsBoolean()) {
                 return CompletableFuture.failedFuture(new BoardUnreachableException("it is away"));
               }

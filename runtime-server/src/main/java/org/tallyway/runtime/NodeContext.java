@@ -12,6 +12,7 @@ import java.util.Collection;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
@@ -31,6 +32,7 @@ import org.tallyway.runtime.config.KnownReplicas;
 import org.tallyway.runtime.config.Limit;
 import org.tallyway.runtime.config.NodeConfig;
 import org.tallyway.runtime.config.Pin;
+import org.tallyway.runtime.config.Retirements;
 import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.config.SavedAmendments;
 import org.tallyway.runtime.config.Token;
@@ -76,6 +78,7 @@ public final class NodeContext implements AutoCloseable {
   private final Reloaded<View> listing;
   private final Executor reloader;
   private volatile Charter learnt;
+  private volatile Retirements retirements;
   private final FreeDisk freeDisk;
   private volatile List<String> bankKeyChecks = List.of();
   private volatile IntSupplier canServe = () -> Integer.MAX_VALUE;
@@ -92,6 +95,7 @@ public final class NodeContext implements AutoCloseable {
     main = loops.newLoop("main-loop");
     replicas = new KnownReplicas(config.files(), config.self());
     learnt = config.trust().charter();
+    retirements = Retirements.savedBy(config.files(), config.name(), config.trust());
     listing = follow(config.files().trust(), () -> viewOf(readTrust()));
     reportConcerns(
         () -> files.stream().flatMap(file -> file.problem().stream()).distinct().toList());
@@ -130,6 +134,28 @@ public final class NodeContext implements AutoCloseable {
             listing.reread(this::amended);
           }
         });
+  }
+
+  /**
+   * Takes up those of these retirements that are true and new, and gives all that it then has. They
+   * are on disk before {@link #trust} shows them. Any thread may call, and it does not block.
+   */
+  public CompletableFuture<Retirements> learn(Retirements heard) {
+    return CompletableFuture.supplyAsync(
+        () -> {
+          Retirements all = retirements.with(heard, trust());
+          if (!all.equals(retirements)) {
+            all.save(config.files(), config.name());
+            retirements = all;
+            listing.reread(this::amended);
+          }
+          return all;
+        },
+        reloader);
+  }
+
+  public Retirements retirements() {
+    return retirements;
   }
 
   /** Says which bank keys this node has in use, so that no bank is added before they are there. */
@@ -418,7 +444,10 @@ public final class NodeContext implements AutoCloseable {
   /** A damaged trust file must not keep an amendment, such as a bank's retirement, from a node. */
   private View amended(View old) {
     try {
-      return viewOf(old.listed().amendedBy(learnt.amendments()));
+      return viewOf(
+          retirements
+              .without(config.self().party())
+              .applyTo(old.listed().amendedBy(learnt.amendments())));
     } catch (InvalidException conflict) {
       return old;
     }
@@ -434,6 +463,7 @@ public final class NodeContext implements AutoCloseable {
       throw new ConfigException(
           file, "its amendments are not the board's", "Put the old one back.");
     }
+    read = retirements.applyTo(read);
     if (!Pin.of(config.trust()).admits(read)) {
       throw new ConfigException(
           file,
@@ -448,7 +478,7 @@ public final class NodeContext implements AutoCloseable {
     if (own != null && read.isTooOld(config.self().party(), own.get().certificate())) {
       throw new ConfigException(
           file,
-          "it retires the certificate that this node is using",
+          "it, or the board, retires the certificate that this node is using",
           "Copy the node's newest tls.pem from the party's directory.");
     }
     // Refused now, a damaged key cannot halt the node where it is used.

@@ -9,8 +9,11 @@ import org.tallyway.client.board.TrustFeed;
 import org.tallyway.protocol.amendment.Enacted;
 import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.NodeContext;
+import org.tallyway.runtime.config.ConfigException;
+import org.tallyway.runtime.config.Retirements;
 import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.http.Exchange;
+import org.tallyway.runtime.http.Problem;
 import org.tallyway.runtime.http.RequestQueue;
 import org.tallyway.runtime.http.Response;
 import org.tallyway.runtime.http.Routes;
@@ -20,11 +23,18 @@ import org.tallyway.runtime.http.SharedAnswer;
 public final class AmendmentFollower {
   private AmendmentFollower() {}
 
-  /** Has a node learn of each amendment, and say how far it is. Call it before the node serves. */
+  /**
+   * Has a node learn of each amendment and retirement, and say how far it is. Call it before the
+   * node serves.
+   */
   public static void keepInformed(NodeContext node) {
     Loop loop = node.newLoop("amendments");
     var feed = new TrustFeed(node.trust(), loop, node::trust, node.httpClient(loop));
     feed.onChange(amended -> node.learn(amended.charter()));
+    feed.onRetirement(
+        heard -> {
+          var _ = node.learn(heard);
+        });
     feed.poll();
     Supplier<Response> readiness =
         () ->
@@ -41,6 +51,7 @@ public final class AmendmentFollower {
                 NodeReadiness.PATH, Routes.Access.PUBLIC, new SharedAnswer(loop, readiness)));
     if (node.config().role() == Role.BOARD) {
       serveSaved(node);
+      serveRetirements(node);
     }
   }
 
@@ -56,5 +67,28 @@ public final class AmendmentFollower {
         };
     node.addRoutes(
         routes -> routes.get(Recollection.PATH, Routes.Access.PUBLIC, queue.running(saved)));
+  }
+
+  /** Signatures are checked here first, so that forgeries do not keep the node from its files. */
+  private static void serveRetirements(NodeContext node) {
+    var queue = new RequestQueue(node.newWorker("retirements"), 1);
+    Consumer<Exchange> take =
+        exchange -> {
+          try {
+            Retirements all =
+                node.retirements().with(Retirements.parse(exchange.body()), node.trust());
+            Retirements held = all.equals(node.retirements()) ? all : node.learn(all).join();
+            exchange.respond(Response.json(200, held.toJson()));
+          } catch (ConfigException malformed) {
+            exchange.respond(Problem.badRequest(String.valueOf(malformed.getMessage())).response());
+          }
+        };
+    Consumer<Exchange> give =
+        exchange -> exchange.respond(Response.json(200, node.retirements().toJson()));
+    node.addRoutes(
+        routes -> {
+          routes.post(Retirements.PATH, Routes.Access.PUBLIC, queue.running(take));
+          routes.get(Retirements.PATH, Routes.Access.PUBLIC, queue.running(give));
+        });
   }
 }

@@ -26,6 +26,7 @@ public final class Proposer {
   private final Tips tips;
   private final Intake intake;
   private final SharedCalendar calendar;
+  private final RestartGrace grace;
   private final Bundler bundler;
   private final Pacer pacer = new Pacer();
   private boolean leading;
@@ -44,7 +45,9 @@ public final class Proposer {
       Ordering replica,
       Tips tips,
       Intake intake,
-      SharedCalendar calendar) {
+      SharedCalendar calendar,
+      RestartGrace grace) {
+    this.grace = grace;
     this.loop = loop;
     this.random = random;
     this.replica = replica;
@@ -98,7 +101,7 @@ public final class Proposer {
 
   private void step(BoardStore current) {
     long now = loop.nanoTime();
-    if (!hasPassed(Block.MIN_GAP_MS, now)) {
+    if (grace.holds() || !hasPassed(Block.MIN_GAP_MS, now)) {
       return;
     }
     Status last = current.head().status();

@@ -1,9 +1,14 @@
 package org.tallyway.cli.deploy;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import org.tallyway.ceremony.Joining;
 import org.tallyway.ceremony.Rehearsal;
 import org.tallyway.ceremony.Retiring;
@@ -11,13 +16,22 @@ import org.tallyway.cli.shell.Directory;
 import org.tallyway.cli.shell.Exit;
 import org.tallyway.cli.shell.Failure;
 import org.tallyway.cli.shell.Group;
+import org.tallyway.cli.shell.Network;
 import org.tallyway.cli.shell.Subcommand;
+import org.tallyway.client.board.RetirementCalls;
+import org.tallyway.protocol.genesis.Genesis;
+import org.tallyway.runtime.config.Authority;
 import org.tallyway.runtime.config.Node;
 import org.tallyway.runtime.config.PartyDirectory;
+import org.tallyway.runtime.config.Retirements;
 import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.config.Token;
 import org.tallyway.runtime.config.Tokens;
 import org.tallyway.runtime.config.Trust;
+import org.tallyway.runtime.http.HttpClient;
+import org.tallyway.runtime.http.HttpResult;
+import org.tallyway.runtime.http.Request;
+import org.tallyway.runtime.http.Response;
 import org.tallyway.sandbox.cluster.ClusterFile;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -44,23 +58,26 @@ public final class RotateCommand extends Group {
         "  tallyway rotate certificates --retire --dir party"
       })
   static final class Certificates extends Subcommand {
+    private static final String EXPIRY_METRIC = "tallyway_certificate_expiry_time_seconds ";
+
     @Option(
         names = "--retire",
         description =
-            "Issue none, and have trust.json refuse your older ones. Run it once every node has its new one.")
+            "Issue none, and have every node refuse your older ones, through the board. Run it once every node has its new one.")
     private boolean retire;
+
+    @Option(
+        names = "--force",
+        description =
+            "With --retire: go on though a running node still has an older one, and cut it off.")
+    private boolean force;
 
     @Mixin private Directory directory = new Directory();
 
     @Override
     protected Exit run() {
       if (retire) {
-        report(
-            Map.of(
-                "parties", Retiring.olderCertificates(directory.dir()).stream().sorted().toList()),
-            "Your trust.json now refuses your older certificates. Send it to the other parties, for `tallyway init merge`."
-                + SPREAD);
-        return Exit.DONE;
+        return retire();
       }
       List<String> nodes =
           PartyDirectory.all(directory.dir()).stream()
@@ -69,6 +86,66 @@ public final class RotateCommand extends Group {
               .toList();
       report(Map.of("nodes", nodes), "Issued " + nodes.size() + " certificates." + SPREAD);
       return Exit.DONE;
+    }
+
+    private Exit retire() {
+      Set<String> parties = Retiring.olderCertificates(directory.dir());
+      Retirements signed = Retiring.signed(directory.dir());
+      // Nodes that have not been renewed must be heard too.
+      Trust trust =
+          Trust.read(PartyDirectory.all(directory.dir()).getFirst().trust()).retiringNone();
+      try (var network = new Network(() -> trust)) {
+        List<String> stale =
+            force ? List.of() : staleNodes(signed.applyTo(trust), parties, network.http());
+        if (!stale.isEmpty()) {
+          throw new Failure(
+              Exit.REFUSED,
+              "the board was not told, since these still run with an older certificate: "
+                  + String.join(", ", stale),
+              "Pack them again, copy the packs, and repeat this. To cut them off, add --force.");
+        }
+        long told = new RetirementCalls(network.http()).publish(signed, trust);
+        if (told < Genesis.QUORUM) {
+          throw new Failure(
+              Exit.UNKNOWN,
+              "only "
+                  + told
+                  + " board nodes took the retirement, so other nodes may still accept your older certificates",
+              "Check the board with `tallyway status`, and this machine's date. Then repeat this.");
+        }
+      }
+      report(
+          Map.of("parties", parties.stream().sorted().toList()),
+          "The board has the retirement. Within seconds, every node refuses your older certificates.");
+      return Exit.DONE;
+    }
+
+    /** The parties' nodes that answer, and say that they use a retired certificate. */
+    private static List<String> staleNodes(Trust trust, Set<String> parties, HttpClient http) {
+      return trust.nodes().stream()
+          .filter(node -> parties.contains(node.party()))
+          .filter(
+              node ->
+                  expiryOf(node, http)
+                      .filter(
+                          end ->
+                              Authority.startOf(end)
+                                  < trust.certificatesFrom().getOrDefault(node.party(), 0L))
+                      .isPresent())
+          .map(Node::name)
+          .toList();
+    }
+
+    private static Optional<Long> expiryOf(Node node, HttpClient http) {
+      HttpResult result =
+          http.send(Request.get(node.url(), "/metrics", Duration.ofSeconds(3))).join();
+      return result instanceof HttpResult.Answered(Response reply)
+          ? new String(reply.body(), UTF_8)
+              .lines()
+              .filter(line -> line.startsWith(EXPIRY_METRIC))
+              .map(line -> (long) Double.parseDouble(line.substring(EXPIRY_METRIC.length())))
+              .findFirst()
+          : Optional.empty();
     }
   }
 

@@ -20,18 +20,18 @@ import picocli.CommandLine.Option;
 
 /** A command that gives the log an order, and waits for it to take effect. */
 abstract class OrderCommand extends Subcommand {
-  @Mixin private Target target = new Target();
+  @Mixin Target target = new Target();
 
   @Option(
       names = "--timeout",
       paramLabel = "SECONDS",
       description = "How long to wait. Default: ${DEFAULT-VALUE}")
-  private int timeoutSeconds = 30;
+  int timeoutSeconds = 30;
 
   abstract Optional<LogState> give(LogAdmin log, Duration patience) throws InterruptedException;
 
   /** What to tell the operator, or a {@link Failure} if the order has not taken effect. */
-  abstract String conclude(LogState state);
+  abstract String conclude(LogState state) throws InterruptedException;
 
   @Override
   protected final Exit run() throws InterruptedException {

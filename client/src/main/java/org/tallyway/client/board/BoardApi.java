@@ -76,6 +76,11 @@ public interface BoardApi {
   }
 
   /**
+   * Tells every node that a lane can seal, which ends its wait after a full stop. Peer port only.
+   */
+  default void ready(int lane) {}
+
+  /**
    * Gives an account order, and waits briefly for the certified funds to show it. A refusal is one
    * node's word.
    */

@@ -241,6 +241,17 @@ public final class BoardClient implements BoardApi {
   }
 
   @Override
+  public void ready(int lane) {
+    byte[] request = BoardCalls.READY.asked().toBytes(new BoardCall.Asked<>(0, lane));
+    loop.dispatch(
+        () -> {
+          for (int node = 0; node < Genesis.PARTIES; node++) {
+            transport.send(node, BoardCalls.READY, request, _ -> {});
+          }
+        });
+  }
+
+  @Override
   public CompletableFuture<Progress> pledge(Signed<CountsPledge> pledge) {
     return call(BoardCalls.PLEDGE, 0, pledge, UNPROVEN).thenApply(Certified::value);
   }

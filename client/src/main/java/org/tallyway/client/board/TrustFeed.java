@@ -15,20 +15,29 @@ import org.tallyway.protocol.merkle.Proven;
 import org.tallyway.protocol.merkle.TreeHead;
 import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.config.ConfigException;
+import org.tallyway.runtime.config.Node;
+import org.tallyway.runtime.config.Retirements;
+import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.config.Trust;
 import org.tallyway.runtime.http.HttpClient;
 
 /**
  * Keeps a trust file up to date with the board's amendments, and so with new lanes, shards, banks,
- * seats and addresses. Any thread may call {@link #get}.
+ * seats and addresses, and with retired certificates. Any thread may call {@link #get}.
  */
 public final class TrustFeed implements Supplier<Trust> {
   private static final System.Logger LOG = System.getLogger(TrustFeed.class.getName());
   private static final Duration PAUSE = Duration.ofMillis(500);
+  private static final int POLLS_PER_RETIREMENT_READ = 4;
 
   private final Loop loop;
   private final BoardClient board;
   private final List<Consumer<Trust>> listeners = new CopyOnWriteArrayList<>();
+  private final RetirementCalls retirementCalls;
+  private final Supplier<Trust> addresses;
+  private Consumer<Retirements> onRetirement = _ -> {};
+  private Retirements retirements = Retirements.NONE;
+  private int polls;
   private volatile Trust trust;
   private boolean complained;
 
@@ -36,15 +45,19 @@ public final class TrustFeed implements Supplier<Trust> {
   public TrustFeed(Trust known, Loop loop) {
     this.loop = loop;
     trust = known;
-    board =
-        BoardClient.overHttp(this, loop, HttpClient.open(loop, HttpClient.Settings.forNodes(this)));
+    addresses = this;
+    HttpClient http = HttpClient.open(loop, HttpClient.Settings.forNodes(this));
+    board = BoardClient.overHttp(this, loop, http);
+    retirementCalls = new RetirementCalls(http);
   }
 
   /** For a node, whose own trust may also change by its file. */
   public TrustFeed(Trust known, Loop loop, Supplier<Trust> addresses, HttpClient http) {
     this.loop = loop;
     trust = known;
+    this.addresses = addresses;
     board = BoardClient.overHttp(addresses, loop, http);
+    retirementCalls = new RetirementCalls(http);
   }
 
   @Override
@@ -62,12 +75,18 @@ public final class TrustFeed implements Supplier<Trust> {
     listeners.add(listener);
   }
 
+  /** The listener runs on the loop, with all that are known. Set it before the first poll. */
+  public void onRetirement(Consumer<Retirements> listener) {
+    onRetirement = listener;
+  }
+
   /** Asks the board twice a second from half a second on, until the loop stops. */
   public void follow() {
     loop.dispatch(() -> loop.schedule(PAUSE, this::poll));
   }
 
   public void poll() {
+    loop.dispatch(this::askForRetirements);
     catchUp()
         .whenComplete(
             (_, failure) -> {
@@ -123,6 +142,28 @@ public final class TrustFeed implements Supplier<Trust> {
     return after.charter().amendments().size() < page.status().amendments().count()
         ? catchUp()
         : CompletableFuture.completedFuture(after);
+  }
+
+  /** Of each board node in turn, since one could leave a retirement out. */
+  private void askForRetirements() {
+    int poll = polls++;
+    if (poll % POLLS_PER_RETIREMENT_READ == 0) {
+      List<Node> nodes = addresses.get().nodes(Role.BOARD);
+      var _ =
+          retirementCalls
+              .read(nodes.get(Math.floorMod(poll / POLLS_PER_RETIREMENT_READ, nodes.size())))
+              .thenAcceptAsync(this::takeRetirements, loop);
+    }
+  }
+
+  private void takeRetirements(Retirements heard) {
+    Retirements all = retirements.with(heard, trust);
+    if (!all.equals(retirements)) {
+      retirements = all;
+      trust = all.applyTo(trust);
+      onRetirement.accept(all);
+      listeners.forEach(listener -> listener.accept(trust));
+    }
   }
 
   private void complainOnce(Throwable failure) {

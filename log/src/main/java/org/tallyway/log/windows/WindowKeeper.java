@@ -93,6 +93,7 @@ public final class WindowKeeper implements AutoCloseable {
   private long filling = -1;
   private long fillingSinceNanos;
   private long askedAtNanos;
+  private long saidReadyAtNanos;
   private boolean leaving;
   private boolean windingDown;
   private long windDownEndsAtNanos;
@@ -111,6 +112,7 @@ public final class WindowKeeper implements AutoCloseable {
     pledger = new Pledger(lane.number(), operator, loop, around.board());
     impairment = new Impairment(lane, loop, peers);
     askedAtNanos = loop.nanoTime();
+    saidReadyAtNanos = loop.nanoTime();
     windDownEndsAtNanos = loop.nanoTime();
   }
 
@@ -235,6 +237,7 @@ public final class WindowKeeper implements AutoCloseable {
   private void review(LaneMachine machine) {
     boolean leading = lane.replica().leading();
     tenureCheck.observe(machine);
+    sayReadyIfBoardIsSilent();
     if (tenureCheck.hasWorked(machine)) {
       ownOutlook().ifPresent(seen -> pledger.review(seen.status()));
     }
@@ -255,6 +258,16 @@ public final class WindowKeeper implements AutoCloseable {
     }
     if (relay(machine) || ((leading || windingDown) && isCensusDue())) {
       askPeers();
+    }
+  }
+
+  /** A board that has had a full stop keeps its time still until the lane can seal again. */
+  private void sayReadyIfBoardIsSilent() {
+    if (loop.nanoTime() - saidReadyAtNanos >= CENSUS_NANOS
+        && lane.replica().inTouch()
+        && ownOutlook().filter(NewestCertificate::fresh).isEmpty()) {
+      saidReadyAtNanos = loop.nanoTime();
+      around.board().ready(lane.number());
     }
   }
 

@@ -56,6 +56,11 @@ public record Authority(Credentials credentials) {
     }
   }
 
+  /** The start of a node's certificate that ends then, both in seconds since 1970. */
+  public static long startOf(long end) {
+    return end - NODE_LIFE.plus(CLOCK_MARGIN).toSeconds();
+  }
+
   /** The public certificate, in PEM. */
   public String certificateText() {
     return Pem.of(credentials.certificate());

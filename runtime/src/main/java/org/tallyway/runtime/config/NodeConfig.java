@@ -23,7 +23,8 @@ public record NodeConfig(Node self, Trust trust, NodeSettings settings, PartyDir
   private static final long PUBLIC_REQUESTS_PER_SECOND = 5000;
 
   public static NodeConfig load(PartyDirectory files, String name) {
-    Trust trust = SavedAmendments.applyTo(Trust.read(files.trust()), files, name);
+    Trust amended = SavedAmendments.applyTo(Trust.read(files.trust()), files, name);
+    Trust trust = Retirements.savedBy(files, name, amended).applyTo(amended);
     Pin.check(files, name, trust);
     Node self =
         trust

@@ -106,6 +106,10 @@ public record PartyDirectory(Path root) {
     return node(node).resolve("replicas.json");
   }
 
+  public Path retirements(String node) {
+    return node(node).resolve("retirements.json");
+  }
+
   public Path amendments(String node) {
     return node(node).resolve("amendments.json");
   }

@@ -211,6 +211,11 @@ public record Trust(
     return withCertificatesFrom(from);
   }
 
+  /** The same deployment, as a node sees it that has heard of no retirement. */
+  public Trust retiringNone() {
+    return withCertificatesFrom(Map.of());
+  }
+
   private Trust withCertificatesFrom(Map<String, Long> from) {
     return new Trust(version, fingerprint, charter, parties, nodes, banks, keyCertificate, from);
   }

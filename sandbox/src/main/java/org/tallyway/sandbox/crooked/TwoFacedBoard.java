@@ -164,6 +164,11 @@ final class TwoFacedBoard implements BoardApi {
   }
 
   @Override
+  public void ready(int ofLane) {
+    board.ready(ofLane);
+  }
+
+  @Override
   public CompletableFuture<Progress> pledge(Signed<CountsPledge> pledge) {
     return board.pledge(pledge);
   }

@@ -52,6 +52,8 @@ public final class BoardCalls {
     }
   }
 
+  private static final Codec<Integer> LANE =
+      new Codec<>((out, lane) -> out.number(lane), Genesis::decodeLane);
   private static final Codec<Page> PAGE = Codec.of(Page::decode);
   private static final Codec<List<Progress>> PROGRESS = listOf(Progress::decode);
 
@@ -95,12 +97,16 @@ public final class BoardCalls {
           Codec.of(in -> Signed.decode(in, TenureBid::decode)),
           Codec.of(Progress::decode));
 
+  /** The request is a lane. A node answers at once, with no bytes, even with no certificate. */
+  public static final BoardCall<Integer, Boolean> READY =
+      new BoardCall<>("ready", ONE_BLOCK, LANE, Codec.FLAG);
+
   /** The request is a lane. Below the fourth level, the reply is empty. */
   public static final BoardCall<Integer, Optional<RecordedTenure.Proof>> TENURE_PROOF =
       new BoardCall<>(
           "tenure-proof",
           ONE_BLOCK,
-          new Codec<Integer>((out, lane) -> out.number(lane), Genesis::decodeLane),
+          LANE,
           new Codec<>(Encoder::optional, in -> in.optional(RecordedTenure.Proof::decode)));
 
   public static final BoardCall<Signed<CountsPledge>, Progress> PLEDGE =

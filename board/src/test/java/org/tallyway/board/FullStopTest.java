@@ -1,0 +1,96 @@
+package org.tallyway.board;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.tallyway.client.board.Progress;
+import org.tallyway.protocol.genesis.Signed;
+import org.tallyway.protocol.genesis.Timing;
+import org.tallyway.protocol.window.CountsPledge;
+
+class FullStopTest {
+  private static final Timing TIMING = Timing.scaled(30_000, 60_000);
+
+  private final BoardRig rig = new BoardRig(5, TIMING);
+
+  @Test
+  void boardTimeStandsUntilTheLaneWithAnOpenWindowIsBack() {
+    pledge();
+    long deadlineMs = rig.reserve(0).deadlineMs();
+
+    stopAndStartAll();
+    rig.clock.runFor(Duration.ofSeconds(40));
+    assertThat(rig.nodes.getFirst().core().health().detail()).contains("are back: [0]");
+    rig.client.ready(1);
+    rig.clock.runFor(Duration.ofSeconds(10));
+    long heldMs = timeMs();
+    assertThat(heldMs).isLessThan(deadlineMs - TIMING.sealMs() + 2_000);
+
+    rig.client.ready(0);
+    rig.clock.runFor(Duration.ofSeconds(3));
+    assertThat(timeMs()).isGreaterThan(heldMs + 2_000);
+    rig.seal(rig.cast.emptySeal(0, 0));
+    assertThat(timeMs()).isLessThan(deadlineMs);
+  }
+
+  @Test
+  void aLaneThatStaysAwayHoldsTheBoardUpForOneDemandDeadline() {
+    pledge();
+    long deadlineMs = rig.reserve(0).deadlineMs();
+
+    stopAndStartAll();
+    rig.clock.runFor(Duration.ofMillis(TIMING.demandMs() + TIMING.sealMs() + 10_000));
+
+    assertThat(timeMs()).isGreaterThan(deadlineMs);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theBoardWaitsNeitherForALaneAtRestNorForAnOlderLog(boolean atRest) {
+    if (atRest) {
+      pledge();
+    } else {
+      rig.reserve(0);
+    }
+    long beforeMs = timeMs();
+
+    stopAndStartAll();
+    rig.clock.runFor(Duration.ofSeconds(10));
+
+    assertThat(timeMs()).isGreaterThan(beforeMs + 5_000);
+  }
+
+  @Test
+  void nodesThatRestartOneAtATimeHoldNothingUp() {
+    pledge();
+    rig.reserve(0);
+    for (int node = 0; node < rig.nodes.size(); node++) {
+      rig.crash(node);
+      rig.clock.runFor(Duration.ofSeconds(2));
+    }
+    long beforeMs = timeMs();
+
+    rig.clock.runFor(Duration.ofSeconds(3));
+
+    assertThat(timeMs()).isGreaterThan(beforeMs + 2_000);
+  }
+
+  private void pledge() {
+    var pledge = Signed.sign(new CountsPledge(0), rig.cast.genesis, rig.cast.signing);
+    rig.clock.runFor(Duration.ofSeconds(1));
+    assertThat(rig.clock.await(rig.client.pledge(pledge))).isEqualTo(new Progress.Confirmed());
+  }
+
+  private void stopAndStartAll() {
+    rig.nodes.forEach(RigNode::kill);
+    rig.clock.runFor(Duration.ofSeconds(1));
+    rig.nodes.forEach(RigNode::start);
+  }
+
+  private long timeMs() {
+    return rig.committed(0).status().timeMs();
+  }
+}

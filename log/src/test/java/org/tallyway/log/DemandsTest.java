@@ -7,6 +7,7 @@ import org.tallyway.client.log.DecisionResult.Issued;
 import org.tallyway.protocol.demand.Demand;
 import org.tallyway.protocol.receipt.PublicPart;
 import org.tallyway.protocol.receipt.Receipt;
+import org.tallyway.protocol.wire.Decoder;
 
 class DemandsTest {
   private final Rig rig = new Rig(1, 1);
@@ -24,6 +25,25 @@ class DemandsTest {
 
     assertThat(rig.board.demands).isEmpty();
     assertThat(rig.board.answeredBy).containsOnly("log-0-1");
+  }
+
+  @Test
+  void everyDemandThatNamesAnOldSealIsAnsweredAfterARestart() {
+    for (int i = 0; i < 100; i++) {
+      rig.decide(Rig.decision("later " + i));
+      rig.run(1);
+    }
+    rig.nodes.forEach(RigNode::persist);
+    rig.nodes.forEach(RigNode::crash);
+    rig.nodes.forEach(RigNode::restart);
+    rig.node(0).lead();
+
+    for (long window = part.window(); window < 100; window += 5) {
+      rig.board.file(Demand.NthEntry.atSeal(0, part.leaf().tag(), Decoder.MAX_NUMBER, window));
+    }
+    rig.run(10);
+
+    assertThat(rig.board.demands).isEmpty();
   }
 
   @Test

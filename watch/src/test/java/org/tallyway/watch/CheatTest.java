@@ -116,18 +116,66 @@ class CheatTest {
     assertEquals(List.of(leaf.tag(), 5L), List.of(unanswered.tag(), unanswered.ordinal()));
   }
 
-  /** Expected to fail: a demand is answered under the newest seal, whose root is right again. */
-  @Test
-  void aCountsRootThatIsWrongForOneSealConvicts() {
-    Rig rig = rig(1);
-    rig.log.put(RawEntry.of(rig.log.entry(Rig.ACCOUNTS, 0)), VOID);
-    rig.runHonestly(1);
-    rig.log.decide(Rig.ACCOUNTS);
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4})
+  void aCountsRootThatIsWrongForOneSealConvicts(long seed) {
+    Rig rig = rig(seed);
+    undercountForOneSeal(rig);
     rig.runHonestly(60);
 
     assertEquals(OptionalLong.of(3), rig.report().stoppedAt());
-    assertEquals(
-        List.of(), rig.board.offences(), "a known issue; once it is fixed, assert a conviction");
+    assertConvictedOf(Offence.COUNT_TOO_LOW, rig);
+    assertEquals(3, rig.board.convictions.getFirst().charge().window());
+  }
+
+  @Test
+  void aRootThatWasWrongForOneSealIsSearchedAgainAfterTheWatchRestarts() {
+    Rig rig = rig(1);
+    rig.log.answering = false;
+    undercountForOneSeal(rig);
+    rig.runHonestly(3);
+    rig.crashWatch();
+    rig.log.answering = true;
+    rig.runHonestly(60);
+
+    assertConvictedOf(Offence.COUNT_TOO_LOW, rig);
+  }
+
+  @Test
+  void aCountThatIsTooHighForOneSealIsAMissedDemand() {
+    Rig rig = rig(1);
+    rig.log.answering = false;
+    Entry entry = rig.log.entry(Rig.ACCOUNTS, 0);
+    Leaf leaf = entry.leaf();
+    rig.log.put(
+        RawEntry.of(entry),
+        RawEntry.of(
+            new Entry(new Leaf(leaf.slot(), leaf.tag(), 2, leaf.commitment()), entry.body())));
+    rig.runHonestly(1);
+    rig.log.decide(Rig.ACCOUNTS);
+    rig.runHonestly(1);
+    rig.log.answering = true;
+    rig.runHonestly(60);
+
+    assertConvictedOf(Offence.MISSED_DEMAND, rig);
+    assertEquals(Demand.NthEntry.atSeal(0, leaf.tag(), 2, 3), rig.board.demanded.getLast());
+  }
+
+  @Test
+  void whereNoSealMayBeNamedARootThatStaysWrongStillConvicts() {
+    Rig rig = rig(1);
+    rig.board.takesNamedSeals = false;
+    rig.log.put(RawEntry.of(rig.log.entry(Rig.ACCOUNTS, 0)), VOID);
+    rig.runHonestly(20);
+
+    assertConvictedOf(Offence.COUNT_TOO_LOW, rig);
+  }
+
+  /** The account's next entry puts its count right again. */
+  private static void undercountForOneSeal(Rig rig) {
+    rig.log.put(RawEntry.of(rig.log.entry(Rig.ACCOUNTS, 0)), VOID);
+    rig.runHonestly(1);
+    rig.log.decide(Rig.ACCOUNTS);
   }
 
   @Test

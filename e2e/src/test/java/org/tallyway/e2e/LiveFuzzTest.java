@@ -69,7 +69,7 @@ class LiveFuzzTest {
               .replace("tw1.PUBLIC.PRIVATE", receipt)
               .replace("tw1.PUBLIC", Receipt.publicPartOf(receipt).format())
               .getBytes(UTF_8);
-      boolean binary = operation.path().matches(".*/(leaves|calls/.*)");
+      boolean binary = operation.path().matches(".*/(leaves|count-pages|calls/.*)");
       int requests =
           example.length > 0 || binary || operation.examplePath().matches(".*[/=]\\d.*")
               ? REQUESTS_FOR_ROUTE

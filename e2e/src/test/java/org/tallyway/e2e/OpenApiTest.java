@@ -11,6 +11,8 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.tallyway.archive.counts.Loan;
+import org.tallyway.archive.counts.Page;
 import org.tallyway.client.board.wire.BoardCall;
 import org.tallyway.client.board.wire.BoardCalls;
 import org.tallyway.protocol.archive.LeavesRequest;
@@ -67,6 +69,8 @@ class OpenApiTest {
             Json.object(out -> out.writeStringField("amendment", amendment)),
             "/v1/outcomes",
             "{\"token\": \"%s\", \"slots\": [%s]}".formatted(token.base64(), slot).getBytes(UTF_8),
+            "/v1/count-pages",
+            new Loan.Request(0, List.of(new Page(0, 0))).toBytes(),
             "/v1/leaves",
             LeavesRequest.of(0, slot).toBytes(),
             "/v1/calls/{name}",

@@ -121,6 +121,11 @@ final class RigNode {
         .toList();
   }
 
+  /** The archive as of its last save, as a watch might hold it. */
+  Archive copyOfArchive() {
+    return Archive.open(lane, files.copy(), archiveIndex.copy(), Runnable::run);
+  }
+
   void lead() {
     group.elect(name);
   }

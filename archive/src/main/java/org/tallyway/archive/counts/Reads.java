@@ -1,5 +1,6 @@
 package org.tallyway.archive.counts;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -7,15 +8,22 @@ import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.ForkJoinPool;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /** Works on many pages at once, so that their waits for the disk overlap. */
 final class Reads {
   /** Enough to keep a solid-state disk busy. Idle threads end by themselves. */
   private static final ForkJoinPool THREADS = new ForkJoinPool(16);
 
-  /** Waking threads costs more than a few reads from the page cache. */
-  private static final int LEAST_FOR_THREADS = 32;
+  /** So many steps are worth sharing out even if none waits. */
+  private static final int ALWAYS_ON_THREADS = 4096;
+
+  /**
+   * Waking threads costs more than reading from the page cache. So the caller works alone until it
+   * has lost this long against steps that take {@link #QUICK_STEP_NANOS}.
+   */
+  private static final long PATIENCE_NANOS = 500_000;
+
+  private static final long QUICK_STEP_NANOS = 20_000;
 
   private Reads() {}
 
@@ -26,21 +34,26 @@ final class Reads {
    */
   static <T> List<T> each(int count, IntFunction<T> step) {
     Set<Page> missing = new ConcurrentSkipListSet<>();
-    Stream<Optional<T>> steps =
-        IntStream.range(0, count)
-            .mapToObj(
-                i -> {
-                  try {
-                    return Optional.of(step.apply(i));
-                  } catch (MissingPages lacked) {
-                    missing.addAll(lacked.pages());
-                    return Optional.empty();
-                  }
-                });
-    List<Optional<T>> results =
-        count < LEAST_FOR_THREADS
-            ? steps.toList()
-            : THREADS.submit(() -> steps.parallel().toList()).join();
+    IntFunction<Optional<T>> attempt =
+        i -> {
+          try {
+            return Optional.of(step.apply(i));
+          } catch (MissingPages lacked) {
+            missing.addAll(lacked.pages());
+            return Optional.empty();
+          }
+        };
+    var results = new ArrayList<Optional<T>>(count);
+    long began = System.nanoTime();
+    while (results.size() < count
+        && count < ALWAYS_ON_THREADS
+        && System.nanoTime() - began < PATIENCE_NANOS + results.size() * QUICK_STEP_NANOS) {
+      results.add(attempt.apply(results.size()));
+    }
+    if (results.size() < count) {
+      IntStream rest = IntStream.range(results.size(), count).parallel();
+      results.addAll(THREADS.submit(() -> rest.mapToObj(attempt).toList()).join());
+    }
     if (!missing.isEmpty()) {
       throw new MissingPages(List.copyOf(missing), null);
     }

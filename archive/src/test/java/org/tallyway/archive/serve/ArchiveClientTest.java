@@ -18,6 +18,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.tallyway.archive.TestBoard;
 import org.tallyway.archive.TestLane;
+import org.tallyway.archive.counts.Loan;
+import org.tallyway.archive.counts.Page;
 import org.tallyway.client.archive.ArchiveApi;
 import org.tallyway.client.archive.HttpArchive;
 import org.tallyway.client.archive.ProofResult;
@@ -32,6 +34,7 @@ import org.tallyway.protocol.archive.EntryPage;
 import org.tallyway.protocol.archive.LeavesRequest;
 import org.tallyway.protocol.board.Certificate;
 import org.tallyway.protocol.board.Status;
+import org.tallyway.protocol.counts.CountsTree;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.crypto.SigningKey;
 import org.tallyway.protocol.genesis.Signed;
@@ -64,6 +67,20 @@ class ArchiveClientTest {
   @AfterEach
   void stop() {
     servers.close();
+  }
+
+  @Test
+  void pagesOfTheCountsAreLentAsOfAnEarlierWindow() {
+    var bucket = new Page(0, CountsTree.bucketOf(TestLane.tag(0)));
+    var request = new Loan.Request(0, List.of(bucket));
+
+    Loan loan = new HttpLender(servers.http, honest, 0).lend(request).join();
+
+    assertThat(loan.toBytes()).isEqualTo(lane.archive.lend(request).orElseThrow().toBytes());
+    assertThat(loan.window()).isZero();
+    assertThat(loan.contents()).containsOnlyKeys(bucket);
+    assertThat(new HttpLender(servers.http, honest, 1).lend(request))
+        .failsWithin(Duration.ofMinutes(1));
   }
 
   @Test

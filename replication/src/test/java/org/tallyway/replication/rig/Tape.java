@@ -10,6 +10,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
+import java.util.function.LongFunction;
 import org.tallyway.replication.StateMachine;
 import org.tallyway.runtime.store.DamagedException;
 import org.tallyway.runtime.store.FileWork;
@@ -20,6 +21,9 @@ public final class Tape implements StateMachine<Long> {
 
   /** Stands for a bad record that only a full check reads, and that exports pass on. */
   private static final String ROT = "rot";
+
+  /** What each number's command waits for before it is applied. */
+  public LongFunction<CompletableFuture<?>> reads = _ -> CompletableFuture.completedFuture(null);
 
   private final Path directory;
   private final Executor background;
@@ -65,6 +69,11 @@ public final class Tape implements StateMachine<Long> {
   @Override
   public long appliedIndex() {
     return numbers.isEmpty() ? 0 : numbers.lastKey();
+  }
+
+  @Override
+  public CompletableFuture<?> prepare(byte[] command) {
+    return reads.apply(ByteBuffer.wrap(command).getLong());
   }
 
   @Override

@@ -127,6 +127,10 @@ class Cluster:
             for node in self._running.keys() & set(nodes):
                 self._running[node].send_signal(which)
 
+    def pid(self, node: Node) -> int:
+        with self._lock:
+            return self._running[node].pid
+
     def collect_garbage(self) -> None:
         """Has each node in turn make a full collection, with the `jcmd` of the Java that it runs on."""
         with self._lock:

@@ -1,5 +1,6 @@
 package org.tallyway.ledgerapi;
 
+import org.tallyway.spend.Deadlines;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
@@ -31,9 +32,9 @@ import org.tallyway.spend.SlotState;
 public final class LedgerClient implements LedgerApi, AutoCloseable {
   /**
    * A claim that is given up on is still made, and must then be released and made again. A grant
-   * that took much longer than this would be too old to use.
+   * that took longer than this would be too old to use.
    */
-  private static final Duration BUSY_LEADER_WAIT = Duration.ofSeconds(3);
+  private static final Duration BUSY_LEADER_WAIT = Deadlines.STANDARD.grantLife();
 
   private final PerShard<LeaderCalls> shards;
   private final Supplier<ShardMap> map;

@@ -57,6 +57,9 @@ public final class Assembly implements Ordering {
   private static final Duration HAND_OVER_LIMIT = Duration.ofMillis(600);
   private static final Duration CLOSE_LIMIT = Duration.ofSeconds(30);
 
+  /** A leader that makes fewer is left to the watchdog. */
+  private static final int BLOCKS_BEFORE_GRIEVANCE = 4;
+
   private final AssemblyWorld assemblyWorld;
   private final Loop loop;
   private final Roster roster;
@@ -84,6 +87,7 @@ public final class Assembly implements Ordering {
   private boolean termRestsOnLeaver;
   private OptionalLong servesFromHeight = OptionalLong.empty();
   private long serial;
+  private long blocksInTerm;
   private boolean settling;
   private boolean stopping;
   private boolean stopped;
@@ -372,6 +376,7 @@ public final class Assembly implements Ordering {
   private void enter(Mandate mandate) {
     termEndVote.termEnded();
     termRestsOnLeaver = false;
+    blocksInTerm = 0;
     voting.enter(mandate);
     messageChecker.termBegan();
     examiner.termBegan();
@@ -438,7 +443,7 @@ public final class Assembly implements Ordering {
       termEndVote.accuse("it signed two blocks for one height");
     }
     examiner.lie().ifPresent(termEndVote::accuse);
-    member.grievance().ifPresent(termEndVote::complain);
+    grievance().ifPresent(termEndVote::complain);
     updateStanding();
     barrier.advance();
     stanceSender.announce(
@@ -461,6 +466,7 @@ public final class Assembly implements Ordering {
     next.ifPresent(
         block -> {
           termEndVote.watchdog().advanced(head.status().timeMs() - beforeMs);
+          blocksInTerm++;
           member.applied(head, block);
           changed();
         });
@@ -535,7 +541,12 @@ public final class Assembly implements Ordering {
         || upgrades.isOverdue()
         || termEndVote.wantsAnotherLeader()
         || examiner.isObjecting()
-        || member.grievance().isPresent();
+        || grievance().isPresent();
+  }
+
+  /** On slow disks a leader may not yet have had a block to put the item in. */
+  private Optional<String> grievance() {
+    return member.grievance().filter(_ -> blocksInTerm >= BLOCKS_BEFORE_GRIEVANCE);
   }
 
   private boolean isOwnTurn() {

@@ -12,6 +12,7 @@ import org.tallyway.runtime.rpc.RpcPeer;
 /** Sends this node's stance to every party, but only once the journal holds what it rests on. */
 final class StanceSender {
   private static final int TICKS_PER_HEARTBEAT = 2;
+  private static final int TICKS_TO_FORGET_ONE = 6;
 
   private final Journal journal;
   private final Collection<RpcPeer> peers;
@@ -22,7 +23,7 @@ final class StanceSender {
   private boolean syncing;
   private int quietTicks;
   private int syncingTicks;
-  private int lastSyncTicks;
+  private double slowestSyncTicks;
 
   StanceSender(
       Journal journal,
@@ -51,7 +52,6 @@ final class StanceSender {
     journal.sync(
         () -> {
           syncing = false;
-          lastSyncTicks = syncingTicks;
           syncingTicks = 0;
           sendIfDue(stance);
           changed.run();
@@ -61,14 +61,15 @@ final class StanceSender {
   /** A slow disk holds up what is new, and does not make this node look gone. */
   void tick() {
     syncingTicks += syncing ? 1 : 0;
+    slowestSyncTicks = Math.max(syncingTicks, slowestSyncTicks - 1.0 / TICKS_TO_FORGET_ONE);
     if (++quietTicks > TICKS_PER_HEARTBEAT && sent != null) {
       send(sent);
     }
   }
 
-  /** The ticks that the last sync took, or that the present one has taken if that is more. */
+  /** How long syncs have lately taken. One quick sync does not show that a slow disk is well. */
   int syncTicks() {
-    return Math.max(syncingTicks, lastSyncTicks);
+    return (int) Math.ceil(slowestSyncTicks);
   }
 
   void toAll(RpcMethod method, Wire message) {

@@ -29,6 +29,9 @@ record WindowPolicy(
   /** If sealing falls this far behind, reserving more would only add deadlines to miss. */
   static final int MAX_UNSEALED = 6;
 
+  /** With one closed each second, no window behind the one being filled reaches this age. */
+  private static final long OLD_IN_HAND_MS = WINDOWS_IN_HAND * 1000L;
+
   /** A grant lasts this share of the seal deadline: 5 s. A pause may have to wait one out. */
   private static final int GRANTS_IN_A_DEADLINE = 6;
 
@@ -73,15 +76,25 @@ record WindowPolicy(
     }
     long closeBelow = usableFrom();
     // The last window in hand stays open until its margin, so that a stalled board refuses nobody.
-    if (ripe
-        && closeBelow == schedule.closed()
-        && schedule.known() + confirmed.size() > closeBelow + 1) {
-      closeBelow++;
+    if (ripe) {
+      long lastInHand = schedule.known() + confirmed.size() - 1;
+      closeBelow = Math.max(closeBelow, Math.min(ripeBelow(), lastInHand));
     }
     Grant grant = grantAfter(closeBelow);
     boolean idle =
         confirmed.isEmpty() && closeBelow == schedule.closed() && grant.equals(schedule.grant());
     return idle ? Optional.empty() : Optional.of(new Command.Steer(confirmed, closeBelow, grant));
+  }
+
+  /**
+   * The window being filled, and any that have grown old in hand. When each command waits seconds
+   * for slow disks, closing one at a time would leave them no time to outlast an election.
+   */
+  private long ripeBelow() {
+    return schedule.inHand().stream()
+        .filter(window -> outlook.status().timeMs() - window.reservedAtMs() > OLD_IN_HAND_MS)
+        .mapToLong(window -> window.window() + 1)
+        .reduce(schedule.closed() + 1, Math::max);
   }
 
   private Grant grantAfter(long closeBelow) {

@@ -1,5 +1,6 @@
 package org.tallyway.replication.placement;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -10,6 +11,9 @@ import org.tallyway.replication.model.Members;
 /** Works out from the voters' readings how long a command would take under each. In nanoseconds. */
 record Survey(Members members, Map<String, Reading> readings) {
   private static final long UNREACHABLE = LatencyProbes.UNREACHABLE.toNanos();
+
+  /** The sync of a voter that does not answer, which must not pass for quicker than a slow disk. */
+  private static final long NEVER = Duration.ofMinutes(1).toNanos();
 
   /** The round trip between two voters, at its shortest. */
   long distance(String one, String other) {
@@ -53,7 +57,7 @@ record Survey(Members members, Map<String, Reading> readings) {
   }
 
   private long sync(String voter) {
-    return Optional.ofNullable(readings.get(voter)).map(Reading::sync).orElse(0L);
+    return Optional.ofNullable(readings.get(voter)).map(Reading::sync).orElse(NEVER);
   }
 
   private long quorumTime(ToLongFunction<String> answer) {

@@ -16,6 +16,9 @@ import org.tallyway.runtime.Loop;
 public final class Conveyor<T> {
   private static final long SPACING_NANOS = Duration.ofMillis(2).toNanos();
 
+  /** No distance takes this long, but a slow disk does. */
+  private static final long SLOW_TRIP_NANOS = Duration.ofSeconds(1).toNanos();
+
   /** Takes a batch away, and runs {@code returned} once, on the loop, when it is dealt with. */
   public interface Carrier<T> {
     void carry(List<T> batch, Runnable returned);
@@ -30,6 +33,7 @@ public final class Conveyor<T> {
   private long queuedWeight;
   private int spacedLimit;
   private int fullLimit;
+  private long spacingNanos = SPACING_NANOS;
   private long departedAt;
   private int inFlight;
   private boolean departureScheduled;
@@ -92,7 +96,7 @@ public final class Conveyor<T> {
   private boolean mayLeave() {
     return inFlight < inFlightLimit
         || (inFlight < fullLimit && queuedWeight >= batchLimit)
-        || (inFlight < spacedLimit && loop.nanoTime() - departedAt >= SPACING_NANOS);
+        || (inFlight < spacedLimit && loop.nanoTime() - departedAt >= spacingNanos);
   }
 
   private void scheduleDeparture() {
@@ -106,7 +110,7 @@ public final class Conveyor<T> {
       // A backlog is left to the returns, which tell how fast the far end really is.
       awaitingSpace = true;
       loop.schedule(
-          Duration.ofNanos(SPACING_NANOS - (loop.nanoTime() - departedAt)),
+          Duration.ofNanos(spacingNanos - (loop.nanoTime() - departedAt)),
           () -> {
             awaitingSpace = false;
             scheduleDeparture();
@@ -133,7 +137,11 @@ public final class Conveyor<T> {
   }
 
   private void returned(long leftAt) {
-    farAway = loop.nanoTime() - leftAt > 2 * SPACING_NANOS;
+    long tripNanos = loop.nanoTime() - leftAt;
+    farAway = tripNanos > 2 * SPACING_NANOS;
+    // Otherwise all would leave together, and later items wait a whole trip for one to return.
+    spacingNanos =
+        tripNanos > SLOW_TRIP_NANOS ? tripNanos / Math.max(1, spacedLimit) : SPACING_NANOS;
     inFlight--;
     scheduleDeparture();
   }

@@ -35,6 +35,7 @@ public final class Host {
   private @Nullable Life stalled;
   private boolean diskLow;
   private Duration syncTime = USUAL_SYNC;
+  private Duration logSyncDelay = Duration.ZERO;
   private int pauses;
   private int upsets;
   private boolean lostState;
@@ -281,6 +282,16 @@ public final class Host {
 
   boolean diskLow() {
     return diskLow;
+  }
+
+  /** Adds to each sync of the Raft log or the board's journal, whose every task is a real sync. */
+  public Runnable slowLogSyncs(Duration delay) {
+    logSyncDelay = delay;
+    return () -> logSyncDelay = Duration.ZERO;
+  }
+
+  Duration logSyncDelay() {
+    return logSyncDelay;
   }
 
   Duration syncTime() {

@@ -32,17 +32,6 @@ import org.tallyway.testkit.SimulatedLoop;
 /** One run of one node's process: what a real node's shell would give its core. */
 final class Life {
   /** The real election timeout, and sizes so small that a short run rolls and outruns the log. */
-  private static final Tuning TUNING =
-      new Tuning(
-          Tuning.DEFAULT.electionTimeout(),
-          16 << 10,
-          2,
-          8 << 10,
-          32 << 10,
-          16 << 10,
-          Duration.ofSeconds(3),
-          8 << 20);
-
   private static final long QUICK_NANOS = Duration.ofMillis(1).toNanos();
 
   final Cluster cluster;
@@ -131,6 +120,12 @@ final class Life {
     return Worlds.worker(newLoop(), () -> random.nextLong(host.syncTime().toNanos()));
   }
 
+  /** The thread that syncs the Raft log or the board's journal. */
+  Executor newLogWriter() {
+    return Worlds.worker(
+        newLoop(), () -> random.nextLong(host.syncTime().toNanos()) + host.logSyncDelay().toNanos());
+  }
+
   HttpClient http(Loop on) {
     return cluster.http(host.name(), on);
   }
@@ -144,6 +139,18 @@ final class Life {
     return routes;
   }
 
+  private Tuning tuning() {
+    return new Tuning(
+          Tuning.DEFAULT.electionTimeout(),
+          cluster.taps.raftSegmentBytes(),
+          2,
+          8 << 10,
+          32 << 10,
+          16 << 10,
+          Duration.ofSeconds(3),
+          8 << 20);
+  }
+
   /** The real Raft engine. */
   Replication replication() {
     Node node = host.node();
@@ -154,14 +161,14 @@ final class Life {
             new World(
                 loop,
                 newLoop(),
-                newWriter(),
+                newLogWriter(),
                 newWorker(),
                 Worlds.worker(mover, () -> random.nextLong(QUICK_NANOS)),
                 rpc,
                 host.machine,
                 random,
                 metrics,
-                TUNING),
+                tuning()),
             _ -> {});
     return new Replication() {
       @Override

@@ -144,7 +144,7 @@ final class Shells {
                 rpc,
                 life.dataDir,
                 storage,
-                name -> name.equals("journal") ? life.newWriter() : life.newWorker(),
+                name -> name.equals("journal") ? life.newLogWriter() : life.newWorker(),
                 life.metrics,
                 DEMAND_LINE_BYTES,
                 Tuning.DEFAULT.electionTimeout()));

@@ -30,6 +30,11 @@ public interface Taps {
     return PayoutRules.USUAL_MAX_AGE;
   }
 
+  /** The size of a Raft log's files: so small that a short run fills and reuses them. */
+  default int raftSegmentBytes() {
+    return 16 << 10;
+  }
+
   /** Shown each watch as it starts. */
   default void started(String host, Watch watch) {}
 

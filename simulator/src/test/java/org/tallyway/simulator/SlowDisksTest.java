@@ -1,0 +1,68 @@
+package org.tallyway.simulator;
+
+import org.tallyway.runtime.config.Role;
+import org.tallyway.runtime.Loop;
+import org.tallyway.simulator.cluster.Host;
+import org.tallyway.simulator.cluster.Cluster;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.stream.LongStream;
+import java.util.List;
+import java.time.Duration;
+import static org.assertj.core.api.Assertions.assertThat;
+/** No fault here takes a lane's quorum away, so a missed seal is a breach. */
+class SlowDisksTest {
+  private static final int SEEDS = 4;
+
+  private static final Duration LONGEST_SYNC = Duration.ofSeconds(2);
+
+  private static final Duration SLOW_FOR = Duration.ofSeconds(50);
+
+  /** One, some or all of a group's disks are slow, and then its leader dies or hands over. */
+  private record SlowDisks(Role role) implements Simulation.Defect {
+    /** Each new file costs a sync, so with tiny ones the log could not keep up at all. */
+    @Override
+    public int raftSegmentBytes() {
+      return 1 << 20;
+    }
+
+    @Override
+    public void begin(Cluster cluster, Dice dice, Journal journal) {
+      List<Host> group = cluster.group(role, 0);
+      List<Host> slow = dice.oneIn(2) ? group : dice.someOf(group);
+      journal.note("slow disks", slow);
+      Loop loop = cluster.newLoop();
+      slow.forEach(host -> loop.schedule(SLOW_FOR, host.slowLogSyncs(dice.oneIn(2) ? LONGEST_SYNC : dice.millis(100, 2000))));
+      loop.schedule(
+          dice.millis(3_000, 20_000),
+          () -> group.stream().filter(Host::leads).findFirst().ifPresent(leader -> unseat(leader, dice, loop)));
+      loop.schedule(
+          SLOW_FOR.minusSeconds(1),
+          () -> {
+            if (group.stream().noneMatch(Host::leads)) {
+              journal.breach(Promise.PROGRESS, "nobody leads " + group);
+            }
+          });
+    }
+
+    private static void unseat(Host leader, Dice dice, Loop loop) {
+      if (dice.oneIn(3)) {
+        leader.handOver();
+      } else {
+        leader.crash(dice.oneIn(2));
+        loop.schedule(SLOW_FOR.minusSeconds(3), leader::start);
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"LOG", "LEDGER", "BOARD"})
+  void aGroupWithSlowDisksReplacesItsLeaderAndEveryPromiseHolds(Role role) {
+    assertThat(
+            LongStream.rangeClosed(1, Long.getLong("tallyway.chaos.runs", SEEDS))
+                .parallel()
+                .mapToObj(
+                    seed -> Simulation.runPlanted(seed, new SlowDisks(role), SLOW_FOR, _ -> {})))
+        .allSatisfy(result -> assertThat(result.breaches()).as("seed %d", result.seed()).isEmpty());
+  }
+}

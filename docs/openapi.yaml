@@ -920,6 +920,20 @@ paths:
       responses:
         "200": {description: OK, content: {application/json: {schema: {type: object, properties: {enacted: {type: string, description: Absent if the node knows no such amendment, contentEncoding: base64}}}}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/retirements:
+    get:
+      tags: [board]
+      summary: Each party's newest retirement of TLS certificates
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Retirements"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+    post:
+      tags: [board]
+      summary: Publish retirements. The node passes over false ones, and answers with all that it has
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Retirements"}}}}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Retirements"}}}}
+        default: {$ref: "#/components/responses/Problem"}
   /metrics:
     get:
       tags: [log, gateway, ledger, board, watch, bank]
@@ -1649,12 +1663,27 @@ components:
         tag: {$ref: "#/components/schemas/Bytes"}
         ordinal: {$ref: "#/components/schemas/Count"}
         sealed_windows: {$ref: "#/components/schemas/Count", description: "The least number of seals that a count must cover. Raise it to ask again."}
+        seal: {$ref: "#/components/schemas/Count", description: "In place of `sealed_windows`, and only for a board account: the window as of whose seal the answer must be."}
         first_slot: {$ref: "#/components/schemas/Count"}
         count: {$ref: "#/components/schemas/Count"}
         demand: {$ref: "#/components/schemas/Bytes", description: "An encoded Demand, in place of the fields that describe it."}
         account: {type: string}
         expires_at_ms: {$ref: "#/components/schemas/Count"}
         signature: {$ref: "#/components/schemas/Bytes"}
+    Retirements:
+      type: object
+      required: [version, retirements]
+      properties:
+        version: {type: integer}
+        retirements:
+          type: array
+          items:
+            type: object
+            required: [party, certificates_from, signature]
+            properties:
+              party: {type: string}
+              certificates_from: {type: integer, description: "The earliest start of a certificate that still counts, in seconds since 1970"}
+              signature: {type: string, contentEncoding: base64, description: "SHA256withECDSA under the party's authority, of four lines: `tallyway retirement 1`, the fingerprint, the party and that time"}
     EvidenceRequest:
       type: object
       additionalProperties: false

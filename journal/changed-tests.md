@@ -41,8 +41,8 @@ No check that was put back found a bug in the system.
 - `KeyRuleModelTest` moved to `spend`. It keeps its senders, attempts and six flaws, and now runs the real rules. `FirstRelease` became `OldRelease`.
 - The promise check's judges, `SlowBanksTest` and `AtEachLevel` became stricter.
 
-One limit has stayed longer than in 0.2.0: `ClonedLaneTest` gives a lane 3 s more after all its replicas crash, the time it takes to tell itself from a copy.
-That is the [fix's](cloned-lane.md#a-snapshot-of-a-lane-that-keeps-running) cost, and cannot be had back. With the old limit, 9 of its 45 cases fail on time. With the lane's wait taken out too, those pass, and in 11 others a copy of a running lane issues.
+One limit was longer in 0.2.1 than in 0.2.0: `ClonedLaneTest` gave a lane 3 s more after all its replicas crashed, to tell itself from a copy. I wrote that this could not be had back.
+[Restart marks](cloned-lane.md#a-lane-that-is-only-cut-off) gave it back, and the test has its old limit again.
 
 Three checks changed when a lane learnt to seal despite [damage at opening](bugs/damage-at-opening-costs-the-bond.md):
 

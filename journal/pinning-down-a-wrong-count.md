@@ -24,10 +24,9 @@ any step is `missed_demand`.
   a tag from the window in which the root went wrong; with one decision in that window, the same cheat was
   convicted as `count_too_low` within 4 s.
 
-## What stays unprovable
+## A root that is wrong only once
 
-A root that is false in one seal and true in the next cannot be reached by any demand. The watch still
-excludes that window and stops, so nothing in it is taken from a worker.
+At first no demand could reach it. Now the search [names that seal](naming-a-seal.md).
 
 ## The worker need not wait
 

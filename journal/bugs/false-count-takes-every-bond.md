@@ -12,9 +12,8 @@ claim has a sealed leaf, which still convicts. A demand for an entry that has co
 
 **Rejected.** Settling a whole account with one conviction would let one bond buy every later lie about that worker.
 
-**What remains.** A gap of several ordinals was [mended later](one-gap-takes-a-bond-for-each-ordinal.md). A bond that was forfeited below level 3 is not remembered, so its misdeed can cost one more.
+**Later.** A gap of several ordinals was [mended later](one-gap-takes-a-bond-for-each-ordinal.md). A bond that was forfeited below level 3 was not remembered at first. From level 4 the board reads its older convictions again, since each names its bond and forfeit. It reads 256 in a block, because an operator can heap up free ones, and one long block would unseat every leader in turn.
 
 **Cost.** Two more kinds of record in the board's state. `slash` needs the sealed leaf for such a case, and now prefers it.
 
-**Test.** `OneBondTest`.
-For a bond that was forfeited below level 3, `OneBondTest.aCountThatCostABondBeforeTheUpgradeCostsNoOther` is expected to fail.
+**Test.** `OneBondTest`, and for the older bonds its `aCountThatCostABondBeforeTheUpgradeCostsNoOther`.

@@ -6,13 +6,10 @@
 
 **Cause.** `TenurePoll` took the commonest reply, however few gave it.
 
-**Fix.** A verdict needs two nodes. A confirmation that is the only reply still counts, since a lane that reaches one node must be able to seal.
+**Fix.** A verdict needs two nodes, or [four parties' signatures](../cloned-lane.md#proving-the-tenure), which one node can relay. At first a lone confirmation still counted, so a copy of a lane that heard only a liar issued.
 
 `BoardSubmitter` was suspected of the same. It is sound: `BoardClient` passes a refusal on only from two nodes, which `LyingNodeTest` holds, and a watch's refusal never reaches it.
 
-**What remains.** A copy of a lane that hears no node but a liar believes its confirmation.
+**Cost.** Below level 4, a lane that reaches only one board node gets no tenure.
 
-**Cost.** A lane that hears only two nodes, and they differ, asks again.
-
-**Test.** `TenuresTest.oneNodeAloneNeitherRefusesABidNorConfirmsItAgainstAnother`.
-For what remains, `TenuresTest.aCopyThatHearsOnlyALiarGetsNoTenure` is expected to fail.
+**Test.** `TenuresTest.aCopyThatHearsOnlyALiarGetsNoTenure`, `oneNodeCanRelayTheSignaturesThatConfirmABid` and `aBoardThatSignsNoTenuresSettlesABidOnlyByTwoNodesThatAgree`.

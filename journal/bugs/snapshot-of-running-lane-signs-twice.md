@@ -6,6 +6,6 @@
 
 **Cause.** The copy took the next tenure, and the running lane, which never asks again, went on filling the same windows.
 
-**Fix.** `TenureCheck` bids only once the board has shown the lane standing still for 3 s. A lane whose replicas all crashed pays that wait. See [Which of two copies of a lane may work](../cloned-lane.md#a-snapshot-of-a-lane-that-keeps-running).
+**Fix.** `TenureCheck` waits before it bids. That was first for 3 s, [which was too short](copy-of-cut-off-lane-issues.md). See [Which of two copies of a lane may work](../cloned-lane.md#a-snapshot-of-a-lane-that-keeps-running).
 
-**Test.** `ClonedLaneTest.aCopyOfARunningLaneNeverIssues` and `norDoesOneThatWasMadeAsTheLaneResumed`.
+**Test.** `ClonedLaneTest.aCopyOfARunningLaneNeverIssues` and `aCopyThatWasMadeAsTheLaneResumedNeverIssues`.

@@ -13,7 +13,13 @@ import {
 } from "../src/verify/board.ts";
 import { readCertifiedConviction } from "../src/verify/conviction.ts";
 import { parsePassbook } from "../src/verify/decision.ts";
-import { type Demand, ensureIncluded, entryDemand, inclusionDemand } from "../src/verify/demand.ts";
+import {
+  type Demand,
+  ensureIncluded,
+  entryDemand,
+  inclusionDemand,
+  readDemandSubject,
+} from "../src/verify/demand.ts";
 import { checkLeaves, LaneHistory, parsePage, readProvenLeaves } from "../src/verify/history.ts";
 import { leafHash, rootFromPath, voidSubtree, WINDOW_SIZE } from "../src/verify/merkle.ts";
 import { checkReceipt, readPublicPart } from "../src/verify/receipt.ts";
@@ -78,6 +84,12 @@ test("receipts open to their decisions and prove", () => {
     checkProof(vector.proven_leaves);
   }
   checkProof(vectors.void_proof);
+});
+
+test("a demand that names a seal is read as being about its account", () => {
+  assert.deepEqual(parse(fromBase64(vectors.demand_at_seal.demand), readDemandSubject), {
+    tags: [passbook.tag],
+  });
 });
 
 test("a statement shows exactly what is missing", () => {

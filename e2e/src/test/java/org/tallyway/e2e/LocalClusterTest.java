@@ -205,6 +205,22 @@ class LocalClusterTest {
   }
 
   @Test
+  void aPauseSaysThatTheLogMayStopOnlyWhileAWatchCanAnswerDemands() throws Exception {
+    for (LocalNode watch : cluster.nodes(Role.WATCH)) {
+      cluster.stop(watch);
+    }
+    Shell.Output unwatched = cluster.run("pause", "--timeout", "8");
+    for (LocalNode watch : cluster.nodes(Role.WATCH)) {
+      cluster.start(watch);
+    }
+    Shell.Output watched = cluster.run("pause");
+    cluster.run("resume").expect(0);
+
+    assertThat(unwatched.expect(3).err()).contains("no watch", "Leave the log running");
+    assertThat(watched.expect(0).out()).contains("a watch can answer");
+  }
+
+  @Test
   void anOldTokenWorksUntilItIsRetired() throws Exception {
     URI gateway = cluster.node("gateway-0").node().url();
     String old = cluster.token(Token.GATEWAY);

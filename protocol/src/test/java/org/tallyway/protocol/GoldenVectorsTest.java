@@ -90,6 +90,13 @@ class GoldenVectorsTest {
     mustFail(all.putArray("must_fail"));
     convictions(all.putArray("convictions"));
     amendments(all.putObject("amended"));
+    Demand named = Demand.NthEntry.atSeal(0, passbook.tag(), 3, 1);
+    all.putObject("demand_at_seal")
+        .put("lane", 0)
+        .put("ordinal", 3)
+        .put("seal", 1)
+        .put("demand", base64(named))
+        .put("demand_id", named.id().base64());
     return all;
   }
 

@@ -930,7 +930,7 @@ paths:
     post:
       tags: [board]
       summary: Publish retirements. The node passes over false ones, and answers with all that it has
-      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Retirements"}}}}
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Retirements"}, example: {version: 1, retirements: []}}}}
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Retirements"}}}}
         default: {$ref: "#/components/responses/Problem"}

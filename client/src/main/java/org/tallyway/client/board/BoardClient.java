@@ -47,8 +47,6 @@ public final class BoardClient implements BoardApi {
   private static final int STATUS_READS_PER_NODE = 8;
 
   private static final int NO_NODE = -1;
-  private static final BiConsumer<Status, Progress> UNPROVEN =
-      (_, progress) -> ReplyChecks.unproven(progress);
 
   private final Genesis genesis;
   private final Supplier<Charter> charter;
@@ -191,7 +189,7 @@ public final class BoardClient implements BoardApi {
 
   @Override
   public CompletableFuture<Progress> tenure(Signed<TenureBid> bid) {
-    return ask(BoardCalls.TENURE, 0, bid, UNPROVEN, NO_NODE)
+    return ask(BoardCalls.TENURE, 0, bid, (_, its) -> ReplyChecks.unproven(its), NO_NODE)
         .thenCompose(
             first ->
                 provenFate(bid.message())
@@ -232,7 +230,7 @@ public final class BoardClient implements BoardApi {
   private CompletableFuture<Progress> secondedFate(
       Signed<TenureBid> bid, Race.Won<Certified<Progress>> first) {
     Progress said = first.reply().value();
-    return ask(BoardCalls.TENURE, 0, bid, UNPROVEN, first.server())
+    return ask(BoardCalls.TENURE, 0, bid, (_, its) -> ReplyChecks.unproven(its), first.server())
         .handle(
             (second, _) ->
                 second != null && second.reply().value().getClass() == said.getClass()
@@ -253,7 +251,8 @@ public final class BoardClient implements BoardApi {
 
   @Override
   public CompletableFuture<Progress> pledge(Signed<CountsPledge> pledge) {
-    return call(BoardCalls.PLEDGE, 0, pledge, UNPROVEN).thenApply(Certified::value);
+    return call(BoardCalls.PLEDGE, 0, pledge, (_, its) -> ReplyChecks.unproven(its))
+        .thenApply(Certified::value);
   }
 
   @Override
@@ -322,7 +321,7 @@ public final class BoardClient implements BoardApi {
   }
 
   private <Q> CompletableFuture<Certified<Progress>> submit(BoardCall<Q, Progress> call, Q item) {
-    return seconded(call, item, UNPROVEN, List::of)
+    return seconded(call, item, (_, its) -> ReplyChecks.unproven(its), List::of)
         .thenApply(reply -> new Certified<>(reply.certificate(), reply.value().getFirst()));
   }
 

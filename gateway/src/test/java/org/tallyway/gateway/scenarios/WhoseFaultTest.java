@@ -63,7 +63,6 @@ class WhoseFaultTest {
   private static final URI URL = URI.create("http://bank");
   private static final Duration KEY_LIFE = Duration.ofDays(1);
 
-  private static final Set<String> PAYEE_CODES = Set.of("R02");
 
   enum Adapter {
     HTTP,
@@ -88,6 +87,7 @@ class WhoseFaultTest {
 
   private Function<JsonValue, String> rule = _ -> EXECUTED;
   private final List<Provider.Part> parts = new ArrayList<>();
+  private Set<String> payeeCodes = Set.of("R02");
   private int issued;
   private String rail = "keys";
   private Duration pendingFor = Duration.ZERO;
@@ -296,6 +296,21 @@ class WhoseFaultTest {
       side.runFor(Duration.ofSeconds(1));
     }
     assertThat(told).containsExactly(0L, 5000L, 5000L);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"HTTP", "HTTP_KEYS"})
+  void declaringACodeEndsTheDoubtsThatItLeft(Adapter adapter) {
+    start(adapter);
+    rule = _ -> rejection("E_CLOSED");
+    List<Receipt> receipts = issue(1);
+    assertThat(keepPresenting(receipts, 10)).containsExactly("in_doubt");
+
+    payeeCodes = Set.of("E_CLOSED");
+    start(adapter);
+    side.runFor(Duration.ofSeconds(70));
+
+    assertThat(outcomes(receipts)).containsExactly(PaymentOutcome.REJECTED);
   }
 
   @Test
@@ -640,7 +655,7 @@ class WhoseFaultTest {
       return new HttpBank(
           http,
           new HttpBank.Terms(
-              BANK, "rail", URL, () -> "", kinds, fences, false, false, PAYEE_CODES));
+              BANK, "rail", URL, () -> "", kinds, fences, false, false, payeeCodes));
     }
     var provider =
         new HttpProvider(
@@ -648,7 +663,7 @@ class WhoseFaultTest {
             URL,
             BANK,
             () -> "",
-            new Provider.Terms("keys", kinds, KEY_LIFE, PAYEE_CODES),
+            new Provider.Terms("keys", kinds, KEY_LIFE, payeeCodes),
             neverResent);
     var bank =
         new KeyedBank(

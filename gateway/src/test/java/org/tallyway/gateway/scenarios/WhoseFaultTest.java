@@ -63,7 +63,6 @@ class WhoseFaultTest {
   private static final URI URL = URI.create("http://bank");
   private static final Duration KEY_LIFE = Duration.ofDays(1);
 
-
   enum Adapter {
     HTTP,
     HTTP_KEYS,
@@ -654,8 +653,7 @@ class WhoseFaultTest {
     if (adapter == Adapter.HTTP) {
       return new HttpBank(
           http,
-          new HttpBank.Terms(
-              BANK, "rail", URL, () -> "", kinds, fences, false, false, payeeCodes));
+          new HttpBank.Terms(BANK, "rail", URL, () -> "", kinds, fences, false, false, payeeCodes));
     }
     var provider =
         new HttpProvider(

@@ -4,7 +4,6 @@ import org.tallyway.archive.counts.CountsMap;
 import org.tallyway.archive.counts.CountsMark;
 import org.tallyway.archive.counts.OldJournal;
 import org.tallyway.archive.counts.UndoLog;
-import org.tallyway.archive.store.SegmentedFile;
 import org.tallyway.archive.window.WindowStore;
 import org.tallyway.protocol.counts.CountsTree;
 import org.tallyway.protocol.crypto.Hash;
@@ -30,7 +29,7 @@ final class CountsFiles {
   static CountsMap open(Directory directory, CountsMark mark, WindowStore windows, UndoLog undo) {
     long sealed = windows.sealedWindows();
     Hash root = sealed == 0 ? CountsTree.EMPTY_ROOT : windows.sealed(sealed - 1).countsRoot();
-    var files = new CountsMap.Files(directory, NAME, SegmentedFile.SMALL_SEGMENT_BYTES);
+    var files = new CountsMap.Files(directory, NAME, CountsMap.SEGMENT_BYTES);
     return switch (mark) {
       case CountsMark.Paged paged ->
           new CountsMap(
@@ -67,7 +66,7 @@ final class CountsFiles {
       switch (mark) {
         case CountsMark.Paged paged ->
             CountsMap.checkSizes(
-                new CountsMap.Files(directory, NAME, SegmentedFile.SMALL_SEGMENT_BYTES), paged);
+                new CountsMap.Files(directory, NAME, CountsMap.SEGMENT_BYTES), paged);
         case CountsMark.Journal journal -> OldJournal.check(directory, journal);
       }
       return mark;

@@ -8,7 +8,6 @@ import org.tallyway.archive.counts.Loan;
 import org.tallyway.archive.counts.OpenAccounts;
 import org.tallyway.archive.counts.Tally;
 import org.tallyway.archive.counts.UndoLog;
-import org.tallyway.archive.store.SegmentedFile;
 import org.tallyway.archive.tree.Tile;
 import org.tallyway.archive.window.Counting;
 import org.tallyway.archive.window.StoredLeaf;
@@ -74,7 +73,7 @@ final class Recount implements AutoCloseable {
 
   private static CountsMap empty(Directory directory, UndoLog undo) {
     return new CountsMap(
-        new CountsMap.Files(directory, NAME, SegmentedFile.SMALL_SEGMENT_BYTES),
+        new CountsMap.Files(directory, NAME, CountsMap.SEGMENT_BYTES),
         CountsMark.EMPTY,
         CountsTree.EMPTY_ROOT,
         0,
@@ -100,7 +99,9 @@ final class Recount implements AutoCloseable {
       entries += countNext() + Tile.WIDTH;
     }
     counts.clean();
-    counts.dropBefore(counts.save(false));
+    CountsMark.Paged mark = counts.save(false);
+    counts.sync();
+    counts.dropBefore(mark);
   }
 
   /** A window that needs undo records is sealed alone, and so is the one before the first such. */

@@ -3,6 +3,7 @@ package org.tallyway.archive.counts;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Supplier;
@@ -50,7 +51,7 @@ final class BucketStore implements Stored {
   private long cleanedAtSize;
 
   BucketStore(CountsMap.Files files, CountsMark.Paged mark, Hash root) {
-    slackBytes = files.segmentBytes();
+    slackBytes = files.segmentBytes() / 4;
     rows = files.open("rows", mark.rowsSize());
     try {
       tree = new TileTree(files.open("tiles", mark.tilesSize()), slackBytes, root, mark.root());
@@ -156,17 +157,26 @@ final class BucketStore implements Stored {
   }
 
   CountsMark.Paged save(boolean orderly) {
-    tree.save();
-    return new CountsMark.Paged(rows.size(), tree.file.size(), tree.root().place(), orderly);
+    long tilesSize = tree.save();
+    return new CountsMark.Paged(rows.size(), tilesSize, tree.root().place(), orderly);
   }
 
   /** Frees what a mark does not need, once no earlier mark can be opened again. Any thread. */
   void dropBefore(CountsMark.Paged durable) {
-    // Those who read from here on find positions that are no older than the mark's.
-    reading.writeLock().lock();
-    reading.writeLock().unlock();
+    awaitReaders();
     rows.dropBefore(Math.min(durable.root().oldestRows(), durable.rowsSize()));
     tree.file.dropBefore(Math.min(durable.root().oldestTile(), durable.tilesSize()));
+  }
+
+  /** Those who read from then on find positions that are no older than the last mark's. */
+  private void awaitReaders() {
+    Lock alone = reading.writeLock();
+    alone.lock();
+    try {
+      // Having had the lock is enough.
+    } finally {
+      alone.unlock();
+    }
   }
 
   @Override

@@ -40,11 +40,14 @@ public final class CountsMap implements Stored {
    */
   public record Changes(long window, long[] rows) {}
 
-  /** The heap that a map of any size keeps: its tiles, and the accounts that were used lately. */
-  public static final long MOST_HEAP_BYTES = 160L << 20;
+  /** The heap that a map of any size takes: its tiles, their next records, and recent accounts. */
+  public static final long MOST_HEAP_BYTES = 200L << 20;
 
   /** Until then, each account may need a tile of its own. */
-  public static final long MOST_HEAP_BYTES_FOR_ACCOUNT = 4 << 10;
+  public static final long MOST_HEAP_BYTES_FOR_ACCOUNT = 5 << 10;
+
+  /** Starting a file takes syncs, which a seal waits for, and space comes back a file at a time. */
+  public static final long SEGMENT_BYTES = 128L << 20;
 
   private static final int TILES = CountsTree.BUCKETS / Tile.WIDTH;
 
@@ -146,7 +149,7 @@ public final class CountsMap implements Stored {
     store.clean();
   }
 
-  /** Writes what a mark needs, without syncing it. Call it on the thread that seals. */
+  /** A mark that holds after the next {@link #sync}. Call it on the thread that seals. */
   public synchronized CountsMark.Paged save(boolean orderly) {
     return store.save(orderly);
   }
@@ -154,6 +157,12 @@ public final class CountsMap implements Stored {
   /** Frees what a mark does not need, once no earlier mark can be opened again. */
   public void dropBefore(CountsMark.Paged durable) {
     store.dropBefore(durable);
+  }
+
+  @Override
+  public void sync() {
+    store.tree.write();
+    store.sync();
   }
 
   @Override

@@ -56,7 +56,7 @@ public final class OldJournal {
   }
 
   private static SegmentedFile open(Directory directory, CountsMark.Journal mark) {
-    return new SegmentedFile(directory, STREAM, SegmentedFile.SMALL_SEGMENT_BYTES, mark.size());
+    return new SegmentedFile(directory, STREAM, CountsMap.SEGMENT_BYTES, mark.size());
   }
 
   /** Call it only once no stored manifest names the journal. */

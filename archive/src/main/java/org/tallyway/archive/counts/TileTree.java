@@ -3,6 +3,8 @@ package org.tallyway.archive.counts;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import org.tallyway.archive.store.SegmentedFile;
@@ -35,9 +37,15 @@ final class TileTree {
   /** Holds the root as its only child, so that every page has a parent. */
   private final Branch holder = new Branch(Page.ROOT.parent());
 
+  /** Records that have their positions, and wait for {@link #write}. */
+  private final Queue<byte[]> unwritten = new ConcurrentLinkedQueue<>();
+
+  private long size;
+
   TileTree(SegmentedFile file, long slackBytes, Hash root, Place place) {
     this.file = file;
     this.slackBytes = slackBytes;
+    size = file.size();
     holder.set(0, root, place);
   }
 
@@ -132,19 +140,32 @@ final class TileTree {
     }
   }
 
-  /** Writes the tiles that have changed, and those that hold the stream's front up. */
-  void save() {
+  /**
+   * Makes new records for the tiles that have changed, and for those that hold the stream's front
+   * up. It returns the stream's size with them.
+   */
+  long save() {
     long tileBytes =
         Math.min(
             root().place().rows() * PATH_BYTES,
             (long) CountsTree.BUCKETS / Tile.WIDTH * TILE_BYTES);
-    long keepFrom = file.size() - ROOM * tileBytes - slackBytes;
+    saveChild(holder, 0, size - ROOM * tileBytes - slackBytes);
+    return size;
+  }
+
+  /**
+   * Writes those records, on any thread, so that no seal waits for a slow disk to take them. Their
+   * tiles are in memory, so nothing reads them meanwhile.
+   */
+  synchronized void write() {
     try (var out = new Appender(file)) {
-      saveChild(holder, 0, keepFrom, out);
+      for (byte[] record = unwritten.poll(); record != null; record = unwritten.poll()) {
+        var _ = out.add(record);
+      }
     }
   }
 
-  private void saveChild(Branch parent, int slot, long keepFrom, Appender out) {
+  private void saveChild(Branch parent, int slot, long keepFrom) {
     Branch loaded = parent.loaded(slot);
     if ((loaded == null || !loaded.isUnsaved()) && parent.place(slot).oldestTile() >= keepFrom) {
       return;
@@ -154,9 +175,12 @@ final class TileTree {
     if (readable.isPresent()) {
       Branch tile = readable.get();
       for (int below = 0; tile.page.level() > 1 && below < Tile.WIDTH; below++) {
-        saveChild(tile, below, keepFrom, out);
+        saveChild(tile, below, keepFrom);
       }
-      tile.noteSaved(out.add(tile.toRecord()));
+      byte[] record = tile.toRecord();
+      unwritten.add(record);
+      tile.noteSaved(size);
+      size += SegmentedFile.span(record.length);
       place = tile.summary();
     }
     parent.set(slot, parent.child(slot).hash(), place);
@@ -165,7 +189,7 @@ final class TileTree {
   /** Reads a tile's record though it may be in memory, and has a bad one written again. */
   void check(Page tile) {
     Branch branch = branch(tile);
-    if (!branch.isUnsaved() && !child(tile).place().isEmpty()) {
+    if (!branch.isUnsaved() && child(tile).place().at() < file.size()) {
       try {
         var _ = read(tile, child(tile));
       } catch (MissingPages onDiskOnly) {

@@ -41,6 +41,9 @@ class CountsMapTest {
       int saved = roots.size();
       sealSome(random, random.nextInt(20));
       var _ = map.save(true);
+      if (random.nextBoolean()) {
+        map.sync();
+      }
 
       directory = directory.afterCrash(random);
       index = index.afterCrash(random);

@@ -92,14 +92,21 @@ groups:
         expr: tallyway_ledger_rolled_back == 1
         labels: {severity: page}
         annotations:
-          summary: A ledger shard is behind what a watch has seen of it, and grants no payment.
+          summary: A ledger shard is behind what the board or a watch has seen of it, and grants no payment.
           runbook: docs/operating/alerts.md#tallywayshardrolledback
       - alert: TallywayShardUnwitnessed
         expr: tallyway_ledger_unwitnessed_seconds > 60
         labels: {severity: page}
         annotations:
-          summary: No pinned watch witnesses a ledger shard, so it grants no payment.
+          summary: No pinned watch witnesses a ledger shard, so each payment waits for the board.
           runbook: docs/operating/alerts.md#tallywayshardunwitnessed
+      - alert: TallywayShardOutOfTouch
+        expr: tallyway_ledger_lease_seconds == 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: A ledger shard has not reached the board for 15 s, so it grants no payment.
+          runbook: docs/operating/alerts.md#tallywayshardoutoftouch
       - alert: TallywayBankDown
         expr: tallyway_gateway_bank_up == 0
         for: 2m

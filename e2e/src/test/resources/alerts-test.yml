@@ -188,7 +188,7 @@ tests:
         exp_alerts:
           - exp_labels: {severity: page}
             exp_annotations:
-              summary: A ledger shard is behind what a watch has seen of it, and grants no payment.
+              summary: A ledger shard is behind what the board or a watch has seen of it, and grants no payment.
               runbook: docs/operating/alerts.md#tallywayshardrolledback
   - name: TallywayShardUnwitnessed
     interval: 1m
@@ -201,8 +201,21 @@ tests:
         exp_alerts:
           - exp_labels: {severity: page}
             exp_annotations:
-              summary: No pinned watch witnesses a ledger shard, so it grants no payment.
+              summary: No pinned watch witnesses a ledger shard, so each payment waits for the board.
               runbook: docs/operating/alerts.md#tallywayshardunwitnessed
+  - name: TallywayShardOutOfTouch
+    interval: 1m
+    input_series:
+      - {series: 'tallyway_ledger_lease_seconds', values: 14x9 0x15}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: TallywayShardOutOfTouch, exp_alerts: []}
+      - eval_time: 12m
+        alertname: TallywayShardOutOfTouch
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations:
+              summary: A ledger shard has not reached the board for 15 s, so it grants no payment.
+              runbook: docs/operating/alerts.md#tallywayshardoutoftouch
   - name: TallywayBankDown
     interval: 1m
     input_series:

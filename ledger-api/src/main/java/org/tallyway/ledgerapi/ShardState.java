@@ -9,12 +9,13 @@ public enum ShardState {
   SERVING,
   /** It started cold, and cannot tell yet whether its disks are old. */
   WAITING,
-  /** A witness has seen it further on. */
+  /** The board or a witness has seen it further on. */
   ROLLED_BACK;
 
   public static final String PATH = "/v1/shard";
   public static final String BOARD_HEIGHT = "board_height";
   public static final String RESUME_PATH = "/v1/shard/resume";
+  public static final String RETURNS_RECORDED_PATH = "/v1/shard/returns-recorded";
 
   /** The field by which an order to resume bars a shard that nothing has stopped. */
   public static final String EVEN_IF_SERVING = "even_if_serving";

@@ -2,6 +2,7 @@ package org.tallyway.ledger;
 
 import java.time.Duration;
 import java.util.Optional;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.client.board.marks.GroupMark;
 import org.tallyway.client.board.marks.HeldMark;
@@ -11,6 +12,8 @@ import org.tallyway.ledger.store.History;
 import org.tallyway.ledgerapi.Mark;
 import org.tallyway.protocol.wire.Bytes;
 import org.tallyway.protocol.wire.Decoder;
+import org.tallyway.protocol.wire.Encoder;
+import org.tallyway.protocol.wire.Wire;
 import org.tallyway.runtime.Loop;
 
 /**
@@ -24,20 +27,41 @@ final class BoardRecord {
   /** Longer than a flood can keep a mark waiting. */
   private static final long PATIENCE_NANOS = Duration.ofSeconds(5).toNanos();
 
+  /**
+   * What a shard writes in its mark.
+   *
+   * @param returns the number of the last change to its returns, as of the mark or later
+   */
+  private record Note(Mark mark, long returns) implements Wire {
+    static Note decode(Decoder in) {
+      return new Note(Mark.decode(in), in.number());
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      out.put(mark).number(returns);
+    }
+  }
+
   private final Loop loop;
   private final MarkSubject subject;
   private final MarkPoll poll;
   private final Lease lease;
+  private final LongSupplier returns;
   private final Runnable answered;
 
   /** Null until it has been read since the last {@link #forget}. */
   private @Nullable HeldMark held;
 
-  private Optional<Mark> mark = Optional.empty();
+  private Optional<Note> note = Optional.empty();
   private long askedAt;
   private long answeredAt;
 
-  BoardRecord(int shard, Ledger.World world, Lease lease, Runnable answered) {
+  /**
+   * @param returns the number of the last change to the shard's returns
+   */
+  BoardRecord(int shard, Ledger.World world, Lease lease, LongSupplier returns, Runnable answered) {
+    this.returns = returns;
     this.lease = lease;
     this.answered = answered;
     loop = world.loop();
@@ -49,7 +73,7 @@ final class BoardRecord {
   void forget() {
     poll.close();
     held = null;
-    mark = Optional.empty();
+    note = Optional.empty();
   }
 
   boolean isRead() {
@@ -57,12 +81,19 @@ final class BoardRecord {
   }
 
   Optional<Mark> mark() {
-    return mark;
+    return note.map(Note::mark);
+  }
+
+  /** Whether the board shows that this replica holds every return that was ever confirmed. */
+  boolean showsNoLostReturn(History own) {
+    return note.filter(its -> its.mark().generation() == own.generation())
+        .filter(its -> its.returns() == returns.getAsLong())
+        .isPresent();
   }
 
   /** Whether the board has seen more than this replica holds. */
   boolean objects(History own) {
-    return mark.filter(recorded -> !own.covers(recorded)).isPresent();
+    return mark().filter(recorded -> !own.covers(recorded)).isPresent();
   }
 
   /**
@@ -70,7 +101,8 @@ final class BoardRecord {
    * resumption proves nothing, since it may be of a history that went on beside this one.
    */
   long indexIn(History own) {
-    return mark.filter(recorded -> recorded.generation() == own.generation())
+    return mark()
+        .filter(recorded -> recorded.generation() == own.generation())
         .filter(own::covers)
         .map(Mark::index)
         .orElse(0L);
@@ -78,7 +110,11 @@ final class BoardRecord {
 
   /** Whether the board has recorded this entry, or has said that it records nothing. */
   boolean isUpTo(long index, History own) {
-    return held != null && (!held.keepsMarks() || indexIn(own) >= index);
+    return keepsNoMarks() || indexIn(own) >= index;
+  }
+
+  boolean keepsNoMarks() {
+    return held != null && !held.keepsMarks();
   }
 
   /** Whether a mark that was offered now would soon be recorded. */
@@ -95,7 +131,7 @@ final class BoardRecord {
     boolean reached = isRead() && loop.nanoTime() - answeredAt < 2 * PERIOD_NANOS;
     if (!poll.isBusy()) {
       askedAt = loop.nanoTime();
-      poll.read(this::note);
+      poll.read(this::keep);
     }
     return reached;
   }
@@ -125,7 +161,9 @@ final class BoardRecord {
 
   private void offer(long serial, Mark next) {
     askedAt = loop.nanoTime();
-    var offered = new GroupMark(subject, 0, serial, Bytes.wrap(next.toBytes()));
+    var offered =
+        new GroupMark(
+            subject, 0, serial, Bytes.wrap(new Note(next, returns.getAsLong()).toBytes()));
     poll.offer(
         offered,
         answer -> {
@@ -139,16 +177,16 @@ final class BoardRecord {
   }
 
   private void heard(HeldMark answer, boolean renews) {
-    note(answer);
+    keep(answer);
     if (renews) {
       lease.extend(askedAt, Lease.LENGTH);
     }
     answered.run();
   }
 
-  private void note(HeldMark answer) {
+  private void keep(HeldMark answer) {
     answeredAt = loop.nanoTime();
     held = answer;
-    mark = answer.mark().map(recorded -> Decoder.parse(recorded.note().array(), Mark::decode));
+    note = answer.mark().map(recorded -> Decoder.parse(recorded.note().array(), Note::decode));
   }
 }

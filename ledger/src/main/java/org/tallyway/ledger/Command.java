@@ -53,11 +53,20 @@ record Command(Type type, byte[] body) implements Wire {
     DISOWN,
     PARK,
     UNPARK,
-    RETURNS_READ
+    RETURNS_READ,
+    /**
+     * Whether a rollback may have lost returns: the leader's own, or a person's word that none is
+     * missing.
+     */
+    DOUBT_RETURNS
   }
 
   static Command beginEra(RandomGenerator random) {
     return new Command(Type.BEGIN_ERA, new Encoder().u8(VERSION).i64(random.nextLong()).toArray());
+  }
+
+  static Command doubtReturns(boolean doubted) {
+    return new Command(Type.DOUBT_RETURNS, LedgerWire.YES_OR_NO.encode(doubted));
   }
 
   static Command numberReturns() {

@@ -49,6 +49,16 @@ final class GuardWords {
         + "`: see docs/operating/backup.md.";
   }
 
+  static String lostReturns(int shard) {
+    return "Ledger shard "
+        + shard
+        + " may have lost returns in a rollback, so workers' statements show its earlier payments as"
+        + " unknown. Record each return since the backup again with `tallyway returned`, then run"
+        + " `tallyway doubts resume "
+        + shard
+        + " --returns-recorded`.";
+  }
+
   static String boardOutOfReach(int shard) {
     return "Ledger shard %d has not reached the board for %d s, so it grants no payment. %s"
         .formatted(shard, Lease.LENGTH.toSeconds(), REACH_THE_BOARD);

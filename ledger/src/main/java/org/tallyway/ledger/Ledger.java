@@ -16,6 +16,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.ledger.early.EarlyReceipts;
@@ -28,6 +29,7 @@ import org.tallyway.ledgerapi.Enrolment;
 import org.tallyway.ledgerapi.LedgerApi;
 import org.tallyway.ledgerapi.LedgerMethods;
 import org.tallyway.ledgerapi.LedgerWire;
+import org.tallyway.ledgerapi.OutcomeQuery;
 import org.tallyway.ledgerapi.Retelling;
 import org.tallyway.ledgerapi.ShardState;
 import org.tallyway.ledgerapi.Witness;
@@ -141,7 +143,13 @@ public final class Ledger implements AutoCloseable {
     var leadership = new Leadership();
     replica = world.replication().open(this::open, leadership);
     var lease = new Lease(world.loop());
-    var board = new BoardRecord(shard.number(), world, lease, this::reviewGuard);
+    var board =
+        new BoardRecord(
+            shard.number(),
+            world,
+            lease,
+            () -> requireNonNull(machine).store().returns().lastNumber(),
+            this::reviewGuard);
     peers = new Peers(world, replica, lease, this::reviewGuard);
     founder =
         new Founder(
@@ -175,7 +183,7 @@ public final class Ledger implements AutoCloseable {
     serve(LedgerMethods.RETURN_CHANGES, this::returnChanges);
     serve(LedgerMethods.NOT_PENDING, this::notPending);
     serve(LedgerMethods.AT_BANK, this::atBank);
-    serve(LedgerMethods.RETURN, request -> submitWitnessed(Command.Type.RETURN, request));
+    serve(LedgerMethods.RETURN, this::recordReturn);
     serve(LedgerMethods.SHARE, request -> submitWitnessed(Command.Type.SHARE, request));
 
     serve(LedgerMethods.DEPART, request -> submitWitnessed(Command.Type.DEPART, request));
@@ -255,6 +263,11 @@ public final class Ledger implements AutoCloseable {
   /** Only while there is a {@link #shardState}. */
   void resume(List<Long> reservedWindows, long boardHeight, Consumer<Boolean> done) {
     guard.resume(reservedWindows, boardHeight, done);
+  }
+
+  /** Only while there is a {@link #shardState}. */
+  void trustReturns(Consumer<Boolean> done) {
+    guard.trustReturns(done);
   }
 
   /** Blocks, so not on the loop. */
@@ -471,6 +484,18 @@ public final class Ledger implements AutoCloseable {
     }
   }
 
+  /** The board counts returns, so that a shard which is rolled back knows whether it lost any. */
+  private void recordReturn(RpcRequest request) {
+    if (guard.hasWitness()) {
+      submit(
+          Command.Type.RETURN,
+          request,
+          reply -> guard.whenRecorded(recorded -> request.reply(recorded ? reply : NOTHING)));
+    } else {
+      request.decline(NO_WITNESS);
+    }
+  }
+
   private void replyOnceWitnessed(RpcRequest request, byte[] reply) {
     guard.whenWitnessed(witnessed -> request.reply(witnessed ? reply : NOTHING));
   }
@@ -521,7 +546,18 @@ public final class Ledger implements AutoCloseable {
                 request,
                 LedgerWire.OUTCOME_QUERIES,
                 answer,
-                (state, queries) -> state.reporting().outcomes(queries)));
+                (state, queries) -> reportsFor(request.callerRole(), state, queries)));
+  }
+
+  /** The log sees for itself which return is missing. A watch cannot, and signs what it is told. */
+  private static List<PaymentReport> reportsFor(
+      Role caller, LedgerMachine state, List<OutcomeQuery> queries) {
+    List<PaymentReport> reports = state.reporting().outcomes(queries);
+    return caller != Role.WATCH
+        ? reports
+        : IntStream.range(0, queries.size())
+            .mapToObj(i -> state.store().returns().toSign(queries.get(i).slot(), reports.get(i)))
+            .toList();
   }
 
   private void pending(RpcRequest request) {

@@ -141,6 +141,8 @@ final class LedgerMachine implements StateMachine<List<Optional<byte[]>>> {
             case BEGIN_ERA -> done(store.history()::beginEra, Decoder.parse(body, Decoder::i64));
             case NOTE_WITNESSED ->
                 done(_ -> store.history().noteWitnessed(), LedgerWire.DONE.decode(body));
+            case DOUBT_RETURNS ->
+                done(store.history()::doubtReturns, LedgerWire.YES_OR_NO.decode(body));
             case ROSTER -> done(store.history()::relyOn, Decoder.parse(body, Roster::decode));
             case JUDGE_MARK -> done(store.history()::judge, Decoder.parse(body, Mark::decode));
             case RETURN -> returned(own(LedgerWire.RETURN.decode(body)));

@@ -54,6 +54,7 @@ final class RollbackGuard {
     final WarmQuorum quorum = new WarmQuorum(replica, peers);
     final HeldReplies untilSure = new HeldReplies();
     final HeldReplies untilWitnessed = new HeldReplies();
+    final HeldReplies untilRecorded = new HeldReplies();
     final Set<Call> waiting = new LinkedHashSet<>();
     boolean eraProposed;
 
@@ -69,6 +70,7 @@ final class RollbackGuard {
     boolean greetingStrangers;
     long wantedIndex;
     long witnessedIndex;
+    long wantedOnTheBoard;
 
     /** What was wanted when the witnesses had last caught up. */
     long owedIndex;
@@ -135,6 +137,7 @@ final class RollbackGuard {
     former.waiting.clear();
     former.untilSure.abandon();
     former.untilWitnessed.abandon();
+    former.untilRecorded.abandon();
   }
 
   /** Only for a replica that is serving. */
@@ -163,6 +166,9 @@ final class RollbackGuard {
     var concerns = new ArrayList<String>();
     if (isServing() && !lease.holds() && board.isOutOfReach()) {
       concerns.add(GuardWords.boardOutOfReach(shard));
+    }
+    if (isServing() && history.get().mayLackReturns()) {
+      concerns.add(GuardWords.lostReturns(shard));
     }
     List<String> slow = spell.testimony.pace().slow(world.loop().nanoTime());
     slow.forEach(watch -> concerns.add(GuardWords.slowWitness(watch, shard)));
@@ -201,6 +207,7 @@ final class RollbackGuard {
       board.review(own, Optional.empty(), 0);
       spell.untilSure.abandon();
       spell.untilWitnessed.abandon();
+      spell.untilRecorded.abandon();
       return;
     }
     if (spell.open && spell.quorum.isLost(own.index(), now)) {
@@ -230,6 +237,8 @@ final class RollbackGuard {
     if (current.open) {
       current.untilSure.release(sureIndex(), now);
       current.untilWitnessed.release(witnessedIndex(), now);
+      current.untilRecorded.release(
+          board.keepsNoMarks() ? witnessedIndex() : board.indexIn(own), now);
       warmStrangers(current);
       reviseRoster(current);
     }
@@ -278,12 +287,22 @@ final class RollbackGuard {
 
   /** The same for whether a witness has synced it, so that no rollback can forget it unnoticed. */
   void whenWitnessed(Consumer<Boolean> witnessed) {
+    hold(spell.untilWitnessed, witnessed);
+  }
+
+  /** The same for the board's mark, if it keeps one. That takes a block. */
+  void whenRecorded(Consumer<Boolean> recorded) {
+    spell.wantedOnTheBoard = history.get().index();
+    hold(spell.untilRecorded, recorded);
+  }
+
+  private void hold(HeldReplies replies, Consumer<Boolean> reached) {
     if (isServing()) {
       long index = history.get().index();
-      spell.untilWitnessed.add(index, world.loop().nanoTime(), witnessed);
+      replies.add(index, world.loop().nanoTime(), reached);
       hurry(index);
     } else {
-      witnessed.accept(false);
+      reached.accept(false);
     }
   }
 
@@ -302,9 +321,15 @@ final class RollbackGuard {
     Spell former = spell;
     List<Holding> running = replica.holdings();
     var order = new Resumption(world.random().nextLong(), reservedWindows, boardHeight);
+    History own = history.get();
+    Command lostReturns =
+        Command.doubtReturns(own.mayLackReturns() || !board.showsNoLostReturn(own));
     commit(
         // Returns that were numbered afterwards would pass for confirmed.
-        List.of(Command.numberReturns(), new Command(Command.Type.RESUME, order.toBytes())),
+        List.of(
+            Command.numberReturns(),
+            lostReturns,
+            new Command(Command.Type.RESUME, order.toBytes())),
         applied -> {
           if (applied && former.equals(spell) && replica.leading()) {
             leadershipChanged();
@@ -314,6 +339,15 @@ final class RollbackGuard {
           }
           done.accept(applied);
         });
+  }
+
+  /** Takes a person's word that every return which a rollback lost has been recorded again. */
+  void trustReturns(Consumer<Boolean> done) {
+    if (isServing()) {
+      commit(Command.doubtReturns(false), done);
+    } else {
+      done.accept(false);
+    }
   }
 
   private boolean isServing() {
@@ -372,7 +406,9 @@ final class RollbackGuard {
       spell.owedIndex = spell.wantedIndex;
       spell.owedSince = now;
     }
-    return !hearsAWitness() || now - spell.owedSince > LATE_NANOS ? spell.wantedIndex : 0;
+    return !hearsAWitness() || now - spell.owedSince > LATE_NANOS
+        ? spell.wantedIndex
+        : spell.wantedOnTheBoard;
   }
 
   private boolean hearsAWitness() {

@@ -20,6 +20,7 @@ public record ShardRoutes(Ledger ledger, IntSupplier lanes) {
   public void addTo(Routes routes) {
     routes.get(ShardState.PATH, Routes.Access.ADMIN, call -> respond(call, ledger.shardState()));
     routes.post(ShardState.RESUME_PATH, Routes.Access.ADMIN, this::resume);
+    routes.post(ShardState.RETURNS_RECORDED_PATH, Routes.Access.ADMIN, this::trustReturns);
   }
 
   private void resume(Exchange call) {
@@ -43,16 +44,23 @@ public record ShardRoutes(Ledger ledger, IntSupplier lanes) {
       respond(call, before);
       return;
     }
-    ledger.resume(
-        windows,
-        height,
-        resumed -> {
-          if (resumed) {
-            respond(call, ledger.shardState());
-          } else {
-            call.respond(Problem.unavailable("The shard did not confirm the order.").response());
-          }
-        });
+    ledger.resume(windows, height, done -> confirm(call, done));
+  }
+
+  private void trustReturns(Exchange call) {
+    if (ledger.shardState().equals(Optional.of(ShardState.SERVING))) {
+      ledger.trustReturns(done -> confirm(call, done));
+    } else {
+      respond(call, ledger.shardState());
+    }
+  }
+
+  private void confirm(Exchange call, boolean done) {
+    if (done) {
+      respond(call, ledger.shardState());
+    } else {
+      call.respond(Problem.unavailable("The shard did not confirm the order.").response());
+    }
   }
 
   private static void respond(Exchange call, Optional<ShardState> state) {

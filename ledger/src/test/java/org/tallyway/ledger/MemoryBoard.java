@@ -67,6 +67,8 @@ final class MemoryBoard {
   }
 
   private HeldMark held(MarkSubject subject) {
-    return new HeldMark(keepsMarks, Optional.ofNullable(marks.get(subject)));
+    return keepsMarks
+        ? new HeldMark(true, Optional.ofNullable(marks.get(subject)))
+        : HeldMark.NOT_KEPT;
   }
 }

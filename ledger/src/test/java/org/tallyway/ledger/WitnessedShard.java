@@ -24,6 +24,7 @@ import org.tallyway.protocol.payment.SlotId;
 import org.tallyway.protocol.window.Windows;
 import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.metrics.Metrics;
+import org.tallyway.runtime.rpc.Rpc;
 import org.tallyway.runtime.store.AppendFile;
 import org.tallyway.spend.Presentation;
 import org.tallyway.spend.Presentation.SealCheck;
@@ -60,6 +61,7 @@ abstract class WitnessedShard {
   SimulatedLoop shardLoop = clock.newLoop();
   MemoryGroup group = new MemoryGroup(shardLoop);
 
+  final Map<String, Rpc> watchRpcs = new HashMap<>();
   final MemoryBoard board;
 
   /** How long each sync of a watch's disk takes, by its name. */
@@ -194,10 +196,12 @@ abstract class WitnessedShard {
     SimulatedLoop loop = clock.newLoop();
     Optional.ofNullable(watches.put(name, loop)).ifPresent(SimulatedLoop::crash);
     disks.put(name, disk);
+    Rpc rpc = network.attach(name, Role.WATCH);
+    watchRpcs.put(name, rpc);
     var world =
         new Witness.World(
             loop,
-            network.attach(name, Role.WATCH),
+            rpc,
             disk::open,
             task -> loop.schedule(syncs.getOrDefault(name, Duration.ZERO), task));
     var _ = new Witness(world, 0, () -> listedByWatches.getOrDefault(name, REPLICAS));

@@ -102,6 +102,8 @@ public final class NodeContext implements AutoCloseable {
     ProcessMetrics.addTo(metrics);
     freeDisk = new FreeDisk(config.dataDir());
     metrics.gauge("tallyway_disk_free_bytes", "Room left for the data.", freeDisk::bytes);
+    long reserveBytes = config.limit(Limit.DISK_RESERVE_BYTES, FreeDisk.USUAL_RESERVE_BYTES);
+    reportConcerns(() -> freeDisk.concern(config.role(), reserveBytes).stream().toList());
     reloader = newWorker("reload");
     main.every(RELOAD_PERIOD, () -> reloader.execute(() -> files.forEach(Reloaded::refresh)));
     main.every(DISK_PERIOD, () -> reloader.execute(freeDisk::measure));

@@ -57,8 +57,14 @@ public final class ResumeShardCommand extends Subcommand {
   @Option(
       names = "--force",
       description =
-          "Treat it as rolled back although no watch says so: it waits for one that is gone for good or has lost its disk, or it serves from disks that you know to be old.")
+          "Treat it as rolled back although neither the board nor a watch says so: it waits for several watches that are gone for good or have lost their disks, or it serves from disks that you know to be old.")
   boolean force;
+
+  @Option(
+      names = "--returns-recorded",
+      description =
+          "After it has resumed: say that every return since its backup has been recorded again, so that workers' statements show its earlier payments as paid.")
+  boolean returnsRecorded;
 
   @Mixin Target target;
 
@@ -72,7 +78,17 @@ public final class ResumeShardCommand extends Subcommand {
           "no node of shard " + shard + " is run from " + target.dir(),
           "Check the number, and give --dir the payment side's directory.");
     }
+    if (force && returnsRecorded) {
+      throw new Failure(
+          Exit.USAGE,
+          "--force and --returns-recorded do not go together",
+          "Resume the shard first, and record its returns again.");
+    }
     try (var network = new Network(target::trust)) {
+      if (returnsRecorded) {
+        confirmReturns(network, replicas);
+        return Exit.DONE;
+      }
       ShardState state =
           askLeader(network, replicas, node -> Request.get(node.url(), ShardState.PATH, TIMEOUT));
       if (state == ShardState.SERVING && !force) {
@@ -82,12 +98,30 @@ public final class ResumeShardCommand extends Subcommand {
       if (state == ShardState.WAITING && !force) {
         throw new Failure(
             Exit.REFUSED,
-            "shard " + shard + " is only waiting to hear from its watches",
-            "Start them. If one is gone for good, or has lost its disk, add --force.");
+            "shard " + shard + " is only waiting to hear from the board or its watches",
+            "Start them. The board stands in for one lost watch. If several are lost for good, add --force.");
       }
       resume(network, replicas);
     }
     return Exit.DONE;
+  }
+
+  private void confirmReturns(Network network, List<Node> replicas) throws InterruptedException {
+    byte[] order = Json.object(_ -> {});
+    ShardState state =
+        askLeader(
+            network,
+            replicas,
+            node -> Request.post(node.url(), ShardState.RETURNS_RECORDED_PATH, order, TIMEOUT));
+    if (state != ShardState.SERVING) {
+      throw new Failure(
+          Exit.REFUSED,
+          "shard " + shard + " is not serving",
+          "Nothing was changed. See `tallyway status`.");
+    }
+    report(
+        Map.of("returns_recorded", true),
+        "Workers' statements show shard " + shard + "'s earlier payments again.");
   }
 
   private void resume(Network network, List<Node> replicas) throws InterruptedException {
@@ -122,7 +156,8 @@ public final class ResumeShardCommand extends Subcommand {
         Shard %d is serving. %s
         Every earlier receipt that it shows as unspent is in doubt. Do not issue those anew.
         So is every return that it has recorded, until `tallyway returned` confirms it or takes it back.
-        Give each bank's statement to `tallyway doubts settle --statement`, then see `tallyway doubts`."""
+        Give each bank's statement to `tallyway doubts settle --statement`, then see `tallyway doubts`.
+        `tallyway status` says whether it may have lost returns too."""
             .formatted(
                 shard,
                 sealed

@@ -9,6 +9,7 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.tallyway.protocol.board.Standing;
 import org.tallyway.runtime.config.Role;
+import org.tallyway.runtime.metrics.FreeDisk;
 import org.tallyway.sandbox.cluster.GroupState;
 
 /** What is wrong in a survey, each with what to do about it. */
@@ -57,7 +58,7 @@ final class Advice {
                         + detail
                         + "). If that lasts, read the node's log."));
     onConcerns(survey, advice);
-    groups.forEach((name, group) -> onGroup(name, group, advice));
+    groups.forEach((name, group) -> onGroup(name, group, isHeldBack(survey, name), advice));
     Survey.Board board = survey.board();
     if (board == null) {
       advice.add(
@@ -69,7 +70,7 @@ final class Advice {
       advice.add(
           "The operator is suspended. Once every window is sealed, it can run `tallyway bond post`.");
     }
-    survey.lanes().forEach(lane -> onLane(lane, active, advice));
+    survey.lanes().forEach(lane -> onLane(lane, active, isShortOfDisk(survey, lane), advice));
     return advice;
   }
 
@@ -99,8 +100,23 @@ final class Advice {
                     Collectors.collectingAndThen(Collectors.toList(), GroupState::new))));
   }
 
-  private static void onGroup(String name, GroupState group, List<String> advice) {
-    if (!group.works()) {
+  /**
+   * A shard that has a leader and is not ready has its majority, and that leader says what it
+   * lacks.
+   */
+  private static boolean isHeldBack(Survey survey, String group) {
+    return survey.nodes().stream()
+        .anyMatch(
+            node ->
+                node.role() == Role.LEDGER
+                    && groupName(node).equals(group)
+                    && node.leader()
+                    && !node.ready());
+  }
+
+  private static void onGroup(
+      String name, GroupState group, boolean heldBack, List<String> advice) {
+    if (!group.works() && !heldBack) {
       advice.add(
           name + " has no working majority. Start every one of its nodes, on the disk it has.");
     }
@@ -122,13 +138,23 @@ final class Advice {
     }
   }
 
-  private static void onLane(Survey.Lane lane, boolean active, List<String> advice) {
+  private static boolean isShortOfDisk(Survey survey, Survey.Lane lane) {
+    return survey.nodes().stream()
+        .filter(node -> node.role() == Role.LOG && node.group() == lane.lane())
+        .flatMap(node -> node.concerns().stream())
+        .anyMatch(concern -> concern.startsWith(FreeDisk.LOW_WORDS));
+  }
+
+  private static void onLane(
+      Survey.Lane lane, boolean active, boolean shortOfDisk, List<String> advice) {
     Long dueInMs = lane.sealDueInMs();
     if (dueInMs == null && active) {
       advice.add(
           "Lane "
               + lane.lane()
-              + " has no window, so it refuses decisions. If it was paused, run `tallyway resume`.");
+              + " has no window, so it refuses decisions. "
+              + (shortOfDisk ? "Make room on its nodes' disks. " : "")
+              + "If it was paused, run `tallyway resume`.");
     }
     if (dueInMs != null && dueInMs < 0) {
       advice.add("Lane " + lane.lane() + " has missed a seal. Anyone can run `tallyway slash`.");

@@ -2,9 +2,12 @@ package org.tallyway.cli.status;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.tallyway.runtime.config.Role;
+import org.tallyway.runtime.metrics.FreeDisk;
 
 class AdviceTest {
   private static final Survey.Board BOARD = new Survey.Board(9, 90_000, "active", 100, 0, 0);
@@ -54,6 +57,30 @@ class AdviceTest {
         .singleElement()
         .asString()
         .contains("Ledger shard 0", "leaves out: new", "No listed node leads");
+  }
+
+  @Test
+  void aLaneThatIsShortOfDiskIsToldToMakeRoom(@TempDir Path data) {
+    var disk = new FreeDisk(data);
+    assertThat(disk.concern(Role.LOG, 0)).isEmpty();
+    List<String> concerns = disk.concern(Role.LOG, Long.MAX_VALUE).stream().toList();
+    var node = new Survey.NodeHealth("a", Role.LOG, 0, true, true, true, "", concerns, List.of());
+    var idle = new Survey.Lane(0, 5, 5, 0, null, 0, 5, 0);
+
+    assertThat(Advice.on(new Survey("f", BOARD, List.of(idle), List.of(node))))
+        .satisfiesExactly(
+            first -> assertThat(first).contains("nearly full", "disk_low", "Reported by a"),
+            second -> assertThat(second).contains("has no window", "Make room"));
+  }
+
+  @Test
+  void aShardThatHasALeaderAndWaitsIsNotSaidToLackAMajority() {
+    var nodes = List.of(replica("a", false, true), replica("b", false, false));
+
+    assertThat(Advice.on(new Survey("f", BOARD, List.of(), nodes)))
+        .singleElement()
+        .asString()
+        .startsWith("Not ready: a, b");
   }
 
   private static Survey.NodeHealth replica(

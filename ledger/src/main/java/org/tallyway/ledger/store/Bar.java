@@ -36,9 +36,14 @@ public final class Bar {
   }
 
   public boolean covers(SlotId slot) {
-    return Windows.windowOf(slot.slot()) < windows[slot.lane()]
+    return predates(slot)
         && !newlyFreed.contains(slot)
         && (newlyRaised || store.get(keyOf(slot)) == null);
+  }
+
+  /** Whether the slot's window was reserved before the last resumption. */
+  boolean predates(SlotId slot) {
+    return Windows.windowOf(slot.slot()) < windows[slot.lane()];
   }
 
   /** Over all lanes. */

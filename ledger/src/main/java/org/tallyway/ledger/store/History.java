@@ -25,6 +25,7 @@ public final class History {
   private long generation;
   private long highestGenerationSeen;
   private boolean rolledBack;
+  private boolean lacksReturns;
   private boolean unwritten;
 
   History(KeyValue store, LongSupplier appliedIndex) {
@@ -45,6 +46,16 @@ public final class History {
 
   public boolean isRolledBack() {
     return rolledBack;
+  }
+
+  /** Whether a rollback may have lost returns that no person has recorded again. */
+  public boolean mayLackReturns() {
+    return lacksReturns;
+  }
+
+  public void doubtReturns(boolean doubted) {
+    lacksReturns = doubted;
+    unwritten = true;
   }
 
   /** Whether any watch has ever kept a mark. */
@@ -128,6 +139,7 @@ public final class History {
       out.number(generation).number(highestGenerationSeen).bool(rolledBack);
       out.bool(witnessed);
       out.list(eras, (to, era) -> to.i64(era.id()).number(era.after()));
+      out.bool(lacksReturns);
       batch.put(Keys.HISTORY.first(), out.toArray());
       batch.put(Keys.ROSTER.first(), roster.toBytes());
     }
@@ -139,6 +151,7 @@ public final class History {
     rolledBack = in.bool();
     witnessed = in.bool();
     eras.addAll(in.list(ERAS_KEPT, from -> new Era(from.i64(), from.number())));
+    lacksReturns = in.remaining() > 0 && in.bool();
     return this;
   }
 }

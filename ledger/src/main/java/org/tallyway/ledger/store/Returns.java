@@ -153,6 +153,24 @@ public final class Returns {
     return cameBack && isFromBeforeARollback(slot);
   }
 
+  /** Rises with every change that is listed. The board keeps it, so a lost change shows. */
+  public long lastNumber() {
+    return lastNumber;
+  }
+
+  /**
+   * The report as a watch may sign it. The shard knows only that returns were lost, and not which,
+   * so any earlier payment may have come back unless a person has spoken of it since.
+   */
+  public PaymentReport toSign(SlotId slot, PaymentReport report) {
+    boolean mayBeBack =
+        history.mayLackReturns()
+            && report.outcome() == PaymentOutcome.PAID
+            && bar.predates(slot)
+            && isFromBeforeARollback(slot);
+    return mayBeBack ? PaymentReport.UNKNOWN : report;
+  }
+
   /** Whether such a doubt began after the rollback, so that no log has heard of the return. */
   public boolean isOnABanksWord(SlotId slot) {
     return generationOf(slot).equals(Optional.of(ON_A_BANKS_WORD));

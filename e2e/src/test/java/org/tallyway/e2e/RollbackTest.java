@@ -24,14 +24,14 @@ class RollbackTest {
   @Test
   void anOldLedgerPaysNothingAgainAndOneCommandBringsItBack() throws Exception {
     try (var cluster = Cluster.up()) {
-      saveLedger(cluster);
+      save(cluster, Role.LEDGER);
       List<String> ids = Payroll.ids("once", 100);
       Shell.Output paid = cluster.payroll().decide(ids);
       cluster.payroll().pay(paid);
       Shell.Output cancelled = cluster.payroll().decide(List.of("cancelled"));
       assertThat(send(cluster, "/v1/cancellations", cancelled)).containsExactly("cancelled");
       Shell.Output unpaid = cluster.payroll().decide(List.of("unpaid"));
-      putLedgerBack(cluster);
+      putBack(cluster, Role.LEDGER);
 
       Shell.Output up = cluster.run("up");
       assertThat(send(cluster, "/v1/payments", paid)).containsOnly("retry");
@@ -76,9 +76,9 @@ class RollbackTest {
   @Test
   void aPaymentThatWasRuledOnIsMissedFromItsBanksStatement() throws Exception {
     try (var cluster = Cluster.up()) {
-      saveLedger(cluster);
+      save(cluster, Role.LEDGER);
       cluster.payroll().pay(cluster.payroll().decide(Payroll.ids("ruled", 2)));
-      putLedgerBack(cluster);
+      putBack(cluster, Role.LEDGER);
       cluster.run("up");
       cluster.run("doubts", "resume", "0").expect(0);
       cluster.payroll().pay(cluster.payroll().decide(List.of("later")));
@@ -93,20 +93,60 @@ class RollbackTest {
     }
   }
 
-  private static void saveLedger(Cluster cluster) throws Exception {
+  @Test
+  void aSiteOnOldSnapshotsPaysNothingAgainAndCallsNoReturnedPaymentPaid() throws Exception {
+    try (var cluster = Cluster.up()) {
+      Payroll payroll = cluster.payroll();
+      Shell.Output old = payroll.decideLines(List.of(Payroll.decision("old", "pay", "WORKER1")));
+      String reference = Payroll.field(payroll.pay(old), "reference").getFirst();
+      save(cluster, Role.LEDGER, Role.WATCH);
+      Shell.Output paid = payroll.decide(List.of("once"));
+      payroll.pay(paid);
+      cluster.run("returned", reference).expect(0);
+      putBack(cluster, Role.LEDGER, Role.WATCH);
+
+      assertThat(cluster.run("up").err()).contains("rolled back");
+      assertThat(send(cluster, "/v1/payments", paid)).containsOnly("retry");
+      cluster.run("doubts", "resume", "0").expect(0);
+      assertThat(cluster.run("status").out()).contains("--returns-recorded");
+      assertThat(outcomeOfWorker1(cluster)).isEqualTo("unknown");
+
+      cluster.run("returned", reference).expect(0);
+      cluster.run("doubts", "resume", "0", "--returns-recorded").expect(0);
+      assertThat(outcomeOfWorker1(cluster)).isEqualTo("returned");
+      assertThat(cluster.run("status").out()).doesNotContain("--returns-recorded");
+      assertThat(cluster.paidIds()).containsExactlyInAnyOrder("old", "once");
+    }
+  }
+
+  private static String outcomeOfWorker1(Cluster cluster) throws Exception {
+    String passbook =
+        cluster.run("passbook", "--bank", "bank-3", "--account", "WORKER1").expect(0).out().strip();
+    return cluster
+        .run("statement", "--passbook", passbook, "--json")
+        .json()
+        .list("entries", entry -> entry.text("outcome"))
+        .getFirst();
+  }
+
+  private static void save(Cluster cluster, Role... roles) throws Exception {
     cluster.run("down").expect(0);
-    for (LocalNode node : cluster.nodes(Role.LEDGER)) {
+    for (LocalNode node : nodesOf(cluster, roles)) {
       copy(dataOf(node), cluster.file(node.node().name()));
     }
     cluster.run("up").expect(0);
   }
 
-  private static void putLedgerBack(Cluster cluster) throws Exception {
+  private static void putBack(Cluster cluster, Role... roles) throws Exception {
     cluster.run("down").expect(0);
-    for (LocalNode node : cluster.nodes(Role.LEDGER)) {
+    for (LocalNode node : nodesOf(cluster, roles)) {
       FileTrees.delete(dataOf(node));
       copy(cluster.file(node.node().name()), dataOf(node));
     }
+  }
+
+  private static List<LocalNode> nodesOf(Cluster cluster, Role... roles) {
+    return Stream.of(roles).flatMap(role -> cluster.nodes(role).stream()).toList();
   }
 
   private static void settle(Cluster cluster, String reference, String outcome) throws Exception {

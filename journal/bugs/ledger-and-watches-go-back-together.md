@@ -1,13 +1,13 @@
-# A shard pays again if its watches go back to snapshots together with it
+# A shard that went back to snapshots with all of its watches paid again
 
-**Open: no fix is possible among the nodes that witness.** Found by reading the design of [the rollback guard](old-ledger-unwitnessed.md).
+**Found by** reading the rollback guard. It was then listed as a known issue.
 
-**How it shows.** Snapshots are taken of a shard and of every pinned watch. A receipt is paid. All are put back, and the receipt is granted again.
+**Cause.** The only evidence of a shard's progress was on its watches' disks, and a site's snapshots take those back too.
 
-**Why no fix.** Take two runs. In one, all these machines lose power at the moment of the snapshots, and start later. In the other they go on, pay, and are put back. Every disk that they read is the same in both. The first must serve, since a power cut may cost only time, so the second does too.
+**Fix.** The shard also keeps [a mark on the board](../marks-on-the-board.md), and a cold shard must cover it.
 
-Only a machine outside the snapshots can tell the runs apart, and only if every grant waited for it. That is what a pinned watch is, so one more witness only moves the question to its disk. The board cannot be that machine: a block takes 50 ms or more and has little room, and payments must go on for a while without it. A mark posted there now and then would shorten the window and not close it. Gateways keep no data, the log is not trusted, and not every bank can be asked about a reference.
+**What remains.** Snapshots from after the board's last mark look like a power cut. They lack at most one lease of grants.
 
-**What helps.** A pinned watch in another party's hands, whose disk the payment side cannot put back. `tallyway restore` never brings marks back.
+**Cost.** Grants stop 15 s after the board was last heard.
 
-**Test.** `RollbackTest.aShardThatGoesBackToSnapshotsWithAllOfItsWatchesGrantsNothingAgain`, which is expected to fail.
+**Test.** `BoardMarkTest.aShardThatGoesBackToSnapshotsWithAllOfItsWatchesGrantsNothingAgain`; `SimulationTest.aSiteThatIsPutBackToSnapshotsPaysNothingAgain`; and on real processes, `RollbackTest.aSiteOnOldSnapshotsPaysNothingAgainAndCallsNoReturnedPaymentPaid`.

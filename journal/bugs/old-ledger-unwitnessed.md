@@ -14,6 +14,6 @@
 
 **Not tried.** A lease only shortens the window. Waiting for every watch would let any one stop all payments.
 
-**Cost.** A round trip to the nearest pinned watch, and a sync there, on every grant. No payments while no pinned watch answers. A shard that starts cold beside a watch with an empty disk needs a person. A watch and the ledger that go back to snapshots together still hide a rollback, and nothing that is left could show it.
+**Cost.** A round trip to the nearest pinned watch, and a sync there, on every grant. No payments while no pinned watch answers. A shard that starts cold beside a watch with an empty disk needs a person. A watch and the ledger that go back to snapshots together still hide a rollback, and nothing that is left could show it. [Marks on the board](../marks-on-the-board.md) have since removed those three costs.
 
 **Test.** `ledger.RollbackTest`: `aCopyOfARunningShardThatNoWatchHearsHasForgottenNoGrant`, `aGrantIsOnAWatchesDiskBeforeItLeaves`, `neitherAResendNorAnEarlyGrantLeavesUnwitnessed`, `aWatchThatLostItsDiskMayHaveBeenTheOnlyOneToSeeAGrant` and `aMarkFromBeforeAResumptionClearsNoColdStartAfterIt`; `MarkFilesTest`. The simulator now also copies running shards, cuts their watches off and empties one. Its first such copies named the live stores, and halted three seeds; that was the simulator's fault.

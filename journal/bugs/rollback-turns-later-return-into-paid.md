@@ -10,8 +10,10 @@
 
 **Mended later.** A replica that first led between the resumption and the person's word [took the lost return for undone](new-log-leader-erases-lost-return.md).
 
-**What remains.** Gateways and watches have only the ledger's word.
+**Mended later again.** A watch had only the ledger's word, and signed `paid`. The board now [counts a shard's returns](../marks-on-the-board.md#returns). If a resumed shard has lost any, it tells watches `unknown` of its earlier payments until a person has recorded those again.
+
+**What remains.** A gateway that is asked directly still repeats what the ledger holds. `status` says that returns are missing.
 
 **Cost.** After any undo, a look-up reads `unknown` for up to 2 s.
 
-**Test.** `FeedTest.aReturnThatTheLedgerHasLostReadsUnknownUntilItIsUndone`; `ReturnsTest.theUndoOfAReturnThatARollbackLostIsListedOnce`. `FeedTest.soItDoesInALaneThatHasReturnsOfTheLastRelease` holds the later fix.
+**Test.** `FeedTest.aReturnThatTheLedgerHasLostReadsUnknownUntilItIsUndone`; `ReturnsTest.theUndoOfAReturnThatARollbackLostIsListedOnce`. `FeedTest.soItDoesInALaneThatHasReturnsOfTheLastRelease` holds the later fix, and `LostReturnsTest` the last.

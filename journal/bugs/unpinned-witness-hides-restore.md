@@ -13,4 +13,6 @@
 **Cost.** Such a restore needs `doubts resume` even if it lost nothing.
 
 **Test.** `RollbackTest.aBackupIsNotClearedWithoutAWitnessThatHasBeenUnpinnedSince`.
-For the snapshot, `RollbackTest.norDoesOneWhoseOnlyWitnessHasBeenUnpinned` is expected to fail.
+For the snapshot, `RollbackTest.unpinningTheOnlyWatchThatSawAGrantClearsNoColdShard` and `BoardMarkTest.aShardThatGoesBackAfterItsOnlyWitnessWasUnpinnedGrantsNothingAgain`.
+
+**Mended later.** Unpinning now clears no cold shard, and [the board's mark](../marks-on-the-board.md) finds a snapshot out.

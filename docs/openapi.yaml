@@ -896,6 +896,16 @@ paths:
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/ShardState"}}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/shard/returns-recorded:
+    post:
+      tags: [ledger]
+      summary: Say that the returns which a rollback lost have been recorded again
+      description: >-
+        Only the leader acts, and only if the shard is serving. Watches then sign its earlier payments as `paid` again.
+      security: [admin: []]
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/ShardState"}}}}
+        default: {$ref: "#/components/responses/Problem"}
   /health:
     get:
       tags: [log, gateway, ledger, board, watch, bank]
@@ -1628,7 +1638,7 @@ components:
         time_ms: {$ref: "#/components/schemas/Count"}
         utc_ms: {$ref: "#/components/schemas/Count"}
         items: {$ref: "#/components/schemas/Count"}
-        kind: {enum: [empty, windows, orders, evidence, answers, demands, foundings, amendments]}
+        kind: {enum: [empty, windows, orders, evidence, answers, demands, foundings, amendments, marks]}
         raw: {$ref: "#/components/schemas/Bytes"}
         prev: {$ref: "#/components/schemas/Bytes"}
         hash: {$ref: "#/components/schemas/Bytes"}

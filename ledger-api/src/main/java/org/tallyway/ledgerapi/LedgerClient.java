@@ -1,6 +1,5 @@
 package org.tallyway.ledgerapi;
 
-import org.tallyway.spend.Deadlines;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
@@ -25,6 +24,7 @@ import org.tallyway.runtime.rpc.LeaderCalls;
 import org.tallyway.runtime.rpc.Rpc;
 import org.tallyway.runtime.rpc.RpcMethod;
 import org.tallyway.runtime.rpc.RpcResult;
+import org.tallyway.spend.Deadlines;
 import org.tallyway.spend.OpenClaim;
 import org.tallyway.spend.SlotState;
 

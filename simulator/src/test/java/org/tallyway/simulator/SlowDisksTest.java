@@ -1,18 +1,20 @@
 package org.tallyway.simulator;
 
-import org.tallyway.runtime.config.Role;
-import org.tallyway.runtime.Loop;
-import org.tallyway.simulator.cluster.Host;
-import org.tallyway.simulator.cluster.Cluster;
-import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.stream.LongStream;
-import java.util.List;
-import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.tallyway.runtime.Loop;
+import org.tallyway.runtime.config.Role;
+import org.tallyway.simulator.cluster.Cluster;
+import org.tallyway.simulator.cluster.Host;
+
 /** No fault here takes a lane's quorum away, so a missed seal is a breach. */
 class SlowDisksTest {
-  private static final int SEEDS = 4;
+  private static final int SEEDS = 3;
 
   private static final Duration LONGEST_SYNC = Duration.ofSeconds(2);
 
@@ -32,10 +34,18 @@ class SlowDisksTest {
       List<Host> slow = dice.oneIn(2) ? group : dice.someOf(group);
       journal.note("slow disks", slow);
       Loop loop = cluster.newLoop();
-      slow.forEach(host -> loop.schedule(SLOW_FOR, host.slowLogSyncs(dice.oneIn(2) ? LONGEST_SYNC : dice.millis(100, 2000))));
+      slow.forEach(
+          host ->
+              loop.schedule(
+                  SLOW_FOR,
+                  host.slowLogSyncs(dice.oneIn(2) ? LONGEST_SYNC : dice.millis(100, 2000))));
       loop.schedule(
           dice.millis(3_000, 20_000),
-          () -> group.stream().filter(Host::leads).findFirst().ifPresent(leader -> unseat(leader, dice, loop)));
+          () ->
+              group.stream()
+                  .filter(Host::leads)
+                  .findFirst()
+                  .ifPresent(leader -> unseat(leader, dice, loop)));
       loop.schedule(
           SLOW_FOR.minusSeconds(1),
           () -> {

@@ -57,8 +57,10 @@ public final class Assembly implements Ordering {
   private static final Duration HAND_OVER_LIMIT = Duration.ofMillis(600);
   private static final Duration CLOSE_LIMIT = Duration.ofSeconds(30);
 
-  /** A leader that makes fewer is left to the watchdog. */
-  private static final int BLOCKS_BEFORE_GRIEVANCE = 4;
+  private static final int QUICK_SYNC_TICKS = 4;
+
+  /** More than can be between their making and their decision at once. */
+  private static final int BLOCKS_IN_FLIGHT = 8;
 
   private final AssemblyWorld assemblyWorld;
   private final Loop loop;
@@ -87,7 +89,7 @@ public final class Assembly implements Ordering {
   private boolean termRestsOnLeaver;
   private OptionalLong servesFromHeight = OptionalLong.empty();
   private long serial;
-  private long blocksInTerm;
+  private long blocksUnderGrievance;
   private boolean settling;
   private boolean stopping;
   private boolean stopped;
@@ -376,7 +378,7 @@ public final class Assembly implements Ordering {
   private void enter(Mandate mandate) {
     termEndVote.termEnded();
     termRestsOnLeaver = false;
-    blocksInTerm = 0;
+    blocksUnderGrievance = 0;
     voting.enter(mandate);
     messageChecker.termBegan();
     examiner.termBegan();
@@ -466,7 +468,7 @@ public final class Assembly implements Ordering {
     next.ifPresent(
         block -> {
           termEndVote.watchdog().advanced(head.status().timeMs() - beforeMs);
-          blocksInTerm++;
+          blocksUnderGrievance = member.grievance().isPresent() ? blocksUnderGrievance + 1 : 0;
           member.applied(head, block);
           changed();
         });
@@ -544,9 +546,10 @@ public final class Assembly implements Ordering {
         || grievance().isPresent();
   }
 
-  /** On slow disks a leader may not yet have had a block to put the item in. */
+  /** On slow disks the blocks that are applied now were made long before the leader could know. */
   private Optional<String> grievance() {
-    return member.grievance().filter(_ -> blocksInTerm >= BLOCKS_BEFORE_GRIEVANCE);
+    boolean slow = stanceSender.syncTicks() > QUICK_SYNC_TICKS;
+    return member.grievance().filter(_ -> !slow || blocksUnderGrievance >= BLOCKS_IN_FLIGHT);
   }
 
   private boolean isOwnTurn() {

@@ -123,7 +123,8 @@ final class Life {
   /** The thread that syncs the Raft log or the board's journal. */
   Executor newLogWriter() {
     return Worlds.worker(
-        newLoop(), () -> random.nextLong(host.syncTime().toNanos()) + host.logSyncDelay().toNanos());
+        newLoop(),
+        () -> random.nextLong(host.syncTime().toNanos()) + host.logSyncDelay().toNanos());
   }
 
   HttpClient http(Loop on) {
@@ -141,14 +142,14 @@ final class Life {
 
   private Tuning tuning() {
     return new Tuning(
-          Tuning.DEFAULT.electionTimeout(),
-          cluster.taps.raftSegmentBytes(),
-          2,
-          8 << 10,
-          32 << 10,
-          16 << 10,
-          Duration.ofSeconds(3),
-          8 << 20);
+        Tuning.DEFAULT.electionTimeout(),
+        cluster.taps.raftSegmentBytes(),
+        2,
+        8 << 10,
+        32 << 10,
+        16 << 10,
+        Duration.ofSeconds(3),
+        8 << 20);
   }
 
   /** The real Raft engine. */

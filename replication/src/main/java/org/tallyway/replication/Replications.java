@@ -1,5 +1,6 @@
 package org.tallyway.replication;
 
+import org.tallyway.runtime.RosterRegister;
 import java.security.SecureRandom;
 import java.time.Duration;
 import org.tallyway.replication.engine.RaftReplication;
@@ -25,7 +26,7 @@ public final class Replications {
    * node opens its HTTP port, since it adds the operator's routes.
    */
   public static Replication forNode(NodeContext context, Loop loop) {
-    return forNode(context, loop, RosterRegister.NONE);
+    return forNode(context, loop, RosterRegister.inMemory());
   }
 
   /** The same, for a group whose changes of members are recorded. */
@@ -35,7 +36,7 @@ public final class Replications {
 
   /** For a machine that has other files than RocksDB's. */
   public static Replication checkingCopies(NodeContext context, Loop loop, CopyCheck check) {
-    return checkingCopies(context, loop, check, RosterRegister.NONE);
+    return checkingCopies(context, loop, check, RosterRegister.inMemory());
   }
 
   /** The same, for a group whose changes of members are recorded. */
@@ -52,7 +53,7 @@ public final class Replications {
 
   /** For a group that will leave Raft, and so serves the operator's routes itself. */
   public static RaftReplication withoutRoutes(NodeContext context, Loop loop) {
-    return seat(context, loop, CopyCheck.STORES, RosterRegister.NONE);
+    return seat(context, loop, CopyCheck.STORES, RosterRegister.inMemory());
   }
 
   private static RaftReplication seat(

@@ -115,6 +115,11 @@ final class Follower {
   /** Returns false, having told the sender so, if its term is over. */
   private boolean follow(String from, int leaderTerm, long leaderSerial) {
     voter.seeTerm(leaderTerm);
+    // Only a copy of the sender that has since been replaced can still lead in so early a term.
+    restartRollCall
+        .claimOf(from)
+        .filter(claim -> claim.term() >= leaderTerm)
+        .ifPresent(claim -> voter.seeTerm(claim.term() + 1));
     if (leaderTerm < log.ballot().term()) {
       outbox.send(from, new Message.Reject(log.ballot().term(), 0, 0));
       return false;

@@ -46,6 +46,7 @@ public final class GroupAdmin implements Administration {
   private final GroupLog log;
   private final Links links;
   private final RestartRollCall restartRollCall;
+  private final RosterCheck rosterCheck;
   private final Voter voter;
   private final Supplier<@Nullable Leadership> leadership;
   private final Runnable handOver;
@@ -58,6 +59,7 @@ public final class GroupAdmin implements Administration {
       GroupLog log,
       Links links,
       RestartRollCall restartRollCall,
+      RosterCheck rosterCheck,
       Voter voter,
       Supplier<@Nullable Leadership> leadership,
       Runnable handOver,
@@ -67,6 +69,7 @@ public final class GroupAdmin implements Administration {
     this.log = log;
     this.links = links;
     this.restartRollCall = restartRollCall;
+    this.rosterCheck = rosterCheck;
     this.voter = voter;
     this.leadership = leadership;
     this.handOver = handOver;
@@ -102,7 +105,7 @@ public final class GroupAdmin implements Administration {
       return STILL_CALLING;
     }
     List<String> absent = restartRollCall.absent();
-    if (absent.isEmpty() && !log.blank() && restartRollCall.loss().isEmpty()) {
+    if (absent.isEmpty() && !log.blank() && restartRollCall.loss().isEmpty() && !restartRollCall.awaitsBoard()) {
       return Progress.done("Every voter answers, so there is nothing to force.");
     }
     String risk = risk(absent);
@@ -145,8 +148,7 @@ public final class GroupAdmin implements Administration {
             : "Its log ends at entry %d. ".formatted(log.last().index()));
     risk.append(
         restartRollCall.loss().isPresent()
-            ? "Damage has taken confirmed commands, through entry %d at least, and going on gives them up."
-                .formatted(log.lostCommit())
+            ? restartRollCall.whatIsLost().orElseThrow() + " Going on gives them up."
             : "Going on loses every confirmed command that no answering node still holds: none if %d of them have the very disks that they last ran on, and otherwise any number."
                 .formatted(voters - quorum + 1));
     if (voters - absent.size() < quorum) {
@@ -185,7 +187,7 @@ public final class GroupAdmin implements Administration {
     if (leading == null) {
       return Progress.waiting(seat.name() + " knows of no leader.");
     }
-    var changes = new MemberChanges(seat, leading, members());
+    var changes = new MemberChanges(seat, leading, members(), rosterCheck.hasRecordedLastChange());
     return change.add()
         ? changes.add(change.node(), lists)
         : changes.remove(change.node(), handOver);

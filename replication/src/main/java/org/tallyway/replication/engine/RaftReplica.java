@@ -1,5 +1,8 @@
 package org.tallyway.replication.engine;
 
+import org.tallyway.runtime.RosterRegister;
+import org.tallyway.replication.model.Run;
+import org.tallyway.replication.model.Position;
 import static java.util.Comparator.comparing;
 
 import java.lang.System.Logger.Level;
@@ -45,7 +48,9 @@ public final class RaftReplica<R> implements Replica<R> {
   private final Applier<R> applier;
   private final Repair repair;
   private final RestartRollCall restartRollCall;
+  private final RosterCheck rosterCheck;
   private final Voter voter;
+  private final Mending mending;
   private final Follower follower;
   private final Readiness readiness;
   private final Barriers barriers;
@@ -67,6 +72,7 @@ public final class RaftReplica<R> implements Replica<R> {
       GroupLog log,
       StateMachine.Factory<R> machines,
       CopyCheck check,
+      RosterRegister register,
       Listener listener) {
     // Only a change of members ends a vote, whatever the trust file leaves out.
     seat = listed.including(log::voters);
@@ -80,7 +86,8 @@ public final class RaftReplica<R> implements Replica<R> {
     links = new Links(seat, world, this::disconnected);
     applier = new Applier<>(machines, directories, log, world, submissions::applied, this::settle);
     repair = new Repair(seat, world, directories, applier, check);
-    restartRollCall = new RestartRollCall(seat, log, links, world);
+    rosterCheck = new RosterCheck(register, log, world);
+    restartRollCall = new RestartRollCall(seat, log, links, world, rosterCheck);
     voter =
         new Voter(
             seat.name(),
@@ -90,6 +97,7 @@ public final class RaftReplica<R> implements Replica<R> {
             restartRollCall,
             () -> applier.whole() && !stopping,
             this::settle);
+    mending = new Mending(seat, log, voter, restartRollCall, links);
     follower = new Follower(log, voter, restartRollCall, applier, links);
     readiness = new Readiness(seat.name(), log, applier, restartRollCall, voter, follower);
     placement = new Placement(listed, world, log, links);
@@ -100,6 +108,7 @@ public final class RaftReplica<R> implements Replica<R> {
             log,
             links,
             restartRollCall,
+            rosterCheck,
             voter,
             () -> leadership,
             this::handOver,
@@ -322,6 +331,8 @@ public final class RaftReplica<R> implements Replica<R> {
       case Message.Jump jump -> follower.jump(from, jump);
       case Message.Election election -> voter.receive(from, election);
       case Message.VoteComing(int term) -> voter.voteComing(term);
+      case Message.AskEntries(Position after) -> mending.answer(from, after);
+      case Message.Entries(Run run) -> mending.hear(run);
       case Message.RollCall call -> restartRollCall.answer(from, call);
       case Message.Report report -> restartRollCall.hear(from, report);
       case Message.Current(long nonce, long index) -> {
@@ -396,7 +407,11 @@ public final class RaftReplica<R> implements Replica<R> {
     world.loop().schedule(world.tuning().tick(), this::tick);
     restartRollCall.tick();
     voter.tick();
+    mending.tick();
     asLeader(Leadership::tick);
+    if (restartRollCall.caughtUp()) {
+ asLeader(rosterCheck::tickLeading);
+}
     if (handOver != null) {
       handOver.tick(waitsForDisks(), world.tuning().tick());
     }

@@ -1,5 +1,6 @@
 package org.tallyway.replication.engine;
 
+import org.tallyway.runtime.RosterRegister;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -12,7 +13,6 @@ import org.tallyway.replication.CopyCheck;
 import org.tallyway.replication.GroupMarker;
 import org.tallyway.replication.Replica;
 import org.tallyway.replication.Replication;
-import org.tallyway.replication.RosterRegister;
 import org.tallyway.replication.StateMachine;
 import org.tallyway.replication.log.GroupLog;
 import org.tallyway.replication.machine.StateDirectories;
@@ -30,7 +30,7 @@ public final class RaftReplication implements Replication {
   private volatile @Nullable RaftReplica<?> replica;
 
   public RaftReplication(Seat seat, World world, CopyCheck check) {
-    this(seat, world, check, RosterRegister.NONE);
+    this(seat, world, check, RosterRegister.inMemory());
   }
 
   public RaftReplication(Seat seat, World world, CopyCheck check, RosterRegister register) {
@@ -54,7 +54,7 @@ public final class RaftReplication implements Replication {
     }
     Path marker = GroupMarker.in(seat.dataDir());
     boolean marked = Files.exists(marker);
-    var opened = new RaftReplica<>(seat, world, log, machines, check, listener);
+    var opened = new RaftReplica<>(seat, world, log, machines, check, register, listener);
     world
         .loop()
         .execute(

@@ -1,5 +1,6 @@
 package org.tallyway.replication.engine;
 
+import java.util.Objects;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -27,15 +28,14 @@ import org.tallyway.replication.world.World;
 final class RestartRollCall {
   private static final System.Logger LOG = System.getLogger(RestartRollCall.class.getName());
 
-  /** A forced recovery skips this many terms, so that the absent nodes' terms are never reused. */
-  private static final int TERMS_SKIPPED_BY_FORCE = 10_000;
-
   private final Seat seat;
   private final GroupLog log;
   private final Outbox outbox;
   private final MarkPage page;
   private final SafeRestart rule;
   private final Resumption resumption;
+  private final RosterCheck rosterCheck;
+  private final Claims claims;
   private final Duration tick;
   private final Silences<String> silences = new Silences<>();
 
@@ -44,7 +44,9 @@ final class RestartRollCall {
 
   private int forcedTerm;
 
-  RestartRollCall(Seat seat, GroupLog log, Outbox outbox, World world) {
+  RestartRollCall(Seat seat, GroupLog log, Outbox outbox, World world, RosterCheck rosterCheck) {
+    this.rosterCheck = rosterCheck;
+    claims = new Claims(seat.dataDir(), world);
     this.seat = seat;
     this.log = log;
     this.outbox = outbox;
@@ -100,13 +102,33 @@ final class RestartRollCall {
       lastReports.clear();
     } else {
       silences.pass(tick);
+      rosterCheck.tickWaiting();
       closeRound();
       callRoll();
     }
   }
 
   void answer(String from, Message.RollCall call) {
-    outbox.send(from, report(call.nonce()));
+    Runnable answer = () -> outbox.send(from, report(call.nonce()));
+    call.claim().ifPresentOrElse(claim -> claims.keep(from, claim, answer), answer);
+  }
+
+  /** The claim of a peer's last roll call, unless a life of that peer has joined since. */
+  Optional<Entry> claimOf(String peer) {
+    return claims
+        .of(peer)
+        .filter(
+            claim ->
+                log.blank()
+                    || log.outline()
+                        .lastJoinOf(peer)
+                        .filter(join -> placeOf(join).reaches(placeOf(claim)))
+                        .isEmpty());
+  }
+
+  /** Takes a peer's record of the last roll call in this node's name. */
+  void seeClaim(Entry claim) {
+    see(claim, false);
   }
 
   void hear(String from, Message.Report report) {
@@ -157,19 +179,72 @@ final class RestartRollCall {
 
   /** Says that confirmed commands are in no log, while that keeps this node out. */
   Optional<String> loss() {
-    return lacksCommitted() && !isUnsureWhoIsAbsent()
+    if (isUnsureWhoIsAbsent()) {
+      return Optional.empty();
+    }
+    return whatIsLost()
+        .map(
+            what ->
+                what
+                    + " It waits for a sound disk, or for `tallyway recover --force`, which gives them up: see docs/replication.md.");
+  }
+
+  /** What going on without any other disk would give up, in a sentence. */
+  Optional<String> whatIsLost() {
+    if (lacksCommitted()) {
+      long through =
+          answers().stream()
+              .mapToLong(report -> report.lostEnd().index())
+              .reduce(log.lostCommit(), Math::max);
+      return Optional.of(
+          "Damage has taken confirmed commands from the log of %s or its peers, up to about entry %d, and no replica that answers has them."
+              .formatted(seat.name(), through));
+    }
+    return lacksRoster()
         ? Optional.of(
-            "Damage has taken confirmed commands from the log of %s, and no replica that answers has them. It waits for a sound disk, or for `tallyway recover --force`, which gives them up: see docs/replication.md."
+            "The board has recorded a change of members that %s and every replica that answers have missed, so they have been replaced or their disks are old, and they lack confirmed commands."
                 .formatted(seat.name()))
         : Optional.empty();
   }
 
   private boolean lacksCommitted() {
-    long needed = log.lostCommit();
+    if (forcedTerm > 0 || admitted()) {
+      return false;
+    }
+    List<Message.Report> answers = answers();
+    Position newest =
+        answers.stream().map(Message.Report::last).max(Position::compareTo).orElseThrow();
+    long held = answers.stream().filter(report -> !newest.reaches(report.lostEnd())).count();
+    // A node with no log may have held those entries too.
+    long blank = answers.stream().filter(report -> report.rosterIndex() < 0).count();
+    return (held > 0 && held + blank > voters().size() / 2)
+        || Stream.concat(answers.stream(), lastReports.values().stream())
+            .allMatch(report -> report.last().index() < log.lostCommit());
+  }
+
+  private boolean lacksRoster() {
+    return forcedTerm == 0 && !admitted() && !log.blank() && rosterCheck.outdates(answers());
+  }
+
+  /** A silent node that is listed, and that no log here knows as a voter, may be a successor. */
+  boolean awaitsBoard() {
+    SortedSet<String> voters = otherVoters();
     return forcedTerm == 0
         && !admitted()
-        && log.last().index() < needed
-        && lastReports.values().stream().allMatch(report -> report.last().index() < needed);
+        && rosterCheck.awaitsBoard(
+            seat.others().stream()
+                .anyMatch(node -> !voters.contains(node) && !lastReports.containsKey(node)));
+  }
+
+  /** This node's own report, and each other voter's last. */
+  private List<Message.Report> answers() {
+    return Stream.concat(
+            Stream.of(report(0)), otherVoters().stream().map(lastReports::get).filter(Objects::nonNull))
+        .toList();
+  }
+
+  private static Position placeOf(Entry entry) {
+    return new Position(entry.term(), entry.index());
   }
 
   /** All voters, as far as this node and those that answered know. */
@@ -181,7 +256,7 @@ final class RestartRollCall {
   void force() {
     LOG.log(System.Logger.Level.WARNING, "Recovering by force, without {0}", absent());
     rule.excuse(absent());
-    forcedTerm = log.ballot().term() + TERMS_SKIPPED_BY_FORCE;
+    forcedTerm = rosterCheck.forcedTerm();
   }
 
   /** Why this node has not caught up, in a sentence for its operator. */
@@ -193,6 +268,10 @@ final class RestartRollCall {
     Optional<String> obstacle = dispute().or(this::loss);
     if (obstacle.isPresent()) {
       return obstacle.get();
+    }
+    if (awaitsBoard()) {
+      return "%s waits for the board, to learn whether the listed nodes that do not answer have replaced its voters."
+          .formatted(seat.name());
     }
     return admitted()
         ? seat.name() + " waits for the newest log of its group."
@@ -219,7 +298,7 @@ final class RestartRollCall {
 
   /** A blank node has nothing to vote with, so it waits for a leader however many have answered. */
   private boolean closeRound() {
-    return !log.blank() && hasHeardListedNodes() && !lacksCommitted() && rule.closeRound(report(0));
+    return !log.blank() && hasHeardListedNodes() && !lacksCommitted() && !lacksRoster() && !awaitsBoard() && rule.closeRound(report(0));
   }
 
   /**
@@ -231,7 +310,7 @@ final class RestartRollCall {
   }
 
   private void callRoll() {
-    seat.others().forEach(node -> outbox.send(node, new Message.RollCall(rule.nonce())));
+    seat.others().forEach(node -> outbox.send(node, new Message.RollCall(rule.nonce(), rule.claim())));
   }
 
   private Message.Report report(long nonce) {
@@ -255,6 +334,8 @@ final class RestartRollCall {
         committed.membersIndex(),
         toHear,
         log.outline().erasThrough(log.last().index()),
-        log.commitIndex());
+        log.commitIndex(),
+        rosterCheck.newestChange(),
+        log.lostEnd().orElse(Position.START));
   }
 }

@@ -1,5 +1,6 @@
 package org.tallyway.replication.engine;
 
+import org.tallyway.replication.model.Run;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -81,6 +82,15 @@ final class Voter {
     start();
   }
 
+  /** Appends entries that follow the log's end, and that no leader has sent. */
+  void extend(Run run) {
+    seeTerm(run.entries().getLast().term());
+    stop();
+    run.entries().forEach(log::append);
+    log.commitThrough(Math.min(run.commit(), log.last().index()));
+    start();
+  }
+
   void stop() {
     if (consensus != null) {
       consensus.stop();
@@ -149,6 +159,8 @@ final class Voter {
     }
     if (message instanceof Message.AskVote ask) {
       restartRollCall.watchForTwin(ask);
+    } else if (message instanceof Message.Vote vote) {
+      vote.claim().ifPresent(restartRollCall::seeClaim);
     }
     if (allows(message)) {
       consensus.receive(from, message);
@@ -186,10 +198,14 @@ final class Voter {
       return;
     }
     Message.Election sent =
-        message instanceof Message.AskVote ask
-            ? ask.showing(
-                log.outline().lastJoinOf(node), log.outline().erasThrough(ask.last().index()))
-            : message;
+        switch (message) {
+          case Message.AskVote ask ->
+              ask.showing(
+                  restartRollCall.claimOf(node).or(() -> log.outline().lastJoinOf(node)),
+                  log.outline().erasThrough(ask.last().index()));
+          case Message.Vote vote -> vote.showing(restartRollCall.claimOf(node));
+          case Message.TakeOver _ -> message;
+        };
     sendAfterSync(node, sent);
   }
 

@@ -18,8 +18,13 @@ public final class MemberChanges {
   private final Seat seat;
   private final Leadership leadership;
   private final Members members;
+  private final boolean recorded;
 
-  public MemberChanges(Seat seat, Leadership leadership, Members members) {
+  /**
+   * @param recorded whether the board has the last change, without which no other begins
+   */
+  public MemberChanges(Seat seat, Leadership leadership, Members members, boolean recorded) {
+    this.recorded = recorded;
     this.seat = seat;
     this.leadership = leadership;
     this.members = members;
@@ -91,7 +96,7 @@ public final class MemberChanges {
   }
 
   private boolean busy() {
-    return !leadership.membersSettled() || !leadership.hasRoom();
+    return !leadership.membersSettled() || !leadership.hasRoom() || !recorded;
   }
 
   private Progress change(Members next) {
@@ -110,6 +115,6 @@ public final class MemberChanges {
   }
 
   private static Progress committing() {
-    return Progress.waiting("A change of members is being committed.");
+    return Progress.waiting("A change of members is being committed, and recorded on the board. That needs a board which runs, and whose parties have all upgraded.");
   }
 }

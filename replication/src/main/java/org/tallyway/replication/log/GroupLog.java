@@ -1,5 +1,8 @@
 package org.tallyway.replication.log;
 
+import org.tallyway.replication.model.Run;
+import java.util.Optional;
+import java.util.ArrayList;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -33,17 +36,25 @@ import org.tallyway.runtime.store.DamagedException;
 public final class GroupLog {
   private static final System.Logger LOG = System.getLogger(GroupLog.class.getName());
 
+  private static final String END_FILE = "log-end";
+
   private final WriteAheadLog wal;
   private final Tuning tuning;
   private final Counter damage;
   private final boolean namesEras;
   private final RecentEntries recent = new RecentEntries();
   private final UnnamedEnd unnamedEnd = new UnnamedEnd();
+  private final Strays strays = new Strays();
+
+  /** While the files are read: the frames from a segment on that begins beyond the log's end. */
+  private final List<Frame> beyondGap = new ArrayList<>();
+
   private volatile @Nullable Outline outline;
   private LongConsumer onCut = _ -> {};
   private long commit;
   private long summarized;
   private long lostCommit;
+  private int lostTerm;
   private Position durableEnd = Position.START;
 
   private GroupLog(WriteAheadLog wal, Seat seat, World world) {
@@ -57,15 +68,16 @@ public final class GroupLog {
   public static GroupLog recover(Seat seat, World world) throws IOException {
     Path directory = Files.createDirectories(seat.dataDir().resolve("raft"));
     world.disk().syncDirectory(seat.dataDir());
-    var log = new GroupLog(new WriteAheadLog(directory, world), seat, world);
-    boolean intact = log.wal.recover(log::replay, log::noteDropped);
+    var log = new GroupLog(new WriteAheadLog(directory, seat.dataDir().resolve(END_FILE), world), seat, world);
+    boolean intact = log.wal.recover(log::replay, log::noteDropped) && log.beyondGap.isEmpty();
+    log.giveUpBeyondGap();
     if (log.outline != null && log.outline.base().index() > log.commit) {
       // Damage took the entries before an uncommitted one, so the rest cannot be trusted.
       log.outline = null;
       log.unnamedEnd.recovered(Position.START, 0);
       intact = false;
     }
-    if (!intact) {
+    if (!intact || log.lacksItsEnd()) {
       if (seat.others().isEmpty()) {
         throw new DamagedException(
             "The replication log in %s is damaged, and the node has no peer. Restore a backup."
@@ -77,7 +89,51 @@ public final class GroupLog {
     return log;
   }
 
+  /** Whether a log that is still there ends before what an earlier life had made durable. */
+  private boolean lacksItsEnd() {
+    return !blank() && lostEnd().isPresent();
+  }
+
+  /**
+   * The log goes on after a gap only if the machine has persisted all that the gap held. Otherwise
+   * it ends there, so that peers can fill the gap even if none of them is whole.
+   */
   private void replay(Frame frame) {
+    frame.summary().ifPresent(its -> summarized = Math.max(summarized, its.prefix().index()));
+    boolean afterGap =
+        frame.start().isPresent()
+            ? !blank() && frame.previous().filter(end -> end.index() > last().index()).isPresent()
+            : !beyondGap.isEmpty();
+    if (afterGap) {
+      wal.save(frame.ballot());
+      beyondGap.add(frame);
+      if (frame.start().isPresent() || frame.summary().isPresent()) {
+ crossGap();
+}
+    } else {
+      giveUpBeyondGap();
+      take(frame);
+    }
+  }
+
+  private void crossGap() {
+    for (int i = beyondGap.size() - 1; i >= 0; i--) {
+      if (beyondGap.get(i).start().filter(start -> start.lastCommand() <= summarized).isPresent()) {
+        List<Frame> rest = List.copyOf(beyondGap.subList(i, beyondGap.size()));
+        beyondGap.clear();
+        take(rest.getFirst());
+        rest.stream().skip(1).forEach(this::replay);
+        return;
+      }
+    }
+  }
+
+  private void giveUpBeyondGap() {
+    beyondGap.forEach(this::noteDropped);
+    beyondGap.clear();
+  }
+
+  private void take(Frame frame) {
     frame.start().ifPresent(this::replayStart);
     for (Entry entry : frame.entries()) {
       remember(entry);
@@ -90,6 +146,8 @@ public final class GroupLog {
   }
 
   private void noteDropped(Frame frame) {
+    strays.add(frame);
+    lostTerm = Math.max(lostTerm, frame.ballot().term());
     lostCommit = Math.max(lostCommit, frame.commit());
   }
 
@@ -196,9 +254,29 @@ public final class GroupLog {
     return blank() ? 0 : commit;
   }
 
-  /** How far the log was committed by frames that damage cut off, or 0 once it has gone on. */
+  /** How far the log was committed by frames that damage cut off, until a later term begins. */
   public long lostCommit() {
     return lostCommit;
+  }
+
+  /** The end of the log that this disk once held, if the log falls short of it now. */
+  public Optional<Position> lostEnd() {
+    return Optional.of(wal.earlierEnd()).filter(end -> namesEras && !last().reaches(end));
+  }
+
+  /** Whether damage has taken entries that the log has not made up yet. */
+  public boolean hasLostEntries() {
+    return last().index() < lostCommit || lacksItsEnd();
+  }
+
+  /** Some entries after a position, from the good frames that damage has cut off. */
+  public Optional<Run> straysAfter(Position position) {
+    return strays.after(position);
+  }
+
+  /** Frees the heap of those, once the node has caught up. */
+  public void forgetStrays() {
+    strays.clear();
   }
 
   public long syncedIndex() {
@@ -324,8 +402,8 @@ public final class GroupLog {
    */
   public void notePersisted(long index) {
     if (namesEras && index > Math.max(summarized, outline().base().index()) && index <= commit) {
+      wal.summarize(outline().anchorAt(index), summarized);
       summarized = index;
-      wal.summarize(outline().anchorAt(index));
     }
   }
 
@@ -335,7 +413,11 @@ public final class GroupLog {
   }
 
   private void remember(Entry entry) {
-    lostCommit = 0;
+    if (entry.term() > lostTerm) {
+      // A later leader has settled what stands.
+      lostCommit = 0;
+      strays.clear();
+    }
     outline().append(entry);
     recent.add(entry);
   }

@@ -46,6 +46,14 @@ public record Position(int term, long index, int era) implements Comparable<Posi
     out.number(term).number(index);
   }
 
+  public void encodeWithEra(Encoder out) {
+    out.put(this).i32(era);
+  }
+
+  public static Position decodeWithEra(Decoder in) {
+    return new Position(in.number(Integer.MAX_VALUE), in.number(), in.i32());
+  }
+
   public static Position decode(Decoder in) {
     return new Position(in.number(Integer.MAX_VALUE), in.number());
   }

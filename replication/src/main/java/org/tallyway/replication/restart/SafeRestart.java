@@ -1,5 +1,7 @@
 package org.tallyway.replication.restart;
 
+import org.tallyway.replication.model.Payload;
+import org.tallyway.replication.model.Entry;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -56,6 +58,7 @@ public final class SafeRestart {
   private int durableTerm = -1;
   private Position durableEnd = Position.START;
   private boolean marked;
+  private Optional<Entry> claim = Optional.empty();
 
   /**
    * @param diskHolds whether the disk, as it was found, has a mark's term and entry
@@ -77,6 +80,11 @@ public final class SafeRestart {
   /** The nonce of the current round of the roll call. */
   public long nonce() {
     return nonce;
+  }
+
+  /** What the others must keep before they answer, once a round has shown that this life is heard. */
+  public Optional<Entry> claim() {
+    return claim;
   }
 
   /** Whether acknowledgements count. */
@@ -186,10 +194,12 @@ public final class SafeRestart {
     }
     var histories = new Histories(answers, roster.size() + 1);
     disputing = histories.settleFor(own) ? Set.of() : histories.disputing();
+    Position newest = histories.newest();
+    long index = Math.max(newest.index(), own.last().index());
     if (disputing.isEmpty() && boots.equals(earlierBoots)) {
-      Position newest = histories.newest();
-      admit(term, newest, Math.max(newest.index(), own.last().index()), newest);
+      admit(term, newest, index, newest);
     }
+    claim = Optional.of(new Entry(index + 1, term, new Payload.Join(self, boot)));
     earlierBoots = boots;
     beginRound();
     return true;
@@ -265,6 +275,7 @@ public final class SafeRestart {
   private void beginLife() {
     boot = lineage.draw(random);
     admitted = false;
+    claim = Optional.empty();
     earlierBoots = Map.of();
     excused.clear();
     beginRound();

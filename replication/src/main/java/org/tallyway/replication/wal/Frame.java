@@ -1,5 +1,6 @@
 package org.tallyway.replication.wal;
 
+import org.tallyway.replication.model.Position;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
@@ -16,6 +17,8 @@ import org.tallyway.replication.model.Members;
  * after a bad one proves damage, and a bad last frame is a torn write.
  *
  * @param commit an index known to be committed when the frame was written
+ * @param previous where the log ended before this frame, so that its entries can be placed even
+ *     beyond damage. None after a jump, nor in an era without a name.
  * @param start in a segment's first frame, the prefix that the segment's entries follow
  * @param summary never in a segment's first frame. Earlier releases ignore it.
  */
@@ -23,6 +26,7 @@ public record Frame(
     Frame.Stamp stamp,
     Ballot ballot,
     long commit,
+    Optional<Position> previous,
     Optional<Anchor> start,
     List<Entry> entries,
     Optional<Frame.Summary> summary) {
@@ -33,7 +37,11 @@ public record Frame(
   static final int MAX_OVERHEAD_BYTES = Members.MAX_BYTES + 2 * SECTOR_BYTES;
 
   private static final int MAGIC = 0x5457_414c;
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
+
+  /** A frame without {@code previous}, which is all that a board's older releases can read. */
+  private static final int UNPLACED_VERSION = 1;
+
   private static final int CHECKSUM_AT = Integer.BYTES;
   private static final int LENGTH_AT = 2 * Integer.BYTES;
   private static final int HEADER_BYTES = 3 * Integer.BYTES;
@@ -58,20 +66,20 @@ public record Frame(
   /** This frame as part of a log that begins after a prefix, which the first of them starts. */
   Frame after(Anchor prefix, boolean first) {
     List<Entry> later = entries.stream().filter(entry -> entry.index() > prefix.index()).toList();
-    return new Frame(stamp, ballot, commit, Optional.of(prefix).filter(_ -> first), later, summary);
+    return new Frame(stamp, ballot, commit, Optional.empty(), Optional.of(prefix).filter(_ -> first), later, summary);
   }
 
   /** Writes the frame at the start of a cleared buffer. */
   void write(ByteBuffer out) {
     Encoder fields =
         new Encoder(Entry.totalBytes(entries) + SECTOR_BYTES)
-            .u8(VERSION)
+            .u8(previous.isPresent() ? VERSION : UNPLACED_VERSION)
             .number(stamp.sequence())
             .i64(stamp.salt())
             .put(ballot)
-            .number(commit)
-            .optional(start)
-            .list(entries);
+            .number(commit);
+    previous.ifPresent(end -> end.encodeWithEra(fields));
+    fields.optional(start).list(entries);
     start.ifPresent(anchor -> anchor.encodeTail(fields));
     summary.ifPresent(
         its -> its.prefix().encodeTail(fields.number(its.lastIndex()).put(its.prefix())));
@@ -103,7 +111,7 @@ public record Frame(
 
   private static Frame decode(Decoder in) {
     int version = in.u8();
-    if (version != VERSION) {
+    if (version != VERSION && version != UNPLACED_VERSION) {
       throw new IllegalStateException(
           "The replication log has format %d, and this release reads format %d. Run the release that wrote it."
               .formatted(version, VERSION));
@@ -111,6 +119,8 @@ public record Frame(
     var stamp = new Stamp(in.number(), in.i64());
     Ballot ballot = Ballot.decode(in);
     long commit = in.number();
+    Optional<Position> previous =
+        version == VERSION ? Optional.of(Position.decodeWithEra(in)) : Optional.empty();
     Optional<Anchor> start = in.optional(Anchor::decode);
     List<Entry> entries = in.list(Integer.MAX_VALUE, Entry::decode);
     Optional<Summary> summary = Optional.empty();
@@ -119,7 +129,7 @@ public record Frame(
       summary = Optional.of(new Summary(Anchor.decode(in).withTail(in), lastIndex));
     }
     return new Frame(
-        stamp, ballot, commit, start.map(anchor -> anchor.withTail(in)), entries, summary);
+        stamp, ballot, commit, previous, start.map(anchor -> anchor.withTail(in)), entries, summary);
   }
 
   private static int checksum(ByteBuffer buffer, int at, int length) {

@@ -45,6 +45,15 @@ final class Recovery {
           .flatMap(first -> first.start().map(at -> new Segment(file, first.stamp(), at.index())))
           .ifPresentOrElse(found::add, () -> headless.add(file));
     }
+    for (Path file : List.copyOf(headless)) {
+      beheaded(file)
+          .filter(its -> found.stream().noneMatch(other -> other.stamp.sequence() == its.stamp.sequence()))
+          .ifPresent(
+              segment -> {
+                headless.remove(file);
+                found.add(segment);
+              });
+    }
     found.sort(Comparator.comparingLong(segment -> segment.stamp.sequence()));
     int first = Math.max(0, found.size() - 1);
     while (first > 0
@@ -59,6 +68,21 @@ final class Recovery {
       dropNewerFrames(load(file));
       files.recycle(file);
     }
+  }
+
+  /**
+   * The segment in a file whose first frame is bad, if its other frames say where they belong. It
+   * keeps its place, so that the older segments are not taken for stale.
+   */
+  private Optional<Segment> beheaded(Path file) throws IOException {
+    Optional<Frame> first = Optional.empty();
+    for (ByteBuffer bytes = load(file); bytes.hasRemaining(); ) {
+      long newest = first.map(its -> its.stamp().sequence()).orElse(0L);
+      Optional<Frame> newer = Frame.next(bytes).filter(its -> its.stamp().sequence() > newest);
+      first = newer.isPresent() ? newer : first;
+    }
+    return first.flatMap(
+        frame -> frame.previous().map(end -> new Segment(file, frame.stamp(), end.index())));
   }
 
   /** The sequence number of the newest segment. */
@@ -80,6 +104,9 @@ final class Recovery {
     for (Placed placed : nextRun(bytes, segment.stamp)) {
       shelf.add(segment, placed.frame(), placed.end());
       frames.accept(placed.frame());
+    }
+    if (segment.end == 0) {
+      shelf.addBeheaded(segment);
     }
     endDamaged = false;
     while (bytes.hasRemaining()) {

@@ -49,6 +49,11 @@ final class Shelf {
     segment.end = end;
   }
 
+  /** Notes a segment whose first frame is bad, so that it is recycled in its turn. */
+  void addBeheaded(Segment segment) {
+    segments.add(segment);
+  }
+
   /** Goes on at an offset beyond damage, where the entry after {@code follows} is the next. */
   void resume(Segment segment, int offset, long follows) {
     segment.end = offset;

@@ -1,5 +1,7 @@
 package org.tallyway.replication.wal;
 
+import org.tallyway.replication.model.Eras;
+import org.tallyway.replication.model.Position;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
@@ -31,6 +33,7 @@ public final class WriteAheadLog {
   /** A frame that is still gathering entries, or being written. */
   private static final class Draft {
     final Segment segment;
+    final Optional<Position> previous;
     final Optional<Anchor> start;
     final List<Entry> entries = new ArrayList<>();
     final List<Runnable> waiting = new ArrayList<>();
@@ -42,10 +45,15 @@ public final class WriteAheadLog {
     /** How far the log is durable once this frame is. */
     long covers;
 
-    Draft(Segment segment, Optional<Anchor> start, long covers) {
+    /** Where the log ends after this frame. */
+    Position end;
+
+    Draft(Segment segment, Position from, boolean jumps, Optional<Anchor> start) {
+      previous = Optional.of(from).filter(_ -> !jumps && from.era() != Eras.UNNAMED);
+      end = from;
       this.segment = segment;
       this.start = start;
-      this.covers = covers;
+      covers = from.index();
     }
   }
 
@@ -53,6 +61,7 @@ public final class WriteAheadLog {
   private final SegmentFiles files;
   private final Shelf shelf;
   private final FrameWriter writer;
+  private final EndNote endNote;
   private final Histogram syncTime;
   private final ArrayDeque<Draft> drafts = new ArrayDeque<>();
   private Runnable onSync = () -> {};
@@ -62,7 +71,7 @@ public final class WriteAheadLog {
   private Ballot ballot = Ballot.unspent(0);
   private long sequence;
   private long segmentFill;
-  private long lastIndex;
+  private Position last = Position.START;
   private long commit;
   private long syncedIndex;
   private long syncedCommit;
@@ -72,7 +81,8 @@ public final class WriteAheadLog {
   private boolean writeScheduled;
   private boolean closed;
 
-  public WriteAheadLog(Path directory, World world) {
+  public WriteAheadLog(Path directory, Path endFile, World world) {
+    endNote = new EndNote(endFile, world);
     this.world = world;
     files = new SegmentFiles(directory, world);
     shelf = new Shelf(world, files);
@@ -93,6 +103,11 @@ public final class WriteAheadLog {
     sequence = recovery.sequence();
     files.prepare();
     return !recovery.endDamaged();
+  }
+
+  /** Where an earlier life's durable log ended, by a record that is kept apart from it. */
+  public Position earlierEnd() {
+    return endNote.found();
   }
 
   /** Sets what is told of each frame once it is durable, before anything that waited for it. */
@@ -120,9 +135,9 @@ public final class WriteAheadLog {
     }
     var stamp = new Frame.Stamp(++sequence, world.random().nextLong());
     current = new Segment(files.take(), stamp, anchor.index());
-    lastIndex = anchor.index();
+    last = anchor.position();
     segmentFill = Frame.MAX_OVERHEAD_BYTES;
-    enqueue(new Draft(current, Optional.of(anchor), lastIndex));
+    enqueue(new Draft(current, last, keepThrough < last.index(), Optional.of(anchor)));
   }
 
   /** Whether the entry should go into the current segment, rather than begin another. */
@@ -135,7 +150,8 @@ public final class WriteAheadLog {
     draft.entries.add(entry);
     draft.bytes += entry.bytes();
     draft.covers = entry.index();
-    lastIndex = entry.index();
+    last = last.then(entry);
+    draft.end = last;
     segmentFill += entry.bytes();
     unsyncedBytes += entry.bytes();
   }
@@ -167,12 +183,15 @@ public final class WriteAheadLog {
     commit = index;
   }
 
-  /** Writes down a committed prefix that the machine has persisted, if this segment holds some. */
-  public void summarize(Anchor prefix) {
-    if (prefix.lastCommand() > Objects.requireNonNull(current).follows) {
+  /**
+   * Writes down a committed prefix that the machine has persisted, if this segment holds some of it
+   * or it has commands beyond the last that was written down.
+   */
+  public void summarize(Anchor prefix, long earlier) {
+    if (prefix.lastCommand() > Math.min(earlier, Objects.requireNonNull(current).follows)) {
       Draft draft = openDraft();
       if (draft.start.isEmpty()) {
-        draft.summary = Optional.of(new Frame.Summary(prefix, lastIndex));
+        draft.summary = Optional.of(new Frame.Summary(prefix, last.index()));
       }
     }
   }
@@ -229,11 +248,13 @@ public final class WriteAheadLog {
   /** Stops writing, and runs the task on the writer's thread once the file is closed. */
   public void close(Runnable done) {
     closed = true;
+    endNote.stop();
     world
         .writer()
         .execute(
             () -> {
               FileWork.orHalt("close the replication log", writer::close);
+              FileWork.orHalt("close the note of its end", endNote::close);
               done.run();
             });
   }
@@ -241,7 +262,7 @@ public final class WriteAheadLog {
   private Draft openDraft() {
     if (drafts.isEmpty() || drafts.getLast().bytes >= MAX_FRAME_ENTRY_BYTES) {
       segmentFill += 2 * Frame.SECTOR_BYTES;
-      enqueue(new Draft(Objects.requireNonNull(current), Optional.empty(), lastIndex));
+      enqueue(new Draft(Objects.requireNonNull(current), last, false, Optional.empty()));
     }
     return drafts.getLast();
   }
@@ -264,7 +285,7 @@ public final class WriteAheadLog {
     draft.beganNanos = world.loop().nanoTime();
     long covered = Math.min(commit, draft.covers);
     var frame =
-        new Frame(draft.segment.stamp, ballot, covered, draft.start, draft.entries, draft.summary);
+        new Frame(draft.segment.stamp, ballot, covered, draft.previous, draft.start, draft.entries, draft.summary);
     int offset = draft.segment.end;
     boolean onLoop =
         draft.nothingElseToDo
@@ -279,6 +300,7 @@ public final class WriteAheadLog {
   private void write(Draft draft, Frame frame, int offset) throws IOException {
     long began = world.loop().nanoTime();
     int end = writer.write(draft.segment.file, offset, frame);
+    endNote.write(draft.end);
     syncTime.recordNanos(world.loop().nanoTime() - began);
     world.loop().execute(() -> written(draft, frame, end));
   }
@@ -289,6 +311,9 @@ public final class WriteAheadLog {
     }
     lastSyncEnded = world.loop().nanoTime();
     lastSyncNanos = lastSyncEnded - draft.beganNanos;
+    if (draft.end.era() != Eras.UNNAMED) {
+ endNote.syncSoon();
+}
     onDurable.accept(frame);
     shelf.add(draft.segment, frame, end);
     // The estimate allows for the worst padding; without this, files would end half empty.

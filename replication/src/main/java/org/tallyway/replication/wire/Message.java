@@ -1,5 +1,6 @@
 package org.tallyway.replication.wire;
 
+import org.tallyway.replication.model.Run;
 import java.util.List;
 import java.util.Optional;
 import org.tallyway.replication.model.Anchor;
@@ -62,7 +63,7 @@ public sealed interface Message {
   /**
    * @param trial a pre-vote, which changes nobody's term
    * @param sticky whether a node that still hears a leader should refuse
-   * @param join the newest entry in the candidate's log that admits a life of the node asked
+   * @param join the newest entry or claim that the candidate knows to admit the node asked
    * @param eras those of the candidate's log
    */
   record AskVote(
@@ -77,7 +78,18 @@ public sealed interface Message {
     }
   }
 
-  record Vote(int term, boolean trial, boolean granted) implements Election {}
+  /**
+   * @param claim see {@link RollCall}: the last that the voter has answered for the candidate's name
+   */
+  record Vote(int term, boolean trial, boolean granted, Optional<Entry> claim) implements Election {
+    public Vote(int term, boolean trial, boolean granted) {
+      this(term, trial, granted, Optional.empty());
+    }
+
+    public Vote showing(Optional<Entry> lastClaim) {
+      return new Vote(term, trial, granted, lastClaim);
+    }
+  }
 
   /** Tells the other voters that the sender's ballot in this term is still being synced. */
   record VoteComing(int term) implements Message {}
@@ -85,7 +97,16 @@ public sealed interface Message {
   /** Tells a follower that holds the whole log to stand at once. */
   record TakeOver(int term, Position last) implements Election {}
 
-  record RollCall(long nonce) implements Message {}
+  /**
+   * @param claim from the second round on, which may admit the caller. It stands in for a join
+   *     entry just after the newest log of the round before, in the highest term of that round.
+   */
+  record RollCall(long nonce, Optional<Entry> claim) implements Message {}
+
+  /** Asks for entries that damage has taken from the end of the sender's log. */
+  record AskEntries(Position after) implements Message {}
+
+  record Entries(Run run) implements Message {}
 
   /**
    * The answer to a roll call.
@@ -94,6 +115,8 @@ public sealed interface Message {
    * @param roster the voters after that change, and after any later one in the log
    * @param eras those of the whole log
    * @param commit an index known to be committed
+   * @param newestRosterIndex the index of the newest change of members in the log
+   * @param lostEnd where the log ended before damage cut it short, or else the start
    */
   record Report(
       long nonce,
@@ -103,12 +126,14 @@ public sealed interface Message {
       long rosterIndex,
       List<String> roster,
       Eras eras,
-      long commit)
+      long commit,
+      long newestRosterIndex,
+      Position lostEnd)
       implements Message {
     /** The report of a node that can show nothing of its history. */
     public Report(
         long nonce, long boot, int term, Position last, long rosterIndex, List<String> roster) {
-      this(nonce, boot, term, last, rosterIndex, roster, Eras.NONE, 0);
+      this(nonce, boot, term, last, rosterIndex, roster, Eras.NONE, 0, rosterIndex, Position.START);
     }
   }
 

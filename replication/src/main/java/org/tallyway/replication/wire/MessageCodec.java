@@ -1,5 +1,7 @@
 package org.tallyway.replication.wire;
 
+import java.util.Optional;
+import org.tallyway.replication.model.Run;
 import java.util.List;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.Encoder;
@@ -35,7 +37,9 @@ public final class MessageCodec {
     LIFE,
     ASK_UNREPLACED,
     UNREPLACED,
-    VOTE_COMING
+    VOTE_COMING,
+    ASK_ENTRIES,
+    ENTRIES
   }
 
   private static final Kind[] KINDS = Kind.values();
@@ -79,12 +83,14 @@ public final class MessageCodec {
         ask.join().ifPresent(out::put);
         out.put(ask.eras());
       }
-      case Message.Vote(int term, boolean trial, boolean granted) ->
-          out.choice(Kind.VOTE).i32(term).bool(trial).bool(granted);
+      case Message.Vote(int term, boolean trial, boolean granted, Optional<Entry> claim) ->
+          out.choice(Kind.VOTE).i32(term).bool(trial).bool(granted).optional(claim);
       case Message.VoteComing(int term) -> out.choice(Kind.VOTE_COMING).i32(term);
       case Message.TakeOver(int term, Position last) ->
           out.choice(Kind.TAKE_OVER).i32(term).put(last);
-      case Message.RollCall(long nonce) -> out.choice(Kind.ROLL_CALL).i64(nonce);
+      case Message.RollCall(long nonce, Optional<Entry> claim) -> out.choice(Kind.ROLL_CALL).i64(nonce).optional(claim);
+      case Message.AskEntries(Position after) -> after.encodeWithEra(out.choice(Kind.ASK_ENTRIES));
+      case Message.Entries(Run run) -> out.choice(Kind.ENTRIES).put(run);
       case Message.Report report ->
           out.choice(Kind.REPORT)
               .i64(report.nonce())
@@ -94,7 +100,7 @@ public final class MessageCodec {
               .i64(report.rosterIndex())
               .list(report.roster(), Encoder::text)
               .put(report.eras())
-              .number(report.commit());
+              .number(report.commit()).i64(report.newestRosterIndex()).put(report.lostEnd());
       case Message.AskCurrent(long nonce) -> out.choice(Kind.ASK_CURRENT).i64(nonce);
       case Message.Current(long nonce, long index) ->
           out.choice(Kind.CURRENT).i64(nonce).number(index);
@@ -135,10 +141,12 @@ public final class MessageCodec {
               in.bool(),
               in.optional(Entry::decode),
               decodeEras(in));
-      case VOTE -> new Message.Vote(in.i32(), in.bool(), in.bool());
+      case VOTE -> new Message.Vote(in.i32(), in.bool(), in.bool(), decodeClaim(in));
       case VOTE_COMING -> new Message.VoteComing(in.i32());
       case TAKE_OVER -> new Message.TakeOver(in.i32(), Position.decode(in));
-      case ROLL_CALL -> new Message.RollCall(in.i64());
+      case ROLL_CALL -> new Message.RollCall(in.i64(), decodeClaim(in));
+      case ASK_ENTRIES -> new Message.AskEntries(Position.decodeWithEra(in));
+      case ENTRIES -> new Message.Entries(Run.decode(in));
       case REPORT ->
           new Message.Report(
               in.i64(),
@@ -148,7 +156,9 @@ public final class MessageCodec {
               in.i64(),
               Members.decodeNames(in),
               decodeEras(in),
-              in.remaining() == 0 ? 0 : in.number());
+              in.remaining() == 0 ? 0 : in.number(),
+ in.remaining() == 0 ? 0 : in.i64(),
+ in.remaining() == 0 ? Position.START : Position.decode(in));
       case ASK_CURRENT -> new Message.AskCurrent(in.i64());
       case CURRENT -> new Message.Current(in.i64(), in.number());
       case ASK_LIFE -> new Message.AskLife(in.i64());
@@ -169,6 +179,10 @@ public final class MessageCodec {
     int era = in.remaining() == 0 ? Eras.UNNAMED : in.i32();
     var previous = new Position(place.term(), place.index(), era);
     return new Message.Append(term, serial, previous, commit, heldByAll, urgent, entries);
+  }
+
+  private static Optional<Entry> decodeClaim(Decoder in) {
+    return in.remaining() == 0 ? Optional.empty() : in.optional(Entry::decode);
   }
 
   private static Eras decodeEras(Decoder in) {

@@ -1,5 +1,12 @@
 package org.tallyway.replication.engine;
 
+import org.tallyway.replication.world.Tuning;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.CsvSource;
+import java.nio.ByteBuffer;
+import java.util.Comparator;
+import java.util.Collections;
+import java.util.ArrayList;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -258,14 +265,23 @@ class LostDiskTest {
     rig.assertAllHoldEverything();
   }
 
-  /** Expected to fail: a roll call admitted the twin, and left no entry in the candidate's log. */
-  @Test
-  void aCandidateThatMissedTheTwinsJoinCannotWinWithTheFirstCopy() {
-    Rig rig = Rig.running(3, 15);
-    String holder = rig.awaitLeader().name;
-    Life first = rig.life(rig.followers().getFirst());
-    String behind = rig.followers().getLast();
+  /**
+   * A roll call admitted the twin, and left no entry in the other node's log. The seeds differ in
+   * which of the two stands first.
+   */
+  @ParameterizedTest
+  @CsvSource({"15, false", "16, false", "17, false", "18, false", "19, false", "15, true", "16, true"})
+  void aNodeThatMissedTheTwinsJoinFormsNoQuorumWithTheFirstCopy(int seed, boolean firstLed) {
+    Rig rig = Rig.running(3, seed);
+    List<String> order = new ArrayList<>(rig.followers());
+    order.add(firstLed ? 0 : 1, rig.awaitLeader().name);
+    Life first = rig.life(order.get(0));
+    String holder = order.get(1);
+    String behind = order.get(2);
     rig.clock.runFor(Duration.ofSeconds(2));
+    if (firstLed) {
+      first.loop.pause();
+    }
     List.of(holder, behind).forEach(rig::kill);
     Life twin = rig.startOn(first.name, rig.backUp(first.name));
     rig.lives.put(first.name, twin);
@@ -275,17 +291,20 @@ class LostDiskTest {
         () -> rig.lives.values().stream().allMatch(life -> life.metric("admitted") == 1));
     rig.isolate(behind);
     rig.commit(5);
-    long confirmed = rig.confirmed.lastKey();
 
     rig.kill(holder);
     twin.loop.crash();
     rig.lives.put(first.name, first);
     rig.network.readdress(first.name, first.rpc);
+    first.loop.resume();
     rig.heal();
+    var late = rig.submit(first);
 
-    assertThat(rig.awaitLeader().tape().numbers())
-        .as("a known issue; once it is fixed, assert that nobody leads")
-        .doesNotContainKey(confirmed);
+    rig.clock.runFor(Duration.ofSeconds(1));
+    assertThat(rig.clock.runUntil(() -> !rig.leaders().isEmpty(), Duration.ofSeconds(5))).isFalse();
+    assertThat(late.join()).isNotInstanceOf(Outcome.Applied.class);
+    rig.start(holder);
+    rig.assertAllHoldEverything();
   }
 
   @Test
@@ -362,7 +381,7 @@ class LostDiskTest {
   }
 
   @Test
-  void oneWhoseBadFrameIsNewerThanItsDurableStateWaitsForAPerson() throws IOException {
+  void aGroupWhoseBadFrameIsNewerThanItsDurableStateWaitsForAPerson() throws IOException {
     Rig rig = Rig.running(3, 1);
     rig.commit(10);
     restartAllWithABadFrame(rig);
@@ -384,26 +403,124 @@ class LostDiskTest {
     rig.awaitAllServing();
   }
 
-  /** Expected to fail: a bad last frame looks like a write that a crash tore. */
-  @Test
-  void soDoesOneWhoseLastWriteIsDamagedEverywhere() throws IOException {
+  /** A bad last frame has the bytes of a write that a crash tore. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aGroupWhoseLastWriteIsDamagedEverywhereWaitsForAPerson(boolean reboot) throws IOException {
     Rig rig = Rig.running(3, 1);
     rig.commit(10);
-    rig.listed.forEach(rig::killProcess);
+    long lost = rig.confirmed.lastKey();
+    rig.listed.forEach(reboot ? rig::kill : rig::killProcess);
     for (String name : rig.listed) {
-      for (Path file : FileTrees.walk(rig.dataDir(name).resolve("raft"))) {
-        int last =
-            Files.isRegularFile(file) ? Files.readString(file, ISO_8859_1).lastIndexOf("TWAL") : -1;
-        if (last > 0) {
-          Worlds.flipByte(file, last);
-        }
-      }
+      framesOf(rig, name).getLast().damage();
     }
+
+    for (int restart = 0; restart < 2; restart++) {
+      List.copyOf(rig.lives.keySet()).forEach(rig::kill);
+      rig.listed.forEach(rig::start);
+      rig.clock.runFor(Duration.ofSeconds(5));
+      assertThat(rig.lives.values()).allMatch(life -> life.metric("admitted") == 0);
+    }
+
+    rig.forgetAfter(lost - 1);
+    for (String name : List.of("n0", "n1")) {
+      assertThat(rig.repeat(name, (admin, done) -> done.accept(admin.recover(true))).detail())
+          .contains("Forced.", "Damage has taken confirmed commands");
+    }
+    rig.assertAllHoldEverything();
+    rig.listed.forEach(rig::kill);
+    rig.listed.forEach(rig::start);
+    rig.assertAllHoldEverything();
+  }
+
+  @Test
+  void damageToAWriteThatNoMajorityHeldKeepsNobodyWaiting() throws IOException {
+    Rig rig = Rig.running(3, 1);
+    rig.commit(10);
+    Life leader = rig.awaitLeader();
+    rig.isolate(leader.name);
+    var _ = rig.submit(leader);
+    rig.clock.runFor(Duration.ofMillis(20));
+    rig.listed.forEach(rig::kill);
+    framesOf(rig, leader.name).getLast().damage();
+    rig.heal();
+
     rig.listed.forEach(rig::start);
 
-    assertThatThrownBy(rig::assertAllHoldEverything)
-        .as("a known issue; once it is fixed, assert that the group waits")
-        .hasMessageContaining("holds everything");
+    rig.assertAllHoldEverything();
+  }
+
+  /** No state has been persisted, and the logs span several files. */
+  @ParameterizedTest
+  @MethodSource("org.tallyway.replication.engine.ChaosTest#seeds")
+  void logsThatAreDamagedInDifferentPlacesMendEachOther(long seed) throws IOException {
+    var rig = new Rig(seed % 2 == 0 ? 3 : 5, seed);
+    Tuning usual = Worlds.SMALL;
+    rig.tunings =
+        () ->
+            new Tuning(
+                usual.electionTimeout(),
+                usual.segmentBytes(),
+                usual.spareSegments(),
+                usual.cachedBytes(),
+                usual.retainedBytes(),
+                1 << 30,
+                Duration.ofHours(1),
+                usual.copyBytesPerSecond());
+    rig.listed.forEach(rig::start);
+    rig.awaitAllServing();
+    rig.commit(100);
+    rig.clock.runFor(Duration.ofMillis(100));
+    rig.listed.forEach(rig::kill);
+    List<Long> numbers = new ArrayList<>(rig.confirmed.values());
+    Collections.shuffle(numbers, rig.random);
+    for (String name : rig.listed) {
+      List<Written> frames = framesOf(rig, name);
+      for (int hole = rig.random.nextInt(3); hole >= 0; hole--) {
+        long number = numbers.removeLast();
+        frames.stream().filter(frame -> frame.holds(number)).forEach(Written::damage);
+      }
+    }
+
+    rig.listed.forEach(rig::start);
+    if (seed % 3 == 0) {
+      rig.clock.runFor(Duration.ofMillis(rig.random.nextInt(280, 330)));
+      rig.listed.forEach(rig::kill);
+      rig.listed.forEach(rig::start);
+    }
+
+    rig.assertAllHoldEverything();
+    assertThat(rig.lives.values()).allMatch(life -> life.metric("copies_total") == 0);
+  }
+
+  /** One frame of a log's file, with its bytes as text. */
+  private record Written(Path file, int at, String bytes) {
+    /** The number of its file's use, which follows the header and the version. */
+    int sequence() {
+      return bytes.charAt(13);
+    }
+
+    boolean holds(long number) {
+      return bytes.contains(new String(Tape.command(number, 200), ISO_8859_1));
+    }
+
+    void damage() {
+      Worlds.flipByte(file, at);
+    }
+  }
+
+  /** In the order of their writing. */
+  private static List<Written> framesOf(Rig rig, String name) throws IOException {
+    List<Written> frames = new ArrayList<>();
+    for (Path file : FileTrees.walk(rig.dataDir(name).resolve("raft"))) {
+      String all = Files.isRegularFile(file) ? Files.readString(file, ISO_8859_1) : "";
+      for (int at = all.indexOf("TWAL"); at >= 0; at = all.indexOf("TWAL", at + 1)) {
+        int length = ByteBuffer.wrap(all.getBytes(ISO_8859_1)).getInt(at + 8);
+        frames.add(new Written(file, at, all.substring(at, at + length)));
+      }
+    }
+    frames.sort(Comparator.comparingInt(Written::sequence));
+    return frames;
   }
 
   private static void restartAllWithABadFrame(Rig rig) throws IOException {

@@ -1,5 +1,6 @@
 package org.tallyway.replication.engine;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -17,6 +18,8 @@ import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.config.Role;
 
 class OperatorTest {
+  private static final List<String> OLD = List.of("n0", "n1", "n2");
+
   @Test
   void everyFounderCanBeReplacedWhileCommandsFlow() {
     Rig rig = Rig.running(3, 1);
@@ -300,18 +303,83 @@ class OperatorTest {
     rig.assertAllHoldEverything();
   }
 
-  /** Expected to fail: only a newer voter could tell them that they were replaced. */
-  @Test
-  void norDoTheyWhileTheNewVotersStaySilent() {
+  @ParameterizedTest
+  @CsvSource({"true, true", "true, false", "false, true"})
+  void replacedReplicasFormNoGroupWhileTheNewVotersStaySilent(boolean board, boolean listed) {
     Rig rig = startOldDisksApartFromTheNewVoters();
-    long confirmed = rig.confirmed.lastKey();
+    rig.boardRuns = board;
+    if (!listed) {
+      OLD.forEach(name -> rig.listedAt.put(name, OLD));
+    }
 
-    rig.clock.runFor(Duration.ofSeconds(5));
+    rig.clock.runFor(Duration.ofSeconds(30));
 
-    assertThat(rig.life("n0").tape().numbers()).doesNotContainKey(confirmed);
-    assertThat(rig.life("n0").replica.serving())
-        .as("a known issue; once it is fixed, expect false")
-        .isTrue();
+    assertThat(OLD).allMatch(name -> rig.life(name).metric("admitted") == 0);
+    assertThat(recover(rig, "n0", false).stage()).isEqualTo(Progress.Stage.REFUSED);
+    rig.listedAt.clear();
+    rig.heal();
+    rig.clock.runFor(Duration.ofSeconds(3));
+    List.of("n1", "n2").forEach(rig::kill);
+    rig.assertAllHoldEverything();
+  }
+
+  @Test
+  void replacedReplicasThatCouldAskNobodyHaltOnceTheBoardAnswers() {
+    Rig rig = startOldDisksApartFromTheNewVoters();
+    rig.boardRuns = false;
+    OLD.forEach(name -> rig.listedAt.put(name, OLD));
+    rig.await("they form a group", rig.life("n0").replica::serving);
+
+    rig.boardRuns = true;
+
+    assertThatThrownBy(() -> rig.clock.runFor(Duration.ofSeconds(1)))
+        .hasMessageContaining("Its replicas have been replaced");
+  }
+
+  @Test
+  void replacedReplicasThatAreForcedNeedNoForceAtTheirNextStart() {
+    Rig rig = startOldDisksApartFromTheNewVoters();
+    List.of("m1", "m2").forEach(rig::kill);
+    rig.forgetAfter(rig.confirmed.keySet().stream().skip(4).findFirst().orElseThrow());
+    OLD.forEach(name -> rig.listedAt.put(name, OLD));
+
+    for (String name : OLD) {
+      assertThat(recover(rig, name, true).detail()).contains("Forced.", "change of members");
+    }
+    rig.awaitAllServing();
+    rig.clock.runFor(Duration.ofSeconds(1));
+    OLD.forEach(rig::kill);
+    OLD.forEach(rig::start);
+
+    rig.awaitAllServing();
+    rig.commit(3);
+  }
+
+  @Test
+  void aChangeOfMembersFinishesOnlyOnceTheBoardHasIt() {
+    Rig rig = Rig.running(4, 3);
+    rig.clock.runFor(Duration.ofSeconds(1));
+    rig.boardRuns = false;
+    String leaving = rig.followers().getFirst();
+    String via = rig.awaitLeader().name;
+
+    assertThat(rig.repeat(via, (admin, done) -> admin.remove(leaving, done)).detail())
+        .contains("recorded on the board");
+    rig.boardRuns = true;
+    assertThat(rig.repeat(via, (admin, done) -> admin.remove(leaving, done)).stage())
+        .isEqualTo(Progress.Stage.DONE);
+  }
+
+  @Test
+  void aGroupWhoseMembersHaveChangedStartsBeforeItsBoard() {
+    Rig rig = Rig.running(3, 3);
+    add(rig, "m0");
+    rig.listed.forEach(rig::kill);
+    rig.boardRuns = false;
+
+    rig.listed.forEach(rig::start);
+
+    rig.assertAllHoldEverything();
   }
 
   private static Rig startOldDisksApartFromTheNewVoters() {

@@ -198,11 +198,11 @@ class GroupLogTest {
   void aNewerFormatIsRefusedByName() throws IOException {
     founded();
     Path file = fileInUse();
-    ByteBuffer bytes = ByteBuffer.wrap(Files.readAllBytes(file)).put(12, (byte) 2);
+    ByteBuffer bytes = ByteBuffer.wrap(Files.readAllBytes(file)).put(12, (byte) 3);
     var crc = new CRC32C();
     crc.update(bytes.array(), 8, bytes.getInt(8) - 8);
     Files.write(file, bytes.putInt(4, (int) crc.getValue()).array());
-    assertThatThrownBy(this::open).hasMessageContaining("has format 2");
+    assertThatThrownBy(this::open).hasMessageContaining("has format 3");
   }
 
   @Test

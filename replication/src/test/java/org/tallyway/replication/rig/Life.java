@@ -1,5 +1,6 @@
 package org.tallyway.replication.rig;
 
+import org.tallyway.runtime.RosterRegister;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -42,6 +43,7 @@ public final class Life implements Replica.Listener {
       Rpc rpc,
       Disk disk,
       Tuning tuning,
+      RosterRegister register,
       RandomGenerator random,
       BiConsumer<Long, Long> witness) {
     name = seat.name();
@@ -64,7 +66,7 @@ public final class Life implements Replica.Listener {
             metrics,
             tuning);
     replica =
-        new RaftReplication(seat, world, Tape::verify)
+        new RaftReplication(seat, world, Tape::verify, register)
             .open(
                 directory -> {
                   tape = new Tape(directory, flusher, witness);

@@ -1,5 +1,7 @@
 package org.tallyway.replication.rig;
 
+import java.util.Optional;
+import org.tallyway.runtime.RosterRegister;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
@@ -60,6 +62,10 @@ public final class Rig {
   /** Asked for each life that starts. */
   public Supplier<Tuning> tunings = () -> Worlds.SMALL;
 
+  /** Whether the board answers, and takes the group's changes of members. */
+  public boolean boardRuns = true;
+
+  private final RosterRegister register = RosterRegister.inMemory();
   private final Map<Long, Long> applied = new HashMap<>();
   private final Path root = Worlds.memoryDirectory();
   private final Worlds.NoSync machines = new Worlds.NoSync();
@@ -118,6 +124,7 @@ public final class Rig {
         network.attach(name, role),
         machines,
         tunings.get(),
+        new Board(),
         random,
         this::witness);
   }
@@ -244,6 +251,20 @@ public final class Rig {
   public void forgetAfter(long index) {
     applied.keySet().removeIf(each -> each > index);
     confirmed.tailMap(index, false).clear();
+  }
+
+  private final class Board implements RosterRegister {
+    @Override
+    public CompletableFuture<Optional<Position>> read() {
+      return boardRuns ? register.read() : CompletableFuture.completedFuture(Optional.empty());
+    }
+
+    @Override
+    public void record(Position position) {
+      if (boardRuns) {
+        register.record(position);
+      }
+    }
   }
 
   private void witness(long index, long number) {

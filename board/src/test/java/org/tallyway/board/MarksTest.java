@@ -15,10 +15,10 @@ import org.tallyway.client.board.marks.MarkPoll;
 import org.tallyway.client.board.marks.MarkSubject;
 import org.tallyway.client.board.marks.MarkSubject.Topic;
 import org.tallyway.client.board.marks.RosterMarks;
-import org.tallyway.client.board.marks.RosterMarks.Position;
 import org.tallyway.protocol.genesis.Timing;
 import org.tallyway.protocol.wire.Bytes;
 import org.tallyway.protocol.wire.Level;
+import org.tallyway.runtime.RosterRegister.Position;
 import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.rpc.RpcResult;
 

@@ -3,8 +3,11 @@ package org.tallyway.ledger;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+import org.tallyway.client.board.marks.RosterMarks;
 import org.tallyway.ledgerapi.AgreedPins;
 import org.tallyway.protocol.crypto.PublicKey;
 import org.tallyway.replication.Replications;
@@ -33,6 +36,8 @@ public final class LedgerNode {
     Set<PublicKey> own = config.pinnedWatches();
     Path note = config.dataDir().resolve(RESTORED_BY_FORCE);
     Executor storeWorker = context.newWorker("ledger-store");
+    Supplier<List<String>> board =
+        () -> context.trust().nodes(Role.BOARD).stream().map(Node::name).toList();
     var ledger =
         new Ledger(
             Ledger.Shard.of(config.group(), context::trust),
@@ -40,13 +45,17 @@ public final class LedgerNode {
                 config.name(),
                 context.loop(),
                 context.rpc(),
-                Replications.forNode(context, context.loop()),
+                Replications.forNode(
+                    context,
+                    context.loop(),
+                    new RosterMarks(
+                        context.loop(), context.rpc(), board, Role.LEDGER, config.group())),
                 RocksKeyValue::open,
                 storeWorker,
                 earlyReceiptsIn(config.dataDir()),
                 () ->
                     Pins.of(context.trust().nodes(Role.WATCH), own, pins::counts, pins::isRuledOut),
-                () -> context.trust().nodes(Role.BOARD).stream().map(Node::name).toList(),
+                board,
                 new SecureRandom(),
                 context.metrics()),
             Files.exists(note));

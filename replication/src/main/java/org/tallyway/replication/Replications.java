@@ -1,6 +1,5 @@
 package org.tallyway.replication;
 
-import org.tallyway.runtime.RosterRegister;
 import java.security.SecureRandom;
 import java.time.Duration;
 import org.tallyway.replication.engine.RaftReplication;
@@ -10,6 +9,7 @@ import org.tallyway.replication.world.Tuning;
 import org.tallyway.replication.world.World;
 import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.NodeContext;
+import org.tallyway.runtime.RosterRegister;
 import org.tallyway.runtime.config.Limit;
 import org.tallyway.runtime.config.Node;
 import org.tallyway.runtime.config.NodeConfig;

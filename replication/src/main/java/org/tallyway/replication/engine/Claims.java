@@ -1,20 +1,21 @@
 package org.tallyway.replication.engine;
 
-import org.tallyway.runtime.store.FileWork;
-import org.tallyway.replication.world.World;
-import org.tallyway.replication.world.NoteFile;
-import org.tallyway.replication.model.Payload;
-import org.tallyway.replication.model.Entry;
-import java.util.TreeMap;
-import java.util.Optional;
-import java.util.Map;
-import java.util.List;
-import java.time.Duration;
-import java.nio.file.Path;
-import java.nio.file.NoSuchFileException;
-import java.nio.file.Files;
-import java.nio.channels.FileChannel;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.tallyway.replication.model.Entry;
+import org.tallyway.replication.model.Payload;
+import org.tallyway.replication.world.NoteFile;
+import org.tallyway.replication.world.World;
+import org.tallyway.runtime.store.FileWork;
+
 /**
  * The last life of each peer whose roll call this node has helped to close. A roll call leaves no
  * entry in any log, so only this tells an earlier copy of that peer that it has been replaced.

@@ -105,7 +105,10 @@ public final class GroupAdmin implements Administration {
       return STILL_CALLING;
     }
     List<String> absent = restartRollCall.absent();
-    if (absent.isEmpty() && !log.blank() && restartRollCall.loss().isEmpty() && !restartRollCall.awaitsBoard()) {
+    if (absent.isEmpty()
+        && !log.blank()
+        && restartRollCall.loss().isEmpty()
+        && !restartRollCall.awaitsBoard()) {
       return Progress.done("Every voter answers, so there is nothing to force.");
     }
     String risk = risk(absent);

@@ -1,20 +1,21 @@
 package org.tallyway.replication.engine;
 
-import org.tallyway.replication.world.Tuning;
-import org.tallyway.replication.world.Seat;
-import org.tallyway.replication.wire.Outbox;
-import org.tallyway.replication.wire.Message;
-import org.tallyway.replication.model.Run;
-import org.tallyway.replication.model.Position;
-import org.tallyway.replication.model.Eras;
-import org.tallyway.replication.model.Entry;
-import org.tallyway.replication.log.GroupLog;
-import java.util.function.Consumer;
-import java.util.Optional;
-import java.util.List;
-import java.util.Iterator;
-import java.util.Collection;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.tallyway.replication.log.GroupLog;
+import org.tallyway.replication.model.Entry;
+import org.tallyway.replication.model.Eras;
+import org.tallyway.replication.model.Position;
+import org.tallyway.replication.model.Run;
+import org.tallyway.replication.wire.Message;
+import org.tallyway.replication.wire.Outbox;
+import org.tallyway.replication.world.Seat;
+import org.tallyway.replication.world.Tuning;
+
 /**
  * Fills the holes that damage has left in a log, while there is no leader to do it. Logs that are
  * damaged in different places hold every entry between them. A longer log is never less safe: it is

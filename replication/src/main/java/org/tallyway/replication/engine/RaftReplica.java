@@ -1,8 +1,5 @@
 package org.tallyway.replication.engine;
 
-import org.tallyway.runtime.RosterRegister;
-import org.tallyway.replication.model.Run;
-import org.tallyway.replication.model.Position;
 import static java.util.Comparator.comparing;
 
 import java.lang.System.Logger.Level;
@@ -26,12 +23,15 @@ import org.tallyway.replication.machine.Applier;
 import org.tallyway.replication.machine.StateDirectories;
 import org.tallyway.replication.model.Anchor;
 import org.tallyway.replication.model.Payload;
+import org.tallyway.replication.model.Position;
+import org.tallyway.replication.model.Run;
 import org.tallyway.replication.placement.Placement;
 import org.tallyway.replication.wire.Links;
 import org.tallyway.replication.wire.Message;
 import org.tallyway.replication.world.Seat;
 import org.tallyway.replication.world.World;
 import org.tallyway.runtime.Halt;
+import org.tallyway.runtime.RosterRegister;
 import org.tallyway.runtime.config.Role;
 
 /**
@@ -410,8 +410,8 @@ public final class RaftReplica<R> implements Replica<R> {
     mending.tick();
     asLeader(Leadership::tick);
     if (restartRollCall.caughtUp()) {
- asLeader(rosterCheck::tickLeading);
-}
+      asLeader(rosterCheck::tickLeading);
+    }
     if (handOver != null) {
       handOver.tick(waitsForDisks(), world.tuning().tick());
     }

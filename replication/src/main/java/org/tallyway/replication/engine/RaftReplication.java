@@ -1,6 +1,5 @@
 package org.tallyway.replication.engine;
 
-import org.tallyway.runtime.RosterRegister;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -19,6 +18,7 @@ import org.tallyway.replication.machine.StateDirectories;
 import org.tallyway.replication.model.Anchor;
 import org.tallyway.replication.world.Seat;
 import org.tallyway.replication.world.World;
+import org.tallyway.runtime.RosterRegister;
 import org.tallyway.runtime.store.FileWork;
 
 /** The Raft engine for one seat, in a real or a simulated world. */

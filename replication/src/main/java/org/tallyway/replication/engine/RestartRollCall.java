@@ -1,9 +1,9 @@
 package org.tallyway.replication.engine;
 
-import java.util.Objects;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedSet;
 import java.util.TreeMap;
@@ -239,7 +239,8 @@ final class RestartRollCall {
   /** This node's own report, and each other voter's last. */
   private List<Message.Report> answers() {
     return Stream.concat(
-            Stream.of(report(0)), otherVoters().stream().map(lastReports::get).filter(Objects::nonNull))
+            Stream.of(report(0)),
+            otherVoters().stream().map(lastReports::get).filter(Objects::nonNull))
         .toList();
   }
 
@@ -298,7 +299,12 @@ final class RestartRollCall {
 
   /** A blank node has nothing to vote with, so it waits for a leader however many have answered. */
   private boolean closeRound() {
-    return !log.blank() && hasHeardListedNodes() && !lacksCommitted() && !lacksRoster() && !awaitsBoard() && rule.closeRound(report(0));
+    return !log.blank()
+        && hasHeardListedNodes()
+        && !lacksCommitted()
+        && !lacksRoster()
+        && !awaitsBoard()
+        && rule.closeRound(report(0));
   }
 
   /**
@@ -310,7 +316,8 @@ final class RestartRollCall {
   }
 
   private void callRoll() {
-    seat.others().forEach(node -> outbox.send(node, new Message.RollCall(rule.nonce(), rule.claim())));
+    seat.others()
+        .forEach(node -> outbox.send(node, new Message.RollCall(rule.nonce(), rule.claim())));
   }
 
   private Message.Report report(long nonce) {

@@ -1,18 +1,19 @@
 package org.tallyway.replication.engine;
 
-import org.tallyway.runtime.RosterRegister;
-import org.tallyway.runtime.Loop;
-import org.tallyway.runtime.Halt;
-import org.tallyway.replication.world.World;
-import org.tallyway.replication.wire.Message;
-import org.tallyway.replication.log.GroupLog;
-import org.tallyway.replication.leader.Leadership;
-import java.util.function.Consumer;
-import java.util.Optional;
-import java.util.List;
-import java.util.Collections;
-import java.util.Collection;
 import java.time.Duration;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.tallyway.replication.leader.Leadership;
+import org.tallyway.replication.log.GroupLog;
+import org.tallyway.replication.wire.Message;
+import org.tallyway.replication.world.World;
+import org.tallyway.runtime.Halt;
+import org.tallyway.runtime.Loop;
+import org.tallyway.runtime.RosterRegister;
+
 /**
  * Keeps replicas that have been replaced from forming their group again. The leader has the board
  * record each change of members, and a group whose logs all end before that one neither closes a
@@ -93,7 +94,8 @@ final class RosterCheck {
     return recorded
         .filter(
             held ->
-                reports.stream().allMatch(one -> isBefore(one.term(), one.newestRosterIndex(), held)))
+                reports.stream()
+                    .allMatch(one -> isBefore(one.term(), one.newestRosterIndex(), held)))
         .isPresent();
   }
 

@@ -1,6 +1,5 @@
 package org.tallyway.replication.engine;
 
-import org.tallyway.replication.model.Run;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -9,6 +8,7 @@ import org.tallyway.replication.log.GroupLog;
 import org.tallyway.replication.model.Anchor;
 import org.tallyway.replication.model.Ballot;
 import org.tallyway.replication.model.Position;
+import org.tallyway.replication.model.Run;
 import org.tallyway.replication.wire.Message;
 import org.tallyway.replication.wire.Outbox;
 import org.tallyway.replication.world.World;

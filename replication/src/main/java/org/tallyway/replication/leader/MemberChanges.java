@@ -115,6 +115,7 @@ public final class MemberChanges {
   }
 
   private static Progress committing() {
-    return Progress.waiting("A change of members is being committed, and recorded on the board. That needs a board which runs, and whose parties have all upgraded.");
+    return Progress.waiting(
+        "A change of members is being committed, and recorded on the board. That needs a board which runs, and whose parties have all upgraded.");
   }
 }

@@ -1,14 +1,13 @@
 package org.tallyway.replication.log;
 
-import org.tallyway.replication.model.Run;
-import java.util.Optional;
-import java.util.ArrayList;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -18,6 +17,7 @@ import org.tallyway.replication.model.Ballot;
 import org.tallyway.replication.model.Entry;
 import org.tallyway.replication.model.Eras;
 import org.tallyway.replication.model.Position;
+import org.tallyway.replication.model.Run;
 import org.tallyway.replication.wal.Frame;
 import org.tallyway.replication.wal.WriteAheadLog;
 import org.tallyway.replication.world.Seat;
@@ -68,7 +68,9 @@ public final class GroupLog {
   public static GroupLog recover(Seat seat, World world) throws IOException {
     Path directory = Files.createDirectories(seat.dataDir().resolve("raft"));
     world.disk().syncDirectory(seat.dataDir());
-    var log = new GroupLog(new WriteAheadLog(directory, seat.dataDir().resolve(END_FILE), world), seat, world);
+    var log =
+        new GroupLog(
+            new WriteAheadLog(directory, seat.dataDir().resolve(END_FILE), world), seat, world);
     boolean intact = log.wal.recover(log::replay, log::noteDropped) && log.beyondGap.isEmpty();
     log.giveUpBeyondGap();
     if (log.outline != null && log.outline.base().index() > log.commit) {
@@ -108,8 +110,8 @@ public final class GroupLog {
       wal.save(frame.ballot());
       beyondGap.add(frame);
       if (frame.start().isPresent() || frame.summary().isPresent()) {
- crossGap();
-}
+        crossGap();
+      }
     } else {
       giveUpBeyondGap();
       take(frame);

@@ -1,15 +1,16 @@
 package org.tallyway.replication.log;
 
-import org.tallyway.replication.wal.Frame;
-import org.tallyway.replication.model.Run;
-import org.tallyway.replication.model.Position;
-import org.tallyway.replication.model.Entry;
-import java.util.TreeMap;
-import java.util.Optional;
-import java.util.NavigableMap;
-import java.util.Map;
-import java.util.List;
 import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.tallyway.replication.model.Entry;
+import org.tallyway.replication.model.Position;
+import org.tallyway.replication.model.Run;
+import org.tallyway.replication.wal.Frame;
+
 /** Good frames that damage has cut off from the log, until the holes before them are filled. */
 final class Strays {
   private static final int RUN_ENTRIES = 512;

@@ -1,9 +1,10 @@
 package org.tallyway.replication.model;
 
-import org.tallyway.protocol.wire.Wire;
-import org.tallyway.protocol.wire.Encoder;
-import org.tallyway.protocol.wire.Decoder;
 import java.util.List;
+import org.tallyway.protocol.wire.Decoder;
+import org.tallyway.protocol.wire.Encoder;
+import org.tallyway.protocol.wire.Wire;
+
 /**
  * Entries that once followed a position in some leader's log, and so may follow it in any log.
  *

@@ -1,7 +1,5 @@
 package org.tallyway.replication.restart;
 
-import org.tallyway.replication.model.Payload;
-import org.tallyway.replication.model.Entry;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +12,8 @@ import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.tallyway.replication.model.Entry;
+import org.tallyway.replication.model.Payload;
 import org.tallyway.replication.model.Position;
 import org.tallyway.replication.wire.Message;
 
@@ -82,7 +82,9 @@ public final class SafeRestart {
     return nonce;
   }
 
-  /** What the others must keep before they answer, once a round has shown that this life is heard. */
+  /**
+   * What the others must keep before they answer, once a round has shown that this life is heard.
+   */
   public Optional<Entry> claim() {
     return claim;
   }

@@ -1,22 +1,24 @@
 package org.tallyway.replication.wal;
 
-import org.tallyway.replication.model.Eras;
-import org.tallyway.runtime.store.FileWork;
-import org.tallyway.replication.world.World;
-import org.tallyway.replication.world.NoteFile;
-import org.tallyway.replication.model.Position;
-import org.jspecify.annotations.Nullable;
-import java.time.Duration;
-import java.nio.file.StandardOpenOption;
-import java.nio.file.Path;
-import java.nio.file.NoSuchFileException;
-import java.nio.channels.FileChannel;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+import org.tallyway.replication.model.Eras;
+import org.tallyway.replication.model.Position;
+import org.tallyway.replication.world.NoteFile;
+import org.tallyway.replication.world.World;
+import org.tallyway.runtime.store.FileWork;
+
 /**
  * Where the durable log ends, in a second file. A damaged last frame has the bytes of a torn one,
  * and only this tells them apart. It is written after each sync and before anything relies on that,
  * so it is exact after a crash of the process. It is itself synced a little later, off the path of
- * any command, so after a power cut it may lag. A board keeps none. See journal/restart-evidence.md.
+ * any command, so after a power cut it may lag. A board keeps none. See
+ * journal/restart-evidence.md.
  */
 final class EndNote {
   private static final Duration SYNC_PERIOD = Duration.ofMillis(250);
@@ -46,7 +48,9 @@ final class EndNote {
     return found;
   }
 
-  /** Follows a frame's sync, on its thread. Evidence of a loss stays until the log has made it up. */
+  /**
+   * Follows a frame's sync, on its thread. Evidence of a loss stays until the log has made it up.
+   */
   void write(Position end) throws IOException {
     if (end.era() != Eras.UNNAMED && end.reaches(found)) {
       if (channel == null) {

@@ -1,6 +1,5 @@
 package org.tallyway.replication.wal;
 
-import org.tallyway.replication.model.Position;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
@@ -11,6 +10,7 @@ import org.tallyway.replication.model.Anchor;
 import org.tallyway.replication.model.Ballot;
 import org.tallyway.replication.model.Entry;
 import org.tallyway.replication.model.Members;
+import org.tallyway.replication.model.Position;
 
 /**
  * What one sync writes. A frame is only begun once the one before it is durable, so a good frame
@@ -66,7 +66,14 @@ public record Frame(
   /** This frame as part of a log that begins after a prefix, which the first of them starts. */
   Frame after(Anchor prefix, boolean first) {
     List<Entry> later = entries.stream().filter(entry -> entry.index() > prefix.index()).toList();
-    return new Frame(stamp, ballot, commit, Optional.empty(), Optional.of(prefix).filter(_ -> first), later, summary);
+    return new Frame(
+        stamp,
+        ballot,
+        commit,
+        Optional.empty(),
+        Optional.of(prefix).filter(_ -> first),
+        later,
+        summary);
   }
 
   /** Writes the frame at the start of a cleared buffer. */
@@ -129,7 +136,13 @@ public record Frame(
       summary = Optional.of(new Summary(Anchor.decode(in).withTail(in), lastIndex));
     }
     return new Frame(
-        stamp, ballot, commit, previous, start.map(anchor -> anchor.withTail(in)), entries, summary);
+        stamp,
+        ballot,
+        commit,
+        previous,
+        start.map(anchor -> anchor.withTail(in)),
+        entries,
+        summary);
   }
 
   private static int checksum(ByteBuffer buffer, int at, int length) {

@@ -47,7 +47,9 @@ final class Recovery {
     }
     for (Path file : List.copyOf(headless)) {
       beheaded(file)
-          .filter(its -> found.stream().noneMatch(other -> other.stamp.sequence() == its.stamp.sequence()))
+          .filter(
+              its ->
+                  found.stream().noneMatch(other -> other.stamp.sequence() == its.stamp.sequence()))
           .ifPresent(
               segment -> {
                 headless.remove(file);

@@ -1,7 +1,5 @@
 package org.tallyway.replication.wal;
 
-import org.tallyway.replication.model.Eras;
-import org.tallyway.replication.model.Position;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
@@ -15,6 +13,8 @@ import org.jspecify.annotations.Nullable;
 import org.tallyway.replication.model.Anchor;
 import org.tallyway.replication.model.Ballot;
 import org.tallyway.replication.model.Entry;
+import org.tallyway.replication.model.Eras;
+import org.tallyway.replication.model.Position;
 import org.tallyway.replication.world.World;
 import org.tallyway.runtime.metrics.Histogram;
 import org.tallyway.runtime.store.FileWork;
@@ -285,7 +285,14 @@ public final class WriteAheadLog {
     draft.beganNanos = world.loop().nanoTime();
     long covered = Math.min(commit, draft.covers);
     var frame =
-        new Frame(draft.segment.stamp, ballot, covered, draft.previous, draft.start, draft.entries, draft.summary);
+        new Frame(
+            draft.segment.stamp,
+            ballot,
+            covered,
+            draft.previous,
+            draft.start,
+            draft.entries,
+            draft.summary);
     int offset = draft.segment.end;
     boolean onLoop =
         draft.nothingElseToDo
@@ -312,8 +319,8 @@ public final class WriteAheadLog {
     lastSyncEnded = world.loop().nanoTime();
     lastSyncNanos = lastSyncEnded - draft.beganNanos;
     if (draft.end.era() != Eras.UNNAMED) {
- endNote.syncSoon();
-}
+      endNote.syncSoon();
+    }
     onDurable.accept(frame);
     shelf.add(draft.segment, frame, end);
     // The estimate allows for the worst padding; without this, files would end half empty.

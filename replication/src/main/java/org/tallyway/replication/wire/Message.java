@@ -1,12 +1,12 @@
 package org.tallyway.replication.wire;
 
-import org.tallyway.replication.model.Run;
 import java.util.List;
 import java.util.Optional;
 import org.tallyway.replication.model.Anchor;
 import org.tallyway.replication.model.Entry;
 import org.tallyway.replication.model.Eras;
 import org.tallyway.replication.model.Position;
+import org.tallyway.replication.model.Run;
 
 /** A one-way message between two replicas. Answers go to the sender's listed address. */
 public sealed interface Message {
@@ -79,7 +79,8 @@ public sealed interface Message {
   }
 
   /**
-   * @param claim see {@link RollCall}: the last that the voter has answered for the candidate's name
+   * @param claim see {@link RollCall}: the last that the voter has answered for the candidate's
+   *     name
    */
   record Vote(int term, boolean trial, boolean granted, Optional<Entry> claim) implements Election {
     public Vote(int term, boolean trial, boolean granted) {

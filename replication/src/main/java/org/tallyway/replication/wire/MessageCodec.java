@@ -1,8 +1,7 @@
 package org.tallyway.replication.wire;
 
-import java.util.Optional;
-import org.tallyway.replication.model.Run;
 import java.util.List;
+import java.util.Optional;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.Encoder;
 import org.tallyway.protocol.wire.InvalidException;
@@ -11,6 +10,7 @@ import org.tallyway.replication.model.Entry;
 import org.tallyway.replication.model.Eras;
 import org.tallyway.replication.model.Members;
 import org.tallyway.replication.model.Position;
+import org.tallyway.replication.model.Run;
 
 /**
  * Messages as bytes: a version, a kind, then the fields in order. What concerns eras comes last,
@@ -88,7 +88,8 @@ public final class MessageCodec {
       case Message.VoteComing(int term) -> out.choice(Kind.VOTE_COMING).i32(term);
       case Message.TakeOver(int term, Position last) ->
           out.choice(Kind.TAKE_OVER).i32(term).put(last);
-      case Message.RollCall(long nonce, Optional<Entry> claim) -> out.choice(Kind.ROLL_CALL).i64(nonce).optional(claim);
+      case Message.RollCall(long nonce, Optional<Entry> claim) ->
+          out.choice(Kind.ROLL_CALL).i64(nonce).optional(claim);
       case Message.AskEntries(Position after) -> after.encodeWithEra(out.choice(Kind.ASK_ENTRIES));
       case Message.Entries(Run run) -> out.choice(Kind.ENTRIES).put(run);
       case Message.Report report ->
@@ -100,7 +101,9 @@ public final class MessageCodec {
               .i64(report.rosterIndex())
               .list(report.roster(), Encoder::text)
               .put(report.eras())
-              .number(report.commit()).i64(report.newestRosterIndex()).put(report.lostEnd());
+              .number(report.commit())
+              .i64(report.newestRosterIndex())
+              .put(report.lostEnd());
       case Message.AskCurrent(long nonce) -> out.choice(Kind.ASK_CURRENT).i64(nonce);
       case Message.Current(long nonce, long index) ->
           out.choice(Kind.CURRENT).i64(nonce).number(index);
@@ -157,8 +160,8 @@ public final class MessageCodec {
               Members.decodeNames(in),
               decodeEras(in),
               in.remaining() == 0 ? 0 : in.number(),
- in.remaining() == 0 ? 0 : in.i64(),
- in.remaining() == 0 ? Position.START : Position.decode(in));
+              in.remaining() == 0 ? 0 : in.i64(),
+              in.remaining() == 0 ? Position.START : Position.decode(in));
       case ASK_CURRENT -> new Message.AskCurrent(in.i64());
       case CURRENT -> new Message.Current(in.i64(), in.number());
       case ASK_LIFE -> new Message.AskLife(in.i64());

@@ -1,19 +1,20 @@
 package org.tallyway.replication.world;
 
-import org.tallyway.runtime.store.FileWork;
+import java.io.IOException;
+import java.nio.BufferUnderflowException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.zip.CRC32C;
+import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.InvalidException;
 import org.tallyway.protocol.wire.Wire;
-import org.tallyway.protocol.wire.Decoder;
-import java.util.zip.CRC32C;
-import java.util.function.Function;
-import java.util.Optional;
-import java.nio.file.StandardOpenOption;
-import java.nio.file.Path;
-import java.nio.file.Files;
-import java.nio.channels.FileChannel;
-import java.nio.ByteBuffer;
-import java.nio.BufferUnderflowException;
-import java.io.IOException;
+import org.tallyway.runtime.store.FileWork;
+
 /**
  * A small file that holds one checksummed value and is overwritten in place. It is only ever
  * evidence beside the log, so one that is missing, torn or damaged reads as empty.

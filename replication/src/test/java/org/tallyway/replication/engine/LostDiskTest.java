@@ -1,23 +1,21 @@
 package org.tallyway.replication.engine;
 
-import org.tallyway.replication.world.Tuning;
-import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.provider.CsvSource;
-import java.nio.ByteBuffer;
-import java.util.Comparator;
-import java.util.Collections;
-import java.util.ArrayList;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tallyway.replication.GroupMarker;
 import org.tallyway.replication.Outcome;
@@ -26,6 +24,7 @@ import org.tallyway.replication.rig.Life;
 import org.tallyway.replication.rig.Rig;
 import org.tallyway.replication.rig.Tape;
 import org.tallyway.replication.rig.Worlds;
+import org.tallyway.replication.world.Tuning;
 import org.tallyway.runtime.store.FileTrees;
 
 class LostDiskTest {
@@ -270,7 +269,15 @@ class LostDiskTest {
    * which of the two stands first.
    */
   @ParameterizedTest
-  @CsvSource({"15, false", "16, false", "17, false", "18, false", "19, false", "15, true", "16, true"})
+  @CsvSource({
+    "15, false",
+    "16, false",
+    "17, false",
+    "18, false",
+    "19, false",
+    "15, true",
+    "16, true"
+  })
   void aNodeThatMissedTheTwinsJoinFormsNoQuorumWithTheFirstCopy(int seed, boolean firstLed) {
     Rig rig = Rig.running(3, seed);
     List<String> order = new ArrayList<>(rig.followers());

@@ -1,6 +1,5 @@
 package org.tallyway.replication.rig;
 
-import org.tallyway.runtime.RosterRegister;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -19,6 +18,7 @@ import org.tallyway.replication.world.Disk;
 import org.tallyway.replication.world.Seat;
 import org.tallyway.replication.world.Tuning;
 import org.tallyway.replication.world.World;
+import org.tallyway.runtime.RosterRegister;
 import org.tallyway.runtime.metrics.Metrics;
 import org.tallyway.runtime.rpc.Rpc;
 import org.tallyway.testkit.SimulatedLoop;

@@ -1,7 +1,5 @@
 package org.tallyway.replication.rig;
 
-import java.util.Optional;
-import org.tallyway.runtime.RosterRegister;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
@@ -12,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -26,6 +25,7 @@ import org.tallyway.replication.engine.GroupAdmin;
 import org.tallyway.replication.model.Progress;
 import org.tallyway.replication.world.Seat;
 import org.tallyway.replication.world.Tuning;
+import org.tallyway.runtime.RosterRegister;
 import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.store.FileTrees;
 import org.tallyway.runtime.store.FileWork;

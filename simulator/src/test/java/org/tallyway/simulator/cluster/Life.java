@@ -11,6 +11,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.tallyway.client.board.marks.RosterMarks;
 import org.tallyway.replication.Replica;
 import org.tallyway.replication.Replication;
 import org.tallyway.replication.StateMachine;
@@ -21,6 +22,7 @@ import org.tallyway.replication.world.Tuning;
 import org.tallyway.replication.world.World;
 import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.config.Node;
+import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.http.HttpClient;
 import org.tallyway.runtime.http.Response;
 import org.tallyway.runtime.http.Routes;
@@ -170,7 +172,13 @@ final class Life {
                 random,
                 metrics,
                 tuning()),
-            _ -> {});
+            _ -> {},
+            new RosterMarks(
+                loop,
+                rpc,
+                () -> host.heard().nodes(Role.BOARD).stream().map(Node::name).toList(),
+                node.role(),
+                node.group()));
     return new Replication() {
       @Override
       public <R> Replica<R> open(StateMachine.Factory<R> machines, Replica.Listener listener) {

@@ -9,18 +9,14 @@ import org.jspecify.annotations.Nullable;
 import org.tallyway.client.board.marks.MarkSubject.Topic;
 import org.tallyway.protocol.wire.Bytes;
 import org.tallyway.runtime.Loop;
+import org.tallyway.runtime.RosterRegister;
 import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.rpc.Rpc;
 
 /** The board's record of where a lane or a shard last changed its members. On one loop. */
-public final class RosterMarks {
+public final class RosterMarks implements RosterRegister {
   private static final Duration PATIENCE = Duration.ofSeconds(5);
   private static final Bytes NO_NOTE = Bytes.wrap(new byte[0]);
-
-  /** A place in a group's Raft log. The board keeps the latest, by term and then by index. */
-  public record Position(int term, long index) {
-    public static final Position NONE = new Position(0, 0);
-  }
 
   private final Loop loop;
   private final MarkSubject subject;
@@ -44,6 +40,7 @@ public final class RosterMarks {
    * What the board held at some moment after this call, or empty if it cannot be read in a few
    * seconds or a later read begins. A board that keeps no marks yet gives {@link Position#NONE}.
    */
+  @Override
   public CompletableFuture<Optional<Position>> read() {
     var earlier = reading;
     var result = new CompletableFuture<Optional<Position>>();
@@ -64,6 +61,7 @@ public final class RosterMarks {
   }
 
   /** Offers a position until the board has it or a later one, or says that it keeps no marks. */
+  @Override
   public void record(Position position) {
     if (!writes.isBusy() || !position.equals(offered)) {
       offered = position;

@@ -1,4 +1,4 @@
-# A party can block another's amendment by listing a node at its address
+# A party could block another's amendment by listing a node at its address
 
 **Found by** a review of what the project's own journal and manual admit.
 
@@ -6,18 +6,15 @@
 
 **Cause.** No two nodes may share an address, and a party lists its own nodes alone.
 
-**Fix, in part.** A change of seats ignores the addresses that other parties have published by themselves. So a liar cannot stave off its replacement.
+**Fix.** An address that rests only on a party's own list keeps no other party from it, and both nodes stay listed. A trust file then gives each a URL with its name, as in `https://log-1-a@host:7110`, and the client believes
+only that node's certificate. A caller who gives a bare URL believes a log node there before a gateway, and a gateway before any other, since it may hold a token. At first this held only for a change of seats.
 
-**Still open** for lanes, shards and lists of nodes. The refusal now names the way round: any other port, or another host name for the same socket. A party's lists hold 1 MiB in all, so it cannot take
-every one. No rule that takes the amendment as it stands is safe, since nothing on the board shows who really holds an address:
-
-| Rule | Fails because |
+| Other rule | Fails because |
 | --- | --- |
-| Both nodes stay listed | A client believes any node that is listed at the address it dialled, so a squatter on the network path could take an engine's token. Clients of 0.2.0 follow amendments and do the same, so having new ones name their node does not help. |
-| The later or the weightier list wins | The operator and the payment side could then silence an honest watch by naming its address, and a statement could be complete without it. Between two parties' own lists, the squatter need only come later. |
-| A lane or shard wins over a watch, which keeps its vouch key | The watch is then listed nowhere that answers for it, which silences it just the same. |
+| The later or the weightier list wins | The operator and the payment side could then silence an honest watch by naming its address. Between two parties' own lists, the squatter need only come later. |
 | Board nodes ask the address who it is | They need not reach a party's network, and a new lane is listed before it runs. |
+| Addresses need only differ within a party | Any party could then list a node at a founding log node's address, where older engines would believe it. So an address that was agreed at the founding, or with a lane, shard or seat, stays its node's alone. |
 
-So a refusal that costs a change of address is the safe answer.
+**What remains.** A client of 0.2.1 believes either node at a shared address, so a squatter that is also on its network path could take its token. On loopback there is no TLS, so only a seat may share an address there.
 
-**Test.** `AmendingTest.aNodeListedAtTheNewcomersAddressBlocksNoReplacement`. `aNodeListedAtANewLanesAddressDoesNotBlockIt` shows what is open. `aLaneWhoseAddressWasTakenIsAddedUnderAnotherNameForItsHost` shows the way round.
+**Test.** `AmendingTest.aNodeListedAtANewLanesAddressDoesNotBlockIt`, `aSquatterBlocksNoOtherPartysListButCannotMoveInOnAnAgreedAddress` and `aNodeListedAtTheNewcomersAddressBlocksNoReplacement`; `HttpClientTest.atASharedAddressOnlyTheNodeThatWasMeantIsBelieved`.

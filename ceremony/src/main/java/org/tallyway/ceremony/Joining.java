@@ -152,7 +152,7 @@ public final class Joining {
               markNewGroup.isPresent() || seat.role() == Role.WATCH ? 0 : seat.group()));
       all.add(NewParty.createNode(files, party, seat));
     }
-    Rules.checkNodes(all, before.nodes());
+    Rules.checkNodes(all, before);
     Trust after = before.withNodes(all);
     Authority authority = authority(files);
     for (int i = 0; i < seats.size(); i++) {

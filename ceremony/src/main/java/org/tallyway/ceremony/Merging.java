@@ -34,7 +34,7 @@ public final class Merging {
       throw new ConfigException(file, "it gives " + sender + " a role not its own", ASK_AGAIN);
     }
     List<Node> merged = replaced(own.nodes(), sender, offered);
-    Rules.checkNodes(merged, own.nodes());
+    Rules.checkNodes(merged, own);
     Trust result;
     try {
       Long from = theirs.certificatesFrom().get(sender);
@@ -62,7 +62,10 @@ public final class Merging {
   }
 
   private static List<Node> nodesOf(String party, Trust trust) {
-    return trust.nodes().stream().filter(node -> node.party().equals(party)).toList();
+    return trust.nodes().stream()
+        .filter(node -> node.party().equals(party))
+        .map(Node::unnamed)
+        .toList();
   }
 
   private static Party otherParty(PartyDirectory files, Trust trust, String name) {

@@ -2,8 +2,10 @@ package org.tallyway.ceremony;
 
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.runtime.config.Address;
@@ -91,22 +93,38 @@ final class Rules {
   }
 
   static void checkNodes(List<Node> nodes) {
-    checkNodes(nodes, List.of());
+    checkNodes(nodes, nodes.stream().flatMap(Rules::addresses));
   }
 
-  /** Two of the {@code known} nodes may share an address, as after a change of seats. */
-  static void checkNodes(List<Node> nodes, List<Node> known) {
+  /**
+   * After one party's change. Two nodes that were there before may share an address, and so may a
+   * new one and one that another party has listed there on its own word.
+   */
+  static void checkNodes(List<Node> nodes, Trust before) {
+    List<Node> known = before.nodes().stream().map(Node::unnamed).toList();
+    Map<Boolean, List<Node>> byAge =
+        nodes.stream().map(Node::unnamed).collect(Collectors.partitioningBy(known::contains));
+    List<Node> fresh = byAge.getOrDefault(false, List.of());
+    Stream<Address> held =
+        byAge.getOrDefault(true, List.of()).stream()
+            .filter(
+                old ->
+                    !fresh.stream()
+                        .allMatch(
+                            node -> node.https() && before.isListedOnItsOwnWord(old, node.party())))
+            .flatMap(Rules::addresses)
+            .distinct();
+    checkNodes(nodes, Stream.concat(held, fresh.stream().flatMap(Rules::addresses)));
+  }
+
+  private static void checkNodes(List<Node> nodes, Stream<Address> addresses) {
     requireDistinct("node name", nodes.stream().map(Node::name));
     requireDistinct(
         "key",
         nodes.stream()
             .filter(node -> !isPart(node, nodes))
             .flatMap(node -> Stream.ofNullable(node.key())));
-    requireDistinct(
-        "address",
-        Stream.concat(
-            nodes.stream().filter(known::contains).flatMap(Rules::addresses).distinct(),
-            nodes.stream().filter(node -> !known.contains(node)).flatMap(Rules::addresses)));
+    requireDistinct("address", addresses);
     for (Node node : nodes) {
       require(
           (node.key() != null) == (node.role() == Role.BOARD || node.role() == Role.WATCH),

@@ -355,33 +355,34 @@ class AmendingTest {
         .hasMessageContaining("given twice");
   }
 
-  /** Expected to fail: two parties at one address could take each other's tokens. */
   @Test
   void aNodeListedAtANewLanesAddressDoesNotBlockIt() {
+    squat("log.example:7110");
+    PrivateFiles.publish(party("operator").trust(), JsonFiles.text(trust));
     Proposal lane =
         Proposal.addGroups(
             Joining.addGroups(
                 party("operator"), List.of(Seat.parse("log-1-a=log.example:7110")), _ -> {}),
             Role.LOG);
-    squat("log.example:7110");
 
-    assertThatThrownBy(() -> lane.numbered(trust, 0))
-        .as("a known issue; once it is fixed, assert that it is taken")
-        .hasMessageContaining("another node's address");
+    trust = trust.amendedBy(List.of(enacted(lane)));
+
+    assertThat(
+            Stream.of("log-1-a", "watch-1")
+                .map(name -> trust.node(name).orElseThrow().url().toString()))
+        .containsExactly("https://log-1-a@log.example:7110", "https://watch-1@log.example:7110");
+    assertThat(JsonFiles.text(trust)).as("older readers know no names in URLs").doesNotContain("@");
   }
 
   @Test
-  void aLaneWhoseAddressWasTakenIsAddedUnderAnotherNameForItsHost() {
-    squat("log.example:7110");
-    PrivateFiles.publish(party("operator").trust(), JsonFiles.text(trust));
+  void aSquatterBlocksNoOtherPartysListButCannotMoveInOnAnAgreedAddress() {
+    squat("pay.example:7399");
+    Node gateway = Seat.parse("gateway-9=pay.example:7399").node("payments", null);
+    trust = trust.amendedBy(List.of(enacted(listing("payments", gateway))));
+    assertThat(trust.node("gateway-9")).isPresent();
 
-    Proposal lane =
-        Proposal.addGroups(
-            Joining.addGroups(
-                party("operator"), List.of(Seat.parse("log-1-a=alias.log.example:7110")), _ -> {}),
-            Role.LOG);
-
-    assertThat(lane.numbered(trust, 0).change()).isInstanceOf(Change.AddLanes.class);
+    String founded = trust.node("log-0-a").orElseThrow().httpAddress().toString();
+    assertThatThrownBy(() -> squat(founded)).hasMessageContaining("another node's address");
   }
 
   private void squat(String address) {

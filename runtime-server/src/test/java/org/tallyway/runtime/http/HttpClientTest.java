@@ -30,6 +30,8 @@ import org.tallyway.runtime.TestDeployment;
 import org.tallyway.runtime.config.Address;
 import org.tallyway.runtime.config.Credentials;
 import org.tallyway.runtime.config.Node;
+import org.tallyway.runtime.config.Role;
+import org.tallyway.runtime.config.Trust;
 import org.tallyway.runtime.metrics.Metrics;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -231,6 +233,48 @@ class HttpClientTest {
     arrived.take().respond(OK);
     assertThat(result.join()).isInstanceOf(HttpResult.Answered.class);
     assertThat(client.send(request).join()).isInstanceOf(HttpResult.NotSent.class);
+  }
+
+  @Test
+  void atASharedAddressOnlyTheNodeThatWasMeantIsBelieved(@TempDir Path directory)
+      throws InterruptedException {
+    var deployment = new TestDeployment(directory);
+    Node log = deployment.trust().node("log-0-a").orElseThrow();
+    URI shared = TestDeployment.https(log);
+    Trust trust =
+        deployment
+            .trust()
+            .withNodes(
+                deployment.trust().nodes().stream()
+                    .map(
+                        node ->
+                            node.equals(log) || node.role() == Role.WATCH
+                                ? new Node(
+                                    node.name(),
+                                    node.role(),
+                                    0,
+                                    node.party(),
+                                    shared,
+                                    node.peer(),
+                                    node.key())
+                                : node)
+                    .toList());
+    serve(log.httpAddress(), deployment.config("watch-0").credentials());
+    HttpClient believer = open(HttpClient.Settings.forNodes(() -> trust));
+
+    for (URI forTheLog : List.of(trust.node("log-0-a").orElseThrow().url(), shared)) {
+      assertThat(
+              believer
+                  .send(Request.post(forTheLog, "/transfers", new byte[1], LONG))
+                  .join()
+                  .toString())
+          .contains("NotSent", "watch-0 answered in place of log-0-a");
+    }
+
+    URI forTheWatch = trust.node("watch-0").orElseThrow().url();
+    var result = believer.send(Request.post(forTheWatch, "/transfers", new byte[1], LONG));
+    arrived.take().respond(OK);
+    assertThat(result.join()).isInstanceOf(HttpResult.Answered.class);
   }
 
   private HttpClient open(HttpClient.Settings settings) {

@@ -16,6 +16,10 @@ import org.tallyway.protocol.wire.Bytes;
 public record Listing(int version, List<Party> parties, List<Node> nodes, List<String> removed) {
   public static final Listing EMPTY = of(List.of());
 
+  public Listing {
+    nodes = nodes.stream().map(Node::unnamed).toList();
+  }
+
   public static Listing of(List<Node> nodes) {
     return new Listing(JsonFiles.VERSION, List.of(), nodes, List.of());
   }

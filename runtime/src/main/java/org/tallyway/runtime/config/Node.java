@@ -12,7 +12,8 @@ import org.tallyway.protocol.wire.InvalidException;
  * @param group the lane of a log node, the shard of a ledger node, a process's place in its {@link
  *     WatchTeam}, otherwise 0
  * @param party who runs it, and whose authority issues its certificate
- * @param url its HTTP API
+ * @param url its HTTP API. In a {@link Trust} that lists another node there too, it names this one,
+ *     as in {@code https://log-1-a@host:7110}.
  * @param peer its mutual TLS port, if its role is replicated
  * @param key a board node's signing key or a watch's vouch key, in base64
  */
@@ -60,5 +61,20 @@ public record Node(
   /** Whether its HTTP API is served over TLS. The peer port always is. */
   public boolean https() {
     return "https".equals(url.getScheme());
+  }
+
+  /** With a URL that says which node a caller means. Only TLS can show that. */
+  Node named() {
+    return https() ? withUser(name + "@") : this;
+  }
+
+  /** As files and amendments have it. */
+  public Node unnamed() {
+    return url.getRawUserInfo() == null ? this : withUser("");
+  }
+
+  private Node withUser(String user) {
+    URI other = URI.create("https://" + user + httpAddress() + url.getRawPath());
+    return new Node(name, role, group, party, other, peer, key);
   }
 }

@@ -10,8 +10,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.tallyway.protocol.amendment.Change;
 import org.tallyway.protocol.amendment.Charter;
 import org.tallyway.protocol.amendment.Enacted;
 import org.tallyway.protocol.board.Certificate;
@@ -44,6 +46,16 @@ public record Trust(
 
   public Trust {
     certificatesFrom = Map.copyOf(certificatesFrom);
+    Map<Address, Long> sharing =
+        nodes.stream().collect(Collectors.groupingBy(Node::httpAddress, Collectors.counting()));
+    nodes =
+        nodes.stream()
+            .map(
+                node ->
+                    sharing.getOrDefault(node.httpAddress(), 0L) > 1
+                        ? node.named()
+                        : node.unnamed())
+            .toList();
     List<PublicKey> listed =
         nodes.stream().filter(node -> node.role() == Role.BOARD).map(Node::publicKey).toList();
     if (!charter.genesis().fingerprint().hex().equals(fingerprint)
@@ -91,7 +103,7 @@ public record Trust(
         fingerprint,
         genesis(),
         parties,
-        nodes,
+        nodes.stream().map(Node::unnamed).toList(),
         banks,
         keyCertificate,
         amendments,
@@ -251,6 +263,18 @@ public record Trust(
   public boolean awaitsAmendment(Node node) {
     return (node.role() == Role.LOG && node.group() >= lanes())
         || (node.role() == Role.LEDGER && node.group() >= shards());
+  }
+
+  /**
+   * Whether a node's addresses rest on nothing but a list that another party signed for itself.
+   * They then keep nobody else from those addresses, or a party could block any change by getting
+   * there first.
+   */
+  public boolean isListedOnItsOwnWord(Node node, String toParty) {
+    return !node.party().equals(toParty)
+        && charter.amendments().stream()
+            .filter(each -> each.change().equals(new Change.ListNodes(node.party())))
+            .anyMatch(each -> Listing.in(each.signed()).nodes().contains(node.unnamed()));
   }
 
   /** The party that runs the ledger. */

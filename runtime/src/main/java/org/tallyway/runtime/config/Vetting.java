@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.tallyway.protocol.amendment.Amendment;
@@ -184,13 +183,6 @@ public final class Vetting {
     List<Node> staying = new ArrayList<>(trust.nodes());
     if (change instanceof Change.ReplaceParty replacement) {
       staying.remove(trust.nodes(Role.BOARD).get(replacement.seat()));
-      // A party must not stave off a replacement by listing a node at the newcomer's address.
-      trust.charter().amendments().stream()
-          .filter(
-              each ->
-                  each.change() instanceof Change.ListNodes(String party)
-                      && !party.equals(replacement.party().name()))
-          .forEach(each -> staying.removeAll(Listing.in(each.signed()).nodes()));
     }
     staying.removeIf(node -> listing.removed().contains(node.name()));
     for (Node node : listing.nodes()) {
@@ -205,12 +197,16 @@ public final class Vetting {
       staying.removeIf(old -> old.name().equals(node.name()));
     }
     Set<String> names = new HashSet<>();
-    Set<Address> taken =
-        staying.stream().flatMap(Vetting::addresses).collect(Collectors.toCollection(HashSet::new));
+    Set<Address> taken = new HashSet<>();
     for (Node node : listing.nodes()) {
       require(names.add(node.name()), node.name() + " is listed twice");
+      // Plain HTTP cannot show which node answers. A seat must change hands even so.
+      boolean mayShare = node.https() || change instanceof Change.ReplaceParty;
       require(
-          addresses(node).allMatch(taken::add),
+          addresses(node).allMatch(taken::add)
+              && staying.stream()
+                  .filter(other -> addresses(other).anyMatch(addresses(node).toList()::contains))
+                  .allMatch(other -> mayShare && trust.isListedOnItsOwnWord(other, node.party())),
           node.name() + " has another node's address, and needs another port or host name");
     }
   }

@@ -13,10 +13,12 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import javax.net.ssl.SSLException;
+import javax.net.ssl.TrustManager;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.runtime.EventLoop;
 import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.config.Address;
+import org.tallyway.runtime.tls.NodeTrustManager;
 import org.tallyway.runtime.tls.Tls;
 
 /** HTTP on one loop, with a pool of connections for each server. */
@@ -124,18 +126,21 @@ final class PooledClient implements HttpClient {
     Function<Boolean, Destination> way =
         http2 ->
             new Destination(
-                loop,
-                url,
-                address,
-                route.apply(address),
-                https ? tlsByOfferOfHttp2.computeIfAbsent(http2, this::tls) : null);
+                loop, url, address, route.apply(address), https ? tlsFor(url, http2) : null);
     var serial = new ServerPool(loop, settings, way.apply(false));
     return settings.multiplexes()
         ? new StreamPool(loop, settings, way.apply(true), serial)
         : serial;
   }
 
-  private SslContext tls(boolean offersHttp2) {
+  /** A URL's user is the node that the caller means. */
+  private SslContext tlsFor(URI url, boolean offersHttp2) {
+    return url.getUserInfo() != null && settings.trust() instanceof NodeTrustManager nodes
+        ? tls(offersHttp2, nodes.only(url.getUserInfo()))
+        : tlsByOfferOfHttp2.computeIfAbsent(offersHttp2, _ -> tls(offersHttp2, settings.trust()));
+  }
+
+  private SslContext tls(boolean offersHttp2, @Nullable TrustManager trust) {
     var builder =
         SslContextBuilder.forClient()
             .sslProvider(Tls.provider())
@@ -149,8 +154,8 @@ final class PooledClient implements HttpClient {
               ApplicationProtocolNames.HTTP_2,
               ApplicationProtocolNames.HTTP_1_1));
     }
-    if (settings.trust() != null) {
-      builder.trustManager(settings.trust());
+    if (trust != null) {
+      builder.trustManager(trust);
     }
     if (settings.credentials() != null) {
       builder.keyManager(Tls.presenting(settings.credentials()));

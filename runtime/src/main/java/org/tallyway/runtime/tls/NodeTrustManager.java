@@ -4,12 +4,15 @@ import java.net.Socket;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.X509ExtendedTrustManager;
 import org.tallyway.runtime.config.Address;
 import org.tallyway.runtime.config.Identity;
 import org.tallyway.runtime.config.Node;
+import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.config.Trust;
 
 /**
@@ -18,9 +21,20 @@ import org.tallyway.runtime.config.Trust;
  */
 public final class NodeTrustManager extends X509ExtendedTrustManager {
   private final Supplier<Trust> trust;
+  private final Optional<String> meant;
 
   public NodeTrustManager(Supplier<Trust> trust) {
+    this(trust, Optional.empty());
+  }
+
+  private NodeTrustManager(Supplier<Trust> trust, Optional<String> meant) {
     this.trust = trust;
+    this.meant = meant;
+  }
+
+  /** For a caller that means this node, whichever others are listed at its address. */
+  public NodeTrustManager only(String node) {
+    return new NodeTrustManager(trust, Optional.of(node));
   }
 
   @Override
@@ -32,11 +46,7 @@ public final class NodeTrustManager extends X509ExtendedTrustManager {
         now.identify(chain[0])
             .orElseThrow(() -> new CertificateException("its party may not run such a node"));
     var dialled = new Address(engine.getPeerHost(), engine.getPeerPort());
-    List<String> listed =
-        now.nodes().stream()
-            .filter(node -> node.httpAddress().equals(dialled))
-            .map(Node::name)
-            .toList();
+    List<String> listed = meant.map(List::of).orElseGet(() -> believedAt(dialled, now));
     if (!listed.isEmpty() && !listed.contains(server.name())) {
       throw new CertificateException(server.name() + " answered in place of " + listed.getFirst());
     }
@@ -75,6 +85,23 @@ public final class NodeTrustManager extends X509ExtendedTrustManager {
   @Override
   public X509Certificate[] getAcceptedIssuers() {
     return trust.get().authorities().toArray(X509Certificate[]::new);
+  }
+
+  /**
+   * A caller that names no node may be an engine with a token. So where a log node or a gateway is
+   * listed, no other kind is believed, and a log node comes first since its token opens more.
+   */
+  private static List<String> believedAt(Address address, Trust trust) {
+    List<Node> listed =
+        trust.nodes().stream().filter(node -> node.httpAddress().equals(address)).toList();
+    Optional<Role> first =
+        Stream.of(Role.LOG, Role.GATEWAY)
+            .filter(role -> listed.stream().anyMatch(node -> node.role() == role))
+            .findFirst();
+    return listed.stream()
+        .filter(node -> node.role() == first.orElse(node.role()))
+        .map(Node::name)
+        .toList();
   }
 
   private static CertificateException unsupported() {

@@ -2,6 +2,7 @@ package org.tallyway.runtime.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.net.InetAddress;
@@ -72,6 +73,21 @@ class HttpClientTest {
 
     assertThat(result.join()).isInstanceOf(HttpResult.Unknown.class);
     assertThat(arrived).isEmpty();
+  }
+
+  @Test
+  void aRequestThatIsGivenUpIsResetAndNotLeftToTheKernel() throws Exception {
+    HttpClient resetting = open(HttpClient.Settings.DEFAULT.resettingOnClose());
+    try (var silent = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      var url = new Address("127.0.0.1", silent.getLocalPort()).url();
+      CompletableFuture<HttpResult> result = resetting.send(Request.get(url, "/", LONG));
+      try (Socket accepted = silent.accept()) {
+        assertThat(accepted.getInputStream().read()).isEqualTo('G');
+        resetting.close();
+        assertThat(result.join()).isInstanceOf(HttpResult.Unknown.class);
+        assertThatThrownBy(accepted.getInputStream()::readAllBytes).hasMessageContaining("reset");
+      }
+    }
   }
 
   @Test

@@ -271,11 +271,6 @@ public final class Host {
     return lostADisk;
   }
 
-  /** Why it says that it is not ready. */
-  public String obstacle() {
-    return life == null ? "" : life.obstacle.get();
-  }
-
   public boolean wasRestored() {
     return restored;
   }

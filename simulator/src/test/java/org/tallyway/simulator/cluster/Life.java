@@ -9,7 +9,6 @@ import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.client.board.marks.RosterMarks;
 import org.tallyway.replication.Replica;
@@ -48,8 +47,6 @@ final class Life {
 
   /** The thread that copies the replicated state between peers. */
   final SimulatedLoop mover;
-
-  Supplier<String> obstacle = () -> "";
 
   private final List<SimulatedLoop> loops = new ArrayList<>();
   private final long originNanos;

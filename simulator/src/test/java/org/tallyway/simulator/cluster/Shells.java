@@ -224,7 +224,6 @@ final class Shells {
                 () -> life.host.heard().nodes(Role.BOARD).stream().map(Node::name).toList(),
                 life.random,
                 life.metrics));
-    life.obstacle = () -> ledger.health().detail();
     new ShardRoutes(ledger, () -> life.host.heard().lanes()).addTo(life.listen(() -> true));
   }
 

@@ -249,9 +249,10 @@ public final class StripeProvider implements Provider {
     }
     if (!(result instanceof HttpResult.Answered(Response response)
         && failure instanceof StripeException refusal
-        && refusal.getStripeError() instanceof StripeError error)) {
+        && refusal.getStripeError() != null)) {
       return HttpProvider.failureOf(result, http.loop().utcMillis());
     }
+    StripeError error = refusal.getStripeError();
     int status = response.status();
     String code = Objects.requireNonNullElse(error.getCode(), "");
     boolean kept = "true".equals(response.header("idempotent-replayed"));

@@ -90,7 +90,7 @@ final class StripeStandIn implements AutoCloseable {
   }
 
   void reverse(Made transfer, long minor) {
-    transfer.reversedMinor += minor;
+    transfer.reversedMinor = minor;
     events.add(transfer);
   }
 
@@ -127,7 +127,8 @@ final class StripeStandIn implements AutoCloseable {
       Map<String, String> query = form(call.getRequestURI().getRawQuery());
       return call.getRequestURI().getPath().equals("/v1/events") ? events(query) : find(query);
     }
-    if (refusal instanceof Reply given) {
+    Reply given = refusal;
+    if (given != null) {
       return given;
     }
     if ("acct_missing".equals(form(body).get("destination"))) {

@@ -23,6 +23,7 @@ public final class RosterMarks implements RosterRegister {
   private final MarkPoll reads;
   private final MarkPoll writes;
   private @Nullable CompletableFuture<Optional<Position>> reading;
+  private long readsBegun;
   private Position offered = Position.NONE;
 
   /**
@@ -45,11 +46,12 @@ public final class RosterMarks implements RosterRegister {
     var earlier = reading;
     var result = new CompletableFuture<Optional<Position>>();
     reading = result;
+    long number = ++readsBegun;
     reads.read(held -> result.complete(Optional.of(positionOf(held))));
     loop.schedule(
         PATIENCE,
         () -> {
-          if (result.equals(reading)) {
+          if (number == readsBegun) {
             reads.close();
             result.complete(Optional.empty());
           }

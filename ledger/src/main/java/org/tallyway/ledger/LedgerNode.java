@@ -1,5 +1,9 @@
 package org.tallyway.ledger;
 
+import org.tallyway.runtime.store.KeyValue;
+import org.tallyway.ledger.store.SpentDigest;
+import org.tallyway.replication.CopyCheck;
+import org.tallyway.protocol.crypto.Hash;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -45,9 +49,7 @@ public final class LedgerNode {
                 config.name(),
                 context.loop(),
                 context.rpc(),
-                Replications.forNode(
-                    context,
-                    context.loop(),
+                Replications.checkingCopies(context, context.loop(), CopyCheck.STORES.digesting(LedgerNode::digestOf),
                     new RosterMarks(
                         context.loop(), context.rpc(), board, Role.LEDGER, config.group())),
                 RocksKeyValue::open,
@@ -87,5 +89,11 @@ public final class LedgerNode {
   /** No peer has these files, so what is still readable of a damaged one is kept. */
   static Directory earlyReceiptsIn(Path dataDir) {
     return DiskDirectory.mendingHeaders(dataDir.resolve(Ledger.EARLY_RECEIPTS));
+  }
+
+  private static Hash digestOf(Path copy) {
+    try (KeyValue store = RocksKeyValue.open(copy.resolve(LedgerMachine.STORE))) {
+      return SpentDigest.of(store);
+    }
   }
 }

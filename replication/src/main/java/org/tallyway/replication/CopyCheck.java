@@ -1,5 +1,8 @@
 package org.tallyway.replication;
 
+import java.util.function.Function;
+import java.util.Optional;
+import org.tallyway.protocol.crypto.Hash;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -27,4 +30,27 @@ public interface CopyCheck {
    * @throws DamagedException if any of it fails a checksum
    */
   void verify(Path copy) throws IOException;
+
+  /**
+   * Digests what a copy means, in a way that is the same on any two replicas which have applied the
+   * same commands. Empty for a role that finds a replica of another history by itself.
+   */
+  default Optional<Function<Path, Hash>> digest() {
+    return Optional.empty();
+  }
+
+  /** This check, with a {@link #digest}. */
+  default CopyCheck digesting(Function<Path, Hash> digest) {
+    return new CopyCheck() {
+      @Override
+      public void verify(Path copy) throws IOException {
+        CopyCheck.this.verify(copy);
+      }
+
+      @Override
+      public Optional<Function<Path, Hash>> digest() {
+        return Optional.of(digest);
+      }
+    };
+  }
 }

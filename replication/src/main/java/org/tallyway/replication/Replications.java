@@ -26,12 +26,7 @@ public final class Replications {
    * node opens its HTTP port, since it adds the operator's routes.
    */
   public static Replication forNode(NodeContext context, Loop loop) {
-    return forNode(context, loop, RosterRegister.inMemory());
-  }
-
-  /** The same, for a group whose changes of members are recorded. */
-  public static Replication forNode(NodeContext context, Loop loop, RosterRegister register) {
-    return checkingCopies(context, loop, CopyCheck.STORES, register);
+    return checkingCopies(context, loop, CopyCheck.STORES, RosterRegister.inMemory());
   }
 
   /** For a machine that has other files than RocksDB's. */

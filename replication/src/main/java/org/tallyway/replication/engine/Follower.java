@@ -158,6 +158,7 @@ final class Follower {
   /** Returns false if the leader must first send earlier entries. */
   private boolean compareUnnamedEnd(Message.Append append) {
     UnnamedEnd end = log.unnamedEnd();
+    end.forgetThrough(log.outline().base().index());
     if (end.isSkippedBy(append.previous())) {
       return false;
     }

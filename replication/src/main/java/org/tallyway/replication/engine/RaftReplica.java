@@ -52,6 +52,7 @@ public final class RaftReplica<R> implements Replica<R> {
   private final Voter voter;
   private final Mending mending;
   private final Follower follower;
+  private final Comparison comparison;
   private final Readiness readiness;
   private final Barriers barriers;
   private final LeaderContact leaderContact;
@@ -99,7 +100,8 @@ public final class RaftReplica<R> implements Replica<R> {
             this::settle);
     mending = new Mending(seat, log, voter, restartRollCall, links);
     follower = new Follower(log, voter, restartRollCall, applier, links);
-    readiness = new Readiness(seat.name(), log, applier, restartRollCall, voter, follower);
+    comparison = new Comparison(seat, world, log, applier, check, links, () -> leadership);
+    readiness = new Readiness(seat.name(), log, applier, restartRollCall, voter, follower, comparison);
     placement = new Placement(listed, world, log, links);
     admin =
         new GroupAdmin(
@@ -249,7 +251,7 @@ public final class RaftReplica<R> implements Replica<R> {
 
   /** What keeps this replica from starting or from leading, if a person must see to it. */
   Optional<String> hindrance() {
-    return restartRollCall.dispute().or(restartRollCall::loss).or(placement::unfitness);
+    return restartRollCall.dispute().or(restartRollCall::loss).or(comparison::dispute).or(placement::unfitness);
   }
 
   @Override
@@ -333,6 +335,9 @@ public final class RaftReplica<R> implements Replica<R> {
       case Message.VoteComing(int term) -> voter.voteComing(term);
       case Message.AskEntries(Position after) -> mending.answer(from, after);
       case Message.Entries(Run run) -> mending.hear(run);
+      case Message.AskCompare _ -> asLeader(_ -> comparison.propose());
+      case Message.AskDigest(long index) -> comparison.answer(from, index);
+      case Message.Digest digest -> comparison.hear(from, digest);
       case Message.RollCall call -> restartRollCall.answer(from, call);
       case Message.Report report -> restartRollCall.hear(from, report);
       case Message.Current(long nonce, long index) -> {
@@ -408,6 +413,7 @@ public final class RaftReplica<R> implements Replica<R> {
     restartRollCall.tick();
     voter.tick();
     mending.tick();
+    comparison.tick(voter.leader());
     asLeader(Leadership::tick);
     if (restartRollCall.caughtUp()) {
       asLeader(rosterCheck::tickLeading);

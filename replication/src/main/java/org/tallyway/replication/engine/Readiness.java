@@ -14,6 +14,7 @@ final class Readiness {
   private final RestartRollCall restartRollCall;
   private final Voter voter;
   private final Follower follower;
+  private final Comparison comparison;
   private boolean ready;
   private int waitingTicks;
 
@@ -23,7 +24,9 @@ final class Readiness {
       Applier<?> applier,
       RestartRollCall restartRollCall,
       Voter voter,
-      Follower follower) {
+      Follower follower,
+      Comparison comparison) {
+    this.comparison = comparison;
     this.self = self;
     this.log = log;
     this.applier = applier;
@@ -37,6 +40,7 @@ final class Readiness {
     ready =
         restartRollCall.caughtUp()
             && applier.whole()
+            && !comparison.isOwed()
             && log.outline().members().contains(self)
             && (ready || (termHasCommitted() && backlog() <= 0));
     return ready;
@@ -67,6 +71,9 @@ final class Readiness {
     }
     if (!applier.whole()) {
       return self + " is copying the state of a peer.";
+    }
+    if (termHasCommitted() && comparison.isOwed()) {
+      return comparison.dispute().orElse(self + " is comparing its state with those of its peers.");
     }
     return termHasCommitted()
         ? self + " has " + backlog() + " entries still to apply."

@@ -37,6 +37,11 @@ public final class UnnamedEnd {
     }
   }
 
+  /** Gives up entries that this log has dropped since, which no leader's could be compared with. */
+  public void forgetThrough(long index) {
+    checksums.headMap(index, true).clear();
+  }
+
   /** Whether entries that follow a position of this log would pass over some to be compared. */
   public boolean isSkippedBy(Position previous) {
     if (previous.index() > end) {

@@ -1,5 +1,6 @@
 package org.tallyway.replication.machine;
 
+import java.util.function.LongConsumer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -55,6 +56,10 @@ public final class Applier<R> {
   private @Nullable StateMachine<R> machine;
   private boolean damaged;
   private Optional<String> flaw = Optional.empty();
+  private boolean proven;
+  private long openings;
+  private LongConsumer onCompare = _ -> {};
+  private boolean frozen;
   private boolean paused;
   private boolean preparing;
   private long prepared;
@@ -86,6 +91,8 @@ public final class Applier<R> {
 
   private void open() {
     damaged = false;
+    proven = directories.isProven();
+    openings++;
     flaw = Optional.empty();
     readAhead.clear();
     preparing = false;
@@ -190,7 +197,7 @@ public final class Applier<R> {
   /** Applies one slice of what is committed, and arranges for the rest. */
   public void advance() {
     long began = world.loop().nanoTime();
-    for (int count = 0; !paused && !preparing && whole() && applied < log.commitIndex(); count++) {
+    for (int count = 0; !paused && !frozen && !preparing && whole() && applied < log.commitIndex(); count++) {
       if (count == SLICE_ENTRIES || (count > 0 && world.loop().nanoTime() - began >= SLICE_NANOS)) {
         paused = true;
         world.loop().execute(this::resume);
@@ -216,10 +223,56 @@ public final class Applier<R> {
   /** Fills a directory with files that hold a given command, and says whether it could. */
   public void export(Path target, long neededCommand, Consumer<Boolean> done) {
     if (whole() && applied >= neededCommand) {
-      chore(() -> run("export", sound -> sound.export(target), done));
+      chore(
+          () ->
+              run(
+                  "export",
+                  sound -> sound.export(target),
+                  worked -> {
+                    if (worked && proven) {
+                      noteProven(target);
+                    }
+                    done.accept(worked);
+                  }));
     } else {
       done.accept(false);
     }
+  }
+
+  /** Exports exactly what is applied now. Nothing more is applied meanwhile. */
+  public void exportExactly(Path target, Consumer<Boolean> done) {
+    frozen = true;
+    export(
+        target,
+        0,
+        worked -> {
+          frozen = false;
+          done.accept(worked);
+        });
+  }
+
+  /** Sets what is told the index of each {@code Compare} entry, before any later one is applied. */
+  public void onCompare(LongConsumer listener) {
+    onCompare = listener;
+  }
+
+  /** Whether the machine's files, or those that they were copied from, are known to be the group's. */
+  public boolean proven() {
+    return proven;
+  }
+
+  public void markProven() {
+    proven = true;
+    noteProven(directories.live());
+  }
+
+  /** Changes whenever the machine is opened anew, perhaps on other files. */
+  public long openings() {
+    return openings;
+  }
+
+  private static void noteProven(Path files) {
+    FileWork.orHalt("mark " + files, () -> StateDirectories.noteProven(files));
   }
 
   /** Closes the machine, puts the incoming files in its place, and opens them. */
@@ -290,6 +343,9 @@ public final class Applier<R> {
     }
     applied = entry.index();
     unpersistedBytes += entry.bytes();
+    if (entry.payload() instanceof Payload.Compare) {
+      onCompare.accept(applied);
+    }
   }
 
   private boolean isPrepared(Entry entry, byte[] command) {

@@ -11,6 +11,7 @@ import org.tallyway.runtime.store.FileTrees;
 /** Where a machine's files live, and where copies of them are gathered. */
 public record StateDirectories(Path dataDir) {
   private static final String DISOWNED = "OF_UNKNOWN_HISTORY";
+  private static final String PROVEN = "OF_THIS_HISTORY";
 
   public Path live() {
     return dataDir.resolve("state");
@@ -29,6 +30,11 @@ public record StateDirectories(Path dataDir) {
     return scratch().resolve("export-" + HexFormat.of().toHexDigits(id));
   }
 
+  /** Where the state is digested. */
+  public Path compared(long id) {
+    return scratch().resolve("compared-" + HexFormat.of().toHexDigits(id));
+  }
+
   public Path discarded() {
     return scratch().resolve("discarded");
   }
@@ -37,6 +43,15 @@ public record StateDirectories(Path dataDir) {
   void disown(Disk disk) throws IOException {
     Files.write(live().resolve(DISOWNED), new byte[0]);
     disk.syncDirectory(live());
+  }
+
+  /** Notes that some files are known to be the group's. A note that a crash loses is made again. */
+  static void noteProven(Path files) throws IOException {
+    Files.write(files.resolve(PROVEN), new byte[1]);
+  }
+
+  boolean isProven() {
+    return Files.exists(live().resolve(PROVEN));
   }
 
   boolean isDisowned() {

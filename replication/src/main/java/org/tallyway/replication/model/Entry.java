@@ -14,11 +14,12 @@ public record Entry(long index, int term, Payload payload) implements Wire {
   private static final int JOIN = 3;
   private static final int RECONFIGURE = 4;
   private static final int NEW_ERA = 5;
+  private static final int COMPARE = 6;
 
   /** The most that {@link #encode} takes. */
   public int bytes() {
     return MAX_HEADER_BYTES
-        + (payload instanceof Payload.Command(byte[] bytes) ? bytes.length : Members.MAX_BYTES);
+        + switch (payload) { case Payload.Command(byte[] bytes) -> bytes.length; case Payload.Compare _ -> 0; default -> Members.MAX_BYTES; };
   }
 
   public static int totalBytes(List<Entry> entries) {
@@ -37,6 +38,7 @@ public record Entry(long index, int term, Payload payload) implements Wire {
       case Payload.NewTerm(int era) when era == Eras.UNNAMED -> out.u8(NEW_TERM);
       case Payload.NewTerm(int era) -> out.u8(NEW_ERA).i32(era);
       case Payload.Join(String node, long boot) -> out.u8(JOIN).text(node).i64(boot);
+      case Payload.Compare _ -> out.u8(COMPARE);
       case Payload.Reconfigure(Members members) -> out.u8(RECONFIGURE).put(members);
     }
   }
@@ -51,6 +53,7 @@ public record Entry(long index, int term, Payload payload) implements Wire {
       case NEW_TERM -> new Payload.NewTerm();
       case NEW_ERA -> new Payload.NewTerm(in.i32());
       case JOIN -> new Payload.Join(Members.decodeName(in), in.i64());
+      case COMPARE -> new Payload.Compare();
       case RECONFIGURE -> new Payload.Reconfigure(Members.decode(in));
       default -> throw new InvalidException("a kind of entry is unknown");
     };

@@ -47,6 +47,11 @@ public record Eras(long knownFrom, List<Era> eras) implements Wire {
     return index < knownFrom ? OptionalInt.empty() : OptionalInt.of(UNNAMED);
   }
 
+  /** Whether the log is known to have had names from its first entry on. */
+  public boolean namesAll() {
+    return at(1).orElse(UNNAMED) != UNNAMED;
+  }
+
   /** Whether two logs that both reach an index are known to hold different entries there. */
   public boolean differsFrom(Eras other, long index) {
     return at(index).isPresent() && other.at(index).isPresent() && !agreesWith(other, index);

@@ -14,6 +14,9 @@ public sealed interface Payload {
   /** Admits one life of a node, once the others have committed it. */
   record Join(String node, long boot) implements Payload {}
 
+  /** Has every replica digest its state as it is here, so that they can be compared. */
+  record Compare() implements Payload {}
+
   /** Sets the members, from the moment it is in a log. */
   record Reconfigure(Members members) implements Payload {}
 }

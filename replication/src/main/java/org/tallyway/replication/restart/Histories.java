@@ -28,9 +28,21 @@ final class Histories {
     standing = reports.values().stream().filter(one -> !isOutvoted(one, reports.values())).toList();
   }
 
-  /** Whether two logs have committed different entries. */
-  static boolean fork(Report one, Report other) {
+  /** Whether two logs have committed different entries, or are too far apart to show otherwise. */
+  private static boolean fork(Report one, Report other) {
+    return differ(one, other)
+        || isOutOfSight(one, other)
+        || isOutOfSight(other, one);
+  }
+
+  /** Whether two logs are known to have committed different entries. */
+  static boolean differ(Report one, Report other) {
     return one.eras().differsFrom(other.eras(), Math.min(one.commit(), other.commit()));
+  }
+
+  /** Whether a log ends before the oldest era that another remembers. */
+  private static boolean isOutOfSight(Report behind, Report ahead) {
+    return behind.commit() > 0 && behind.commit() < ahead.eras().knownFrom();
   }
 
   /** Whether one history stands, and this log is of it. */
@@ -66,8 +78,9 @@ final class Histories {
     return committed.eras().differsFrom(other.eras(), shared);
   }
 
+  /** Logs that are merely old may be backups, so they never outvote one that they cannot see. */
   private boolean isOutvoted(Report one, Collection<Report> others) {
-    return rivals(one, others) >= quorum;
+    return others.stream().filter(other -> fork(one, other) && !isOutOfSight(other, one)).count() >= quorum;
   }
 
   private static long rivals(Report one, Collection<Report> others) {

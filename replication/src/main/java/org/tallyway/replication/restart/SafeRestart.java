@@ -223,7 +223,7 @@ public final class SafeRestart {
   public SortedSet<String> roster(Message.Report own, Collection<Message.Report> answers) {
     List<Message.Report> all =
         Stream.concat(Stream.of(own), answers.stream())
-            .filter(report -> !Histories.fork(own, report))
+            .filter(report -> !Histories.differ(own, report))
             .toList();
     long newest = all.stream().mapToLong(Message.Report::rosterIndex).max().orElseThrow();
     return all.stream()

@@ -1,5 +1,6 @@
 package org.tallyway.replication.wire;
 
+import org.tallyway.protocol.crypto.Hash;
 import java.util.List;
 import java.util.Optional;
 import org.tallyway.replication.model.Anchor;
@@ -137,6 +138,17 @@ public sealed interface Message {
       this(nonce, boot, term, last, rosterIndex, roster, Eras.NONE, 0, rosterIndex, Position.START);
     }
   }
+
+  /** Asks the leader to append a {@code Compare} entry. */
+  record AskCompare() implements Message {}
+
+  /** Asks for the digest of a peer's state at the {@code Compare} entry with this index. */
+  record AskDigest(long index) implements Message {}
+
+  /**
+   * @param proven whether that state has been found to be the group's
+   */
+  record Digest(long index, Hash digest, boolean proven) implements Message {}
 
   /** A message about lineages. It has a method of its own. */
   sealed interface Witnessing extends Message {}

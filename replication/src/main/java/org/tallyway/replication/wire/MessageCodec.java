@@ -1,5 +1,6 @@
 package org.tallyway.replication.wire;
 
+import org.tallyway.protocol.crypto.Hash;
 import java.util.List;
 import java.util.Optional;
 import org.tallyway.protocol.wire.Decoder;
@@ -39,7 +40,10 @@ public final class MessageCodec {
     UNREPLACED,
     VOTE_COMING,
     ASK_ENTRIES,
-    ENTRIES
+    ENTRIES,
+    ASK_COMPARE,
+    ASK_DIGEST,
+    DIGEST
   }
 
   private static final Kind[] KINDS = Kind.values();
@@ -104,6 +108,9 @@ public final class MessageCodec {
               .number(report.commit())
               .i64(report.newestRosterIndex())
               .put(report.lostEnd());
+      case Message.AskCompare _ -> out.choice(Kind.ASK_COMPARE);
+      case Message.AskDigest(long index) -> out.choice(Kind.ASK_DIGEST).number(index);
+      case Message.Digest(long index, Hash digest, boolean proven) -> out.choice(Kind.DIGEST).number(index).put(digest).bool(proven);
       case Message.AskCurrent(long nonce) -> out.choice(Kind.ASK_CURRENT).i64(nonce);
       case Message.Current(long nonce, long index) ->
           out.choice(Kind.CURRENT).i64(nonce).number(index);
@@ -162,6 +169,9 @@ public final class MessageCodec {
               in.remaining() == 0 ? 0 : in.number(),
               in.remaining() == 0 ? 0 : in.i64(),
               in.remaining() == 0 ? Position.START : Position.decode(in));
+      case ASK_COMPARE -> new Message.AskCompare();
+      case ASK_DIGEST -> new Message.AskDigest(in.number());
+      case DIGEST -> new Message.Digest(in.number(), Hash.decode(in), in.bool());
       case ASK_CURRENT -> new Message.AskCurrent(in.i64());
       case CURRENT -> new Message.Current(in.i64(), in.number());
       case ASK_LIFE -> new Message.AskLife(in.i64());

@@ -100,27 +100,126 @@ class TwoHistoriesTest {
     assertThat(rig.lives.values()).allMatch(life -> life.metric("copies_total") == 0);
   }
 
-  /** Expected to fail: its log ends like the others', and states are never compared. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void aStateOfTheLostHistoryUnderTheGroupsLogIsReplacedBeforeItServes(int first) {
+    String odd = leaveAStateOfTheLostHistory();
+    Map<Long, Long> confirmed = Map.copyOf(rig.confirmed);
+
+    for (int i = 0; i < rig.listed.size(); i++) {
+      rig.start(rig.listed.get((first + i) % rig.listed.size()));
+      rig.clock.runFor(Duration.ofMillis(10));
+    }
+    rig.await("it serves", rig.life(odd).replica::serving);
+
+    assertThat(rig.life(odd).tape().numbers()).containsAllEntriesOf(confirmed);
+    rig.assertAllHoldEverything();
+    assertThat(rig.lives.values()).filteredOn(life -> life.metric("copies_total") > 0).containsOnly(rig.life(odd));
+  }
+
   @Test
-  void aReplicaThatTheLastReleaseLetJoinWithTheLostHistoryIsFoundOut() {
+  void twoStatesThatDifferServeNothingUntilAThirdDecides() {
+    String odd = leaveAStateOfTheLostHistory();
+    rig.listed.forEach(rig::start);
+    rig.await(
+        "a roll call",
+        () -> rig.lives.values().stream().allMatch(life -> life.metric("admitted") == 1));
+    String away = rig.listed.stream().filter(name -> !name.equals(odd)).findFirst().orElseThrow();
+    rig.kill(away);
+
+    rig.clock.runFor(Duration.ofSeconds(20));
+
+    assertThat(rig.lives.values()).noneMatch(life -> life.replica.serving());
+    assertThat(rig.life(odd).replica.hindrance().orElseThrow()).contains("differ though their logs agree");
+    rig.start(away);
+    rig.assertAllHoldEverything();
+  }
+
+  @Test
+  void aDiskFromBeforeTheUpgradeIsComparedWhenItComesBack() {
+    String odd = leaveAStateOfTheLostHistory();
+    Path backup = rig.backUp(odd);
+    rig.listed.forEach(rig::start);
+    rig.assertAllHoldEverything();
+    rig.kill(odd);
+
+    rig.restore(odd, backup);
+    rig.start(odd);
+
+    rig.assertAllHoldEverything();
+  }
+
+  /** Stops the group as 0.2.0 could leave it, and names the node with the lost history's state. */
+  private String leaveAStateOfTheLostHistory() {
     startWithoutNames();
     Map<String, Path> tuesday = loseTuesday(5);
     rig.commit(10);
     String odd = rig.followers().getFirst();
     rig.kill(odd);
-    // As 0.2.0 left it: the lost history's state, and a log that goes on with the group's.
     Path log = rig.backUp(odd).resolve("raft");
     putBack(odd, tuesday);
     Worlds.copyTree(log, rig.dataDir(odd).resolve("raft"));
     rig.start(odd);
     rig.commit(300);
     upgrade();
+    rig.role = Role.LEDGER;
+    return odd;
+  }
 
+  @Test
+  void oneDiskThatIsTooManyElectionsAheadToCompareOverrulesNoMajority() {
+    Map<String, Path> lost = loseManyElections();
+    rig.commit(5);
+    stopAndCopy();
+
+    putBack("n0", lost);
     rig.listed.forEach(rig::start);
 
-    assertThatThrownBy(rig::assertAllHoldEverything)
-        .as("a known issue; once it is fixed, assert that it halts or is replaced")
-        .hasMessageContaining(odd + " holds everything");
+    rig.clock.runFor(Duration.ofSeconds(5));
+    assertThat(rig.lives.values()).allMatch(life -> life.metric("admitted") == 0);
+    assertThat(rig.life("n1").replica.hindrance().orElseThrow()).contains("too many elections apart");
+    rig.kill("n0");
+    rig.wipe("n0");
+    rig.start("n0");
+    rig.assertAllHoldEverything();
+  }
+
+  @Test
+  void oneDiskThatIsTooManyElectionsBehindToCompareIsReplaced() {
+    rig.commit(5);
+    Map<String, Path> old = stopAndCopy();
+    rig.listed.forEach(rig::start);
+    holdManyElections();
+    stopAndCopy();
+
+    putBack("n0", old);
+    rig.listed.forEach(rig::start);
+
+    rig.assertAllHoldEverything();
+    assertThat(rig.life("n0").metric("copies_total")).isOne();
+  }
+
+  private Map<String, Path> loseManyElections() {
+    rig.commit(5);
+    Map<String, Path> monday = stopAndCopy();
+    long end = rig.confirmed.lastKey();
+    rig.listed.forEach(rig::start);
+    holdManyElections();
+    Map<String, Path> lost = stopAndCopy();
+    rig.listed.forEach(rig::start);
+    rig.forgetAfter(end);
+    goBackTo(monday);
+    return lost;
+  }
+
+  /** More than a log remembers. */
+  private void holdManyElections() {
+    rig.awaitAllServing();
+    for (int i = 0; i < 600; i++) {
+      rig.commit(1);
+      rig.clock.runFor(Duration.ofMillis(30));
+      rig.clock.await(rig.awaitLeader().replica.handOver());
+    }
   }
 
   private void startWithoutNames() {

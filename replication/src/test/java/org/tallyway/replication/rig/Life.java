@@ -1,5 +1,7 @@
 package org.tallyway.replication.rig;
 
+import org.tallyway.runtime.config.Role;
+import org.tallyway.replication.CopyCheck;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -65,8 +67,9 @@ public final class Life implements Replica.Listener {
             random,
             metrics,
             tuning);
+    CopyCheck check = Tape::verify;
     replica =
-        new RaftReplication(seat, world, Tape::verify, register)
+        new RaftReplication(seat, world, seat.role() == Role.LEDGER ? check.digesting(Tape::digest) : check, register)
             .open(
                 directory -> {
                   tape = new Tape(directory, flusher, witness);

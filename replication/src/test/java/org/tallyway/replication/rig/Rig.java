@@ -56,7 +56,7 @@ public final class Rig {
   /** Each number that a submitter was told is applied, by its index. */
   public final NavigableMap<Long, Long> confirmed = new TreeMap<>();
 
-  /** The role of each life that starts. Only a board names no eras. */
+  /** The role of each life that starts. Only a board names no eras, and only a ledger digests. */
   public Role role;
 
   /** Asked for each life that starts. */

@@ -1,5 +1,8 @@
 package org.tallyway.replication.rig;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import org.tallyway.protocol.crypto.Sha256;
+import org.tallyway.protocol.crypto.Hash;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.ByteBuffer;
@@ -55,6 +58,10 @@ public final class Tape implements StateMachine<Long> {
     if (isRotten(directory)) {
       throw new DamagedException("an old record fails its checksum");
     }
+  }
+
+  static Hash digest(Path directory) {
+    return Sha256.of(new Tape(directory, Runnable::run, (_, _) -> {}).numbers.toString().getBytes(UTF_8));
   }
 
   public static byte[] command(long number, int bytes) {

@@ -1,9 +1,5 @@
 package org.tallyway.ledger;
 
-import org.tallyway.runtime.store.KeyValue;
-import org.tallyway.ledger.store.SpentDigest;
-import org.tallyway.replication.CopyCheck;
-import org.tallyway.protocol.crypto.Hash;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -12,8 +8,11 @@ import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import org.tallyway.client.board.marks.RosterMarks;
+import org.tallyway.ledger.store.SpentDigest;
 import org.tallyway.ledgerapi.AgreedPins;
+import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.crypto.PublicKey;
+import org.tallyway.replication.CopyCheck;
 import org.tallyway.replication.Replications;
 import org.tallyway.replication.practice.WarmStart;
 import org.tallyway.runtime.NodeContext;
@@ -25,6 +24,7 @@ import org.tallyway.runtime.config.Token;
 import org.tallyway.runtime.store.Directory;
 import org.tallyway.runtime.store.DiskDirectory;
 import org.tallyway.runtime.store.FileWork;
+import org.tallyway.runtime.store.KeyValue;
 import org.tallyway.runtime.store.RocksKeyValue;
 
 /** Runs one replica of one shard as a process. */
@@ -49,7 +49,10 @@ public final class LedgerNode {
                 config.name(),
                 context.loop(),
                 context.rpc(),
-                Replications.checkingCopies(context, context.loop(), CopyCheck.STORES.digesting(LedgerNode::digestOf),
+                Replications.checkingCopies(
+                    context,
+                    context.loop(),
+                    CopyCheck.STORES.digesting(LedgerNode::digestOf),
                     new RosterMarks(
                         context.loop(), context.rpc(), board, Role.LEDGER, config.group())),
                 RocksKeyValue::open,

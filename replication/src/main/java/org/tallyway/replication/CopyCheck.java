@@ -1,11 +1,11 @@
 package org.tallyway.replication;
 
-import java.util.function.Function;
-import java.util.Optional;
-import org.tallyway.protocol.crypto.Hash;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Optional;
+import java.util.function.Function;
+import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.runtime.store.DamagedException;
 import org.tallyway.runtime.store.FileTrees;
 import org.tallyway.runtime.store.KeyValue;

@@ -1,6 +1,8 @@
 package org.tallyway.runtime;
 
 import java.lang.System.Logger.Level;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.tallyway.runtime.config.NodeConfig;
@@ -22,6 +24,7 @@ public final class NodeProcess {
     System.getProperties().putIfAbsent("java.util.logging.SimpleFormatter.format", LOG_FORMAT);
     LogRation.install();
     Halt.install();
+    watchForSnapshots();
     HeapBacking.fillIfAsked();
     try (var _ = NodeLock.acquire(config.files(), config.name())) {
       var context = new NodeContext(config);
@@ -30,6 +33,19 @@ public final class NodeProcess {
       node.complete(role.apply(context));
       note(config.name() + " is serving " + config.self().url());
       new CompletableFuture<Void>().join();
+    }
+  }
+
+  private static void watchForSnapshots() {
+    Path device = Path.of(System.getProperty("tallyway.vmclock", "/dev/vmclock0"));
+    if (MachineGeneration.watch(device)) {
+      note("This node halts if its machine is resumed from a snapshot of its memory");
+    } else if (Files.exists(Path.of("/sys/class/misc/vmclock0")) && !Files.isReadable(device)) {
+      System.getLogger(NodeProcess.class.getName())
+          .log(
+              Level.WARNING,
+              "This node may not read {0}, so it cannot tell if its machine is resumed from a snapshot",
+              device);
     }
   }
 

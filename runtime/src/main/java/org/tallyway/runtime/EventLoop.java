@@ -86,6 +86,7 @@ public final class EventLoop implements Loop {
   /** Runs a callback on the spot. Netty would only log its failure, and carry on half done. */
   public static void run(Runnable task) {
     try {
+      MachineGeneration.check();
       task.run();
     } catch (Throwable failure) {
       uncaught(failure);

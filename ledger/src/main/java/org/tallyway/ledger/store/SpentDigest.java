@@ -1,11 +1,12 @@
 package org.tallyway.ledger.store;
 
-import org.tallyway.protocol.payment.Run;
-import org.tallyway.protocol.payment.Fate;
-import org.tallyway.runtime.store.KeyValue;
-import org.tallyway.protocol.crypto.Sha256;
-import org.tallyway.protocol.crypto.Hash;
 import java.util.Arrays;
+import org.tallyway.protocol.crypto.Hash;
+import org.tallyway.protocol.crypto.Sha256;
+import org.tallyway.protocol.payment.Fate;
+import org.tallyway.protocol.payment.Run;
+import org.tallyway.runtime.store.KeyValue;
+
 /**
  * A digest of which slots a shard has spent or holds, and how. It leaves out how that is stored,
  * which differs between replicas that different releases have written.

@@ -1,32 +1,33 @@
 package org.tallyway.replication.engine;
 
-import org.tallyway.runtime.store.FileWork;
-import org.tallyway.runtime.store.FileTrees;
-import org.tallyway.runtime.store.DamagedException;
-import org.tallyway.replication.world.World;
-import org.tallyway.replication.world.Tuning;
-import org.tallyway.replication.world.Seat;
-import org.tallyway.replication.wire.Outbox;
-import org.tallyway.replication.wire.Message;
-import org.tallyway.replication.model.Payload;
-import org.tallyway.replication.machine.StateDirectories;
-import org.tallyway.replication.machine.Applier;
-import org.tallyway.replication.log.GroupLog;
-import org.tallyway.replication.leader.Leadership;
-import org.tallyway.replication.CopyCheck;
-import org.tallyway.protocol.crypto.Hash;
-import org.jspecify.annotations.Nullable;
-import java.util.function.Supplier;
-import java.util.function.Function;
-import java.util.TreeMap;
-import java.util.Set;
-import java.util.Optional;
-import java.util.Objects;
-import java.util.Map;
-import java.util.List;
-import java.util.Collections;
-import java.nio.file.Path;
 import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.tallyway.protocol.crypto.Hash;
+import org.tallyway.replication.CopyCheck;
+import org.tallyway.replication.leader.Leadership;
+import org.tallyway.replication.log.GroupLog;
+import org.tallyway.replication.machine.Applier;
+import org.tallyway.replication.machine.StateDirectories;
+import org.tallyway.replication.model.Payload;
+import org.tallyway.replication.wire.Message;
+import org.tallyway.replication.wire.Outbox;
+import org.tallyway.replication.world.Seat;
+import org.tallyway.replication.world.Tuning;
+import org.tallyway.replication.world.World;
+import org.tallyway.runtime.store.DamagedException;
+import org.tallyway.runtime.store.FileTrees;
+import org.tallyway.runtime.store.FileWork;
+
 /**
  * Finds a replica whose state is of another history although its log is the group's, as release
  * 0.2.0 could leave one. In a group that is so old, a state serves only once its digest at some
@@ -110,7 +111,8 @@ final class Comparison {
       log.voters().stream()
           .filter(voter -> !current.digests.containsKey(voter))
           .forEach(voter -> outbox.send(voter, new Message.AskDigest(current.index)));
-      if (current.ticks > FIRST_ROUND_TICKS << doublings && !current.digests.keySet().containsAll(log.voters())) {
+      if (current.ticks > FIRST_ROUND_TICKS << doublings
+          && !current.digests.keySet().containsAll(log.voters())) {
         leader.ifPresent(this::askForRound);
       }
     }
@@ -140,7 +142,10 @@ final class Comparison {
 
   void hear(String from, Message.Digest theirs) {
     Round current = current();
-    if (current != null && current.index == theirs.index() && current.digests.containsKey(self) && isOwed()) {
+    if (current != null
+        && current.index == theirs.index()
+        && current.digests.containsKey(self)
+        && isOwed()) {
       current.digests.put(from, theirs.digest());
       judge(current, theirs.proven() ? Optional.of(theirs.digest()) : ofMajority(current));
     }
@@ -209,7 +214,8 @@ final class Comparison {
   }
 
   private Optional<Hash> ofMajority(Round current) {
-    List<Hash> votes = log.voters().stream().map(current.digests::get).filter(Objects::nonNull).toList();
+    List<Hash> votes =
+        log.voters().stream().map(current.digests::get).filter(Objects::nonNull).toList();
     int quorum = log.outline().members().quorum();
     return votes.stream().filter(one -> Collections.frequency(votes, one) >= quorum).findAny();
   }

@@ -101,7 +101,8 @@ public final class RaftReplica<R> implements Replica<R> {
     mending = new Mending(seat, log, voter, restartRollCall, links);
     follower = new Follower(log, voter, restartRollCall, applier, links);
     comparison = new Comparison(seat, world, log, applier, check, links, () -> leadership);
-    readiness = new Readiness(seat.name(), log, applier, restartRollCall, voter, follower, comparison);
+    readiness =
+        new Readiness(seat.name(), log, applier, restartRollCall, voter, follower, comparison);
     placement = new Placement(listed, world, log, links);
     admin =
         new GroupAdmin(
@@ -251,7 +252,11 @@ public final class RaftReplica<R> implements Replica<R> {
 
   /** What keeps this replica from starting or from leading, if a person must see to it. */
   Optional<String> hindrance() {
-    return restartRollCall.dispute().or(restartRollCall::loss).or(comparison::dispute).or(placement::unfitness);
+    return restartRollCall
+        .dispute()
+        .or(restartRollCall::loss)
+        .or(comparison::dispute)
+        .or(placement::unfitness);
   }
 
   @Override

@@ -1,6 +1,5 @@
 package org.tallyway.replication.machine;
 
-import java.util.function.LongConsumer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -10,6 +9,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.replication.StateMachine;
 import org.tallyway.replication.log.GroupLog;
@@ -197,7 +197,9 @@ public final class Applier<R> {
   /** Applies one slice of what is committed, and arranges for the rest. */
   public void advance() {
     long began = world.loop().nanoTime();
-    for (int count = 0; !paused && !frozen && !preparing && whole() && applied < log.commitIndex(); count++) {
+    for (int count = 0;
+        !paused && !frozen && !preparing && whole() && applied < log.commitIndex();
+        count++) {
       if (count == SLICE_ENTRIES || (count > 0 && world.loop().nanoTime() - began >= SLICE_NANOS)) {
         paused = true;
         world.loop().execute(this::resume);
@@ -256,7 +258,9 @@ public final class Applier<R> {
     onCompare = listener;
   }
 
-  /** Whether the machine's files, or those that they were copied from, are known to be the group's. */
+  /**
+   * Whether the machine's files, or those that they were copied from, are known to be the group's.
+   */
   public boolean proven() {
     return proven;
   }

@@ -19,7 +19,11 @@ public record Entry(long index, int term, Payload payload) implements Wire {
   /** The most that {@link #encode} takes. */
   public int bytes() {
     return MAX_HEADER_BYTES
-        + switch (payload) { case Payload.Command(byte[] bytes) -> bytes.length; case Payload.Compare _ -> 0; default -> Members.MAX_BYTES; };
+        + switch (payload) {
+          case Payload.Command(byte[] bytes) -> bytes.length;
+          case Payload.Compare _ -> 0;
+          default -> Members.MAX_BYTES;
+        };
   }
 
   public static int totalBytes(List<Entry> entries) {

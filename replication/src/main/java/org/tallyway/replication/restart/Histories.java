@@ -30,9 +30,7 @@ final class Histories {
 
   /** Whether two logs have committed different entries, or are too far apart to show otherwise. */
   private static boolean fork(Report one, Report other) {
-    return differ(one, other)
-        || isOutOfSight(one, other)
-        || isOutOfSight(other, one);
+    return differ(one, other) || isOutOfSight(one, other) || isOutOfSight(other, one);
   }
 
   /** Whether two logs are known to have committed different entries. */
@@ -80,7 +78,8 @@ final class Histories {
 
   /** Logs that are merely old may be backups, so they never outvote one that they cannot see. */
   private boolean isOutvoted(Report one, Collection<Report> others) {
-    return others.stream().filter(other -> fork(one, other) && !isOutOfSight(other, one)).count() >= quorum;
+    return others.stream().filter(other -> fork(one, other) && !isOutOfSight(other, one)).count()
+        >= quorum;
   }
 
   private static long rivals(Report one, Collection<Report> others) {

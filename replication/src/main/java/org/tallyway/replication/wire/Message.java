@@ -1,8 +1,8 @@
 package org.tallyway.replication.wire;
 
-import org.tallyway.protocol.crypto.Hash;
 import java.util.List;
 import java.util.Optional;
+import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.replication.model.Anchor;
 import org.tallyway.replication.model.Entry;
 import org.tallyway.replication.model.Eras;

@@ -1,8 +1,8 @@
 package org.tallyway.replication.wire;
 
-import org.tallyway.protocol.crypto.Hash;
 import java.util.List;
 import java.util.Optional;
+import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.Encoder;
 import org.tallyway.protocol.wire.InvalidException;
@@ -110,7 +110,8 @@ public final class MessageCodec {
               .put(report.lostEnd());
       case Message.AskCompare _ -> out.choice(Kind.ASK_COMPARE);
       case Message.AskDigest(long index) -> out.choice(Kind.ASK_DIGEST).number(index);
-      case Message.Digest(long index, Hash digest, boolean proven) -> out.choice(Kind.DIGEST).number(index).put(digest).bool(proven);
+      case Message.Digest(long index, Hash digest, boolean proven) ->
+          out.choice(Kind.DIGEST).number(index).put(digest).bool(proven);
       case Message.AskCurrent(long nonce) -> out.choice(Kind.ASK_CURRENT).i64(nonce);
       case Message.Current(long nonce, long index) ->
           out.choice(Kind.CURRENT).i64(nonce).number(index);

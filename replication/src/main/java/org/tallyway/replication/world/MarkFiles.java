@@ -15,6 +15,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.UUID;
+import org.tallyway.runtime.MachineGeneration;
 import org.tallyway.runtime.store.FileWork;
 
 /**
@@ -51,10 +52,15 @@ final class MarkFiles {
     }
   }
 
-  /** Maps a node's memory, which is zeros at first. */
+  /**
+   * Maps a node's memory, which is zeros at first. A snapshot of the machine's memory would bring
+   * back an old mark with its old disk, so each generation of the machine has its own.
+   */
   Mapped map(String node, Path dataDir) throws IOException {
     String data = dataDir.toRealPath().toString();
-    Path own = directory.resolve(UUID.nameUUIDFromBytes((node + data).getBytes(UTF_8)) + SUFFIX);
+    long generation = MachineGeneration.atStart();
+    String name = node + data + (generation == 0 ? "" : "@" + generation);
+    Path own = directory.resolve(UUID.nameUUIDFromBytes(name.getBytes(UTF_8)) + SUFFIX);
     deleteOrphans();
     FileChannel file = FileChannel.open(own, CREATE, READ, WRITE);
     try {

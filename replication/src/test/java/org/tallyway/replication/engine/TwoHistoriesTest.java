@@ -114,7 +114,9 @@ class TwoHistoriesTest {
 
     assertThat(rig.life(odd).tape().numbers()).containsAllEntriesOf(confirmed);
     rig.assertAllHoldEverything();
-    assertThat(rig.lives.values()).filteredOn(life -> life.metric("copies_total") > 0).containsOnly(rig.life(odd));
+    assertThat(rig.lives.values())
+        .filteredOn(life -> life.metric("copies_total") > 0)
+        .containsOnly(rig.life(odd));
   }
 
   @Test
@@ -130,7 +132,8 @@ class TwoHistoriesTest {
     rig.clock.runFor(Duration.ofSeconds(20));
 
     assertThat(rig.lives.values()).noneMatch(life -> life.replica.serving());
-    assertThat(rig.life(odd).replica.hindrance().orElseThrow()).contains("differ though their logs agree");
+    assertThat(rig.life(odd).replica.hindrance().orElseThrow())
+        .contains("differ though their logs agree");
     rig.start(away);
     rig.assertAllHoldEverything();
   }
@@ -177,7 +180,8 @@ class TwoHistoriesTest {
 
     rig.clock.runFor(Duration.ofSeconds(5));
     assertThat(rig.lives.values()).allMatch(life -> life.metric("admitted") == 0);
-    assertThat(rig.life("n1").replica.hindrance().orElseThrow()).contains("too many elections apart");
+    assertThat(rig.life("n1").replica.hindrance().orElseThrow())
+        .contains("too many elections apart");
     rig.kill("n0");
     rig.wipe("n0");
     rig.start("n0");

@@ -1,7 +1,5 @@
 package org.tallyway.replication.rig;
 
-import org.tallyway.runtime.config.Role;
-import org.tallyway.replication.CopyCheck;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -13,6 +11,7 @@ import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.tallyway.replication.CopyCheck;
 import org.tallyway.replication.Replica;
 import org.tallyway.replication.engine.RaftReplica;
 import org.tallyway.replication.engine.RaftReplication;
@@ -21,6 +20,7 @@ import org.tallyway.replication.world.Seat;
 import org.tallyway.replication.world.Tuning;
 import org.tallyway.replication.world.World;
 import org.tallyway.runtime.RosterRegister;
+import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.metrics.Metrics;
 import org.tallyway.runtime.rpc.Rpc;
 import org.tallyway.testkit.SimulatedLoop;
@@ -69,7 +69,11 @@ public final class Life implements Replica.Listener {
             tuning);
     CopyCheck check = Tape::verify;
     replica =
-        new RaftReplication(seat, world, seat.role() == Role.LEDGER ? check.digesting(Tape::digest) : check, register)
+        new RaftReplication(
+                seat,
+                world,
+                seat.role() == Role.LEDGER ? check.digesting(Tape::digest) : check,
+                register)
             .open(
                 directory -> {
                   tape = new Tape(directory, flusher, witness);

@@ -1,8 +1,6 @@
 package org.tallyway.replication.rig;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import org.tallyway.protocol.crypto.Sha256;
-import org.tallyway.protocol.crypto.Hash;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.ByteBuffer;
@@ -14,6 +12,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.LongFunction;
+import org.tallyway.protocol.crypto.Hash;
+import org.tallyway.protocol.crypto.Sha256;
 import org.tallyway.replication.StateMachine;
 import org.tallyway.runtime.store.DamagedException;
 import org.tallyway.runtime.store.FileWork;
@@ -61,7 +61,8 @@ public final class Tape implements StateMachine<Long> {
   }
 
   static Hash digest(Path directory) {
-    return Sha256.of(new Tape(directory, Runnable::run, (_, _) -> {}).numbers.toString().getBytes(UTF_8));
+    return Sha256.of(
+        new Tape(directory, Runnable::run, (_, _) -> {}).numbers.toString().getBytes(UTF_8));
   }
 
   public static byte[] command(long number, int bytes) {

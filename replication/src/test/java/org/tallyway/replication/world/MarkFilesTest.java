@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import com.google.common.jimfs.Jimfs;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -15,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
+import org.tallyway.runtime.MachineGeneration;
 import org.tallyway.runtime.store.FileTrees;
 
 @EnabledOnOs(OS.LINUX)
@@ -45,6 +48,20 @@ class MarkFilesTest {
     Files.delete(data);
     assertThat(count("a", copy)).isOne();
     assertThat(marks()).hasSize(1);
+  }
+
+  @Test
+  void aMachineThatWasResumedFromASnapshotFindsNoMark() throws IOException {
+    count("a", disk);
+    ByteBuffer page = ByteBuffer.allocate(112).order(ByteOrder.LITTLE_ENDIAN);
+    page.putInt(0x4b4c4356).putInt(112).putLong(24, 1 << 8).putLong(104, 1);
+    MachineGeneration.watch(Files.write(disk.resolve("vmclock0"), page.array()));
+    try {
+      assertThat(count("a", disk)).isZero();
+      assertThat(count("a", disk)).isOne();
+    } finally {
+      MachineGeneration.watch(disk.resolve("none"));
+    }
   }
 
   @Test

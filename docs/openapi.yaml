@@ -547,6 +547,28 @@ paths:
       responses:
         "200": {description: OK, content: {application/octet-stream: {}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/journal:
+    get:
+      tags: [log, watch]
+      summary: Up to 64 encrypted pieces of a lane's journal of ids, from a window and part on
+      parameters:
+        - $ref: "#/components/parameters/QueryLane"
+        - {name: window, in: query, required: true, schema: {type: integer, minimum: 0}}
+        - {name: part, in: query, schema: {type: integer, minimum: 0}}
+        - $ref: "#/components/parameters/Limit"
+      responses:
+        "200": {description: OK, content: {application/octet-stream: {}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/records:
+    get:
+      tags: [watch]
+      summary: Up to 4,096 entries of one sealed window as they are stored, for a log that has lost them
+      parameters:
+        - $ref: "#/components/parameters/QueryLane"
+        - $ref: "#/components/parameters/QuerySlot"
+      responses:
+        "200": {description: OK, content: {application/octet-stream: {}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/status:
     get:
       tags: [board]

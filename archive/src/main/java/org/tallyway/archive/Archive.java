@@ -24,6 +24,7 @@ import org.tallyway.archive.store.Flaw;
 import org.tallyway.archive.store.Scrubber;
 import org.tallyway.archive.store.SegmentedFile;
 import org.tallyway.archive.store.Stored;
+import org.tallyway.archive.window.EntryRefill;
 import org.tallyway.archive.window.Misnumbered;
 import org.tallyway.archive.window.MisnumberedIndex;
 import org.tallyway.archive.window.OrdinalIndex;
@@ -118,6 +119,10 @@ public final class Archive implements AutoCloseable {
     Manifest manifest = Manifest.load(lane, index, directory);
     marker = manifest.marker();
     windows = new WindowStore(directory, SegmentedFile.LARGE_SEGMENT_BYTES, manifest.windows());
+    if (!keepsSpare && windows.files().stream().anyMatch(SegmentedFile::hasGaps)) {
+      windows.close();
+      throw new DamagedException("A file of the archive's history is cut short or lost.");
+    }
     mirror = new Mirror(lane, directory, manifest.mirror());
     undo = UndoLog.from(index, windows.sealedWindows());
     counts = CountsFiles.open(directory, manifest.counts(), windows, undo);
@@ -450,18 +455,13 @@ public final class Archive implements AutoCloseable {
     return Flaw.in(history);
   }
 
-  /** The records for another archive's flaw, or none. It may race with {@link #close}. */
-  public List<byte[]> recordsFor(Flaw flaw) {
-    return whileOpen(() -> Optional.of(flaw.recordsIn(history))).orElse(List.of());
+  /** The streams that every archive of this lane has alike, so that they can mend each other. */
+  public List<SegmentedFile> history() {
+    return history;
   }
 
-  /** Takes what {@link #recordsFor} gave in a trusted archive. It may race with {@link #close}. */
-  public void mend(Flaw flaw, List<byte[]> records) {
-    whileOpen(
-        () -> {
-          flaw.mend(history, records);
-          return Optional.empty();
-        });
+  public EntryRefill refill() {
+    return new EntryRefill(windows, this::record);
   }
 
   /** Releases the files without persisting. No seal, persist or export may be running. */

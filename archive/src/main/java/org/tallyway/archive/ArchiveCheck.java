@@ -17,18 +17,20 @@ public final class ArchiveCheck {
   private ArchiveCheck() {}
 
   /**
+   * @return the marker of its durable point
    * @throws DamagedException at the first bad record
    */
-  public static void verifyOnDisk(int lane, Path path) {
+  public static byte[] verifyOnDisk(int lane, Path path) {
     try (KeyValue index = RocksKeyValue.open(path.resolve(Archive.INDEX))) {
-      verify(lane, new DiskDirectory(path), index);
+      return verify(lane, new DiskDirectory(path), index);
     }
   }
 
   /**
+   * @return the marker of its durable point
    * @throws DamagedException at the first bad record
    */
-  public static void verify(int lane, Directory directory, KeyValue index) {
+  public static byte[] verify(int lane, Directory directory, KeyValue index) {
     Manifest manifest = Manifest.load(lane, index, directory);
     try (var windows =
             new WindowStore(directory, SegmentedFile.LARGE_SEGMENT_BYTES, manifest.windows());
@@ -36,5 +38,6 @@ public final class ArchiveCheck {
       new Scrubber(Stored.filesOf(List.of(windows, mirror))).check(Long.MAX_VALUE);
       CountsFiles.verify(directory, manifest.counts(), windows, index);
     }
+    return manifest.marker().array();
   }
 }

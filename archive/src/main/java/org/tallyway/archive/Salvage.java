@@ -1,6 +1,7 @@
 package org.tallyway.archive;
 
 import java.lang.System.Logger.Level;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -19,7 +20,8 @@ import org.tallyway.runtime.store.RocksKeyValue;
 /**
  * Opens a log's archive despite damage, with no peer's help: every replica may have met the same,
  * and the open windows must still be sealed. The counts and the index come back later, by {@link
- * CountsRepair}, the mirror follows from the board, and the rest is in the {@link Spare}.
+ * CountsRepair}, the mirror follows from the board, and the rest is in the {@link Spare}. Older
+ * entries that its files lack stay gaps, for a peer or a watch to fill.
  */
 public final class Salvage {
   private static final System.Logger LOG = System.getLogger(Salvage.class.getName());
@@ -31,6 +33,30 @@ public final class Salvage {
 
     /** Deletes the index, which is closed. */
     void clear();
+
+    /** A RocksDB store. It is moved aside first, so that a crash leaves no part of it in place. */
+    static IndexPlace onDisk(Path index, RocksKeyValue.Memory memory) {
+      Path aside = index.resolveSibling(index.getFileName() + ".damaged");
+      FileWork.orHalt("delete a damaged index", () -> FileTrees.delete(aside));
+      return new IndexPlace() {
+        @Override
+        public KeyValue open() {
+          return RocksKeyValue.open(index, memory);
+        }
+
+        @Override
+        public void clear() {
+          FileWork.orHalt(
+              "delete a damaged index",
+              () -> {
+                if (Files.exists(index)) {
+                  Files.move(index, aside);
+                  FileTrees.delete(aside);
+                }
+              });
+        }
+      };
+    }
   }
 
   private final int lane;
@@ -58,19 +84,7 @@ public final class Salvage {
 
   /** The same, for what {@link Archive#openOnDisk} opens. */
   public static Archive openOnDisk(int lane, Path path, Executor background) {
-    Path index = path.resolve(Archive.INDEX);
-    var place =
-        new IndexPlace() {
-          @Override
-          public KeyValue open() {
-            return RocksKeyValue.open(index);
-          }
-
-          @Override
-          public void clear() {
-            FileWork.orHalt("delete a damaged index", () -> FileTrees.delete(index));
-          }
-        };
+    var place = IndexPlace.onDisk(path.resolve(Archive.INDEX), RocksKeyValue.Memory.SMALL);
     return open(lane, DiskDirectory.mendingHeaders(path), place, background);
   }
 

@@ -4,12 +4,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.tallyway.archive.TestLane.tag;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tallyway.archive.counts.Borrowing;
+import org.tallyway.archive.store.SegmentedFile;
 import org.tallyway.protocol.receipt.Entry;
 import org.tallyway.protocol.window.Seal;
+import org.tallyway.protocol.window.Windows;
+import org.tallyway.protocol.wire.Bytes;
 import org.tallyway.runtime.store.DamagedException;
 import org.tallyway.testkit.MemoryDirectory;
 import org.tallyway.testkit.MemoryKeyValue;
@@ -102,8 +109,9 @@ class SalvageTest {
   }
 
   @Test
-  void nothingIsGivenUpIfEntriesAreMissing() {
+  void nothingIsGivenUpIfTheOpenWindowIsNeitherInItsFileNorInTheSpare() {
     directory.open(ENTRIES).truncate(5000);
+    directory.names().stream().filter(name -> name.startsWith("spare")).forEach(directory::delete);
     List<String> names = directory.names();
 
     assertThatThrownBy(this::open).isInstanceOf(DamagedException.class);
@@ -137,14 +145,109 @@ class SalvageTest {
     assertThat(archive.flaws()).isEmpty();
   }
 
-  /** Expected to fail: an archive opens only with every entry that it has confirmed. */
+  @ParameterizedTest
+  @ValueSource(strings = {"entries", "tiles", "windows"})
+  void aWindowIsSealedThoughAFileOfHistoryIsCutShortOrLost(String stream) {
+    for (boolean lost : new boolean[] {false, true}) {
+      var test = new SalvageTest();
+      String name = stream + "-0000000000000000.seg";
+      test.directory.open(name).truncate(1000);
+      if (lost) {
+        test.directory.delete(name);
+      }
+      TestLane sound = twin();
+
+      test.lane.archive = test.open();
+      test.lane.fill(100, 500);
+      sound.fill(100, 500);
+
+      assertThat(test.lane.seal()).isEqualTo(sound.seal());
+      assertThatThrownBy(() -> test.lane.archive.entries(Windows.firstSlot(30), 1))
+          .isInstanceOf(DamagedException.class);
+      assertThatThrownBy(() -> ArchiveCheck.verify(0, test.directory, test.index))
+          .isInstanceOf(DamagedException.class);
+    }
+  }
+
   @Test
-  void aWindowIsSealedThoughTheFileOfEntriesIsCutShort() {
+  void aMirrorWhoseEntriesAreCutShortDoesNotOpen() {
+    lane.seal();
+    lane.archive.persist(MARKER).join();
     directory.open(ENTRIES).truncate(5000);
 
-    assertThatThrownBy(() -> open().closeWindow().join())
-        .as("a known issue; once it is fixed, assert this directly")
+    assertThatThrownBy(() -> Archive.open(0, directory, index, Runnable::run))
         .isInstanceOf(DamagedException.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
+  void entriesThatAreCutShortAreRefilledFromAWatchAcrossRestarts(long seed) {
+    var random = new SplittableRandom(seed);
+    TestLane watch = twin();
+    for (TestLane each : List.of(lane, watch)) {
+      each.seal();
+      each.seal();
+      each.fill(200, 500);
+      each.seal();
+    }
+    lane.archive.persist(MARKER).join();
+    directory.open(ENTRIES).truncate(random.nextLong(directory.open(ENTRIES).size()));
+    lane.archive = open();
+
+    for (int steps = 0; !wantedSlots().isEmpty(); steps++) {
+      long slot = wantedSlots().getFirst();
+      List<Bytes> records = watch.archive.refill().recordsFrom(slot, 32 + random.nextInt(80));
+      assertThat(lane.archive.refill().take(slot, records)).as("step " + steps).isTrue();
+      lane.archive = random.nextInt(5) == 0 ? open() : lane.archive;
+    }
+
+    assertGoesOn();
+  }
+
+  @Test
+  void aWatchCannotRefillEntriesWithAnythingButTheTrueRecords() {
+    TestLane watch = twin();
+    directory.open(ENTRIES).truncate(30_000);
+    lane.archive = open();
+    long slot = wantedSlots().getFirst();
+    List<Bytes> sound = watch.archive.refill().recordsFrom(slot, 32);
+    long size = directory.open(ENTRIES).soundSize(0);
+
+    for (int record = 0; record < sound.size(); record++) {
+      for (int at = 0; at < sound.get(record).length(); at++) {
+        byte[] changed = sound.get(record).array().clone();
+        changed[at] ^= 1;
+        List<Bytes> offered = new ArrayList<>(sound.subList(0, record));
+        offered.add(Bytes.wrap(changed));
+
+        var _ = lane.archive.refill().take(slot, offered);
+      }
+    }
+
+    assertThat(lane.archive.refill().take(slot, sound.subList(1, sound.size()))).isFalse();
+    assertThat(directory.open(ENTRIES).soundSize(0))
+        .as("the true ones were taken")
+        .isGreaterThan(size);
+    while (!wantedSlots().isEmpty()) {
+      long next = wantedSlots().getFirst();
+      assertThat(lane.archive.refill().take(next, watch.archive.refill().recordsFrom(next, 32)))
+          .isTrue();
+    }
+    for (long window = 0; window < 34; window++) {
+      long first = Windows.firstSlot(window);
+      assertThat(lane.archive.refill().recordsFrom(first, 32))
+          .isEqualTo(watch.archive.refill().recordsFrom(first, 32));
+    }
+  }
+
+  private List<Long> wantedSlots() {
+    lane.archive.history().forEach(SegmentedFile::locateGaps);
+    return lane.archive.refill().wantedSlots();
+  }
+
+  /** Another archive with the same history. */
+  private static TestLane twin() {
+    return new SalvageTest().lane;
   }
 
   private void assertGoesOn() {

@@ -55,7 +55,12 @@ class OpenApiTest {
     String passbook =
         cluster.run("passbook", "--bank", "bank-3", "--account", "DOC1").out().strip();
     Hash token = Passbook.parse(passbook, cluster.trust().genesis()).lookupToken();
-    Map<String, String> paths = Map.of("/v1/entries", "/v1/entries?lane=0&slot=" + slot);
+    Map<String, String> paths =
+        Map.of(
+            "/v1/entries",
+            "/v1/entries?lane=0&slot=" + slot,
+            "/v1/journal",
+            "/v1/journal?lane=0&window=0");
     byte[] status = BoardCalls.STATUS.asked().toBytes(new BoardCall.Asked<>(0, true));
     cluster
         .run("amend", "propose", "retire-bank", "bank-13", "--out", "never-submitted.json")

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -90,6 +91,23 @@ public final class ClaimAudit {
         .filter(i -> !Merkle.leaf(parts.get(i).leafBytes().array()).equals(sealed.get(i)))
         .mapToObj(parts::get)
         .toList();
+  }
+
+  /** The receipts of the unchecked claims in these slots, from the shards that are in reach. */
+  public CompletableFuture<List<PublicPart>> receipts(List<SlotId> slots) {
+    List<CompletableFuture<Optional<List<PublicPart>>>> replies = new ArrayList<>();
+    for (int i = 0; i < ledger.shards(); i++) {
+      int shard = i;
+      var reply = new CompletableFuture<Optional<List<PublicPart>>>();
+      loop.dispatch(() -> ledger.receipts(shard, slots, reply::complete));
+      replies.add(reply);
+    }
+    return CompletableFuture.allOf(replies.toArray(CompletableFuture[]::new))
+        .thenApply(
+            _ ->
+                replies.stream()
+                    .flatMap(reply -> reply.join().orElse(List.of()).stream())
+                    .toList());
   }
 
   /** One shard's pages, one after another. */

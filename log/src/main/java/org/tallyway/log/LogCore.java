@@ -19,6 +19,7 @@ import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.tallyway.archive.counts.Borrowing;
+import org.tallyway.archive.serve.HistoryApi;
 import org.tallyway.client.board.BoardApi;
 import org.tallyway.client.board.StatusFeed;
 import org.tallyway.client.payout.Priority;
@@ -28,6 +29,7 @@ import org.tallyway.log.issue.Issuer;
 import org.tallyway.log.issue.Purpose;
 import org.tallyway.log.issue.Router;
 import org.tallyway.log.issue.Screening;
+import org.tallyway.log.lanes.Barring;
 import org.tallyway.log.lanes.Copier;
 import org.tallyway.log.lanes.Donor;
 import org.tallyway.log.lanes.EarlierLanes;
@@ -37,6 +39,8 @@ import org.tallyway.log.lanes.WorkingLanes;
 import org.tallyway.log.payout.LaneCalendar;
 import org.tallyway.log.payout.PayoutWorld;
 import org.tallyway.log.payout.Payouts;
+import org.tallyway.log.recovery.Helpers;
+import org.tallyway.log.recovery.Recovery;
 import org.tallyway.log.state.Lane;
 import org.tallyway.log.state.Operator;
 import org.tallyway.log.store.LaneStore;
@@ -81,6 +85,7 @@ public final class LogCore {
    * @param recentIds how many of the newest ids to keep in memory; a power of two
    * @param accountLimit how many accounts this node's heap is sure to hold
    * @param lenders the other copies of this lane's counts
+   * @param watches the watches that hold this lane
    * @param random must differ between two copies of one disk
    */
   public record World(
@@ -97,6 +102,7 @@ public final class LogCore {
       BooleanSupplier diskLow,
       long accountLimit,
       Supplier<List<Borrowing.Lender>> lenders,
+      Supplier<List<HistoryApi>> watches,
       RandomGenerator random,
       PayoutWorld payouts,
       Metrics metrics) {}
@@ -110,6 +116,7 @@ public final class LogCore {
   private final Payouts payouts;
   private final TermsExchange terms;
   private final Control control;
+  private final Recovery recovery;
   private final LogMetrics logMetrics;
 
   public LogCore(World world) {
@@ -141,6 +148,13 @@ public final class LogCore {
                 world.accountLimit(),
                 world.random()));
     safeStop = new SafeStop(world.name(), lane, keeper, loop, world.rpc(), () -> peers(world));
+    recovery =
+        new Recovery(
+            lane,
+            operator,
+            world.board(),
+            feed,
+            new Helpers(loop, threads.readers(), world.rpc(), () -> peers(world), world.watches()));
     var leaders =
         new Leaders(
             threads.forwarding(),
@@ -208,13 +222,13 @@ public final class LogCore {
             leaders,
             working,
             earlier,
-            keeper,
+            new Barring(lane, keeper, recovery, loop),
             doors.apply(Purpose.PAYOUT),
             world.metrics());
 
     control = new Control(world.name(), working, lane, keeper, leaders, loop);
     Publishing.start(world, lane, feed);
-    new Mending(lane, loop, world.rpc(), () -> peers(world), threads.readers()).start();
+    recovery.start();
     CountsMending.start(world, lane);
     keeper.start();
   }
@@ -237,7 +251,7 @@ public final class LogCore {
   /** What a person must put right. Ask on the replica's loop. */
   public List<String> concerns() {
     return keeper.superseded()
-        ? List.of(Obstacle.SUPERSEDED.detail())
+        ? List.of(Obstacle.SUPERSEDED.detail() + recovery.standing().map(" "::concat).orElse(""))
         : Stream.concat(payouts.concerns().stream(), terms.concerns().stream()).toList();
   }
 
@@ -248,6 +262,10 @@ public final class LogCore {
 
   public Payouts payouts() {
     return payouts;
+  }
+
+  public Recovery recovery() {
+    return recovery;
   }
 
   public Control control() {

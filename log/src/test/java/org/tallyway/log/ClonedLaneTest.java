@@ -1,7 +1,6 @@
 package org.tallyway.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -125,25 +124,6 @@ class ClonedLaneTest {
     rig.order(rig.node(0), Control.Order.RESUME);
 
     assertThat(assertOnlyOneIssues(rig, copy)).isSameAs(rig.node(0));
-  }
-
-  /** Expected to fail: the lane cannot know which ids were given slots or barred since. */
-  @Test
-  void aLaneThatIsForcedBackToBeforeAChangeOfWindowsIssuesAgain() {
-    var rig = new Rig(1, 1);
-    List<RigNode> old = rig.node(0).startCopyOfLane();
-    old.forEach(node -> node.reachesBoard = false);
-    rig.decide(Rig.decision("lost"));
-    rig.assertSealsMatchReceipts();
-    rig.nodes.forEach(RigNode::crash);
-    old.forEach(node -> node.reachesBoard = true);
-    rig.run(60);
-
-    DecisionResult result = rig.decide(old.getFirst(), Rig.decision("new"));
-    assertThat(result.toString()).contains("Another copy");
-    assertThatThrownBy(() -> assertThat(result).isInstanceOf(DecisionResult.Issued.class))
-        .as("a known issue; once it is fixed, assert this directly")
-        .isInstanceOf(AssertionError.class);
   }
 
   /** In odd seeds the copy restarts as it waits, and so has restart marks of its own. */

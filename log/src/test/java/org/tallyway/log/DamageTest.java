@@ -57,20 +57,25 @@ class DamageTest {
     rig.assertSealsMatchReceipts();
   }
 
-  @Test
-  void aLaneWhoseIdIndexesAllFailToOpenSealsEveryReceiptAndStops() {
+  @ParameterizedTest
+  @ValueSource(strings = {"journal", "index"})
+  void aLaneThatHasLostEveryIdIndexAndWhatCouldRebuildItSealsEveryReceiptAndStops(String stream) {
     crashWithWindowsOpen();
-    rig.nodes.forEach(node -> node.idsUnopenable = true);
+    for (RigNode node : rig.nodes) {
+      node.idsUnopenable = true;
+      node.journal.open(stream + "-0000000000000000.seg").damage(2);
+    }
 
     restartAll();
     rig.run(40);
 
     assertThat(rig.decide(Rig.decision("id-0"))).isNotInstanceOf(Issued.class);
+    assertThat(rig.nodes).as("the old index is kept").allMatch(node -> node.idsUnopenable);
     assertThat(rig.board.lanes.getFirst().open()).isEmpty();
     rig.assertSealsMatchReceipts();
   }
 
-  /** Expected to fail: ids are kept nowhere else, and without them one could be paid twice. */
+  /** The rig fails the test if a repeat gets another slot. */
   @Test
   void aLaneWhoseIdIndexesAllFailToOpenIssuesAgain() {
     crashWithWindowsOpen();
@@ -78,9 +83,46 @@ class DamageTest {
     restartAll();
     rig.run(60);
 
-    assertThatThrownBy(() -> assertThat(rig.decide(Rig.decision("y"))).isInstanceOf(Issued.class))
-        .as("a known issue; once it is fixed, assert this directly")
-        .isInstanceOf(AssertionError.class);
+    for (String id : List.of("y", "id-0", "id-39", "saved", "unsaved")) {
+      assertThat(rig.decide(Rig.decision(id))).isInstanceOf(Issued.class);
+    }
+    rig.assertSealsMatchReceipts();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aLaneWhoseEntriesAreCutShortOrLostEverywhereSealsAndRefillsFromAWatch(boolean lost) {
+    crashWithWindowsOpen();
+    for (RigNode node : rig.nodes) {
+      node.files.open("entries-0000000000000000.seg").truncate(300);
+      if (lost) {
+        node.files.delete("entries-0000000000000000.seg");
+      }
+    }
+
+    restartAll();
+    rig.run(10);
+    assertThat(rig.decide(Rig.decision("new"))).isInstanceOf(Issued.class);
+    rig.run(20);
+
+    for (int i = 0; i < Rig.REPLICAS; i++) {
+      assertThat(archive(i).scrub(Long.MAX_VALUE)).isTrue();
+      assertThat(archive(i).flaws()).isEmpty();
+    }
+    assertThat(rig.decide(Rig.decision("id-5"))).isInstanceOf(Issued.class);
+    rig.assertSealsMatchReceipts();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"journal", "pieces"})
+  void aJournalThatIsCutShortIsRefilledFromAPeer(String stream) {
+    crashWithWindowsOpen();
+    rig.node(0).journal.open(stream + "-0000000000000000.seg").truncate(50);
+
+    restartAll();
+    rig.run(25);
+
+    assertThat(JournalTest.piecesOf(rig.node(0))).isEqualTo(JournalTest.piecesOf(rig.node(1)));
   }
 
   @ParameterizedTest

@@ -48,6 +48,7 @@ final class Rig {
   final SimulatedNetwork network;
   final StandInGateway gateway = new StandInGateway();
   final StandInBoard board;
+  final StandInWatch watch = new StandInWatch(this);
 
   /** What the trust file lists for a lane. */
   IntFunction<List<String>> listed = Rig::names;
@@ -90,6 +91,7 @@ final class Rig {
   /** Starts the nodes of further lanes, which the board need not have yet. */
   void startLanes(int total) {
     for (int lane = nodes.size() / REPLICAS; lane < total; lane++) {
+      watch.follow(lane);
       var group = new MemoryGroup(clock.newLoop());
       for (String name : names(lane)) {
         nodes.add(
@@ -152,15 +154,20 @@ final class Rig {
     return clock.await(node.core.control().give(order)).orElseThrow();
   }
 
+  /** Returns once everything is sealed. */
+  void pause() {
+    for (int tries = 0; !order(node(0), Control.Order.PAUSE).sealed(); tries++) {
+      assertThat(tries).as("tries to pause").isLessThan(100);
+      run(0.1);
+    }
+  }
+
   /**
    * Pauses, and checks that the board's seals hold the receipts seen and nothing else, with each
    * account's ordinals counting up from 1.
    */
   void assertSealsMatchReceipts() {
-    for (int tries = 0; !order(node(0), Control.Order.PAUSE).sealed(); tries++) {
-      assertThat(tries).as("tries to pause").isLessThan(100);
-      run(0.1);
-    }
+    pause();
     for (int lane = 0; lane < board.lanes.size(); lane++) {
       NavigableMap<Long, Leaf> leaves = leavesOf(lane);
       Map<Hash, Long> counts = new HashMap<>();

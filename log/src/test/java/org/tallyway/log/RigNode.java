@@ -41,6 +41,7 @@ final class RigNode {
   final Operator operator;
   final Metrics metrics = new Metrics();
   boolean reachesBoard = true;
+  boolean reachesWatch;
   boolean diskLow;
   boolean idsDamaged;
   boolean archiveIndexDamaged;
@@ -59,8 +60,9 @@ final class RigNode {
   final MemoryGroup group;
   private final SimulatedNetwork network;
   MemoryDirectory files = new MemoryDirectory();
+  MemoryDirectory journal = new MemoryDirectory();
   private MemoryKeyValue archiveIndex = new MemoryKeyValue();
-  private MemoryKeyValue ids = new MemoryKeyValue();
+  MemoryKeyValue ids = new MemoryKeyValue();
 
   RigNode(Rig rig, MemoryGroup group, String name, int lane, Operator operator) {
     this(rig, group, rig.network, name, lane, operator);
@@ -74,6 +76,7 @@ final class RigNode {
       int lane,
       Operator operator) {
     this.network = network;
+    reachesWatch = network.equals(rig.network);
     this.rig = rig;
     this.group = group;
     this.name = name;
@@ -87,6 +90,7 @@ final class RigNode {
   /** Loses a random part of what was not synced. */
   void crash() {
     files = files.afterCrash(rig.random);
+    journal = journal.afterCrash(rig.random);
     archiveIndex = archiveIndex.afterCrash(rig.random);
     ids = ids.afterCrash(rig.random);
     loop.crash();
@@ -182,6 +186,19 @@ final class RigNode {
         write -> rig.indexWrites.apply(unless(idsDamaged, write)));
   }
 
+  private final class IdIndexPlace implements Salvage.IndexPlace {
+    @Override
+    public KeyValue open() {
+      return openIds();
+    }
+
+    @Override
+    public void clear() {
+      ids = new MemoryKeyValue();
+      idsUnopenable = false;
+    }
+  }
+
   private final class ArchiveIndex implements Salvage.IndexPlace {
     @Override
     public KeyValue open() {
@@ -214,15 +231,17 @@ final class RigNode {
             seat(),
             _ ->
                 new LaneStore(
-                    this::openIds,
+                    new IdIndexPlace(),
+                    journal,
                     sealers -> Salvage.open(lane, files, new ArchiveIndex(), sealers),
                     bookkeeper,
-                    new LaneStore.Writers(writers, writers, writers, writers)),
+                    new LaneStore.Writers(writers, writers, writers, writers, writers)),
             RECENT_IDS,
             rig.board.client(name, loop, () -> reachesBoard),
             () -> diskLow,
             accountLimit,
             () -> lenders,
+            () -> List.of(rig.watch.seenBy(this)),
             rig.random,
             new PayoutWorld(
                 operator,

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
@@ -55,7 +56,7 @@ final class StandInBoard {
     final List<ReservedWindow> reserved = new ArrayList<>();
     final List<Seal> sealed = new ArrayList<>();
     Tenure tenure = Tenure.NONE;
-    private final List<WindowRecord> records = new ArrayList<>();
+    final List<WindowRecord> records = new ArrayList<>();
     private final MemoryTree recordTree = new MemoryTree();
     private final MemoryTree roots = new MemoryTree();
 
@@ -131,6 +132,11 @@ final class StandInBoard {
             (_, method, arguments) -> {
               if (method.getName().equals("ready")) {
                 return saidReady.add(node);
+              }
+              if (method.getName().equals("tenureOf")) {
+                return CompletableFuture.completedFuture(
+                    Optional.of(lanes.get((int) arguments[0]).tenure)
+                        .filter(_ -> running && inReach.getAsBoolean()));
               }
               if (!running || !inReach.getAsBoolean()) {
                 return CompletableFuture.failedFuture(new BoardUnreachableException("it is away"));

@@ -29,12 +29,7 @@ public final class Replications {
     return checkingCopies(context, loop, CopyCheck.STORES, RosterRegister.inMemory());
   }
 
-  /** For a machine that has other files than RocksDB's. */
-  public static Replication checkingCopies(NodeContext context, Loop loop, CopyCheck check) {
-    return checkingCopies(context, loop, check, RosterRegister.inMemory());
-  }
-
-  /** The same, for a group whose changes of members are recorded. */
+  /** The same, for a machine that has other files than RocksDB's. */
   public static Replication checkingCopies(
       NodeContext context, Loop loop, CopyCheck check, RosterRegister register) {
     RaftReplication replication = seat(context, loop, check, register);

@@ -18,21 +18,27 @@ import java.util.stream.IntStream;
 import org.tallyway.archive.Answerer;
 import org.tallyway.archive.board.DemandResponder;
 import org.tallyway.archive.board.RecordFollower;
+import org.tallyway.archive.journal.JournalCopy;
+import org.tallyway.archive.serve.HistoryApi;
 import org.tallyway.client.archive.ArchiveApi;
 import org.tallyway.client.board.BoardApi;
 import org.tallyway.client.board.StatusFeed;
 import org.tallyway.ledgerapi.ClaimAudit;
+import org.tallyway.protocol.archive.JournalPiece;
 import org.tallyway.protocol.board.Certificate;
 import org.tallyway.protocol.board.Status;
 import org.tallyway.protocol.crypto.SigningKey;
 import org.tallyway.protocol.demand.Answer;
+import org.tallyway.protocol.demand.Demand;
 import org.tallyway.protocol.demand.OpenDemand;
 import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.genesis.Signed;
+import org.tallyway.protocol.receipt.PublicPart;
 import org.tallyway.protocol.window.Vouch;
 import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.metrics.Metrics;
 import org.tallyway.runtime.store.AppendFile;
+import org.tallyway.runtime.store.Directory;
 import org.tallyway.watch.audit.ArchiveStore;
 import org.tallyway.watch.audit.AuditWorld;
 import org.tallyway.watch.audit.HistoryCheck;
@@ -43,6 +49,7 @@ import org.tallyway.watch.board.Deadlines;
 import org.tallyway.watch.board.DemandDesk;
 import org.tallyway.watch.board.ForkAlarm;
 import org.tallyway.watch.board.Prosecutor;
+import org.tallyway.watch.mirror.LostLeaves;
 import org.tallyway.watch.mirror.Sources;
 
 /** A whole watch, handed its world: every lane's audit, and all its dealings with the board. */
@@ -80,8 +87,16 @@ public final class Watch {
    *
    * @param loop the lane's own, since writing the mirror keeps it busy
    * @param sources one for each node that may have the lane's entries
+   * @param logs the lane's log nodes, whose journal is copied into {@code journal}
+   * @param journalWriter may wait for the disk
    */
-  public record Lane(Loop loop, ArchiveStore store, Supplier<List<ArchiveApi>> sources) {}
+  public record Lane(
+      Loop loop,
+      ArchiveStore store,
+      Supplier<List<ArchiveApi>> sources,
+      Supplier<List<HistoryApi>> logs,
+      Directory journal,
+      Executor journalWriter) {}
 
   private final World world;
   private final StatusFeed feed;
@@ -89,6 +104,7 @@ public final class Watch {
   private final ForkAlarm alarm;
   private final DemandDesk desk;
   private final SortedMap<Integer, LaneWatch> lanes = new ConcurrentSkipListMap<>();
+  private final SortedMap<Integer, JournalCopy> journals = new ConcurrentSkipListMap<>();
   private final List<HistoryCheck> histories = new ArrayList<>();
   private final List<Runnable> listeners = new ArrayList<>();
 
@@ -110,6 +126,11 @@ public final class Watch {
   /** Empty for another process's lane, and for a moment after one is added. */
   public Optional<LaneWatch> lane(int number) {
     return Optional.ofNullable(lanes.get(number));
+  }
+
+  /** See {@link HistoryRoutes.Pieces}. */
+  public Optional<List<JournalPiece>> pieces(int lane, JournalPiece.Name first, int limit) {
+    return Optional.ofNullable(journals.get(lane)).flatMap(copy -> copy.pieces(first, limit));
   }
 
   /** The lanes that this process holds. */
@@ -180,6 +201,7 @@ public final class Watch {
   /** Stops following the board, and completes once the mirrors are saved. */
   public CompletableFuture<Void> stop() {
     feed.close();
+    journals.values().forEach(JournalCopy::close);
     return CompletableFuture.allOf(
         lanes.values().stream().map(LaneWatch::stop).toArray(CompletableFuture[]::new));
   }
@@ -192,6 +214,7 @@ public final class Watch {
             number -> {
               Lane lane = world.lanes().apply(number);
               lanes.put(number, open(lane));
+              journals.put(number, copyJournal(number, lane));
               world.loop().execute(() -> start(number, lane.loop()));
             });
   }
@@ -205,10 +228,26 @@ public final class Watch {
             new SplittableRandom(world.random().nextLong()),
             new Sources(lane.sources()),
             prosecutor,
+            new LostLeaves(lane.loop(), prosecutor, world.claims()),
             () -> !alarm.isRaised(),
             this::tellListeners,
             world.metrics());
     return new LaneWatch(auditWorld, lane.store());
+  }
+
+  private JournalCopy copyJournal(int number, Lane lane) {
+    return new JournalCopy(
+        new JournalCopy.World(
+            number,
+            lane.loop(),
+            lane.journalWriter(),
+            lane.journal(),
+            lane.logs(),
+            () ->
+                boardStatus()
+                    .filter(status -> number < status.lanes().size())
+                    .map(status -> status.lane(number).sealedWindows())
+                    .orElse(0L)));
   }
 
   private void tellListeners() {
@@ -282,6 +321,9 @@ public final class Watch {
   }
 
   private Optional<Answer> answer(OpenDemand open) {
+    if (open.demand() instanceof Demand.Inclusion(PublicPart receipt)) {
+      lane(receipt.lane()).ifPresent(lane -> lane.shown(receipt));
+    }
     return lane(open.demand().lane())
         .flatMap(lane -> lane.read(archive -> new Answerer(archive).answer(open)))
         .flatMap(answer -> answer);

@@ -11,12 +11,15 @@ import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.tallyway.client.board.Progress;
 import org.tallyway.protocol.archive.RawEntry;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.demand.Demand;
+import org.tallyway.protocol.demand.Filing;
 import org.tallyway.protocol.evidence.Offence;
 import org.tallyway.protocol.receipt.Entry;
 import org.tallyway.protocol.receipt.Leaf;
+import org.tallyway.protocol.receipt.PublicPart;
 import org.tallyway.protocol.window.Vouch;
 import org.tallyway.protocol.window.Windows;
 
@@ -83,6 +86,90 @@ class LostEntryTest {
     rig.runHonestly(60);
 
     assertVouchesForAllBut(rig, new Vouch.Span(3, 4));
+  }
+
+  @Test
+  void aLostEntrysLeafIsShownOnTheBoardAfterTheConvictionWithNoPerson() {
+    Rig rig = rig(1);
+    Entry lost = rig.log.decide(QUIET);
+    rig.losePaid(lost);
+    var shown = new Demand.Inclusion(rig.ledger.unchecked.get(lost.leaf().slot()));
+    rig.runHonestly(10);
+    assertFalse(rig.board.demanded.contains(shown), "before the conviction it would free nothing");
+
+    rig.runHonestly(20);
+
+    assertEquals(List.of(Offence.MISSED_DEMAND), rig.board.offences());
+    assertTrue(rig.board.demanded.contains(shown));
+    assertTrue(rig.board.file(Filing.ofReceipt(shown.part())) instanceof Progress.Answered);
+    assertEquals(3, rig.report().auditedWindows(), "the entry itself may yet turn up");
+  }
+
+  @Test
+  void lostEntriesWhoseLeavesAreFoundCostNoCountDemandAndEndNoCensus() {
+    Rig rig = rig(1);
+    rig.decide(50);
+    for (int account : List.of(QUIET, QUIET + 1, QUIET + 1, 0)) {
+      rig.losePaid(rig.log.decide(account));
+    }
+    Hash tag = rig.log.decide(QUIET + 1).leaf().tag();
+    convictAndClear(rig);
+    rig.runHonestly(40);
+
+    assertVouchesForAllBut(rig, new Vouch.Span(3, 3));
+    assertTrue(rig.board.demanded.stream().noneMatch(Demand.NthEntry.class::isInstance));
+    var lane = rig.watch.lanes().getFirst();
+    assertEquals(Long.MAX_VALUE, lane.wholeWindows());
+    assertEquals(4, lane.archive().prove(prover -> prover.census(tag, 9)).orElseThrow().leaves());
+  }
+
+  @Test
+  void aLeafThatWasNeverClaimedIsTakenFromSomeoneElsesDemand() {
+    Rig rig = rig(1);
+    Entry lost = rig.log.decide(QUIET);
+    PublicPart receipt = rig.log.receipt(lost.leaf());
+    rig.lose(lost);
+    rig.runHonestly(30);
+    rig.log.answering = false;
+    var _ = rig.board.file(Filing.ofReceipt(receipt));
+    rig.runHonestly(1);
+    rig.log.answering = true;
+
+    convictAndClear(rig);
+    rig.runHonestly(30);
+
+    assertVouchesForAllBut(rig, new Vouch.Span(3, 3));
+    assertEquals(Long.MAX_VALUE, rig.watch.lanes().getFirst().wholeWindows());
+  }
+
+  @Test
+  void oneLostLeafAmongFoundOnesStillEndsTheCensus() {
+    Rig rig = rig(1);
+    rig.losePaid(rig.log.decide(QUIET));
+    rig.lose(rig.log.decide(QUIET + 1));
+    rig.losePaid(rig.log.decide(QUIET + 1));
+    convictAndClear(rig);
+    rig.runHonestly(90);
+
+    assertVouchesForAllBut(rig, new Vouch.Span(3, 3));
+    assertEquals(3, rig.watch.lanes().getFirst().wholeWindows());
+  }
+
+  @Test
+  void aClaimedReceiptThatTheSealContradictsIsNotTakenForTheLostLeaf() {
+    Rig rig = rig(1);
+    Entry lost = rig.log.decide(QUIET);
+    long slot = lost.leaf().slot();
+    rig.ledger.unchecked.put(slot, rig.log.receipt(new Leaf(slot, Hash.ZERO, 1, Hash.ZERO)));
+    rig.lose(lost);
+    rig.runHonestly(30);
+    assertTrue(rig.clock.await(rig.watch.clear()));
+    rig.runHonestly(90);
+
+    assertTrue(rig.board.offences().contains(Offence.RECEIPT_CONTRADICTS_SEAL));
+    var census =
+        rig.watch.lanes().getFirst().archive().prove(prover -> prover.census(Hash.ZERO, 9));
+    assertEquals(0, census.orElseThrow().leaves());
   }
 
   @Test

@@ -3,10 +3,10 @@ package org.tallyway.watch;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.tallyway.client.gateway.ReturnChanges;
 import org.tallyway.ledgerapi.Bundle;
 import org.tallyway.ledgerapi.ChangeQuery;
@@ -74,7 +74,7 @@ final class PaperLedger implements LedgerApi {
   public void receipts(int shard, List<SlotId> slots, Consumer<Optional<List<PublicPart>>> done) {
     done.accept(
         Optional.of(
-            slots.stream().map(id -> Objects.requireNonNull(unchecked.get(id.slot()))).toList()));
+            slots.stream().flatMap(id -> Stream.ofNullable(unchecked.get(id.slot()))).toList()));
   }
 
   @Override

@@ -98,7 +98,14 @@ final class Rig {
             alarmFile,
             () -> 1,
             _ -> true,
-            _ -> new Watch.Lane(loop, disk, () -> List.<ArchiveApi>copyOf(servers)),
+            _ ->
+                new Watch.Lane(
+                    loop,
+                    disk,
+                    () -> List.<ArchiveApi>copyOf(servers),
+                    List::of,
+                    new MemoryDirectory(),
+                    loop),
             new Metrics()));
   }
 
@@ -121,6 +128,12 @@ final class Rig {
   void lose(Entry entry) {
     log.lostSlots.add(entry.leaf().slot());
     servers.forEach(server -> server.lostSlots.add(entry.leaf().slot()));
+  }
+
+  /** The same, for an entry whose receipt the ledger holds. */
+  void losePaid(Entry entry) {
+    ledger.unchecked.put(entry.leaf().slot(), log.receipt(entry.leaf()));
+    lose(entry);
   }
 
   void run(int seconds) {

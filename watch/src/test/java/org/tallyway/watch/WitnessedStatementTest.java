@@ -298,11 +298,7 @@ class WitnessedStatementTest {
     Entry hidden = rig.log.entry(WORKER, -1);
     rig.log.put(RawEntry.of(hidden));
     rig.lose(hidden);
-    for (int second = 0; second < 60; second++) {
-      rig.log.seal();
-      rig.run(1);
-      var _ = rig.watch.clear();
-    }
+    giveUpWhatIsLost();
     rig.crashWatch();
     seal(0);
 
@@ -311,23 +307,40 @@ class WitnessedStatementTest {
     assertEquals(PaymentOutcome.NOT_SENT, listed.getLast().outcome(), "an entry after the loss");
   }
 
-  /** Expected to fail: without the leaf, nothing shows that the entry was another account's. */
   @Test
   void anotherAccountsLostEntryLeavesAStatementComplete() throws IOException {
     seal(0);
-    rig.lose(rig.log.decide(WORKER + 2));
+    rig.losePaid(rig.log.decide(WORKER + 2));
+    giveUpWhatIsLost();
+    rig.crashWatch();
+    seal(0);
+
+    assertTrue(rig.vouchesFor(rig.board.sealedWindows(0) - 1));
+    Verdict verdict = fetch(new Honest(KEY));
+    assertEquals(List.of(), verdict.watched().unconfirmedLanes());
+    assertTrue(verdict.complete());
+  }
+
+  /** The operator hides it behind an ordinal that the account has had, and withholds it. */
+  @Test
+  void theAccountsOwnLostEntryLeavesItsStatementIncompleteThoughItsLeafIsFound()
+      throws IOException {
+    seal(0);
+    Entry hidden = rig.log.entry(WORKER, -1);
+    rig.log.put(RawEntry.of(hidden));
+    rig.losePaid(hidden);
+    giveUpWhatIsLost();
+    seal(0);
+
+    assertFalse(fetch(new Honest(KEY)).complete());
+  }
+
+  private void giveUpWhatIsLost() {
     for (int second = 0; second < 60; second++) {
       rig.log.seal();
       rig.run(1);
       var _ = rig.watch.clear();
     }
-    seal(0);
-
-    assertTrue(rig.vouchesFor(rig.board.sealedWindows(0) - 1));
-    assertEquals(
-        List.of(0),
-        fetch(new Honest(KEY)).watched().unconfirmedLanes(),
-        "a known issue; once it is fixed, expect none");
   }
 
   /** The log has been mended since, so it lists the lost entry too. */
@@ -337,11 +350,7 @@ class WitnessedStatementTest {
     rig.log.decide(WORKER);
     rig.lose(rig.log.decide(WORKER));
     rig.log.decide(WORKER);
-    for (int second = 0; second < 60; second++) {
-      rig.log.seal();
-      rig.run(1);
-      var _ = rig.watch.clear();
-    }
+    giveUpWhatIsLost();
     seal(0);
 
     fetch(new Honest(KEY));

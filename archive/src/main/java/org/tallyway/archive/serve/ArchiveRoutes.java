@@ -142,6 +142,10 @@ public final class ArchiveRoutes {
     return forJson.running(handler);
   }
 
+  Shelf shelf() {
+    return shelf;
+  }
+
   /** Gives another node's answer to a request about a lane that is not held here. */
   public void forward(Exchange exchange, int lane, String path) {
     answer(exchange, lane, path, _ -> Optional.empty());
@@ -244,13 +248,13 @@ public final class ArchiveRoutes {
                 : Response.json(200, theirs.body()));
   }
 
-  private static Response notNow() {
+  static Response notNow() {
     return Problem.unavailable(
             "This node cannot prove that now: it may not be sealed yet. Try again, or ask another.")
         .response();
   }
 
-  private static Response binary(Wire value) {
+  static Response binary(Wire value) {
     return Response.of(200, ArchivePaths.BINARY, value.toBytes());
   }
 

@@ -34,9 +34,7 @@ public record HttpLender(HttpClient http, URI server, int lane) implements Borro
     return () ->
         Stream.concat(
                 node.trust().group(Role.LOG, lane).stream(),
-                node.trust().nodes().stream()
-                    .filter(other -> other.role() == Role.WATCH)
-                    .filter(watch -> WatchTeam.holds(watch, lane, node.trust())))
+                WatchTeam.holders(lane, node.trust()).stream())
             .filter(other -> !other.name().equals(self.name()))
             .<Borrowing.Lender>map(other -> new HttpLender(http, other.url(), lane))
             .toList();

@@ -3,8 +3,10 @@ package org.tallyway.archive.store;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HexFormat;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -23,6 +25,9 @@ import org.tallyway.runtime.store.Directory;
  * and opens the stream at it. A file that another directory shares is never cut or written after
  * opening, so any number of nodes may start from hard links to one set.
  *
+ * <p>A stream that is opened {@link #withGaps} may lack bytes that it once had. Reads of those fail
+ * as damage, appends go on at its true size, and {@link #mend} fills them in.
+ *
  * <p>One thread at a time may append; any may read, sync or export meanwhile.
  */
 public final class SegmentedFile implements AutoCloseable {
@@ -40,7 +45,7 @@ public final class SegmentedFile implements AutoCloseable {
   private final String name;
   private final long segmentBytes;
   private final ConcurrentSkipListMap<Long, AppendFile> segments = new ConcurrentSkipListMap<>();
-  private final Set<Long> flaws = new ConcurrentSkipListSet<>();
+  private final NavigableSet<Long> flaws = new ConcurrentSkipListSet<>();
   private @Nullable AppendFile tail;
   private volatile long size;
   private long synced;
@@ -51,6 +56,17 @@ public final class SegmentedFile implements AutoCloseable {
    * @throws DamagedException if the files hold less than that
    */
   public SegmentedFile(Directory directory, String name, long segmentBytes, long size) {
+    this(directory, name, segmentBytes, size, false);
+  }
+
+  /** The same, for a stream that must go on though its files are cut short or lost. */
+  public static SegmentedFile withGaps(
+      Directory directory, String name, long segmentBytes, long size) {
+    return new SegmentedFile(directory, name, segmentBytes, size, true);
+  }
+
+  private SegmentedFile(
+      Directory directory, String name, long segmentBytes, long size, boolean mayHaveGaps) {
     this.directory = directory;
     this.name = name;
     this.segmentBytes = segmentBytes;
@@ -65,7 +81,11 @@ public final class SegmentedFile implements AutoCloseable {
           keepOrDelete(HexFormat.fromHexDigitsToLong(match.group(1)));
         }
       }
-      requireNoGap();
+      if (!mayHaveGaps) {
+        requireNoGap();
+      } else if (size > 0 && !segments.containsKey(0L)) {
+        newSegment(0);
+      }
       reuseLastSegment();
     } catch (DamagedException damage) {
       close();
@@ -94,9 +114,45 @@ public final class SegmentedFile implements AutoCloseable {
     }
   }
 
+  private AppendFile newSegment(long start) {
+    AppendFile file = directory.open(fileName(start));
+    segments.put(start, file);
+    return file;
+  }
+
+  /** The files that end before the next begins, by where they start. */
+  private List<Long> shortSegments() {
+    var starts = new ArrayList<Long>();
+    long end = size;
+    for (var segment : segments.headMap(end).descendingMap().entrySet()) {
+      if (segment.getKey() + segment.getValue().size() < end) {
+        starts.add(segment.getKey());
+      }
+      end = segment.getKey();
+    }
+    return starts;
+  }
+
+  /** Whether its files lack bytes below its size. It reads nothing. */
+  public boolean hasGaps() {
+    return !shortSegments().isEmpty();
+  }
+
+  /** Notes the first missing record of each gap as a flaw. It may read a whole file for each. */
+  public void locateGaps() {
+    for (long start : shortSegments()) {
+      AppendFile file = segmentAt(start).getValue();
+      if (flaws.subSet(start, true, start + file.size(), true).isEmpty()) {
+        flaws.add(start + file.soundSize(0));
+      }
+    }
+  }
+
   private void reuseLastSegment() {
     var last = segments.lastEntry();
-    if (last != null && !directory.isShared(fileName(last.getKey()))) {
+    if (last != null
+        && last.getKey() + last.getValue().size() >= size
+        && !directory.isShared(fileName(last.getKey()))) {
       tail = last.getValue();
       if (tail.size() > size - last.getKey()) {
         tail.truncate(size - last.getKey());
@@ -126,8 +182,7 @@ public final class SegmentedFile implements AutoCloseable {
       return position;
     }
     if (tail == null || tail.size() >= segmentBytes) {
-      tail = directory.open(fileName(position));
-      segments.put(position, tail);
+      tail = newSegment(position);
     }
     long within = tail.appendAll(records);
     size = position + tail.size() - within;
@@ -187,7 +242,7 @@ public final class SegmentedFile implements AutoCloseable {
   }
 
   /** Where reads have met bad records that are not mended yet. */
-  List<Long> flaws() {
+  public List<Long> flaws() {
     return List.copyOf(flaws);
   }
 
@@ -202,19 +257,41 @@ public final class SegmentedFile implements AutoCloseable {
   }
 
   /** Puts another copy's records, from a position on, in place of those that are bad here. */
-  void mend(long from, List<byte[]> records) {
+  public synchronized void mend(long from, List<byte[]> records) {
+    Set<AppendFile> written = new LinkedHashSet<>();
     long position = from;
     for (byte[] record : records) {
       if (position < size && soundRecord(position).isEmpty()) {
-        var segment = segmentAt(position);
-        segment.getValue().mend(position - segment.getKey(), record);
+        written.add(restore(position, record));
       }
       flaws.remove(position);
       position += span(record.length);
     }
+    written.forEach(AppendFile::sync);
     if (position < size && soundRecord(position).isEmpty()) {
       flaws.add(position);
     }
+  }
+
+  /** A gap is filled from its front, so that a crash leaves only a shorter one. */
+  private AppendFile restore(long position, byte[] record) {
+    if (position + span(record.length) > size) {
+      throw missing(size);
+    }
+    var segment = segmentAt(position);
+    AppendFile file = segment.getValue();
+    long within = position - segment.getKey();
+    if (within + span(record.length) <= file.size()) {
+      file.mend(within, record);
+      return file;
+    }
+    if (within > file.size()) {
+      file = newSegment(position);
+    } else if (within < file.size()) {
+      file.truncate(within);
+    }
+    file.append(record);
+    return file;
   }
 
   /** Blocks until every earlier append is durable. */

@@ -10,8 +10,21 @@ public final class Table implements Stored {
 
   /** Opens a table and drops every row beyond the given number. */
   public Table(Directory directory, String name, long segmentBytes, int rowBytes, long rows) {
+    this(
+        new SegmentedFile(directory, name, segmentBytes, rows * SegmentedFile.span(rowBytes)),
+        rowBytes);
+  }
+
+  /** The same, on the terms of {@link SegmentedFile#withGaps}. */
+  public static Table withGaps(
+      Directory directory, String name, long segmentBytes, int rowBytes, long rows) {
+    long size = rows * SegmentedFile.span(rowBytes);
+    return new Table(SegmentedFile.withGaps(directory, name, segmentBytes, size), rowBytes);
+  }
+
+  private Table(SegmentedFile file, int rowBytes) {
+    this.file = file;
     rowSpan = SegmentedFile.span(rowBytes);
-    file = new SegmentedFile(directory, name, segmentBytes, rows * rowSpan);
   }
 
   public long size() {

@@ -48,15 +48,17 @@ public final class WindowStore implements Stored {
   }
 
   final SegmentedFile entries;
-  private final SegmentedFile tiles;
+  final SegmentedFile tiles;
   private final Table sealed;
   private final Map<Long, OpenWindow> unsealed = new ConcurrentHashMap<>();
 
+  /** It opens though its files are cut short or lost. Reads of what they lack fail as damage. */
   public WindowStore(Directory directory, long segmentBytes, Mark mark) {
-    entries = new SegmentedFile(directory, "entries", segmentBytes, mark.entriesSize());
-    tiles = new SegmentedFile(directory, "tiles", segmentBytes, mark.tilesSize());
+    entries = SegmentedFile.withGaps(directory, "entries", segmentBytes, mark.entriesSize());
+    tiles = SegmentedFile.withGaps(directory, "tiles", segmentBytes, mark.tilesSize());
     sealed =
-        new Table(directory, "windows", segmentBytes, SealedWindow.BYTES, mark.sealedWindows());
+        Table.withGaps(
+            directory, "windows", segmentBytes, SealedWindow.BYTES, mark.sealedWindows());
   }
 
   public long sealedWindows() {

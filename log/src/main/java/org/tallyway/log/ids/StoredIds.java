@@ -109,11 +109,20 @@ public final class StoredIds {
    * @param barring how many commands have barred ids, with this one
    */
   public void bar(long barring, List<IdKey> ids) {
-    var write = new Batch().put(BARRING_KEY, new Encoder().i64(barring).toArray());
-    ids.forEach(id -> write.put(key(id), BAR));
-    store.write(write);
+    store.write(bars(barring, ids));
     screen.stored(ids);
     barsWritten.addAndGet(ids.size());
+  }
+
+  /** For a store that is being rebuilt, and has every placement that came before the bars. */
+  public static void barThoseFree(KeyValue store, long barring, List<IdKey> ids) {
+    store.write(bars(barring, ids.stream().filter(id -> store.get(key(id)) == null).toList()));
+  }
+
+  private static Batch bars(long barring, List<IdKey> ids) {
+    var write = new Batch().put(BARRING_KEY, new Encoder().i64(barring).toArray());
+    ids.forEach(id -> write.put(key(id), BAR));
+    return write;
   }
 
   /** How many ids were given to {@link #bar} since the store opened. */

@@ -1,10 +1,13 @@
 package org.tallyway.log.lanes;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.tallyway.log.ids.IdKey;
 import org.tallyway.log.ids.IdState;
+import org.tallyway.log.recovery.Recovery;
 import org.tallyway.log.state.Command;
 import org.tallyway.log.state.Lane;
 import org.tallyway.log.store.LaneStore;
@@ -15,9 +18,9 @@ import org.tallyway.runtime.Loop;
  * Has a lane bar those of some ids that are free. A bar and a slot for one id meet in the lane's
  * log, where the first wins, so the caller looks the ids up afterwards to learn which did.
  *
- * @param keeper is used on {@code replicaLoop}
+ * @param keeper is used on {@code replicaLoop}, like {@code recovery}
  */
-public record Barring(Lane lane, WindowKeeper keeper, Loop replicaLoop) {
+public record Barring(Lane lane, WindowKeeper keeper, Recovery recovery, Loop replicaLoop) {
   /**
    * Completes when the attempt is over, whatever came of it. It may read the disk.
    *
@@ -34,10 +37,16 @@ public record Barring(Lane lane, WindowKeeper keeper, Loop replicaLoop) {
             .thenCompose(submitted -> submitted);
   }
 
-  /** Completes with whether the bars so far may be reported: no restore could lose them unseen. */
+  /**
+   * Completes with whether the bars so far may be reported: no restore could lose them unseen, and
+   * a restored lane could get them back.
+   */
   public CompletableFuture<Boolean> whenLasting() {
     return CompletableFuture.supplyAsync(keeper::whenBarsOutlastBackups, replicaLoop)
-        .thenCompose(lasting -> lasting);
+        .thenCompose(lasting -> lasting)
+        .thenComposeAsync(
+            lasting -> lasting ? recovery.whenBarsAreCopied() : completedFuture(false),
+            replicaLoop);
   }
 
   private static Command.Bar forFree(LaneStore store, List<IdKey> ids) {

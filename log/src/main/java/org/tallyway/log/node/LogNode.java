@@ -9,15 +9,20 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.tallyway.archive.Archive;
 import org.tallyway.archive.ArchiveCheck;
 import org.tallyway.archive.Salvage;
 import org.tallyway.archive.counts.CountsMap;
 import org.tallyway.archive.serve.ArchiveRoutes;
+import org.tallyway.archive.serve.HistoryApi;
+import org.tallyway.archive.serve.HistoryRoutes;
+import org.tallyway.archive.serve.HttpHistory;
 import org.tallyway.archive.serve.HttpLender;
 import org.tallyway.client.board.BoardApi;
 import org.tallyway.client.board.BoardClient;
+import org.tallyway.client.board.marks.RosterMarks;
 import org.tallyway.log.LogCore;
 import org.tallyway.log.issue.Decisions;
 import org.tallyway.log.issue.WarmUp;
@@ -43,7 +48,10 @@ import org.tallyway.runtime.config.Node;
 import org.tallyway.runtime.config.NodeConfig;
 import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.config.Token;
+import org.tallyway.runtime.config.WatchTeam;
+import org.tallyway.runtime.http.HttpClient;
 import org.tallyway.runtime.http.Routes;
+import org.tallyway.runtime.store.DiskDirectory;
 import org.tallyway.runtime.store.RocksKeyValue;
 
 /** One replica of one lane, as a process. */
@@ -121,7 +129,16 @@ public final class LogNode {
                 threads,
                 context.rpc(),
                 nodesOfLane,
-                Replications.checkingCopies(context, loop, copy -> verify(config.group(), copy)),
+                Replications.checkingCopies(
+                    context,
+                    loop,
+                    copy -> verify(config.group(), copy),
+                    new RosterMarks(
+                        loop,
+                        context.rpc(),
+                        () -> context.trust().nodes(Role.BOARD).stream().map(Node::name).toList(),
+                        Role.LOG,
+                        config.group())),
                 stores(context, parts),
                 RECENT_IDS,
                 parts.board(
@@ -129,6 +146,7 @@ public final class LogNode {
                 () -> context.freeDisk().bytes() < reserveBytes,
                 accountLimit(),
                 HttpLender.allFor(context, threads.forwarding()),
+                watches(context, context.newLoop("log-recover")),
                 new SecureRandom(),
                 payouts,
                 context.metrics()),
@@ -160,6 +178,16 @@ public final class LogNode {
         core.close();
       }
     };
+  }
+
+  /** Pages are checked on the given loop. */
+  private static Supplier<List<HistoryApi>> watches(NodeContext context, Loop loop) {
+    HttpClient http = context.httpClient(loop);
+    return () ->
+        HttpHistory.of(
+            http,
+            context.trust().genesis(),
+            WatchTeam.holders(context.config().group(), context.trust()));
   }
 
   private static long accountLimit() {
@@ -216,6 +244,7 @@ public final class LogNode {
           LogRoutes.addTrust(routes, context::trust);
           new LockedKeyRoute(lane, readers).addTo(routes);
           proofs.addTo(routes);
+          HistoryRoutes.addJournal(routes, proofs, core.recovery()::pieces);
         },
         fronts);
   }
@@ -232,7 +261,8 @@ public final class LogNode {
 
   private static void verify(int lane, Path copy) throws IOException {
     CopyCheck.STORES.verify(copy);
-    ArchiveCheck.verifyOnDisk(lane, copy.resolve(LaneStore.ARCHIVE));
+    byte[] marker = ArchiveCheck.verifyOnDisk(lane, copy.resolve(LaneStore.ARCHIVE));
+    LaneStore.checkJournal(marker, new DiskDirectory(copy.resolve(LaneStore.JOURNAL)));
   }
 
   private static Function<Path, LaneStore> stores(NodeContext context, Parts parts) {
@@ -241,11 +271,13 @@ public final class LogNode {
             context.newWorker("log-ids"),
             context.newWorker("log-archive"),
             context.newWorkers("log-seal", 2),
-            context.newWorkers("log-counts", COUNTS_FETCHERS));
+            context.newWorkers("log-counts", COUNTS_FETCHERS),
+            context.newWorker("log-rebuild"));
     int lane = context.config().group();
     return directory ->
         new LaneStore(
-            () -> RocksKeyValue.open(directory.resolve(LaneStore.IDS), RocksKeyValue.Memory.LARGE),
+            Salvage.IndexPlace.onDisk(directory.resolve(LaneStore.IDS), RocksKeyValue.Memory.LARGE),
+            DiskDirectory.mendingHeaders(directory.resolve(LaneStore.JOURNAL)),
             sealers -> Salvage.openOnDisk(lane, directory.resolve(LaneStore.ARCHIVE), sealers),
             parts::bookkeeper,
             writers);

@@ -79,15 +79,13 @@ final class LaneAnswers {
   private final Barring barring;
   private final Loop replicaLoop;
 
-  /** {@code keeper} is asked on the replica's loop. */
-  LaneAnswers(
-      PayoutWorld world, Lane lane, EarlierLanes earlier, WindowKeeper keeper, Loop replicaLoop) {
-    this.keeper = keeper;
-    barring = new Barring(lane, keeper, replicaLoop);
+  LaneAnswers(PayoutWorld world, Lane lane, EarlierLanes earlier, Barring barring) {
+    this.barring = barring;
+    keeper = barring.keeper();
     this.earlier = earlier;
     this.world = world;
     this.lane = lane;
-    this.replicaLoop = replicaLoop;
+    replicaLoop = barring.replicaLoop();
   }
 
   void serveOn(Leaders leaders) {
@@ -197,7 +195,8 @@ final class LaneAnswers {
               if (lasting) {
                 then.run();
               } else {
-                request.decline("the board has not recorded that this lane barred ids");
+                request.decline(
+                    "the board or the watches have yet to record that this lane barred ids");
               }
             },
             world.loop());

@@ -16,11 +16,11 @@ import org.tallyway.client.payout.Payout;
 import org.tallyway.client.payout.PayoutResult;
 import org.tallyway.log.issue.Decisions;
 import org.tallyway.log.issue.Purpose;
+import org.tallyway.log.lanes.Barring;
 import org.tallyway.log.lanes.EarlierLanes;
 import org.tallyway.log.lanes.Leaders;
 import org.tallyway.log.lanes.WorkingLanes;
 import org.tallyway.log.state.Lane;
-import org.tallyway.log.windows.WindowKeeper;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.runtime.Loop;
@@ -65,7 +65,7 @@ public final class Payouts {
       Leaders leaders,
       WorkingLanes working,
       EarlierLanes earlier,
-      WindowKeeper keeper,
+      Barring barring,
       Function<Urgency, Decisions> logging,
       Metrics metrics) {
     this.world = world;
@@ -79,7 +79,7 @@ public final class Payouts {
     var refs = new RefLookUp(questions, world.operator(), leaders.loop());
     courier =
         new Courier(world.gateways(), notes, refs, world.rules().firstTry(), world.inHandLimit());
-    var answers = new LaneAnswers(world, lane, earlier, keeper, replicaLoop);
+    var answers = new LaneAnswers(world, lane, earlier, barring);
     answers.serveOn(leaders);
     resuming = new Resuming(world, lane.number(), notes, questions, working);
     resuming.serveOn(leaders, answers);

@@ -2,12 +2,14 @@ package org.tallyway.log.state;
 
 import java.util.List;
 import org.tallyway.log.book.Ask;
+import org.tallyway.log.book.Book;
 import org.tallyway.log.book.Change;
 import org.tallyway.log.book.Handling;
 import org.tallyway.log.book.Note;
 import org.tallyway.log.ids.IdKey;
 import org.tallyway.protocol.board.LaneStatus;
 import org.tallyway.protocol.genesis.Genesis;
+import org.tallyway.protocol.receipt.BatchHeader;
 import org.tallyway.protocol.window.ReservedWindow;
 import org.tallyway.protocol.window.Tenure;
 import org.tallyway.protocol.wire.Decoder;
@@ -42,8 +44,17 @@ public sealed interface Command extends Wire {
               in.text(Integer.MAX_VALUE), in.text(Integer.MAX_VALUE), Change.decodeAll(in));
       case Bar.KIND -> new Bar(in.number(), in.list(Integer.MAX_VALUE, IdKey::decode));
       case Agree.KIND -> new Agree(Terms.decode(in));
+      case Restore.KIND -> new Restore(in.list(Integer.MAX_VALUE, Restore.Run::decode));
+      case AdoptTenure.KIND -> new AdoptTenure(Tenure.decode(in));
+      case BeginJournal.KIND -> new BeginJournal();
       default -> throw new InvalidException("a log command's kind is unknown");
     };
+  }
+
+  /** A command that changes nothing but the book. The journal keeps it, to build the book again. */
+  sealed interface ForBook extends Command {
+    /** {@code index} is the command's place in the lane's log. */
+    void enter(Book book, long index);
   }
 
   /**
@@ -183,9 +194,64 @@ public sealed interface Command extends Wire {
     }
   }
 
+  /**
+   * Puts back decisions that the lane has sealed and then forgotten. A run counts only if it begins
+   * at the next slot of a window in hand. It closes no window.
+   */
+  record Restore(List<Run> runs) implements Command {
+    private static final int KIND = 16;
+
+    /** One batch, as it was signed. {@code handlings} has one for each draft, or none. */
+    public record Run(long firstSlot, long utcMs, List<Draft> drafts, List<Handling> handlings)
+        implements Wire {
+      private static Run decode(Decoder in) {
+        return new Run(
+            in.number(),
+            in.number(),
+            in.list(BatchHeader.MAX_COUNT, Draft::decode),
+            in.list(BatchHeader.MAX_COUNT, Handling::decode));
+      }
+
+      @Override
+      public void encode(Encoder out) {
+        out.number(firstSlot).number(utcMs).list(drafts).list(handlings);
+      }
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      out.u8(KIND).list(runs);
+    }
+  }
+
+  /** Begins the lane's journal, so that every replica's begins at the same command. */
+  record BeginJournal() implements Command {
+    private static final int KIND = 18;
+
+    @Override
+    public void encode(Encoder out) {
+      out.u8(KIND);
+    }
+  }
+
+  /** Puts back a forgotten tenure, once the lane again has all that came before it. */
+  record AdoptTenure(Tenure tenure) implements Command {
+    private static final int KIND = 17;
+
+    @Override
+    public void encode(Encoder out) {
+      out.u8(KIND).put(tenure);
+    }
+  }
+
   /** Makes payouts of decisions that have their slots. */
-  record AskToPay(long utcMs, List<Ask> asks) implements Command {
+  record AskToPay(long utcMs, List<Ask> asks) implements ForBook {
     private static final int KIND = 10;
+
+    @Override
+    public void enter(Book book, long index) {
+      book.ask(index, asks, utcMs);
+    }
 
     @Override
     public void encode(Encoder out) {
@@ -194,8 +260,13 @@ public sealed interface Command extends Wire {
   }
 
   /** Notes as format version 2 logged them. */
-  record TakeUndatedNotes(List<Note> notes) implements Command {
+  record TakeUndatedNotes(List<Note> notes) implements ForBook {
     private static final int KIND = 11;
+
+    @Override
+    public void enter(Book book, long index) {
+      book.takeUndated(index, notes);
+    }
 
     @Override
     public void encode(Encoder out) {
@@ -204,8 +275,13 @@ public sealed interface Command extends Wire {
   }
 
   /** Enters news of unfinished decisions in the book. */
-  record TakeNotes(long utcMs, List<Note> notes) implements Command {
+  record TakeNotes(long utcMs, List<Note> notes) implements ForBook {
     private static final int KIND = 12;
+
+    @Override
+    public void enter(Book book, long index) {
+      book.take(index, notes, utcMs);
+    }
 
     @Override
     public void encode(Encoder out) {
@@ -214,8 +290,13 @@ public sealed interface Command extends Wire {
   }
 
   /** Enters the ledger's changes to returns between two of its cursors. */
-  record TakeReturns(String from, String to, List<Change> changes) implements Command {
+  record TakeReturns(String from, String to, List<Change> changes) implements ForBook {
     private static final int KIND = 13;
+
+    @Override
+    public void enter(Book book, long index) {
+      book.takeReturns(index, from, to, changes);
+    }
 
     @Override
     public void encode(Encoder out) {

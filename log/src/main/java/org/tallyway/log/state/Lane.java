@@ -150,14 +150,29 @@ public final class Lane {
     Optional.ofNullable(newest).ifPresent(machine -> machine.store().giveUpIfImpaired());
   }
 
-  /** Has a serving replica go on from its durable point, with damage set aside. On the loop. */
+  /**
+   * Has a serving replica go on from its durable point, with damage set aside. If that cannot help,
+   * it first rebuilds its index of ids. On the loop.
+   */
   public void reopen() {
     machine()
         .ifPresent(
             machine -> {
-              machine.store().setDamageAside();
-              replica.reopen();
+              if (machine.store().needsNewIndex()) {
+                machine
+                    .rebuildIndex()
+                    .ifPresent(done -> done.thenRunAsync(() -> reopen(machine), loop));
+              } else {
+                reopen(machine);
+              }
             });
+  }
+
+  private void reopen(LaneMachine impaired) {
+    if (machine().filter(impaired::equals).isPresent()) {
+      impaired.store().setDamageAside();
+      replica.reopen();
+    }
   }
 
   /** Has this replica's files replaced by a peer's. Any thread. */

@@ -8,13 +8,12 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.tallyway.log.book.Book;
 import org.tallyway.log.book.Handling;
 import org.tallyway.log.ids.IdIndex;
 import org.tallyway.log.ids.IdKey;
 import org.tallyway.log.ids.RecentIds;
+import org.tallyway.log.journal.Event;
 import org.tallyway.log.store.LaneStore;
 import org.tallyway.log.store.Run;
 import org.tallyway.protocol.receipt.BatchHeader;
@@ -22,6 +21,7 @@ import org.tallyway.protocol.receipt.Leaf;
 import org.tallyway.protocol.window.ReservedWindow;
 import org.tallyway.protocol.window.Tenure;
 import org.tallyway.protocol.window.Windows;
+import org.tallyway.protocol.wire.Bytes;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.Encoder;
 import org.tallyway.protocol.wire.Level;
@@ -101,7 +101,7 @@ public final class LaneMachine implements StateMachine<List<Fate>> {
   private Schedule schedule;
   private long nextSlot;
   private volatile int level;
-  private Tenure tenure;
+  private volatile Tenure tenure;
   private volatile Cession cession;
   private volatile Terms terms;
   private long barrings;
@@ -149,7 +149,7 @@ public final class LaneMachine implements StateMachine<List<Fate>> {
     return level;
   }
 
-  /** The newest that the group has committed, which the board may lack. Read it on the loop. */
+  /** The newest that the group has committed, which the board may lack. Any thread. */
   public Tenure tenure() {
     return tenure;
   }
@@ -160,6 +160,11 @@ public final class LaneMachine implements StateMachine<List<Fate>> {
    */
   public long tenureOwed() {
     return tenureOwed;
+  }
+
+  /** How many commands have barred ids. Read it on the loop. */
+  public long barrings() {
+    return barrings;
   }
 
   /** Any thread. */
@@ -192,6 +197,8 @@ public final class LaneMachine implements StateMachine<List<Fate>> {
         switch (parse(bytes)) {
           case Command.Issue issue -> issue.drafts();
           case Command.IssueTracked(var issue, _, _) -> issue.drafts();
+          case Command.Restore(var runs) ->
+              runs.stream().flatMap(run -> run.drafts().stream()).toList();
           default -> List.of();
         };
     return store.fetchCounts(drafts.stream().map(Draft::tag).toList());
@@ -215,13 +222,11 @@ public final class LaneMachine implements StateMachine<List<Fate>> {
         bookEntries.incrementAndGet();
         return issue(issue, handlings, utcMs);
       }
-      case Command.AskToPay(long utcMs, var asks) -> enter(book -> book.ask(index, asks, utcMs));
-      case Command.TakeUndatedNotes(var notes) -> enter(book -> book.takeUndated(index, notes));
-      case Command.TakeNotes(long utcMs, var notes) ->
-          enter(book -> book.take(index, notes, utcMs));
-      case Command.TakeReturns(String from, String to, var changes) ->
-          enter(book -> book.takeReturns(index, from, to, changes));
-
+      case Command.ForBook news -> {
+        bookEntries.incrementAndGet();
+        store.enter(new Event.Booked(index, Bytes.wrap(bytes)), book -> news.enter(book, index));
+      }
+      case Command.Restore(var runs) -> runs.forEach(this::restore);
       case Command.Steer steer -> {
         steer.confirmed().forEach(window -> schedule = schedule.taking(window));
         tenureOwed = schedule.inHand().isEmpty() ? tenureOwed : 0;
@@ -229,12 +234,18 @@ public final class LaneMachine implements StateMachine<List<Fate>> {
         schedule = schedule.granting(steer.grant());
       }
       case Command.Bar(long absentBelow, var absent) -> bar(absent, absentBelow);
-      case Command.Agree(Terms news) -> terms = terms.with(news);
+      case Command.Agree(Terms news) -> {
+        terms = terms.with(news);
+        store.record(new Event.Agreed(Bytes.wrap(bytes)));
+      }
+      case Command.Cede(int from, int below) -> {
+        cession = cession.orWider(new Cession(from, below, nextSlot));
+        store.record(new Event.Agreed(Bytes.wrap(bytes)));
+      }
       case Command.Raise raise -> level = Math.max(level, raise.level());
-      case Command.BeginTenure(Tenure next) ->
-          tenure = next.number() == tenure.number() + 1 ? next : tenure;
-      case Command.Cede(int from, int below) ->
-          cession = cession.orWider(new Cession(from, below, nextSlot));
+      case Command.BeginJournal() -> store.beginJournal(barrings);
+      case Command.BeginTenure(Tenure next) -> takeIf(next.number() == tenure.number() + 1, next);
+      case Command.AdoptTenure(Tenure lost) -> takeIf(lost.number() >= tenure.number(), lost);
       case Command.SetPaused(boolean paused) ->
           schedule = schedule.pausing(paused ? Pause.BY_OPERATOR : Pause.NONE);
       case Command.SetShutdown(boolean begun) ->
@@ -244,19 +255,51 @@ public final class LaneMachine implements StateMachine<List<Fate>> {
   }
 
   private void bar(List<IdKey> absent, long absentBelow) {
+    List<IdKey> own = absent.stream().filter(id -> cession.heirOf(id).isEmpty()).toList();
     List<IdKey> barred = new ArrayList<>();
-    for (IdKey id : absent) {
-      if (cession.heirOf(id).isEmpty() && ids.bar(id, nextSlot, absentBelow)) {
+    for (IdKey id : own) {
+      if (ids.bar(id, nextSlot, absentBelow)) {
         barred.add(id);
       }
     }
-    store.bar(++barrings, barred);
+    store.bar(new Event.Barred(++barrings, own), barred);
     tenureOwed = schedule.inHand().isEmpty() ? tenure.number() + 1 : 0;
   }
 
-  private void enter(Consumer<Book> change) {
+  private void takeIf(boolean counts, Tenure next) {
+    if (counts) {
+      tenure = next;
+      store.record(new Event.Tenured(next));
+    }
+  }
+
+  private void restore(Command.Restore.Run lost) {
+    if (lost.firstSlot() != nextSlot || schedule.inHand().isEmpty()) {
+      return;
+    }
+    var run = new Run(schedule.inHand().getFirst(), lost.utcMs());
+    run.handlings().addAll(lost.handlings());
+    for (Draft draft : lost.drafts()) {
+      // The seal has settled that the id has this slot.
+      var _ = ids.claim(draft.id(), nextSlot, 0);
+      place(draft, run);
+    }
     bookEntries.incrementAndGet();
-    store.enter(change);
+    store.add(run);
+  }
+
+  private void place(Draft draft, Run run) {
+    long ordinal = store.nextOrdinal(run.window().window(), draft.tag(), draft.commitment());
+    run.add(
+        draft.id(), new Leaf(nextSlot++, draft.tag(), ordinal, draft.commitment()), draft.body());
+  }
+
+  /** See {@link LaneStore#rebuildIndex}. */
+  Optional<CompletableFuture<Boolean>> rebuildIndex() {
+    return store.rebuildIndex(
+        (event, book) ->
+            ((Command.ForBook) Decoder.parse(event.command().array(), Command::decode))
+                .enter(book, event.index()));
   }
 
   private List<Fate> issue(Command.Issue command, List<Handling> handlings, long utcMs) {
@@ -288,11 +331,7 @@ public final class LaneMachine implements StateMachine<List<Fate>> {
           run.handlings().add(handlings.get(fates.size()));
         }
         fates.add(new Fate.Placed(batch, run.size()));
-        long ordinal = store.nextOrdinal(window.window(), draft.tag(), draft.commitment());
-        run.add(
-            draft.id(),
-            new Leaf(nextSlot++, draft.tag(), ordinal, draft.commitment()),
-            draft.body());
+        place(draft, run);
       } else {
         fates.add(Fate.Passed.OVER);
       }

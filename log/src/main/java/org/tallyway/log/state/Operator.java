@@ -78,6 +78,10 @@ public final class Operator {
     return signingKeys.containsKey(key);
   }
 
+  public Optional<SigningKey> signingKey(PublicKey key) {
+    return Optional.ofNullable(signingKeys.get(key));
+  }
+
   /** Empty if this node lacks the key. */
   public <T extends Signable> Optional<Signed<T>> sign(T message, PublicKey key) {
     SigningKey own = signingKeys.get(key);

@@ -2,6 +2,7 @@ package org.tallyway.log.store;
 
 import java.nio.file.Path;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.runtime.store.Batch;
@@ -10,7 +11,7 @@ import org.tallyway.runtime.store.KeyValue;
 
 /** The id index. If it did not open, or is found to lack ids, every use of it fails as damage. */
 final class GuardedIndex implements KeyValue {
-  private final @Nullable KeyValue store;
+  private volatile @Nullable KeyValue store;
   private volatile @Nullable DamagedException loss;
 
   private GuardedIndex(@Nullable KeyValue store, @Nullable DamagedException loss) {
@@ -28,6 +29,17 @@ final class GuardedIndex implements KeyValue {
 
   void condemn(DamagedException why) {
     loss = why;
+  }
+
+  boolean isLost() {
+    return loss != null;
+  }
+
+  /** Closes it for good, so that its files can be replaced. No other thread may be using it. */
+  void giveUp() {
+    condemn(new DamagedException("The id index is being rebuilt."));
+    close();
+    store = null;
   }
 
   @Override
@@ -67,21 +79,17 @@ final class GuardedIndex implements KeyValue {
 
   @Override
   public void setDamageAside() {
-    if (store != null) {
-      store.setDamageAside();
-    }
+    Optional.ofNullable(store).ifPresent(KeyValue::setDamageAside);
   }
 
   @Override
   public boolean hasDamageAside() {
-    return store != null && store.hasDamageAside();
+    return Optional.ofNullable(store).filter(KeyValue::hasDamageAside).isPresent();
   }
 
   @Override
   public void close() {
-    if (store != null) {
-      store.close();
-    }
+    Optional.ofNullable(store).ifPresent(KeyValue::close);
   }
 
   private KeyValue usable() {

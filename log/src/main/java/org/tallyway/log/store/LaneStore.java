@@ -4,6 +4,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -11,18 +12,27 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.archive.Archive;
+import org.tallyway.archive.Salvage;
+import org.tallyway.archive.store.Scrubber;
+import org.tallyway.archive.store.SegmentedFile;
+import org.tallyway.archive.store.Stored;
 import org.tallyway.log.book.Book;
 import org.tallyway.log.book.StoredBook;
 import org.tallyway.log.book.StoredHandlings;
 import org.tallyway.log.ids.IdKey;
 import org.tallyway.log.ids.InheritedIds;
 import org.tallyway.log.ids.StoredIds;
+import org.tallyway.log.journal.Event;
+import org.tallyway.log.journal.IndexExport;
+import org.tallyway.log.journal.Journal;
 import org.tallyway.protocol.archive.RawEntry;
 import org.tallyway.protocol.board.LaneStatus;
 import org.tallyway.protocol.crypto.Hash;
@@ -31,24 +41,26 @@ import org.tallyway.protocol.receipt.Leaf;
 import org.tallyway.protocol.window.ReservedWindow;
 import org.tallyway.protocol.window.Seal;
 import org.tallyway.protocol.window.Windows;
+import org.tallyway.protocol.wire.Bytes;
 import org.tallyway.protocol.wire.Decoder;
-import org.tallyway.protocol.wire.Encoder;
 import org.tallyway.runtime.store.Batch;
 import org.tallyway.runtime.store.DamagedException;
+import org.tallyway.runtime.store.Directory;
 import org.tallyway.runtime.store.KeyValue;
 
 /**
- * One replica's archive and id index. The replica's loop adds to it without waiting, and other
- * threads read it through {@link #read}.
+ * One replica's archive, id index and journal. The replica's loop adds to it without waiting, and
+ * other threads read it through {@link #read}.
  *
- * <p>The archive's durable point is the lane's. The index is flushed before each, and whatever it
- * holds beyond one is ignored until it has been written again.
+ * <p>The archive's durable point is the lane's. The index and the journal are synced before each.
+ * Whatever they hold beyond one is ignored until it has been written again.
  */
 public final class LaneStore {
   /** The subdirectories of a lane's state. */
   public static final String ARCHIVE = "archive";
 
   public static final String IDS = "ids";
+  public static final String JOURNAL = "journal";
 
   /** Decisions go to the writers in lots of this many, so that no command has to wake a thread. */
   private static final int LOT = 512;
@@ -56,21 +68,21 @@ public final class LaneStore {
   /** Decisions that may wait for the writers. Beyond this the loop waits too. */
   private static final int MAX_UNWRITTEN = 1 << 19;
 
-  private static final int WINDOW_PREFIX = 'w';
-
-  /** Holds the next slot as of the index's last flush. */
-  private static final byte[] FLUSHED_KEY = {'f'};
-
   /**
    * The store's threads. The first two run their tasks one at a time, in order.
    *
    * @param sealers two threads, so that a sync never delays a seal
    * @param fetchers several threads, which read accounts' counts ahead of the loop
+   * @param rebuilder exports or rebuilds the index, which may take hours
    */
-  public record Writers(Executor index, Executor archive, Executor sealers, Executor fetchers) {}
+  public record Writers(
+      Executor index, Executor archive, Executor sealers, Executor fetchers, Executor rebuilder) {}
 
   private final Archive archive;
+  private final Salvage.IndexPlace indexPlace;
   private final GuardedIndex index;
+  private final Journalling journalling;
+  private final Bytes openingMarker;
   private final Bookkeeper bookkeeper;
   private final Pipeline pipeline;
   private final Executor fetchers;
@@ -89,6 +101,7 @@ public final class LaneStore {
 
   private List<Run> lot = new ArrayList<>();
   private int lotSize;
+  private boolean keepsJournal;
   private long openWindow;
   private long nextSlot;
   private long indexedWindow = -1;
@@ -99,14 +112,16 @@ public final class LaneStore {
    * @param openArchive is given the archive's background executor
    */
   public LaneStore(
-      Supplier<KeyValue> openIndex,
+      Salvage.IndexPlace indexPlace,
+      Directory journalFiles,
       Function<Executor, Archive> openArchive,
       Function<Archive, Bookkeeper> bookkeepers,
       Writers writers) {
     pipeline = new Pipeline(writers.index(), writers.archive());
     fetchers = writers.fetchers();
     archive = openArchive.apply(pipeline.whileOpen(writers.sealers()));
-    index = GuardedIndex.open(openIndex);
+    this.indexPlace = indexPlace;
+    index = GuardedIndex.open(indexPlace::open);
     openWindow = archive.openWindow();
     nextSlot = archive.nextSlot();
     ids = new StoredIds(index, nextSlot);
@@ -120,6 +135,18 @@ public final class LaneStore {
     inherited =
         orCondemnIndex(() -> new InheritedIds(index)).orElseGet(() -> InheritedIds.lost(index));
     bookkeeper = bookkeepers.apply(archive);
+    SavedMarker saved = SavedMarker.parse(archive.marker());
+    keepsJournal = saved.journal().size() > 0;
+    openingMarker = saved.machine();
+    journalling =
+        new Journalling(
+            journalFiles,
+            saved.journal(),
+            openWindow,
+            nextSlot,
+            index,
+            pipeline,
+            writers.rebuilder());
   }
 
   private <T> Optional<T> orCondemnIndex(Supplier<T> opening) {
@@ -140,7 +167,7 @@ public final class LaneStore {
    */
   private void requireIndexAsNewAsArchive() {
     boolean noIds = ids.isEmpty();
-    byte[] flushed = index.get(FLUSHED_KEY);
+    byte[] flushed = index.get(IndexKeys.FLUSHED);
     boolean current =
         flushed == null
             ? (archive.subjects() == 0 && archive.used() == 0) || !noIds
@@ -150,7 +177,7 @@ public final class LaneStore {
     }
   }
 
-  /** The same for bars, which move no slot on. */
+  /** The same for bars, which move no slot on. Only an index that has passed both is exported. */
   public void requireBarrings(long count) {
     var _ =
         orCondemnIndex(
@@ -160,6 +187,7 @@ public final class LaneStore {
               }
               return count;
             });
+    journalling.exportIfAbsent();
   }
 
   /** The listeners run on any thread. Damage stops the writers; a flaw has only failed a read. */
@@ -197,6 +225,55 @@ public final class LaneStore {
     return index.hasDamageAside() || archive.hasDamageAside();
   }
 
+  /** Whether the store is impaired, and setting its index's damage aside cannot help or has not. */
+  public boolean needsNewIndex() {
+    return isImpaired() && (index.isLost() || index.hasDamageAside());
+  }
+
+  /**
+   * Replaces such an index by one that is rebuilt as of the durable point, for the next store to
+   * open. This one goes on sealing and proving meanwhile. The old index is kept unless the journal
+   * is whole.
+   *
+   * @param news what a booked command does to the book
+   * @return whether it was replaced; nothing if a rebuild is under way
+   */
+  public Optional<CompletableFuture<Boolean>> rebuildIndex(BiConsumer<Event.Booked, Book> news) {
+    return journalling.rebuild(indexPlace, news);
+  }
+
+  /** Read it inside {@link #read}. */
+  public Journal journal() {
+    return journalling.journal;
+  }
+
+  /** The streams that have the same records at the same positions on every replica. */
+  public List<SegmentedFile> history() {
+    return Stream.concat(archive.history().stream(), journal().files().stream()).toList();
+  }
+
+  /** The streams of the index's export, once it is whole. */
+  public List<SegmentedFile> indexExport() {
+    return journalling.exportFiles();
+  }
+
+  /** Replaces a damaged export, in the background. */
+  public void exportIndexAgain() {
+    journalling.exportAgain();
+  }
+
+  /**
+   * Reads every record of the journal in a lane's state that is not open.
+   *
+   * @throws DamagedException at the first bad one
+   */
+  public static void checkJournal(byte[] archiveMarker, Directory files) {
+    try (var journal = new Journal(files, SavedMarker.parse(archiveMarker).journal(), 0);
+        var export = new IndexExport(files)) {
+      new Scrubber(Stored.filesOf(List.of(journal, export))).check(Long.MAX_VALUE);
+    }
+  }
+
   public Archive archive() {
     return archive;
   }
@@ -215,7 +292,7 @@ public final class LaneStore {
 
   /** What was given to {@link #persist} at the point where the store opened, unless it is new. */
   public Optional<byte[]> marker() {
-    return Optional.of(archive.marker()).filter(marker -> marker.length > 0);
+    return Optional.of(openingMarker.array()).filter(marker -> marker.length > 0);
   }
 
   /** Completes once {@link #nextOrdinal} needs no disk for these tags. Any thread. */
@@ -240,19 +317,50 @@ public final class LaneStore {
     }
   }
 
-  /** See {@link StoredIds#bar}. */
-  public void bar(long barring, List<IdKey> barred) {
+  /** Ask on the replica's loop. */
+  public boolean keepsJournal() {
+    return keepsJournal;
+  }
+
+  /** Begins the journal, unless it has begun. */
+  public void beginJournal(long barrings) {
+    keepsJournal = true;
+    writeLot();
+    var first = new Event.Begun(nextSlot, barrings);
+    pipeline.add(
+        () -> {
+          ids.writeOut();
+          writeOutBook();
+          journalling.begin(first);
+        },
+        () -> {},
+        _ -> {});
+  }
+
+  /** Journals an event that changes neither the ids nor the book. */
+  public void record(Event event) {
+    writeLot();
+    pipeline.add(() -> journalling.add(event), () -> {}, _ -> {});
+  }
+
+  /** See {@link StoredIds#bar}. {@code barred} are those of the event's ids that were free. */
+  public void bar(Event.Barred event, List<IdKey> barred) {
     writeLot();
     unwrittenBarrings.incrementAndGet();
     pipeline.add(
-        () -> ids.bar(barring, barred), () -> {}, _ -> unwrittenBarrings.decrementAndGet());
+        () -> {
+          ids.bar(event.barring(), barred);
+          journalling.add(event);
+        },
+        () -> {},
+        _ -> unwrittenBarrings.decrementAndGet());
   }
 
   public void closeWindow() {
     nextSlot = Windows.firstSlot(++openWindow);
     writeLot();
     pipeline.add(
-        () -> {},
+        () -> journalling.add(new Event.Closed()),
         () -> pipeline.sealed(archive.closeWindow().thenAccept(this::remember)).thenRun(onSeal),
         this::noteIndexed,
         _ -> {});
@@ -292,9 +400,15 @@ public final class LaneStore {
   }
 
   /** Changes the book, after all that was added. */
-  public void enter(Consumer<Book> change) {
+  public void enter(Event.Booked event, Consumer<Book> change) {
     writeLot();
-    pipeline.add(() -> change.accept(book.orElseThrow()), () -> {}, _ -> {});
+    pipeline.add(
+        () -> {
+          change.accept(book.orElseThrow());
+          journalling.add(event);
+        },
+        () -> {},
+        _ -> {});
   }
 
   /**
@@ -335,13 +449,17 @@ public final class LaneStore {
   }
 
   public CompletableFuture<Void> persist(byte[] marker) {
-    return save(index::flush, () -> archive.persist(marker));
+    return save(marker, index::flush, archive::persist);
   }
 
   public CompletableFuture<Void> export(byte[] marker, Path target) {
     return save(
-        () -> index.checkpoint(target.resolve(IDS)),
-        () -> archive.export(marker, target.resolve(ARCHIVE)));
+        marker,
+        () -> {
+          index.checkpoint(target.resolve(IDS));
+          journalling.export(target.resolve(JOURNAL));
+        },
+        saved -> archive.export(saved, target.resolve(ARCHIVE)));
   }
 
   /** Empty if the store is closed, or turns out to be damaged, which it then reports. */
@@ -357,7 +475,7 @@ public final class LaneStore {
 
   /** The reservation of a window that holds a decision. Call it inside {@link #read}. */
   public ReservedWindow window(long number) {
-    byte[] stored = index.get(windowKey(number));
+    byte[] stored = index.get(IndexKeys.window(number));
     if (stored == null) {
       throw new DamagedException("The id index lacks window " + number + ".");
     }
@@ -386,6 +504,7 @@ public final class LaneStore {
   public void close() {
     pipeline.close();
     archive.close();
+    journalling.close();
     index.close();
   }
 
@@ -417,8 +536,12 @@ public final class LaneStore {
     for (Run run : runs) {
       if (run.window().window() != indexedWindow) {
         indexedWindow = run.window().window();
-        index.write(new Batch().put(windowKey(indexedWindow), run.window().toBytes()));
+        index.write(IndexKeys.reservation(run.window()));
       }
+      if (Windows.indexOf(run.firstSlot()) == 0) {
+        journalling.add(new Event.Opened(run.window()));
+      }
+      journalling.add(run.toEvent());
       ids.add(run.firstSlot(), run.ids());
       if (!run.handlings().isEmpty()) {
         book.orElseThrow().add(run.firstSlot(), run.handlings(), run.utcMs());
@@ -445,18 +568,23 @@ public final class LaneStore {
   }
 
   private CompletableFuture<Void> save(
-      Runnable onIndex, Supplier<CompletableFuture<Void>> onArchive) {
+      byte[] marker, Runnable onIndex, Function<byte[], CompletableFuture<Void>> onArchive) {
     writeLot();
     var saved = new CompletableFuture<Boolean>();
-    var mark = new Batch().put(FLUSHED_KEY, new Encoder().i64(nextSlot).toArray());
+    long slot = nextSlot;
+    var mark = new AtomicReference<>(Journal.Mark.EMPTY);
     pipeline.add(
         () -> {
           ids.writeOut();
           writeOutBook();
-          index.write(mark);
+          index.write(IndexKeys.flushed(new Batch(), slot));
+          mark.set(journalling.save(slot));
           onIndex.run();
         },
-        () -> pipeline.saved(onArchive.get()).thenAccept(saved::complete),
+        () -> {
+          var point = new SavedMarker(Objects.requireNonNull(mark.get()), Bytes.wrap(marker));
+          var _ = pipeline.saved(onArchive.apply(point.toBytes())).thenAccept(saved::complete);
+        },
         begun -> {
           if (!begun) {
             saved.complete(false);
@@ -472,9 +600,5 @@ public final class LaneStore {
                         () -> {
                           throw new DamagedException("the lane's files are damaged");
                         }));
-  }
-
-  private static byte[] windowKey(long window) {
-    return new Encoder().u8(WINDOW_PREFIX).i64(window).toArray();
   }
 }

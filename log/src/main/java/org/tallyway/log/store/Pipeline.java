@@ -32,6 +32,7 @@ final class Pipeline {
   private final CompletableFuture<Void> spared = new CompletableFuture<>();
   private volatile boolean impaired;
   private volatile boolean broken;
+  private volatile boolean closing;
   private boolean closed;
   private List<Consumer<Boolean>> awaitingBarrier = new ArrayList<>();
   private boolean barrierUnderWay;
@@ -153,9 +154,22 @@ final class Pipeline {
 
   /** Waits for the threads that are using the files, and lets no other begin. */
   void close() {
+    closing = true;
+    alone(() -> closed = true);
+  }
+
+  /** False once long work should end, so that the files can be closed. */
+  boolean isWanted() {
+    return !closing;
+  }
+
+  /** Runs a task while no other thread uses the files, unless they are closed. */
+  void alone(Runnable task) {
     open.writeLock().lock();
     try {
-      closed = true;
+      if (!closed) {
+        task.run();
+      }
     } finally {
       open.writeLock().unlock();
     }

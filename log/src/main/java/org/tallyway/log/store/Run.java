@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.tallyway.log.book.Handling;
 import org.tallyway.log.ids.IdKey;
+import org.tallyway.log.journal.Event;
 import org.tallyway.protocol.decision.Body;
 import org.tallyway.protocol.receipt.Leaf;
 import org.tallyway.protocol.window.ReservedWindow;
@@ -32,6 +33,10 @@ public record Run(
 
   public int size() {
     return ids.size();
+  }
+
+  Event.Placed toEvent() {
+    return new Event.Placed(firstSlot(), utcMs, Event.Placed.checkOf(leaves), ids, handlings);
   }
 
   long firstSlot() {

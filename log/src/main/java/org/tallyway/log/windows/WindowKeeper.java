@@ -320,6 +320,10 @@ public final class WindowKeeper implements AutoCloseable {
       submit(new Command.Raise(Level.NEWEST));
       return;
     }
+    if (!machine.store().keepsJournal()) {
+      submit(new Command.BeginJournal());
+      return;
+    }
     boolean ripe = current >= 0 && loop.nanoTime() - fillingSinceNanos >= WINDOW_NANOS;
     policy(schedule)
         .filter(policy -> !policy.behindBoard() && !waitsToBegin(policy.outlook().status()))

@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.tallyway.archive.Archive;
+import org.tallyway.archive.Salvage;
 import org.tallyway.log.ids.IdKey;
 import org.tallyway.log.ids.Placement;
 import org.tallyway.log.store.Bookkeeper;
@@ -23,6 +24,7 @@ import org.tallyway.protocol.window.ReservedWindow;
 import org.tallyway.protocol.window.Windows;
 import org.tallyway.protocol.wire.Bytes;
 import org.tallyway.runtime.store.DamagedException;
+import org.tallyway.runtime.store.DiskDirectory;
 import org.tallyway.runtime.store.FileTrees;
 import org.tallyway.runtime.store.RocksKeyValue;
 
@@ -102,10 +104,12 @@ class FullWindowTest {
   private static LaneMachine open(Path directory) {
     var store =
         new LaneStore(
-            () -> RocksKeyValue.open(directory.resolve(LaneStore.IDS)),
+            Salvage.IndexPlace.onDisk(directory.resolve(LaneStore.IDS), RocksKeyValue.Memory.SMALL),
+            new DiskDirectory(directory.resolve(LaneStore.JOURNAL)),
             sealers -> Archive.openOnDisk(0, directory.resolve(LaneStore.ARCHIVE), sealers),
             Bookkeeper::of,
-            new LaneStore.Writers(Runnable::run, Runnable::run, Runnable::run, Runnable::run));
+            new LaneStore.Writers(
+                Runnable::run, Runnable::run, Runnable::run, Runnable::run, Runnable::run));
     return new LaneMachine(store, COMMAND);
   }
 

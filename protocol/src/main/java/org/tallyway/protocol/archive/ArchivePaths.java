@@ -23,6 +23,12 @@ public final class ArchivePaths {
   /** Gives an {@link EntryPage}. */
   public static final String ENTRIES = "/v1/entries";
 
+  /** Gives a list of {@link JournalPiece}s. */
+  public static final String JOURNAL = "/v1/journal";
+
+  /** Gives a list of entries as they are stored. Only watches serve it. */
+  public static final String RECORDS = "/v1/records";
+
   /** The content type of the binary routes. */
   public static final String BINARY = "application/octet-stream";
 

@@ -10,7 +10,7 @@ import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.wire.InvalidException;
 
 /** AES-256-GCM with a zero nonce, which is safe because each key encrypts one message. */
-final class BodyCipher {
+public final class BodyCipher {
   private static final GCMParameterSpec ZERO_NONCE = new GCMParameterSpec(128, new byte[12]);
   private static final ThreadLocal<BodyCipher> LOCAL = ThreadLocal.withInitial(BodyCipher::new);
 
@@ -19,7 +19,7 @@ final class BodyCipher {
 
   private BodyCipher() {}
 
-  static byte[] encrypt(Hash key, byte[] plaintext) {
+  public static byte[] encrypt(Hash key, byte[] plaintext) {
     BodyCipher local = LOCAL.get();
     // A cipher refuses to encrypt twice running under one key, which is just what a retry does.
     if (key.equals(local.lastEncryptingKey)) {
@@ -29,7 +29,7 @@ final class BodyCipher {
     return local.run(Cipher.ENCRYPT_MODE, key, plaintext);
   }
 
-  static byte[] decrypt(Hash key, byte[] ciphertext) {
+  public static byte[] decrypt(Hash key, byte[] ciphertext) {
     return LOCAL.get().run(Cipher.DECRYPT_MODE, key, ciphertext);
   }
 

@@ -30,6 +30,11 @@ public record WatchTeam(List<Node> processes) {
     return holder(process, lane, trust).name().equals(process.name());
   }
 
+  /** The process of each watch that holds a lane. */
+  public static List<Node> holders(int lane, Trust trust) {
+    return trust.nodes(Role.WATCH).stream().filter(watch -> holds(watch, lane, trust)).toList();
+  }
+
   private Node holderOf(int lane) {
     return processes.get(lane % processes.size());
   }

@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
 import org.tallyway.client.board.BoardClient;
+import org.tallyway.client.board.wire.BoardCalls;
 import org.tallyway.client.board.wire.BoardTransport;
 import org.tallyway.replication.rig.Worlds;
 import org.tallyway.runtime.Loop;
@@ -106,7 +107,8 @@ public final class Cluster implements AutoCloseable {
                 call,
                 request,
                 result -> {
-                  if (result instanceof RpcResult.Reply(byte[] body)) {
+                  if (result instanceof RpcResult.Reply(byte[] body)
+                      && !call.equals(BoardCalls.READY)) {
                     onlooker.certified(call.answered().parse(body).certificate());
                   }
                   done.accept(result);

@@ -15,8 +15,11 @@ import java.util.concurrent.Executor;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.tallyway.archive.Archive;
+import org.tallyway.archive.Salvage;
 import org.tallyway.archive.serve.ArchiveRoutes;
 import org.tallyway.archive.serve.Forwarder;
+import org.tallyway.archive.serve.HistoryRoutes;
+import org.tallyway.archive.serve.HttpHistory;
 import org.tallyway.archive.serve.Readers;
 import org.tallyway.archive.serve.Shelf;
 import org.tallyway.board.BoardCore;
@@ -69,6 +72,7 @@ import org.tallyway.replication.world.Tuning;
 import org.tallyway.runtime.Halt;
 import org.tallyway.runtime.config.Node;
 import org.tallyway.runtime.config.Role;
+import org.tallyway.runtime.config.WatchTeam;
 import org.tallyway.runtime.http.HttpClient;
 import org.tallyway.runtime.http.Routes;
 import org.tallyway.runtime.rpc.Rpc;
@@ -167,12 +171,17 @@ final class Shells {
             life.newWorker());
     var writers =
         new LaneStore.Writers(
-            life.newWriter(), life.newWriter(), life.newWriter(), life.newWorker());
+            life.newWriter(),
+            life.newWriter(),
+            life.newWriter(),
+            life.newWorker(),
+            life.newWorker());
     BoardTransport peerPort =
         BoardTransport.overPeerPort(
             seat -> life.host.heard().nodes(Role.BOARD).get(seat).name(),
             life.rpc,
             threads.board());
+    HttpClient http = life.http(threads.forwarding());
     var core =
         new LogCore(
             new LogCore.World(
@@ -186,7 +195,8 @@ final class Shells {
                 life.replication(),
                 directory ->
                     new LaneStore(
-                        () -> life.disk.keyValue(directory.resolve(LaneStore.IDS)),
+                        undamaged(life, directory.resolve(LaneStore.IDS)),
+                        life.disk.directory(directory.resolve(LaneStore.JOURNAL)),
                         sealers ->
                             openArchive(life, lane, directory.resolve(LaneStore.ARCHIVE), sealers),
                         Bookkeeper::of,
@@ -196,14 +206,22 @@ final class Shells {
                 life.host::diskLow,
                 Long.MAX_VALUE,
                 List::of,
+                () ->
+                    HttpHistory.of(
+                        http, deployment.genesis(), WatchTeam.holders(lane, life.host.heard())),
                 life.random,
                 LogPayouts.of(life, operator, threads.readers()),
                 life.metrics));
     Routes routes = life.listen(() -> core.lane().machine().isPresent());
     LogRoutes.addTo(routes, core, operator);
     new LockedKeyRoute(core.lane(), threads.readers()).addTo(routes);
-    serveArchives(
-        life, routes, core::boardNow, number -> core.lane().archive().filter(_ -> number == lane));
+    ArchiveRoutes archives =
+        serveArchives(
+            life,
+            routes,
+            core::boardNow,
+            number -> core.lane().archive().filter(_ -> number == lane));
+    HistoryRoutes.addJournal(routes, archives, core.recovery()::pieces);
   }
 
   static void ledger(Life life) {
@@ -346,11 +364,11 @@ final class Shells {
             Optional.of(
                 LedgerClient.connect(life.rpc, life.loop, life.host::heard, watch::boardStatus)),
             Optional::empty);
-    new TestimonyRoutes(testimony)
-        .addTo(
-            routes,
-            serveArchives(
-                life, routes, watch::boardNow, lane -> watch.lane(lane).map(LaneWatch::archive)));
+    ArchiveRoutes archives =
+        serveArchives(
+            life, routes, watch::boardNow, lane -> watch.lane(lane).map(LaneWatch::archive));
+    new TestimonyRoutes(testimony).addTo(routes, archives);
+    HistoryRoutes.addJournal(routes, archives, watch::pieces);
   }
 
   private static Bank keyedBank(Life life, HttpClient http, BoardFollower board) {
@@ -400,7 +418,29 @@ final class Shells {
             .<ArchiveApi>map(
                 url -> new HttpArchive(http, life.deployment.genesis(), _ -> List.of(url)))
             .toList();
-    return new Watch.Lane(life.newLoop(), store, () -> sources);
+    return new Watch.Lane(
+        life.newLoop(),
+        store,
+        () -> sources,
+        () ->
+            HttpHistory.of(
+                http, life.deployment.genesis(), life.host.heard().group(Role.LOG, lane)),
+        life.disk.directory(life.dataDir.resolve("journal-" + lane)),
+        life.newWriter());
+  }
+
+  private static Salvage.IndexPlace undamaged(Life life, Path path) {
+    return new Salvage.IndexPlace() {
+      @Override
+      public KeyValue open() {
+        return life.disk.keyValue(path);
+      }
+
+      @Override
+      public void clear() {
+        throw Halt.because("an id index was found damaged, though nothing damaged it");
+      }
+    };
   }
 
   private static Archive openArchive(Life life, int lane, Path path, Executor sealers) {

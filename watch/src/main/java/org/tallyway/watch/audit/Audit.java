@@ -72,7 +72,13 @@ final class Audit {
     findings = Findings.read(archive.marker());
     download =
         new Download(
-            world.loop(), world.sources(), world.prosecutor(), loss.slots, archive, this::pumpSoon);
+            world.loop(),
+            world.sources(),
+            world.prosecutor(),
+            loss.slots,
+            world.lostLeaves(),
+            archive,
+            this::pumpSoon);
     cases = new SuspectCases(world.prosecutor(), steps, archive, findings);
     probe = new CountProbe(world, steps, archive, loss);
     mirrored =
@@ -175,6 +181,9 @@ final class Audit {
     for (RawEntry entry : chunk.entries()) {
       if (whole && Leaf.wellFormed(entry.leaf(), slot).isEmpty()) {
         findings.suspect(Suspect.malformed(slot));
+      } else if (entry.body().isEmpty()) {
+        // Its leaf was found, so the counts and the census go on, but the window is not held.
+        findings.exclude(archive.openWindow());
       }
       slot++;
     }

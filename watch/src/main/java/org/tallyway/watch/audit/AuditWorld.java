@@ -7,6 +7,7 @@ import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.metrics.Metrics;
 import org.tallyway.watch.board.Prosecutor;
+import org.tallyway.watch.mirror.LostLeaves;
 import org.tallyway.watch.mirror.Sources;
 
 /**
@@ -23,6 +24,7 @@ public record AuditWorld(
     RandomGenerator random,
     Sources sources,
     Prosecutor prosecutor,
+    LostLeaves lostLeaves,
     BooleanSupplier mayVouch,
     Runnable onReport,
     Metrics metrics) {}

@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.tallyway.archive.Archive;
 import org.tallyway.protocol.board.Certificate;
+import org.tallyway.protocol.receipt.PublicPart;
 import org.tallyway.protocol.window.WindowRecord;
 import org.tallyway.runtime.metrics.Counter;
 import org.tallyway.runtime.store.DamagedException;
@@ -82,6 +83,11 @@ public final class LaneWatch {
     sealedWindows = certificate.status().lane(archive().lane()).sealedWindows();
     caughtUp |= !isFarBehind();
     running.steps().run(() -> running.audit().mirror(certificate, checkpoint, records));
+  }
+
+  /** Takes the receipt of an open demand, whose entry may be lost. */
+  public void shown(PublicPart receipt) {
+    world.loop().execute(() -> world.lostLeaves().shown(receipt));
   }
 
   /** Lets vouching go on after a wrong root or lost entries, and says whether it was held up. */

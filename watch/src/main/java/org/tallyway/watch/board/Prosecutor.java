@@ -20,6 +20,7 @@ import org.tallyway.protocol.demand.Filing;
 import org.tallyway.protocol.evidence.Conviction;
 import org.tallyway.protocol.evidence.Evidence;
 import org.tallyway.protocol.genesis.Genesis;
+import org.tallyway.protocol.receipt.PublicPart;
 import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.metrics.Counter;
 import org.tallyway.runtime.metrics.Metrics;
@@ -75,6 +76,11 @@ public final class Prosecutor {
    */
   public CompletableFuture<Certified<Progress>> demand(Demand demand) {
     return demands.settle(() -> sign(demand), this::note);
+  }
+
+  /** The same for a receipt's leaf. The receipt is its own credential, so it takes no turn. */
+  public CompletableFuture<Certified<Progress>> demandLeaf(PublicPart receipt) {
+    return demands.settle(() -> Filing.ofReceipt(receipt), this::note);
   }
 
   /** A filing in the account's name. Call it only if {@link #canDemand} and a status is known. */

@@ -45,6 +45,9 @@ final class ChunkFetch {
   /** A source may refuse a page for the sake of one entry, so failed pages shrink by this. */
   private static final int SHRINK = 8;
 
+  /** The ledger may have been out of reach, and a receipt may be claimed late. */
+  private static final Duration SEEK_AGAIN_AFTER = Duration.ofSeconds(10);
+
   private static final int ROUNDS_BEFORE_SHRINKING = 5;
 
   /** Stands in the mirror for a lost entry. */
@@ -54,6 +57,7 @@ final class ChunkFetch {
   private final Sources sources;
   private final Prosecutor prosecutor;
   private final LostSlots lost;
+  private final LostLeaves leaves;
   private final WindowRecord window;
   private final int first;
   private final int end;
@@ -69,12 +73,14 @@ final class ChunkFetch {
   private boolean abandoned;
   private boolean missed;
   private @Nullable CompletableFuture<Certified<Progress>> demand;
+  private @Nullable CompletableFuture<Void> lastSearch;
 
   ChunkFetch(
       Loop loop,
       Sources sources,
       Prosecutor prosecutor,
       LostSlots lost,
+      LostLeaves leaves,
       WindowRecord window,
       int first,
       Runnable onDone) {
@@ -82,6 +88,7 @@ final class ChunkFetch {
     this.sources = sources;
     this.prosecutor = prosecutor;
     this.lost = lost;
+    this.leaves = leaves;
     this.window = window;
     this.first = first;
     this.onDone = onDone;
@@ -183,12 +190,36 @@ final class ChunkFetch {
     } else {
       int rounds = failures / sources.size();
       if (limit == 1 && isWanted() && lost.isGivenUp(window.window())) {
-        lost.add(nextSlot());
+        goWithout();
       } else if (rounds >= ROUNDS_BEFORE_SHRINKING) {
         limit = limit == 1 ? EntryPage.MAX_ENTRIES : Math.max(1, wanted / SHRINK);
       }
       Duration pause = FIRST_PAUSE.multipliedBy((long) rounds * rounds);
       loop.schedule(Collections.min(List.of(pause, LONGEST_PAUSE)), this::askAnother);
+    }
+  }
+
+  /** Goes on without the next entry, once one last search for its leaf is over. */
+  private void goWithout() {
+    if (lastSearch == null) {
+      lastSearch = leaves.seek(window, next(), end);
+    }
+    if (lastSearch.isDone()) {
+      leaves
+          .leafAt(nextSlot())
+          .ifPresentOrElse(
+              leaf -> take(next(), List.of(new RawEntry(leaf, Optional.empty()))),
+              () -> lost.add(nextSlot()));
+    }
+  }
+
+  /** It waits for no person, since a worker's demand could meanwhile take a second bond. */
+  private void seekLeaves() {
+    if (isWanted()) {
+      var _ =
+          leaves
+              .seek(window, next(), end)
+              .thenAccept(_ -> loop.schedule(SEEK_AGAIN_AFTER, this::seekLeaves));
     }
   }
 
@@ -247,6 +278,7 @@ final class ChunkFetch {
       demandBelow(index);
     } else if (settled instanceof Progress.Convicted && isWanted()) {
       missed = true;
+      seekLeaves();
       LOG.log(
           Level.ERROR,
           "Lane %s, window %s: nobody gives some entries, so the audit waits. If they are lost for good, run `tallyway watch clear`."

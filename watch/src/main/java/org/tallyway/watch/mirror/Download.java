@@ -22,6 +22,7 @@ public final class Download {
   private final Sources sources;
   private final Prosecutor prosecutor;
   private final LostSlots lost;
+  private final LostLeaves leaves;
   private final Archive archive;
   private final Runnable onReady;
   private final Deque<ChunkFetch> ahead = new ArrayDeque<>();
@@ -34,12 +35,14 @@ public final class Download {
       Sources sources,
       Prosecutor prosecutor,
       LostSlots lost,
+      LostLeaves leaves,
       Archive archive,
       Runnable onReady) {
     this.loop = loop;
     this.sources = sources;
     this.prosecutor = prosecutor;
     this.lost = lost;
+    this.leaves = leaves;
     this.archive = archive;
     this.onReady = onReady;
     nextWindow = archive.openWindow();
@@ -73,7 +76,8 @@ public final class Download {
   private void fetchAhead() {
     while (ahead.size() < CHUNKS_AHEAD && nextWindow < archive.mirroredWindows()) {
       WindowRecord window = archive.record(nextWindow).orElseThrow();
-      var fetch = new ChunkFetch(loop, sources, prosecutor, lost, window, nextIndex, onReady);
+      var fetch =
+          new ChunkFetch(loop, sources, prosecutor, lost, leaves, window, nextIndex, onReady);
       ahead.add(fetch);
       nextWindow += fetch.endsWindow() ? 1 : 0;
       nextIndex = fetch.endsWindow() ? 0 : fetch.end();

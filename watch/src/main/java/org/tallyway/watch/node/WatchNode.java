@@ -12,6 +12,8 @@ import java.util.stream.Stream;
 import org.tallyway.archive.Archive;
 import org.tallyway.archive.counts.CountsMap;
 import org.tallyway.archive.serve.ArchiveRoutes;
+import org.tallyway.archive.serve.HistoryRoutes;
+import org.tallyway.archive.serve.HttpHistory;
 import org.tallyway.client.archive.ArchiveApi;
 import org.tallyway.client.archive.HttpArchive;
 import org.tallyway.client.board.BoardApi;
@@ -37,6 +39,7 @@ import org.tallyway.runtime.config.WatchTeam;
 import org.tallyway.runtime.http.HttpClient;
 import org.tallyway.runtime.store.AppendFile;
 import org.tallyway.runtime.store.DiskAppendFile;
+import org.tallyway.runtime.store.DiskDirectory;
 import org.tallyway.watch.Watch;
 import org.tallyway.watch.audit.LaneWatch;
 import org.tallyway.watch.board.BoardAccount;
@@ -69,8 +72,16 @@ public final class WatchNode {
           stores.add(
               new DiskStore(
                   lane, config.dataDir(), node.newWorkers("seal-" + lane, ARCHIVE_THREADS)));
+          HttpClient downloads = node.httpClient(node.newLoop("download-" + lane));
           return new Watch.Lane(
-              node.newLoop("audit-" + lane), stores.getLast(), sources(node, lane));
+              node.newLoop("audit-" + lane),
+              stores.getLast(),
+              sources(node, downloads, lane),
+              () ->
+                  HttpHistory.of(
+                      downloads, trust.genesis(), node.trust().group(Role.LOG, lane).reversed()),
+              DiskDirectory.mendingHeaders(config.dataDir().resolve("journal-" + lane)),
+              node.newWorker("journal-" + lane));
         };
     BoardApi board = BoardClient.overHttp(node::trust, loop, http);
     AppendFile alarmFile = DiskAppendFile.openMendingHeader(config.dataDir().resolve("fork"));
@@ -150,6 +161,8 @@ public final class WatchNode {
           new WebRoutes(node::trust, watch::boardCertificate, front, node.httpClient(front))
               .addTo(routes);
           archives.addTo(routes);
+          HistoryRoutes.addJournal(routes, archives, watch::pieces);
+          HistoryRoutes.addRecords(routes, archives);
           new TestimonyRoutes(testimony).addTo(routes, archives);
         },
         List.of(front));
@@ -215,8 +228,7 @@ public final class WatchNode {
   }
 
   /** The lane's log nodes, then the other watches. Pages are checked on a thread of their own. */
-  private static Supplier<List<ArchiveApi>> sources(NodeContext node, int lane) {
-    HttpClient http = node.httpClient(node.newLoop("download-" + lane));
+  private static Supplier<List<ArchiveApi>> sources(NodeContext node, HttpClient http, int lane) {
     return () -> {
       Trust trust = node.trust();
       return Stream.concat(

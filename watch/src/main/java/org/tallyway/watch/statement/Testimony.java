@@ -114,7 +114,7 @@ public final class Testimony {
         .thenApply(items -> sign(lane, board.get(), items));
   }
 
-  /** A lost entry may be anyone's, so no census reaches beyond it. */
+  /** A lost entry whose leaf was not found may be anyone's, so no census reaches beyond it. */
   private long wholeWindows(int lane) {
     return watch.lane(lane).map(LaneWatch::wholeWindows).orElse(0L);
   }

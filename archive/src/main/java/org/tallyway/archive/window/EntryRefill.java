@@ -1,0 +1,149 @@
+package org.tallyway.archive.window;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.LongFunction;
+import java.util.stream.IntStream;
+import org.tallyway.archive.store.Bisection;
+import org.tallyway.archive.store.SegmentedFile;
+import org.tallyway.archive.tree.Tile;
+import org.tallyway.protocol.archive.EntryPage;
+import org.tallyway.protocol.receipt.Leaf;
+import org.tallyway.protocol.window.WindowProof;
+import org.tallyway.protocol.window.WindowRecord;
+import org.tallyway.protocol.window.Windows;
+import org.tallyway.protocol.wire.Bytes;
+import org.tallyway.protocol.wire.InvalidException;
+
+/**
+ * Refills a log's lost or damaged entries from an archive that nobody need trust. A record is taken
+ * only if its leaf is under the board's root, its body is the leaf's, and its link leads to the
+ * account's entry before. Those fix all of its bytes.
+ */
+public final class EntryRefill {
+  private final WindowStore store;
+  private final LongFunction<Optional<WindowRecord>> onBoard;
+
+  /** {@code onBoard} gives the board's verified record of a window. */
+  public EntryRefill(WindowStore store, LongFunction<Optional<WindowRecord>> onBoard) {
+    this.store = store;
+    this.onBoard = onBoard;
+  }
+
+  /** For each flaw among the sealed entries, the slot from which to ask for records. */
+  public List<Long> wantedSlots() {
+    return store.entries.flaws().stream().flatMap(flaw -> tileAround(flaw).stream()).toList();
+  }
+
+  /** Up to {@code limit} stored records from a slot on, within its window, if that is sealed. */
+  public List<Bytes> recordsFrom(long slot, int limit) {
+    long window = Windows.windowOf(slot);
+    if (window >= store.sealedWindows()) {
+      return List.of();
+    }
+    WindowReader reader = store.reader(store.sealed(window));
+    return IntStream.range(0, limit)
+        .mapToObj(i -> reader.stored(Windows.indexOf(slot) + i))
+        .takeWhile(Optional::isPresent)
+        .map(stored -> Bytes.wrap(stored.orElseThrow().toRecord()))
+        .toList();
+  }
+
+  /**
+   * Takes what {@link #recordsFrom} gave elsewhere for one of the {@link #wantedSlots}, up to the
+   * first record that is not shown to be right.
+   *
+   * @return whether that mended a flaw
+   */
+  public boolean take(long firstSlot, List<Bytes> offered) {
+    long window = Windows.windowOf(firstSlot);
+    SealedWindow sealed = store.sealed(window);
+    int first = Windows.indexOf(firstSlot);
+    long start = leafTile(sealed, first / Tile.WIDTH).start();
+    var accepted = new LinkedHashMap<Long, StoredEntry>();
+    long position = start;
+    for (Bytes record : offered) {
+      Optional<StoredEntry> entry = parse(record, firstSlot + accepted.size());
+      if (first + accepted.size() == sealed.used()
+          || entry.filter(its -> isLinkedRightly(its, accepted)).isEmpty()) {
+        break;
+      }
+      accepted.put(position, entry.orElseThrow());
+      position += SegmentedFile.span(entry.orElseThrow().toRecord().length);
+    }
+    List<StoredEntry> entries = List.copyOf(accepted.values());
+    if (entries.isEmpty() || !areSealed(entries, first, sealed, window)) {
+      return false;
+    }
+    boolean mends = store.entries.flaws().stream().anyMatch(accepted::containsKey);
+    store.entries.mend(start, entries.stream().map(StoredEntry::toRecord).toList());
+    return mends;
+  }
+
+  private boolean areSealed(
+      List<StoredEntry> entries, int first, SealedWindow sealed, long window) {
+    List<WindowProof.Placed> leaves =
+        IntStream.range(0, entries.size())
+            .mapToObj(i -> new WindowProof.Placed(first + i, entries.get(i).raw().leaf()))
+            .toList();
+    var page =
+        new EntryPage(
+            store.reader(sealed).prove(leaves),
+            entries.stream().map(entry -> entry.raw().body()).toList());
+    Optional<WindowRecord> record = onBoard.apply(window);
+    try {
+      record.ifPresent(its -> page.check(its, first));
+      return record.isPresent();
+    } catch (InvalidException falseRecords) {
+      return false;
+    }
+  }
+
+  private static Optional<StoredEntry> parse(Bytes record, long slot) {
+    try {
+      return Optional.of(StoredEntry.parse(record.array()))
+          .filter(entry -> entry.raw().wellFormed(slot).isPresent());
+    } catch (InvalidException garbled) {
+      return Optional.empty();
+    }
+  }
+
+  private boolean isLinkedRightly(StoredEntry entry, Map<Long, StoredEntry> accepted) {
+    Leaf leaf = entry.leaf();
+    if (leaf.ordinal() == 1 || entry.previous() == 0) {
+      return leaf.ordinal() == 1 && entry.previous() == 0;
+    }
+    StoredEntry before = accepted.get(StoredEntry.positionOf(entry.previous()));
+    return before == null
+        ? store.leadsTo(entry.previous(), leaf.tag(), leaf.ordinal() - 1)
+        : before.leaf().tag().equals(leaf.tag()) && before.leaf().ordinal() == leaf.ordinal() - 1;
+  }
+
+  /** The first slot of the sealed tile whose entries include a position. */
+  private Optional<Long> tileAround(long position) {
+    long window = Bisection.first(store.sealedWindows(), each -> entriesStart(each) > position) - 1;
+    if (window < 0) {
+      return Optional.empty();
+    }
+    SealedWindow sealed = store.sealed(window);
+    int tiles = Math.ceilDiv(sealed.used(), Tile.WIDTH);
+    long tile = Bisection.first(tiles, each -> leafTile(sealed, each).end() > position);
+    return tile == tiles
+        ? Optional.empty()
+        : Optional.of(Windows.firstSlot(window) + tile * Tile.WIDTH);
+  }
+
+  /** An empty window has no tiles, so its place holds the first tile of the next that has some. */
+  private long entriesStart(long window) {
+    long tilesAt = store.sealed(window).tilesAt();
+    return tilesAt < store.tiles.size()
+        ? new LeafTile(store.tiles.read(tilesAt)).start()
+        : Long.MAX_VALUE;
+  }
+
+  private LeafTile leafTile(SealedWindow window, long index) {
+    return new LeafTile(store.tiles.read(window.tileAt(0, index), window.tileBytes(0, index)));
+  }
+}

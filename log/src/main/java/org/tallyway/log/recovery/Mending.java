@@ -1,0 +1,183 @@
+package org.tallyway.log.recovery;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.lang.System.Logger.Level;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.tallyway.archive.serve.HistoryApi;
+import org.tallyway.archive.store.Flaw;
+import org.tallyway.archive.store.SegmentedFile;
+import org.tallyway.archive.window.EntryRefill;
+import org.tallyway.log.state.Lane;
+import org.tallyway.log.state.LaneMachine;
+import org.tallyway.log.store.LaneStore;
+import org.tallyway.protocol.wire.Decoder;
+import org.tallyway.protocol.wire.Encoder;
+import org.tallyway.protocol.wire.Wire;
+import org.tallyway.runtime.config.Role;
+import org.tallyway.runtime.rpc.RpcMethod;
+import org.tallyway.runtime.rpc.RpcPeer;
+import org.tallyway.runtime.rpc.RpcRequest;
+import org.tallyway.runtime.rpc.RpcResult;
+
+/**
+ * Mends bad or missing records of the archive and the journal. A whole copy needs a peer with no
+ * flaw at all. This needs only a peer whose flaws lie elsewhere, or for entries a watch. Used on
+ * the replica's loop.
+ */
+final class Mending {
+  private static final System.Logger LOG = System.getLogger(Mending.class.getName());
+  private static final RpcMethod RECORDS = RpcMethod.of("log.records", Role.LOG);
+  private static final Duration PERIOD = Duration.ofSeconds(1);
+  private static final Duration PATIENCE = Duration.ofSeconds(5);
+
+  /** A whole copy gets the first chance, since it also replaces damage that nothing has met yet. */
+  private static final int PERIODS_LEFT_TO_A_COPY = 10;
+
+  private final Lane lane;
+  private final Helpers helpers;
+  private int flawedPeriods;
+  private boolean busy;
+
+  /** Picks the source and the flaw. It moves on only when a try mends nothing. */
+  private int turn;
+
+  Mending(Lane lane, Helpers helpers) {
+    this.lane = lane;
+    this.helpers = helpers;
+  }
+
+  void start() {
+    helpers
+        .rpc()
+        .serve(
+            RECORDS,
+            helpers.loop(),
+            request -> {
+              Flaw flaw = Decoder.parse(request.body(), Flaw::decode);
+              helpers.disk().execute(() -> lend(request, flaw));
+            });
+    helpers.loop().every(PERIOD, () -> store().ifPresent(this::review));
+  }
+
+  private Optional<LaneStore> store() {
+    return lane.machine().map(LaneMachine::store);
+  }
+
+  private static boolean hasGaps(LaneStore store) {
+    return store.history().stream().anyMatch(SegmentedFile::hasGaps);
+  }
+
+  private static boolean isFlawed(LaneStore store) {
+    return hasGaps(store) || !Flaw.in(store.history()).isEmpty();
+  }
+
+  private void review(LaneStore store) {
+    if (hasGaps(store)) {
+      lane.reportFlaw("a file of history is cut short or lost");
+    }
+    flawedPeriods = isFlawed(store) ? flawedPeriods + 1 : 0;
+    if (flawedPeriods > PERIODS_LEFT_TO_A_COPY && !busy) {
+      mendNext(store);
+    }
+  }
+
+  private void mendNext(LaneStore store) {
+    busy = true;
+    var _ =
+        onDisk(store, () -> flawsIn(store), List.<Flaw>of())
+            .thenCompose(flaws -> flaws.isEmpty() ? completedFuture(false) : askNext(store, flaws))
+            .thenAcceptAsync(mended -> tried(store, mended), helpers.loop());
+  }
+
+  private static List<Flaw> flawsIn(LaneStore store) {
+    store.history().forEach(SegmentedFile::locateGaps);
+    return Flaw.in(store.history());
+  }
+
+  private void tried(LaneStore store, boolean mended) {
+    busy = false;
+    if (!mended) {
+      turn++;
+    } else if (isFlawed(store)) {
+      mendNext(store);
+    } else {
+      LOG.log(Level.INFO, "Every bad record that this replica had met is mended");
+      lane.replica().reportMended();
+    }
+  }
+
+  private CompletableFuture<Boolean> askNext(LaneStore store, List<Flaw> flaws) {
+    List<String> peers = helpers.peers().get();
+    List<HistoryApi> watches = helpers.watches().get();
+    int sources = peers.size() + watches.size();
+    if (sources == 0) {
+      return completedFuture(false);
+    }
+    int source = turn % sources;
+    int choice = turn / sources;
+    return source < peers.size()
+        ? borrow(store, flaws.get(choice % flaws.size()), peers.get(source))
+        : refill(store, choice, watches.get(source - peers.size()));
+  }
+
+  private CompletableFuture<Boolean> borrow(LaneStore store, Flaw flaw, String name) {
+    var answer = new CompletableFuture<RpcResult>();
+    RpcPeer peer = helpers.rpc().connect(name, helpers.loop());
+    peer.call(RECORDS, flaw.toBytes(), PATIENCE, answer::complete);
+    return answer.thenCompose(
+        result -> {
+          peer.close();
+          return result instanceof RpcResult.Reply(byte[] body)
+              ? onDisk(store, () -> mend(store, flaw, body), false)
+              : completedFuture(false);
+        });
+  }
+
+  private static boolean mend(LaneStore store, Flaw flaw, byte[] reply) {
+    flaw.mend(
+        store.history(),
+        Decoder.parse(
+            reply, in -> in.list(reply.length, from -> from.bytes(reply.length).array())));
+    return true;
+  }
+
+  private CompletableFuture<Boolean> refill(LaneStore store, int choice, HistoryApi watch) {
+    EntryRefill refill = store.archive().refill();
+    return onDisk(store, refill::wantedSlots, List.<Long>of())
+        .thenCompose(
+            slots -> {
+              if (slots.isEmpty()) {
+                return completedFuture(false);
+              }
+              long slot = slots.get(choice % slots.size());
+              return watch
+                  .records(lane.number(), slot)
+                  .thenCompose(
+                      records ->
+                          onDisk(store, () -> refill.take(slot, records.orElse(List.of())), false));
+            });
+  }
+
+  /** Completes on the loop, with {@code ifNot} if the store is closed or the work meets damage. */
+  private <T> CompletableFuture<T> onDisk(LaneStore store, Supplier<T> work, T ifNot) {
+    return helpers.read(store, work).thenApply(result -> result.orElse(ifNot));
+  }
+
+  private void lend(RpcRequest request, Flaw flaw) {
+    List<byte[]> records =
+        store()
+            .flatMap(store -> store.read(() -> flaw.recordsIn(store.history())))
+            .orElse(List.of());
+    if (records.isEmpty()) {
+      request.decline("this replica has no sound record there");
+    } else {
+      Wire run = out -> out.list(records, Encoder::bytes);
+      request.reply(run.toBytes());
+    }
+  }
+}

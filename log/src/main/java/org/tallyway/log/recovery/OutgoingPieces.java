@@ -1,0 +1,100 @@
+package org.tallyway.log.recovery;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.tallyway.archive.Archive;
+import org.tallyway.archive.serve.HistoryRoutes;
+import org.tallyway.log.journal.Journal;
+import org.tallyway.log.state.Lane;
+import org.tallyway.log.state.LaneMachine;
+import org.tallyway.log.state.Operator;
+import org.tallyway.log.store.LaneStore;
+import org.tallyway.protocol.archive.JournalPiece;
+import org.tallyway.protocol.board.LaneStatus;
+import org.tallyway.protocol.board.Status;
+import org.tallyway.protocol.crypto.Hash;
+import org.tallyway.protocol.crypto.PublicKey;
+import org.tallyway.protocol.crypto.SigningKey;
+import org.tallyway.protocol.window.WindowRecord;
+
+/**
+ * The journal as it may leave this node: encrypted, and only as far as the board shows that it is
+ * the lane's own. An old copy of the lane can therefore not write over a watch's copy. Any thread
+ * that may wait for the disk can use it.
+ */
+final class OutgoingPieces {
+  private final Lane lane;
+  private final Operator operator;
+  private final BoardSight board;
+
+  OutgoingPieces(Lane lane, Operator operator, BoardSight board) {
+    this.lane = lane;
+    this.operator = operator;
+    this.board = board;
+  }
+
+  /** See {@link HistoryApi#pieces}. */
+  Optional<List<JournalPiece>> from(JournalPiece.Name first, int limit) {
+    return board
+        .status()
+        .flatMap(
+            status ->
+                lane.machine()
+                    .flatMap(
+                        machine ->
+                            machine.store().read(() -> page(machine, status, first, limit))));
+  }
+
+  /** The piece with this number, if it may leave by now. Call it inside {@link LaneStore#read}. */
+  Optional<JournalPiece> numbered(LaneMachine machine, long number) {
+    return board.status().flatMap(status -> outgoing(machine, status, number));
+  }
+
+  /** The key that signs a window, which also encrypts its pieces. */
+  Optional<SigningKey> keyOf(Archive archive, Status status, long window) {
+    Optional<PublicKey> key =
+        window < status.lane(lane.number()).sealedWindows()
+            ? archive.record(window).map(WindowRecord::signingKey)
+            : Optional.of(status.keys().keyFor(lane.number(), window));
+    return key.flatMap(operator::signingKey);
+  }
+
+  Hash logId() {
+    return operator.genesis().logId(lane.number());
+  }
+
+  private List<JournalPiece> page(
+      LaneMachine machine, Status status, JournalPiece.Name first, int limit) {
+    Journal journal = machine.store().journal();
+    List<JournalPiece> page = new ArrayList<>();
+    long bytes = 0;
+    for (long number = journal.firstFrom(first);
+        number < journal.pieces() && page.size() < limit && bytes < HistoryRoutes.PAGE_BYTES;
+        number++) {
+      Optional<JournalPiece> piece = outgoing(machine, status, number);
+      if (piece.isEmpty()) {
+        break;
+      }
+      page.add(piece.get());
+      bytes += piece.get().ciphertext().length();
+    }
+    return page;
+  }
+
+  private Optional<JournalPiece> outgoing(LaneMachine machine, Status status, long number) {
+    LaneStore store = machine.store();
+    Journal.Piece piece = store.journal().piece(number);
+    long window = piece.name().window();
+    LaneStatus onBoard = status.lane(lane.number());
+    boolean isOwn =
+        window < onBoard.sealedWindows()
+            ? window < store.journal().openWindow()
+            : window == onBoard.sealedWindows()
+                && !piece.last()
+                && board.tenure().filter(machine.tenure()::equals).isPresent();
+    return keyOf(store.archive(), status, window)
+        .filter(_ -> isOwn)
+        .map(key -> JournalPiece.encrypt(piece.name(), piece.last(), piece.text(), key, logId()));
+  }
+}

@@ -1,0 +1,191 @@
+package org.tallyway.log.recovery;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.tallyway.archive.serve.HistoryApi;
+import org.tallyway.log.ids.IdKey;
+import org.tallyway.log.journal.Event;
+import org.tallyway.log.state.Command;
+import org.tallyway.log.state.Draft;
+import org.tallyway.log.state.Grant;
+import org.tallyway.log.state.Lane;
+import org.tallyway.log.state.LaneMachine;
+import org.tallyway.log.state.Pause;
+import org.tallyway.log.store.LaneStore;
+import org.tallyway.protocol.archive.EntryPage;
+import org.tallyway.protocol.archive.RawEntry;
+import org.tallyway.protocol.receipt.Entry;
+import org.tallyway.protocol.receipt.Leaf;
+import org.tallyway.protocol.window.Tenure;
+import org.tallyway.protocol.window.WindowRecord;
+import org.tallyway.protocol.window.Windows;
+import org.tallyway.protocol.wire.Bytes;
+import org.tallyway.replication.Outcome;
+
+/**
+ * Has a lane do again what one piece of its journal tells of, by ordinary commands in its log.
+ * Doing a piece twice does no harm, so a new leader starts the window over. A window is closed, and
+ * a tenure adopted, only after all that came before has been applied. Used on the replica's loop.
+ *
+ * <p>Its futures fail with {@link Uncovered}.
+ */
+record PieceReplay(Lane lane, LaneMachine machine, HistoryApi watch, Helpers helpers) {
+  private static final int COMMANDS_IN_FLIGHT = 8;
+  private static final String ANOTHER_HISTORY =
+      "its own decisions are not those that the board has sealed";
+
+  /** {@code window} is empty for what followed the last seal. */
+  CompletableFuture<Void> apply(Optional<WindowRecord> window, List<Event> events) {
+    List<Event.Placed> placed =
+        events.stream()
+            .filter(Event.Placed.class::isInstance)
+            .map(Event.Placed.class::cast)
+            .toList();
+    if (events.getFirst() instanceof Event.Begun(long nextSlot, long barrings)) {
+      Uncovered.unless(
+          machine.nextSlot() >= nextSlot && machine.barrings() >= barrings,
+          "its disks are older than the journal");
+    }
+    Uncovered.unless(
+        window.isPresent() || placed.isEmpty(), "the copy has decisions that are not sealed");
+    List<byte[]> commands = events.stream().flatMap(event -> commandFor(event).stream()).toList();
+    return submitAll(opening(window))
+        .thenCompose(
+            _ -> placed.isEmpty() ? submitAll(List.of()) : restore(window.orElseThrow(), placed))
+        .thenCompose(_ -> submitAll(commands))
+        .thenCompose(_ -> submitAll(ending(window, events.getLast())));
+  }
+
+  /** It is paused, so that only a person can make it take over from another copy of the lane. */
+  private List<byte[]> opening(Optional<WindowRecord> window) {
+    List<byte[]> commands = new ArrayList<>();
+    if (machine.schedule().pause() != Pause.BY_OPERATOR) {
+      commands.add(new Command.SetPaused(true).toBytes());
+    }
+    window
+        .filter(record -> record.window() == machine.schedule().known())
+        .ifPresent(
+            record ->
+                commands.add(
+                    new Command.Steer(List.of(record.reserved()), 0, Grant.NONE).toBytes()));
+    return commands;
+  }
+
+  private static Optional<byte[]> commandFor(Event event) {
+    return switch (event) {
+      case Event.Barred(_, var ids) -> Optional.of(new Command.Bar(0, ids).toBytes());
+      case Event.Booked(_, Bytes command) -> Optional.of(command.array());
+      case Event.Agreed(Bytes command) -> Optional.of(command.array());
+      case Event.Begun _, Event.Opened _, Event.Placed _, Event.Tenured _, Event.Closed _ ->
+          Optional.empty();
+    };
+  }
+
+  /** Either event ends its piece. */
+  private List<byte[]> ending(Optional<WindowRecord> window, Event last) {
+    if (last instanceof Event.Tenured(Tenure tenure)) {
+      return List.of(new Command.AdoptTenure(tenure).toBytes());
+    } else if (last instanceof Event.Closed) {
+      WindowRecord record =
+          window.orElseThrow(() -> new Uncovered("the copy closes a window that is not sealed"));
+      Uncovered.unless(machine.nextSlot() == record.firstSlot() + record.used(), ANOTHER_HISTORY);
+      return List.of(new Command.Steer(List.of(), record.window() + 1, Grant.NONE).toBytes());
+    }
+    return List.of();
+  }
+
+  private CompletableFuture<Void> restore(WindowRecord window, List<Event.Placed> placed) {
+    long firstSlot = placed.getFirst().firstSlot();
+    long nextSlot = machine.nextSlot();
+    Uncovered.unless(firstSlot <= nextSlot, "its disks are older than the journal");
+    Uncovered.unless(
+        placed.getLast().endSlot() <= window.firstSlot() + window.used(),
+        "the copy has decisions that are not sealed");
+    LaneStore store = machine.store();
+    int held = (int) (Math.min(nextSlot, placed.getLast().endSlot()) - firstSlot);
+    return helpers
+        .whenWritten(store)
+        .thenCompose(_ -> helpers.read(store, () -> store.archive().entries(firstSlot, held)))
+        .thenCompose(
+            own ->
+                fetch(
+                        window,
+                        firstSlot,
+                        (int) (placed.getLast().endSlot() - firstSlot),
+                        new ArrayList<>())
+                    .thenCompose(
+                        entries -> {
+                          Uncovered.unless(
+                              own.equals(Optional.of(entries.subList(0, held))), ANOTHER_HISTORY);
+                          List<Command.Restore.Run> runs =
+                              placed.stream()
+                                  .map(batch -> runOf(batch, entries, firstSlot))
+                                  .toList();
+                          return submitAll(List.of(new Command.Restore(runs).toBytes()));
+                        }));
+  }
+
+  private static Command.Restore.Run runOf(
+      Event.Placed batch, List<RawEntry> entries, long firstSlot) {
+    List<Draft> drafts = new ArrayList<>();
+    List<Leaf> leaves = new ArrayList<>();
+    for (IdKey id : batch.ids()) {
+      long slot = batch.firstSlot() + drafts.size();
+      Entry entry =
+          entries
+              .get((int) (slot - firstSlot))
+              .wellFormed(slot)
+              .orElseThrow(() -> new Uncovered("a sealed leaf is malformed"));
+      leaves.add(entry.leaf());
+      drafts.add(new Draft(id, entry.leaf().tag(), entry.leaf().commitment(), entry.body()));
+    }
+    Uncovered.unless(
+        Event.Placed.checkOf(leaves) == batch.check(),
+        "the copy's ids are not those of the sealed decisions");
+    return new Command.Restore.Run(batch.firstSlot(), batch.utcMs(), drafts, batch.handlings());
+  }
+
+  private CompletableFuture<List<RawEntry>> fetch(
+      WindowRecord window, long firstSlot, int count, List<RawEntry> got) {
+    if (got.size() == count) {
+      return completedFuture(got);
+    }
+    return watch
+        .entries(
+            window,
+            Windows.indexOf(firstSlot) + got.size(),
+            Math.min(count - got.size(), EntryPage.MAX_ENTRIES))
+        .thenComposeAsync(
+            page -> {
+              got.addAll(
+                  page.orElseThrow(
+                      () ->
+                          new Uncovered(
+                              "no watch gives the entries of window " + window.window())));
+              return fetch(window, firstSlot, count, got);
+            },
+            helpers.loop());
+  }
+
+  private CompletableFuture<Void> submitAll(List<byte[]> commands) {
+    if (commands.isEmpty()) {
+      return completedFuture(null);
+    }
+    int now = Math.min(commands.size(), COMMANDS_IN_FLIGHT);
+    return CompletableFuture.allOf(
+            commands.stream().limit(now).map(this::submit).toArray(CompletableFuture[]::new))
+        .thenComposeAsync(_ -> submitAll(commands.subList(now, commands.size())), helpers.loop());
+  }
+
+  private CompletableFuture<Void> submit(byte[] command) {
+    return lane.replica()
+        .submit(command)
+        .thenAccept(
+            outcome ->
+                Uncovered.unless(outcome instanceof Outcome.Applied, "its leader has changed"));
+  }
+}

@@ -1,0 +1,60 @@
+package org.tallyway.log.recovery;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.tallyway.client.board.BoardApi;
+import org.tallyway.client.board.StatusFeed;
+import org.tallyway.log.state.Lane;
+import org.tallyway.log.state.Operator;
+import org.tallyway.protocol.archive.JournalPiece;
+
+/** Runs all of a replica's recovery, and offers its journal to the watches. */
+public final class Recovery {
+  private final Lane lane;
+  private final BoardSight board;
+  private final OutgoingPieces outgoing;
+  private final CopyWait copyWait;
+  private final CatchUp catchUp;
+  private final Helpers helpers;
+
+  public Recovery(
+      Lane lane, Operator operator, BoardApi boardApi, StatusFeed feed, Helpers helpers) {
+    this.lane = lane;
+    board = new BoardSight(lane, boardApi, feed, helpers.loop());
+    this.helpers = helpers;
+    outgoing = new OutgoingPieces(lane, operator, board);
+    copyWait = new CopyWait(lane, outgoing, helpers);
+    catchUp = new CatchUp(lane, outgoing, board, helpers);
+  }
+
+  public void start() {
+    new Mending(lane, helpers).start();
+    new JournalScrub(lane, helpers).start();
+    board.start();
+    catchUp.start();
+  }
+
+  /** See {@link HistoryRoutes.Pieces}. */
+  public Optional<List<JournalPiece>> pieces(int number, JournalPiece.Name first, int limit) {
+    return number == lane.number() ? outgoing.from(first, limit) : Optional.empty();
+  }
+
+  /**
+   * Completes with whether a watch has a copy of every bar so far. Below the board's fourth level
+   * no lane could catch up from one, so none is awaited. On the loop.
+   */
+  public CompletableFuture<Boolean> whenBarsAreCopied() {
+    CompletableFuture<?> heard =
+        board.tenure().isPresent() ? completedFuture(null) : board.refresh();
+    return heard.thenCompose(
+        _ -> board.tenure().isPresent() ? copyWait.whenCopied() : completedFuture(true));
+  }
+
+  /** What a person should know of a lane that is behind the board. On the loop. */
+  public Optional<String> standing() {
+    return catchUp.standing();
+  }
+}

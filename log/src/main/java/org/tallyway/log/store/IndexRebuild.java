@@ -1,0 +1,87 @@
+package org.tallyway.log.store;
+
+import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
+import org.tallyway.log.book.Book;
+import org.tallyway.log.ids.Placement;
+import org.tallyway.log.ids.StoredIds;
+import org.tallyway.log.journal.Event;
+import org.tallyway.log.journal.IndexExport;
+import org.tallyway.log.journal.Journal;
+import org.tallyway.protocol.window.ReservedWindow;
+import org.tallyway.runtime.store.Batch;
+import org.tallyway.runtime.store.KeyValue;
+
+/**
+ * Builds the index of ids and the book anew, from the index's export and the journal. Until its
+ * last write the new index reads as older than any archive, so a crash only leads to another
+ * rebuild.
+ *
+ * @param end the journal's mark at its last sync
+ * @param news what a booked command does to the book
+ * @param wanted false once the store is closing
+ */
+record IndexRebuild(
+    IndexExport export,
+    Journal journal,
+    Journal.Mark end,
+    BiConsumer<Event.Booked, Book> news,
+    BooleanSupplier wanted) {
+  private static final long UNFINISHED = -1;
+
+  /**
+   * Reads all that it needs, so that the old index is given up only for a whole one.
+   *
+   * @throws DamagedException if any of that is damaged or missing
+   */
+  boolean check() {
+    return export.read(_ -> wanted.getAsBoolean())
+        && journal.replay(end, _ -> wanted.getAsBoolean());
+  }
+
+  /** Fills an empty index up to the mark's next slot, and returns whether it got there. */
+  boolean fill(KeyValue index, long nextSlot) {
+    boolean loaded =
+        export.read(
+            batch -> {
+              index.write(IndexKeys.flushed(batch, UNFINISHED));
+              return wanted.getAsBoolean();
+            });
+    if (!loaded) {
+      return false;
+    }
+    var book = new Book(index);
+    boolean replayed =
+        journal.replay(
+            end,
+            event -> {
+              apply(event, index, book);
+              return wanted.getAsBoolean();
+            });
+    if (replayed) {
+      book.writeOut();
+      index.write(IndexKeys.flushed(new Batch(), nextSlot));
+      index.flush();
+    }
+    return replayed;
+  }
+
+  private void apply(Event event, KeyValue index, Book book) {
+    switch (event) {
+      case Event.Opened(ReservedWindow window) -> index.write(IndexKeys.reservation(window));
+      case Event.Placed(long firstSlot, long utcMs, _, var ids, var handlings) -> {
+        var write = new Batch();
+        for (int i = 0; i < ids.size(); i++) {
+          StoredIds.put(write, ids.get(i), new Placement(firstSlot, ids.size(), i));
+        }
+        index.write(write);
+        if (!handlings.isEmpty()) {
+          book.add(firstSlot, handlings, utcMs);
+        }
+      }
+      case Event.Barred(long barring, var ids) -> StoredIds.barThoseFree(index, barring, ids);
+      case Event.Booked booked -> news.accept(booked, book);
+      case Event.Begun _, Event.Agreed _, Event.Tenured _, Event.Closed _ -> {}
+    }
+  }
+}

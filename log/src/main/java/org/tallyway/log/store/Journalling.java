@@ -1,0 +1,162 @@
+package org.tallyway.log.store;
+
+import java.lang.System.Logger.Level;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
+import org.tallyway.archive.Salvage;
+import org.tallyway.archive.store.SegmentedFile;
+import org.tallyway.archive.store.Stored;
+import org.tallyway.log.book.Book;
+import org.tallyway.log.journal.Event;
+import org.tallyway.log.journal.IndexExport;
+import org.tallyway.log.journal.Journal;
+import org.tallyway.runtime.store.Directory;
+import org.tallyway.runtime.store.KeyValue;
+
+/**
+ * A store's journal and its export of the index. The index and these two are each other's spare: a
+ * lost index is rebuilt from them, and a lost export is made again from the index.
+ */
+final class Journalling implements Stored {
+  private static final System.Logger LOG = System.getLogger(Journalling.class.getName());
+
+  final Journal journal;
+  private final IndexExport export;
+  private final GuardedIndex index;
+  private final Pipeline pipeline;
+  private final Executor background;
+  private final AtomicBoolean busy = new AtomicBoolean();
+  private volatile Journal.Mark durable;
+  private volatile long durableSlot;
+
+  /** For the index's writer. */
+  private boolean begun;
+
+  /** {@code nextSlot} is the durable point's, like the mark. */
+  Journalling(
+      Directory directory,
+      Journal.Mark mark,
+      long window,
+      long nextSlot,
+      GuardedIndex index,
+      Pipeline pipeline,
+      Executor background) {
+    this.index = index;
+    this.pipeline = pipeline;
+    this.background = background;
+    journal = new Journal(directory, mark, window);
+    export = new IndexExport(directory);
+    durable = mark;
+    durableSlot = nextSlot;
+    begun = mark.size() > 0;
+  }
+
+  /** Begins the journal, unless it has begun. The index must hold all that came before. */
+  void begin(Event.Begun first) {
+    if (!begun) {
+      begun = true;
+      journal.add(first);
+    }
+    exportIfAbsent();
+  }
+
+  void add(Event event) {
+    if (begun) {
+      journal.add(event);
+    } else if (event instanceof Event.Closed) {
+      journal.skipWindow();
+    }
+  }
+
+  /** Takes up an export that a crash or a copy of the files has cut short. */
+  void exportIfAbsent() {
+    if (begun && !export.isWhole()) {
+      exportAgain();
+    }
+  }
+
+  /** Syncs the journal. A rebuild goes this far, which is never behind the lane's durable point. */
+  Journal.Mark save(long nextSlot) {
+    durable = journal.save();
+    durableSlot = nextSlot;
+    return durable;
+  }
+
+  /** The streams of the export, which differ from replica to replica. */
+  List<SegmentedFile> exportFiles() {
+    return export.files();
+  }
+
+  /** An index with a bad block cannot be read to its end, so its export is never given up. */
+  void exportAgain() {
+    if (!pipeline.isImpaired() && !index.hasDamageAside()) {
+      var _ =
+          alone(
+              () ->
+                  pipeline
+                      .read(
+                          () -> {
+                            export.write(index, pipeline::isWanted);
+                            return export.isWhole();
+                          })
+                      .orElse(false));
+    }
+  }
+
+  /** See {@link LaneStore#rebuildIndex}. */
+  Optional<CompletableFuture<Boolean>> rebuild(
+      Salvage.IndexPlace place, BiConsumer<Event.Booked, Book> news) {
+    return alone(
+        () -> {
+          var rebuild = new IndexRebuild(export, journal, durable, news, pipeline::isWanted);
+          LOG.log(
+              Level.WARNING,
+              "No replica has a sound index of ids, so this one rebuilds it from its journal");
+          if (!pipeline.read(rebuild::check).orElse(false)) {
+            LOG.log(Level.ERROR, "The journal of ids is not whole, so the index is left as it is");
+            return false;
+          }
+          pipeline.alone(index::giveUp);
+          return pipeline.read(() -> refill(place, rebuild)).orElse(false);
+        });
+  }
+
+  private boolean refill(Salvage.IndexPlace place, IndexRebuild rebuild) {
+    place.clear();
+    try (KeyValue empty = place.open()) {
+      return rebuild.fill(empty, durableSlot);
+    }
+  }
+
+  /** Empty if such work is under way already. */
+  private Optional<CompletableFuture<Boolean>> alone(BooleanSupplier work) {
+    if (!busy.compareAndSet(false, true)) {
+      return Optional.empty();
+    }
+    var done = new CompletableFuture<Boolean>();
+    background.execute(
+        () -> {
+          boolean succeeded = work.getAsBoolean();
+          busy.set(false);
+          done.complete(succeeded);
+        });
+    return Optional.of(done);
+  }
+
+  @Override
+  public List<SegmentedFile> files() {
+    return Stored.filesOf(List.of(journal, export));
+  }
+
+  @Override
+  public void export(Path target) {
+    journal.export(target);
+    export.export(target);
+  }
+}

@@ -1,0 +1,268 @@
+package org.tallyway.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.tallyway.client.gateway.PaymentResult;
+import org.tallyway.client.log.DecisionResult;
+import org.tallyway.client.log.DecisionResult.Issued;
+import org.tallyway.client.log.DecisionResult.Refused;
+import org.tallyway.client.payout.PayoutEvent;
+import org.tallyway.protocol.archive.JournalPiece;
+
+/**
+ * A lane is forced back onto old disks. The rig fails a test if an id gets a second slot, a repeat
+ * another receipt, or a seal lacks a receipt.
+ */
+class CatchUpTest {
+  private static final PaymentResult BARRED = new PaymentResult.Barred();
+
+  private final Rig rig = new Rig(1, 1);
+  private final Caller caller = new Caller(rig);
+
+  @Test
+  void aLaneThatIsForcedBackToBeforeAChangeOfWindowsIssuesAgain() {
+    rig.decide(Rig.decision("kept"));
+    List<RigNode> old = backUp();
+    rig.decide(Rig.decision("lost"));
+    rig.assertSealsMatchReceipts();
+
+    forceBackTo(old);
+
+    assertThat(rig.decide(Rig.decision("new")).toString()).contains("paused");
+    resume();
+    for (String id : List.of("new", "lost", "kept")) {
+      assertThat(rig.decide(Rig.decision(id))).isInstanceOf(Issued.class);
+    }
+    rig.assertSealsMatchReceipts();
+  }
+
+  @Test
+  void aLaneThatHasCaughtUpHasEveryBarRequestAndOutcome() {
+    List<RigNode> old = backUp();
+    var engine = new RigEngine(rig, rig.node(0));
+    engine.send(RigEngine.decisions(Rig.BANK, 3000));
+    rig.decide(Rig.decision("asked later"));
+    assertThat(caller.cancel(rig.node(1), "barred at work")).isEqualTo(BARRED);
+    rig.gateway.bankDown = true;
+    engine.pay(Rig.decision("asked later"));
+    engine.pay(Rig.decision("unsent"));
+    rig.rotateKey();
+    rig.run(5);
+    rig.pause();
+    assertThat(caller.cancel(rig.node(1), "barred at rest")).isEqualTo(BARRED);
+    List<PayoutEvent> events = engine.events();
+    old.forEach(node -> node.operator.updateSigningKeys(rig.signingKeys));
+
+    forceBackTo(old);
+
+    assertThat(new RigEngine(rig, rig.node(0)).events()).hasSize(3000).isEqualTo(events);
+    rig.gateway.bankDown = false;
+    resume();
+    rig.run(10);
+    assertThat(rig.gateway.paidSlots).hasSize(3002);
+    for (String id : List.of("barred at work", "barred at rest")) {
+      assertThat(rig.decide(Rig.decision(id))).isInstanceOf(Refused.class);
+    }
+  }
+
+  @Test
+  void aLaneThatIsRestoredFromEarlierInItsPauseGetsItsBarsBack() {
+    rig.assertSealsMatchReceipts();
+    List<RigNode> old = backUp();
+    assertThat(caller.cancel(rig.node(1), "x")).isEqualTo(BARRED);
+    old.forEach(node -> node.reachesBoard = true);
+    rig.order(old.getFirst(), Control.Order.RESUME);
+    rig.run(3);
+
+    forceBackTo(old);
+
+    resume();
+    assertThat(rig.decide(Rig.decision("x"))).isInstanceOf(Refused.class);
+    assertThat(rig.decide(Rig.decision("y"))).isInstanceOf(Issued.class);
+  }
+
+  @Test
+  void aLaneCanCatchUpFromWhatALaneThatCaughtUpHasLeft() {
+    List<RigNode> first = backUp();
+    List<RigNode> second = backUp();
+    rig.decide(Rig.decision("a"));
+    rig.assertSealsMatchReceipts();
+    assertThat(caller.cancel(rig.node(1), "x")).isEqualTo(BARRED);
+    forceBackTo(first);
+    resume();
+    rig.decide(Rig.decision("b"));
+    rig.assertSealsMatchReceipts();
+
+    forceBackTo(second);
+
+    resume();
+    assertThat(rig.decide(Rig.decision("x"))).isInstanceOf(Refused.class);
+    for (String id : List.of("a", "b", "c")) {
+      assertThat(rig.decide(Rig.decision(id))).isInstanceOf(Issued.class);
+    }
+    rig.assertSealsMatchReceipts();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 5, 8, 13, 21, 34})
+  void aChangeOfLeaderWhileItCatchesUpLosesNothing(int afterCommands) {
+    List<RigNode> old = backUp();
+    for (int i = 0; i < 30; i++) {
+      rig.decide(Rig.decision("id-" + i));
+      assertThat(caller.cancel(rig.node(1), "barred-" + i)).isEqualTo(BARRED);
+    }
+    rig.assertSealsMatchReceipts();
+    var commands = new AtomicInteger();
+    rig.commands =
+        command -> {
+          if (commands.getAndIncrement() == afterCommands) {
+            old.get(1).lead();
+          }
+          return command;
+        };
+
+    forceBackTo(old);
+
+    resume();
+    for (int i = 0; i < 30; i++) {
+      assertThat(rig.decide(Rig.decision("id-" + i))).isInstanceOf(Issued.class);
+      assertThat(rig.decide(Rig.decision("barred-" + i))).isInstanceOf(Refused.class);
+    }
+    rig.assertSealsMatchReceipts();
+  }
+
+  @Test
+  void aLaneStaysStoppedIfTheCopyLacksAWindow() {
+    List<RigNode> old = backUp();
+    rig.run(2);
+    rig.watch.running = false;
+    rig.decide(Rig.decision("lost"));
+    rig.assertSealsMatchReceipts();
+
+    forceBackTo(old);
+
+    assertStaysStopped("no copy covers window");
+  }
+
+  @Test
+  void aLaneStaysStoppedIfTheCopyLacksABarThatWasMadeAtRest() {
+    List<RigNode> old = backUp();
+    rig.assertSealsMatchReceipts();
+    rig.run(1);
+    int before = rig.watch.copyOf(0).size();
+    JournalPiece.Name end = rig.watch.copyOf(0).get(before - 1).next();
+    assertThat(caller.cancel(rig.node(1), "lost")).isEqualTo(BARRED);
+    rig.watch.spoiler =
+        pieces -> pieces.stream().filter(piece -> piece.name().compareTo(end) < 0).toList();
+
+    forceBackTo(old);
+
+    assertStaysStopped("newest tenure");
+  }
+
+  @Test
+  void aLaneStaysStoppedIfAPieceWasChanged() {
+    List<RigNode> old = backUp();
+    rig.decide(Rig.decision("lost"));
+    rig.assertSealsMatchReceipts();
+    rig.watch.spoiler =
+        pieces ->
+            pieces.stream()
+                .map(
+                    piece ->
+                        new JournalPiece(
+                            piece.name(),
+                            piece.last(),
+                            pieces.getLast().salt(),
+                            pieces.getLast().ciphertext()))
+                .toList();
+
+    forceBackTo(old);
+
+    assertStaysStopped("does not decrypt");
+  }
+
+  /**
+   * Receipts may have been given in an open window, and no copy could show that there were none.
+   */
+  @Test
+  void aLaneStaysStoppedIfItWasLostWithWindowsOpen() {
+    List<RigNode> old = backUp();
+    rig.run(5);
+    rig.decide(Rig.decision("lost"));
+    rig.nodes.forEach(RigNode::crash);
+    rig.nodes.clear();
+    rig.nodes.addAll(old);
+    old.forEach(node -> node.reachesBoard = true);
+    old.forEach(node -> node.reachesWatch = true);
+    rig.run(6);
+
+    assertStaysStopped("not sealed");
+  }
+
+  @Test
+  void aCopyThatCatchesUpBesideAPausedLaneLeavesItTheTenure() {
+    List<RigNode> copy = backUp();
+    rig.decide(Rig.decision("a"));
+    rig.assertSealsMatchReceipts();
+    copy.forEach(node -> node.reachesBoard = true);
+    copy.forEach(node -> node.reachesWatch = true);
+    rig.run(10);
+    assertThat(rig.decide(copy.getFirst(), Rig.decision("a"))).isInstanceOf(Issued.class);
+
+    resume();
+
+    assertThat(rig.decide(Rig.decision("b"))).isInstanceOf(Issued.class);
+    assertThat(rig.decide(copy.getFirst(), Rig.decision("c"))).isNotInstanceOf(Issued.class);
+    rig.assertSealsMatchReceipts();
+  }
+
+  @Test
+  void aBarIsReportedOnlyOnceAWatchHasItButNoSealWaitsForThat() {
+    rig.watch.running = false;
+    var cancelled = caller.startCancel(rig.node(1), List.of("x"));
+    int sealed = rig.board.lanes.getFirst().sealed.size();
+    rig.run(15);
+    assertThat(cancelled).isCompletedExceptionally();
+    assertThat(rig.board.lanes.getFirst().sealed).hasSizeGreaterThan(sealed + 10);
+
+    rig.watch.running = true;
+
+    assertThat(caller.cancel(rig.node(1), "x")).isEqualTo(BARRED);
+  }
+
+  private List<RigNode> backUp() {
+    List<RigNode> old = rig.node(0).startCopyOfLane();
+    old.forEach(node -> node.reachesBoard = false);
+    return old;
+  }
+
+  private void forceBackTo(List<RigNode> old) {
+    rig.run(1);
+    rig.nodes.forEach(RigNode::crash);
+    rig.nodes.clear();
+    rig.nodes.addAll(old);
+    rig.watch.running = true;
+    old.forEach(node -> node.reachesBoard = true);
+    old.forEach(node -> node.reachesWatch = true);
+    rig.run(10);
+  }
+
+  private void resume() {
+    rig.order(rig.node(0), Control.Order.RESUME);
+    rig.run(4);
+  }
+
+  private void assertStaysStopped(String why) {
+    resume();
+    rig.run(2.5);
+    assertThat(rig.decide(Rig.decision("lost"))).isInstanceOf(DecisionResult.Retry.class);
+    assertThat(rig.decide(Rig.decision("new"))).isInstanceOf(DecisionResult.Retry.class);
+    assertThat(rig.node(0).core.concerns()).singleElement().asString().contains(why);
+  }
+}

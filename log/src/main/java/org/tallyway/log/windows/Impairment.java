@@ -47,7 +47,7 @@ final class Impairment {
     }
     boolean allSealed = owesNothing.getAsBoolean();
     long sound = peers.sound(impairedSinceNanos);
-    if (peers.isQuorum(sound) || (allSealed && (sound > 0 || peers.none()))) {
+    if (peers.isQuorum(sound) || (allSealed && sound > 0)) {
       lane.giveUpIfImpaired();
     } else if (!allSealed) {
       aloneSinceNanos = now;

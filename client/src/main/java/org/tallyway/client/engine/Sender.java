@@ -57,7 +57,6 @@ public final class Sender {
   private final PaymentsApi cancellations;
   private final OutcomesApi outcomes;
   private final String logToken;
-  private final String gatewayToken;
   private long logsCheckedAt;
   private boolean wantsReceipts = true;
 
@@ -77,7 +76,6 @@ public final class Sender {
     gateways = servers(endpoints.gateways(), requests, probes, GATEWAY_PROBE_TIMEOUT);
     int firstTurn = random.nextInt(Short.MAX_VALUE);
     logToken = endpoints.log().token();
-    gatewayToken = endpoints.gateways().token();
     outcomes =
         new OutcomesApi(
             "/v1/payments/outcomes", new Route(gateways, firstTurn), endpoints.gateways().token());

@@ -448,7 +448,7 @@ class DefectsTest {
   /** Whole groups go back to disks that are a second or two old, as if their syncs were lies. */
   private static Defect rollingBack(Role... roles) {
     return new Defect() {
-      /** The board keeps no marks, so all rests on the watches. */
+      // The board keeps no marks, so all rests on the watches.
       @Override
       public Rpc rpc(String host, Rpc rpc) {
         byte[] none = new MarkCall.Reply(HeldMark.NOT_KEPT, Optional.empty()).toBytes();

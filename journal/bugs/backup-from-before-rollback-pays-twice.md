@@ -14,6 +14,6 @@ A counter that `restore` raises would have missed snapshots, which no command to
 
 **Wrong turns.** The names were first drawn from the world's shared random source. That shifted every seeded run, and in one case of `PlacementTest.aSlowLeaderHandsOverWithinItsSite` the slow leader then handed over to another site. They now come from the seed that each Raft node already draws. The placement rule was not changed, so it can still choose that way.
 
-**Cost.** The log and its messages gain trailing fields and one kind of entry, so 0.2.0 cannot read a log written since. Old logs open as they are. A board that still runs on Raft names no eras, since its parties upgrade one at a time. A node that has lost only its log now copies the state too. [Two histories that 0.2.0 wrote alone](two-histories-of-020.md) are told apart otherwise. Not covered: a roll call between disks that are over 512 elections apart. The ledger's witnesses remain the guard there.
+**Cost.** The log and its messages gain trailing fields and one kind of entry, so 0.2.0 cannot read a log written since. Old logs open as they are. A board that still runs on Raft names no eras, since its parties upgrade one at a time. A node that has lost only its log now copies the state too. [Two histories that 0.2.0 wrote alone](two-histories-of-020.md) are told apart otherwise. Disks that are [over 512 elections apart](../restart-evidence.md#disks-too-far-apart) count as rivals.
 
-**Test.** `TwoHistoriesTest.aDiskOfTheLostHistoryNeverJoinsTheGroup` and `aStateOfTheLostHistoryIsReplacedIfItsLogIsGone`.
+**Test.** `TwoHistoriesTest.aDiskOfTheLostHistoryNeverJoinsTheGroup` and `aStateOfTheLostHistoryIsReplacedIfItsLogIsGone`; `oneDiskThatIsTooManyElectionsAheadToCompareOverrulesNoMajority`.

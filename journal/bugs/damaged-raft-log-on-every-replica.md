@@ -1,4 +1,4 @@
-# A bad frame in the Raft log of every replica stops the group, and costs the bond (open for the newest frames)
+# A bad frame in the Raft log of every replica stops the group, and costs the bond
 
 **Found by** damaging each kind of file in turn, after the fix for [damage at opening](damage-at-opening-costs-the-bond.md).
 
@@ -15,13 +15,10 @@ or a person runs `recover --force`.
 **What failed.** A summary after every persist, even with no new command, put the commit of an empty term on disk, and such a replica then halted where it had given way to another history.
 A board on Raft writes none: its history is told by its old entries. A new file at each persist was not tried, since the log that is kept for an absent member is counted in files.
 
-**What remains.**
-
-- A frame that is bad on every replica, and newer than their durable state, is lost. It may hold receipts, so no fix is possible there. Damage to the last frame looks like a torn write, and just before it no frame may yet show the commit, so there the group still goes on in silence.
-- Such new frames could be fetched from peers, if they are bad in different places. That needs a new exchange of entries before the roll call, and was not tried.
-- A file whose first frame is bad is still dropped whole, and a summary speaks only for its own file. Both matter only while the durable state ends in that file.
+**The rest of the fix.** A bad last frame looked like a torn write, and newer frames that were bad in different places were all dropped. A note of the log's end now shows the first,
+and peers [fill each other's holes](../restart-evidence.md). That entry also argues what no fix can reach.
 
 **Cost.** A few hundred bytes every 10 s, and one more sync as a group falls idle. Earlier releases ignore the summary.
 
-**Test.** `LostDiskTest.aGroupWhoseLogsAllHaveOneOldBadFrameStartsAgain` and `oneWhoseBadFrameIsNewerThanItsDurableStateWaitsForAPerson`; `GroupLogTest.onlyABadFrameThatTheMachineHasPersistedIsPassedOver` and `aChangeOfMembersInABadFrameStillStands`.
-`LostDiskTest.soDoesOneWhoseLastWriteIsDamagedEverywhere` is expected to fail.
+**Test.** `LostDiskTest.aGroupWhoseLogsAllHaveOneOldBadFrameStartsAgain`, `aGroupWhoseBadFrameIsNewerThanItsDurableStateWaitsForAPerson`, `aGroupWhoseLastWriteIsDamagedEverywhereWaitsForAPerson`
+and `logsThatAreDamagedInDifferentPlacesMendEachOther`; `GroupLogTest.onlyABadFrameThatTheMachineHasPersistedIsPassedOver` and `aChangeOfMembersInABadFrameStillStands`.

@@ -6,9 +6,10 @@
 
 **Cause.** A round ended as soon as the voters that the disk knew had answered.
 
-**Fix.** A round also waits for every listed node, until that has been silent for 1 s. Its answer then brings the newer voters. If none of the newer voters is listed or running, three old disks still look like a whole group.
+**Fix.** A round also waits for every listed node, until that has been silent for 1 s. Its answer then brings the newer voters. If none of the newer voters is listed or running, three old disks look like a whole group, so the board now
+[records each change of members](../restart-evidence.md#replaced-replicas), and the roll call asks it.
 
-**Cost.** A cold start takes 1 s longer while a listed node without a vote is down.
+**Cost.** A cold start takes 1 s longer while a listed node without a vote is down, or the board is. A change of members needs the board.
 
 **Test.** `OperatorTest.replicasThatMissedTheirRemovalFormNoGroupWithAnOldDisk`.
-For newer voters that stay silent, `OperatorTest.norDoTheyWhileTheNewVotersStaySilent` is expected to fail. Waiting for them without limit would let any listed node that is down stop a cold start.
+For newer voters that stay silent, `replacedReplicasFormNoGroupWhileTheNewVotersStaySilent`, `replacedReplicasThatCouldAskNobodyHaltOnceTheBoardAnswers` and `aChangeOfMembersFinishesOnlyOnceTheBoardHasIt`.

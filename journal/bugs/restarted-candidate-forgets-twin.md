@@ -6,9 +6,10 @@
 
 **Cause.** Joins that had been trimmed were kept in memory only.
 
-**Fix.** The anchor that begins each log file, and each jump, carries every member's last join. A candidate that never got the join still cannot tell, and nothing that it holds could show it.
+**Fix.** The anchor that begins each log file, and each jump, carries every member's last join.
+It was first thought that a candidate that never got the join could not tell. But it answered the twin's roll call, and now [keeps that on disk](../restart-evidence.md#a-twin-that-a-roll-call-admitted).
 
-**Cost.** A few dozen bytes a member in each file.
+**Cost.** A few dozen bytes a member in each file, and one sync in each roll call.
 
 **Test.** `LostDiskTest.aCandidateThatHasRestartedStillKnowsOfTheTwin`.
-For a candidate that never got the join, `LostDiskTest.aCandidateThatMissedTheTwinsJoinCannotWinWithTheFirstCopy` is expected to fail. It takes a twin that a roll call admitted: a join that admits one is in too many logs for such a candidate to win.
+For a node that never got the join, `aNodeThatMissedTheTwinsJoinFormsNoQuorumWithTheFirstCopy`.

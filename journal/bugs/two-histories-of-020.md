@@ -15,9 +15,11 @@ A leader that no longer has them offers a jump, and the replica then asks for ha
 
 **Not taken.** Having every replica that lags at the upgrade copy its leader. The first one stopped always lags.
 
-**Not covered.** A replica that 0.2.0 itself let join, and that followed its group for over 256 entries since. Its log then ends like the others'.
+**A replica that 0.2.0 itself let join,** and that followed its group for over 256 entries since, has a log that ends like the others'. So a shard's [states are compared](../restart-evidence.md#states-of-two-histories) once.
+
+**A stall in the first fix.** A replica that trimmed its own log before the comparison kept asking for entries that it could no longer compare, and never caught up. It now drops their checksums too.
 
 **Cost.** One or a few more round trips at a replica's first start after the upgrade, and at each start of a board node that is still on Raft.
 
 **Test.** `TwoHistoriesTest.norDoesOneIfNeitherHistoryHasNames`, `suchADiskHaltsOrIsReplacedHoweverMuchOfTheLogIsLeft` and `aReplicaThatLagsAtTheUpgradeNeedsNoCopy`; `HistoryTest`.
-For a replica that 0.2.0 let join, `TwoHistoriesTest.aReplicaThatTheLastReleaseLetJoinWithTheLostHistoryIsFoundOut` is expected to fail.
+For a replica that 0.2.0 let join, `TwoHistoriesTest.aStateOfTheLostHistoryUnderTheGroupsLogIsReplacedBeforeItServes`, whose third case showed the stall, and `twoStatesThatDifferServeNothingUntilAThirdDecides`.

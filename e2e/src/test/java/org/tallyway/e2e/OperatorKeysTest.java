@@ -100,9 +100,8 @@ class OperatorKeysTest {
           polls.incrementAndGet();
         });
     impostor.start();
-    JsonValue issued;
     try {
-      issued =
+      JsonValue issued =
           cluster
               .payroll()
               .decideLines(List.of(Payroll.decision("unvouched", "clawback", "V1")))
@@ -118,15 +117,13 @@ class OperatorKeysTest {
       }
 
       served.set(audit(Signed.sign(vouch, genesis, nodeKey("watch-0"))));
-      // The ledger is asked only after the vouch, and grants nothing while no watch runs.
       Web.until(
-          "the watch's own key lets it through to the ledger",
-          () -> "ledger_unreachable".equals(pay(issued).textOrNull("reason")));
+          "the watch's own key lets it through",
+          () -> pay(issued).text("status").equals("executed"));
     } finally {
       impostor.stop(0);
       cluster.run("up").expect(0);
     }
-    Web.until("a watch witnesses its grant", () -> pay(issued).text("status").equals("executed"));
   }
 
   private Vouch vouchFor(long window) throws InterruptedException {

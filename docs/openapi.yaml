@@ -496,6 +496,20 @@ paths:
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Census"}}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/relevant-convictions:
+    post:
+      tags: [watch]
+      summary: The watch's signed word on which convictions an account's statement must hold, if it cannot read them all
+      description: Among the board's first `convictions`, or as many as the watch has read, these are the first 64 that name the account, and all that cost a bond or are for a missed seal.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, additionalProperties: false, required: [token], properties: {token: {$ref: "#/components/schemas/Bytes"}, convictions: {$ref: "#/components/schemas/Count"}, lane: {type: integer, enum: [0]}}}
+            example: {token: "AAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAA=", convictions: 7}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {type: object, required: [convictions, indexes, proof], properties: {convictions: {$ref: "#/components/schemas/Count"}, indexes: {type: array, items: {$ref: "#/components/schemas/Count"}}, proof: {$ref: "#/components/schemas/Bytes"}}}}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/outcomes:
     post:
       tags: [watch]

@@ -8,10 +8,18 @@
 
 **Fix.** The command and the worker's page go on for as long as they gain on the list, up to 100,000. Their pages start short, and grow only while they come quickly.
 
-**What remains.** Convictions against a lost bond are free, so a convicted operator can still add more than that, or add them faster than a link carries them. The statement then says that it is not complete.
-An index by tag helps only if it proves that nothing is left out, so its root must be in the certified status, which verifiers of 0.2.0 could then not read. The board cannot ration free convictions, since
-it cannot tell a victim from the operator. The remaining way is for a watch to sign which convictions name the account. That changes the saved statement and both verifiers, and was not built.
+Convictions against a lost bond are free, so a convicted operator could still add more than that, or add them faster than a link carries them. Now a statement that cannot read them all asks the watches which ones matter: the first 64
+that name the account, and all that cost a bond or are for a missed seal. It reads what any of them names, and saves one watch's signed word. Completeness already rests on one honest watch.
 
-**Cost.** Such a statement takes as long as its convictions do.
+| Other way | Fails because |
+| --- | --- |
+| An index by tag under the certified status | Older verifiers could not read the status. |
+| The board rations free convictions | It cannot tell a victim from the operator. |
+| The word in every census | Every statement would change its format, for a case that needs a convicted operator. As a fallback, only flooded statements do. |
+| The watch's index in memory | The operator chooses how many tags it names, so the flood would end the watch. It is on disk, and built anew at each start. |
 
-**Test.** `WitnessedStatementTest.aSlowListOfOtherPeoplesConvictionsLeavesAStatementComplete` and `aLinkThatCarriesOnlyShortPages…`, and `web/test/convictions.test.ts`. `convictionsThatComeFasterThanTheyAreRead…` is expected to fail.
+**What remains.** In a flood, a free conviction for a withheld range is left out even if that range holds the account's slots, since it names no account. A lying watch can deny the verdict by claiming to be behind, as with a census.
+
+**Cost.** A flooded statement takes 10 s more, and older verifiers reject its file. A watch reads every conviction once at each start.
+
+**Test.** `WitnessedStatementTest.aSlowListOfOtherPeoplesConvictionsLeavesAStatementComplete` and the four tests after it, and `web/test/convictions.test.ts`.

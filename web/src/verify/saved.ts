@@ -26,13 +26,20 @@ import {
   lanesToCount,
   noteConvictions,
   type Statement,
+  standsForTheRest,
   totalsOf,
   type Verdict,
   verdictOn,
 } from "./statement.ts";
 import type { ListedWatch, Trust } from "./trust.ts";
 import { type Bytes, ensure, parse, same, versioned } from "./wire.ts";
-import { type Outcomes, parseCensus, parseOutcomes, trustOfUnlisted } from "./word.ts";
+import {
+  type Outcomes,
+  parseCensus,
+  parseOutcomes,
+  parseRelevantConvictions,
+  trustOfUnlisted,
+} from "./word.ts";
 
 const FORMAT = "tallyway-statement";
 
@@ -108,6 +115,10 @@ function claims(statement: Statement, verdict: Verdict): Fields {
     other_convictions: statement.convictions
       .filter((each) => !offences.has(each))
       .map(saveConviction),
+    relevant_convictions:
+      statement.relevant && standsForTheRest(statement.relevant, statement)
+        ? encoded(statement.relevant)
+        : undefined,
   };
 }
 
@@ -215,6 +226,13 @@ export function openStatement(file: unknown, trust: Trust): Statement {
     ensure(history && same(census.tag, statement.tag), "a watch's count is for another account");
     history.census = census;
   }
+  const { relevant_convictions: relevant } = saved;
+  if (relevant)
+    statement.relevant = parseRelevantConvictions(
+      bytesOf(relevant),
+      trustFor(relevant),
+      statement.tag,
+    );
   const certificates = new Map<unknown, Certificate>();
   const words = new Map<unknown, Outcomes>();
   for (const entry of listOf(saved.entries)) {
@@ -264,6 +282,7 @@ function dropUnlistedWords(statement: Statement, trust: Trust): void {
     statement.unlistedSigner = true;
     return undefined;
   };
+  believed(statement.relevant);
   for (const history of statement.lanes) {
     history.census = believed(history.census);
     for (const entry of history.entries) entry.word = believed(entry.word);

@@ -7,7 +7,7 @@ import { WINDOW_SIZE } from "./merkle.ts";
 import { isSignedByLeavers, latestStatus } from "./moment.ts";
 import type { Receipt } from "./receipt.ts";
 import { type Bytes, same } from "./wire.ts";
-import { OUTCOMES, type Outcome } from "./word.ts";
+import { OUTCOMES, type Outcome, type RelevantConvictions } from "./word.ts";
 
 export interface Statement {
   /** A statement of version 1 has no census, outcome or offence. */
@@ -20,6 +20,8 @@ export interface Statement {
   lanes: LaneHistory[];
   /** The operator's convictions, whomever they concern, oldest first. */
   convictions: CertifiedConviction[];
+  /** A watch's word that stands for the convictions that are not listed. */
+  relevant?: RelevantConvictions;
   /** By lane, the ordinal from which no watch answered. That says nothing against the operator. */
   unfetchedFrom: Map<number, number>;
   /** Receipts that were checked against it. */
@@ -91,6 +93,19 @@ export function noteConvictions(statement: Statement, convictions: CertifiedConv
     [...convictions, ...statement.convictions].map((each) => [each.proven.index, each]),
   );
   statement.convictions = [...byIndex.values()].sort((a, b) => a.proven.index - b.proven.index);
+}
+
+export function holdsConviction({ convictions }: Statement, index: number): boolean {
+  return convictions.some(({ proven }) => proven.index === index);
+}
+
+/** Whether a word is as new as the statement and its counts, and all that it names is listed. */
+export function standsForTheRest(word: RelevantConvictions, statement: Statement): boolean {
+  return (
+    [statement.board, ...statement.lanes.map((history) => history.certificate)].every(
+      ({ status }) => status.convictions.size <= word.convictions,
+    ) && word.indexes.every((index) => holdsConviction(statement, index))
+  );
 }
 
 function concerns({ proven }: CertifiedConviction, statement: Statement): boolean {
@@ -166,7 +181,10 @@ export function verdictOn(statement: Statement): Verdict {
     staleLanes,
     latest,
     offences: statement.convictions.filter((each) => concerns(each, statement)),
-    unreadConvictions: Math.max(0, latest.convictions.size - statement.convictions.length),
+    unreadConvictions:
+      statement.relevant && standsForTheRest(statement.relevant, statement)
+        ? 0
+        : Math.max(0, latest.convictions.size - statement.convictions.length),
     brokenReceipts: statement.receipts.filter((each) => findReceipt(statement, each).broken),
     signedByLeavers: isSignedByLeavers(statement),
     unconfirmedLanes: lanesWhere(

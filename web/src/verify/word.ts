@@ -25,7 +25,8 @@ function listedWatch(trust: Trust, key: Bytes) {
   return trust.watches.find((watch) => watch.independent && same(watch.key, key));
 }
 
-function parseWord<T extends { lane: number }>(
+/** A word with no lane is about the whole deployment. */
+function parseWord<T extends { lane: number | undefined }>(
   bytes: Bytes,
   trust: Trust,
   domain: string,
@@ -38,7 +39,9 @@ function parseWord<T extends { lane: number }>(
       const said = withRaw(read)(reader);
       const signer = listedWatch(trust, key);
       ensure(signer, "it is signed by no independent watch that trust.json lists");
-      const signed = tagged(domain, logId(trust.genesis, said.lane), said.raw);
+      const { genesis } = trust;
+      const scope = said.lane === undefined ? genesis.fingerprint : logId(genesis, said.lane);
+      const signed = tagged(domain, scope, said.raw);
       ensure(verifies(key, signed, reader.signature()), "a watch's signature is not genuine");
       return { ...said, signer };
     }),
@@ -68,6 +71,23 @@ export function parseCensus(bytes: Bytes, trust: Trust) {
 }
 
 export type Census = ReturnType<typeof parseCensus>;
+
+/** Which of the first `convictions` a statement must hold, if it cannot hold them all. */
+export function parseRelevantConvictions(bytes: Bytes, trust: Trust, tag: Bytes) {
+  const word = parseWord(bytes, trust, "relevant", (reader) => ({
+    lane: undefined,
+    tag: reader.hash(),
+    convictions: reader.number(),
+    indexes: reader.list(() => reader.number()),
+  }));
+  ensure(
+    same(word.tag, tag) && word.indexes.every((index) => index < word.convictions),
+    "the word on convictions is about something else",
+  );
+  return word;
+}
+
+export type RelevantConvictions = ReturnType<typeof parseRelevantConvictions>;
 
 function readPinning(reader: Reader) {
   return {

@@ -17,10 +17,10 @@ const PAGE_ENTRIES = 500;
 /** A watch is normally under a second behind the board. */
 const CATCH_UP_MS = 5000;
 const CATCH_UP_PAUSE_MS = 250;
-const BEHIND = 503;
+export const BEHIND = 503;
 
 /** Repeats a question while the watch is behind, until `deadline`. */
-async function onceCaughtUp<T>(
+export async function onceCaughtUp<T>(
   ask: () => Promise<T>,
   deadline = performance.now() + CATCH_UP_MS,
 ): Promise<T> {

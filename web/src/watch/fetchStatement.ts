@@ -11,6 +11,7 @@ import {
   windowsToCount,
 } from "../verify/statement.ts";
 import { LaneFetch } from "./fetchLane.ts";
+import { fetchRelevantConvictions } from "./fetchRelevant.ts";
 import { noAnswer, type Watch } from "./watch.ts";
 import type { Watches } from "./watches.ts";
 
@@ -157,5 +158,7 @@ export async function confirm(
   );
   noteConvictions(statement, record.convictions ?? []);
   if (record.convictions && !record.boardSilent) await fetchNewerConvictions(watches, statement);
+  if (!record.boardSilent && verdictOn(statement).unreadConvictions > 0)
+    await fetchRelevantConvictions(watches, passbook, statement);
   ensureOneBoard(statement);
 }

@@ -11,6 +11,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.tallyway.client.board.TrustFeed;
 import org.tallyway.protocol.board.Certificate;
 import org.tallyway.runtime.Loop;
+import org.tallyway.runtime.config.Retirements;
 import org.tallyway.runtime.config.Trust;
 import org.tallyway.runtime.http.HttpResult;
 import org.tallyway.runtime.http.Request;
@@ -40,6 +41,9 @@ class TrustFeedTest {
   }
 
   private Optional<HttpResult> answer(Request request) {
+    if (request.path().equals(Retirements.PATH)) {
+      return Optional.of(new HttpResult.Answered(Response.json(200, Retirements.NONE.toJson())));
+    }
     byte[] page = CanvassTest.amendmentsUnder(newest, request.body());
     return Optional.of(new HttpResult.Answered(new Response(200, Map.of(), page)));
   }

@@ -60,6 +60,7 @@ import org.tallyway.protocol.statement.CensusRequest;
 import org.tallyway.protocol.statement.Outcomes;
 import org.tallyway.protocol.statement.Pinning;
 import org.tallyway.protocol.statement.ProvenEntry;
+import org.tallyway.protocol.statement.RelevantConvictions;
 import org.tallyway.protocol.statement.Signers;
 import org.tallyway.protocol.statement.StatementPage;
 import org.tallyway.protocol.statement.WatchWord;
@@ -67,6 +68,9 @@ import org.tallyway.protocol.window.Windows;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.InvalidException;
 import org.tallyway.runtime.store.Batch;
+import org.tallyway.testkit.MemoryKeyValue;
+import org.tallyway.testkit.SimulatedLoop;
+import org.tallyway.watch.statement.ConvictionIndex;
 import org.tallyway.watch.statement.Testimony;
 
 /** Statements that are held against a real watch's census, and carry its word on each outcome. */
@@ -86,6 +90,15 @@ class WitnessedStatementTest {
   private final Map<Hash, PaymentOutcome> ledger = new HashMap<>();
   private final List<StatementEntry> listed = new ArrayList<>();
   private ConvictionSource convictions = ConvictionSource.of(rig.board);
+  private final SimulatedLoop indexing = rig.clock.newLoop();
+  private final ConvictionIndex convictionIndex =
+      new ConvictionIndex(
+          rig.board.genesis,
+          rig.board,
+          () -> Optional.of(rig.board.certificate().status()),
+          indexing,
+          indexing,
+          MemoryKeyValue::new);
   private boolean ledgerUp = true;
   private String saved = "";
   private Optional<WatchWord<Pinning>> pinning = pinning(OTHER_KEY, Decoder.MAX_NUMBER, KEY);
@@ -99,7 +112,10 @@ class WitnessedStatementTest {
   private class Honest implements AccountWitness {
     private final Testimony testimony;
 
+    private final SigningKey key;
+
     Honest(SigningKey key) {
+      this.key = key;
       OutcomeReader reader =
           new OutcomeReader() {
             @Override
@@ -142,6 +158,12 @@ class WitnessedStatementTest {
       var word = testimony.outcomes(PASSBOOK.tag(), lane, slots);
       rig.run(1);
       return word;
+    }
+
+    @Override
+    public CompletableFuture<Optional<WatchWord<RelevantConvictions>>> relevantAmong(long wanted) {
+      rig.run(1);
+      return completedFuture(convictionIndex.relevant(PASSBOOK.tag(), wanted, key));
     }
   }
 
@@ -268,12 +290,15 @@ class WitnessedStatementTest {
   }
 
   private void convictForNothing() {
+    convictNaming(Hash.ZERO);
+  }
+
+  private void convictNaming(Hash tag) {
     long slot = Windows.firstSlot(99) + rig.board.convictions.size();
-    var stray = rig.log.receipt(new Leaf(slot, Hash.ZERO, 1, Hash.ZERO));
+    var stray = rig.log.receipt(new Leaf(slot, tag, 1, Hash.ZERO));
     rig.board.judge(new Evidence.ReceiptOutsideWindow(stray));
   }
 
-  /** Expected to fail: only the whole list shows that no conviction concerns the account. */
   @Test
   void convictionsThatComeFasterThanTheyAreReadLeaveAStatementComplete() throws IOException {
     seal(0);
@@ -289,7 +314,76 @@ class WitnessedStatementTest {
 
     Verdict verdict = fetch(new Honest(KEY));
 
-    assertTrue(verdict.convictions().unread() > 0, "a known issue; once it is fixed, expect 0");
+    assertEquals(List.of(), verdict.faults());
+    assertTrue(verdict.convictions().others().size() < rig.board.convictions.size());
+  }
+
+  @Test
+  void aFloodOfConvictionsHidesNoneThatNamesTheAccountThoughOneWatchLies() throws IOException {
+    floodAround(PASSBOOK.tag());
+
+    Verdict verdict = fetch(namingNone(0), new Honest(KEY));
+
+    assertEquals(List.of(), verdict.faults());
+    assertEquals(
+        List.of(300L), verdict.offences().stream().map(each -> each.proven().index()).toList());
+  }
+
+  @Test
+  void aWatchsWordOnConvictionsCountsOnlyIfAllAreUpToDateAndItsPicksAreSaved() throws IOException {
+    floodAround(PASSBOOK.tag());
+    assertFalse(fetch(namingNone(0), namingNone(1), new Honest(KEY)).complete());
+
+    assertTrue(fetch(new Honest(KEY)).complete());
+
+    assertRejected(statement -> statement.putArray("offences"));
+    assertRejected(statement -> statement.remove("relevant_convictions"));
+    long all = rig.board.convictions.size();
+    for (var word :
+        List.of(
+            WatchWord.sign(
+                new RelevantConvictions(PASSBOOK.tag(), all - 1, List.of()),
+                rig.board.genesis,
+                KEY),
+            WatchWord.sign(
+                new RelevantConvictions(Hash.ZERO, all, List.of()), rig.board.genesis, KEY))) {
+      assertRejected(statement -> statement.put("relevant_convictions", word.toBytes()));
+    }
+  }
+
+  /**
+   * Leaves a list that can be read only one conviction at a time, with one in it that names a tag.
+   */
+  private void floodAround(Hash tag) {
+    seal(0);
+    for (int i = 0; i < 600; i++) {
+      convictNaming(i == 300 ? tag : new Hash(i, 0, 0, 0));
+    }
+    ConvictionSource whole = convictions;
+    convictions =
+        new ConvictionSource() {
+          @Override
+          public List<CertifiedConviction> from(long index) {
+            return List.of();
+          }
+
+          @Override
+          public Optional<CertifiedConviction> at(long index) {
+            return whole.at(index);
+          }
+        };
+  }
+
+  /** A watch that names no conviction, and is that many behind. */
+  private AccountWitness namingNone(int behind) {
+    return new Honest(OTHER_KEY) {
+      @Override
+      public CompletableFuture<Optional<WatchWord<RelevantConvictions>>> relevantAmong(
+          long wanted) {
+        var said = new RelevantConvictions(PASSBOOK.tag(), wanted - behind, List.of());
+        return completedFuture(Optional.of(WatchWord.sign(said, rig.board.genesis, OTHER_KEY)));
+      }
+    };
   }
 
   @Test

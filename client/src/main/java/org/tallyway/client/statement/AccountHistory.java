@@ -27,6 +27,7 @@ import org.tallyway.protocol.receipt.Receipt;
 import org.tallyway.protocol.statement.Census;
 import org.tallyway.protocol.statement.LaneHistory;
 import org.tallyway.protocol.statement.Outcomes;
+import org.tallyway.protocol.statement.RelevantConvictions;
 import org.tallyway.protocol.statement.Signers;
 import org.tallyway.protocol.statement.WatchWord;
 import org.tallyway.protocol.window.WindowRecord;
@@ -45,6 +46,7 @@ public final class AccountHistory {
   private final Map<Integer, Long> unfetchedFrom = new TreeMap<>();
   private final Map<Integer, Lane> lanes = new TreeMap<>();
   private final BrokenReceipts brokenReceipts = new BrokenReceipts();
+  private Optional<WatchWord<RelevantConvictions>> relevant = Optional.empty();
   private long entries;
   private long later;
   private long unreadable;
@@ -240,9 +242,42 @@ public final class AccountHistory {
     convictions.put(conviction.proven().index(), conviction);
   }
 
-  /** How many convictions a certificate of this statement shows, and the statement lacks. */
+  boolean holdsConviction(long index) {
+    return convictions.containsKey(index);
+  }
+
+  /** How many convictions the newest certificate of this statement shows. */
+  long knownConvictions() {
+    return moment.latest().convictions().size();
+  }
+
+  /** Refuses a word that is false or about another account. */
+  RelevantConvictions verify(WatchWord<RelevantConvictions> word) {
+    RelevantConvictions said = word.verify(signersFor.apply(word).watches(), genesis());
+    require(said.tag().equals(tag), "the word on convictions is about another account");
+    return said;
+  }
+
+  /**
+   * Lets a watch's word stand for the convictions that the statement lacks. Refuses one that is
+   * older than the statement or a count, or names a conviction that the statement does not hold.
+   */
+  void acceptRelevant(WatchWord<RelevantConvictions> word) {
+    RelevantConvictions said = verify(word);
+    require(
+        Stream.concat(Stream.of(board()), counts().stream().map(CertifiedCount::certificate))
+            .allMatch(
+                certificate -> certificate.status().convictions().size() <= said.convictions()),
+        "the word on convictions is too old");
+    require(
+        said.indexes().stream().allMatch(this::holdsConviction),
+        "a conviction that a watch names is missing");
+    relevant = Optional.of(word);
+  }
+
+  /** How many convictions a certificate of this statement shows, and nothing in it accounts for. */
   long unreadConvictions() {
-    return Math.max(0, moment.latest().convictions().size() - convictions.size());
+    return relevant.isPresent() ? 0 : Math.max(0, knownConvictions() - convictions.size());
   }
 
   private boolean isConcernedBy(CertifiedConviction conviction) {
@@ -360,7 +395,8 @@ public final class AccountHistory {
             moment.latest(),
             concerning.getOrDefault(true, List.of()),
             concerning.getOrDefault(false, List.of()),
-            unreadConvictions()),
+            unreadConvictions(),
+            relevant),
         brokenReceipts.proven(this::wouldList),
         moment.signedByLeavers(),
         sums.rows());

@@ -6,6 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import org.tallyway.protocol.statement.CensusPage;
 import org.tallyway.protocol.statement.CensusRequest;
 import org.tallyway.protocol.statement.Outcomes;
+import org.tallyway.protocol.statement.RelevantConvictions;
 import org.tallyway.protocol.statement.WatchWord;
 
 /** One watch, asked about one account. Nothing that it gives is verified, and no future fails. */
@@ -14,4 +15,10 @@ public interface AccountWitness {
 
   /** What became of the account's leaves in up to {@link Outcomes#MAX_ITEMS} slots. */
   CompletableFuture<Optional<WatchWord<Outcomes>>> outcomes(int lane, List<Long> slots);
+
+  /** Its word on the board's first {@code convictions}, or on as many as it has read. */
+  default CompletableFuture<Optional<WatchWord<RelevantConvictions>>> relevantAmong(
+      long convictions) {
+    return CompletableFuture.completedFuture(Optional.empty());
+  }
 }

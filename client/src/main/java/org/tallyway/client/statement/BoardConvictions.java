@@ -2,7 +2,11 @@ package org.tallyway.client.statement;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import org.tallyway.client.board.BoardApi;
+import org.tallyway.client.board.Certified;
+import org.tallyway.protocol.evidence.Conviction;
+import org.tallyway.protocol.merkle.Proven;
 
 /** Reads convictions in pages that grow only while they come quickly, so that none times out. */
 final class BoardConvictions implements ConvictionSource {
@@ -30,6 +34,21 @@ final class BoardConvictions implements ConvictionSource {
     if (System.nanoTime() - startNanos < QUICK.toNanos()) {
       pageSize = Math.min(2 * pageSize, BoardApi.MAX_ITEMS);
     }
+    return certified(page);
+  }
+
+  @Override
+  public Optional<CertifiedConviction> at(long index) {
+    return board
+        .convictions(index, 1)
+        .thenApply(BoardConvictions::certified)
+        .exceptionally(_ -> List.of())
+        .join()
+        .stream()
+        .findFirst();
+  }
+
+  private static List<CertifiedConviction> certified(Certified<List<Proven<Conviction>>> page) {
     return page.value().stream()
         .map(proven -> new CertifiedConviction(page.certificate(), proven))
         .toList();

@@ -61,7 +61,8 @@ public record CertifiedConviction(Certificate certificate, Proven<Conviction> pr
                     : Optional.empty());
   }
 
-  private Stream<Hash> tags() {
+  /** The accounts that the evidence names. */
+  public Stream<Hash> tags() {
     return switch (conviction().evidence()) {
       case Evidence.MissedSeal _ -> Stream.empty();
       case Evidence.MissedDemand _ ->

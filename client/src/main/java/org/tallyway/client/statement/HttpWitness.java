@@ -13,6 +13,7 @@ import org.tallyway.protocol.statement.Census;
 import org.tallyway.protocol.statement.CensusPage;
 import org.tallyway.protocol.statement.CensusRequest;
 import org.tallyway.protocol.statement.Outcomes;
+import org.tallyway.protocol.statement.RelevantConvictions;
 import org.tallyway.protocol.statement.StatementPage;
 import org.tallyway.protocol.statement.WatchWord;
 import org.tallyway.protocol.wire.Decoder;
@@ -53,6 +54,16 @@ public record HttpWitness(HttpClient http, URI url, Hash lookupToken) implements
         lane,
         out -> Json.writeList(out, "slots", slots, (each, slot) -> each.writeNumber(slot)),
         reply -> Decoder.parse(reply.bytes("proof"), Outcomes::decodeSigned));
+  }
+
+  @Override
+  public CompletableFuture<Optional<WatchWord<RelevantConvictions>>> relevantAmong(
+      long convictions) {
+    return ask(
+        ArchivePaths.RELEVANT_CONVICTIONS,
+        0,
+        out -> out.writeNumberField("convictions", convictions),
+        reply -> Decoder.parse(reply.bytes("proof"), RelevantConvictions::decodeSigned));
   }
 
   private <T> CompletableFuture<Optional<T>> ask(

@@ -125,6 +125,10 @@ public final class StatementFetcher {
     merge(readers(history, counts), sink);
     // They come last, since one may have come about meanwhile, as from a demand for an entry.
     readConvictions(convictions, history);
+    if (history.unreadConvictions() > 0) {
+      new RelevantConvictionsFetch(history, witnesses.watches(), patience)
+          .completeFrom(convictions);
+    }
     Verdict verdict = history.verdict(history.watched());
     sink.end(verdict);
     return verdict;

@@ -26,6 +26,7 @@ final class StatementFields {
 
   static final String UNFETCHED = "unfetched";
   static final String BROKEN_RECEIPTS = "broken_receipts";
+  static final String RELEVANT_CONVICTIONS = "relevant_convictions";
   static final String OTHER_CONVICTIONS = "other_convictions";
 
   /** The fields whose rules differ between the versions. */
@@ -108,6 +109,9 @@ final class StatementFields {
     Json.writeList(out, UNFETCHED, verdict.unfetched(), StatementFields::unfetched);
     Json.writeList(
         out, OTHER_CONVICTIONS, verdict.convictions().others(), StatementFields::offence);
+    if (verdict.convictions().relevant().isPresent()) {
+      SavedJson.encode(out, RELEVANT_CONVICTIONS, verdict.convictions().relevant().get());
+    }
   }
 
   /**

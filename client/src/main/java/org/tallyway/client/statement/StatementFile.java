@@ -21,6 +21,7 @@ import org.tallyway.protocol.receipt.Receipt;
 import org.tallyway.protocol.statement.Census;
 import org.tallyway.protocol.statement.Outcomes;
 import org.tallyway.protocol.statement.ProvenEntry;
+import org.tallyway.protocol.statement.RelevantConvictions;
 import org.tallyway.protocol.statement.Signers;
 import org.tallyway.protocol.statement.WatchWord;
 import org.tallyway.protocol.wire.Decoder;
@@ -68,6 +69,11 @@ public final class StatementFile {
     proofsIn(outline, "censuses", Census::decodeSigned).forEach(history::accept);
     for (String list : List.of("offences", StatementFields.OTHER_CONVICTIONS)) {
       proofsIn(outline, list, CertifiedConviction::decode).forEach(history::accept);
+    }
+    if (outline.has(StatementFields.RELEVANT_CONVICTIONS)) {
+      history.acceptRelevant(
+          SavedJson.decode(
+              outline, StatementFields.RELEVANT_CONVICTIONS, RelevantConvictions::decodeSigned));
     }
     for (JsonNode receipt : outline.path(StatementFields.BROKEN_RECEIPTS)) {
       history.acceptBroken(Receipt.parse(receipt.asText()));

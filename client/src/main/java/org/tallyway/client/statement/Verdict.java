@@ -3,11 +3,13 @@ package org.tallyway.client.statement;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.tallyway.protocol.amendment.Amendments;
 import org.tallyway.protocol.board.Status;
 import org.tallyway.protocol.receipt.Receipt;
 import org.tallyway.protocol.statement.Census;
+import org.tallyway.protocol.statement.RelevantConvictions;
 import org.tallyway.protocol.statement.WatchWord;
 
 /**
@@ -72,12 +74,14 @@ public record Verdict(
    * @param latest the newest status among those of the statement, its counts and its convictions
    * @param offences the convictions that concern this account
    * @param unread how many of those under {@code latest} the statement lacks
+   * @param relevant a watch's word that stands for those that it lacks, so that none is unread
    */
   public record Convictions(
       Status latest,
       List<CertifiedConviction> offences,
       List<CertifiedConviction> others,
-      long unread) {}
+      long unread,
+      Optional<WatchWord<RelevantConvictions>> relevant) {}
 
   /** The convictions that concern this account. */
   public List<CertifiedConviction> offences() {

@@ -12,6 +12,8 @@ public final class ArchivePaths {
   /** Only watches serve this, and the next. */
   public static final String CENSUS = "/v1/census";
 
+  public static final String RELEVANT_CONVICTIONS = "/v1/relevant-convictions";
+
   public static final String OUTCOMES = "/v1/outcomes";
 
   /** Takes a {@link LeavesRequest}, and gives {@link CertifiedLeaves}. */

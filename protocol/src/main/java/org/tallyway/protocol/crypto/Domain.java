@@ -38,6 +38,7 @@ public enum Domain {
   ACKNOWLEDGEMENT,
   TERM,
   CENSUS,
+  RELEVANT,
   OUTCOMES,
   LOCK,
   PINNING,

@@ -1,6 +1,7 @@
 package org.tallyway.watch.node;
 
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
@@ -40,9 +41,14 @@ import org.tallyway.runtime.http.HttpClient;
 import org.tallyway.runtime.store.AppendFile;
 import org.tallyway.runtime.store.DiskAppendFile;
 import org.tallyway.runtime.store.DiskDirectory;
+import org.tallyway.runtime.store.FileTrees;
+import org.tallyway.runtime.store.FileWork;
+import org.tallyway.runtime.store.RocksKeyValue;
 import org.tallyway.watch.Watch;
 import org.tallyway.watch.audit.LaneWatch;
 import org.tallyway.watch.board.BoardAccount;
+import org.tallyway.watch.statement.ConvictionIndex;
+import org.tallyway.watch.statement.ConvictionRoute;
 import org.tallyway.watch.statement.PinningFeed;
 import org.tallyway.watch.statement.Testimony;
 import org.tallyway.watch.statement.TestimonyRoutes;
@@ -105,16 +111,32 @@ public final class WatchNode {
     Optional<ShardWitnesses> witnesses = witnesses(node);
     node.reportConcerns(() -> concerns(watch));
     node.reportCanServe(() -> lanesWithRoom(node, watch));
-    serve(node, watch);
+    ConvictionIndex convictions = convictions(node, watch);
+    serve(node, watch, convictions);
     return () -> {
       watch.stop().exceptionally(damaged -> null).join();
       stores.forEach(DiskStore::close);
+      convictions.close();
       alarmFile.close();
       witnesses.ifPresent(all -> all.stop().join());
     };
   }
 
-  private static void serve(NodeContext node, Watch watch) {
+  /** It has threads of its own, so that a flood of convictions never delays the audit. */
+  private static ConvictionIndex convictions(NodeContext node, Watch watch) {
+    Path directory = node.config().dataDir().resolve("convictions");
+    FileWork.orHalt("delete the index of convictions", () -> FileTrees.delete(directory));
+    Loop loop = node.newLoop("convictions");
+    return new ConvictionIndex(
+        node.trust().genesis(),
+        BoardClient.overHttp(node::trust, loop, node.httpClient(loop)),
+        watch::boardStatus,
+        loop,
+        node.newWorker("conviction-index"),
+        () -> RocksKeyValue.open(directory));
+  }
+
+  private static void serve(NodeContext node, Watch watch, ConvictionIndex convictions) {
     Trust trust = node.config().trust();
     Loop front = node.newLoop("public");
     var audit =
@@ -163,6 +185,7 @@ public final class WatchNode {
           archives.addTo(routes);
           HistoryRoutes.addJournal(routes, archives, watch::pieces);
           HistoryRoutes.addRecords(routes, archives);
+          new ConvictionRoute(convictions, node.config().nodeKey()).addTo(routes, archives);
           new TestimonyRoutes(testimony).addTo(routes, archives);
         },
         List.of(front));

@@ -1,0 +1,177 @@
+package org.tallyway.watch.statement;
+
+import java.lang.System.Logger.Level;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.tallyway.client.board.BoardApi;
+import org.tallyway.client.board.Certified;
+import org.tallyway.client.statement.CertifiedConviction;
+import org.tallyway.protocol.board.Status;
+import org.tallyway.protocol.crypto.Hash;
+import org.tallyway.protocol.crypto.SigningKey;
+import org.tallyway.protocol.evidence.Conviction;
+import org.tallyway.protocol.evidence.Evidence;
+import org.tallyway.protocol.genesis.Genesis;
+import org.tallyway.protocol.merkle.Proven;
+import org.tallyway.protocol.statement.RelevantConvictions;
+import org.tallyway.protocol.statement.WatchWord;
+import org.tallyway.protocol.wire.Encoder;
+import org.tallyway.runtime.Loop;
+import org.tallyway.runtime.store.Batch;
+import org.tallyway.runtime.store.DamagedException;
+import org.tallyway.runtime.store.KeyValue;
+
+/**
+ * The board's convictions by account, so that a flood of them keeps no statement from being
+ * complete. It is on disk since the operator chooses how many there are, and is built anew at each
+ * start.
+ */
+public final class ConvictionIndex implements AutoCloseable {
+  private static final System.Logger LOG = System.getLogger(ConvictionIndex.class.getName());
+  private static final Duration PERIOD = Duration.ofMillis(250);
+
+  /** A page of the largest convictions still comes within the call's time-out. */
+  private static final int PAGE = 256;
+
+  private static final byte[] FOR_EVERYONE = {0};
+
+  private final Genesis genesis;
+  private final BoardApi board;
+  private final Loop loop;
+  private final Executor worker;
+  private final Supplier<KeyValue> empty;
+  private final Supplier<Optional<Status>> newest;
+  private @Nullable KeyValue store;
+  private volatile long indexed;
+  private boolean ended;
+
+  /**
+   * Starts following the board.
+   *
+   * @param empty opens an empty store, which most deployments never need
+   */
+  public ConvictionIndex(
+      Genesis genesis,
+      BoardApi board,
+      Supplier<Optional<Status>> newest,
+      Loop loop,
+      Executor worker,
+      Supplier<KeyValue> empty) {
+    this.genesis = genesis;
+    this.board = board;
+    this.newest = newest;
+    this.loop = loop;
+    this.worker = worker;
+    this.empty = empty;
+    loop.execute(this::follow);
+  }
+
+  /**
+   * This watch's word on the first {@code wanted} convictions, or on as many as it has read. Empty
+   * if it cannot give one. It reads the disk.
+   */
+  public synchronized Optional<WatchWord<RelevantConvictions>> relevant(
+      Hash tag, long wanted, SigningKey key) {
+    if (ended) {
+      return Optional.empty();
+    }
+    long covered = Math.min(wanted, indexed);
+    Set<Long> indexes = new TreeSet<>();
+    try {
+      indexes.addAll(under(prefixOf(tag), covered, RelevantConvictions.MAX_NAMING));
+      indexes.addAll(under(FOR_EVERYONE, covered, RelevantConvictions.MAX_INDEXES + 1));
+    } catch (DamagedException damage) {
+      giveUp(damage);
+      return Optional.empty();
+    }
+    return indexes.size() > RelevantConvictions.MAX_INDEXES
+        ? Optional.empty()
+        : Optional.of(
+            WatchWord.sign(
+                new RelevantConvictions(tag, covered, List.copyOf(indexes)), genesis, key));
+  }
+
+  @Override
+  public synchronized void close() {
+    ended = true;
+    if (store != null) {
+      store.close();
+      store = null;
+    }
+  }
+
+  private void follow() {
+    if (newest.get().filter(status -> status.convictions().size() > indexed).isEmpty()) {
+      loop.schedule(PERIOD, this::follow);
+      return;
+    }
+    var _ =
+        board
+            .convictions(indexed, PAGE)
+            .thenApplyAsync(this::add, worker)
+            .whenCompleteAsync(
+                (gained, _) ->
+                    loop.schedule(
+                        Boolean.TRUE.equals(gained) ? Duration.ZERO : PERIOD, this::follow),
+                loop);
+  }
+
+  private synchronized boolean add(Certified<List<Proven<Conviction>>> page) {
+    if (ended || page.value().isEmpty()) {
+      return false;
+    }
+    var batch = new Batch();
+    for (Proven<Conviction> proven : page.value()) {
+      new CertifiedConviction(page.certificate(), proven)
+          .tags()
+          .forEach(tag -> batch.put(key(prefixOf(tag), proven.index()), new byte[0]));
+      if (proven.item().forfeited() > 0
+          || proven.item().evidence() instanceof Evidence.MissedSeal) {
+        batch.put(key(FOR_EVERYONE, proven.index()), new byte[0]);
+      }
+    }
+    try {
+      store = store == null ? empty.get() : store;
+      store.write(batch);
+    } catch (DamagedException damage) {
+      giveUp(damage);
+      return false;
+    }
+    indexed += page.value().size();
+    return true;
+  }
+
+  private List<Long> under(byte[] prefix, long below, int most) {
+    List<Long> found = new ArrayList<>();
+    if (store != null) {
+      store.scan(
+          key(prefix, 0),
+          key(prefix, below),
+          (key, _) ->
+              found.add(ByteBuffer.wrap(key).getLong(prefix.length)) && found.size() < most);
+    }
+    return found;
+  }
+
+  private void giveUp(DamagedException damage) {
+    LOG.log(
+        Level.WARNING, "The index of convictions is damaged. A restart builds it anew.", damage);
+    close();
+  }
+
+  private static byte[] prefixOf(Hash tag) {
+    return new Encoder().u8(1).put(tag).toArray();
+  }
+
+  private static byte[] key(byte[] prefix, long index) {
+    return new Encoder().raw(prefix).i64(index).toArray();
+  }
+}

@@ -13,6 +13,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.tallyway.client.engine.Endpoints;
 import org.tallyway.runtime.config.Credentials;
 import org.tallyway.runtime.config.Node;
+import org.tallyway.runtime.config.NodeConfig;
 import org.tallyway.runtime.config.PartyDirectory;
 import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.config.Token;
@@ -48,18 +49,22 @@ class SeparatePartiesTest {
                 PeerSocket.presented(node, parties.trust(), renewed).equals(renewed.certificate()));
       }
       Node board = parties.trust().nodes(Role.BOARD).getLast();
-      Node ledger = parties.trust().nodes(Role.LEDGER).getFirst();
-      assertThat(List.of(board, ledger))
-          .noneMatch(node -> PeerSocket.refuses(node, parties.trust(), stolen));
+      assertThat(PeerSocket.refuses(board, parties.trust(), stolen)).isFalse();
       parties.stop(board);
       parties.shell().run(retire).expect(0);
       parties.start(board);
       parties.awaitReady(board);
-      for (Node node : List.of(board, ledger)) {
-        Web.until(
-            node.name() + " refuses the retired certificate, with no new trust file",
-            () -> PeerSocket.refuses(node, parties.trust(), stolen));
-      }
+      Web.until(
+          "a board node that was down refuses the retired certificate, with no new trust file",
+          () -> PeerSocket.refuses(board, parties.trust(), stolen));
+      var ledgerFiles = new PartyDirectory(Path.of(parties.at("machines/ledger-0-0")));
+      Web.until(
+          "a ledger node has saved the retirement",
+          () ->
+              NodeConfig.load(ledgerFiles, "ledger-0-0")
+                  .trust()
+                  .identify(stolen.certificate())
+                  .isEmpty());
       parties.restart(parties.trust().nodes(Role.LOG).getFirst());
       List<String> after = Payroll.ids("after", 300);
       payroll.pay(payroll.decide(after));

@@ -21,7 +21,7 @@ class SlowDisksTest {
   private static final Duration SLOW_FOR = Duration.ofSeconds(50);
 
   /** One, some or all of a group's disks are slow, and then its leader dies or hands over. */
-  private record SlowDisks(Role role) implements Simulation.Defect {
+  private record SlowDisks(Role role, boolean worst) implements Simulation.Defect {
     /** Each new file costs a sync, so with tiny ones the log could not keep up at all. */
     @Override
     public int raftSegmentBytes() {
@@ -31,16 +31,17 @@ class SlowDisksTest {
     @Override
     public void begin(Cluster cluster, Dice dice, Journal journal) {
       List<Host> group = cluster.group(role, 0);
-      List<Host> slow = dice.oneIn(2) ? group : dice.someOf(group);
+      List<Host> slow = worst || dice.oneIn(2) ? group : dice.someOf(group);
       journal.note("slow disks", slow);
       Loop loop = cluster.newLoop();
       slow.forEach(
           host ->
               loop.schedule(
                   SLOW_FOR,
-                  host.slowLogSyncs(dice.oneIn(2) ? LONGEST_SYNC : dice.millis(100, 2000))));
+                  host.slowLogSyncs(
+                      worst || dice.oneIn(2) ? LONGEST_SYNC : dice.millis(100, 2000))));
       loop.schedule(
-          dice.millis(3_000, 20_000),
+          dice.millis(worst ? 15_000 : 3_000, 20_000),
           () ->
               group.stream()
                   .filter(Host::leads)
@@ -55,8 +56,8 @@ class SlowDisksTest {
           });
     }
 
-    private static void unseat(Host leader, Dice dice, Loop loop) {
-      if (dice.oneIn(3)) {
+    private void unseat(Host leader, Dice dice, Loop loop) {
+      if (!worst && dice.oneIn(3)) {
         leader.handOver();
       } else {
         leader.crash(dice.oneIn(2));
@@ -72,7 +73,9 @@ class SlowDisksTest {
             LongStream.rangeClosed(1, Long.getLong("tallyway.chaos.runs", SEEDS))
                 .parallel()
                 .mapToObj(
-                    seed -> Simulation.runPlanted(seed, new SlowDisks(role), SLOW_FOR, _ -> {})))
+                    seed ->
+                        Simulation.runPlanted(
+                            seed, new SlowDisks(role, seed == 1), SLOW_FOR, _ -> {})))
         .allSatisfy(result -> assertThat(result.breaches()).as("seed %d", result.seed()).isEmpty());
   }
 }

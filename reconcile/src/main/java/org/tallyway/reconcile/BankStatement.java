@@ -71,6 +71,11 @@ public final class BankStatement implements AutoCloseable {
     return guesses;
   }
 
+  public boolean hasLayoutIn(Profile other) {
+    TableFile its = table;
+    return its != null && other.tables().stream().anyMatch(each -> each.isFor(its.header()));
+  }
+
   /** A layout for it, which keeps what was confirmed for its header before. Empty for a camt. */
   public Optional<Proposal> proposal() throws IOException {
     return table == null

@@ -8,7 +8,7 @@ import org.tallyway.reconcile.TableLayout.Meaning;
 
 /**
  * The words of banks. The manual lists those that have a meaning. The others only prompt a {@link
- * Proposal}'s questions, or keep a return from being recorded.
+ * Proposal}'s questions, or leave a credit to a person.
  */
 public final class BankWords {
   private static final Set<String> PAID =
@@ -105,7 +105,11 @@ public final class BankWords {
 
   /** Whether the words may say that a transfer was held up, stopped or sent back. */
   static boolean tellOfTrouble(String text) {
-    return has(RETURN, text) || has(STOPPED, text) || holdReasonCode(text);
+    return tellOfReturn(text) || has(STOPPED, text);
+  }
+
+  static boolean tellOfReturn(String text) {
+    return has(RETURN, text) || holdReasonCode(text);
   }
 
   static boolean holdReasonCode(String text) {

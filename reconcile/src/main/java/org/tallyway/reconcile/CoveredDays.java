@@ -24,7 +24,7 @@ final class CoveredDays {
   private final List<Span> all;
 
   private final List<Span> bridges = new ArrayList<>();
-  private final List<Span> newBridges = new ArrayList<>();
+  private final List<Span> unreported = new ArrayList<>();
   private final List<String> gaps = new ArrayList<>();
 
   /** For each unbroken run of covered days, its last day by its first. */
@@ -45,6 +45,7 @@ final class CoveredDays {
     runs = runs(Stream.concat(all.stream(), bridges.stream()));
     runsWithNoStrays =
         runs(Stream.concat(all.stream(), bridges.stream()).filter(span -> !span.hasStrays()));
+    noteSkippedDays();
   }
 
   /** Where money moved, or a statement is lacking, just before or after one of the current ones. */
@@ -52,9 +53,9 @@ final class CoveredDays {
     return gaps;
   }
 
-  /** The days with no statement that the current ones show to have had no bookings. */
-  List<Span> newlyBridged() {
-    return newBridges;
+  /** The days beside the current statements that have none, and whose payments they answer for. */
+  List<Span> withoutStatements() {
+    return unreported;
   }
 
   /** The first of these days that is not covered. */
@@ -78,6 +79,30 @@ final class CoveredDays {
 
   Optional<LocalDate> lastCurrentDay() {
     return current.stream().filter(Span::isDated).map(Span::last).max(LocalDate::compareTo);
+  }
+
+  /** Payments are sealed on days that have no statement too, and some run must expect them. */
+  private void noteSkippedDays() {
+    LocalDate first =
+        current.stream()
+            .filter(Span::isDated)
+            .map(Span::first)
+            .min(LocalDate::compareTo)
+            .orElse(Span.UNDATED);
+    LocalDate from =
+        all.stream()
+            .filter(span -> span.isDated() && span.first().isBefore(first))
+            .map(span -> span.last().plusDays(1))
+            .max(LocalDate::compareTo)
+            .orElse(first);
+    if (!from.isBefore(first) || firstLacking(from, first.minusDays(1)).isEmpty()) {
+      return;
+    }
+    if (!from.plusDays(Coverage.MOST_QUIET_DAYS).isBefore(first)) {
+      unreported.add(Span.whole(from, first.minusDays(1)));
+    } else if (gaps.isEmpty()) {
+      gaps.add("no statement covers the days from %s to %s".formatted(from, first.minusDays(1)));
+    }
   }
 
   private void join(int place, TreeMap<LocalDate, LocalDate> unbridged) {
@@ -110,7 +135,7 @@ final class CoveredDays {
       Span bridge = Span.whole(from, span.first().minusDays(1));
       bridges.add(bridge);
       if (isNew) {
-        newBridges.add(bridge);
+        unreported.add(bridge);
       }
     }
   }

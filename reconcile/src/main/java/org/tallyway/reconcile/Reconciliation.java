@@ -132,8 +132,8 @@ public final class Reconciliation {
         .gaps()
         .forEach(gap -> findings.accept(new Finding(Finding.Type.GAP, null, null, null, gap)));
     Period period =
-        covered.newlyBridged().stream()
-            .map(bridge -> bridge.in(profile.zone()))
+        covered.withoutStatements().stream()
+            .map(quiet -> quiet.in(profile.zone()))
             .reduce(
                 coverage.expected(days.or(() -> daysOfReturns)).orElse(Period.ALWAYS),
                 Period::spanning)
@@ -195,6 +195,9 @@ public final class Reconciliation {
       unreferenced(Finding.Type.RETURNED, booking, "is a return, with");
     } else if (booking.movement() != Booking.Movement.CREDIT) {
       unreferenced(Finding.Type.UNBACKED, booking, "has");
+    } else if (booking.account().isEmpty() && BankWords.tellOfReturn(booking.text())) {
+      // Words never pass a line. Here nothing else could show that it is a payee's money.
+      unreferenced(Finding.Type.UNCHECKED, booking, "may be a return, with no account and");
     } else if (booking.account().isEmpty()) {
       unreferenced(Finding.Type.CREDIT, booking, "has");
     } else if (creditsKept++ < MAX_CREDITS_KEPT) {

@@ -17,6 +17,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.tallyway.csv.Amounts;
 import org.tallyway.csv.Cells;
+import org.tallyway.csv.Columns;
 import org.tallyway.protocol.wire.InvalidException;
 import org.tallyway.reconcile.TableLayout.Column;
 import org.tallyway.reconcile.TableLayout.Debits;
@@ -210,7 +211,9 @@ record TableRow(TableLayout layout, long line, List<String> cells) {
                 fault));
   }
 
+  /** Banks leave the other side of a row empty, or put a dash or a zero there. */
   private static boolean isZero(String amount) {
-    return amount.chars().noneMatch(c -> c >= '1' && c <= '9');
+    return Columns.key(amount).isEmpty()
+        || Amounts.number(amount).filter(number -> number.signum() == 0).isPresent();
   }
 }

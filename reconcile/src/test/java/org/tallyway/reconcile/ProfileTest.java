@@ -92,6 +92,21 @@ class ProfileTest extends OnPaper {
   }
 
   @Test
+  void aCreditWithNothingButWordsOfAReturnIsLeftToAPerson() throws IOException {
+    execute(1);
+    assertThat(csv("Text,Amount EUR,IBAN\n@1,-1,001\nReturn of wages,1,\nTop-up,1,"))
+        .containsExactly("unchecked 3 null", "credit 4 null");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"'', true", "-, true", "0.00, true", "n/a, false", "#REF!, false", "\uFF15, false"})
+  void aCreditsDebitCellMustBeEmptyOrZero(String cell, boolean isCredit) throws IOException {
+    execute(1);
+    assertThat(csv("Text,Debit EUR,Credit,IBAN\n@1,1,,001\nTop-up," + cell + ",5,"))
+        .containsExactly((isCredit ? "credit" : "unreadable") + " 3 null");
+  }
+
+  @Test
   void aListOfDebitsStaysOneWhenALaterRowHasAMinus() throws IOException {
     execute(1, 2);
     confirm("Reference,Amount EUR,IBAN\n@1,1,001", NO_ANSWERS);

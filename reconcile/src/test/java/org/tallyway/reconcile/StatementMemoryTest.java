@@ -113,7 +113,7 @@ class StatementMemoryTest extends OnPaper {
     execute(2);
     camt(day(1, 0, 0));
 
-    assertThat(camt(day(9, 0, 0))).containsExactly("awaited null @2");
+    assertThat(camt(day(9, 0, 0))).containsExactly("gap null null", "awaited null @2");
   }
 
   @Test
@@ -123,6 +123,17 @@ class StatementMemoryTest extends OnPaper {
     assertThat(camt(day(2, 9, 9))).isEmpty();
 
     assertThat(camt(day(5, 9, 9))).containsExactly("awaited null @2");
+  }
+
+  @Test
+  void aTableAnswersForThePaymentsOfTheWeekendBeforeIt() throws IOException {
+    execute(1, 2, 3);
+    seals.put(2L, Instant.parse("1970-01-03T09:00:00Z"));
+    seals.put(3L, Instant.parse("1970-01-05T09:00:00Z"));
+    csv("Date,Text,Amount EUR,IBAN\n1970-01-01,@1,-1,001");
+
+    assertThat(csv("Date,Text,Amount EUR,IBAN\n1970-01-05,@3,-3,003"))
+        .containsExactly("awaited null @2");
   }
 
   @Test

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import org.tallyway.cli.shell.Exit;
 import org.tallyway.cli.shell.Failure;
 import org.tallyway.cli.shell.Network;
 import org.tallyway.cli.shell.Target;
@@ -38,6 +39,9 @@ public final class PaidOnStatement {
             : StatementFolder.profileIn(StatementFolder.of(bank, target, statements));
     try (var statement = BankStatement.open(file, profile, Answers.of("", Optional.empty()));
         var network = new Network(() -> trust)) {
+      if (bank == null) {
+        refuseIfProfiled(statement, target, statements);
+      }
       Books books = LiveBooks.at(target, network, ANY_BANK, LoggedKeys.at(target, network));
       return BookedSlots.in(
           statement,
@@ -46,6 +50,20 @@ public final class PaidOnStatement {
           bank == null ? keys(target) : List.of(target.bankKey(bank)));
     } catch (Problem problem) {
       throw Failure.of(problem);
+    }
+  }
+
+  /** A profile may read even the manual's headings in another way than the manual does. */
+  private static void refuseIfProfiled(
+      BankStatement statement, Target target, @Nullable Path statements) throws IOException {
+    for (String bank : target.trust().bankNames()) {
+      Path folder = StatementFolder.ofKnown(bank, target, statements);
+      if (statement.hasLayoutIn(StatementFolder.profileIn(folder))) {
+        throw new Failure(
+            Exit.USAGE,
+            bank + " has a profile for that header",
+            "Give --bank, to say whose it is.");
+      }
     }
   }
 

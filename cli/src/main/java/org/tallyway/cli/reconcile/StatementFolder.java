@@ -52,6 +52,10 @@ final class StatementFolder implements AutoCloseable {
 
   static Path of(String bank, Target target, @Nullable Path given) {
     var _ = target.bankKey(bank); // Refuses a name that is no bank's, before it becomes a path.
+    return ofKnown(bank, target, given);
+  }
+
+  static Path ofKnown(String bank, Target target, @Nullable Path given) {
     Path usual = target.party(party -> party.bankKey(bank)).root().resolve("statements");
     return requireNonNullElse(given, usual).resolve(bank);
   }

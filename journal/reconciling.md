@@ -1,5 +1,7 @@
 # The ledger remembers each payment's bank
 
+The guessing that this entry describes was replaced by [profiles](statement-profiles.md), and its one statement at a time by [memory](statement-memory.md).
+
 **Problem.** `reconcile` must name a payment that is missing from one bank's statement. The log cannot
 say whose a slot is: a leaf's tag hides the bank, and its body opens only with the account, which is
 exactly what a missing line does not supply. The ledger knew the bank while a claim was held, and then

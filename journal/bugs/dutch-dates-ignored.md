@@ -19,3 +19,7 @@ So is `datum`. Under other unknown headings, such a number is still not read.
 ## Test
 
 `ReconciliationTest.aDateWithNoPunctuationIsReadUnderAHeadingForDates`
+
+## Since
+
+A heading that the manual does not list needs a [confirmed profile](../statement-profiles.md), which names the column of dates. See `ProfileTest.packedDatesUnderAnUnknownHeadingGiveTheTablesDays`.

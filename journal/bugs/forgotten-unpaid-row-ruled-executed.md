@@ -25,3 +25,7 @@ A person rules on forgotten claw-backs, holds and unclear rows.
 ## Test
 
 `ReconciliationTest.onlyASoleClearDebitSettlesAForgottenPayment`
+
+## Since
+
+A bare list settles nothing until a person has [confirmed](../statement-profiles.md) that its rows are debits. See `ProfileTest.aBareListSettlesNothingUntilItIsConfirmed`.

@@ -31,5 +31,5 @@ A statement with no signs and with ids that have letters still needs a `directio
 ## Test
 
 `DecisionTableTest.aReasonMayHaveLinesWithManyCommas`, and in `ReconciliationTest`:
-`aListWithNoSignsMayHaveCellsThatCannotMarkAReturn`, `aDateIsReadAsBanksWriteIt`, `aMandateIsNoDate` and
+`aListWithNoSignsIsConfirmedUnaskedOnlyIfNoCellCanMarkAReturn`, `aDateIsReadAsBanksWriteIt`, `aMandateIsNoDate` and
 `aDescriptionMayHaveLinesWithManyCommas`

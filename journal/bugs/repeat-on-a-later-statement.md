@@ -9,3 +9,5 @@
 **Fix.** A debit from another period is the finding `other_period`, with exit 3. See [The entry on reconciling](../reconciling.md#only-an-amount-that-came-in-changes-the-ledger).
 
 **Test.** `ReconciliationTest.aDebitBelongsToOnePeriodAndItsReturnToAny`.
+
+**Since.** With [memory](../statement-memory.md), it is `repeated`. See `StatementMemoryTest.aRepeatOnALaterStatementIsFoundInEitherOrder`.

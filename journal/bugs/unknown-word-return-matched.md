@@ -24,3 +24,7 @@ An unsigned export with free text needs a `direction` column.
 ## Test
 
 `ReconciliationTest.moneyThatCameBackOrNeverLeftIsNotThePayment`
+
+## Since
+
+A list with no signs is read only by a [confirmed profile](../statement-profiles.md). If its text varies, the person must say that every row is a debit.

@@ -47,7 +47,8 @@ public final class CountsRepair {
   private volatile boolean owesIndex;
   private volatile @Nullable Recount recount;
   private volatile @Nullable Later later;
-  private int nextLender;
+  private int lender;
+  private long falseLinks;
 
   /** {@code whileOpen} makes an executor whose tasks never overlap the archive's closing. */
   CountsRepair(
@@ -81,6 +82,10 @@ public final class CountsRepair {
    */
   public CompletableFuture<Progress> step(List<Borrowing.Lender> lenders, Executor disk) {
     Executor open = whileOpen.apply(disk);
+    // Only use shows that a lender lies about links.
+    long found = counts.falseLinks();
+    lender += found > falseLinks ? 1 : 0;
+    falseLinks = found;
     return borrowInTurn(lenders, lenders.size(), open)
         .thenComposeAsync(
             gained ->
@@ -91,22 +96,25 @@ public final class CountsRepair {
             open);
   }
 
-  /** Each step begins with another lender, since only use shows that one lies about links. */
+  /** A lender that helps is kept, so that one which is down delays only one step. */
   private CompletableFuture<Boolean> borrowInTurn(
       List<Borrowing.Lender> lenders, int left, Executor disk) {
     if (left == 0 || !lacksCounts()) {
       return CompletableFuture.completedFuture(false);
     }
-    return borrow(lenders.get(Math.floorMod(nextLender++, lenders.size())), disk)
+    return borrow(lenders.get(Math.floorMod(lender, lenders.size())), disk)
         .thenCompose(
-            gained ->
-                gained
-                    ? CompletableFuture.completedFuture(true)
-                    : borrowInTurn(lenders, left - 1, disk));
+            gained -> {
+              if (gained) {
+                return CompletableFuture.completedFuture(true);
+              }
+              lender++;
+              return borrowInTurn(lenders, left - 1, disk);
+            });
   }
 
-  private CompletableFuture<Boolean> borrow(Borrowing.Lender lender, Executor disk) {
-    return Borrowing.run(counts, lender, this::changesIn, disk)
+  private CompletableFuture<Boolean> borrow(Borrowing.Lender from, Executor disk) {
+    return Borrowing.run(counts, from, this::changesIn, disk)
         .exceptionally(
             failure -> {
               LOG.log(System.Logger.Level.DEBUG, "A lender gave no counts", failure);

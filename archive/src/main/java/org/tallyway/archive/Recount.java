@@ -31,8 +31,11 @@ final class Recount implements AutoCloseable {
   /** Present while the index lacks what the windows below its value would have written. */
   private static final byte[] OWED_BELOW = {'r'};
 
-  /** Windows are counted together until they hold this many entries. */
-  private static final int ENTRIES_IN_STEP = 1 << 18;
+  /** Windows are counted together until they hold this many entries. No loan is made meanwhile. */
+  private static final int ENTRIES_IN_STEP = 1 << 16;
+
+  /** A save writes most tiles, and only serves to free the disk. */
+  private static final int STEPS_IN_SAVE = 16;
 
   private final Directory directory;
   private final WindowStore windows;
@@ -42,6 +45,7 @@ final class Recount implements AutoCloseable {
   private final CountsMap counts;
   private final Tally tally;
   private final Counting counting;
+  private long steps;
 
   /** {@code undoFrom} is the first window whose undo records the index should have. */
   Recount(Directory directory, WindowStore windows, KeyValue index, long undoFrom) {
@@ -99,9 +103,11 @@ final class Recount implements AutoCloseable {
       entries += countNext() + Tile.WIDTH;
     }
     counts.clean();
-    CountsMark.Paged mark = counts.save(false);
-    counts.sync();
-    counts.dropBefore(mark);
+    if (++steps % STEPS_IN_SAVE == 0) {
+      CountsMark.Paged mark = counts.save(false);
+      counts.sync();
+      counts.dropBefore(mark);
+    }
   }
 
   /** A window that needs undo records is sealed alone, and so is the one before the first such. */

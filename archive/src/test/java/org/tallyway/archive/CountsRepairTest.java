@@ -48,6 +48,8 @@ class CountsRepairTest {
 
     CompletableFuture<Seal> seal = log.archive.closeWindow();
     assertThat(seal).isNotDone();
+    var _ = step(lender(watch.archive));
+    assertThat(seal).as("one loan brings every page on the way").isDone();
     while (log.archive.repair().isNeeded()) {
       assertThat(step(lender(watch.archive))).isEqualTo(CountsRepair.Progress.BORROWED);
     }

@@ -15,6 +15,10 @@ import org.tallyway.runtime.Halt;
  */
 final class CountsMending {
   private static final Duration PERIOD = Duration.ofMillis(100);
+
+  /** A whole copy is slow and moves the lead, so the lenders get this long first. */
+  private static final long PATIENCE_NANOS = Duration.ofSeconds(30).toNanos();
+
   private static final String FLAW = "some of the counts cannot be read";
 
   private final LogCore.World world;
@@ -23,6 +27,8 @@ final class CountsMending {
   private boolean busy;
   private boolean lacked;
   private boolean reported;
+  private boolean counted;
+  private long helpedAtNanos;
 
   private CountsMending(LogCore.World world, Lane lane) {
     this.world = world;
@@ -40,6 +46,7 @@ final class CountsMending {
       busy = false;
       lacked = false;
       reported = false;
+      counted = false;
       Optional.ofNullable(newest)
           .ifPresent(its -> its.keepCountsFor(world.operator().genesis().timing()));
     }
@@ -56,7 +63,10 @@ final class CountsMending {
 
   private void step(Archive mended) {
     busy = true;
-    lacked |= mended.repair().lacksCounts();
+    if (!lacked && mended.repair().lacksCounts()) {
+      lacked = true;
+      helpedAtNanos = world.threads().replica().nanoTime();
+    }
     var _ =
         mended
             .repair()
@@ -75,8 +85,10 @@ final class CountsMending {
       return;
     }
     busy = false;
-    if (progress != CountsRepair.Progress.BORROWED && mended.repair().lacksCounts()) {
-      // No lender helps, so a whole copy of a peer may be the quickest way.
+    long now = world.threads().replica().nanoTime();
+    if (progress == CountsRepair.Progress.BORROWED) {
+      helpedAtNanos = now;
+    } else if (lacked && now - helpedAtNanos > PATIENCE_NANOS) {
       report();
     }
     if (progress != CountsRepair.Progress.NONE) {
@@ -84,12 +96,15 @@ final class CountsMending {
     }
   }
 
-  /** Damage that is mended at once is still counted, so that someone checks the disk. */
+  /** Damage that is mended at once is still counted once, so that someone checks the disk. */
   private void noteMended(Archive mended) {
-    report();
+    if (!counted) {
+      report();
+    }
+    boolean wasReported = reported;
     lacked = false;
     reported = false;
-    if (mended.flaws().isEmpty()) {
+    if (wasReported && mended.flaws().isEmpty()) {
       lane.replica().reportMended();
     }
   }
@@ -97,6 +112,7 @@ final class CountsMending {
   private void report() {
     if (!reported) {
       reported = true;
+      counted = true;
       lane.reportFlaw(FLAW);
     }
   }

@@ -50,7 +50,7 @@ public final class Borrowing {
 
   private final Map<Page, Hash> changedHashes = new HashMap<>();
   private final NavigableMap<Page, long[]> tiles = new TreeMap<>();
-  private boolean gained;
+  private final NavigableMap<Page, long[]> buckets = new TreeMap<>();
 
   private Borrowing(CountsMap map, Lender lender, Entries entries, Executor disk) {
     this.map = map;
@@ -95,7 +95,7 @@ public final class Borrowing {
         }
       }
     }
-    return fetch(window, List.copyOf(needed), roots).thenApplyAsync(_ -> installTiles(), disk);
+    return fetch(window, List.copyOf(needed), roots).thenApplyAsync(_ -> install(), disk);
   }
 
   private CompletableFuture<Void> fetch(long window, List<Page> pages, Set<Page> roots) {
@@ -114,7 +114,7 @@ public final class Borrowing {
     return rest.isEmpty() ? done : done.thenComposeAsync(_ -> fetch(window, rest, roots), disk);
   }
 
-  /** Of a bucket under a missing tile only the hash is kept, since all might not fit in memory. */
+  /** Of a bucket that nobody wants only the hash is kept, since all might not fit in memory. */
   private synchronized void take(List<Page> asked, Loan loan, Set<Page> roots) {
     for (Page page : asked) {
       long[] content = loan.contents().get(page);
@@ -125,12 +125,14 @@ public final class Borrowing {
         if (changes.containsKey(page)) {
           changedHashes.put(page, page.hashOf(rows));
         }
-        gained |= roots.contains(page) && map.install(page, rows);
+        if (roots.contains(page)) {
+          buckets.put(page, rows);
+        }
       }
     }
   }
 
-  private synchronized boolean installTiles() {
+  private synchronized boolean install() {
     tiles
         .reversed()
         .forEach(
@@ -143,7 +145,11 @@ public final class Borrowing {
               }
               changedHashes.put(tile, tile.hashOf(content));
             });
-    tiles.forEach((tile, content) -> gained |= map.install(tile, content));
+    tiles.putAll(buckets);
+    boolean gained = false;
+    for (Map.Entry<Page, long[]> page : tiles.entrySet()) {
+      gained |= map.install(page.getKey(), page.getValue());
+    }
     return gained;
   }
 }

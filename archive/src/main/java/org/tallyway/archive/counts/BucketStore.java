@@ -102,6 +102,9 @@ final class BucketStore implements Stored {
 
   /** Stores a page whose content has the hash that the tree holds for it. */
   void install(Page page, long[] content) {
+    if (tree.child(page).place().isEmpty()) {
+      return;
+    }
     if (page.isBucket()) {
       Bucket.Draft draft = Bucket.asBase(tree.child(page).hash(), content);
       tree.move(page, draft.placedAt(rows.append(List.of(draft.record()))));

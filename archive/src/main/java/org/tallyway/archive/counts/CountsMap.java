@@ -5,6 +5,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Function;
@@ -58,6 +59,7 @@ public final class CountsMap implements Stored {
   private final UndoLog undo;
   private final Links links;
   private final Wants wants = new Wants();
+  private final AtomicLong falseLinks = new AtomicLong();
 
   /** Keeps the tree still for a proof. A single row needs no lock. */
   private final ReadWriteLock version = new ReentrantReadWriteLock();
@@ -183,6 +185,7 @@ public final class CountsMap implements Stored {
     Latest stored = Latest.at(bucket.rows(), Rows.find(bucket.rows(), tag));
     long link = Links.plain(stored.link());
     if (Links.isUnchecked(stored.link()) && !links.leadsTo(link, tag, stored.count())) {
+      falseLinks.incrementAndGet();
       throw wants.note(new MissingPages(List.of(Page.of(tag)), null));
     }
     return new Latest(stored.count(), link);
@@ -252,6 +255,11 @@ public final class CountsMap implements Stored {
   /** Whether any page is known to be missing. It reads nothing. */
   public boolean isIncomplete() {
     return !wants.isEmpty() || store.tree.root().place().incomplete();
+  }
+
+  /** How often a borrowed link has failed its check. */
+  public long falseLinks() {
+    return falseLinks.get();
   }
 
   /** Some missing pages. If work waits for any, then only those. */

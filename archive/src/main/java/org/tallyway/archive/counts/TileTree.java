@@ -7,6 +7,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.tallyway.archive.store.SegmentedFile;
 import org.tallyway.archive.tree.Tile;
 import org.tallyway.protocol.counts.CountsTree;
@@ -53,9 +54,21 @@ final class TileTree {
     return holder.child(0);
   }
 
-  /** It throws {@link MissingPages} for a tile on the way. */
+  /**
+   * If a tile on the way is missing, it throws {@link MissingPages} for all from there down to this
+   * page, so that one loan brings them.
+   */
   Branch.Child child(Page page) {
-    return branch(page.parent()).child(page.slot());
+    try {
+      return branch(page.parent()).child(page.slot());
+    } catch (MissingPages above) {
+      int top = above.pages().getFirst().level();
+      throw new MissingPages(
+          IntStream.iterate(top, level -> level >= page.level(), level -> level - 1)
+              .mapToObj(page::above)
+              .toList(),
+          above.getCause());
+    }
   }
 
   /** It throws {@link MissingPages} for this tile or one on the way. */

@@ -26,15 +26,15 @@ public record HttpLender(HttpClient http, URI server, int lane) implements Borro
   /** A seal may be waiting, and another lender may be quicker. */
   private static final Duration PATIENCE = Duration.ofSeconds(3);
 
-  /** The other replicas of a log node's lane, and then the watches that hold that lane. */
+  /** The watches that hold a log node's lane, and then its peers, which may be damaged alike. */
   public static Supplier<List<Borrowing.Lender>> allFor(NodeContext node, Loop loop) {
     HttpClient http = node.httpClient(loop);
     Node self = node.config().self();
     int lane = node.config().group();
     return () ->
         Stream.concat(
-                node.trust().group(Role.LOG, lane).stream(),
-                WatchTeam.holders(lane, node.trust()).stream())
+                WatchTeam.holders(lane, node.trust()).stream(),
+                node.trust().group(Role.LOG, lane).stream())
             .filter(other -> !other.name().equals(self.name()))
             .<Borrowing.Lender>map(other -> new HttpLender(http, other.url(), lane))
             .toList();

@@ -1,5 +1,6 @@
 package org.tallyway.e2e;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
@@ -65,13 +66,33 @@ class StatementOutcomesTest {
             "Complete and verified",
             "one account at one bank",
             "Total executed by the bank: pay 12.50 EUR.");
+    Shell.Running asking = cluster.begin("statement");
+    try (var typing = asking.process().getOutputStream()) {
+      typing.write((passbook + "\n").getBytes(UTF_8));
+    }
+    assertThat(asking.await().expect(0).out()).contains("Complete and verified");
     String wrapped = paid.substring(0, 9) + "\n" + paid.substring(9) + " 12,50 EUR";
     Map<String, String> refused =
         Map.of(
-            paid + " 125,00 EUR", "ANOTHER AMOUNT",
+            paid + " 125,00 EUR", "NOT CHECKED",
             wrapped + "\n" + cancelled + " 12,50 EUR", "should NOT be",
             wrapped + "\n" + wrapped, "more than once");
-    cluster.run("statement", "--passbook", passbook, "--reference", wrapped).expect(0);
+    for (var entered : Map.of("12.50", 0, "125.00", 1).entrySet()) {
+      cluster
+          .run(
+              "statement",
+              "--passbook",
+              passbook,
+              "--reference",
+              wrapped,
+              "--amount",
+              entered.getKey(),
+              "--currency",
+              "EUR",
+              "--direction",
+              "in")
+          .expect(entered.getValue());
+    }
     for (var line : refused.entrySet()) {
       assertThat(
               cluster

@@ -90,7 +90,7 @@ public final class DemoCommand extends Subcommand {
   private void readStatement(Shell shell) throws IOException, InterruptedException {
     step(
         "A worker, who was given no receipt, reads their whole history with the passbook from their bank.",
-        "statement --passbook \"$(tallyway passbook --bank %s --account %s)\" --out %s"
+        "passbook --bank %s --account %s | tallyway statement --out %s"
             .formatted(BANK, ACCOUNT, STATEMENT));
     String passbook =
         shell.run("passbook", "--bank", BANK, "--account", ACCOUNT).expect(0).out().strip();

@@ -55,7 +55,7 @@ final class Tally {
                   ? " Run the same file again; nothing is done twice."
                   : "";
           case REFUSED, USAGE -> " Each line of the output says what became of it.";
-          case DONE -> "";
+          case CHEATED, DONE -> "";
         };
     if (counts.containsKey(Ending.NO_RECEIPT)) {
       next +=

@@ -9,7 +9,9 @@ public enum Exit {
   /** Bad usage, or input that cannot be read. */
   USAGE,
   /** An outcome is still unknown. */
-  UNKNOWN;
+  UNKNOWN,
+  /** A statement is complete, and the operator was convicted of an offence about its account. */
+  CHEATED;
 
   public int code() {
     return ordinal();

@@ -5,11 +5,9 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.tallyway.cli.shell.Exit;
 import org.tallyway.cli.shell.Failure;
 import org.tallyway.client.statement.AccountHistory;
@@ -24,11 +22,11 @@ import org.tallyway.protocol.receipt.Reference;
 import org.tallyway.protocol.window.Windows;
 import org.tallyway.runtime.text.Terminal;
 
-/** Looks for lines of a bank statement among the entries, and compares their amounts. */
+/**
+ * Looks for the references of pasted bank lines among the entries. Their other text decides
+ * nothing, so a line agrees only with a {@link Booking} that the worker has entered.
+ */
 final class ReferenceSearch implements StatementSink {
-  private static final Set<PaymentOutcome> NOT_EXECUTED =
-      Set.of(PaymentOutcome.NOT_SENT, PaymentOutcome.CANCELLED, PaymentOutcome.REJECTED);
-
   private record Finding(boolean agrees, String sentence) {}
 
   /**
@@ -40,25 +38,24 @@ final class ReferenceSearch implements StatementSink {
     String described() {
       return decision.map(Words::decision).orElse("it cannot be read") + ". It is " + became + ".";
     }
-
-    boolean hasOneOf(List<PastedAmount> amounts) {
-      return decision.filter(its -> amounts.stream().anyMatch(each -> each.is(its))).isPresent();
-    }
   }
 
   private final BankLines pasted;
+  private final Optional<Booking> booking;
   private final Genesis genesis;
   private final Set<Reference> wanted;
   private final Map<Reference, Listed> found = new HashMap<>();
   private final Map<Integer, Long> lastCountedWindow = new HashMap<>();
   private final List<Finding> findings = new ArrayList<>();
 
-  ReferenceSearch(String text, Genesis genesis) {
+  ReferenceSearch(String text, Optional<Booking> booking, Genesis genesis) {
+    this.booking = booking;
+    booking.ifPresent(Booking::requireWellFormed);
     this.genesis = genesis;
     pasted = new BankLines(text, genesis);
     wanted =
         pasted.mentions().stream()
-            .flatMap(mention -> mention.readings().stream())
+            .flatMap(List::stream)
             .map(BankLines.Reading::reference)
             .collect(Collectors.toSet());
     if (wanted.isEmpty()) {
@@ -66,6 +63,11 @@ final class ReferenceSearch implements StatementSink {
           Exit.REFUSED,
           "that text holds no reference of this deployment, so it is not in the statement",
           "A reference looks like " + new Reference(0, 5).format(genesis) + ".");
+    } else if (booking.isPresent() && pasted.mentions().size() > 1) {
+      throw new Failure(
+          Exit.USAGE,
+          "that text holds several references, and --amount is of one booking",
+          "Give one reference, once.");
     }
   }
 
@@ -93,39 +95,35 @@ final class ReferenceSearch implements StatementSink {
   }
 
   void compareLines(boolean complete) {
-    List<BankLines.Reading> readings = pasted.mentions().stream().map(this::likeliest).toList();
-    Set<Reference> withAmount =
-        readings.stream()
-            .filter(reading -> !reading.amounts().isEmpty())
-            .map(BankLines.Reading::reference)
-            .collect(Collectors.toSet());
+    List<BankLines.Reading> chosen =
+        pasted.mentions().stream().map(each -> listedOrShortest(each).getLast()).toList();
+    boolean onlyLooksUp = pasted.holdsOnly(chosen);
     Set<Reference> seen = new HashSet<>();
-    for (BankLines.Reading reading : readings) {
-      Reference reference = reading.reference();
+    for (List<BankLines.Reading> mention : pasted.mentions()) {
+      List<BankLines.Reading> readings = listedOrShortest(mention);
+      Reference reference = readings.getLast().reference();
       Listed entry = found.get(reference);
-      // Banks often print a reference twice in one booking.
-      boolean echo =
-          reading.amounts().isEmpty()
-              && withAmount.contains(reference)
-              && !PastedAmount.hasWholeNumber(reading.words());
       if (entry == null) {
         findings.add(new Finding(false, absent(reference, complete)));
-      } else if (!echo && !seen.add(reference)) {
+      } else if (readings.size() > 1) {
         findings.add(
             new Finding(
                 false,
-                name(reference) + " is booked more than once in that text. It was decided once."));
+                name(readings.getFirst().reference())
+                    + " may run on into the digits after it. Give the reference alone, with no space in it."));
+      } else if (!seen.add(reference)) {
+        findings.add(
+            new Finding(
+                false,
+                name(reference)
+                    + " stands more than once in that text, and was decided once. Check that it is one booking."));
       } else {
-        findings.add(compare(entry, reading, echo));
+        findings.add(compare(name(reference), entry, onlyLooksUp));
       }
-    }
-    for (String line : pasted.withoutReference()) {
-      findings.add(
-          new Finding(false, "This line has no reference, so it is NOT checked: " + line.strip()));
     }
   }
 
-  /** Whether every line is in the statement, and says nothing that the statement contradicts. */
+  /** Whether every reference was paid, and nothing is left for the worker to compare. */
   boolean agrees() {
     return findings.stream().allMatch(Finding::agrees);
   }
@@ -134,83 +132,48 @@ final class ReferenceSearch implements StatementSink {
     return findings.stream().map(Finding::sentence).map(Terminal::printable).toList();
   }
 
-  private BankLines.Reading likeliest(BankLines.Mention mention) {
+  private List<BankLines.Reading> listedOrShortest(List<BankLines.Reading> mention) {
     List<BankLines.Reading> listed =
-        mention.readings().stream().filter(its -> found.containsKey(its.reference())).toList();
-    return listed.stream()
-        .filter(its -> Objects.requireNonNull(found.get(its.reference())).hasOneOf(its.amounts()))
-        .findFirst()
-        .orElse(listed.isEmpty() ? mention.readings().getFirst() : listed.getLast());
+        mention.stream().filter(its -> found.containsKey(its.reference())).toList();
+    return listed.isEmpty() ? mention.subList(0, 1) : listed;
   }
 
-  private Finding compare(Listed entry, BankLines.Reading reading, boolean echo) {
-    String name = name(reading.reference());
-    String logged = " The log has: " + entry.described();
-    List<PastedAmount> amounts = reading.amounts();
-    if (!amounts.isEmpty() && !entry.hasOneOf(amounts)) {
-      String shown = amounts.stream().map(PastedAmount::words).collect(Collectors.joining(" and "));
+  private Finding compare(String name, Listed entry, boolean onlyLooksUp) {
+    Optional<String> fault =
+        entry
+            .decision()
+            .map(
+                decision ->
+                    booking
+                        .flatMap(booked -> booked.differenceFrom(decision))
+                        .or(() -> faultOf(entry.outcome())))
+            .orElse(Optional.of("should NOT be on a bank statement"));
+    String logged = ". The log has: " + entry.described();
+    if (fault.isPresent()) {
+      return new Finding(false, name + " " + fault.get() + logged);
+    } else if (booking.isPresent()) {
       return new Finding(
-          false,
-          "%s has ANOTHER AMOUNT in the statement. The line shows %s, and the log has: %s"
-              .formatted(name, shown, entry.described()));
+          true, name + " is in the statement, with that amount, currency and direction" + logged);
     }
-    if (entry.decision().isEmpty() || NOT_EXECUTED.contains(entry.outcome())) {
-      return new Finding(false, name + " should NOT be on a bank statement." + logged);
-    }
-    Decision decision = entry.decision().get();
-    String byHand = name + " is in the statement, but CHECK BY HAND. ";
-    if (entry.outcome() == PaymentOutcome.RETURNED) {
-      return new Finding(false, byHand + "The money came back." + logged);
-    }
-    if (amounts.stream().anyMatch(amount -> amount.is(decision) && amount.goesAgainst(decision))) {
-      return new Finding(false, name + " shows the money going THE OTHER WAY." + logged);
-    }
-    Optional<String> doubt = doubt(reading, decision, echo);
-    if (doubt.isPresent()) {
-      return new Finding(false, byHand + doubt.get() + logged);
-    }
-    String listed = name + " is in the statement" + (amounts.isEmpty() ? "" : ", with that amount");
-    if (entry.outcome() == PaymentOutcome.UNKNOWN) {
-      return new Finding(
-          false, listed + ", but CHECK AGAIN LATER: it may have been cancelled." + logged);
-    }
-    String advice = amounts.isEmpty() && !echo ? " Compare the amount with the bank's." : "";
-    return new Finding(true, listed + ": " + entry.described() + advice);
+    return onlyLooksUp
+        ? new Finding(
+            true, name + " is in the statement" + logged + " Compare that with the bank's line.")
+        : new Finding(
+            false,
+            name
+                + " is in the statement, and the rest of the line is NOT CHECKED"
+                + logged
+                + " Compare that by hand, or add --amount, --currency and --direction.");
   }
 
-  /** Why a line that contradicts nothing may still not be this decision's. */
-  private static Optional<String> doubt(
-      BankLines.Reading reading, Decision decision, boolean echo) {
-    Optional<String> word = PastedWords.against(reading.words(), decision.kind());
-    List<PastedAmount> amounts = reading.amounts();
-    if (word.isPresent()) {
-      return word.map(
-          "The text says \"%s\", so the money may have gone the other way, or been taken back."
-              ::formatted);
-    } else if (reading.unsure()) {
-      return Optional.of("Its amount may be a whole number there, and not that of another row.");
-    } else if (amounts.isEmpty()) {
-      return Optional.of("No amount could be read for this line.")
-          .filter(_ -> !echo && !reading.isBare());
-    } else if (!amounts.stream().allMatch(amount -> amount.is(decision))) {
-      return Optional.of("The line has other amounts too, and one of those may be the one booked.");
-    }
-    // Its sign or currency may have been wrapped onto another row.
-    Stream<PastedAmount> amongRows =
-        PastedAmount.in(reading.words()).stream().filter(amount -> amount.is(decision));
-    List<PastedAmount> readings = Stream.concat(amounts.stream(), amongRows).toList();
-    return readings.stream()
-        .flatMap(amount -> Leftovers.around(amount, decision).stream())
-        .findFirst()
-        .map("\"%s\" stands with the amount, and may change what it means."::formatted)
-        .or(
-            () ->
-                readings.stream()
-                    .flatMap(amount -> UnreadDirection.around(amount, decision).stream())
-                    .findFirst()
-                    .map(
-                        "The amount has no sign, and \"%s\" may say which way the money went."
-                            ::formatted));
+  private static Optional<String> faultOf(PaymentOutcome outcome) {
+    return switch (outcome) {
+      case PAID -> Optional.empty();
+      case NOT_SENT, CANCELLED, REJECTED -> Optional.of("should NOT be on a bank statement");
+      case RETURNED -> Optional.of("is in the statement, but CHECK BY HAND: the money came back");
+      case AT_BANK, IN_DOUBT, UNKNOWN ->
+          Optional.of("is in the statement, but CHECK AGAIN LATER: it is not known to be paid");
+    };
   }
 
   private String absent(Reference reference, boolean complete) {

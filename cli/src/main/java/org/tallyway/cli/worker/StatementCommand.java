@@ -3,12 +3,16 @@ package org.tallyway.cli.worker;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.tallyway.protocol.wire.InvalidException.require;
 
+import java.io.BufferedReader;
+import java.io.Console;
 import java.io.IOException;
+import java.io.InputStreamReader;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.IntFunction;
@@ -32,6 +36,7 @@ import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.receipt.PublicPart;
 import org.tallyway.protocol.receipt.Receipt;
 import org.tallyway.protocol.wire.InvalidException;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -40,19 +45,20 @@ import picocli.CommandLine.Option;
     name = "statement",
     description = {
       "Fetch an account's whole history, with what became of each entry, and verify it.",
-      "The passbook is never sent. Exits 1 unless the history is complete."
+      "The passbook is never sent. Exits 1 unless the history is complete, and 4 if it is",
+      "complete but the operator was convicted of cheating about this account."
     },
-    footer = "  tallyway statement --trust trust.json --passbook twp1.… --out statement.json")
+    footer = "  tallyway statement --trust trust.json --out statement.json")
 public final class StatementCommand extends Subcommand {
   /** Servers learn of a seal within a block or two. */
   private static final Duration CATCH_UP_PATIENCE = Duration.ofSeconds(5);
 
   @Option(
       names = "--passbook",
-      required = true,
       paramLabel = "P",
-      description = "The passbook or link from the bank, or - to read it from standard input.")
-  private String passbookText = "";
+      description =
+          "The passbook or link from the bank. Leave it out to be asked, or to pipe it in: other users of this machine can read an argument.")
+  private String passbookText = "-";
 
   @Option(
       names = "--out",
@@ -66,8 +72,11 @@ public final class StatementCommand extends Subcommand {
   @Option(
       names = "--reference",
       paramLabel = "R",
-      description = "Say whether these lines of a bank statement are in it, with the same amounts.")
+      description = "Show the entries that these lines of a bank statement name.")
   private @Nullable String reference;
+
+  @ArgGroup(exclusive = false)
+  private @Nullable Booking booking;
 
   @Option(names = "--demand", description = "Take any gap to the board, and wait for the outcome.")
   private boolean demand;
@@ -88,10 +97,15 @@ public final class StatementCommand extends Subcommand {
 
   @Override
   protected Exit run() throws IOException {
+    if (booking != null && reference == null) {
+      throw new Failure(
+          Exit.USAGE, "--amount needs --reference", "Give the bank line's reference.");
+    }
     Genesis genesis = target.trust().genesis();
     Passbook passbook = passbook(genesis);
     Optional<ReferenceSearch> search =
-        Optional.ofNullable(reference).map(text -> new ReferenceSearch(text, genesis));
+        Optional.ofNullable(reference)
+            .map(text -> new ReferenceSearch(text, Optional.ofNullable(booking), genesis));
     try (var deployment = new Deployment(target);
         Draft jsonFile = saved == null ? null : new Draft(saved);
         Draft csvFile = csv == null ? null : new Draft(csv)) {
@@ -169,7 +183,7 @@ public final class StatementCommand extends Subcommand {
     } else if (!verdict.complete()) {
       err().println(advice(verdict));
     }
-    return exit;
+    return exit == Exit.DONE && !verdict.offences().isEmpty() ? Exit.CHEATED : exit;
   }
 
   private static String advice(Verdict verdict) {
@@ -221,10 +235,7 @@ public final class StatementCommand extends Subcommand {
   }
 
   private Passbook passbook(Genesis genesis) throws IOException {
-    String text =
-        passbookText.equals("-")
-            ? new String(System.in.readNBytes(Receipt.MAX_CHARS), UTF_8)
-            : passbookText;
+    String text = passbookText.equals("-") ? readPassbook() : passbookText;
     try {
       return Passbook.parse(text.substring(text.lastIndexOf('#') + 1).strip(), genesis);
     } catch (InvalidException mistyped) {
@@ -233,6 +244,19 @@ public final class StatementCommand extends Subcommand {
           "this is not a passbook of this deployment",
           "Check that it was copied whole.");
     }
+  }
+
+  private static String readPassbook() throws IOException {
+    Console terminal = System.console();
+    if (terminal == null) {
+      return new BufferedReader(new InputStreamReader(System.in, UTF_8))
+          .lines()
+          .filter(line -> !line.isBlank())
+          .findFirst()
+          .orElse("");
+    }
+    return new String(
+        Objects.requireNonNullElse(terminal.readPassword("Passbook or link: "), new char[0]));
   }
 
   private Optional<PublicPart> receipt(Passbook passbook) {

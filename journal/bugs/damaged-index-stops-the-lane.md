@@ -11,10 +11,10 @@ So a bad block fails only the look-ups that need it, and such an id gets `no_lea
 
 **Not taken.** Merging the replicas' readable keys. They hold the same ids in the same blocks, so like damage would have lost the same on all, and their books are flushed at different points.
 
-**What is open.** If no replica can open its index of ids at all, the lane seals and stays stopped. No fix is possible: the ids are nowhere else in the clear, so a repeat could be paid twice.
-It also stops again whenever its writer needs a payout's record that lies in a bad block. It then tries again, at most five minutes apart.
+**Later.** An index that opened nowhere still stopped the lane for good, and so did a payout's record in a bad block. This entry said that no fix was possible, since the ids were nowhere else. That was wrong: every command carries their hashes,
+and they only had to be kept. Such an index is now [rebuilt from the journal](../journal-of-ids.md). If the journal is damaged in the same place on every replica too, the lane stays stopped, and keeps its old index.
 
 **Cost.** Until a sound peer is copied, look-ups read two stores, each with its own cache, and `status` names the damage.
 
 **Test.** `DamageTest.suchALaneIssuesAgain`, and `KeyValueTest.aStoreWhoseCompactionMetDamageTakesWritesOnceThatIsSetAside` with RocksDB itself.
-`DamageTest.aLaneWhoseIdIndexesAllFailToOpenIssuesAgain` is expected to fail.
+`DamageTest.aLaneWhoseIdIndexesAllFailToOpenIssuesAgain`, `JournalTest` and `LostHistoryTest` cover the rebuild.

@@ -1,4 +1,4 @@
-# One lost entry takes a second bond when its worker demands it (open if its receipt is not shown)
+# One lost entry takes a second bond when its worker demands it
 
 **Found by** independent testing of the fixes to the core.
 
@@ -9,7 +9,9 @@
 **Fix.** The receipt holds a copy of that leaf, and the log still has the leaf's hash and path. So the log answers an inclusion demand from the receipt's own bytes, if their hash is the sealed one, and no longer misses it.
 From level 3, a leaf that is shown in a window whose range has cost a bond settles its entry too. The worker's demand is still heard, and still ends in a conviction, which takes nothing.
 
-**What remains.** Somebody must [demand the receipt](../../docs/operating/backup.md#an-entry-is-lost-for-good). Without the leaf, the board cannot tell a lost entry from one that is withheld in another window, so each of these rules would free a cheat. None was built.
+Nobody did that unless the operator had read the manual. So a watch whose range demand has convicted now asks the ledger for the claims in those slots, and files each receipt's demand unasked.
+
+**What remains.** An entry that was never claimed needs [the engine's receipt](../../docs/operating/backup.md#an-entry-is-lost-for-good). Without the leaf, the board cannot tell a lost entry from one that is withheld in another window, so each of these rules would free a cheat. None was built.
 
 | Take as proof | The cheat |
 | --- | --- |
@@ -21,4 +23,4 @@ From level 3, a leaf that is shown in a window whose range has cost a bond settl
 **Cost.** One more record on the board for each such leaf. An inclusion demand can be answered twice.
 
 **Test.** `OneBondTest.aLostEntryCostsOneBondOnceItsLeafIsShown` and the four after it; `AnswererTest.aReceiptIsProvenThoughItsEntryIsGoneAndNoOtherForItsSlotIs`.
-`OneBondTest.aLostEntryCostsOneBondThoughItIsAskedForByItsSlotAndItsOrdinal` has no receipt, and is expected to fail.
+`LostEntryTest.aLostEntrysLeafIsShownOnTheBoardAfterTheConvictionWithNoPerson` covers the watch. `OneBondTest.aLostEntryWhoseLeafNobodyHasIsNotExcusedByItsWindowsBond` checks the remainder.

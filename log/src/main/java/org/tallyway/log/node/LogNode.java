@@ -51,6 +51,7 @@ import org.tallyway.runtime.config.Token;
 import org.tallyway.runtime.config.WatchTeam;
 import org.tallyway.runtime.http.HttpClient;
 import org.tallyway.runtime.http.Routes;
+import org.tallyway.runtime.metrics.FreeDisk;
 import org.tallyway.runtime.store.DiskDirectory;
 import org.tallyway.runtime.store.RocksKeyValue;
 
@@ -64,9 +65,6 @@ public final class LogNode {
 
   /** The optimising compiler wants about 10,000 calls. A small machine should not wait for that. */
   private static final int WARM_UP_REQUESTS = Math.min(12_000, 600 * CORES);
-
-  /** Ten seconds of the fastest intake, and a compaction of the id index, fit in this. */
-  private static final long DISK_RESERVE_BYTES = 2L << 30;
 
   /** For work in hand, which takes over 125 MB under the heaviest load. */
   private static final long HEAP_RESERVE_BYTES = 256L << 20;
@@ -105,7 +103,7 @@ public final class LogNode {
   public static RunningNode start(NodeContext context, Parts parts) {
     NodeConfig config = context.config();
     var operator = new Operator(config.trust().genesis(), config.signingKeys(), config.bankKeys());
-    long reserveBytes = config.limit(Limit.DISK_RESERVE_BYTES, DISK_RESERVE_BYTES);
+    long reserveBytes = config.limit(Limit.DISK_RESERVE_BYTES, FreeDisk.USUAL_RESERVE_BYTES);
     KeyReloader.start(context, operator);
 
     Loop loop = context.loop();

@@ -1,9 +1,9 @@
 package org.tallyway.e2e;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -66,11 +66,15 @@ class StatementOutcomesTest {
             "Complete and verified",
             "one account at one bank",
             "Total executed by the bank: pay 12.50 EUR.");
-    Shell.Running asking = cluster.begin("statement");
-    try (var typing = asking.process().getOutputStream()) {
-      typing.write((passbook + "\n").getBytes(UTF_8));
+    try (var shell = new Shell(Path.of("/bin/sh"), cluster.file(""))) {
+      String launcher = Cluster.ROOT.resolve("tallyway").toString();
+      assertThat(
+              shell
+                  .run("-c", "echo \"$1\" | \"$2\" statement", "sh", passbook, launcher)
+                  .expect(0)
+                  .out())
+          .contains("Complete and verified");
     }
-    assertThat(asking.await().expect(0).out()).contains("Complete and verified");
     String wrapped = paid.substring(0, 9) + "\n" + paid.substring(9) + " 12,50 EUR";
     Map<String, String> refused =
         Map.of(

@@ -1211,7 +1211,7 @@ components:
         amount_minor: {type: integer, minimum: 1, maximum: 9007199254740991, description: "In the currency's ISO 4217 minor unit."}
         currency: {type: string, description: "An ISO 4217 code."}
         bank: {type: string}
-        account: {type: string, description: "1 to 34 ASCII letters and digits. Spaces and letter case are ignored, unless the bank has given its own form, which may also have _. An IBAN must be valid."}
+        account: {type: string, description: "An IBAN, in which spaces and letter case are ignored. Or, if the log has the form of the bank's accounts, 1 to 34 ASCII letters, digits and _ that match it."}
         reason: {type: [string, "null"], maxLength: 512, description: "Up to 512 bytes."}
         payee_name: {type: [string, "null"], maxLength: 140, description: "Up to 140 bytes."}
         ref: {type: [string, "null"], maxLength: 128, description: "The id of the decision that this one follows. A hold or claw-back waits until that is executed, and so does a payment that names a hold. See payouts.md."}

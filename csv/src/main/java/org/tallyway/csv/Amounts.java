@@ -6,7 +6,6 @@ import static org.tallyway.protocol.wire.InvalidException.require;
 import java.math.BigDecimal;
 import java.util.Currency;
 import java.util.EnumMap;
-import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -16,17 +15,14 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.wire.Decoder;
-import org.tallyway.protocol.wire.InvalidException;
 import org.tallyway.runtime.json.Codes;
 
 /**
  * Reads one file's amounts exactly, or refuses them. Most can be read in only one way. One such as
- * 1.234 can be read in two, a thousand times apart. It is taken for thousands only on the user's
- * word, and for decimals only if the currency has three and the file writes decimals that way.
+ * 1.234 can be read in two, a thousand times apart. It is read only on the user's word.
  */
 public final class Amounts {
   private static final int MAX_CHARS = 64;
-  private static final int GROUP_DIGITS = 3;
 
   /** A sign, or a currency's code or symbol, may stand on either side of the digits. */
   private static final Pattern PARTS = Pattern.compile("([^0-9.,]*)([0-9.,](?:.*[0-9])?)([^0-9]*)");
@@ -39,21 +35,9 @@ public final class Amounts {
           DecimalMark.POINT, form(DecimalMark.POINT), DecimalMark.COMMA, form(DecimalMark.COMMA));
 
   private final Optional<DecimalMark> given;
-  private final Set<DecimalMark> shown = EnumSet.noneOf(DecimalMark.class);
 
   public Amounts(Optional<DecimalMark> given) {
     this.given = given;
-  }
-
-  /** Learns how the file writes decimals. Show it every amount before reading any. */
-  public void observe(String cell) {
-    Matcher parts = PARTS.matcher(Cells.word(cell));
-    if (cell.length() <= MAX_CHARS && parts.matches()) {
-      Map<DecimalMark, BigDecimal> readings = readings(parts.group(2));
-      if (readings.size() == 1) {
-        shown.addAll(readings.keySet());
-      }
-    }
   }
 
   public static boolean isNegative(String cell) {
@@ -116,7 +100,7 @@ public final class Amounts {
     require(
         unit.isEmpty() || isUnitOf(unit, currency),
         named + " has \"" + unit + "\" beside it; leave only the number");
-    BigDecimal minor = choose(named, readings(parts.group(2)), decimals).movePointRight(decimals);
+    BigDecimal minor = choose(named, readings(parts.group(2))).movePointRight(decimals);
     require(
         minor.stripTrailingZeros().scale() <= 0,
         named + " has more than " + decimals + " decimals; round it as you mean it");
@@ -124,7 +108,7 @@ public final class Amounts {
     return negative ? -minor.longValueExact() : minor.longValueExact();
   }
 
-  private BigDecimal choose(String named, Map<DecimalMark, BigDecimal> readings, int decimals) {
+  private BigDecimal choose(String named, Map<DecimalMark, BigDecimal> readings) {
     require(!readings.isEmpty(), named + " is not a number; write it like 1234.50");
     if (given.isPresent()) {
       require(
@@ -132,16 +116,11 @@ public final class Amounts {
           named + " does not go with --decimal-mark " + Codes.of(given.get()));
       return requireNonNull(readings.get(given.get()));
     }
-    if (Set.copyOf(readings.values()).size() == 1) {
-      return readings.values().iterator().next();
-    }
-    BigDecimal usual = shown.size() == 1 ? readings.get(shown.iterator().next()) : null;
-    if (usual == null || usual.scale() == 0 || decimals < GROUP_DIGITS) {
-      throw new InvalidException(
-          named
-              + " is ambiguous: its mark may stand for decimals or for thousands; write it without thousands marks, or give --decimal-mark point or comma");
-    }
-    return usual;
+    require(
+        Set.copyOf(readings.values()).size() == 1,
+        named
+            + " is ambiguous: its mark may stand for decimals or for thousands; give --decimal-mark point or comma");
+    return readings.values().iterator().next();
   }
 
   /** What the digits come to under each mark that they can be read with. */

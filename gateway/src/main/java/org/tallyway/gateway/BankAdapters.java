@@ -24,6 +24,7 @@ import java.util.function.DoubleSupplier;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
+import java.util.function.ToIntFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -119,7 +120,7 @@ final class BankAdapters {
   private final LedgerApi ledger;
   private final RecentRejections rejections;
   private final Supplier<OptionalLong> boardUtcMillis;
-  private final Map<String, IntSupplier> disputes = new HashMap<>();
+  private final Map<String, FileExchange> exchanges = new HashMap<>();
   private final Map<String, FileBank> fileBanks = new ConcurrentHashMap<>();
   private final NodeContext context;
   private final Map<Path, Supplier<Tokens>> tokenFiles = new HashMap<>();
@@ -144,11 +145,25 @@ final class BankAdapters {
         bank,
         "tallyway_gateway_bank_disputes",
         "Files with a transfer that the bank has called both settled and rejected.",
-        disputes.getOrDefault(bank.name(), () -> 0));
+        FileExchange::openDisputes);
+    gauge(
+        bank,
+        "tallyway_gateway_bank_unread_reports",
+        "Files in the bank's inbox that cannot be taken in.",
+        FileExchange::unreadReports);
+    gauge(
+        bank,
+        "tallyway_gateway_bank_name_mismatches",
+        "Files with a payee whose name the bank has found not to match the account.",
+        FileExchange::mismatchNotes);
     return factory;
   }
 
-  private void gauge(BankSettings bank, String name, String help, IntSupplier value) {
+  /** It reads zero at a bank that takes no files. */
+  private void gauge(
+      BankSettings bank, String name, String help, ToIntFunction<FileExchange> read) {
+    FileExchange exchange = exchanges.get(bank.name());
+    IntSupplier value = () -> exchange == null ? 0 : read.applyAsInt(exchange);
     context.metrics().gauge(name, help, value::getAsInt, "bank", bank.name());
   }
 
@@ -254,18 +269,8 @@ final class BankAdapters {
         context.loop().execute(keeper::startRounds);
         exchange.tellRejectionsTo(news);
         context.loop().execute(() -> keeper.startTellingOfReturns(news));
-        disputes.put(bank.name(), exchange::openDisputes);
+        exchanges.put(bank.name(), exchange);
         context.reportConcerns(() -> exchange.concerns(bank.name()));
-        gauge(
-            bank,
-            "tallyway_gateway_bank_unread_reports",
-            "Files in the bank's inbox that cannot be taken in.",
-            exchange::unreadReports);
-        gauge(
-            bank,
-            "tallyway_gateway_bank_name_mismatches",
-            "Files with a payee whose name the bank has found not to match the account.",
-            exchange::mismatchNotes);
         yield loop -> new FileBank(bank.name(), loop, worker, exchange, boardUtcMillis);
       }
       default -> {

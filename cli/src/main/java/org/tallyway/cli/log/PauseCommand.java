@@ -45,7 +45,7 @@ public final class PauseCommand extends OrderCommand {
     Set<Integer> unwatched = new TreeSet<>();
     state.lanes().forEach(lane -> unwatched.add(lane.lane()));
     if (target.trustIfKnown().isPresent()) {
-      dropWatched(unwatched, target.trust());
+      dropWatched(unwatched, target.currentTrust());
     }
     if (!unwatched.isEmpty()) {
       throw new Failure(

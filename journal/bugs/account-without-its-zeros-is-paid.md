@@ -6,8 +6,8 @@
 
 **Cause.** A bank with no `.accounts` file took any letters and digits.
 
-**Fix.** Such a bank takes only IBANs, which have check digits and one spelling. The sandbox's banks get a file that takes what they took before.
+**Fix.** Such a bank takes only IBANs, which have check digits and one spelling. A trial that has the sandbox bank takes what it took before. The first try had `up` write a file for each sandbox bank. That needed a step in every upgrade of a trial, and misled scripts that write the file only if it is absent.
 
 **Cost.** A bank whose accounts are not IBANs needs its file before the upgrade.
 
-**Test.** `SlipsTest.onlyAnIbanPassesAtABankThatHasNoFormOfItsOwn`.
+**Test.** `SlipsTest.onlyAnIbanPassesAtABankThatHasNoFormOfItsOwn` and `BanksTest`.

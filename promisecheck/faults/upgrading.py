@@ -94,9 +94,6 @@ def _switch(trial: Trial) -> None:
     operator = deployment.party_dir(logs[0])
     payments = deployment.party_dir(deployment.role("gateway")[0])
     shutil.copy(payments / "keys" / "gateway.token", operator / "keys")
-    for key in (operator / "keys" / "banks").glob("*.key"):
-        if not key.with_suffix(".accounts").exists():
-            key.with_suffix(".accounts").write_text("[A-Z0-9]+\n")
     # No log node is logged as out of service, so that this excuses no slash.
     with trial.logged([], SWITCHING):
         cluster.command(operator, "pause", TIMEOUT)

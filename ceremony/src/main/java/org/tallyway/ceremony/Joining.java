@@ -8,7 +8,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
-import org.tallyway.protocol.decision.AccountForm;
 import org.tallyway.runtime.config.Authority;
 import org.tallyway.runtime.config.BankSettings;
 import org.tallyway.runtime.config.ConfigException;
@@ -60,9 +59,6 @@ public final class Joining {
     Authority authority = authority(files);
 
     PrivateFiles.publish(files.trust(), JsonFiles.text(trust));
-    if (roles.contains(Role.LOG)) {
-      describeSandboxAccounts(files, trust, trust.bankNames());
-    }
     for (Node node : card.nodes()) {
       Path dataDir = files.root().resolve(dataDir(node));
       PrivateFiles.createDirectory(dataDir);
@@ -85,17 +81,6 @@ public final class Joining {
       install(files, trust, authority, node, settings);
     }
     return card.nodes();
-  }
-
-  /**
-   * Gives the sandbox's account form to each of these banks that has none, if there is a sandbox.
-   */
-  static void describeSandboxAccounts(PartyDirectory operator, Trust trust, List<String> banks) {
-    for (String bank : banks) {
-      if (!trust.nodes(Role.BANK).isEmpty() && !Files.exists(operator.accountForm(bank))) {
-        PrivateFiles.write(operator.accountForm(bank), AccountForm.ALPHANUMERIC + "\n");
-      }
-    }
   }
 
   /**

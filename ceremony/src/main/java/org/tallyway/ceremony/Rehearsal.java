@@ -87,15 +87,6 @@ public final class Rehearsal {
     }
   }
 
-  /** A local cluster from before release 0.3.0 has no forms for the sandbox's accounts. */
-  public static void describeSandboxAccounts(Path directory, Trust trust) {
-    PartyDirectory operator = PartyDirectory.within(directory, OPERATOR);
-    Joining.describeSandboxAccounts(
-        operator,
-        trust,
-        trust.bankNames().stream().filter(bank -> Files.exists(operator.bankKey(bank))).toList());
-  }
-
   public static List<String> bankNames(int count) {
     return IntStream.range(0, count).mapToObj(number -> "bank-" + number).toList();
   }
@@ -111,8 +102,6 @@ public final class Rehearsal {
       Hash seed = KeyFiles.signingKey(banks.accountKey()).seed();
       KeyFiles.write(banks.bankKey(bank), Domain.KEY.hmac(seed, bank.getBytes(UTF_8)));
     }
-    Joining.describeSandboxAccounts(
-        PartyDirectory.within(directory, OPERATOR), trust, List.of(bank));
     for (String party : List.of(OPERATOR, PAYMENTS)) {
       copy(banks.bankKey(bank), PartyDirectory.within(directory, party).bankKey(bank));
     }

@@ -17,8 +17,6 @@ import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.tallyway.protocol.decision.AccountForm;
-import org.tallyway.protocol.decision.BankKey;
 import org.tallyway.protocol.genesis.Timing;
 import org.tallyway.runtime.config.Authority;
 import org.tallyway.runtime.config.ConfigException;
@@ -199,12 +197,7 @@ class CeremonyTest {
         .isEqualTo(trust.genesis().parties().get(2).key());
     assertThat(config("log-0-a").signingKeys().getFirst().publicKey())
         .isEqualTo(trust.genesis().operator().signingKey());
-    assertThat(config("gateway-0").bankKeys())
-        .hasSize(14)
-        .allSatisfy(
-            (bank, key) ->
-                assertThat(config("log-0-a").bankKeys())
-                    .containsEntry(bank, new BankKey(key.secret(), AccountForm.ALPHANUMERIC)));
+    assertThat(config("gateway-0").bankKeys()).hasSize(14).isEqualTo(config("log-0-a").bankKeys());
     assertThat(config("ledger-0-a").pinnedWatches()).containsExactlyElementsOf(trust.watchKeys());
     assertThat(config("watch-1").accountKey().publicKey())
         .isEqualTo(trust.genesis().account("union").orElseThrow().key());

@@ -10,7 +10,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.tallyway.ceremony.Rehearsal;
 import org.tallyway.client.engine.Endpoints;
 import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.config.Token;
@@ -114,7 +113,6 @@ class UpgradeTest {
             .flatMap(role -> cluster.nodes(role).stream())
             .filter(node -> !node.node().equals(forgotten.node()))
             .toList();
-    Rehearsal.describeSandboxAccounts(cluster.dir(), cluster.trust());
     cluster.run("pause").expect(0);
     cluster.stop(forgotten);
     for (LocalNode node : together) {

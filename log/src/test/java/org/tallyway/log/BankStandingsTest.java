@@ -27,7 +27,8 @@ class BankStandingsTest {
 
     rig.node(2)
         .operator
-        .updateBanks(new Banks(Map.of(Rig.BANK, rig.bankKey), Map.of(), Map.of(Rig.BANK, 1)));
+        .updateBanks(
+            new Banks(Map.of(Rig.BANK, rig.bankKey), Map.of(), Map.of(Rig.BANK, 1), false));
     rig.run(1);
     assertThat(rig.decide(decision("reopened"))).isInstanceOf(Issued.class);
     rig.assertSealsMatchReceipts();

@@ -197,7 +197,8 @@ class RefusalsTest {
       }
     }
     var wide = new BankKey(rig.bankKey.secret(), AccountForm.matching("[A-Za-z0-9_]+"));
-    var opened = new Banks(Map.of(Rig.BANK, wide, "new", wide), Map.of(), Map.of(Rig.BANK, 1));
+    var opened =
+        new Banks(Map.of(Rig.BANK, wide, "new", wide), Map.of(), Map.of(Rig.BANK, 1), false);
     rig.startLanes(3);
     rig.nodes.forEach(node -> node.operator.updateBanks(opened));
     rig.board.addLanes(3);

@@ -16,7 +16,6 @@ import org.tallyway.cli.shell.Subcommand;
 import org.tallyway.client.log.LogState;
 import org.tallyway.protocol.genesis.Timing;
 import org.tallyway.runtime.EventLoops;
-import org.tallyway.runtime.config.PartyDirectory;
 import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.config.Trust;
 import org.tallyway.sandbox.cluster.Growth;
@@ -74,8 +73,6 @@ public final class UpCommand extends Subcommand {
       Growth growth = prepare(where.dir());
       // A cluster of release 0.1.0 lacks it.
       Rehearsal.handOverGatewayToken(where.dir());
-      Rehearsal.describeSandboxAccounts(
-          where.dir(), Trust.read(new PartyDirectory(where.dir()).trust()));
       boolean cheating = chooseCrooked();
       int started = start(cheating);
       List<String> obstacles = List.of();

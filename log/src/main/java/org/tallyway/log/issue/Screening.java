@@ -87,7 +87,7 @@ public final class Screening {
     } else if (terms.lacks(key.get().accounts())) {
       return Optional.of(NoReceiptResults.termsAwaited(id));
     }
-    AccountForm form = terms.form().orElse(AccountForm.USUAL);
+    AccountForm form = banks.formUnder(terms);
     return Slips.in(spelt, form)
         .map(
             slip -> {

@@ -17,6 +17,7 @@ import org.tallyway.protocol.decision.BankKey;
 import org.tallyway.runtime.NodeContext;
 import org.tallyway.runtime.config.NodeConfig;
 import org.tallyway.runtime.config.OperatorKeys;
+import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.config.Trust;
 
 /** Keeps the operator's keys, and each bank's standing, in step with its files and amendments. */
@@ -74,6 +75,6 @@ final class KeyReloader {
         reopenings.merge(bank, 1, Integer::sum);
       }
     }
-    return new Banks(keys, unopen, reopenings);
+    return new Banks(keys, unopen, reopenings, !trust.nodes(Role.BANK).isEmpty());
   }
 }

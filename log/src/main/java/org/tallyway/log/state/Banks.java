@@ -4,6 +4,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import org.tallyway.protocol.decision.AccountForm;
 import org.tallyway.protocol.decision.BankKey;
 
 /**
@@ -13,9 +14,13 @@ import org.tallyway.protocol.decision.BankKey;
  *
  * @param unopen the standing of each bank that is not open
  * @param reopenings how often each bank was added again after it was retired, if it was
+ * @param sandbox whether the deployment was founded with the sandbox bank, and so is a trial
  */
 public record Banks(
-    Map<String, BankKey> keys, Map<String, BankStanding> unopen, Map<String, Integer> reopenings) {
+    Map<String, BankKey> keys,
+    Map<String, BankStanding> unopen,
+    Map<String, Integer> reopenings,
+    boolean sandbox) {
   public Banks {
     keys = Map.copyOf(keys);
     unopen = Map.copyOf(unopen);
@@ -23,11 +28,17 @@ public record Banks(
   }
 
   public Banks(Map<String, BankKey> keys, Map<String, BankStanding> unopen) {
-    this(keys, unopen, Map.of());
+    this(keys, unopen, Map.of(), false);
   }
 
   public Optional<BankKey> key(String bank) {
     return Optional.ofNullable(keys.get(bank));
+  }
+
+  /** The form that a new decision's account must have under these terms. */
+  public AccountForm formUnder(BankTerms terms) {
+    AccountForm form = terms.form().orElse(AccountForm.USUAL);
+    return sandbox && form.equals(AccountForm.USUAL) ? AccountForm.ALPHANUMERIC : form;
   }
 
   public SortedSet<String> names() {

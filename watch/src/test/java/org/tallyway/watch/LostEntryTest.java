@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
@@ -93,7 +94,8 @@ class LostEntryTest {
     Rig rig = rig(1);
     Entry lost = rig.log.decide(QUIET);
     rig.losePaid(lost);
-    var shown = new Demand.Inclusion(rig.ledger.unchecked.get(lost.leaf().slot()));
+    var shown =
+        new Demand.Inclusion(Objects.requireNonNull(rig.ledger.unchecked.get(lost.leaf().slot())));
     rig.runHonestly(10);
     assertFalse(rig.board.demanded.contains(shown), "before the conviction it would free nothing");
 

@@ -2,6 +2,7 @@
 
 Every seal commits to a map from tag to count. The map is read for every decision, rehashed for every
 seal, and held in memory by every log node and watch, so its shape sets three costs at once.
+The map has since moved [to disk](counts-on-disk.md). Its shape and the interval stand.
 
 ## Structure
 

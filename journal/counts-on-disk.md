@@ -49,7 +49,7 @@ Most bytes at 6,000 a second are tiles, since ten seconds touch most of them; gi
 
 ## Counts as of an earlier seal
 
-Keeping old pages would give this for nothing, but by arithmetic takes 90 GB for 26 deadlines at the design load. Undo records take 30 to 75 bytes a decision. They lie in the archive's index, keyed by tile and then window,
+Keeping old pages would give this for nothing, but by arithmetic takes 90 GB for 26 deadlines at the design load. Undo records took 30 bytes a decision in windows of 55,000, and by arithmetic take 75 in windows of 6,000. They lie in the archive's index, keyed by tile and then window,
 so that a tile's past is one scan. A bucket's old hash is left out, since its rows give it. With 200 million accounts a proof took 0.3 to 0.5 ms two windows back, and 1.4 ms 479 back. The full 15,600 were not run.
 
 The index can outlive a crash with records of windows that are then sealed differently. So each opening begins a new epoch of keys, and no scan passes its epoch's end. Every proof is also checked against its root before it is given.

@@ -34,9 +34,6 @@ public final class SegmentedFile implements AutoCloseable {
   /** Keeps a year of the design load, about 5 TB, in a few thousand files. */
   public static final long LARGE_SEGMENT_BYTES = 1L << 30;
 
-  /** For streams whose front is dropped, since space comes back a whole file at a time. */
-  public static final long SMALL_SEGMENT_BYTES = 32L << 20;
-
   public static final String SUFFIX = ".seg";
 
   private static final int MAX_FLAWS = 64;

@@ -12,6 +12,20 @@
 
 So it shows. But no answer was wrong, nobody was convicted, and after each run the next payout was executed within a second. Many refusals were `no_leader` and not `overloaded`.
 
-**Cause.** Not found. No run had quiet cores, so these cannot tell a collapse from a plain lack of processors. The stalls across three sites and in `scale proofs` with 90 million accounts were not run.
+**On cores of its own.** One more run had four cores that nothing else was given, though the rest of the machine was busy: 17 nodes and `bench`, 6,000 a second singly for 20 s, just after `up`.
+It paid 362 a second. No answer was wrong, and every window was sealed. Each thread's time was read from `schedstat` every 5 s.
 
-**Fix.** None, and no test. The cluster kept paying and sealing, so this was left as a matter of speed.
+| During the flood | Cores |
+| --- | --- |
+| The Java compilers of all processes | 1.1 to 1.6 |
+| Collecting garbage | 0.1, rising to 0.5 |
+| The three log nodes, all of their threads | 1.3, rising to 2.2 |
+| The seven board nodes | 0.7 to 0.9 |
+| The gateway | 0.14 to 0.36 |
+| The three ledger nodes | 0.33 |
+
+**Cause, as far as it was traced.** The cores are full, with about 50 threads waiting for one. Warm, this load keeps 9 cores busy, and here a third of the four goes to compiling. The system shares the rest out by thread, and not by need.
+So the log's share grows with the requests that it holds, while the one gateway, through which every payment must pass, gets a twentieth to a tenth of the machine.
+It is no storm of elections: the lane changed its leader twice, and the shard once. Why 10,835 refusals were `no_leader` was not traced. Nor were a warm cluster or a lighter load run on the same cores, so how much less this is than they could pay is not known.
+
+**Fix.** None, and no test. The cluster kept paying and sealing. The likely remedy is for the log to take in no more than its gateways finish. The stalls across three sites and in `scale proofs` with 90 million accounts were not run.

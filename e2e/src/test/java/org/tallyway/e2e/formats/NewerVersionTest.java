@@ -92,10 +92,10 @@ class NewerVersionTest {
 
     assertNames("format 2", _ -> DiskAppendFile.open(segment));
     assertNames(
-        "format 2",
+        "format 3",
         _ ->
             Trial.method("replication.wal.Frame", "decode", Decoder.class)
-                .invoke(null, new Decoder(NEWER)));
+                .invoke(null, new Decoder(new byte[] {3})));
     assertNames(
         "version 2",
         _ ->

@@ -4,7 +4,7 @@ import { readFileSync } from "node:fs";
 import { join } from "node:path";
 import { after, before, test } from "node:test";
 import type { Page } from "playwright-core";
-import { Cluster } from "./cluster.ts";
+import { Cluster, until } from "./cluster.ts";
 import {
   COMPLETE,
   check,
@@ -20,6 +20,8 @@ import {
 
 const CHEATED = "The operator broke the rules on your account";
 const CLAW_BACK = { kind: "clawback", amount_minor: 5000, reason: "Quietly taken" };
+/** Exit codes of `statement`. */
+const [INCOMPLETE, CONVICTED] = [1, 4];
 
 const cluster = new Cluster();
 let bystander: string;
@@ -39,12 +41,19 @@ async function openDashboard(): Promise<Page> {
 }
 
 /** Two honest payments, and then a claw-back with the cheat. Returns the account's link. */
-async function cheatOn(account: string, cheat: string): Promise<string> {
+async function cheatOn(account: string, cheat: string, id = cheat): Promise<string> {
   await cluster.decide(account, [{ amount_minor: 10000 }, { amount_minor: 20000 }]);
   const link = await cluster.link(account);
-  await cluster.arm(cheat, cheat);
-  await cluster.issue(account, [{ id: cheat, ...CLAW_BACK }]);
+  await cluster.arm(cheat, id);
+  await cluster.issue(account, [{ id, ...CLAW_BACK }]);
   return link;
+}
+
+function exitOf(...command: string[]): Promise<number> {
+  return cluster.run(...command).then(
+    () => 0,
+    (refused: { code: number }) => refused.code,
+  );
 }
 
 async function assertCheated(page: Page): Promise<void> {
@@ -200,6 +209,40 @@ test("withheld data can be demanded, and the verdict tells how that ended", asyn
     assert.match(said, /This concerns you: the operator was convicted of missed_demand/);
     assert.doesNotMatch(said, /Complete and verified/);
   }
+  await until(
+    "the watches have the withheld window",
+    async () => (await exitOf("statement", "--passbook", link)) !== INCOMPLETE,
+  );
+  assert.equal(await exitOf("statement", "--passbook", link), CONVICTED);
+  await cluster.postBond();
+});
+
+test("a reload before a demand's deadline gives the ending of a page that stays open", async () => {
+  const link = await cheatOn("RELOADED", "withhold_data", "reloaded");
+  await cluster.decide("BYSTANDER", [{}]);
+  const pages = await Promise.all([open(link), open(link)]);
+  for (const page of pages) {
+    await page.getByRole("button", { name: "Demand what is missing" }).click();
+    await shows(page, "#demand", "Your demand is filed");
+  }
+  await pages[1].reload();
+  await shows(pages[1], "#demand", "Your demand is filed");
+  const endings = [];
+  for (const page of pages) {
+    await page.locator("#demand .card:not(.wait)").waitFor();
+    const demand = await texts(page, "#demand h2");
+    assert.match(String(demand), /Your demand (was answered|ended in a conviction)/);
+    await assertCheated(page);
+    const saved = cluster.write("ending.json", await save(page, "Save as evidence"));
+    await assertCheated(await openOffline(saved, cluster.trustFile));
+    const amounts = await texts(page, "#entries .amount");
+    const verified = await exitOf("verify", saved);
+    if (String(demand).includes("answered"))
+      assert.deepEqual([amounts, verified], [["50.00 EUR", "200.00 EUR", "100.00 EUR"], 0]);
+    endings.push({ demand, amounts, verified });
+  }
+  assert.deepEqual(endings[1], endings[0]);
+  await picture(pages[1], "reloaded", true);
   await cluster.postBond();
 });
 

@@ -4,7 +4,7 @@ import { readFileSync } from "node:fs";
 import { after, before, test } from "node:test";
 import type { Page } from "playwright-core";
 import { Cluster, until } from "./cluster.ts";
-import { COMPLETE, check, open, openOffline, picture, save, shows, texts } from "./phone.ts";
+import { COMPLETE, check, enter, open, openOffline, picture, save, shows, texts } from "./phone.ts";
 
 const ACCOUNT = "GROWN";
 const BATCH = Array.from({ length: 20 }, () => ({}));
@@ -40,13 +40,13 @@ test("an old link shows both lanes, and the founding trust file checks it offlin
   const page = await open(link);
   await shows(page, "#verdict", COMPLETE);
   const inNewLane = (await texts(page, "#entries .reference")).find((each) => /-1-\d+$/.test(each));
-  assert.match(
-    String(await check(page, `${inNewLane} 1.00`)),
-    /^good: This line is in your statement/,
-  );
+  await check(page, `${inNewLane} 1.00`);
+  assert.deepEqual(await enter(page, "1.00 EUR in"), [
+    "good: What you entered is in your statement",
+  ]);
 
   await check(openedBefore, `${inNewLane} 1.00`);
-  await shows(openedBefore, "#checked .good", "This line is in your statement");
+  await shows(openedBefore, "#checked", "The reference is in your statement");
   await openedBefore.getByRole("button", { name: "Show it in the list" }).click();
   assert.deepEqual(await texts(openedBefore, "#entries .reference"), [inNewLane]);
   await picture(openedBefore, "new-lane", true);

@@ -16,13 +16,16 @@ import * as mixes from "./mixes.ts";
 import {
   COMPLETE,
   check,
+  enter,
   newPage,
   OFFLINE_FILE,
   open,
   openOffline,
   PHONE_WIDTH,
+  paste,
   pasteLink,
   picture,
+  results,
   save,
   shows,
   texts,
@@ -33,7 +36,9 @@ import {
 
 const ACCOUNT = "DE89370400440532013000";
 const MARKUP = '<img src=x onerror="document.title=1"><b>bonus</b>';
-const IN_ORDER = "good: This line is in your statement";
+const IN_ORDER = "good: What you entered is in your statement";
+const TO_COMPARE = "warn: The reference is in your statement. Now compare the amount";
+const NOT_ASKED = "warn: What became of this could not be checked just now";
 
 const cluster = new Cluster();
 let link: string;
@@ -315,25 +320,124 @@ test("the passbook is in nothing that is printed, and a reload or going back sti
   assert.equal(await page.locator("a[href*=twp1]:visible, input:visible").count(), 0);
 });
 
-test("an open page ticks no line of a payment that has come back, and goes out of date", async () => {
-  await cluster.present("pay", await cluster.decide("RETURNED", [{ amount_minor: 6600 }]));
+/** A page that was opened while the account's one payment, of 66.00, stood as paid. */
+async function openPaid(account: string) {
+  const [receipt = ""] = await cluster.decide(account, [{ amount_minor: 6600 }]);
+  await cluster.present("pay", [receipt]);
   const page = await newPage();
   await page.clock.install();
-  await page.goto(await cluster.link("RETURNED"));
+  await page.goto(await cluster.link(account));
   await shows(page, "#verdict", COMPLETE);
   const [reference = ""] = await texts(page, "#entries .reference");
+  return { page, receipt, reference };
+}
+
+test("an open page ticks no line of a payment that has come back, and goes out of date", async () => {
+  const { page, reference } = await openPaid("RETURNED");
+  await check(page, `${reference} 66.00`);
+  assert.deepEqual(await enter(page, "66.00 EUR in"), [IN_ORDER]);
   await cluster.run("returned", reference);
   await page.route("**/v1/**", (route) => route.abort());
-  assert.deepEqual(await check(page, `${reference} 66.00`), [IN_ORDER]);
   await page.clock.fastForward("10:00");
   await shows(page, "#verdict", "This statement is out of date");
-  assert.equal(await page.locator("#checked .good").count(), 0);
-  assert.deepEqual(await check(page, `${reference} 66.00`), [
-    "warn: The amount is the one decided, but this statement is out of date",
-  ]);
+  assert.deepEqual(await results(page), ["warn: This result is out of date"]);
+  assert.deepEqual(await enter(page, "66.00 EUR in"), [NOT_ASKED]);
   await page.unroute("**/v1/**");
-  await check(page, `${reference} 66.00`);
-  await shows(page, "#checked", "This money came back");
+  assert.deepEqual(await enter(page, "66.00 EUR in"), ["warn: This money came back"]);
+});
+
+test("a pasted receipt is green only once its outcome has been fetched again", async () => {
+  const { page, receipt, reference } = await openPaid("RECEIPT");
+  assert.deepEqual(await check(page, receipt), ["good: This receipt is in your statement"]);
+  await cluster.run("returned", reference);
+  let cut = () => {};
+  const held = new Promise<void>((resolve) => {
+    cut = resolve;
+  });
+  await page.route("**/v1/outcomes", (route) => held.then(() => route.abort()));
+  await paste(page, receipt);
+  assert.equal(await page.locator("#checked .good").count(), 0);
+  cut();
+  assert.deepEqual(await results(page), [NOT_ASKED]);
+  await page.unroute("**/v1/outcomes");
+  assert.deepEqual(await check(page, receipt), ["warn: This receipt is in your statement"]);
+  await shows(page, "#checked", "the money went back");
+  assert.deepEqual(await texts(page, "#entries .outcome"), ["Returned"]);
+});
+
+test("evidence still verifies after one outcome was fetched again, and ticks nothing offline", async () => {
+  const page = await openComplete();
+  await check(page, receipts[1] ?? "");
+  const saved = cluster.write("asked-again.json", await save(page, "Save as evidence"));
+  await cluster.run("verify", saved);
+  const offline = await openOffline(saved, cluster.trustFile);
+  await shows(offline, "#verdict", COMPLETE);
+  assert.deepEqual(await check(offline, receipts[1] ?? ""), [NOT_ASKED]);
+});
+
+test("a connection that is lost while outcomes load leaves a way to check again", async () => {
+  const page = await newPage();
+  await page.route("**/v1/outcomes", (route) => route.abort());
+  await page.goto(shortLink);
+  await shows(page, "#verdict", "did not say what became of 4 decisions");
+  assert.deepEqual(await texts(page, "#verdict button"), ["Check again"]);
+  await page.unroute("**/v1/outcomes");
+  await page.getByRole("button", { name: "Check again" }).click();
+  await shows(page, "#totals", "400.00 EUR");
+});
+
+test("a link opens with an escaped space anywhere in it, or at /index.html", async () => {
+  for (const [mangled, exposed] of [
+    [`${link.slice(0, -9)}%20${link.slice(-9)}`, false],
+    [link.replace("#", "%20#"), false],
+    [link.replace("#", "index.html#"), false],
+    [link.replace("#", "%20%23"), true],
+  ] as const) {
+    const page = await newPage();
+    assert.equal((await page.goto(mangled))?.status(), 200, mangled);
+    assert.match(await verdictOf(page), new RegExp(COMPLETE), mangled);
+    assert.equal(await page.locator("#exposed").isVisible(), exposed, mangled);
+    await assertKeeps(page, link);
+  }
+  const bare = await open(new URL("/index.html", link).href);
+  await bare.locator("#check").waitFor();
+  assert.deepEqual(await texts(bare, "#verdict .card"), []);
+});
+
+test("whatever a row prints finds that row, in any language, and a miss gives a hint", async () => {
+  const paid = await cluster.decide("SEARCHED", [
+    { id: "searched", amount_minor: 923456, reason: "Followed" },
+    { amount_minor: 23456, reason: "Other" },
+  ]);
+  await cluster.present("pay", paid);
+  await cluster.decide("SEARCHED", [
+    { kind: "hold", amount_minor: 123456, reason: "Wanted", ref: "searched" },
+  ]);
+  const address = await cluster.link("SEARCHED");
+  for (const locale of ["fr-FR", "ja-JP", "en-US", "de-CH", "pt-BR", "ko-KR", "ar-EG", "th-TH"]) {
+    const page = await newPage({ locale });
+    await page.goto(address);
+    await unfold(page, "Search");
+    await page.locator("#entries li").first().waitFor();
+    const found = async (typed: string) => {
+      await unfold(page, "Search");
+      await page.fill("#search", typed);
+      return texts(page, "#entries .reason");
+    };
+    const printed = await texts(page, "#entries .hold > *");
+    const [wanted = "", other = ""] = await texts(page, "#entries .amount");
+    const dates = await page.evaluate(() => [
+      new Date().toLocaleDateString(undefined, { year: "numeric", month: "short", day: "numeric" }),
+      new Date().toLocaleDateString("en", { year: "numeric", month: "long" }),
+    ]);
+    for (const typed of [...printed, printed.join(" "), ...dates])
+      assert.ok((await found(typed)).includes("Wanted"), `${locale}: ${typed}`);
+    assert.deepEqual(await found(`${wanted.replace(/\s/g, " ")} wanted`), ["Wanted"], locale);
+    assert.deepEqual(await found(other), ["Other"], locale);
+    assert.deepEqual(await found("March 1999"), []);
+    assert.equal(await page.locator("#hint").isVisible(), true);
+    await picture(page, `nothing-found-${locale}`);
+  }
 });
 
 test("a total above 2^53 keeps every digit in the evidence", async () => {
@@ -424,44 +528,61 @@ test("users' text stays text in the page and in the CSV", async () => {
   assert.equal(csv, readFileSync(fromCommand, "utf8"));
 });
 
-test("every pasted bank line is checked, with its amount", async () => {
+test("a pasted line's own text earns no tick, and its decision is shown beside it", async () => {
   const page = await openComplete();
-  const [clawBack, , second, first = ""] = await texts(page, "#entries .reference");
+  const [clawBack, hold, second, first = ""] = await texts(page, "#entries .reference");
   const absent = first.replace(/-\d+$/, "-99");
   const cases: [string, ...string[]][] = [
-    [`SEPA CREDIT ${first.toLowerCase()} 125,50`, IN_ORDER],
-    [`${first.slice(0, -3)} ${first.slice(-3)} 125.50`, IN_ORDER],
-    [`${first.slice(0, 5)}\n${first.slice(5)} +125,50 €`, IN_ORDER],
-    [`${clawBack} -18.75 EUR`, IN_ORDER],
-    [`${first} 25,50`, "bad: The amount is not the one decided"],
-    [`${first} 125.50 USD`, "bad: The amount is not the one decided"],
-    [`${first} -125.50`, "bad: The money went the other way"],
-    [`Storno ${first} 125,50`, "warn: The reference is in your statement, but check it by hand"],
-    [
-      `${first} 120\nSHOP 125.50`,
-      "warn: The reference is in your statement, but compare the amount",
-      "warn: 1 line with no reference",
-    ],
-    [first, "warn: The reference is in your statement, but compare the amount"],
-    [`${first} 25.50 125.50`, "warn: The reference is in your statement, but compare the amount"],
-    [`${absent} 125.50`, "bad: This line is not in your statement"],
+    [`ENVIADO A ACME ${first} +125.50 EUR`, TO_COMPARE],
+    [`${first.slice(0, 5)}\n${first.slice(5).toLowerCase()} +125,50 €`, TO_COMPARE],
+    [first, TO_COMPARE],
+    [`${hold} -30.00`, "warn: This should not be on your bank statement"],
     ["TW000000-0-5 125.50", "warn: This reference is from somewhere else"],
-    [`${clawBack} -18.75\n${clawBack} -18.75`, IN_ORDER, "bad: This reference is on two lines"],
+    [`${clawBack} -18.75\n${clawBack} -18.75`, "bad: This reference is there more than once"],
     [
       `${first} 125.50\n${second} 318.00\n${absent} -40.00\nPLATFORM FEE -9.99`,
-      IN_ORDER,
-      "bad: The amount is not the one decided",
+      TO_COMPARE,
+      TO_COMPARE,
       "bad: This line is not in your statement",
-      "warn: 1 line with no reference",
     ],
   ];
-  for (const [text, ...results] of cases) assert.deepEqual(await check(page, text), results, text);
+  for (const [text, ...found] of cases) assert.deepEqual(await check(page, text), found, text);
+  await shows(page, "#checked .card", `${second} 318.00`);
+  await shows(page, "#checked .card", /Pay of 418.00 EUR.*into your account.*carried it out/);
+  assert.equal(await page.evaluate("document.documentElement.scrollWidth"), PHONE_WIDTH);
   await picture(page, "lines", true);
-  const command = (text: string) =>
-    cluster.run("statement", "--passbook", link, "--reference", text);
-  assert.match(await command(`Bij ${first} 125,50`), /with that amount/);
-  for (const text of [`Af ${first} 125,50`, `${first} 120\nSHOP 125.50`])
-    await assert.rejects(command(text), { code: 1, stdout: /CHECK BY HAND/ });
+});
+
+test("a tick needs the amount, currency and direction, as the command does", async () => {
+  const page = await openComplete();
+  const [clawBack = "", , , first = ""] = await texts(page, "#entries .reference");
+  const command = (line: string, ...booking: string[]) =>
+    cluster.run("statement", "--passbook", link, "--reference", line, ...booking);
+  for (const [reference, booking, result] of [
+    [first, "125.50 EUR in", IN_ORDER],
+    [first, "25.50 EUR in", "bad: The amount is not the one decided"],
+    [first, "125.50 USD in", "bad: The currency is not the one decided"],
+    [first, "125.50 EUR out", "bad: The money went the other way"],
+    [clawBack, "18.75 EUR in", "bad: The money went the other way"],
+    [clawBack, "18.75 eur out", IN_ORDER],
+  ] as const) {
+    const line = `ACME ${reference} 125,50`;
+    assert.deepEqual(await check(page, line), [TO_COMPARE]);
+    assert.deepEqual(await enter(page, booking), [result], booking);
+    const [amount = "", currency = "", direction = ""] = booking.split(" ");
+    const ran = command(line, "--amount", amount, "--currency", currency, "--direction", direction);
+    await (result === IN_ORDER ? ran : assert.rejects(ran, { code: 1 }));
+  }
+  await picture(page, "ticked", true);
+  await page.getByLabel("Amount", { exact: true }).fill("19");
+  assert.deepEqual(await results(page), [TO_COMPARE]);
+
+  await check(page, `${first} +125.50 EUR`);
+  assert.equal(await page.getByLabel("Amount", { exact: true }).inputValue(), "");
+  assert.equal(await page.getByLabel("Currency").inputValue(), "");
+  for (const booking of ["125.50 EUR", "125.500 EUR in"])
+    assert.deepEqual(await enter(page, booking), ["warn: Nothing was compared"], booking);
+  await assert.rejects(command(`${first} +125.50 EUR`), { code: 1, stdout: /NOT CHECKED/ });
 });
 
 test("receipts are checked inside an email, and a demand is followed to its answer", async () => {
@@ -651,8 +772,10 @@ test("a demand that is still open is followed again after a reload", async () =>
   await page.reload();
   await shows(page, "#demand", "Sending your demand");
   await page.unroute("**/v1/demands");
-  await shows(page, "#demand", "Your earlier demand has an answer");
-  await page.locator("#verdict button:enabled").waitFor();
+  await shows(page, "#demand", "Your demand was answered");
+  await shows(page, "#verdict", COMPLETE);
+  await shows(page, "#entries", "Rider refund");
+  await cluster.run("verify", cluster.write("resumed.json", await save(page, "Save as evidence")));
   assert.equal(await page.evaluate("localStorage.length"), 0);
 });
 
@@ -697,9 +820,7 @@ test("while the ledger is silent, the list is whole and no total is claimed", ()
     await shows(page, "#verdict", "did not say what became of 4 decisions");
     assert.deepEqual(await texts(page, "#totals dd"), ["Not known"]);
     const line = `${(await texts(page, "#entries .reference"))[1]} 300.00`;
-    assert.deepEqual(await check(page, line), [
-      "warn: The amount is the one decided, but the outcome is not known",
-    ]);
+    assert.deepEqual(await check(page, line), ["warn: This is not known to be carried out"]);
     await assert.rejects(cluster.run("statement", "--passbook", shortLink, "--reference", line), {
       code: 1,
       stdout: /CHECK AGAIN LATER/,

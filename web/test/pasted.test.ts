@@ -2,9 +2,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import vectors from "../../docs/vectors.json" with { type: "json" };
-import { equals } from "../src/paste/amounts.ts";
 import { readBankLines } from "../src/paste/bankLines.ts";
-import { wordAgainst } from "../src/paste/marks.ts";
 import { findReceipts } from "../src/paste/receipts.ts";
 import { parseGenesis, referenceOf } from "../src/verify/board.ts";
 import type { Decision } from "../src/verify/decision.ts";
@@ -12,10 +10,11 @@ import { outcomeOf } from "../src/verify/history.ts";
 import { openStatement } from "../src/verify/saved.ts";
 import { entriesOf } from "../src/verify/statement.ts";
 import { readTrust } from "../src/verify/trust.ts";
-import { fromBase64 } from "../src/verify/wire.ts";
-import { checkBankLines } from "../src/worker/checkBankLines.ts";
+import { fromBase64, Invalid } from "../src/verify/wire.ts";
+import { OUTCOMES } from "../src/verify/word.ts";
+import { differenceOf, readBooking } from "../src/worker/booking.ts";
+import { findLines, judgeLine } from "../src/worker/checkBankLines.ts";
 import { readLink } from "../src/worker/link.ts";
-import lines from "./lines.json" with { type: "json" };
 import { cases, trust } from "./mixes.ts";
 
 const genesis = parseGenesis(fromBase64(vectors.genesis));
@@ -23,14 +22,10 @@ const SLOTS = [2097155, 2097156];
 const [A = "", B = ""] = SLOTS.map((slot) => referenceOf(genesis, 0, slot));
 const PREFIX = A.slice(0, 8);
 
-function read(text: string) {
-  return readBankLines(text, genesis, ({ lane, slot }) => lane === 0 && SLOTS.includes(slot));
-}
-
-/** Each line as its slot's last digit and its amounts. */
-function summary(text: string): string[] {
-  return read(text).lines.map(({ readings, amounts }) =>
-    [(readings[0]?.slot ?? 0) - 2097150, ...amounts.map(({ number }) => number)].join(" "),
+/** The last digit of each slot that is found. */
+function slotsIn(text: string): number[] {
+  return readBankLines(text, genesis, ({ lane, slot }) => lane === 0 && SLOTS.includes(slot)).map(
+    ({ readings }) => (readings[0]?.slot ?? 0) - 2097150,
   );
 }
 
@@ -46,6 +41,7 @@ test("a link is found however it was escaped, wrapped or punctuated", () => {
     `${origin}/%23${passbook}`,
     `${origin}%23${passbook.replace(".", "%2E")}`,
     `${origin}/%2523${passbook}%20`,
+    `${origin}/%20#${passbook.slice(0, 9)}%20${passbook.slice(9, 20)}%0D%0A%E2%80%8B${passbook.slice(20)}`,
     `${origin}/?utm_source=sms#${passbook}?fbclid=1`,
     `See https://bank.example. Your link: ${link} Kind regards`,
     `${link.slice(0, 20)}\n> ${link.slice(20, 60)}\u200b${link.slice(60)}`,
@@ -77,11 +73,11 @@ test("a reference is found wherever it is cut", () => {
   for (const cut of [" ", "\n", "\r\n   ", "\u00a0", "\u200b"])
     for (let at = 1; at < A.length; at++) {
       const text = `05.01.2027 SEPA ${A.slice(0, at)}${cut}${A.slice(at)} 125,50 EUR`;
-      assert.deepEqual(summary(text), ["5 125,50"], text);
+      assert.deepEqual(slotsIn(text), [5], text);
     }
   for (let at = 1; at < A.length; at++) {
     const table = `05.01.2027  ${A.slice(0, at)}     125,50 EUR\n            ${A.slice(at)}`;
-    assert.deepEqual(summary(table), ["5 125,50"], table);
+    assert.deepEqual(slotsIn(table), [5], table);
   }
   for (const spelt of [
     A.toLowerCase(),
@@ -89,139 +85,73 @@ test("a reference is found wherever it is cut", () => {
     A.replaceAll("-", " "),
     A.replaceAll("-", ""),
     A.replaceAll("-", " - "),
-    `EREF+${A}SVWZ+${A}`,
+    `EREF+${A}SVWZ+`,
     `${PREFIX}-0-2097-\n155`,
   ])
-    assert.deepEqual(summary(`${spelt} 125.50`), ["5 125.50"], spelt);
+    assert.deepEqual(slotsIn(`${spelt} 125.50`), [5], spelt);
 });
 
-test("each line gets its own amount", () => {
+test("each reference is found, whatever stands between them", () => {
   for (const text of [
-    `${A} 125.50\n${B} 418.00`,
     `125.50 ${A}\n418.00 ${B}`,
     `${A} 125.50 ${B} 418.00`,
-    `${A}\nWeek 1\n125.50\n${B}\nWeek 2\n418.00`,
-    `5 Jan 2027\n125.50\n${A}\n\n12 Jan 2027\n418.00\n${B}`,
     `2027-01-05,${A},125.50,EUR\n2027-01-12,${B},418.00,EUR`,
     `"05/01/27";"${A}";"125.50"\n"12/01/27";"${B}";"418.00"`,
-    `${A} 125.50 Balance 900.10\n${B} 418.00 Saldo: 1,318.10`,
-    `05.01. ${A} ${A} 125.50\n12.01. 10:30 ${B} 418.00`,
   ])
-    assert.deepEqual(summary(text), ["5 125.50", "6 418.00"], text);
-  assert.deepEqual(summary(`${A} 125.50\n${A} 125.50`), ["5 125.50", "5 125.50"]);
-  assert.deepEqual(read(`${A} 125.50\nPLATFORM FEE -20.00`).unreferenced, ["PLATFORM FEE -20.00"]);
+    assert.deepEqual(slotsIn(text), [5, 6], text);
 });
 
-test("a line with a whole number takes no amount from another row", () => {
-  for (const text of [`${A} 120\nSHOP 125.50`, `SHOP 125.50\n-120 ${A}`]) {
-    assert.deepEqual(summary(text), ["5"], text);
-    assert.deepEqual(read(text).unreferenced, ["SHOP 125.50"], text);
-  }
-  const unsure = (text: string) => read(text).lines[0]?.unsure;
-  for (const text of [
-    `${A}\n120\nSHOP 125.50`,
-    `ACME 120\n${A}\nSHOP 125.50`,
-    `${A} 125.50\n${A} 120`,
-  ])
-    assert.equal(unsure(text), true, text);
-  for (const text of [`5 Jan 2027 ${A} Week 1\n125.50`, `${A} 8841 125.50`])
-    assert.deepEqual([summary(text), unsure(text)], [["5 125.50"], false], text);
+test("an entered amount is exact, and one that can be read in two ways is refused", () => {
+  const agrees = (amount: string, amount_minor: number, currency: string) =>
+    !differenceOf(readBooking(amount, currency, "in"), {
+      kind: "pay",
+      amount_minor,
+      currency,
+    } as Decision);
+  for (const amount of ["1250.50", "1250,5", " 1250.500 ", "１２５０.５０"])
+    assert.ok(agrees(amount, 125050, "EUR"), amount);
+  for (const amount of ["125050", "1250", "1250.05", "1250.5001"])
+    assert.ok(!agrees(amount, 125050, "EUR"), amount);
+  assert.ok(agrees("1250", 1250, "JPY") && agrees("1.2500", 1250, "KWD"));
+  assert.ok(!agrees("90071992547409.90", Number.MAX_SAFE_INTEGER, "EUR"));
+  for (const amount of ["", "1.250", "1,250", "1,250.50", "1 250", "-5", "5-", "1e3", "5.", "€5"])
+    for (const currency of ["EUR", "JPY", "KWD"])
+      assert.throws(() => readBooking(amount, currency, "in"), Invalid, amount);
+  assert.throws(() => readBooking("5", "$", "in"), Invalid);
+  assert.throws(() => readBooking("5", "EUR", ""), Invalid);
 });
 
-test("a word that marks a debit or a reversal is noticed, wherever it stands", () => {
-  const marks = (text: string, kind = "pay") =>
-    read(text).lines.map(({ words }) => wordAgainst(words, kind));
-  for (const word of ["Af", "Reversal", "Storno", "Soll", "DR", "Returned", "Rückbuchung", "D"])
-    for (const text of [
-      `${word} ${A} 125.50`,
-      `${A};125,50;EUR;x;${word}`,
-      `${word}\n${A} 125.50`,
-      `${A}\n125.50\n${word}`,
-      `${A} 125.50\n${word} ${A}`,
-    ])
-      assert.deepEqual(marks(text), [word.toUpperCase()], text);
-  assert.deepEqual(marks(`${A} 125.50\nStorno ${B} 418.00`), [undefined, "STORNO"]);
-  assert.deepEqual(marks(`Bij DRIVE S.A. ${A} 125.50\nDEBIT GYM 9.99`), [undefined]);
-  assert.deepEqual(marks(`Af ${A} 1.00\nBij ${B} 2.00`, "clawback"), [undefined, "BIJ"]);
-});
-
-test("an amount is read in any country's spelling, and a wrong one never matches", () => {
-  const fits = (written: string, minor: number, currency = "EUR") =>
-    read(`${A} ${written}`).lines[0]?.amounts.map((amount) => equals(amount, minor, currency));
-  for (const written of [
-    "1,250.50",
-    "1.250,50",
-    "1 250,50",
-    "1'250.50",
-    "1\u202f250,50 €",
-    "€1250.5",
-    "EUR1250,50",
-    "+1250.50EUR",
-    "1250.50 TOP UP",
-  ])
-    assert.deepEqual(fits(written, 125050), ["yes"], written);
-  for (const written of [
-    "250.50",
-    "1,250.05",
-    "12,505.00",
-    "125.05",
-    "1250.50 USD",
-    "£1,250.50",
-    "₺1250.50",
-    "1250,50 zł",
-    "1250,50 kr",
-    "1250.50 RON",
-    "1250 EUR",
-    "1250.505",
-  ])
-    assert.deepEqual(fits(written, 125050), ["no"], written);
-  assert.deepEqual(fits("1,250", 125000), ["yes"]);
-  assert.deepEqual(fits("1,25,000.00 INR", 12500000, "INR"), ["yes"]);
-  assert.deepEqual(fits("¥12,550", 12550, "JPY"), ["yes"]);
-  assert.deepEqual(fits("1.250 KWD", 1250, "KWD"), ["yes"]);
-  assert.deepEqual(fits("WEEK 2 125,50", 12550), ["perhaps"]);
-  assert.deepEqual(fits("WEEK 12 TRIP 8841", 1200), []);
-});
-
-test("the direction of an amount is read where the bank gives one", () => {
-  const direction = (written: string) => read(`${A} ${written}`).lines[0]?.amounts[0]?.direction;
-  for (const out of [
-    "-125.50",
-    "\u2212125,50 €",
-    "125,50-",
-    "125,50 €-",
-    "(125.50)",
-    "125.50 DR",
-    "125,50 S",
-    "-€125.50",
-    "EUR -125.50",
-  ])
-    assert.equal(direction(out), "out", out);
-  for (const into of ["+125.50", "125.50 CR", "125.50CR", "125,50 H"])
-    assert.equal(direction(into), "in", into);
-  for (const neither of ["125.50", "- 125.50", "125.50 SEPA"])
-    assert.equal(direction(neither), undefined, neither);
-});
-
-test("the page ticks the lines that the command passes, and no others", () => {
+function paidEntry() {
   const { file } = cases.find(
     (each: { verdict?: object; file: { entries: { outcome: string }[] } }) =>
       each.verdict && each.file.entries.some(({ outcome }) => outcome === "paid"),
   );
   const statement = openStatement(file, readTrust(trust));
   const entry = entriesOf(statement).find((each) => outcomeOf(each) === "paid");
-  assert.ok(entry?.opened);
+  const report = entry?.word?.byLeafHash.get(entry.leafHash);
+  assert.ok(entry?.opened && report);
+  Object.assign(entry.opened.decision, { kind: "pay", amount_minor: 12550, currency: "EUR" });
+  return { statement, entry, report };
+}
+
+test("a tick needs an entered booking, and an outcome just fetched that is paid in full", () => {
+  const { entry, report } = paidEntry();
+  const ticked: string[] = [];
+  for (const outcome of OUTCOMES)
+    for (const returnedMinor of [0, 25])
+      for (const booking of [undefined, readBooking("125.50", "EUR", "in")])
+        for (const current of [false, true]) {
+          Object.assign(report, { outcome, returnedMinor });
+          if (judgeLine(entry, booking, current).tone === "good")
+            ticked.push(`${outcome} ${returnedMinor} ${!!booking} ${current}`);
+        }
+  assert.deepEqual(ticked, ["paid 0 true true"]);
+});
+
+test("a repeated reference can get no tick on any of its lines", () => {
+  const { statement, entry } = paidEntry();
   const reference = referenceOf(statement.genesis, entry.window.lane, entry.leaf.slot);
-  const ticks = (line: string, fresh = true) =>
-    checkBankLines(line.replaceAll("@", reference), statement, fresh).every(
-      ({ tone }) => tone === "good",
-    );
-  for (const { ticked, doubted, ...decided } of lines) {
-    entry.opened.decision = { ...entry.opened.decision, ...decided } as Decision;
-    assert.deepEqual(
-      [...ticked, ...doubted].filter((line) => ticks(line)),
-      ticked,
-    );
-    assert.ok(!ticked.some((line) => ticks(line, false)));
-  }
+  const comparable = (text: string) => findLines(text, statement).map((line) => "entry" in line);
+  assert.deepEqual(comparable(`${reference} 125.50`), [true]);
+  assert.deepEqual(comparable(`${reference} 125.50\n${reference.toLowerCase()} 125.50`), [false]);
 });

@@ -79,17 +79,37 @@ export async function pasteLink(page: Page, link: string): Promise<void> {
   await page.keyboard.press("Enter");
 }
 
-/** Returns each result as its tone and its title. */
-export async function check(page: Page, text: string): Promise<string[]> {
+export async function paste(page: Page, text: string): Promise<void> {
   await page.locator("#check").waitFor();
   await unfold(page, "Check a receipt");
   await page.fill("#pasted", text);
   await page.getByRole("button", { name: "Check", exact: true }).click();
+}
+
+/** Each result as its tone and its title, once none is awaited. */
+export async function results(page: Page): Promise<string[]> {
+  await page.locator("#checked .wait").first().waitFor({ state: "detached" });
   return page
     .locator("#checked .card")
     .evaluateAll((cards) =>
       cards.map((card) => `${card.classList[1]}: ${card.firstChild?.lastChild?.textContent}`),
     );
+}
+
+export async function check(page: Page, text: string): Promise<string[]> {
+  await paste(page, text);
+  return results(page);
+}
+
+/** Enters what the bank booked for the first pasted line, such as "12.50 EUR in". */
+export async function enter(page: Page, booking: string): Promise<string[]> {
+  const [amount = "", currency = "", direction] = booking.split(" ");
+  const form = page.locator("#checked form").first();
+  await form.getByLabel("Amount").fill(amount);
+  await form.getByLabel("Currency").fill(currency);
+  if (direction) await form.getByLabel(`Money ${direction}`).check();
+  await form.getByRole("button", { name: "Compare" }).click();
+  return results(page);
 }
 
 /** Returns the content of the file that the button saves. */

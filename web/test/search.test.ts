@@ -10,9 +10,9 @@ const ENTRIES = [
 ] as const;
 
 function found(typed: string): number[] {
-  const wanted = readSearch(typed);
+  const fits = readSearch(typed);
   return ENTRIES.filter(([amount_minor, currency, day, text]) =>
-    wanted.every((fits) => fits({ text: folded(text), day, decision: { amount_minor, currency } })),
+    fits({ text: folded(text), figures: "", day, decision: { amount_minor, currency } }),
   ).map(([amount]) => amount);
 }
 
@@ -31,4 +31,11 @@ test("a date finds that day, however it is written", () => {
   assert.deepEqual(found("6 jan"), [1250, 29720]);
   const local = new Date(2027, 1, 6).toLocaleDateString();
   assert.deepEqual(found(local), [720], local);
+});
+
+test("a month finds its days, in that year only", () => {
+  for (const typed of ["January 2027", "jan. 2027", "2027-01"])
+    assert.deepEqual(found(typed), [1250, 500], typed);
+  assert.deepEqual(found("bonus January 2027"), [500]);
+  assert.deepEqual(found("March 2026"), []);
 });

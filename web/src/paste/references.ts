@@ -3,7 +3,7 @@ import { type Genesis, referenceOf } from "../verify/board.ts";
 
 const PREFIX_LENGTH = 8;
 const MAX_DIGITS = 18;
-const FOREIGN = /TW[0-9A-F]{6}\s*-\s*\d{1,2}\s*-\s*\d+/g;
+const FOREIGN = /TW[0-9A-F]{6}\s*-\s*\d{1,2}\s*-\s*\d+/gi;
 
 /** One way to read a reference, and where it would end. */
 export interface Reading {
@@ -22,9 +22,9 @@ export interface Mention {
 
 export function findReferences(text: string, genesis: Genesis, lanes = genesis.lanes): Mention[] {
   const prefix = [...referenceOf(genesis, 0, 0).slice(0, PREFIX_LENGTH)].join(String.raw`[\s-]*`);
-  const own = [...text.matchAll(new RegExp(prefix, "g"))].map((found): Mention => {
+  const own = [...text.matchAll(new RegExp(prefix, "gi"))].map((found): Mention => {
     const readings = readingsAt(text, found.index + found[0].length, lanes);
-    const written = /^\S*/.exec(text.slice(found.index))?.[0] ?? "";
+    const written = /^\S{0,40}/.exec(text.slice(found.index))?.[0] ?? "";
     return { start: found.index, readings, ...(readings.length === 0 && { unknown: written }) };
   });
   const foreign = [...text.matchAll(FOREIGN)]

@@ -144,9 +144,9 @@ export class LaneFetch {
       heard.at(-1);
   }
 
-  /** Gives each entry the payment side's word. Those after the first failure stay unknown. */
-  async outcomes(history: LaneHistory, board: Status): Promise<void> {
-    const sound = history.entries.filter(({ leaf }) => !isMalformed(leaf));
+  /** Gives entries the payment side's word, up to the first failure. Returns those that got it. */
+  async outcomes(history: LaneHistory, board: Status, wanted = history.entries): Promise<Entry[]> {
+    const sound = wanted.filter(({ leaf }) => !isMalformed(leaf));
     // The newest go first: their outcome is the most wanted.
     for (let end = sound.length; end > 0; end -= OUTCOMES_A_WORD) {
       const entries = sound.slice(Math.max(0, end - OUTCOMES_A_WORD), end);
@@ -171,9 +171,11 @@ export class LaneFetch {
       const word = await this.watches
         .first((watch) => onceCaughtUp(() => ask(watch), deadline))
         .catch(noAnswer);
-      if (!word) return;
-      for (const entry of entries) entry.word = word;
+      if (!word) return sound.slice(end);
+      // Replies can overtake each other, and an older word must not undo a return.
+      for (const entry of entries) if (word.timeMs >= (entry.word?.timeMs ?? 0)) entry.word = word;
     }
+    return sound;
   }
 
   private async readLeaves(watch: Watch, history: LaneHistory, census: Census): Promise<void> {

@@ -7,8 +7,19 @@ import { latestStatus } from "../verify/moment.ts";
 import { checkReceipt, NotSigned, type Receipt } from "../verify/receipt.ts";
 import { findReceipt, type Statement } from "../verify/statement.ts";
 import { button, type Child, card, element, fill } from "../view/dom.ts";
+import { isStale } from "../view/standing.ts";
 import { count, describe, entryWords, when } from "../view/words.ts";
-import { checkBankLines } from "./checkBankLines.ts";
+import type { Booking } from "./booking.ts";
+import { bookingForm } from "./bookingForm.ts";
+import {
+  type Finding,
+  finding,
+  findLines,
+  judgeLine,
+  type Line,
+  notAskedAgain,
+  standsPaid,
+} from "./checkBankLines.ts";
 import { failureCard } from "./verdict.ts";
 
 /** Room for a year of a busy account's lines, and little enough to check at once on a phone. */
@@ -17,8 +28,8 @@ const MAX_PASTED_CHARACTERS = 200_000;
 export interface Checking {
   genesis: Genesis;
   statement: Statement | undefined;
-  /** Whether the statement's outcomes are recent. */
-  fresh: boolean;
+  /** Fetches an entry's outcome again, and says whether that worked. */
+  askAgain(entry: Entry): Promise<boolean>;
   /** The board's status of this moment, if it can be had. */
   currentStatus(): Promise<Status | undefined>;
   /** A button that shows its progress in `place`. */
@@ -43,11 +54,10 @@ export function checkCards(text: string, checking: Checking): HTMLElement[] {
   const { receipts, rest } = findReceipts(text);
   const cards = receipts.map((receipt) => receiptPlace(receipt, checking));
   if (statement) {
-    const findings = checkBankLines(rest, statement, checking.fresh);
-    if (findings.some((finding) => finding.mayBeNewer)) checking.onNewer();
-    for (const { tone, title, sentences, entry } of findings)
-      cards.push(card(tone, title, ...sentences, entry && rowLink(entry, checking)));
-  } else if (findReferences(rest.toUpperCase(), genesis).length > 0) {
+    const lines = findLines(rest, statement);
+    if (lines.some((line) => "fault" in line && line.fault.mayBeNewer)) checking.onNewer();
+    cards.push(...lines.map((line) => linePlace(line, checking)));
+  } else if (findReferences(rest, genesis).length > 0) {
     cards.push(
       card("warn", "Open your statement first", "A bank line is checked against your statement."),
     );
@@ -63,21 +73,80 @@ export function checkCards(text: string, checking: Checking): HTMLElement[] {
   return cards.length > 1 ? [summary(cards), ...cards] : cards;
 }
 
+/** Takes back each tick whose outcome has grown old. */
+export function expireTicks(results: HTMLElement): void {
+  for (const tick of results.querySelectorAll<HTMLElement>("[data-ticked-at]"))
+    if (isStale({ utcMs: Number(tick.dataset.tickedAt) }))
+      tick.replaceWith(
+        card(
+          "warn",
+          "This result is out of date",
+          "The money may have come back since. Check it again.",
+          tick.querySelector(".quoted") ?? undefined,
+        ),
+      );
+}
+
+/** @param quoted what the worker knows it by: their line, or the receipt's reference */
+function findingCard({ tone, title, sentences }: Finding, quoted: string, ...more: Child[]) {
+  const quote = element("p", "quoted", element("bdi", "", quoted));
+  const made = card(tone, title, quote, ...sentences, ...more);
+  if (tone === "good") made.dataset.tickedAt = String(Date.now());
+  return made;
+}
+
+const ASKING = finding("wait", "Asking what became of it…");
+
+function linePlace(line: Line, checking: Checking): HTMLElement {
+  if ("fault" in line) return findingCard(line.fault, line.text);
+  const { entry, text } = line;
+  const result = element("div", "");
+  const draw = (found: Finding) => fill(result, findingCard(found, text, rowLink(entry, checking)));
+  let current = false;
+  /** Counts the worker's steps, so that a late answer is not shown for values that have changed. */
+  let step = 0;
+  const compare = async (booking?: Booking) => {
+    const own = ++step;
+    draw(ASKING);
+    current = await checking.askAgain(entry);
+    if (own !== step) return;
+    draw(judgeLine(entry, booking, current));
+    form.hidden = !standsPaid(entry);
+  };
+  const drawAtOnce = (found: Finding) => {
+    step++;
+    draw(found);
+  };
+  const form = bookingForm({
+    onEntered: compare,
+    onRefused: (why) => drawAtOnce(finding("warn", "Nothing was compared", why)),
+    onChanged: () => drawAtOnce(judgeLine(entry, undefined, current)),
+  });
+  form.hidden = true;
+  compare();
+  return element("div", "", result, form);
+}
+
 function rowLink(entry: Entry, checking: Checking): HTMLElement {
   const link = button("Show it in the list", () => checking.showRow(entry));
   link.className = "related";
   return link;
 }
 
-function summary(cards: HTMLElement[]): HTMLElement {
-  const open = cards.filter((each) => !each.matches(".good, :has(> .good)")).length;
-  return element(
-    "p",
-    "summary",
-    open === 0
-      ? `All ${cards.length} are in order.`
-      : `${count(cards.length, "result")}. Look closely at ${open}.`,
-  );
+/** Follows the results as they come in and change. */
+function summary(places: HTMLElement[]): HTMLElement {
+  const line = element("p", "summary");
+  const tally = () => {
+    const ticked = places.filter((place) => place.querySelector(".card.good")).length;
+    fill(
+      line,
+      `${count(places.length, "result")}, and ${ticked.toLocaleString()} with a tick. Lines with no reference are not checked.`,
+    );
+  };
+  const observer = new MutationObserver(tally);
+  for (const place of places) observer.observe(place, { childList: true, subtree: true });
+  tally();
+  return line;
 }
 
 function receiptPlace(text: string, checking: Checking): HTMLElement {
@@ -85,7 +154,7 @@ function receiptPlace(text: string, checking: Checking): HTMLElement {
   const draw = (status: Status | undefined, isCurrent: boolean) => {
     try {
       const receipt = checkReceipt(text, checking.genesis, status);
-      fill(place, receiptCard(receipt, checking, checking.offerDemand(receipt, place)));
+      showReceipt(receipt, checking, place);
     } catch (error) {
       if (isCurrent || !mayHaveNewerKey(error, status)) return fill(place, failureCard(error));
       fill(
@@ -111,30 +180,37 @@ function mayHaveNewerKey(error: unknown, status: Status | undefined): boolean {
   );
 }
 
-function receiptCard(receipt: Receipt, checking: Checking, demand: Child): HTMLElement {
+function showReceipt(receipt: Receipt, checking: Checking, place: HTMLElement): void {
   const { part, decision } = receipt;
   const { statement } = checking;
   const reference = referenceOf(checking.genesis, part.lane, part.slot);
-  const { sealed: inSlot, expected, broken } = statement ? findReceipt(statement, receipt) : {};
-  if (inSlot) {
-    const { tone, meaning } = entryWords(inSlot);
-    if (!checking.fresh) checking.onNewer();
-    return card(
-      tone === "good" && checking.fresh ? "good" : "warn",
-      "This receipt is in your statement",
-      `${describe(decision)}, sealed on ${when(inSlot.window.sealedUtcMs)}. ${meaning}`,
-      !checking.fresh && "This statement is out of date, so that may have changed.",
-      reference,
-      demand,
-    );
+  const draw = (found: Finding) =>
+    fill(place, findingCard(found, reference, checking.offerDemand(receipt, place)));
+  const { sealed, expected, broken } = statement ? findReceipt(statement, receipt) : {};
+  if (sealed) {
+    fill(place, findingCard(ASKING, reference));
+    checking.askAgain(sealed).then((current) => draw(judgeReceipt(receipt, sealed, current)));
+    return;
   }
   if (broken) checking.onBroken(receipt);
-  return card(
-    expected ? "bad" : "warn",
-    expected ? "This receipt is not in your statement" : "Signed, but not yet proven",
-    `The operator signed this: ${describe(decision)}.`,
-    "A demand makes the operator prove that it recorded this, or lose its bond.",
-    reference,
-    demand,
+  draw(
+    finding(
+      expected ? "bad" : "warn",
+      expected ? "This receipt is not in your statement" : "Signed, but not yet proven",
+      `The operator signed this: ${describe(decision)}.`,
+      "A demand makes the operator prove that it recorded this, or lose its bond.",
+    ),
+  );
+}
+
+/** @param current whether the entry's outcome has just been fetched */
+function judgeReceipt({ decision }: Receipt, entry: Entry, current: boolean): Finding {
+  const decided = `${describe(decision)}, sealed on ${when(entry.window.sealedUtcMs)}.`;
+  if (standsPaid(entry) && !current) return notAskedAgain(decided);
+  return finding(
+    standsPaid(entry) ? "good" : "warn",
+    "This receipt is in your statement",
+    `${decided} ${entryWords(entry).meaning}`,
+    ...(current ? [] : ["That could not be checked just now, so it may have changed."]),
   );
 }

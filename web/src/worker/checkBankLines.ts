@@ -1,9 +1,5 @@
 // Checking the lines of a bank statement against the statement.
-import { type Amount, equals } from "../paste/amounts.ts";
 import { type BankLine, readBankLines } from "../paste/bankLines.ts";
-import { unreadDirectionIn } from "../paste/direction.ts";
-import { leftoverIn } from "../paste/leftovers.ts";
-import { wordAgainst } from "../paste/marks.ts";
 import { findReferences, type Reading } from "../paste/references.ts";
 import { MAX_LANES, referenceOf } from "../verify/board.ts";
 import type { Decision } from "../verify/decision.ts";
@@ -11,7 +7,8 @@ import { type Entry, outcomeOf, returnedOf } from "../verify/history.ts";
 import { WINDOW_SIZE } from "../verify/merkle.ts";
 import { entriesOf, historyOf, type Statement, verdictOn } from "../verify/statement.ts";
 import type { Tone } from "../view/dom.ts";
-import { count, describe, entryWords, money, outcomeWords } from "../view/words.ts";
+import { describe, entryWords } from "../view/words.ts";
+import { type Booking, differenceOf, directionOf } from "./booking.ts";
 
 /** No lane seals windows faster than the board makes blocks. */
 const MOST_WINDOWS_A_SECOND = 20;
@@ -20,55 +17,81 @@ export interface Finding {
   tone: Tone;
   title: string;
   sentences: string[];
-  entry?: Entry;
-  /** Whether a newer statement may list it, or give it another outcome. */
+  /** Whether a newer statement may list it. */
   mayBeNewer?: boolean;
 }
 
-function finding(tone: Tone, title: string, ...sentences: string[]): Finding {
+/** A pasted line that names one decision, once, or else why it does not. */
+export type Line = { text: string } & ({ entry: Entry } | { fault: Finding });
+
+export function finding(tone: Tone, title: string, ...sentences: string[]): Finding {
   return { tone, title, sentences };
 }
 
-/**
- * One finding for each line, and one for the lines that have no reference.
- * @param fresh whether the statement's outcomes are recent enough to vouch for a line
- */
-export function checkBankLines(text: string, statement: Statement, fresh: boolean): Finding[] {
+/** For a decision that stood as carried out when the statement was made. */
+export function notAskedAgain(decided: string): Finding {
+  return finding(
+    "warn",
+    "What became of this could not be checked just now",
+    decided,
+    "It is in your statement as carried out, but the money may have come back since. Open your link with a working connection, and try again. If it stays so, check your phone's clock.",
+  );
+}
+
+/** One for each reference. */
+export function findLines(pasted: string, statement: Statement): Line[] {
   const entries = new Map(
     entriesOf(statement).map((entry) => [`${entry.window.lane}-${entry.leaf.slot}`, entry]),
   );
   const entryAt = ({ lane, slot }: Reading) => entries.get(`${lane}-${slot}`);
-  const { lines, unreferenced } = readBankLines(
-    text,
+  const lines = readBankLines(
+    pasted,
     statement.genesis,
     (at) => !!entryAt(at),
     statement.board.status.lanes.length,
   );
-  const booked = new Set<Entry>();
-  const findings = lines.map((line) => {
+  const byEntry = new Map<Entry, BankLine[]>();
+  for (const line of lines)
+    for (const entry of line.readings.flatMap((reading) => entryAt(reading) ?? []))
+      byEntry.set(entry, [...(byEntry.get(entry) ?? []), line]);
+  return lines.flatMap((line): Line | [] => {
     const [entry, ...others] = line.readings.flatMap((reading) => entryAt(reading) ?? []);
-    if (!entry) return notListed(line, statement);
-    const reference = referenceOf(statement.genesis, entry.window.lane, entry.leaf.slot);
-    if (others.length > 0)
-      return finding(
-        "warn",
-        "This reference can be read in two ways",
-        `It is ${reference}, or that with the digits which follow. Take out any space inside it, put a comma after it, and check again.`,
-      );
-    const found = compare(line, entry, booked.has(entry), fresh);
-    booked.add(entry);
-    return { ...found, sentences: [...found.sentences, reference], entry };
+    if (!entry) return { text: line.text, fault: notListed(line, statement) };
+    if (others.length > 0) return { text: line.text, fault: ambiguous(entry, statement) };
+    const alike = byEntry.get(entry) ?? [];
+    if (alike.length === 1) return { text: line.text, entry };
+    if (line !== alike.find(({ readings }) => readings.length === 1)) return [];
+    return { text: alike.map(({ text }) => text).join("\n"), fault: repeated(entry) };
   });
-  if (unreferenced.length > 0 && lines.length > 0)
-    findings.push(
-      finding(
-        "warn",
-        `${count(unreferenced.length, "line")} with no reference`,
-        "Whatever the platform pays or takes carries a reference that starts with TW. If one of these is from the platform, ask your bank why it acted.",
-        ...unreferenced,
-      ),
-    );
-  return findings;
+}
+
+function ambiguous({ window, leaf }: Entry, { genesis }: Statement): Finding {
+  return finding(
+    "warn",
+    "This reference can be read in two ways",
+    `It is ${referenceOf(genesis, window.lane, leaf.slot)}, or that with the digits which follow. Paste the reference alone, with no space in it.`,
+  );
+}
+
+function repeated(entry: Entry): Finding {
+  return finding(
+    "bad",
+    "This reference is there more than once",
+    decidedIn(entry),
+    "It may be carried out only once. If this is one booking, paste its reference once. If your bank booked it twice, ask it why.",
+  );
+}
+
+function decidedIn(entry: Entry): string {
+  const decision = entry.opened?.decision;
+  return decision
+    ? `${decisionIn(decision)} ${entryWords(entry).meaning}`
+    : "The decision cannot be read.";
+}
+
+function decisionIn(decision: Decision): string {
+  const way = directionOf(decision) === "in" ? "into" : "out of";
+  return `The platform decided: ${describe(decision)}, which is money ${way} your account.`;
 }
 
 function notListed({ readings, unknown }: BankLine, statement: Statement): Finding {
@@ -110,8 +133,13 @@ function notListed({ readings, unknown }: BankLine, statement: Statement): Findi
   );
 }
 
-function compare(line: BankLine, entry: Entry, again: boolean, fresh: boolean): Finding {
-  const { amounts, words, unsure } = line;
+/** Whether the bank carried it out, and none of it came back. */
+export function standsPaid(entry: Entry): boolean {
+  return !!entry.opened && outcomeOf(entry) === "paid" && returnedOf(entry) === 0;
+}
+
+/** @param current whether the entry's outcome has just been fetched */
+export function judgeLine(entry: Entry, booking: Booking | undefined, current: boolean): Finding {
   const decision = entry.opened?.decision;
   if (!decision)
     return finding(
@@ -119,112 +147,36 @@ function compare(line: BankLine, entry: Entry, again: boolean, fresh: boolean): 
       "This line's decision cannot be read",
       "No bank may act on such a decision. Ask your bank why it did.",
     );
-  const outcome = outcomeOf(entry);
-  const decided = `The platform decided: ${describe(decision)}.`;
-  const fits = amounts.map((amount) => equals(amount, decision.amount_minor, decision.currency));
-  const shown = amounts
-    .map(({ number, currency }) => `${number} ${currency ?? ""}`.trim())
-    .join(" and ");
-  const matching = amounts[fits.indexOf("yes")];
-  const showsPartBack = amounts.some(
-    (amount) =>
-      returnedOf(entry) > 0 && equals(amount, returnedOf(entry), decision.currency) !== "no",
-  );
-  if (amounts.length > 0 && fits.every((fit) => fit === "no") && !showsPartBack)
-    return finding(
-      "bad",
-      "The amount is not the one decided",
-      `The line shows ${shown}. ${decided}`,
-      "Ask your bank about the difference.",
-    );
-  if (["cancelled", "rejected", "not_sent"].includes(outcome))
-    return finding(
-      outcome === "not_sent" ? "warn" : "bad",
-      "This should not be on your bank statement",
-      `${decided} ${outcomeWords(outcome, decision.kind).meaning}`,
-      "Reload the page and check again. If it stays so, ask your bank why it acted.",
-    );
-  if (outcome === "returned")
-    return finding(
-      "warn",
-      "This money came back",
-      `${decided} ${outcomeWords(outcome, decision.kind).meaning}`,
-    );
-  if (showsPartBack)
-    return finding(
-      "warn",
-      "Part of this money came back",
-      `${decided} ${entryWords(entry).meaning}`,
-    );
-  if (matching && goesTheWrongWay(matching, decision))
-    return finding(
-      "bad",
-      "The money went the other way",
-      `The line shows money ${matching.direction === "out" ? "leaving" : "coming into"} your account. ${decided}`,
-    );
-  if (again)
-    return finding(
-      "bad",
-      "This reference is on two lines",
-      decided,
-      "It may be carried out only once. Unless you pasted the line twice, ask your bank.",
-    );
-  const word = wordAgainst(words, decision.kind);
-  if (word)
-    return finding(
-      "warn",
-      "The reference is in your statement, but check it by hand",
-      `The text says "${word}", so the money may have gone the other way, or been taken back. ${decided}`,
-    );
-  if (amounts.length === 0)
-    return finding(
-      "warn",
-      "The reference is in your statement, but compare the amount",
-      `No amount could be read for this line. ${decided}`,
-    );
-  if (unsure || fits.some((fit) => fit !== "yes"))
-    return finding(
-      "warn",
-      "The reference is in your statement, but compare the amount",
-      `The line shows ${shown}. Check that ${money(decision.amount_minor, decision.currency)} is what was booked, and not a balance or part of the text.`,
-      decided,
-    );
-  const leftover = leftoverIn(line, decision);
-  if (leftover)
-    return finding(
-      "warn",
-      "The reference is in your statement, but check it by hand",
-      `"${leftover}" stands with the amount, and may change what it means. ${decided}`,
-    );
-  const unread = unreadDirectionIn(line, decision);
-  if (unread)
-    return finding(
-      "warn",
-      "The reference is in your statement, but check it by hand",
-      `The amount has no sign, and "${unread}" may say which way the money went. ${decided}`,
-    );
-  if (outcome === "unknown")
-    return finding(
-      "warn",
-      "The amount is the one decided, but the outcome is not known",
-      `${decided} The payment side did not say what became of it, so it may have been cancelled. Reload the page later, and check again.`,
-    );
-  const agreeing = fresh
-    ? finding(
-        "good",
-        "This line is in your statement",
-        `${describe(decision)}. The amount is the same.`,
-        ...(returnedOf(entry) > 0 ? [entryWords(entry).meaning] : []),
-      )
-    : finding(
-        "warn",
-        "The amount is the one decided, but this statement is out of date",
-        `${decided} The money may have come back since. Open your link, and check again.`,
-      );
-  return { ...agreeing, mayBeNewer: true };
+  const decided = decidedIn(entry);
+  const difference = booking && differenceOf(booking, decision);
+  if (difference)
+    return finding("bad", difference, decided, "If you entered it rightly, ask your bank why.");
+  if (!standsPaid(entry)) return unpaid(entry, decided);
+  if (!current) return notAskedAgain(decisionIn(decision));
+  return booking
+    ? finding("good", "What you entered is in your statement", decided)
+    : finding("warn", "The reference is in your statement. Now compare the amount", decided);
 }
 
-/** Banks show a hold either way. */
-function goesTheWrongWay({ direction }: Amount, { kind }: Decision): boolean {
-  return (kind === "pay" && direction === "out") || (kind === "clawback" && direction === "in");
+function unpaid(entry: Entry, decided: string): Finding {
+  const outcome = outcomeOf(entry);
+  switch (outcome) {
+    case "cancelled":
+    case "rejected":
+    case "not_sent":
+      return finding(
+        outcome === "not_sent" ? "warn" : "bad",
+        "This should not be on your bank statement",
+        decided,
+        "Check again in a minute. If it stays so, ask your bank why it acted.",
+      );
+    case "returned":
+      return finding("warn", "This money came back", decided);
+    case "paid":
+      return finding("warn", "Part of this money came back", decided);
+    case "at_bank":
+    case "in_doubt":
+    case "unknown":
+      return finding("warn", "This is not known to be carried out", decided, "Check again later.");
+  }
 }

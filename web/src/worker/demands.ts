@@ -1,10 +1,16 @@
 // Filing demands from the page, and showing how they go.
 import type { CertifiedConviction } from "../verify/conviction.ts";
 import type { Passbook } from "../verify/decision.ts";
-import { type Demand, entryDemand, inclusionDemand, readEntryAnswer } from "../verify/demand.ts";
-import { bytesOf } from "../verify/fields.ts";
+import {
+  type Demand,
+  entryDemand,
+  inclusionDemand,
+  readEntryAnswer,
+  receiptIn,
+} from "../verify/demand.ts";
+import { bytesOf, fieldsOf } from "../verify/fields.ts";
 import { LaneHistory, readProvenCount, readProvenEntry } from "../verify/history.ts";
-import type { Receipt } from "../verify/receipt.ts";
+import type { PublicPart } from "../verify/receipt.ts";
 import {
   historyOf,
   noteConvictions,
@@ -14,7 +20,7 @@ import {
 } from "../verify/statement.ts";
 import { type Bytes, ensure, parse, versioned } from "../verify/wire.ts";
 import { convictionCard } from "../view/conviction.ts";
-import { card, fill } from "../view/dom.ts";
+import { card, element, fill } from "../view/dom.ts";
 import { followDemand, type Settled } from "../watch/followDemand.ts";
 import type { Watches } from "../watch/watches.ts";
 import type { Opened } from "./open.ts";
@@ -64,10 +70,11 @@ function refusalCard(detail: string): HTMLElement {
 /** Gives the conviction, if the demand ends in one. */
 export async function demandInclusion(
   watches: Watches,
-  { part, leaf }: Receipt,
+  part: PublicPart,
+  tag: Bytes,
   out: HTMLElement,
 ): Promise<CertifiedConviction | undefined> {
-  const answered = await follow(watches, leaf.tag, inclusionDemand(part), out);
+  const answered = await follow(watches, tag, inclusionDemand(part), out);
   if (answered.state === "refused") return undefined;
   if (answered.state === "convicted") {
     fill(out, convictionCard(answered.conviction));
@@ -84,28 +91,28 @@ export async function demandInclusion(
   return undefined;
 }
 
-/** Follows the demands that were still open when the page was last closed. */
+/**
+ * Takes up the demands that were still open when the page was last closed, and goes on as that
+ * page would have.
+ */
 export async function resumeDemands(
-  watches: Watches,
+  opened: Opened,
+  passbook: Passbook,
   statement: Statement,
   demands: Demand[],
   out: HTMLElement,
 ): Promise<void> {
-  const ends = await Promise.all(
-    demands.map((asked) => follow(watches, statement.tag, asked, out)),
-  );
-  const convictions = ends.flatMap((end) => (end.state === "convicted" ? end.conviction : []));
-  noteConvictions(statement, convictions);
-  if (convictions.length > 0) fill(out, convictedCard());
-  else if (ends.every((end) => end.state === "answered"))
-    fill(
-      out,
-      card(
-        "warn",
-        "Your earlier demand has an answer",
-        "The verdict above says whether anything is still missing. To check the answer about a receipt, paste it again.",
-      ),
-    );
+  const ownPlace = () => out.appendChild(element("div", ""));
+  const wanted = demands.flatMap((demand) => wantedIn(demand) ?? []);
+  await Promise.all([
+    wanted.length > 0 && demandMissing(opened, passbook, statement, ownPlace(), wanted),
+    ...demands.map(async (demand) => {
+      const part = receiptIn(demand);
+      const conviction =
+        part && (await demandInclusion(opened.watches, part, passbook.tag, ownPlace()));
+      if (conviction) noteConvictions(statement, [conviction]);
+    }),
+  ]);
 }
 
 function convictedCard(): HTMLElement {
@@ -122,8 +129,9 @@ export async function demandMissing(
   passbook: Passbook,
   statement: Statement,
   out: HTMLElement,
+  first = nextWanted(statement),
 ): Promise<void> {
-  for (let wanted = nextWanted(statement); wanted.length > 0; wanted = nextWanted(statement)) {
+  for (let wanted = first; wanted.length > 0; wanted = nextWanted(statement)) {
     const ends = await Promise.all(
       wanted.map(async (asked) => {
         const demand = entryDemand(asked.lane, passbook.tag, asked.ordinal, asked.windows);
@@ -152,7 +160,9 @@ export async function demandMissing(
     card(
       "good",
       "Your demand was answered",
-      "What was missing was shown on the board, and is now in this statement.",
+      verdictOn(statement).unfetched.length > 0
+        ? "Part of your statement could not be loaded, so check it again."
+        : "What was missing was shown on the board, and is now in this statement.",
     ),
   );
 }
@@ -162,6 +172,14 @@ interface Wanted {
   ordinal: number;
   /** How many of the lane's windows are known to be sealed. */
   windows: number;
+}
+
+/** What a demand asks for, unless it is about a receipt. */
+function wantedIn({ item }: Demand): Wanted | undefined {
+  const { lane, ordinal, sealed_windows, receipt } = fieldsOf(item);
+  return receipt
+    ? undefined
+    : { lane: Number(lane), ordinal: Number(ordinal), windows: Number(sealed_windows) };
 }
 
 function nextWanted(statement: Statement): Wanted[] {
@@ -182,7 +200,10 @@ function nextWanted(statement: Statement): Wanted[] {
   return (counts.length > 0 ? counts : entries).slice(0, DEMANDS_AT_ONCE);
 }
 
-/** False if the answer is a count below the one that the statement has. */
+/**
+ * False if the answer is a count below one that was sealed before. After a reload, the statement
+ * may be newer or older than the one that the demand was made from.
+ */
 function addAnswer(
   statement: Statement,
   asked: Wanted,
@@ -194,8 +215,11 @@ function addAnswer(
   const history = historyOf(statement, asked.lane);
   if (answer.kind === "entries") {
     const [body] = answer.bodies;
-    ensure(history && body, rule);
+    ensure(body, rule);
     const proven = parse(versioned(window.raw, answer.proof.raw, body.raw), readProvenEntry);
+    ensure(asked.ordinal !== BEYOND_ANY_COUNT, rule);
+    // It is demanded again once the statement has a count that covers it.
+    if (!history || history.windows < asked.windows) return true;
     const { leaf } = history.accept(certificate, proven, passbook.bodyKey(body.salt));
     ensure(leaf.ordinal === asked.ordinal, rule);
     return true;
@@ -208,6 +232,8 @@ function addAnswer(
       newer.count < asked.ordinal,
     rule,
   );
+  if (asked.ordinal !== BEYOND_ANY_COUNT) return false;
+  if (newer.windows < (history?.windows ?? 0)) return true;
   if (newer.count < (history?.count ?? 0)) return false;
   // The outcomes are asked for again, since a watch may no longer be pinned by the newer count's time.
   for (const entry of history?.entries ?? []) newer.entries.push({ ...entry, word: undefined });

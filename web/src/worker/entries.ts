@@ -4,6 +4,7 @@ import { type Statement, type Verdict, verdictOn } from "../verify/statement.ts"
 import { button, byId, type Child, download, element, fill } from "../view/dom.ts";
 import { count, day, entryWords, KINDS, money, when } from "../view/words.ts";
 import { csvOf } from "./csv.ts";
+import { folded, prints } from "./search.ts";
 import { Catalogue, type Filter } from "./selection.ts";
 import { totalsView } from "./totals.ts";
 
@@ -25,6 +26,7 @@ function typedFilter(): Filter {
 export class EntryList {
   private readonly catalogue: Catalogue;
   private readonly verdict: Verdict;
+  private readonly printed = new Map<Entry, string>();
   private selected: Entry[] = [];
   private drawn = 0;
 
@@ -47,7 +49,7 @@ export class EntryList {
       filter.from && `from ${day(filter.from)}`,
       filter.to && `to ${day(filter.to)}`,
     ];
-    this.select(this.catalogue.matching(filter), terms.filter(Boolean).join(" "));
+    this.select(this.found(filter), terms.filter(Boolean).join(" "));
   }
 
   drawMore(rows = ROWS_A_STEP): void {
@@ -70,6 +72,30 @@ export class EntryList {
     download("statement.csv", "text/csv", csvOf(this.catalogue, this.selected));
   }
 
+  /**
+   * The rest of a row's words count only if nothing else is found. Otherwise "hold" would list,
+   * and add up, each payment that is "Followed by 1 hold".
+   */
+  private found(filter: Filter): Entry[] {
+    const matching = this.catalogue.matching(filter);
+    return matching.length > 0
+      ? matching
+      : this.catalogue.inPeriod(filter).filter((entry) => prints(this.textOf(entry), filter.words));
+  }
+
+  private textOf(entry: Entry): string {
+    const text =
+      this.printed.get(entry) ??
+      folded(
+        [...this.row(entry).children]
+          .map((part) => part.textContent)
+          .join(" ")
+          .replaceAll("\n", " "),
+      );
+    this.printed.set(entry, text);
+    return text;
+  }
+
   private select(entries: Entry[], terms: string): void {
     this.selected = entries;
     this.drawn = 0;
@@ -90,6 +116,7 @@ export class EntryList {
         showAll,
       );
     else fill(byId("selection"), entries.length > 0 ? `${all}, newest first` : this.whyEmpty());
+    byId("hint").hidden = !terms || entries.length > 0;
     fill(byId("totals"), ...totalsView(entries));
     fill(byId("csv"), terms ? "Save these as CSV" : "Save as CSV");
     byId("csv").hidden = entries.length === 0;

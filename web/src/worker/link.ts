@@ -1,6 +1,11 @@
 // A worker's link as it arrives: escaped, wrapped, broken over lines, or inside a sentence.
+import { hexToBytes } from "@noble/hashes/utils.js";
+
 const PASSBOOK = /twp1\.[\w-]{0,48}/;
 const LAST_ORIGIN = /^.*(https?:\/\/[^/?#]+)/i;
+const BREAKS = /[\s\p{Cf}>]/gu;
+/** A mail filter that wraps a link escapes it once more. */
+const ESCAPES = /(?:%(?:25)*[0-9a-f]{2})+/gi;
 
 export interface Link {
   /** The watch that it names, which a bare passbook does not. */
@@ -9,15 +14,16 @@ export interface Link {
 }
 
 export function readLink(text: string): Link {
-  const plain = text
-    .replace(/[\s\p{Cf}>]/gu, "")
-    // A mail filter that wraps a link escapes it once more.
-    .replace(/%(?:25)*([2-7][0-9a-f])/gi, (_, hex: string) =>
-      String.fromCharCode(Number.parseInt(hex, 16)),
-    );
+  const plain = unescaped(text.replace(BREAKS, "")).replace(BREAKS, "");
   const found = PASSBOOK.exec(plain);
   const address = LAST_ORIGIN.exec(plain.slice(0, found?.index))?.[1];
   return { origin: address && originOf(address), passbook: found?.[0] };
+}
+
+function unescaped(text: string): string {
+  return text.replace(ESCAPES, (run) =>
+    new TextDecoder().decode(hexToBytes(run.replace(/%(?:25)*(?=[0-9a-f]{2})/gi, ""))),
+  );
 }
 
 function originOf(address: string): string | undefined {

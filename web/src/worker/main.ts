@@ -1,15 +1,18 @@
 // The worker's page. Served by a watch or opened from a file, it is the same page.
 import { bytesToHex } from "@noble/hashes/utils.js";
 import type { Status } from "../verify/board.ts";
+import { type Entry, outcomeOf } from "../verify/history.ts";
 import type { Receipt } from "../verify/receipt.ts";
 import { saveStatement } from "../verify/saved.ts";
-import { noteConvictions, verdictOn } from "../verify/statement.ts";
+import { entriesOf, noteConvictions, verdictOn } from "../verify/statement.ts";
 import { ensure } from "../verify/wire.ts";
 import { convictionCard } from "../view/conviction.ts";
 import { button, byId, type Child, card, download, element, fill } from "../view/dom.ts";
+import { entryWords } from "../view/words.ts";
+import { fetchOutcomesAgain } from "../watch/fetchOutcomes.ts";
 import { confirm, fetchCertificate, fetchRecord } from "../watch/fetchStatement.ts";
 import { noAnswer, Unreachable } from "../watch/watch.ts";
-import { checkCards } from "./check.ts";
+import { checkCards, expireTicks } from "./check.ts";
 import { demandInclusion, demandMissing, resumeDemands } from "./demands.ts";
 import { EntryList } from "./entries.ts";
 import { readLink } from "./link.ts";
@@ -68,9 +71,8 @@ function showVerdict(): void {
 
 /** A page that stays open takes back its green verdict and its ticks once they are old. */
 function judgeAge(): void {
-  if (!opened || isOutOfDate(opened) === shownOutOfDate) return;
-  showVerdict();
-  if (byId("checked").querySelector(".good")) fill(byId("checked"));
+  expireTicks(byId("checked"));
+  if (opened && isOutOfDate(opened) !== shownOutOfDate) showVerdict();
 }
 
 async function load(open: (opening: Opening) => Promise<Opened>): Promise<void> {
@@ -141,6 +143,7 @@ function nextStep(current: Opened): Child {
       verdict.unconfirmedLanes.length + verdict.unwatchedLanes.length + verdict.unfetched.length >
         0 ||
       verdict.unreadConvictions > 0 ||
+      entriesOf(statement).some((entry) => outcomeOf(entry) === "unknown") ||
       isOutOfDate(current);
     return !!unsure && button("Check again", () => loadLink(linkText));
   }
@@ -157,13 +160,13 @@ function nextStep(current: Opened): Child {
 
 /** Takes up the demands that this device filed earlier, and did not see to their end. */
 function resume(current: Opened): void {
-  const { passbook, statement, watches } = current;
+  const { passbook, statement } = current;
   const demands = passbook ? openDemands(passbook.tag) : [];
-  if (!statement || demands.length === 0) return;
+  if (!passbook || !statement || demands.length === 0) return;
   const place = element("div", "");
   fill(byId("demand"), place);
   demanding = current;
-  pursue(current, place, () => resumeDemands(watches, statement, demands, place));
+  pursue(current, place, () => resumeDemands(current, passbook, statement, demands, place));
 }
 
 /** Sees a demand through, and then brings the verdict up to date with whatever came of it. */
@@ -186,7 +189,8 @@ async function pursue(current: Opened, place: HTMLElement, demand: () => Promise
 
 function receiptButton(current: Opened, receipt: Receipt, place: HTMLElement): Child {
   const demand = async () => {
-    const conviction = await demandInclusion(current.watches, receipt, place);
+    const { part, leaf } = receipt;
+    const conviction = await demandInclusion(current.watches, part, leaf.tag, place);
     if (conviction && current.statement) noteConvictions(current.statement, [conviction]);
   };
   return (
@@ -205,7 +209,7 @@ function checkPasted(current: Opened, mayRefresh = true): void {
   const cards = checkCards(byId<HTMLTextAreaElement>("pasted").value, {
     genesis: current.trust.genesis,
     statement,
-    fresh: !isOutOfDate(current),
+    askAgain: outcomeAsker(current),
     currentStatus: () => (status ??= currentStatus(current)),
     offerDemand: (receipt, place) => receiptButton(current, receipt, place),
     onBroken: (receipt) => {
@@ -220,6 +224,29 @@ function checkPasted(current: Opened, mayRefresh = true): void {
   fill(byId("checked"), ...cards);
   if ((statement?.receipts.length ?? 0) > known) show();
   if (newer && mayRefresh && current.passbook && demanding !== current) refresh(current);
+}
+
+/** Entries that are asked about at one moment share a fetch. A saved statement cannot ask. */
+function outcomeAsker(current: Opened): (entry: Entry) => Promise<boolean> {
+  const { watches, passbook, statement } = current;
+  const wanted = latest.signal;
+  const waiting: Entry[] = [];
+  let answered: Promise<Set<Entry> | undefined>;
+  const fetchWaiting = async () => {
+    const entries = waiting.splice(0);
+    if (!passbook || !statement) return undefined;
+    const said = () => entries.map((entry) => entryWords(entry).meaning).join();
+    const before = said();
+    const found = await fetchOutcomesAgain(watches, passbook, statement, entries).catch(
+      (error: unknown) => (wanted.aborted ? undefined : noAnswer(error)),
+    );
+    if (opened === current && said() !== before) show();
+    return found;
+  };
+  return async (entry) => {
+    if (waiting.push(entry) === 1) answered = Promise.resolve().then(fetchWaiting);
+    return !!(await answered)?.has(entry);
+  };
 }
 
 async function currentStatus({ watches }: Opened): Promise<Status | undefined> {
@@ -288,10 +315,11 @@ setInterval(judgeAge, JUDGE_AGE_EVERY_MS);
 byId("served").hidden = !ownOrigin;
 if (ownOrigin) {
   const openOwnLink = () => {
-    const { href, hash, pathname } = location;
+    const { href, hash, pathname, search } = location;
     // With its # escaped or lost, the browser has already sent the passbook to this watch.
-    byId("exposed").hidden = pathname === "/";
-    const bare = !hash && pathname === "/";
+    const exposed = !!readLink(pathname + search).passbook;
+    byId("exposed").hidden = !exposed;
+    const bare = !hash && !pathname.includes("twp1") && !exposed;
     const kept = bare && typeof history.state === "string" ? history.state : undefined;
     setAddress(kept ?? readLink(href).passbook, "replaceState");
     byId<HTMLFormElement>("link-form").reset();

@@ -5,6 +5,8 @@ import { majorUnits, money } from "../view/words.ts";
 export interface Searched {
   /** Folded. */
   text: string;
+  /** Its amount and its time as the page prints them, folded. */
+  figures: string;
   /** On the device's calendar, as `2027-01-31`. */
   day: string;
   decision: Pick<Decision, "amount_minor" | "currency"> | undefined;
@@ -12,11 +14,13 @@ export interface Searched {
 
 type Test = (entry: Searched) => boolean;
 
-/** Without case, accents or the hyphen of "claw-back". */
+/** Without case, accents, odd spaces or the hyphen of "claw-back". */
 export function folded(text: string): string {
   return text
     .normalize("NFKD")
     .replace(/[\p{M}\p{Cf}-]/gu, "")
+    .replace(/[^\S\n]+/g, " ")
+    .replace(/\u2019/g, "'")
     .toLowerCase();
 }
 
@@ -24,6 +28,9 @@ const ISO_DATE = /(?<![\w-])(\d{4})-(\d\d)-(\d\d)(?![\w-])/g;
 const NUMERIC_DATE = /(?<![\w.,-])(\d\d?)([./-])(\d\d?)\2(\d{4}|\d\d)(?![\w-])/g;
 const DAY_THEN_MONTH = /(?<![\w.,])(\d\d?)\.?\s+(\p{L}{3,})\.?(?:,?\s+(\d{4}))?(?!\w)/gu;
 const MONTH_THEN_DAY = /(?<!\p{L})(\p{L}{3,})\.?\s+(\d\d?)(?:,?\s+(\d{4}))?(?![\w.,])/gu;
+const MONTH_THEN_YEAR = /(?<!\p{L})(\p{L}{3,})\.?,?\s+(?:de\s+)?(\d{4})(?![\w.,])/gu;
+const ISO_MONTH = /(?<![\w-])(\d{4})-(\d\d)(?![\w-])/g;
+const THOUSANDS_SPACE = /(?<=\d)\s(?=\d{3}(?!\d))/g;
 const SIGNED_AMOUNT = /(\p{Sc})\s?(\d[\d.,]*)|(\d[\d.,]*)\s?(\p{Sc})/gu;
 const NUMBER = /^\d+([.,]\d+)*$/;
 
@@ -55,10 +62,27 @@ function onDay(typed: string, year: string | undefined, month: number, day: numb
   return (entry) => entry.day.endsWith(ending) || holdsWhole(entry.text, folded(typed));
 }
 
+function inMonth(typed: string, year: string, month: number): Test {
+  const start = `${year}-${String(month).padStart(2, "0")}`;
+  return (entry) => entry.day.startsWith(start) || holdsWhole(entry.text, folded(typed));
+}
+
 /** Whether the text has `part`, and not as a piece of a longer number. */
 function holdsWhole(text: string, part: string): boolean {
+  if (!text.includes(part)) return false;
   const literal = part.replace(/[.*+?^${}()|[\]\\]/g, "\\$&");
-  return new RegExp(String.raw`(?<!\d|\d[.,])${literal}(?!\d|[.,]\d)`).test(text);
+  const before = /^\p{Nd}/u.test(part) ? String.raw`(?<!\p{Nd}[.,'\u066b\u066c]?)` : "";
+  const after = /\p{Nd}$/u.test(part) ? String.raw`(?![.,'\u066b\u066c]?\p{Nd})` : "";
+  return new RegExp(before + literal + after, "u").test(text);
+}
+
+/**
+ * Whether folded text that the page printed has what was typed, as it stands. That needs no rule
+ * for each language. A bare number does not count, since it would find hours and days.
+ */
+export function prints(printed: string, typed: string): boolean {
+  const phrase = folded(typed).trim().replace(THOUSANDS_SPACE, "");
+  return !NUMBER.test(phrase) && holdsWhole(printed.replace(THOUSANDS_SPACE, ""), phrase);
 }
 
 /** Whether it is the whole amount: as the page shows it, or with a point or a comma. */
@@ -80,7 +104,18 @@ function signOf(currency: string): string {
   return sign;
 }
 
-export function readSearch(typed: string): Test[] {
+/** A space before three digits may part two terms, or the thousands of one amount. */
+export function readSearch(typed: string): Test {
+  const readings = [...new Set([typed, typed.replace(THOUSANDS_SPACE, "")])].map(readTerms);
+  return (entry) =>
+    readings.some((terms) => terms.every((fits) => fits(entry))) || printsFigure(entry, typed);
+}
+
+function printsFigure({ figures }: Searched, typed: string): boolean {
+  return /\p{Nd}/u.test(typed) && prints(figures, typed);
+}
+
+function readTerms(typed: string): Test[] {
   const tests: Test[] = [];
   const taken = (test: Test) => {
     tests.push(test);
@@ -100,6 +135,11 @@ export function readSearch(typed: string): Test[] {
     })
     .replace(DAY_THEN_MONTH, (all, day, name, year) => named(all, name, day, year))
     .replace(MONTH_THEN_DAY, (all, name, day, year) => named(all, name, day, year))
+    .replace(MONTH_THEN_YEAR, (all, name, year) => {
+      const month = monthNamed(name);
+      return month ? taken(inMonth(all, year, month)) : all;
+    })
+    .replace(ISO_MONTH, (all, year, month) => taken(inMonth(all, year, Number(month))))
     .replace(SIGNED_AMOUNT, (_, signBefore, numberAfter, numberBefore, signAfter) =>
       taken(
         (entry) =>
@@ -113,7 +153,7 @@ export function readSearch(typed: string): Test[] {
         ? (entry) =>
             isAmount(word, entry) ||
             (LONG_NUMBER.test(word) ? entry.text.includes(word) : holdsWhole(entry.text, word))
-        : (entry) => entry.text.includes(word),
+        : (entry) => entry.text.includes(word) || printsFigure(entry, word),
     );
   return tests;
 }

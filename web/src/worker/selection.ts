@@ -2,8 +2,8 @@
 import { referenceOf } from "../verify/board.ts";
 import type { Entry } from "../verify/history.ts";
 import { entriesOf, type Statement } from "../verify/statement.ts";
-import { entryWords, KINDS, localDate } from "../view/words.ts";
-import { folded, readSearch } from "./search.ts";
+import { entryWords, KINDS, localDate, money, when } from "../view/words.ts";
+import { folded, readSearch, type Searched } from "./search.ts";
 
 export interface Filter {
   words: string;
@@ -17,7 +17,7 @@ export class Catalogue {
   readonly entries: Entry[];
   private readonly byId = new Map<string, Entry>();
   private readonly byRef = new Map<string, Entry[]>();
-  private readonly texts = new Map<Entry, string>();
+  private readonly searched = new Map<Entry, Searched>();
 
   constructor(readonly statement: Statement) {
     this.entries = entriesOf(statement).reverse();
@@ -52,27 +52,34 @@ export class Catalogue {
     return this.entries.filter((each) => joined.has(each));
   }
 
-  matching({ words, from, to }: Filter): Entry[] {
-    const wanted = readSearch(words);
+  /** Those sealed on the filter's days. */
+  inPeriod({ from, to }: Filter): Entry[] {
     const first = from ? new Date(`${from}T00:00:00`).getTime() : -Infinity;
     const last = to ? new Date(`${to}T23:59:59.999`).getTime() : Infinity;
     return this.entries.filter(
-      (entry) =>
-        !(entry.window.sealedUtcMs < first || entry.window.sealedUtcMs > last) &&
-        wanted.every((fits) =>
-          fits({
-            text: this.textOf(entry),
-            day: localDate(entry.window.sealedUtcMs),
-            decision: entry.opened?.decision,
-          }),
-        ),
+      ({ window }) => !(window.sealedUtcMs < first || window.sealedUtcMs > last),
     );
   }
 
-  private textOf(entry: Entry): string {
-    const text = this.texts.get(entry) ?? folded(this.searchable(entry).join("\n"));
-    this.texts.set(entry, text);
-    return text;
+  matching(filter: Filter): Entry[] {
+    if (!filter.words.trim()) return this.inPeriod(filter);
+    const fits = readSearch(filter.words);
+    return this.inPeriod(filter).filter((entry) => fits(this.searchedOf(entry)));
+  }
+
+  private searchedOf(entry: Entry): Searched {
+    const decision = entry.opened?.decision;
+    const { sealedUtcMs } = entry.window;
+    const searched = this.searched.get(entry) ?? {
+      text: folded(this.searchable(entry).join("\n")),
+      figures: folded(
+        `${decision ? money(decision.amount_minor, decision.currency) : ""}\n${when(sealedUtcMs)}`,
+      ),
+      day: localDate(sealedUtcMs),
+      decision,
+    };
+    this.searched.set(entry, searched);
+    return searched;
   }
 
   private searchable(entry: Entry): (string | undefined)[] {

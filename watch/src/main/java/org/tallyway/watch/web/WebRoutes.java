@@ -33,7 +33,8 @@ import org.tallyway.runtime.json.JsonException;
 /** Serves the two pages byte for byte as built, so that anyone can compare their hashes. */
 public final class WebRoutes {
   private static final Duration HEALTH_PERIOD = Duration.ofSeconds(2);
-  private static final Pattern MANGLED_LINK = Pattern.compile("(%(25)*23)?twp1");
+  private static final Pattern ESCAPE = Pattern.compile("%(25)*+\\p{XDigit}{2}");
+  private static final Pattern MANGLED_LINK = Pattern.compile("(index\\.html?)?(twp1.*)?");
 
   private record Served(Trust trust, Response file) {}
 
@@ -81,9 +82,11 @@ public final class WebRoutes {
 
   /**
    * Some mail programs drop a link's {@code #} or write it as {@code %23}, which makes it a path.
+   * Others add an escaped space, and a browser may add the name of an index page.
    */
   private static void serveMangledLink(Exchange exchange, Response page) {
-    if (!MANGLED_LINK.matcher(String.valueOf(exchange.parameter("link"))).lookingAt()) {
+    String bare = ESCAPE.matcher(String.valueOf(exchange.parameter("link"))).replaceAll("");
+    if (!MANGLED_LINK.matcher(bare).matches()) {
       throw Problem.notFound("This node serves nothing at that path.");
     }
     exchange.respond(page.withHeader("cache-control", "no-store"));

@@ -33,14 +33,9 @@ class CiTest(unittest.TestCase):
             if any(f"  @{mark}" in file.read_text() for mark in ("Test\n", "ParameterizedTest", "Property")):
                 self.assertTrue(f".{file.stem} " in commands, file)
 
-    def test_the_readme_names_every_known_issue(self) -> None:
-        readme = (jobs.ROOT / "README.md").read_text()
-        marked = [
-            f"{file.stem}.{name}"
-            for file in jobs.ROOT.glob("*/src/test/java/**/*.java")
-            for name in re.findall(r"Expected to fail.*?void (\w+)", file.read_text(), re.DOTALL)
-        ]
-        self.assertCountEqual(re.findall(r"`(\w+Test\.\w+)`(?:,| \|)", readme), marked)
+    def test_no_test_is_marked_as_expected_to_fail(self) -> None:
+        for file in jobs.ROOT.glob("*/src/test/java/**/*.java"):
+            self.assertNotIn("expected to fail", file.read_text().lower(), file)
 
     def test_a_failure_stops_only_what_needs_it(self) -> None:
         passed, printed = self.run_all(

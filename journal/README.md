@@ -19,6 +19,10 @@ and the choice. An entry's figures compare options as the code then stood. The p
 | [ninety-million-accounts](ninety-million-accounts.md) | The board charges a count's answer its true size, and the counts load in batches that grow. |
 | [counts-map](counts-map.md) | Buckets, measured against a trie; and a seal each second. |
 | [ceremony-and-trust](ceremony-and-trust.md) | Each party is its own certificate authority, under one fingerprint. |
+| [counts-on-disk](counts-on-disk.md) | Buckets as a base and a patch in an append-only stream, measured against RocksDB; undo records; borrowing damaged pages. |
+| [naming-a-seal](naming-a-seal.md) | How a demand reaches a counts root that is wrong only once, and why no honest log is slashed by it. |
+| [publishing-retirements](publishing-retirements.md) | How every node learns of a retired certificate. |
+| [ids-in-tables](ids-in-tables.md) | A table brings only ids that a spreadsheet leaves alone. |
 
 ## Replication and transport
 
@@ -36,6 +40,9 @@ and the choice. An entry's figures compare options as the code then stood. The p
 | [http-and-peer-transport](http-and-peer-transport.md) | One loop from socket to core, and Netty's client measured against Vert.x's. |
 | [public-shares](public-shares.md) | Each caller has a share of a node, and gateways and watches have their own. |
 | [reading-the-libraries](reading-the-libraries.md) | The faults found by holding the product's assumptions against its libraries and standards. |
+| [slow-is-not-dead](slow-is-not-dead.md) | A slow voter says that its vote is coming, and nothing else takes a slow disk for a dead one. |
+| [restart-evidence](restart-evidence.md) | Restarts use a note of the log's end, stray frames, answered roll calls, the board's record of members, and digests of state. |
+| [memory-snapshots](memory-snapshots.md) | Loops read VMClock's generation counter before each task; Linux shows no other. |
 
 ## Board and log
 
@@ -54,6 +61,8 @@ and the choice. An entry's figures compare options as the code then stood. The p
 | [adding-lanes](adding-lanes.md) | An old lane cedes ids first and is copied afterwards, measured against moving partitions and against a filter. |
 | [archive-layout](archive-layout.md) | Tiles of 32, a chain in place of an index, and a scrub. |
 | [admission](admission.md) | Every route has bounded admission, and sealing shares nothing with callers' work. |
+| [starting-in-any-order](starting-in-any-order.md) | Why board time waits for the log after a full stop. |
+| [journal-of-ids](journal-of-ids.md) | Ids, bars and payouts can be rebuilt from a journal, which the watches keep encrypted. |
 
 ## Paying
 
@@ -82,6 +91,13 @@ and the choice. An entry's figures compare options as the code then stood. The p
 | [following-a-ref](following-a-ref.md) | A hold or claw-back is judged by the decision that it names before every trip, and no verdict is stored. |
 | [amounts-in-spreadsheets](amounts-in-spreadsheets.md) | An amount that can be read two ways is refused. |
 | [payment-path](payment-path.md) | Where a payment's time went, and how its path was rebuilt. |
+| [one-way-to-a-grant](one-way-to-a-grant.md) | Why early grants were removed, what that costs across sites, and what stays for stored data. |
+| [sending-through-the-ledger](sending-through-the-ledger.md) | Restored files, frozen gateways and unsent payouts: a record in the ledger in place of a wait. |
+| [marks-on-the-board](marks-on-the-board.md) | Each shard records its progress on the board under a lease, which stands in for a lost or slow watch. |
+| [finished-and-listed](finished-and-listed.md) | A finished payout can need a person, and the log never cancels a `pay`. |
+| [reading-stripe](reading-stripe.md) | Transfers earn polls, the oldest transfer is the payment's, and the ledger keeps how far reversals were read. |
+| [statement-profiles](statement-profiles.md) | A table is read by a profile that a person confirmed, and guesses only propose it. |
+| [statement-memory](statement-memory.md) | Each bank's statements are remembered, so a payment is awaited before it is missing. |
 
 ## Auditing
 
@@ -96,6 +112,7 @@ and the choice. An entry's figures compare options as the code then stood. The p
 | [one-certified-moment](one-certified-moment.md) | "Complete" claims only what one certificate shows, and keys that have left prove nothing. |
 | [worker-page](worker-page.md) | The page is one file, the same on every watch. |
 | [what-the-page-may-claim](what-the-page-may-claim.md) | The page gives one verdict, from all that it knows. |
+| [pasted-lines](pasted-lines.md) | A pasted line's own text earns no tick. |
 
 ## Testing and running
 

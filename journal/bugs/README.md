@@ -4,19 +4,24 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 
 | Entry | What went wrong |
 | --- | --- |
+| [abandoned-streams-block-a-loop](abandoned-streams-block-a-loop.md) | Hanging up on 18,000 HTTP/2 streams blocked a loop for 13 s |
 | [accepted-after-rejected-is-silent](accepted-after-rejected-is-silent.md) | Nobody heard when a file bank accepted a transfer that had been called unpaid |
 | [accepted-after-unfunded-is-sent-again](accepted-after-unfunded-is-sent-again.md) | A transfer that its bank accepted after a shortage was sent again |
+| [account-without-its-zeros-is-paid](account-without-its-zeros-is-paid.md) | An account that had lost its leading zeros was paid |
 | [added-voter-unknown-to-followers](added-voter-unknown-to-followers.md) | `member add` gave a vote to a node that the followers could not reach |
 | [backup-from-before-rollback-pays-twice](backup-from-before-rollback-pays-twice.md) | A replica from before a rollback joined its shard with other contents, and paid twice |
 | [backup-of-010-pays-twice-beside-empty-watches](backup-of-010-pays-twice-beside-empty-watches.md) | A ledger restored from backups of 0.1.0 paid again beside watches that had lost their marks |
 | [backup-of-020-revives-undone-return](backup-of-020-revives-undone-return.md) | A return that was undone after the upgrade came back with a backup of 0.2.0 |
 | [backup-through-link-is-empty](backup-through-link-is-empty.md) | `backup` of a linked data directory copied nothing and succeeded |
+| [bank-settings-were-guessed](bank-settings-were-guessed.md) | Three things about a bank were guessed |
 | [bar-hands-out-followers-receipt](bar-hands-out-followers-receipt.md) | After a resumption, a look-up gave the whole receipt of a claw-back that had never been sent |
+| [batch-entry-is-called-unbacked](batch-entry-is-called-unbacked.md) | A gateway's own file, booked as one sum, was called unbacked |
 | [blocked-currency-account-rejects-payday](blocked-currency-account-rejects-payday.md) | A blocked account in one currency had its payday rejected |
 | [blocked-payees-never-end-after-pending](blocked-payees-never-end-after-pending.md) | Blocked payees were not rejected at a bank that answers `pending` |
 | [blocked-payer-in-single-reports](blocked-payer-in-single-reports.md) | A blocked payer had payments rejected or returned, one report at a time |
 | [blocked-payer-rejects-a-trickle](blocked-payer-rejects-a-trickle.md) | A blocked payer had every payout rejected if they came slowly |
 | [blocked-payer-rejects-or-returns-whole-file](blocked-payer-rejects-or-returns-whole-file.md) | A blocked payer's account rejected, or returned, a whole file |
+| [board-first-costs-the-bond](board-first-costs-the-bond.md) | Starting the board before the log, after a full stop, could cost the bond |
 | [board-health-under-slow-callers](board-health-under-slow-callers.md) | A board node once answered `/health` with 503 under a crowd |
 | [board-party-exhausts-watch-heap](board-party-exhausts-watch-heap.md) | One board party's endless answers halted every watch |
 | [booked-rows-are-passed-over](booked-rows-are-passed-over.md) | `reconcile` passed over rows that had moved money |
@@ -25,9 +30,11 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [camt-with-hidden-debit-passes](camt-with-hidden-debit-passes.md) | A camt passed, or recorded a return, though its pages, interim balance or summary showed a missing debit |
 | [camt-without-the-first-debit-records-return](camt-without-the-first-debit-records-return.md) | A payment was recorded as returned from a camt that need not hold its first debit |
 | [cancel-collapse](cancel-collapse.md) | A crowd of long cancellations stopped all other work |
+| [cancelled-hold-cancels-its-pay](cancelled-hold-cancels-its-pay.md) | Cancelling a hold silently cancelled the `pay` that named it |
 | [cancelled-reads-in-doubt](cancelled-reads-in-doubt.md) | A repeat of a cancelled payout read `in_doubt` |
 | [cancelled-slot-leaves-its-twin-in-doubt](cancelled-slot-leaves-its-twin-in-doubt.md) | After a rollback, the second receipt for a cancelled slot stayed in doubt for ever |
 | [cash-out-loses-its-priority](cash-out-loses-its-priority.md) | A cash-out whose first try failed waited behind the file |
+| [cheated-statement-exits-0](cheated-statement-exits-0.md) | `statement` exited 0 when the operator had been convicted of cheating about the account |
 | [cheats-skip-payouts](cheats-skip-payouts.md) | An armed cheat never fired on `/v1/payouts` |
 | [check-empty-file](check-empty-file.md) | A file with no rows passed `--check` |
 | [check-execution-date](check-execution-date.md) | A pain.001 asked for a day that was over at its bank |
@@ -42,6 +49,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [check-stripe-short-currency](check-stripe-short-currency.md) | One payout that could not be funded stalled its whole bank |
 | [check-unicode-id](check-unicode-id.md) | One id, composed and decomposed, was paid twice |
 | [check-zipped-statement](check-zipped-statement.md) | A ZIP archive was called "not UTF-8 text" |
+| [clawback-exceeds-its-ref](clawback-exceeds-its-ref.md) | A claw-back could take more than the payment that it named |
 | [clawback-follows-unheard-return](clawback-follows-unheard-return.md) | A claw-back could follow a returned payment while the ledger was silent |
 | [clawback-leaves-after-return](clawback-leaves-after-return.md) | A claw-back left up to 25 s after its payment was recorded as returned |
 | [clawback-of-money-never-paid](clawback-of-money-never-paid.md) | A claw-back took 80.00 after its payment was cancelled |
@@ -50,18 +58,22 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [cold-shard-skips-unlisted-pinned-watch](cold-shard-skips-unlisted-pinned-watch.md) | A cold shard opened without a witness that its trust file lacked |
 | [commented-row-paid-twice](commented-row-paid-twice.md) | A paid row that was commented out was paid again |
 | [common-exports-not-reconciled](common-exports-not-reconciled.md) | Clean statements with three banks' headings did not reconcile |
+| [copy-of-cut-off-lane-issues](copy-of-cut-off-lane-issues.md) | A copy of a lane issued while the lane was cut off from the board for 3 s |
 | [counted-long-ids-are-refused-as-paid](counted-long-ids-are-refused-as-paid.md) | New rows with counted ids of 16 digits or more were refused as paid |
-| [counts-root-wrong-for-one-seal](counts-root-wrong-for-one-seal.md) | A counts root that is wrong for only one seal convicts nobody |
+| [counts-root-wrong-for-one-seal](counts-root-wrong-for-one-seal.md) | A counts root that is wrong for only one seal convicted nobody |
 | [crash-forgets-unknown-history](crash-forgets-unknown-history.md) | A crash made a replica forget that its state was of an unknown history |
 | [crowd-shuts-watch-desk](crowd-shuts-watch-desk.md) | One burst from a crowd shut every worker out of a watch's demand desk |
 | [csv-dates-ignored-missing-day-passes](csv-dates-ignored-missing-day-passes.md) | A CSV statement that lacked a whole day passed |
+| [cut-entries-cost-the-bond](cut-entries-cost-the-bond.md) | A file of entries that was cut short on every replica cost the bond |
 | [cut-off-gateway-lists-half-the-ledger](cut-off-gateway-lists-half-the-ledger.md) | A gateway that had missed a new shard listed half the ledger |
+| [cut-reference-is-called-unbacked](cut-reference-is-called-unbacked.md) | A reference that a bank had cut short read as another slot's |
 | [damage-at-opening-costs-the-bond](damage-at-opening-costs-the-bond.md) | Damage that every log replica met as it opened its files cost the bond |
+| [damaged-counts-cost-the-bond](damaged-counts-cost-the-bond.md) | Damage to every replica's counts or index cost the bond if history was long |
 | [damaged-index-on-every-replica](damaged-index-on-every-replica.md) | Damage that every replica's writers met cost the bond |
 | [damaged-index-stops-the-lane](damaged-index-stops-the-lane.md) | A lane whose index was damaged on every replica stayed stopped |
 | [damaged-key-check-drops-bank](damaged-key-check-drops-bank.md) | A damaged key check in a trust file made the log drop a bank's key |
 | [damaged-newest-window-stops-seals](damaged-newest-window-stops-seals.md) | A flipped bit in the newest window's records took a replica out at its next seal |
-| [damaged-raft-log-on-every-replica](damaged-raft-log-on-every-replica.md) | A bad frame in the Raft log of every replica stops the group, and costs the bond (open for the newest frames) |
+| [damaged-raft-log-on-every-replica](damaged-raft-log-on-every-replica.md) | A bad frame in the Raft log of every replica stops the group, and costs the bond |
 | [damaged-report-blocks-inbox](damaged-report-blocks-inbox.md) | One damaged report blocked the whole inbox |
 | [damaged-trust-file-halts-nodes](damaged-trust-file-halts-nodes.md) | A damaged trust file halted the running nodes that read it |
 | [dashboard-hides-the-cause](dashboard-hides-the-cause.md) | The dashboard gave the wrong cause of two faults |
@@ -74,6 +86,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [disk-low-though-quorum-has-room](disk-low-though-quorum-has-room.md) | Listing a new node stopped a lane with `disk_low` |
 | [disputes-hide-later-returns](disputes-hide-later-returns.md) | Returns that had to wait hid all later ones |
 | [doctype-in-inbox-halts-gateways](doctype-in-inbox-halts-gateways.md) | One report with a DOCTYPE halted every gateway |
+| [doubt-hides-double-debit](doubt-hides-double-debit.md) | One open doubt turned a double debit's exit code from 1 into 3 |
 | [doubt-unlisted-after-cold-start](doubt-unlisted-after-cold-start.md) | The first list of doubts after a shard's restart left some out |
 | [down-host-skips-the-seal](down-host-skips-the-seal.md) | `down` skipped its seal while nodes without a vote were listed |
 | [dropped-answers-slash-honest-operator](dropped-answers-slash-honest-operator.md) | One board node that dropped answers had an honest operator slashed |
@@ -92,11 +105,13 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [failed-fetch-shown-as-gap](failed-fetch-shown-as-gap.md) | A lost connection was shown as missing decisions |
 | [false-count-takes-every-bond](false-count-takes-every-bond.md) | One false count, voided receipt or missing entry forfeited each later bond |
 | [fast-clock-withdraws-every-file](fast-clock-withdraws-every-file.md) | A gateway with a fast clock withdrew every other's file |
+| [fee-line-is-called-a-repeat](fee-line-is-called-a-repeat.md) | A fee that quoted a payment's reference was called a repeat |
 | [feed-cursor-refused-after-restart](feed-cursor-refused-after-restart.md) | A true feed cursor got 400 after a restart |
 | [feed-events-without-id](feed-events-without-id.md) | The feed gave events with no id, and moved past them |
 | [feed-lags-behind-backlog](feed-lags-behind-backlog.md) | One bank's backlog delayed another bank's events |
 | [fenced-while-its-grant-waits](fenced-while-its-grant-waits.md) | A payment was fenced while its grant waited for a witness |
 | [fetch-stops-short-in-silence](fetch-stops-short-in-silence.md) | While the board was down, `amend fetch` gave a part of the amendments as all of them |
+| [file-lacks-what-its-bank-needs](file-lacks-what-its-bank-needs.md) | Files left without what their bank needs |
 | [file-status-overrides-its-counts](file-status-overrides-its-counts.md) | A file's status overrode the report's own counts |
 | [file-waits-for-limited-bank](file-waits-for-limited-bank.md) | A rate-limited bank held up the other banks in a file |
 | [filters-and-cursors-ignored](filters-and-cursors-ignored.md) | A filter was ignored, and an invented cursor skipped events |
@@ -104,20 +119,23 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [five-voters-shrink-unremarked](five-voters-shrink-unremarked.md) | `member remove` took five voters down to three without a word |
 | [flawed-replicas-never-mend-each-other](flawed-replicas-never-mend-each-other.md) | Replicas that were damaged in different places never mended each other |
 | [flipped-bit-in-early-file-stops-replica](flipped-bit-in-early-file-stops-replica.md) | A flipped bit in an early file stopped a ledger replica for good |
-| [forced-lane-never-issues-again](forced-lane-never-issues-again.md) | A lane that is forced back to before a change of windows never issues again (open) |
+| [forced-lane-never-issues-again](forced-lane-never-issues-again.md) | A lane that was forced back to before a change of windows never issued again |
 | [foreign-certificate-halts-log](foreign-certificate-halts-log.md) | Another party's certificate halted the log through its peer port |
 | [forgotten-overruling-passes-to-next-gateway](forgotten-overruling-passes-to-next-gateway.md) | An overruling freed a forgotten transfer that lay in another gateway's `outbox` |
 | [forgotten-transfer-freed-elsewhere](forgotten-transfer-freed-elsewhere.md) | A forgotten transfer could be freed while its file lay in an `outbox` |
 | [forgotten-transfer-sent-after-ruling](forgotten-transfer-sent-after-ruling.md) | A transfer that a rollback had forgotten was freed, and left twice |
 | [forgotten-unpaid-row-ruled-executed](forgotten-unpaid-row-ruled-executed.md) | `doubts settle --statement` ruled refused transfers executed |
+| [format-refusal-rejects-every-file](format-refusal-rejects-every-file.md) | A file that was refused for its form rejected every payout |
 | [fourth-restart-stops-the-board](fourth-restart-stops-the-board.md) | With three board nodes down, the restart of a fourth stopped the board |
 | [free-convictions-hide-the-real-one](free-convictions-hide-the-real-one.md) | Free convictions hid the one about the account |
 | [free-convictions-outlast-a-statement](free-convictions-outlast-a-statement.md) | Thousands of convictions kept a statement from being complete on a slow link |
 | [frozen-stopping-replica-reopens-windows](frozen-stopping-replica-reopens-windows.md) | A stopping replica that froze let the lane reserve windows again |
 | [full-bucket-slashes-honest-operator](full-bucket-slashes-honest-operator.md) | 513 chosen accounts cost an honest operator every bond |
 | [future-certificate-is-taken-up](future-certificate-is-taken-up.md) | Nodes took up a certificate that was not valid yet |
+| [gap-between-statements-passes](gap-between-statements-passes.md) | Money vanished between two statements, and `reconcile` exited 0 |
 | [gateway-keeps-wrong-key-of-added-bank](gateway-keeps-wrong-key-of-added-bank.md) | A gateway kept the wrong key of an added bank |
 | [gateway-slashes-during-fork-alarm](gateway-slashes-during-fork-alarm.md) | A gateway had an honest operator slashed during a fork alarm |
+| [gateways-401-fails-a-cancellation](gateways-401-fails-a-cancellation.md) | A gateway's 401 was passed on as the log's, after part of a cancellation had taken effect |
 | [gateways-differ-on-key-life](gateways-differ-on-key-life.md) | A gateway with a shorter key life freed a transfer that another was still sending |
 | [gateways-differ-on-wait-for-seal](gateways-differ-on-wait-for-seal.md) | One gateway paid unsealed receipts to a bank that waits for the seal |
 | [glued-header-pays-hundredfold](glued-header-pays-hundredfold.md) | A second header that was glued to a row, or had a digit, was not seen |
@@ -143,7 +161,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [leader-records-false-founding](leader-records-false-founding.md) | A lying board leader could stop the ledger from ever growing |
 | [leader-sets-the-date](leader-sets-the-date.md) | One board leader's clock dated every statement |
 | [leaders-wrong-address-blames-the-node](leaders-wrong-address-blames-the-node.md) | `up` blamed a board node for its leader's wrong address |
-| [ledger-and-watches-go-back-together](ledger-and-watches-go-back-together.md) | A shard pays again if its watches go back to snapshots together with it |
+| [ledger-and-watches-go-back-together](ledger-and-watches-go-back-together.md) | A shard that went back to snapshots with all of its watches paid again |
 | [ledger-never-ready-under-unlisted-leader](ledger-never-ready-under-unlisted-leader.md) | A shard never became ready under a leader that the trust files left out |
 | [lines-with-receipts-not-sent](lines-with-receipts-not-sent.md) | `prove`, `pay` and `cancel` passed over lines that had receipts |
 | [list-burst-with-one-replica-down](list-burst-with-one-replica-down.md) | A burst of requests for a list convicted an honest operator |
@@ -157,7 +175,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [look-up-of-unknown-lane-halts-gateway](look-up-of-unknown-lane-halts-gateway.md) | A look-up of a lane that does not exist halted a gateway |
 | [lost-entry-blanks-later-outcomes](lost-entry-blanks-later-outcomes.md) | After one lost entry, every later payment read `unknown` in statements |
 | [lost-entry-stops-the-lane-for-good](lost-entry-stops-the-lane-for-good.md) | One lost entry stopped a lane's payments for good |
-| [lost-entry-takes-a-second-bond](lost-entry-takes-a-second-bond.md) | One lost entry takes a second bond when its worker demands it (open if its receipt is not shown) |
+| [lost-entry-takes-a-second-bond](lost-entry-takes-a-second-bond.md) | One lost entry takes a second bond when its worker demands it |
 | [lost-priority](lost-priority.md) | On three lanes or more, a whole file was treated as cash-outs |
 | [lost-slot-takes-every-bond](lost-slot-takes-every-bond.md) | One lost slot could take every later bond |
 | [lost-transfer-never-resent-at-low-rate](lost-transfer-never-resent-at-low-rate.md) | A lost transfer was never sent again at a low rate limit |
@@ -165,6 +183,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [mangled-link-shows-json](mangled-link-shows-json.md) | A link that had lost its `#` showed raw JSON |
 | [manual-contradicts-itself](manual-contradicts-itself.md) | The manual contradicted itself in nine places |
 | [marked-debit-taken-for-funding](marked-debit-taken-for-funding.md) | A row that was marked as a debit was taken for funding |
+| [memory-snapshot-goes-unnoticed](memory-snapshot-goes-unnoticed.md) | A node that was resumed from a snapshot of its memory went on as if nothing had happened |
 | [mended-replica-garbles-its-mirror](mended-replica-garbles-its-mirror.md) | A mended log replica never proved a new window again |
 | [merge-is-undone-by-older-amendment](merge-is-undone-by-older-amendment.md) | `init merge` reported success, and an older amendment undid it on every node |
 | [new-commands-cannot-reach-board-of-010](new-commands-cannot-reach-board-of-010.md) | This release's commands called a healthy board of 0.1.0 out of reach |
@@ -189,6 +208,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [one-node-refuses-twice](one-node-refuses-twice.md) | One lying board node could refuse twice, and be believed |
 | [one-party-holds-the-level-back](one-party-holds-the-level-back.md) | One party could keep the board at an old level for ever |
 | [one-refusal-drops-gateways](one-refusal-drops-gateways.md) | One payment that could not be carried dropped gateways for its bank |
+| [one-restart-after-site-loss-stops-payments](one-restart-after-site-loss-stops-payments.md) | After a site was lost, one restart of a ledger process stopped all payments |
 | [open-page-ticks-returned-payment](open-page-ticks-returned-payment.md) | An open page ticked a payment that had come back |
 | [orders-keep-evidence-out](orders-keep-evidence-out.md) | An operator that kept adding to its bond kept all evidence off the board |
 | [ordinary-files-now-refused](ordinary-files-now-refused.md) | Ordinary files were refused |
@@ -212,12 +232,15 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [part-of-a-wrong-amount](part-of-a-wrong-amount.md) | `returned --part X --of Y` took any Y |
 | [partly-accepted-file-reads-all-paid](partly-accepted-file-reads-all-paid.md) | A file that was accepted only in part read as all paid |
 | [party-floods-the-peer-port](party-floods-the-peer-port.md) | One board party's offers kept the log's seals off the board |
-| [party-squats-an-address](party-squats-an-address.md) | A party can block another's amendment by listing a node at its address |
+| [party-squats-an-address](party-squats-an-address.md) | A party could block another's amendment by listing a node at its address |
+| [passbook-in-the-process-list](passbook-in-the-process-list.md) | The usual way to give a passbook showed it to the machine's other users |
 | [passing-error-strands-stripe-doubt](passing-error-strands-stripe-doubt.md) | One passing error about a Stripe key's account stranded a transfer in doubt |
 | [pasted-line-passes-unchecked](pasted-line-passes-unchecked.md) | `statement --reference` passed lines that it had not checked |
 | [pasted-line-ticked-with-leftovers](pasted-line-ticked-with-leftovers.md) | Wrong bank lines still passed, and most got the page's tick |
 | [pause-leaves-added-lane-running](pause-leaves-added-lane-running.md) | An added lane went on paying after a `pause` that had succeeded |
 | [pause-misses-added-lane](pause-misses-added-lane.md) | `pause` said that all was sealed while an added lane went on |
+| [pause-with-no-watch](pause-with-no-watch.md) | `pause` said that the log could stop while nothing else could answer demands |
+| [payee-check-blocks-settlement](payee-check-blocks-settlement.md) | The bank's check of names left every payout in doubt |
 | [payment-over-limit-pauses-bank](payment-over-limit-pauses-bank.md) | One payment over a limit kept its whole bank paused |
 | [payment-state-outwaits-its-limit](payment-state-outwaits-its-limit.md) | A payment's state took 45 s, and not 5 |
 | [printed-report-holds-passbook](printed-report-holds-passbook.md) | A printed report carried the passbook |
@@ -252,13 +275,13 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [resend-called-a-transfer-without-cause](resend-called-a-transfer-without-cause.md) | The promise check called a lawful resend a transfer without a cause |
 | [resend-passes-the-rollback-bar](resend-passes-the-rollback-bar.md) | A resumed shard sent an old attempt again |
 | [resending-proxy-pays-twice](resending-proxy-pays-twice.md) | A proxy that resent a request made a receipt pay twice |
-| [restart-outlasts-the-seal-deadline](restart-outlasts-the-seal-deadline.md) | With 90 million accounts, a restart can outlast the seal deadline (open) |
+| [restart-outlasts-the-seal-deadline](restart-outlasts-the-seal-deadline.md) | With 90 million accounts, a restart could outlast the seal deadline |
 | [restart-revives-undone-return](restart-revives-undone-return.md) | A restart of a gateway revived a return that was undone |
 | [restarted-candidate-forgets-twin](restarted-candidate-forgets-twin.md) | A copy that got its address back could vote away what its twin had confirmed |
 | [restarted-gateway-pays-from-other-account](restarted-gateway-pays-from-other-account.md) | A gateway that was restarted with another `debtor_account` paid from it |
 | [restarted-watches-miss-the-fork](restarted-watches-miss-the-fork.md) | A restarted watch raised no alarm when the board went back to its backups |
 | [restore-refused-after-init-node](restore-refused-after-init-node.md) | `restore` refused a sound group after `init node` |
-| [restored-outbox-is-sent-again](restored-outbox-is-sent-again.md) | A restored `outbox` is sent again (open) |
+| [restored-outbox-is-sent-again](restored-outbox-is-sent-again.md) | A restored `outbox` was sent again |
 | [restored-paused-lane-loses-bars](restored-paused-lane-loses-bars.md) | A lane restored from earlier in its pause paid an id that had been barred |
 | [restored-replica-outvotes-newer-disks](restored-replica-outvotes-newer-disks.md) | One restored disk overruled two newer ones |
 | [restored-share-hides-contradiction](restored-share-hides-contradiction.md) | After a restore, a file bank's word against an outcome was filed in silence |
@@ -267,6 +290,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [resume-believes-old-status](resume-believes-old-status.md) | `doubts resume` barred too few windows |
 | [resumed-shard-pays-twice-at-keyed-bank](resumed-shard-pays-twice-at-keyed-bank.md) | A resumed shard paid twice at a bank with keys |
 | [retired-bank-stays-open-after-typo](retired-bank-stays-open-after-typo.md) | A typo in one bank's file kept another, retired bank open |
+| [retired-certificate-works-elsewhere](retired-certificate-works-elsewhere.md) | A retired certificate went on working at the other parties |
 | [retired-keys](retired-keys.md) | `verify` believed four keys that had left the board |
 | [retired-token-works-after-chown](retired-token-works-after-chown.md) | A retired token went on working if its successor arrived under another owner |
 | [return-dropped-while-outcome-open](return-dropped-while-outcome-open.md) | A return was dropped while the ledger waited for the bank's answer |
@@ -300,6 +324,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [settled-after-rejected-stays-rejected](settled-after-rejected-stays-rejected.md) | The engine was told `rejected` after the bank had settled |
 | [shard-used-before-gateways-reach-it](shard-used-before-gateways-reach-it.md) | `use-shards` was taken though the gateways could not reach the new shards |
 | [share-from-before-upgrade-sends-again](share-from-before-upgrade-sends-again.md) | A transfer that left under 0.2.0 left again when the share was restored after the upgrade |
+| [short-balance-row-is-unreadable](short-balance-row-is-unreadable.md) | A closing balance in a short row was unreadable |
 | [short-batch-reconciles-clean](short-batch-reconciles-clean.md) | A batch that debited less than its transfers reconciled clean |
 | [short-row-swallowed-by-quotes](short-row-swallowed-by-quotes.md) | Two stray quotation marks still hid a short row |
 | [shut-out-entry-reads-in-doubt](shut-out-entry-reads-in-doubt.md) | A statement's entry went from `cancelled` to `in_doubt` and back |
@@ -308,7 +333,9 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [silent-lane-counts-as-upgraded](silent-lane-counts-as-upgraded.md) | `amend submit` counted a log node that it could not reach as upgraded |
 | [sleeping-gateway-sends-after-ruling](sleeping-gateway-sends-after-ruling.md) | A gateway whose machine had slept could send after a ruling |
 | [slow-clock-resends-expired-key](slow-clock-resends-expired-key.md) | A slow clock sent an expired idempotency key again |
+| [slow-disk-blocks-every-election](slow-disk-blocks-every-election.md) | One slow disk blocked every election, and an honest operator lost the bond |
 | [slow-share-never-sends-gathered-file](slow-share-never-sends-gathered-file.md) | On a slow share, a full gathered file never left |
+| [slow-witness-stops-payments-unnamed](slow-witness-stops-payments-unnamed.md) | A slow witness stopped all payments, and nothing said so |
 | [snapshot-of-running-lane-signs-twice](snapshot-of-running-lane-signs-twice.md) | A snapshot of a running lane signed slots twice |
 | [sound-ref-listed-as-awaiting](sound-ref-listed-as-awaiting.md) | A hold whose `ref` was paid was listed as `awaiting_ref` |
 | [spelt-out-sign-gets-tick](spelt-out-sign-gets-tick.md) | A pasted bank line with its sign in words got a tick (partly open) |
@@ -325,12 +352,15 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [statement-with-two-currency-columns-refused](statement-with-two-currency-columns-refused.md) | A statement with two currency columns was refused |
 | [status-believes-one-board-node](status-believes-one-board-node.md) | One board node made `status` call a slashed operator active, and `amend fetch` deny an amendment |
 | [status-content-while-no-payment-works](status-content-while-no-payment-works.md) | `status` found nothing wrong while an unlisted replica led the ledger |
+| [status-hides-low-disk](status-hides-low-disk.md) | `status` did not say that a lane was short of disk |
 | [steady-load-keeps-long-list-out](steady-load-keeps-long-list-out.md) | A steady load could keep a long list out for ever |
 | [stolen-certificate-works-until-it-expires](stolen-certificate-works-until-it-expires.md) | A stolen certificate, and a removed gateway, worked for up to two years |
 | [stranded-file-reads-at-bank](stranded-file-reads-at-bank.md) | A file that never left read `at_bank` |
 | [stranger-fills-node-log](stranger-fills-node-log.md) | A stranger could fill a node's disk through its log |
 | [stray-receipt-takes-a-second-bond](stray-receipt-takes-a-second-bond.md) | A receipt for an unreserved window took a second bond once that window was sealed |
 | [streamed-answer-with-charset-unreadable](streamed-answer-with-charset-unreadable.md) | A bank's streamed answer was unreadable if it named a charset |
+| [stripe-limits-were-overrun](stripe-limits-were-overrun.md) | The Stripe adapter overran Stripe's limits, and misread its errors |
+| [stripe-reversal-lost-after-a-month](stripe-reversal-lost-after-a-month.md) | A Stripe reversal was lost if no gateway ran for 30 days |
 | [stripe-reversal-of-another-transfer](stripe-reversal-of-another-transfer.md) | The reversal of another Stripe transfer returned a payout |
 | [stripe-test-key-pays-twice](stripe-test-key-pays-twice.md) | A Stripe account's test key made a live transfer pay twice |
 | [table-with-hidden-debit-passes](table-with-hidden-debit-passes.md) | A table passed though its column of balances showed a missing debit |
@@ -355,8 +385,10 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [unmounted-share-stops-all-banks](unmounted-share-stops-all-banks.md) | One unmounted share kept the gateways from starting |
 | [unpinned-watch-signs-for-an-hour](unpinned-watch-signs-for-an-hour.md) | An unpinned watch's outcomes verified for another hour |
 | [unpinned-witness-hides-restore](unpinned-witness-hides-restore.md) | A restored shard paid again if its only witness had been unpinned |
+| [unread-report-is-on-no-list](unread-report-is-on-no-list.md) | A report that could not be read was on no list |
 | [unrecorded-founding-goes-unreported](unrecorded-founding-goes-unreported.md) | Nothing said that a shard from 0.1.0 was not yet on the board's record |
 | [unsent-follower-gives-its-receipt](unsent-follower-gives-its-receipt.md) | A payout with a `ref` gave away its whole receipt before any gateway had it |
+| [unsent-payout-is-sent-by-frozen-process](unsent-payout-is-sent-by-frozen-process.md) | A frozen process could send a payout that was listed as unsent |
 | [upgraded-lane-erases-lost-return](upgraded-lane-erases-lost-return.md) | In any lane that 0.2.0 had run, a new leader turned a lost return into `paid` |
 | [url-without-port-fails-every-handshake](url-without-port-fails-every-handshake.md) | An address without a port failed every handshake |
 | [verify-fails-payouts-own-lines](verify-fails-payouts-own-lines.md) | `verify` called true receipts false in the file that `payout` wrote |

@@ -246,6 +246,7 @@ public final class StatementCommand extends Subcommand {
     }
   }
 
+  @SuppressWarnings("SystemConsoleNull") // From JDK 25 it is null again where there is no terminal.
   private static String readPassbook() throws IOException {
     Console terminal = System.console();
     if (terminal == null) {

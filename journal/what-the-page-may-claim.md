@@ -63,6 +63,8 @@ so the page cuts there.
 A reference has no length, and `…-2097 155 125,50` could end in three places. The page tries each and lets
 the statement decide. If two readings are both in it, it says so and judges nothing.
 
+The page at first read amounts too, by the rule below. It [no longer does](pasted-lines.md).
+
 | Rule for a line with several amounts | Result |
 | --- | --- |
 | any one fits | A short payment passes when the balance, or the reason, holds the right figure. |

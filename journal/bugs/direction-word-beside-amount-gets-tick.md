@@ -16,10 +16,12 @@ Independent testing of payout files, bank statements and pasted lines.
 
 An amount with no sign is doubted for "sent", "spent", "minus", "to" or "not" in its rows, and a claw-back for "plus" or "not". An initial is no word. "Paid in" is read as one mark. The command and the page have the same rule.
 
+The command and the page have since stopped reading a line's text, so [no free text earns a tick](../pasted-lines.md), and this rule is gone.
+
 ## Cost
 
 A line with no sign such as "Transfer to your account" is compared by eye.
 
 ## Test
 
-`BankLinesTest` and `pasted.test.ts`, which read `web/test/lines.json`
+`BankLinesTest.aLinesOwnTextEarnsNoTickAndTheDecisionIsShown`, and "a pasted line's own text earns no tick…" in `pages.test.ts`.

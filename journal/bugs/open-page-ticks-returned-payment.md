@@ -14,11 +14,11 @@ Age was judged only when the verdict was drawn, and pasted lines never asked abo
 
 ## Fix
 
-The page judges its age every 5 s, when it is shown again or printed, and at each paste. It counts from the certificate and from the time of opening, in case the device's clock is behind. An old statement ticks nothing. Each line that agrees also has the statement fetched again, and is then checked once more.
+The page judges its age every 5 s, when it is shown again or printed, and at each paste. It counts from the certificate and from the time of opening, in case the device's clock is behind. A tick at first showed while the statement was fetched again, [which was not enough](receipt-green-after-return.md). It now waits for the outcome, and lasts 5 minutes.
 
 ## Cost
 
-A paste fetches the statement again. A saved statement over 5 minutes old gives no ticks.
+A paste fetches its outcomes again. A saved statement gives no ticks.
 
 ## Test
 

@@ -8,6 +8,8 @@
 
 **Fix.** Any symbol beside the amount is a doubt, and so is any bare whole number on its row, which takes in a second reference. So is the word after an amount that has no currency. The command normalises as the page does.
 
-**Cost.** A true line with an invoice or trip number on the amount's row is now to be compared by eye. A currency of three or more letters that is spelt out before the amount is still not noticed, since a payer's name stands there too. That is [a known issue](spelt-out-sign-gets-tick.md), unless the amount has no sign.
+**Cost.** A true line with an invoice or trip number on the amount's row is now to be compared by eye. A currency of three or more letters that is spelt out before the amount was still not noticed, since a payer's name stands there too. That was [a known issue](spelt-out-sign-gets-tick.md), unless the amount has no sign.
 
-**Test.** `BankLinesTest` and `pasted.test.ts`, which read `web/test/lines.json`; `BankLinesTest.oneAmountDoesNotPassForTwoReferencesOnItsRow`
+The command and the page have since stopped reading a line's text, so [no free text earns a tick](../pasted-lines.md), and this rule is gone.
+
+**Test.** `BankLinesTest.aLinesOwnTextEarnsNoTickAndTheDecisionIsShown`, and "a pasted line's own text earns no tick…" in `pages.test.ts`.

@@ -1,4 +1,4 @@
-# A pasted bank line with its sign in words got a tick (partly open)
+# A pasted bank line with its sign in words got a tick
 
 ## Found by
 
@@ -17,8 +17,10 @@ Free words beside an amount were all allowed, since most lines have a payer's na
 An amount with no sign is checked by hand if a word stands where the sign would, or if its rows have a word in small letters, which is no name. A sign or a known word
 for the right direction beside the amount lifts the doubt, and such a word elsewhere lifts that of small letters. A few words [are doubted anywhere](direction-word-beside-amount-gets-tick.md). The command (`UnreadDirection`) and the page have the same rule.
 
-Still open: "ENVIADO A ACME" away from the amount has the form of "ACME PAYROLL LTD", and the log does not hold the payer's name. Only a vocabulary
+That left a gap: "ENVIADO A ACME" away from the amount has the form of "ACME PAYROLL LTD", and the log does not hold the payer's name. Only a vocabulary
 tells them apart. Doubting both would fail the ordinary line of every bank that prints credits with no sign. "Dollars +125.50" passes for the same reason, as it has the form of "Acme +125.50".
+
+The command and the page have since stopped reading a line's text, so [no free text earns a tick](../pasted-lines.md), and this rule is gone.
 
 ## Cost
 
@@ -26,4 +28,4 @@ More lines with no sign are compared by eye, such as "Payment from Acme" or "ACM
 
 ## Test
 
-`BankLinesTest.aSignThatIsSpeltOutGetsNoTick`, and `web/test/lines.json` for both. `norDoesOneInCapitalsAwayFromTheAmount` is expected to fail.
+`BankLinesTest.aLinesOwnTextEarnsNoTickAndTheDecisionIsShown`, and "a pasted line's own text earns no tick…" in `pages.test.ts`.

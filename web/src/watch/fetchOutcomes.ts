@@ -16,8 +16,10 @@ export async function fetchOutcomesAgain(
   entries: Entry[],
 ): Promise<Set<Entry>> {
   // Only a new certificate tells a new word from a replay of the one that the statement has.
-  const status = (await fetchCertificate(watches).catch(noAnswer))?.status;
-  if (!status || status.height < statement.board.status.height) return new Set();
+  const fetched = (await fetchCertificate(watches).catch(noAnswer))?.status;
+  if (!fetched) return new Set();
+  // A board node can be a block behind the one that answered for the statement.
+  const status = fetched.height < statement.board.status.height ? statement.board.status : fetched;
   const answered = await Promise.all(
     statement.lanes.map((history) => {
       const { lane } = history.window;

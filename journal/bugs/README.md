@@ -88,6 +88,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [doctype-in-inbox-halts-gateways](doctype-in-inbox-halts-gateways.md) | One report with a DOCTYPE halted every gateway |
 | [doubt-hides-double-debit](doubt-hides-double-debit.md) | One open doubt turned a double debit's exit code from 1 into 3 |
 | [doubt-unlisted-after-cold-start](doubt-unlisted-after-cold-start.md) | The first list of doubts after a shard's restart left some out |
+| [doubtful-payment-gets-tick](doubtful-payment-gets-tick.md) | The bank line of a payment in doubt got a tick |
 | [down-host-skips-the-seal](down-host-skips-the-seal.md) | `down` skipped its seal while nodes without a vote were listed |
 | [dropped-answers-slash-honest-operator](dropped-answers-slash-honest-operator.md) | One board node that dropped answers had an honest operator slashed |
 | [duplicate-batch-reversal-returns-whole-payday](duplicate-batch-reversal-returns-whole-payday.md) | A duplicate batch that the bank took back was recorded as a payday of returns |
@@ -164,6 +165,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [ledger-and-watches-go-back-together](ledger-and-watches-go-back-together.md) | A shard that went back to snapshots with all of its watches paid again |
 | [ledger-never-ready-under-unlisted-leader](ledger-never-ready-under-unlisted-leader.md) | A shard never became ready under a leader that the trust files left out |
 | [lines-with-receipts-not-sent](lines-with-receipts-not-sent.md) | `prove`, `pay` and `cancel` passed over lines that had receipts |
+| [link-with-escaped-space-refused](link-with-escaped-space-refused.md) | A link with `%20` in it was refused, and `/index.html` gave raw JSON |
 | [list-burst-with-one-replica-down](list-burst-with-one-replica-down.md) | A burst of requests for a list convicted an honest operator |
 | [listed-replicas-unpin-every-watch](listed-replicas-unpin-every-watch.md) | Listing new ledger replicas unpinned every watch |
 | [lists-show-returns-in-doubt](lists-show-returns-in-doubt.md) | The lists showed returns that a resumption had put in doubt |
@@ -176,6 +178,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [lost-entry-blanks-later-outcomes](lost-entry-blanks-later-outcomes.md) | After one lost entry, every later payment read `unknown` in statements |
 | [lost-entry-stops-the-lane-for-good](lost-entry-stops-the-lane-for-good.md) | One lost entry stopped a lane's payments for good |
 | [lost-entry-takes-a-second-bond](lost-entry-takes-a-second-bond.md) | One lost entry takes a second bond when its worker demands it |
+| [lost-outcomes-leave-no-next-step](lost-outcomes-leave-no-next-step.md) | A connection lost while outcomes loaded left no next step |
 | [lost-priority](lost-priority.md) | On three lanes or more, a whole file was treated as cash-outs |
 | [lost-slot-takes-every-bond](lost-slot-takes-every-bond.md) | One lost slot could take every later bond |
 | [lost-transfer-never-resent-at-low-rate](lost-transfer-never-resent-at-low-rate.md) | A lost transfer was never sent again at a low rate limit |
@@ -246,6 +249,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [printed-report-holds-passbook](printed-report-holds-passbook.md) | A printed report carried the passbook |
 | [public-callers-exhaust-log-heap](public-callers-exhaust-log-heap.md) | Public callers within every limit filled a node's heap |
 | [recalled-duplicate-recorded-as-return](recalled-duplicate-recorded-as-return.md) | A bank's correction was recorded as a return |
+| [receipt-green-after-return](receipt-green-after-return.md) | A pasted receipt was green after its payment had come back |
 | [reconcile-returns-and-holds](reconcile-returns-and-holds.md) | `reconcile` failed a known return and a hold |
 | [recover-names-live-replica-as-absent](recover-names-live-replica-as-absent.md) | `recover` advised an empty node in place of the replica with the newest log |
 | [recover-twice-keeps-board-down](recover-twice-keeps-board-down.md) | A second `recover --force` on a board node took the first back |
@@ -257,6 +261,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [refused-transfer-paid-by-file-status](refused-transfer-paid-by-file-status.md) | A transfer that was refused by name was paid by its file's status |
 | [refused-withdrawal-takes-effect-later](refused-withdrawal-takes-effect-later.md) | A refused `bond withdraw` could be handed in later, and suspend the operator |
 | [rejection-code-is-lost](rejection-code-is-lost.md) | A rejection after `pending` lost the bank's code |
+| [reload-drops-demands-answer](reload-drops-demands-answer.md) | A reload before a demand's deadline lost its answer |
 | [removed-replica-shown-catching-up](removed-replica-shown-catching-up.md) | `status` showed a removed replica as catching up |
 | [removed-replicas-form-a-group](removed-replicas-form-a-group.md) | Replicas that missed their removal formed a group with an old disk |
 | [reopened-cannot-be-ruled-executed](reopened-cannot-be-ruled-executed.md) | A reopened payout with two attempts could not be ruled `executed` |
@@ -316,6 +321,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [saved-evidence-lacks-conviction](saved-evidence-lacks-conviction.md) | Evidence saved after a conviction for withheld data verified as complete |
 | [saved-statement-loses-its-broken-receipt](saved-statement-loses-its-broken-receipt.md) | A saved statement still verified without its broken receipt |
 | [search-misses-amounts-and-dates](search-misses-amounts-and-dates.md) | The page's search missed amounts and dates |
+| [search-misses-what-the-page-prints](search-misses-what-the-page-prints.md) | The search did not find what the page had printed |
 | [second-force-loses-confirmed-payments](second-force-loses-confirmed-payments.md) | A second `recover --force` lost confirmed payments |
 | [second-header-pays-hundredfold](second-header-pays-hundredfold.md) | Rows under a second header were paid by the first one |
 | [second-return-has-no-event](second-return-has-no-event.md) | An undo, and a return after it, had no event |
@@ -338,7 +344,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [slow-witness-stops-payments-unnamed](slow-witness-stops-payments-unnamed.md) | A slow witness stopped all payments, and nothing said so |
 | [snapshot-of-running-lane-signs-twice](snapshot-of-running-lane-signs-twice.md) | A snapshot of a running lane signed slots twice |
 | [sound-ref-listed-as-awaiting](sound-ref-listed-as-awaiting.md) | A hold whose `ref` was paid was listed as `awaiting_ref` |
-| [spelt-out-sign-gets-tick](spelt-out-sign-gets-tick.md) | A pasted bank line with its sign in words got a tick (partly open) |
+| [spelt-out-sign-gets-tick](spelt-out-sign-gets-tick.md) | A pasted bank line with its sign in words got a tick |
 | [squatter-blocks-all-growth](squatter-blocks-all-growth.md) | After a replacement at a squatted address, nobody could merge or add a node |
 | [stale-certificate-statement](stale-certificate-statement.md) | A statement was complete and verified with 5 of 11 entries |
 | [stale-funding-alarm](stale-funding-alarm.md) | `status` went on saying that a funding account was short |

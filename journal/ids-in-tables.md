@@ -17,7 +17,7 @@ case stayed open, because a counter with gaps and a rounded counter leave the sa
 | **Refuse new ids of the forms that a spreadsheet reads as something else** | Chosen. |
 
 A changed id pays twice only if both spellings can be logged. `FragileIds` bars the original and what is made of it, so it does not matter which is run first.
-The list is of what spreadsheets parse, and errs towards refusing: any two or three short groups of digits count as a date, in whatever order. The months' names come
+The list is of what spreadsheets parse, and errs towards refusing: two or three short groups of digits count as a date, in whatever order, if one may be a month and only one needs to be a year. At first all did, which refused invoice numbers such as `2027-1042`. The months' names come
 from the JDK, for seven languages. In another language the result of a conversion may pass, but its original, such as `1-12`, never does.
 
 The whole table is refused, and not the row. A person who is told of one row mends the column, and a renamed row that was already paid is paid again.
@@ -28,7 +28,9 @@ For the same reason the refusal lists the rows that are logged.
 The look-up of twins stays, since `010042` may have been logged by an older release, as a JSON line, or with `--exact-ids`. It no longer compares workers or amounts:
 those cells go through the same spreadsheet. So `201` is refused beside another worker's `0201`, and that row must be sent as a JSON line.
 
-Tracing rounded ids is gone. No number of 12 digits is logged unasked now, so only a table that is declared exact, and is not, can still be rounded.
+Tracing rounded ids is gone. No number of 12 digits is logged unasked now, so only a table that is declared exact, and is not, can still be rounded. That is likelier than it seemed, since
+whoever has long ids puts `--exact-ids` in a script: on real processes, a re-saved `731504982211457823` was paid again as `731504982211457000`. So even then a table is refused if every long id in it may be rounded.
+One that mixes rounded ids with whole ones still passes, since a counter gives the same table.
 
 ## Cost
 

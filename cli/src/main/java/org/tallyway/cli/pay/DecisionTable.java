@@ -82,9 +82,10 @@ final class DecisionTable implements Rows<Decision>, AutoCloseable {
   private final Amounts amounts;
   private final CsvTable table;
 
-  /** Whether some account has digits that only a column of text keeps. */
+  /** Whether some account, or some id, has digits that only a column of text keeps. */
   private boolean accountsAreText;
 
+  private boolean idsAreText;
   private boolean hasFragileIds;
 
   /** The id of one row, as it stands in its cell. */
@@ -99,6 +100,7 @@ final class DecisionTable implements Rows<Decision>, AutoCloseable {
         whole.requireOneRow(REQUIRED.size() + 1);
         refuseOtherHeader(whole);
         accountsAreText |= TOO_LONG_FOR_A_NUMBER.matcher(whole.cell(ACCOUNT).strip()).matches();
+        idsAreText |= TOO_LONG_FOR_A_NUMBER.matcher(whole.cell("id").strip()).matches();
         hasFragileIds = hasFragileIds || FragileIds.causeFor(whole.cell("id")).isPresent();
       }
     }
@@ -133,6 +135,11 @@ final class DecisionTable implements Rows<Decision>, AutoCloseable {
 
   boolean hasFragileIds() {
     return hasFragileIds;
+  }
+
+  /** Whether an id is what a spreadsheet makes of a long number, and no other shows otherwise. */
+  boolean mayBeRounded(String id) {
+    return !idsAreText && ROUNDED.matcher(id).matches();
   }
 
   /** Reads the file once more, and passes over totals and notes. Close the stream. */

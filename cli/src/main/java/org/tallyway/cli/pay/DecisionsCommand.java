@@ -175,8 +175,11 @@ abstract class DecisionsCommand<R> extends StreamingCommand {
 
     Rows<Decision> withoutResaved(DecisionTable table) throws IOException {
       var logged = new LoggedIds(ids -> queries().loggedAmong(ids), patience());
-      if (!exactIds) {
-        new TableIdCheck(table, logged).require();
+      var ids = new TableIdCheck(table, logged);
+      if (exactIds) {
+        ids.requireUnrounded();
+      } else {
+        ids.require();
       }
       return new ResavedRows(table, logged, conflicts);
     }

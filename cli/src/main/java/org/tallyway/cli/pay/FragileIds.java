@@ -26,6 +26,8 @@ final class FragileIds {
 
   private static final String TIME = "[0-9]+:[0-9]{1,2}(:[0-9]{1,2})?([.,][0-9]+)?";
   private static final String CLOCK = "(?i:(%s|[0-9]{1,2}(?= ?[AP]M)) ?([AP]M|Z)?)".formatted(TIME);
+  private static final String HAS_MONTH = "(?=([0-9]{1,4}[^0-9]){0,2}0*([1-9]|1[0-2])(?![0-9]))";
+  private static final String HAS_ONE_YEAR_AT_MOST = "(?!([^:]{0,9}[1-9][0-9]{2,}+){2})";
   private static final String DATE = "it reads as a date or a time";
 
   private static final List<Form> FORMS =
@@ -33,13 +35,20 @@ final class FragileIds {
           new Form("0[0-9]+", "it would lose its leading zeros"),
           new Form("[0-9]{12,}", "a number of 12 digits or more would be rounded"),
           new Form(
-              "[0-9]{1,4}([-/. 年月][0-9]{1,4}){1,2}[.月日]?([ T]%s)?|%1$s".formatted(CLOCK), DATE),
+              HAS_MONTH
+                  + HAS_ONE_YEAR_AT_MOST
+                  + "[0-9]{1,4}([-/. 年月][0-9]{1,4}){1,2}[.月日]?([ T]%s)?|%1$s".formatted(CLOCK),
+              DATE),
           new Form(
               "(?![0-9]+$)[-+(\\p{Sc} ]*[.,]?[0-9][0-9.,' ]*([Ee][-+]?[0-9]+)?[-)%\\p{Sc} ]*|[0-9]+ [0-9]+/[0-9]+",
               "it reads as a number, which would be written another way"),
           new Form("(?i)true|false", "it reads as a truth value"),
           new Form("(?s)['=].*", "its first character would be dropped, or start a formula"),
-          new Form("(?s).*[?\ufffd].*", "it may have a letter that could not be saved"));
+          new Form("(?s).*[?\ufffd].*", "it may have a letter that could not be saved"),
+          // Windows saves a character that its code page lacks as the nearest that it has.
+          new Form(
+              "(?s).*[\\p{IsLatin}\\p{Pd}&&[^\\x00-\\xFFŠšŽžŒœŸƒ–—]].*",
+              "it has a letter or a dash that may be saved as a plainer one"));
 
   /** A word among small numbers, which is a date if the word is a month. */
   private static final Pattern WORDED =

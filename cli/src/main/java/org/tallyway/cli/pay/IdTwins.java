@@ -28,8 +28,11 @@ final class IdTwins {
   /** Such as mark a line as a comment, or as quoted in an email. An id may start with its own. */
   private static final Pattern MARKS = Pattern.compile("^[\\p{Punct} ]*");
 
-  /** As which a spreadsheet reads UTF-8 that has no byte-order mark. */
-  private static final Charset WESTERN = Charset.forName("windows-1252");
+  /** As which a spreadsheet reads UTF-8 that has no byte-order mark, by its system's language. */
+  private static final List<Charset> CODE_PAGES =
+      Stream.of("windows-1252", "windows-1250", "windows-1251", "windows-1254", "x-MacRoman")
+          .map(Charset::forName)
+          .toList();
 
   private IdTwins() {}
 
@@ -141,8 +144,14 @@ final class IdTwins {
   }
 
   private static Stream<String> recoded(String id) {
-    return Stream.of(
-        new String(id.getBytes(WESTERN), UTF_8), new String(id.getBytes(UTF_8), WESTERN));
+    if (id.chars().allMatch(c -> c < 0x80)) {
+      return Stream.empty();
+    }
+    return CODE_PAGES.stream()
+        .flatMap(
+            page ->
+                Stream.of(
+                    new String(id.getBytes(page), UTF_8), new String(id.getBytes(UTF_8), page)));
   }
 
   private static Stream<String> zeros(int most) {

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
@@ -53,17 +54,8 @@ final class TableIdCheck {
 
   /** It also returns if the log is silent, and then no row will be sent. */
   void require() throws IOException {
-    if (!table.hasFragileIds()) {
-      return;
-    }
-    List<DecisionTable.Id> refused;
-    try (Stream<DecisionTable.Id> ids = table.ids()) {
-      refused =
-          notLogged(ids.filter(id -> FragileIds.causeFor(id.text()).isPresent()))
-              .limit(IDS_NAMED + 1)
-              .toList();
-    }
-    if (refused.isEmpty() || log.silence().isPresent()) {
+    List<DecisionTable.Id> refused = firstNew(id -> FragileIds.causeFor(id).isPresent());
+    if (refused.isEmpty()) {
       return;
     }
     throw new UnusableFileException(
@@ -77,6 +69,29 @@ final class TableIdCheck {
             + "If a program wrote it and no spreadsheet has saved it, give --exact-ids. "
             + "Otherwise give the new rows ids such as pay-10042. "
             + loggedRows());
+  }
+
+  /** For a table that is declared exact. The declaration may stand in a script, and be false. */
+  void requireUnrounded() throws IOException {
+    List<DecisionTable.Id> refused = firstNew(table::mayBeRounded);
+    if (!refused.isEmpty()) {
+      throw new UnusableFileException(
+          "nothing was issued, since a spreadsheet may have rounded the ids: line %s has %s, and no id has more than 15 digits before its last zeros"
+              .formatted(refused.getFirst().line(), refused.getFirst().text()),
+          "Run the file as the program wrote it. If this is that file, send its rows as JSON lines.");
+    }
+  }
+
+  /** The first fragile ids of a kind that are not logged. There are none if the log is silent. */
+  private List<DecisionTable.Id> firstNew(Predicate<String> kind) throws IOException {
+    if (!table.hasFragileIds()) {
+      return List.of();
+    }
+    try (Stream<DecisionTable.Id> ids = table.ids()) {
+      List<DecisionTable.Id> found =
+          notLogged(ids.filter(id -> kind.test(id.text()))).limit(IDS_NAMED + 1).toList();
+      return log.silence().isPresent() ? List.of() : found;
+    }
   }
 
   private static String explained(DecisionTable.Id id) {

@@ -47,6 +47,7 @@ class TableIdCheckTest {
         "1.23457E+11",
         "1-12",
         "2027-01",
+        "2027-0012",
         "2027-01-07",
         "1/7/2027",
         "07.01.27",
@@ -68,6 +69,8 @@ class TableIdCheckTest {
         "'007",
         "=1",
         "wk-?ukasz",
+        "wk-łukasz",
+        "wk\u201101",
         "０１２"
       })
   void anIdThatASpreadsheetWouldChangeOrHasMadePassesOnlyIfItIsLogged(String id) {
@@ -96,6 +99,11 @@ class TableIdCheckTest {
         "12EF",
         "wk01-müller",
         "May-000017",
+        "2027-1042",
+        "2027-45",
+        "2027-01-1042",
+        "4711/0815",
+        "支払-17",
         "123e4567-e89b-12d3-a456-426614174000"
       })
   void anIdThatASpreadsheetLeavesAlonePasses(String id) {
@@ -136,15 +144,37 @@ class TableIdCheckTest {
     }
   }
 
+  @Test
+  void aTableThatIsCalledExactIsRefusedIfAllOfItsLongIdsMayBeRounded() {
+    String round = "731504982211457000";
+    Rule exact = TableIdCheck::requireUnrounded;
+    assertThatThrownBy(() -> run(exact, List.of("007", round), "731504982211457823"))
+        .hasMessageContainingAll("line 3", "rounded");
+    assertThatCode(
+            () -> {
+              run(exact, List.of("007", round), round);
+              run(exact, List.of(round, "731504982211457001"));
+            })
+        .doesNotThrowAnyException();
+  }
+
+  private interface Rule {
+    void apply(TableIdCheck check) throws IOException;
+  }
+
   private void check(List<String> ids, String... logged) throws IOException {
+    run(TableIdCheck::require, ids, logged);
+  }
+
+  private void run(Rule rule, List<String> ids, String... logged) throws IOException {
     Set<String> log = Set.of(logged);
     try (var table = table(ids)) {
-      new TableIdCheck(
+      rule.apply(
+          new TableIdCheck(
               table,
               new LoggedIds(
                   asked -> asked.stream().filter(log::contains).collect(Collectors.toSet()),
-                  Duration.ZERO))
-          .require();
+                  Duration.ZERO)));
     }
   }
 

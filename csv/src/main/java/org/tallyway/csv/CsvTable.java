@@ -44,10 +44,10 @@ public final class CsvTable implements AutoCloseable {
   private long line;
   private long rowChars;
 
-  private CsvTable(Reader in, Columns columns) throws IOException {
+  private CsvTable(Reader in, int headChars, Columns columns) throws IOException {
     this.columns = columns;
-    in.mark(Layout.HEAD_CHARS + 1);
-    char[] head = new char[Layout.HEAD_CHARS];
+    in.mark(headChars + 1);
+    char[] head = new char[headChars];
     layout = Layout.find(new String(head, 0, Math.max(0, in.read(head))), columns);
     in.reset();
     Halt.check(in.skip(layout.offset()) == layout.offset(), "the head is still in the buffer");
@@ -77,7 +77,9 @@ public final class CsvTable implements AutoCloseable {
   public static CsvTable open(Path file, Columns columns) throws IOException {
     var in = new BufferedReader(new InputStreamReader(Files.newInputStream(file), UTF_8));
     try {
-      return new CsvTable(in, columns);
+      // A file may be opened many times over, and most are far shorter than the longest head.
+      long mostChars = Files.isRegularFile(file) ? Files.size(file) : Long.MAX_VALUE;
+      return new CsvTable(in, (int) Math.min(mostChars, Layout.HEAD_CHARS), columns);
     } catch (IOException | RuntimeException unusable) {
       in.close();
       throw unusable;

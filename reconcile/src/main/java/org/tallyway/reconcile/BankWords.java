@@ -3,6 +3,7 @@ package org.tallyway.reconcile;
 import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.tallyway.csv.Columns;
 import org.tallyway.reconcile.TableLayout.Meaning;
 
@@ -10,7 +11,7 @@ import org.tallyway.reconcile.TableLayout.Meaning;
  * The words of banks. The manual lists those that have a meaning. The others only prompt a {@link
  * Proposal}'s questions, or leave a credit to a person.
  */
-public final class BankWords {
+final class BankWords {
   private static final Set<String> PAID =
       words(
           "book booked complete completed executed paid settled success successful succeeded processed posted cleared done ok acsc accc gebucht ausgeführt geboekt uitgevoerd comptabilisé exécuté ejecutado eseguito");
@@ -34,11 +35,8 @@ public final class BankWords {
   private static final Pattern ANY_BALANCE = Pattern.compile(BALANCE + DATED);
   private static final Set<String> TOTAL = words("total totals sum summe totaal");
 
-  /**
-   * The words that surely tell of a return, as patterns with a space between them. A worker's
-   * pasted line is doubted for these and for looser ones.
-   */
-  public static final String RETURNED =
+  /** The words that surely tell of a return, as patterns with a space between them. */
+  static final String RETURNED =
       "return(s|ed)? rtn refund(s|ed)? revers(al|ed) reverted recall(ed)? bounced charge\\s?back reject(ed|ion)? fail(ed|ure) unpaid r(ü|ue)ck(überweisung|ueberweisung|gabe|buchung|lastschrift) retour(e|en|n[ée]e?|betaling|boeking|overboeking)? storn(o|os|i|ato|ata|iert|ierung|obuchung|ering|eerd) terugboeking rejet remboursement devoluci[oó]n devuelt[oa] teruggestort sent\\sback zwrot";
 
   private static final Pattern RETURN =
@@ -78,6 +76,12 @@ public final class BankWords {
     return when(PAID.contains(key), Meaning.BOOKED)
         .or(() -> when(WAITING.contains(key), Meaning.PENDING))
         .or(() -> when(FAILED.contains(key), Meaning.FAILED));
+  }
+
+  /** Such as "Umsatz gebucht". It has no meaning by itself, since another word may be "not". */
+  static boolean isPhraseWithStatus(String cell) {
+    return cell.chars().noneMatch(Character::isDigit)
+        && Stream.of(cell.split(" ", -1)).anyMatch(word -> status(word).isPresent());
   }
 
   static Optional<Meaning> direction(String cell) {

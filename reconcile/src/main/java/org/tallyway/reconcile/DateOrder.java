@@ -39,6 +39,10 @@ public enum DateOrder {
       Pattern.compile("(?i)[-+T\\s]\\s*[0-9]{1,2}:[0-9]{2}.*|(?<=[0-9])Z$");
   private static final Pattern WEEKDAY =
       Pattern.compile("^(?:mon|tues?|wed(?:nes)?|thu(?:rs)?|fri|sat(?:ur)?|sun)(?:day)?\\W+");
+
+  /** What some languages write after a part of a date. */
+  private static final Pattern ENDING = Pattern.compile("(?<=[0-9])([年月日년월일]|\\.$)");
+
   private static final String PART = "(\\p{L}++|[0-9]{1,4}+)";
   private static final Pattern PARTS = Pattern.compile(String.join("[\\s./,-]*", PART, PART, PART));
   private static final Pattern DOTTED = Pattern.compile("[0-9]{1,2}\\. ?[0-9]{1,2}\\. ?[0-9]+");
@@ -96,6 +100,7 @@ public enum DateOrder {
 
   private static String withoutTime(String cell) {
     String text = cell.length() > MAX_CHARS ? "" : TableLayout.valueKey(cell);
-    return WEEKDAY.matcher(TIME.matcher(text).replaceFirst("")).replaceFirst("").strip();
+    String date = WEEKDAY.matcher(TIME.matcher(text).replaceFirst("")).replaceFirst("");
+    return ENDING.matcher(date.strip()).replaceAll(" ").strip();
   }
 }

@@ -25,6 +25,9 @@ public record Period(Instant from, Instant to) {
   public static final Period ALWAYS =
       new Period(Instant.EPOCH, Instant.parse("9999-01-01T00:00:00Z"));
 
+  /** Far enough from the ends of Java's calendar that days can be added. */
+  private static final int LAST_YEAR = 9999;
+
   /** ISO 8601's other name for the next midnight. */
   private static final Pattern END_OF_DAY = Pattern.compile("T24:00(:00(\\.0+)?)?(?![0-9:.])");
 
@@ -63,8 +66,11 @@ public record Period(Instant from, Instant to) {
     try {
       TemporalAccessor parsed =
           (isDate(text) ? DateTimeFormatter.ISO_DATE : DateTimeFormatter.ISO_DATE_TIME).parse(text);
+      LocalDate day = LocalDate.from(parsed);
+      require(
+          day.getYear() >= 0 && day.getYear() <= LAST_YEAR, "\"" + text + "\" is in no real year");
       return OffsetDateTime.of(
-          LocalDate.from(parsed),
+          day,
           Objects.requireNonNullElse(parsed.query(TemporalQueries.localTime()), LocalTime.MIDNIGHT),
           Objects.requireNonNullElse(parsed.query(TemporalQueries.offset()), ZoneOffset.UTC));
     } catch (DateTimeParseException malformed) {

@@ -187,7 +187,8 @@ final class ProposedColumns {
         Columns.key(heading).endsWith("status")
             || BankWords.tellOfTrouble(heading)
             || BankWords.status(heading).equals(Optional.of(Meaning.BOOKED))
-            || cells.stream().anyMatch(cell -> BankWords.status(cell).isPresent());
+            || cells.stream().anyMatch(cell -> BankWords.status(cell).isPresent())
+            || all(cells, BankWords::isPhraseWithStatus);
     return status ? Role.STATUS : Role.TEXT;
   }
 

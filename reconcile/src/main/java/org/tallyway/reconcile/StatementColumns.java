@@ -171,7 +171,7 @@ final class StatementColumns implements Columns {
 
   @Override
   public String example() {
-    return "reference,amount,currency,account";
+    return "reference,amount,currency,account, or name its amount, account and date with `tallyway profile --column`";
   }
 
   /** Whether a heading names the transfer's own status, and not that of something else. */

@@ -18,6 +18,7 @@ final class TableFile {
   private final Path file;
   private final Columns columns;
   private final List<String> header;
+  private final List<String> firstPayment = new ArrayList<>();
 
   /**
    * @param explained by their keys, the headings that the manual may not list
@@ -28,6 +29,10 @@ final class TableFile {
     try (CsvTable table = CsvTable.open(file, columns)) {
       header = IntStream.range(0, table.width()).mapToObj(table::headingAt).toList();
     }
+    forEach(
+        row ->
+            row.cells().stream().noneMatch(StatementColumns::holdsReference)
+                || !firstPayment.addAll(row.cells()));
   }
 
   List<String> header() {
@@ -55,13 +60,8 @@ final class TableFile {
   }
 
   /** The cells of the first row that has a reference; none if no row has. */
-  List<String> firstPayment() throws IOException {
-    var cells = new ArrayList<String>();
-    forEach(
-        row ->
-            row.cells().stream().noneMatch(StatementColumns::holdsReference)
-                || !cells.addAll(row.cells()));
-    return cells;
+  List<String> firstPayment() {
+    return firstPayment;
   }
 
   private boolean isOtherHeader(CsvTable row) {

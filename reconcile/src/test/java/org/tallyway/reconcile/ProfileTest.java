@@ -92,6 +92,25 @@ class ProfileTest extends OnPaper {
   }
 
   @Test
+  void aStatusInAPhraseIsAskedAboutThoughEveryPaymentOfTheSampleIsBooked() throws IOException {
+    execute(1);
+    String table = "Text,Amount EUR,IBAN,Info\n@1,-1,001,Umsatz ";
+    assertThat(csv(table + "gebucht")).containsExactly(ASKED);
+
+    confirm(
+        table + "gebucht",
+        new Answers(Map.of(), Map.of("Umsatz gebucht", Meaning.BOOKED), null, "", null, null));
+    assertThat(csv(table + "gebucht")).isEmpty();
+    assertThat(csv(table + "vorgemerkt")).containsExactly("unreadable 2 @1");
+  }
+
+  @Test
+  void aTableWithNoKnownHeadingIsToldHowToExplainThem() {
+    assertThatThrownBy(() -> csv(FOREIGN + "27/01/04;@1;001;-1;Kész"))
+        .hasMessageContaining("tallyway profile --column");
+  }
+
+  @Test
   void aCreditWithNothingButWordsOfAReturnIsLeftToAPerson() throws IOException {
     execute(1);
     assertThat(csv("Text,Amount EUR,IBAN\n@1,-1,001\nReturn of wages,1,\nTop-up,1,"))

@@ -1172,7 +1172,11 @@ class ReconciliationTest extends OnPaper {
         "7 januari 2027",
         "2027-01-07+01:00",
         "2027-01-07-05:00",
-        "2027-01-07Z"
+        "2027-01-07Z",
+        "2027.01.07.",
+        "7. 1. 2027.",
+        "2027年1月7日",
+        "2027년 1월 7일 13:00"
       })
   void aDateIsReadAsBanksWriteIt(String date) throws IOException {
     Path file = save("Date;Text;Amount EUR\n" + date + ";@1;-1");

@@ -359,6 +359,18 @@ paths:
       responses:
         "200": {description: OK, content: {application/json: {schema: {type: object}}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/banks/{bank}/files/{file}:
+    get:
+      tags: [gateway]
+      summary: The references of the transfers in one of a bank's files
+      description: A gateway that sends the bank no files, or whose directory does not list that one, answers 503.
+      security: [gateway: []]
+      parameters:
+        - $ref: "#/components/parameters/Bank"
+        - {name: file, in: path, required: true, example: TW20270105-9F2C01D47BE35A68, schema: {type: string}}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {type: object, required: [references], properties: {references: {type: array, items: {type: string}}}}}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/doubts:
     get:
       tags: [gateway]

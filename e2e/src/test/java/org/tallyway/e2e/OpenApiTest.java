@@ -96,7 +96,8 @@ class OpenApiTest {
               Web.Reply reply = call(cluster, role, operation, path, body);
               assertThat(reply.status()).as("%s: %s", operation, reply).isIn(200, 503);
               // No bank here takes files. PayrollTest has one.
-              return reply.status() == (operation.path().contains("/fetch") ? 503 : 200);
+              return reply.status()
+                  == (operation.path().matches(".*/(fetch|files/).*") ? 503 : 200);
             });
       }
     }

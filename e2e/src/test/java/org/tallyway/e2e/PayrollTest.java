@@ -202,6 +202,11 @@ class PayrollTest {
 
     String sentFile =
         files.stream().filter(file -> file.contains(references.get(0))).findFirst().orElseThrow();
+    String messageId = Iso20022.texts(sentFile, "MsgId").getFirst();
+    String sum = sentFile.contains(references.get(2)) ? "135.49" : "125.50";
+    save("sum.csv", "text,amount,currency\nBulk %s,-%s,EUR".formatted(messageId, sum));
+    assertThat(cluster.run("reconcile", "--bank", "bank-9", "sum.csv", "--check").expect(3).out())
+        .contains("1 matched", "1 whole_file", "1 in_doubt");
     save("bank-9/inbox/late.xml", Iso20022.report(sentFile, "", references.get(0) + " RJCT AC04"));
     Web.until(
         "status names the rejection that followed a settlement",

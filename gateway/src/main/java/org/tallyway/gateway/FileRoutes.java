@@ -1,5 +1,7 @@
 package org.tallyway.gateway;
 
+import com.fasterxml.jackson.core.JsonGenerator;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -12,10 +14,11 @@ import org.tallyway.runtime.http.Problem;
 import org.tallyway.runtime.http.Response;
 import org.tallyway.runtime.http.Routes;
 import org.tallyway.runtime.http.Routes.Access;
+import org.tallyway.runtime.json.Json;
 
 /**
- * The calls of a file bank's transport. They take the admin token, since the operator holds the
- * other, and could take a file and never send it.
+ * The calls about a bank's files. The transport's take the admin token, since the operator holds
+ * the other, and could take a file and never send it.
  *
  * @param banks gives the adapter on {@code loop} of a bank that takes files
  */
@@ -25,6 +28,19 @@ record FileRoutes(Loop loop, Function<String, Optional<FileBank>> banks) {
   void addTo(Routes routes) {
     routes.post("/v1/banks/{bank}/fetch", Access.ADMIN, this::fetch);
     routes.post("/v1/banks/{bank}/fetched", Access.ADMIN, this::confirm);
+    routes.get("/v1/banks/{bank}/files/{file}", Access.TOKEN, this::contents);
+  }
+
+  private void contents(Exchange call) {
+    String messageId = String.valueOf(call.parameter("file"));
+    at(call, bank -> bank.referencesIn(messageId, found -> call.respond(listOf(found))));
+  }
+
+  private static Response listOf(List<String> references) {
+    return references.isEmpty()
+        ? Problem.unavailable("This gateway's directory does not list that file.").response()
+        : Response.json(
+            out -> Json.writeList(out, "references", references, JsonGenerator::writeString));
   }
 
   private void fetch(Exchange call) {

@@ -107,6 +107,11 @@ public record Booking(
         line, text, done, way, amountMinor, feeMinor, currency, account, day, file, fault);
   }
 
+  /** One of the transfers that it is the sum of. */
+  Booking part(long minor, String payee) {
+    return new Booking(line, text, movement, flow, minor, 0, currency, payee, day, file, fault);
+  }
+
   /** A credit as one that records nothing by itself. */
   Booking withoutBanksCode() {
     return flow == Flow.RETURNED || flow == Flow.UNDELIVERABLE ? as(movement, Flow.IN) : this;

@@ -1,6 +1,7 @@
 package org.tallyway.reconcile;
 
 import java.time.Instant;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.tallyway.ledgerapi.HandOvers;
@@ -31,6 +32,9 @@ public interface Books {
 
   /** The ledger's record of the slot, if it is executed, whether or not it knows at which bank. */
   Optional<HandOvers.Item> executedAtAnyBank(SlotId slot);
+
+  /** The references in a gateway's file to this bank, or none if no gateway lists them. */
+  List<String> referencesIn(String file);
 
   /** The key to a slot's decision, locked with its bank's key, if the log gives one. */
   Optional<Hash> lockedKey(SlotId slot);

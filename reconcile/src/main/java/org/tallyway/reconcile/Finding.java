@@ -68,6 +68,8 @@ public record Finding(
         "If the ledger's total lacks one of them, give the total to `tallyway returned --part`."),
     CUT_REFERENCE(
         Severity.NOTE, "Each was traced by what is left of it, and by its account and amount."),
+    WHOLE_FILE(
+        Severity.NOTE, "A sum shows no account. To compare those, reconcile the bank's camt.054."),
     CREDIT(Severity.NOTE, "Check that it is funding, not money taken from a worker."),
     FEE(Severity.NOTE, "Check them against the bank's prices.");
 

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNullElse;
 
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -35,6 +34,7 @@ public final class Reconciliation {
   private final SortedBookings bookings;
   private final SortedBookings perhapsCut;
   private final Consumer<Finding> findings;
+  private final FileSums sums;
   private final StrayDebits strays = new StrayDebits();
   private final List<Return> returns = new ArrayList<>();
   private final Set<String> currencies = new HashSet<>();
@@ -42,9 +42,6 @@ public final class Reconciliation {
 
   /** Credits with no reference, by their accounts' tags, until they are seen to be no payee's. */
   private final Map<Hash, List<Booking>> credits = new LinkedHashMap<>();
-
-  /** The lines of the files that are booked as one sum. */
-  private final Map<String, Long> sums = new HashMap<>();
 
   /** The days on which the statement's payments were sealed. */
   private Optional<Period> days = Optional.empty();
@@ -55,7 +52,6 @@ public final class Reconciliation {
   private @Nullable PaymentLines current;
   private long matched;
   private long creditsKept;
-  private boolean someSumIsUnexplained;
   private boolean someLineIsUnreadable;
   private boolean someLineIsUndated;
   private boolean namesPayments;
@@ -78,6 +74,7 @@ public final class Reconciliation {
     mentions = new Mentions(genesis);
     bookings = new SortedBookings(scratch, 0);
     perhapsCut = new SortedBookings(scratch, 1);
+    sums = new FileSums(mentions, opener, memory, strays, findings);
   }
 
   public void add(Booking booking) {
@@ -94,10 +91,9 @@ public final class Reconciliation {
               && !opener.agrees(slots.getFirst(), booking)
               && opener.agrees(slots.getLast(), booking);
       SlotId slot = runsOn ? slots.getLast() : slots.getFirst();
-      someLineIsUndated |= booking.fault().isEmpty() && booking.day().isEmpty();
-      (CutReferences.mayBeCut(slot, books) ? perhapsCut : bookings).add(slot, booking);
+      addTo(CutReferences.mayBeCut(slot, books) ? perhapsCut : bookings, slot, booking);
     } else if (booking.isClearDebit() && booking.account().isEmpty() && !booking.file().isEmpty()) {
-      addSum(booking);
+      sums.add(booking).forEach((slot, transfer) -> addTo(bookings, slot, transfer));
     } else {
       addUnreferenced(booking);
     }
@@ -115,7 +111,8 @@ public final class Reconciliation {
                 ? coverage.spansGiven(new Period(from.get(), to.get()))
                 : coverage.spans())
             .stream()
-                .map(its -> its.found(!someLineIsUnreadable && !someSumIsUnexplained, strays.any()))
+                .map(
+                    its -> its.found(!someLineIsUnreadable && sums.areAllExplained(), strays.any()))
                 .toList();
     var covered = new CoveredDays(memory.spans(), spans);
     var history =
@@ -143,7 +140,7 @@ public final class Reconciliation {
             opener,
             history,
             slot -> bookings.has(slot) && !listedOnlyByFees.contains(slot),
-            sums.isEmpty() ? currencies : Set.of(),
+            sums.hideTransfers() ? Set.of() : currencies,
             findings)
         .check(period);
     memory.commit(spans.stream().filter(span -> isWorthKeeping(span, coverage)).toList());
@@ -169,21 +166,9 @@ public final class Reconciliation {
         && !(onlyNamed && span.first().plusDays(Coverage.MOST_QUIET_DAYS).isBefore(span.last()));
   }
 
-  /** The ledger does not know which file a payment left in, but the bank's own details do. */
-  private void addSum(Booking sum) {
-    Long earlier = sums.putIfAbsent(sum.file() + " " + sum.describe(), sum.line());
-    String booked =
-        "%s was booked as one sum for the file %s".formatted(sum.describe(), sum.file());
-    if (earlier != null && !Mentions.fileIn(sum.file()).isEmpty()) {
-      strays.add(sum);
-      String detail = booked + ", as line " + earlier + " was already";
-      findings.accept(new Finding(Finding.Type.REPEATED, null, sum.line(), null, detail));
-    } else if (earlier != null || !memory.explains(sum)) {
-      strays.add(sum);
-      someSumIsUnexplained = true;
-      String detail = booked + ", with no details";
-      findings.accept(new Finding(Finding.Type.BATCH, null, sum.line(), null, detail));
-    }
+  private void addTo(SortedBookings sorted, SlotId slot, Booking booking) {
+    someLineIsUndated |= booking.fault().isEmpty() && booking.day().isEmpty();
+    sorted.add(slot, booking);
   }
 
   private void addUnreferenced(Booking booking) {

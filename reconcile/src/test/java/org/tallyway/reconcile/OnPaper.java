@@ -58,6 +58,7 @@ abstract class OnPaper {
   final Map<Long, Long> cameBack = new TreeMap<>();
   final Set<Long> holds = new HashSet<>();
   final Map<Long, Instant> seals = new HashMap<>();
+  final Map<String, List<Long>> files = new HashMap<>();
   boolean logLies;
 
   Profile profile = Profile.USUAL;
@@ -204,6 +205,11 @@ abstract class OnPaper {
       Body body = body(n).published();
       var leaf = new Leaf(n, KEY.passbook("00" + n).tag(), 1, body.commitment());
       return new Logged.Sealed(Optional.of(new Entry(leaf, body)), sealedAt(n));
+    }
+
+    @Override
+    public List<String> referencesIn(String file) {
+      return files.getOrDefault(file, List.of()).stream().map(slot -> PREFIX + slot).toList();
     }
 
     @Override

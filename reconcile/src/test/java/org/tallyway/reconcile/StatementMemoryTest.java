@@ -26,6 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.tallyway.protocol.payment.Fate;
 import org.tallyway.protocol.payment.SlotId;
 import org.tallyway.runtime.store.KeyValue;
 import org.tallyway.testkit.MemoryKeyValue;
@@ -253,6 +254,41 @@ class StatementMemoryTest extends OnPaper {
     assertThat(camt(day(1, 9, 3, sum, sum))).containsExactly("repeated 3 null");
     assertThat(camt(day(1, 9, 5, entry("4", "BOOK", batch)))).containsExactly("batch 2 null");
     assertThat(csv("Date,Text,Amount EUR\n1970-01-01,Bulk " + FILE + ",-3")).isEmpty();
+  }
+
+  @Test
+  void aGatewaysOwnFileMatchesItsSumOnceAndLessWhatTheBankRejected() throws IOException {
+    execute(1, 2, 3);
+    ledger.put(4L, Optional.of(Fate.REJECTED));
+    files.put(FILE, List.of(2L, 4L, 1L));
+    bookWithin(0);
+    for (int reading = 0; reading < 2; reading++) {
+      assertThat(camt(day(1, 9, 6, sumOfFile("3"))))
+          .containsExactly("whole_file 2 null", "missing null @3");
+      assertThat(matched).isEqualTo(2);
+    }
+    String details = entry("3", "BOOK", detail(1, "1") + detail(2, "2"));
+    assertThat(camt("BkToCstmrDbtCdtNtfctn", "Ntfctn", on(1, details)))
+        .containsExactly("missing null @3");
+    assertThat(camt(day(2, 6, 3, sumOfFile("3")))).contains("repeated 2 @1", "repeated 2 @2");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, false, batch", "7, false, batch", "8, false, altered", "3, true, batch"})
+  void aSumThatIsNotShownToBeItsFilesMatchesNothing(int sum, boolean noKeys, String finding)
+      throws IOException {
+    execute(1, 2);
+    ledger.put(4L, Optional.of(Fate.REJECTED));
+    files.put(FILE, List.of(1L, 2L, 4L));
+    logLies = noKeys;
+    bookWithin(0);
+
+    assertThat(camt(day(1, 9, 9 - sum, sumOfFile("" + sum))))
+        .containsExactly(finding + " 2 null", "awaited null @1", "awaited null @2");
+  }
+
+  private static String sumOfFile(String amount) {
+    return entry(amount, "BOOK", "<Btch><MsgId>" + FILE + "</MsgId></Btch>");
   }
 
   @Test

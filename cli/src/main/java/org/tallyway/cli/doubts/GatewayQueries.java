@@ -60,6 +60,12 @@ public final class GatewayQueries {
     return HandOvers.read(ask(gateway -> Request.get(gateway, path, TIMEOUT)));
   }
 
+  /** The references of the transfers in one of a bank's files. */
+  public List<String> referencesIn(String bank, String file) {
+    String path = "/v1/banks/%s/files/%s".formatted(bank, file);
+    return ask(gateway -> Request.get(gateway, path, TIMEOUT)).list("references", JsonValue::text);
+  }
+
   /** The next payments in doubt, from a slot on. */
   public DoubtPage doubts(SlotId from) {
     return held("", from);

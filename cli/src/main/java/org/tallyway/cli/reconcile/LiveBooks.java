@@ -38,6 +38,7 @@ import org.tallyway.reconcile.Period;
 import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.config.Token;
 import org.tallyway.runtime.config.Trust;
+import org.tallyway.runtime.http.Problem;
 
 /** The books of a running deployment. Windows are certified by the board, and entries proven. */
 final class LiveBooks implements Books {
@@ -163,6 +164,15 @@ final class LiveBooks implements Books {
     return report.outcome() == PaymentOutcome.PAID || report.outcome() == PaymentOutcome.RETURNED
         ? Optional.of(HandOvers.Item.executed(slot.slot(), report))
         : Optional.empty();
+  }
+
+  @Override
+  public List<String> referencesIn(String file) {
+    try {
+      return gateways.referencesIn(bank, file);
+    } catch (Problem notKnown) {
+      return List.of();
+    }
   }
 
   @Override

@@ -146,6 +146,11 @@ public final class FileBank implements Bank {
     offLoop(_ -> exchange.confirmFetched(messageId), false, done);
   }
 
+  /** Gives the references in a released file, or none if they are not known. Likewise. */
+  public void referencesIn(String messageId, Consumer<List<String>> done) {
+    offLoop(_ -> exchange.referencesIn(messageId), List.of(), done);
+  }
+
   /** Not the directory's path, which may differ among the gateways that mount it. */
   @Override
   public String rail() {

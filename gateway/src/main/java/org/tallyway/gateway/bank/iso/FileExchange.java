@@ -242,6 +242,17 @@ public final class FileExchange {
     }
   }
 
+  List<String> referencesIn(String messageId) {
+    try {
+      return isUsable() && records.knows(messageId) && records.isReleased(messageId)
+          ? records.contentsOf(messageId).stream().map(Attempt::reference).toList()
+          : List.of();
+    } catch (IOException failure) {
+      warnOf(failure);
+      return List.of();
+    }
+  }
+
   void collectReports() {
     try {
       if (isUsable()) {

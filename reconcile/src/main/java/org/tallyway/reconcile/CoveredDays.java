@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -28,9 +29,9 @@ final class CoveredDays {
   private final List<String> gaps = new ArrayList<>();
 
   /** For each unbroken run of covered days, its last day by its first. */
-  private final TreeMap<LocalDate, LocalDate> runs;
+  private final NavigableMap<LocalDate, LocalDate> runs;
 
-  private final TreeMap<LocalDate, LocalDate> runsWithNoStrays;
+  private final NavigableMap<LocalDate, LocalDate> runsWithNoStrays;
 
   CoveredDays(List<Span> remembered, List<Span> current) {
     this.current = current;
@@ -40,7 +41,7 @@ final class CoveredDays {
                 remembered.stream().filter(span -> !again.contains(span.identity())),
                 current.stream())
             .toList();
-    TreeMap<LocalDate, LocalDate> unbridged = runs(all.stream());
+    NavigableMap<LocalDate, LocalDate> unbridged = runs(all.stream());
     IntStream.range(0, all.size()).forEach(place -> join(place, unbridged));
     runs = runs(Stream.concat(all.stream(), bridges.stream()));
     runsWithNoStrays =
@@ -105,7 +106,7 @@ final class CoveredDays {
     }
   }
 
-  private void join(int place, TreeMap<LocalDate, LocalDate> unbridged) {
+  private void join(int place, NavigableMap<LocalDate, LocalDate> unbridged) {
     Span span = all.get(place);
     Span before = before(place).orElse(null);
     if (before == null || span.opening().isEmpty()) {
@@ -180,14 +181,14 @@ final class CoveredDays {
   }
 
   private static Optional<LocalDate> firstLacking(
-      TreeMap<LocalDate, LocalDate> runs, LocalDate from, LocalDate to) {
+      NavigableMap<LocalDate, LocalDate> runs, LocalDate from, LocalDate to) {
     Map.Entry<LocalDate, LocalDate> run = runs.floorEntry(from);
     boolean inRun = run != null && !run.getValue().isBefore(from);
     return Optional.of(run != null && inRun ? run.getValue().plusDays(1) : from)
         .filter(day -> !day.isAfter(to));
   }
 
-  private static TreeMap<LocalDate, LocalDate> runs(Stream<Span> spans) {
+  private static NavigableMap<LocalDate, LocalDate> runs(Stream<Span> spans) {
     var runs = new TreeMap<LocalDate, LocalDate>();
     for (Span span : spans.filter(Span::whole).sorted(Comparator.comparing(Span::first)).toList()) {
       Map.Entry<LocalDate, LocalDate> run = runs.lastEntry();

@@ -30,14 +30,18 @@ record History(
    */
   List<Booking> otherThan(List<Booking> lines, SlotId slot) {
     var others = new ArrayList<>(memory.bookingsOf(slot));
-    var unpaired = new ArrayList<>(lines);
-    unpaired.removeIf(line -> removeOne(others, line, line.day()::equals));
-    unpaired.removeIf(
-        line ->
-            removeOne(
-                others,
-                line,
-                day -> line.day().isEmpty() || day.filter(days::isInCurrentFile).isPresent()));
+    var unpaired = new ArrayList<Booking>();
+    for (Booking line : lines) {
+      if (!removeOne(others, line, line.day()::equals)) {
+        unpaired.add(line);
+      }
+    }
+    for (Booking line : unpaired) {
+      removeOne(
+          others,
+          line,
+          day -> line.day().isEmpty() || day.filter(days::isInCurrentFile).isPresent());
+    }
     return others;
   }
 

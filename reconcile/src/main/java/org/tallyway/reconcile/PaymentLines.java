@@ -188,7 +188,8 @@ final class PaymentLines {
       return false;
     }
     // Within the statement's own days, the hour of the seal decides.
-    return history.days().isInCurrentFile(history.profile().dayOf(sealed)) || remembered.isEmpty()
+    boolean withinOwnDays = history.days().isInCurrentFile(history.profile().dayOf(sealed));
+    return (withinOwnDays || remembered.isEmpty())
         ? history.listed().filter(time -> time.contains(sealed)).isPresent()
         : credits.stream().allMatch(credit -> history.isUnbroken(sealed, credit));
   }

@@ -10,7 +10,7 @@ import org.tallyway.ledgerapi.Return;
 import org.tallyway.protocol.decision.PaymentOutcome;
 import org.tallyway.protocol.decision.PaymentReport;
 import org.tallyway.protocol.payment.SlotId;
-import org.tallyway.reconcile.Finding.Type;
+import org.tallyway.reconcile.Finding;
 
 class RecordingTest {
   private static final Return.Extent PART = new Return.Part(Return.Source.STATEMENT, "total", 5, 9);
@@ -26,10 +26,13 @@ class RecordingTest {
 
   @Test
   void aFindingOutranksAnUnknown() {
-    assertThat(ReconcileCommand.exitFor(Set.of(Type.IN_DOUBT, Type.REPEATED, Type.AWAITED)))
+    assertThat(
+            ReconcileCommand.exitFor(
+                Set.of(Finding.Type.IN_DOUBT, Finding.Type.REPEATED, Finding.Type.AWAITED)))
         .isEqualTo(Exit.REFUSED);
-    assertThat(ReconcileCommand.exitFor(Set.of(Type.IN_DOUBT, Type.FEE))).isEqualTo(Exit.UNKNOWN);
-    assertThat(ReconcileCommand.exitFor(Set.of(Type.FEE))).isEqualTo(Exit.DONE);
+    assertThat(ReconcileCommand.exitFor(Set.of(Finding.Type.IN_DOUBT, Finding.Type.FEE)))
+        .isEqualTo(Exit.UNKNOWN);
+    assertThat(ReconcileCommand.exitFor(Set.of(Finding.Type.FEE))).isEqualTo(Exit.DONE);
   }
 
   private static String said(Return.Extent extent, PaymentOutcome outcome, long returnedMinor) {

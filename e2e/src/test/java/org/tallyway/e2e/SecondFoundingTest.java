@@ -19,8 +19,8 @@ class SecondFoundingTest {
   private static final String REFUSAL = "founded a second time";
 
   @Test
-  void theEmptyLedgerPaysNothingAndTheFirstOneComesBackWithoutTheBoard(@TempDir Path temporary)
-      throws Exception {
+  void theEmptyLedgerPaysNothingAndTheFirstOneComesBackOnceItHasAskedTheBoard(
+      @TempDir Path temporary) throws Exception {
     try (var parties = new Parties(temporary)) {
       List<Node> ledger = parties.trust().nodes(Role.LEDGER);
       parties.keepFirstPacks(ledger);
@@ -67,7 +67,25 @@ class SecondFoundingTest {
       for (Node node : parties.trust().nodes(Role.BOARD)) {
         parties.stop(node);
       }
-      parties.restart(ledger.toArray(Node[]::new));
+      for (Node node : ledger) {
+        parties.stop(node);
+      }
+      for (Node node : ledger) {
+        parties.start(node);
+      }
+      Web.until(
+          "the ledger says that it waits for the board",
+          () ->
+              ledger.stream()
+                  .map(SecondFoundingTest::health)
+                  .anyMatch(reply -> reply.status() == 503 && reply.body().contains("board")));
+      for (Node node : parties.trust().nodes(Role.BOARD)) {
+        parties.start(node);
+      }
+      for (Node node : ledger) {
+        parties.awaitReady(node);
+      }
+      assertThat(Payroll.field(payroll.pay(paid), "status")).containsOnly("already_spent");
     }
   }
 

@@ -81,7 +81,10 @@ final class ReferenceSearch implements StatementSink {
   @Override
   public void entry(StatementEntry entry) {
     if (wanted.contains(entry.reference())) {
-      list(entry.reference(), new Listed(entry.decision(), entry.outcome(), Words.outcome(entry)));
+      // The bank's line may be that of the part which came back.
+      PaymentOutcome outcome =
+          entry.returnedMinor() > 0 ? PaymentOutcome.RETURNED : entry.outcome();
+      list(entry.reference(), new Listed(entry.decision(), outcome, Words.outcome(entry)));
     }
   }
 
@@ -170,7 +173,7 @@ final class ReferenceSearch implements StatementSink {
     return switch (outcome) {
       case PAID -> Optional.empty();
       case NOT_SENT, CANCELLED, REJECTED -> Optional.of("should NOT be on a bank statement");
-      case RETURNED -> Optional.of("is in the statement, but CHECK BY HAND: the money came back");
+      case RETURNED -> Optional.of("is in the statement, but CHECK BY HAND: money came back");
       case AT_BANK, IN_DOUBT, UNKNOWN ->
           Optional.of("is in the statement, but CHECK AGAIN LATER: it is not known to be paid");
     };

@@ -79,7 +79,15 @@ final class CoveredDays {
   }
 
   Optional<LocalDate> lastCurrentDay() {
-    return current.stream().filter(Span::isDated).map(Span::last).max(LocalDate::compareTo);
+    return lastDayOf(current);
+  }
+
+  Optional<LocalDate> lastDay() {
+    return lastDayOf(all);
+  }
+
+  private static Optional<LocalDate> lastDayOf(List<Span> spans) {
+    return spans.stream().filter(Span::isDated).map(Span::last).max(LocalDate::compareTo);
   }
 
   /** Payments are sealed on days that have no statement too, and some run must expect them. */

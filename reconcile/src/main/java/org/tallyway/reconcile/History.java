@@ -11,6 +11,7 @@ import org.tallyway.protocol.payment.SlotId;
 /**
  * What is known beside one payment's lines on the statement in hand.
  *
+ * @param daysBefore what was covered before that statement was read
  * @param period in which a payment must have been sealed to belong on that statement
  * @param listed the time for which it surely lists every booking
  * @param isKept whether its lines have days, without which they cannot be remembered
@@ -19,6 +20,7 @@ record History(
     Profile profile,
     StatementMemory memory,
     CoveredDays days,
+    CoveredDays daysBefore,
     StrayDebits strays,
     Period period,
     Optional<Period> listed,

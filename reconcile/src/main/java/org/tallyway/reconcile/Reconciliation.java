@@ -114,12 +114,14 @@ public final class Reconciliation {
                 .map(
                     its -> its.found(!someLineIsUnreadable && sums.areAllExplained(), strays.any()))
                 .toList();
-    var covered = new CoveredDays(memory.spans(), spans);
+    List<Span> earlier = memory.spans();
+    var covered = new CoveredDays(earlier, spans);
     var history =
         new History(
             profile,
             memory,
             covered,
+            new CoveredDays(earlier, List.of()),
             strays,
             coverage.stated().orElse(Period.ALWAYS).between(from, to),
             coverage.listed(),

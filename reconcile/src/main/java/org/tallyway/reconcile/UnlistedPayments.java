@@ -1,5 +1,6 @@
 package org.tallyway.reconcile;
 
+import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.util.List;
@@ -20,6 +21,9 @@ import org.tallyway.protocol.payment.SlotId;
  * statements cover the days on which the bank may book it, and is missing from then on.
  */
 final class UnlistedPayments {
+  /** How long after its seal a payment may reach its bank, and be found. Each day costs a scan. */
+  private static final Duration LOOK_BACK = Duration.ofDays(14);
+
   private final Genesis genesis;
   private final Books books;
   private final Opener opener;
@@ -47,11 +51,17 @@ final class UnlistedPayments {
     this.findings = findings;
   }
 
-  /** Checks the payments that were sealed in a period, and earlier ones that are still open. */
+  /** Checks the payments that were sealed in a period, and earlier ones that are open or new. */
   void check(Period period) {
     history.memory().forEachOpen(slot -> checkOpen(slot, period));
+    var before = new Period(period.from().minus(LOOK_BACK), period.from());
+    boolean looksBack = history.daysBefore().haveBegunBy(history.profile().dayOf(period.from()));
     for (int lane = 0; lane < books.lanes(); lane++) {
       int ofLane = lane;
+      if (looksBack) {
+        books.forEachHandOver(
+            lane, before, item -> checkLate(new SlotId(ofLane, item.slot()), item));
+      }
       books.forEachHandOver(lane, period, item -> check(new SlotId(ofLane, item.slot()), item));
       books.forEachRuling(lane, period, item -> checkRuling(new SlotId(ofLane, item.slot()), item));
     }
@@ -70,6 +80,23 @@ final class UnlistedPayments {
         check(slot, item);
       }
     }
+  }
+
+  private void checkLate(SlotId slot, HandOvers.Item item) {
+    if (!item.returned() && cameLate(slot)) {
+      check(slot, item);
+    }
+  }
+
+  /** Whether the run that covered the day of its seal did not know of it. */
+  private boolean cameLate(SlotId slot) {
+    if (!transfers(slot).isEmpty()
+        || history.memory().openSince(slot).isPresent()
+        || !(books.logged(slot) instanceof Books.Logged.Sealed(var _, Instant at))) {
+      return false;
+    }
+    LocalDate sealed = history.profile().dayOf(at);
+    return history.daysBefore().firstLacking(sealed, sealed).isEmpty();
   }
 
   /** Only its own bank's key opens a decision. */
@@ -127,12 +154,13 @@ final class UnlistedPayments {
     }
     CoveredDays days = history.days();
     LocalDate sealed = history.profile().dayOf(at);
-    // The booking days of a payment that was in doubt count from when it last was.
+    // The booking days of a payment that was in doubt, or not sent, count from when it last was.
     LocalDate since =
         Stream.of(
                 Optional.of(sealed),
                 history.memory().openSince(slot),
-                days.lastCurrentDay().filter(_ -> !paid))
+                days.lastCurrentDay().filter(_ -> !paid),
+                days.lastDay().filter(_ -> cameLate(slot)))
             .flatMap(Optional::stream)
             .max(LocalDate::compareTo)
             .orElseThrow();

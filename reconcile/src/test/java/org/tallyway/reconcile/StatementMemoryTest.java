@@ -65,6 +65,30 @@ class StatementMemoryTest extends OnPaper {
   }
 
   @Test
+  void aPaymentThatReachesItsBankAfterItsDaysStatementIsStillLookedFor() throws IOException {
+    execute(1);
+    bookWithin(1);
+    camt(day(1, 100, 99, debit(1)));
+    execute(2, 3, 4);
+    holds.add(4L);
+
+    assertThat(camt(day(2, 99, 96, debit(3)))).containsExactly("awaited null @2");
+    assertThat(camt(day(5, 96, 96))).containsExactly("missing null @2");
+  }
+
+  @Test
+  void suchAPaymentsBookingDaysCountFromTheLatestStatement() throws IOException {
+    execute(1);
+    bookWithin(1);
+    camt(day(1, 100, 99, debit(1)));
+    camt(day(2, 99, 99));
+    execute(2);
+
+    assertThat(camt(day(1, 100, 99, debit(1)))).containsExactly("awaited null @2");
+    assertThat(camt(day(5, 99, 97, debit(2)))).isEmpty();
+  }
+
+  @Test
   void nothingIsMissingAcrossAGapUntilThatStatementIsRead() throws IOException {
     execute(1, 2, 3);
     bookWithin(1);

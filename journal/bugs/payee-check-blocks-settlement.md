@@ -14,7 +14,7 @@ Any status that was not known to be under way counted as a refusal.
 
 ## Fix
 
-The check's statuses count as pending. In a report that rejects the whole they are passed over, so that they hide no refusal. Their words are a person's name, and no longer hint at a duplicate. A mismatch gets a note, a line in `status` and an alert.
+The check's statuses count as pending. In a report that rejects the whole they are passed over, so that they hide no refusal. So are a match and a name that cannot be checked in a report that settles the whole: at first those stayed at the bank for ever. Their words are a person's name, and no longer hint at a duplicate. A mismatch gets a note, a line in `status` and an alert.
 
 ## Cost
 
@@ -22,4 +22,4 @@ One more folder to look after. A status that is still unknown goes on withholdin
 
 ## Test
 
-`PayeesCodesTest.aCheckOfNamesSettlesNothingRefusesNothingAndShowsAMismatch` and `aMismatchIsListedOnceAndHidesNoRefusalOfItsFile`.
+`PayeesCodesTest.aCheckOfNamesSettlesNothingRefusesNothingAndShowsAMismatch`, `aReportThatSettlesItsFileSettlesEachNameThatItFindsNoFaultWith` and `aMismatchIsListedOnceAndHidesNoRefusalOfItsFile`.

@@ -77,6 +77,9 @@ final class StatusReport {
   /** The results of a check of the payee's name that a person should see. */
   private static final Set<String> MISMATCHES = Set.of("RVCM", "RVMC", "RVNM");
 
+  /** The name matches, or cannot be checked at all. */
+  private static final Set<String> NO_MISMATCH = Set.of("RCVC", "RVNA");
+
   /** All results of that check. They settle nothing and refuse nothing. */
   private static final Set<String> NAME_CHECKS = union(MISMATCHES, "RCVC", "RVNA", "RVNC");
 
@@ -404,9 +407,14 @@ final class StatusReport {
     }
   }
 
-  /** A report that rejects the whole may also say how the names compared. */
+  /**
+   * A report that rejects or settles the whole may also say how the names compared. A mismatch
+   * beside a settlement may mean that the bank is holding that transfer back.
+   */
   private boolean isOvertakenCheck(String status) {
-    return NAME_CHECKS.contains(status) && statusOfWhole().equals(REJECTED);
+    return statusOfWhole().equals(REJECTED)
+        ? NAME_CHECKS.contains(status)
+        : SETTLED.contains(statusOfWhole()) && NO_MISMATCH.contains(status);
   }
 
   private void endItem() {

@@ -18,6 +18,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.tallyway.gateway.bank.BankAnswer;
 import org.tallyway.testkit.Iso20022;
 
 /** A report rejects a payment only for what is about its payee, and nothing in one goes unseen. */
@@ -110,6 +111,15 @@ class PayeesCodesTest {
     assertThat(ask(gateway, 1, 2)).containsOnly(EXECUTED);
     assertThat(gateway.openDisputes()).isZero();
     assertThat(gateway.concerns("east")).hasSize(notes).allMatch(text -> text.contains("names"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"RCVC, EXECUTED", "RVNA, EXECUTED", "RVMC, PENDING", "RVNM, PENDING"})
+  void aReportThatSettlesItsFileSettlesEachNameThatItFindsNoFaultWith(
+      String status, BankAnswer answer) {
+    site.report(gateway, file, "ACSC", "1 " + status, "2 RCVC");
+    assertThat(ask(gateway, 1, 2)).containsExactly(answer, EXECUTED);
+    assertThat(gateway.openDisputes()).isZero();
   }
 
   @Test

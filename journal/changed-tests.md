@@ -140,3 +140,33 @@ Nine tests that were expected to fail now assert the right result, with the same
 The stand-in of `DoubtsTest` is now a file rail, and `PaperRegister` keeps freed attempts as the ledger does, which `FileBanksTest` checks. `BookTest` and `lines.json` only follow a type or add cases.
 
 The deleted `known-issues` folder held helpers and no case, so CI lost no test. Its check of the README used to run over no names, and now compares the rows with the marked tests both ways.
+
+## The tests of banks, statements, grants and ids that changed after 1ba0dbf7
+
+A reader who wrote none of these changes read their differences, and tried the rules on real processes. No seed, limit or timing of a fault test was changed.
+
+These were looser, and are mended:
+
+| Test | How | Now |
+| --- | --- | --- |
+| `ReconciliationTest`, the rows that became `asked` | They have the sound row and the unpaid one in one table, so the profile asks. Nothing tried a profile that was confirmed on a sound day, and "Umsatz vorgemerkt" [then matched](bugs/status-in-a-phrase-is-proposed-as-text.md). | `ProfileTest` has that order. A column with no sign of being a status stays text, since free text decides nothing. |
+| `ResavedRowsTest.anIdThatMayBeRounded…` | It went with the tracing of ids, so a rounded id was paid again under `--exact-ids`. | `TableIdCheckTest` has its three cases. A rounded id beside a whole one is no longer caught under that option. |
+| `ResavedRowsTest.anIdThatOnlyHoldsADateIsSent` | It went, and the new rule also refused ids that are no dates. | `2027-1042` passes. `2027-01-07` and `MAR-01` are refused by the rule. |
+
+These are rightly different:
+
+| Test | The rule that forces it |
+| --- | --- |
+| `FileExchangeTest`, `ReportsTest` and `LaterReportsTest`, for `FF01` and `MS03` | Only a payee's code rejects. Where such a code only stood for some rejection, a payee's code does now, with the same assertions. A refusal of form after an acceptance now pauses the bank too, and still frees nothing without a person. |
+| `aBlockedAccountThatMayBe…`, `aCopyThatMeetsABlockedPayer…`, `PayrollTest`'s return | `AC06` returns nothing. The first two are stricter. |
+| `WhoseFaultTest`'s empty code; `TransferFileTest`'s zones | Only declared codes are final, and no zone is guessed. The old inputs are kept for the first, with the new result. |
+| The promise check's `never_resent` | An `http` bank must declare. It now frees claims after a 429, under the same judge. No run under load has a bank with `idempotency_key` alone. |
+| `FaultsTest`'s frozen gateway, `LeavingTest`'s restore, `EnrolmentsTest` | They were expected to fail, and keep their faults. The restore now meets `fetch`, since a plain `outbox` needs a declaration. The old claim is now made before its bank first enrols, as at an upgrade. |
+| `whereTheBankCannotFenceADoubtWaitsForAPerson` | A ruling waits for the sender. The old steps are in a test beside it. |
+| `FileBanksTest.soIsWhatTheLastReleaseFreed` | The ledger's answer is unchanged, and is now asserted as right. The fix is in the gateway, and `LeavingTest` checks its note. |
+| `EarlyGrantsTest`, `EarmarkModelTest`, `RacesTest`, `RollbackTest.noResendLeavesUnwitnessed`, the step `far-apart` | Early grants are gone. `RacesTest` keeps its seeds and faults, though it draws one number fewer for each receipt. Stored earmarks have three directed tests and no model. `far-apart` shows only that the leader is behind its relay. |
+| `missing` as `awaited`, in `ReconciliationTest`, `PayrollTest` and the end-to-end `RollbackTest`; exit 3 as 1 | Nothing is missing until its days are covered, and a finding outranks an unknown. `StatementMemoryTest` and `PayrollTest` still reach `missing`. |
+| `ReconciliationTest`'s "Fee refund" | Words decide nothing, so a person is offered it as a part. Nothing is recorded. |
+| `FollowingRefsTest`'s chain, `FeedTest`'s old undo | A cancelled hold's `pay`, and a return that the ledger lacks, go to a person. Both assert more than before. |
+
+`StripeProviderTest`, `EarlyReceiptsTest` and `PayoutsTest` are as strict or stricter. `DefectsTest`'s earmark and `PartedShards` were only renamed. `OpenApiTest` cannot check the file routes' answers, since its cluster has no file bank.

@@ -147,6 +147,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [id-as-date-or-decimal-paid-twice](id-as-date-or-decimal-paid-twice.md) | A paid table was paid again after its ids became dates, lost decimals or were misread |
 | [id-not-found-under-missing-locale](id-not-found-under-missing-locale.md) | Under a locale that is not installed, an id with an accent was not found |
 | [id-through-a-double-paid-twice](id-through-a-double-paid-twice.md) | A paid table was paid again after a script had read its ids as numbers |
+| [id-with-plainer-letters-paid-twice](id-with-plainer-letters-paid-twice.md) | An id whose letters were saved in another code page was paid twice |
 | [in-doubt-not-listed](in-doubt-not-listed.md) | Payouts needed a person by their look-up, and the list was empty |
 | [join-takes-added-retirements](join-takes-added-retirements.md) | Whoever passed a founding trust file on could retire another party's certificates |
 | [key-rotate-believes-one-node](key-rotate-believes-one-node.md) | One board node made `key rotate` report a rotation that never happened |
@@ -359,6 +360,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [status-believes-one-board-node](status-believes-one-board-node.md) | One board node made `status` call a slashed operator active, and `amend fetch` deny an amendment |
 | [status-content-while-no-payment-works](status-content-while-no-payment-works.md) | `status` found nothing wrong while an unlisted replica led the ledger |
 | [status-hides-low-disk](status-hides-low-disk.md) | `status` did not say that a lane was short of disk |
+| [status-in-a-phrase-is-proposed-as-text](status-in-a-phrase-is-proposed-as-text.md) | A status in a phrase was proposed as text, and a pending row then matched |
 | [steady-load-keeps-long-list-out](steady-load-keeps-long-list-out.md) | A steady load could keep a long list out for ever |
 | [stolen-certificate-works-until-it-expires](stolen-certificate-works-until-it-expires.md) | A stolen certificate, and a removed gateway, worked for up to two years |
 | [stranded-file-reads-at-bank](stranded-file-reads-at-bank.md) | A file that never left read `at_bank` |

@@ -15,7 +15,7 @@ import org.tallyway.runtime.xml.XmlWalk;
  * may come in several pages.
  */
 final class CamtBalances {
-  private static final Set<String> OPENING = Set.of("OPBD", "PRCD", "OPAV");
+  static final Set<String> OPENING = Set.of("OPBD", "PRCD", "OPAV");
   private static final String INTERIM = "ITBD";
   private static final String INTERMEDIATE = "INTM";
 

@@ -15,7 +15,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Works out the time that a {@link Camt} covers. Its days are those of the bank's own zone. */
 final class CamtDates {
-  private static final Set<String> OPENING = Set.of("OPBD", "OPAV", "PRCD");
   private static final Set<String> CLOSING = Set.of("CLBD", "ITBD");
 
   private Optional<Period> stated = Optional.empty();
@@ -108,7 +107,7 @@ final class CamtDates {
   private void balance(String text) {
     OffsetDateTime moment = Period.moment(text);
     LocalDate date = Period.date(text);
-    if (OPENING.contains(balanceType)) {
+    if (CamtBalances.OPENING.contains(balanceType)) {
       opened = balanceType.equals("PRCD") ? date.plusDays(1) : date;
     } else if (CLOSING.contains(balanceType)) {
       // A balance at the stroke of the named period's end is that of the day before.

@@ -140,6 +140,26 @@ class RecoveryTest {
     }
   }
 
+  /** A watch has nobody to borrow from, so it stops at bad counts, and at nothing else. */
+  @Test
+  void aWatchSealsRightlyPastAFlippedBitAtTheEndOfAnyFileUnlessItIsInTheCounts() {
+    var names = new MemoryDirectory();
+    sealWindows(new TestLane(Archive.open(0, names, new MemoryKeyValue(), Runnable::run), 4), 34);
+    for (String name : names.names()) {
+      var directory = new MemoryDirectory();
+      var lane = new TestLane(Archive.open(0, directory, new MemoryKeyValue(), Runnable::run), 4);
+      sealWindows(lane, 34);
+      directory.open(name).damage(directory.open(name).size() - 3);
+
+      try {
+        sealWindows(lane, 32);
+        assertThat(lane.archive.record(65)).as(name).isPresent();
+      } catch (DamagedException damage) {
+        assertThat(name).startsWith("counts-rows");
+      }
+    }
+  }
+
   private static void sealWindows(TestLane lane, int count) {
     for (int window = 0; window < count; window++) {
       lane.fill(3, 500);

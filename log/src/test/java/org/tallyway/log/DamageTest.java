@@ -13,6 +13,7 @@ import org.tallyway.archive.Archive;
 import org.tallyway.client.log.DecisionResult.Issued;
 import org.tallyway.protocol.archive.RawEntry;
 import org.tallyway.runtime.store.DamagedException;
+import org.tallyway.testkit.MemoryKeyValue;
 
 class DamageTest {
   private final Rig rig = new Rig(1, 1);
@@ -163,6 +164,26 @@ class DamageTest {
     assertThat(archive(0).scrub(Long.MAX_VALUE)).isTrue();
     assertThat(rig.decide(Rig.decision("id-0"))).isInstanceOf(Issued.class);
     assertThat(rig.decide(Rig.decision("new"))).isInstanceOf(Issued.class);
+    rig.assertSealsMatchReceipts();
+  }
+
+  /** Only the counts then say that an empty index is not that of a new lane. */
+  @Test
+  void aLaneThatLosesItsCountsAndItsIdsBetweenWindowsGivesNoIdASecondSlot() {
+    var first = (Issued) rig.decide(Rig.decision("x"));
+    rig.run(5);
+    rig.nodes.forEach(RigNode::persist);
+    assertThat(archive(0).used()).isZero();
+    for (RigNode node : rig.nodes) {
+      node.crash();
+      node.ids = new MemoryKeyValue();
+      node.files.delete("counts-tiles-0000000000000000.seg");
+    }
+
+    restartAll();
+    rig.run(40);
+
+    assertThat(((Issued) rig.decide(Rig.decision("x"))).slot()).isEqualTo(first.slot());
     rig.assertSealsMatchReceipts();
   }
 

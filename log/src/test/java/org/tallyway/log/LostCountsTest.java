@@ -8,6 +8,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tallyway.archive.Archive;
 import org.tallyway.archive.counts.Borrowing;
 import org.tallyway.client.log.DecisionResult;
@@ -66,6 +68,27 @@ class LostCountsTest {
     rig.nodes.forEach(node -> node.lenders = List.of(watch));
     rig.run(1);
     assertThat(rig.decide(again)).isInstanceOf(Issued.class);
+    rig.assertSealsMatchReceipts();
+  }
+
+  /** A borrowed count is checked against its account's newest entry, which the replay awaits. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void theOpenWindowsAreSealedThoughTheirAccountsLastEntriesAreLostToo(boolean cut) {
+    Borrowing.Lender watch = watchAsOfNow();
+    rig.nodes.forEach(node -> node.lenders = List.of(watch));
+    issueToAll("unsaved");
+
+    restartAll(
+        files -> {
+          files.delete("counts-tiles-0000000000000000.seg");
+          if (cut) {
+            files.open("entries-0000000000000000.seg").truncate(1100);
+          }
+        });
+    rig.run(10);
+
+    issueToAll("later");
     rig.assertSealsMatchReceipts();
   }
 

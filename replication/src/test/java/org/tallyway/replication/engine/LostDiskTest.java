@@ -307,7 +307,10 @@ class LostDiskTest {
     rig.heal();
     var late = rig.submit(first);
 
-    rig.clock.runFor(Duration.ofSeconds(1));
+    if (firstLed) {
+      // It thinks that it leads until the other node deposes it.
+      rig.clock.runFor(Duration.ofSeconds(1));
+    }
     assertThat(rig.clock.runUntil(() -> !rig.leaders().isEmpty(), Duration.ofSeconds(5))).isFalse();
     assertThat(late.join()).isNotInstanceOf(Outcome.Applied.class);
     rig.start(holder);

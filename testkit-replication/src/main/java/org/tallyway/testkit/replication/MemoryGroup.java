@@ -138,7 +138,8 @@ public final class MemoryGroup {
     private final long life = ++lives;
     private StateMachine<R> machine;
     private @Nullable CompletableFuture<?> preparing;
-    private long applied;
+    private volatile long applied;
+    private volatile long owedAtStart;
     private volatile boolean leading;
     private volatile boolean serving;
 
@@ -154,6 +155,7 @@ public final class MemoryGroup {
       seats.put(name, this);
       voters.add(name);
       serving = true;
+      owedAtStart = log.size();
       catchUp();
       listener.servingChanged(true);
       if (leader == null && seats.size() == 1) {
@@ -194,7 +196,8 @@ public final class MemoryGroup {
 
     void catchUp() {
       while (serving && applied < log.size() && isPrepared()) {
-        byte[] command = log.get(Math.toIntExact(applied++));
+        byte[] command = log.get(Math.toIntExact(applied));
+        applied = applied + 1;
         R result = machine.apply(applied, command);
         var future = waiting.remove(applied);
         if (future != null) {
@@ -275,9 +278,10 @@ public final class MemoryGroup {
           .toList();
     }
 
+    /** Like a real replica, it is not read until it has applied what it started behind. */
     @Override
     public boolean serving() {
-      return serving;
+      return serving && applied >= owedAtStart;
     }
 
     @Override

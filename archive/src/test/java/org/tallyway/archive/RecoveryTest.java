@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -154,7 +155,8 @@ class RecoveryTest {
       try {
         sealWindows(lane, 32);
         assertThat(lane.archive.record(65)).as(name).isPresent();
-      } catch (DamagedException damage) {
+      } catch (CompletionException failed) {
+        assertThat(failed).hasCauseInstanceOf(DamagedException.class);
         assertThat(name).startsWith("counts-rows");
       }
     }

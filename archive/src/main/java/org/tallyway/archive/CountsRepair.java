@@ -82,10 +82,11 @@ public final class CountsRepair {
    */
   public CompletableFuture<Progress> step(List<Borrowing.Lender> lenders, Executor disk) {
     Executor open = whileOpen.apply(disk);
-    // Only use shows that a lender lies about links.
     long found = counts.falseLinks();
-    lender += found > falseLinks ? 1 : 0;
-    falseLinks = found;
+    if (found > falseLinks) {
+      falseLinks = found;
+      return afterFalseLink(lenders, open);
+    }
     return borrowInTurn(lenders, lenders.size(), open)
         .thenComposeAsync(
             gained ->
@@ -94,6 +95,19 @@ public final class CountsRepair {
                     : recount(open)
                         .thenApply(further -> further ? Progress.RECOUNTED : Progress.NONE),
             open);
+  }
+
+  /**
+   * Either the lender lied, or the entry that the link names is damaged here, which only reading
+   * the entries shows. A loan may then fail in the same way again, so it counts as no progress.
+   */
+  private CompletableFuture<Progress> afterFalseLink(
+      List<Borrowing.Lender> lenders, Executor disk) {
+    lender++;
+    return CompletableFuture.completedFuture(disk)
+        .thenComposeAsync(this::recount, disk)
+        .thenCompose(_ -> borrowInTurn(lenders, lenders.size(), disk))
+        .thenApply(_ -> Progress.NONE);
   }
 
   /** A lender that helps is kept, so that one which is down delays only one step. */

@@ -85,15 +85,14 @@ class CountsRepairTest {
   @ParameterizedTest
   @ValueSource(ints = {0, 4, 5})
   void aLenderThatLiesChangesNothing(int word) {
+    List.of(log, watch).forEach(lane -> lane.append(List.of(tag(0), tag(0))));
     sealWindows(log, 20);
     sealWindows(watch, 20);
     loseCounts();
-    Borrowing.Lender liar =
-        request -> {
-          Loan loan = watch.archive.lend(request).orElseThrow();
-          loan.contents().forEach((page, content) -> content[word] += page.level() == 0 ? 1 : 0);
-          return CompletableFuture.completedFuture(loan);
-        };
+    // It stops a recount, and is no account's newest entry, so no check of a link reads it.
+    MemoryAppendFile entries = directory.open("entries-0000000000000000.seg");
+    entries.damage(20);
+    Borrowing.Lender liar = liarAbout(word);
     List<Hash> tags = log.entries.stream().map(entry -> entry.leaf().tag()).toList();
 
     CompletableFuture<?> fetched = log.archive.ordinals().fetch(tags, Runnable::run);
@@ -106,7 +105,32 @@ class CountsRepairTest {
     }
 
     assertThat(fetched).isCompleted();
+    entries.damage(20);
     assertWhole();
+  }
+
+  @Test
+  void ifTheOnlyLenderLiesAboutLinksTheCountsComeFromTheEntries() {
+    sealWindows(log, 20);
+    sealWindows(watch, 20);
+    loseCounts();
+    List<Hash> tags = log.entries.stream().map(entry -> entry.leaf().tag()).toList();
+
+    CompletableFuture<?> fetched = log.archive.ordinals().fetch(tags, Runnable::run);
+    for (int step = 0; step < 20; step++) {
+      var _ = step(liarAbout(5));
+    }
+
+    assertThat(fetched).isCompleted();
+    assertWhole();
+  }
+
+  private Borrowing.Lender liarAbout(int word) {
+    return request -> {
+      Loan loan = watch.archive.lend(request).orElseThrow();
+      loan.contents().forEach((page, content) -> content[word] += page.level() == 0 ? 1 : 0);
+      return CompletableFuture.completedFuture(loan);
+    };
   }
 
   @Test

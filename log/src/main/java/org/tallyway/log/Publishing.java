@@ -10,6 +10,7 @@ import org.tallyway.archive.board.DemandResponder;
 import org.tallyway.archive.board.RecordFollower;
 import org.tallyway.client.board.StatusFeed;
 import org.tallyway.log.state.Lane;
+import org.tallyway.log.store.LaneStore;
 import org.tallyway.protocol.board.Certificate;
 import org.tallyway.protocol.demand.Answer;
 import org.tallyway.protocol.demand.OpenDemand;
@@ -44,15 +45,21 @@ final class Publishing {
         threads.board(),
         threads.publisher(),
         lane.number(),
-        () -> lane.archive().map(Archive::mirroredWindows),
+        () -> publishing.mirrored().map(Archive::mirroredWindows),
         publishing::mirror);
     new DemandResponder(
         world.board(), feed, threads.board(), threads.publisher(), publishing::answer);
   }
 
+  /** Lost entries are checked against these records as they are refilled. */
+  private Optional<Archive> mirrored() {
+    return lane.storeToMend().map(LaneStore::archive);
+  }
+
   private void mirror(Certificate certificate, String checkpoint, List<WindowRecord> records) {
     try {
       withArchive(
+          mirrored(),
           archive -> {
             archive.mirror(certificate, checkpoint, records);
             return Optional.empty();
@@ -64,7 +71,7 @@ final class Publishing {
 
   private Optional<Answer> answer(OpenDemand open) {
     return open.demand().lane() == lane.number() && hasComeToThisNode(open)
-        ? withArchive(archive -> new Answerer(archive).answer(open))
+        ? withArchive(lane.archive(), archive -> new Answerer(archive).answer(open))
         : Optional.empty();
   }
 
@@ -84,9 +91,10 @@ final class Publishing {
         || feed.latest().filter(seen -> seen.status().timeMs() >= turnAtMs).isPresent();
   }
 
-  private <T> Optional<T> withArchive(Function<Archive, Optional<T>> use) {
+  private <T> Optional<T> withArchive(
+      Optional<Archive> archive, Function<Archive, Optional<T>> use) {
     try {
-      return lane.archive().flatMap(use);
+      return archive.flatMap(use);
     } catch (DamagedException damage) {
       lane.reportFlaw(String.valueOf(damage.getMessage()));
       return Optional.empty();

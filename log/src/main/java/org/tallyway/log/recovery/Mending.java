@@ -5,7 +5,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.tallyway.archive.serve.HistoryApi;
@@ -61,11 +60,7 @@ final class Mending {
               Flaw flaw = Decoder.parse(request.body(), Flaw::decode);
               helpers.disk().execute(() -> lend(request, flaw));
             });
-    helpers.loop().every(PERIOD, () -> store().ifPresent(this::review));
-  }
-
-  private Optional<LaneStore> store() {
-    return lane.machine().map(LaneMachine::store);
+    helpers.loop().every(PERIOD, () -> lane.storeToMend().ifPresent(this::review));
   }
 
   private static boolean hasGaps(LaneStore store) {
@@ -81,7 +76,8 @@ final class Mending {
       lane.reportFlaw("a file of history is cut short or lost");
     }
     flawedPeriods = isFlawed(store) ? flawedPeriods + 1 : 0;
-    if (flawedPeriods > PERIODS_LEFT_TO_A_COPY && !busy) {
+    boolean sealMayWait = store.archive().repair().lacksCounts();
+    if (flawedPeriods > (sealMayWait ? 0 : PERIODS_LEFT_TO_A_COPY) && !busy) {
       mendNext(store);
     }
   }
@@ -170,7 +166,8 @@ final class Mending {
 
   private void lend(RpcRequest request, Flaw flaw) {
     List<byte[]> records =
-        store()
+        lane.machine()
+            .map(LaneMachine::store)
             .flatMap(store -> store.read(() -> flaw.recordsIn(store.history())))
             .orElse(List.of());
     if (records.isEmpty()) {

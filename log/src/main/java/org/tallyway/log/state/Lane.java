@@ -79,6 +79,16 @@ public final class Lane {
     return replica.serving() ? Optional.ofNullable(newest) : Optional.empty();
   }
 
+  /**
+   * The store, while the replica serves or lacks counts. Catching up may wait for those counts, and
+   * they for entries. Use it only to put checked history back. It may be closed. Any thread.
+   */
+  public Optional<LaneStore> storeToMend() {
+    return Optional.ofNullable(newest)
+        .map(LaneMachine::store)
+        .filter(store -> replica.serving() || store.archive().repair().lacksCounts());
+  }
+
   /** The widest that this replica has seen, even while a repair has set it back. Any thread. */
   public Cession cession() {
     LaneMachine machine = newest;

@@ -170,3 +170,28 @@ These are rightly different:
 | `FollowingRefsTest`'s chain, `FeedTest`'s old undo | A cancelled hold's `pay`, and a return that the ledger lacks, go to a person. Both assert more than before. |
 
 `StripeProviderTest`, `EarlyReceiptsTest` and `PayoutsTest` are as strict or stricter. `DefectsTest`'s earmark and `PartedShards` were only renamed. `OpenApiTest` cannot check the file routes' answers, since its cluster has no file bank.
+
+## The tests of counts, history and replication that changed after 1ba0dbf7
+
+A reader who wrote none of the changes read every removed or changed line in these tests. Two were looser than their fixes required, and are mended.
+
+| Test | What had gone | Now |
+| --- | --- | --- |
+| `RecoveryTest.sealsAndTheMirrorGoOnPastAFlippedBitAtTheEndOfAnyFile` | It moved to a log's archive, so no watch's archive was tested. | `aWatchSealsRightlyPast…` has the old steps. Only a bad row of the counts may stop it, since those are no longer on the heap. |
+| `LostDiskTest.aNodeThatMissedTheTwinsJoin…` | It did not look for a leader in the first second. | It allows that second only to a first copy that led, and must be deposed. |
+
+These are rightly different:
+
+| Test | Why |
+| --- | --- |
+| `DamageTest`, every index fails to open; `SalvageTest`, entries are missing | Each asserted a stop that is now survived. The old assertions stand, with the journal or the spare damaged too. |
+| `SalvageTest`'s flipped bits and its rebuild that was cut short; `DamageTest`'s counts | Opening no longer reads the counts. Each now has the damage met, and asserts the root or a clean scrub. The threshold rose by the one added file. |
+| `IssuingTest`, two changes of leader | The fault is tied to the append, and no longer to a count of turns. |
+| `TwoHistoriesTest`, a state of the lost history | It runs as a ledger. A lane's case is `WindowsTest.aLeaderThatComputesAnotherSealIsRepairedAndSendsNothing`. |
+| `ClonedLaneTest`'s lane that is forced back | A watch and a `resume` are what the fix needs. `CatchUpTest` has the cases without a copy, which stay stopped. |
+| `WitnessedStatementTest` and `OneBondTest`, a lost entry | The fix covers only an entry whose leaf survives. The old inputs stay, as a checked limit. |
+
+The other tests that were expected to fail assert the right result on the same set-up, and those of formats only name the next version.
+
+One more change came with [a fix](bugs/counts-and-entries-wait-for-each-other.md) by that reader. `CountsRepairTest.aLenderThatLiesChangesNothing` required that a read waits while only a liar lends, and the repair now gets the counts from the entries.
+So the test damages an entry that stops a recount and that no link names. Its steps and assertions are the same.

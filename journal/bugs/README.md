@@ -60,6 +60,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [common-exports-not-reconciled](common-exports-not-reconciled.md) | Clean statements with three banks' headings did not reconcile |
 | [copy-of-cut-off-lane-issues](copy-of-cut-off-lane-issues.md) | A copy of a lane issued while the lane was cut off from the board for 3 s |
 | [counted-long-ids-are-refused-as-paid](counted-long-ids-are-refused-as-paid.md) | New rows with counted ids of 16 digits or more were refused as paid |
+| [counts-and-entries-wait-for-each-other](counts-and-entries-wait-for-each-other.md) | A lane that lost its counts and some entries waited for ever, and lost the bond |
 | [counts-root-wrong-for-one-seal](counts-root-wrong-for-one-seal.md) | A counts root that is wrong for only one seal convicted nobody |
 | [crash-forgets-unknown-history](crash-forgets-unknown-history.md) | A crash made a replica forget that its state was of an unknown history |
 | [crowd-shuts-watch-desk](crowd-shuts-watch-desk.md) | One burst from a crowd shut every worker out of a watch's demand desk |

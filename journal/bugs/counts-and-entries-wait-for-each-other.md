@@ -1,0 +1,21 @@
+# A lane that lost its counts and some entries waited for ever, and lost the bond
+
+**Found by** reading how a [borrowed count](../counts-on-disk.md#damage) is checked, and then on real processes. Each loss had been tested alone.
+
+**How it showed.** Under load, all three replicas were killed, their counts deleted, and their entries cut to a third. Both watches ran and held everything. No replica served again, and the operator was convicted.
+Meanwhile each replica borrowed the same pages over and over, and stored every copy.
+
+**Cause.** Three waits made a ring. A replica serves once it has applied its log. A command needs its account's count, whose link is checked against the account's newest entry. Entries were refilled only in a replica that served.
+
+A failed check also counted as progress, since the page had been borrowed. So no recount began, which would have found a flipped bit in that entry, and no copy was asked for. A sole lender that lied about links had the same effect.
+
+**Fix.** A replica that lacks counts mirrors the board's records and refills its entries at once, whether or not it serves. It still lends no entries until it serves. After a failed link, the repair reads on through its own entries, and reports no progress.
+The stuck lane served 25 s after a restart with the fix, having refilled about 170,000 entries on four busy cores.
+
+**Not taken.** Trusting a link whose entry cannot be read. The link goes into the next entry's stored bytes, so one lying watch could break an account's history for good.
+
+**What remains.** A gap is filled from its front, so the seal waits for all of the gap that lies before the entry. With a long gap that costs the bond. If nobody has the entry, its account's count is never accepted, and a lane with an unapplied command for that account stays stopped.
+
+**A wrong guess.** A lane takes an empty index of ids for a new one if it has no accounts, and lost counts might read as none. They do not, since a missing page counts as one row. `DamageTest.aLaneThatLosesItsCountsAndItsIdsBetweenWindowsGivesNoIdASecondSlot` now holds that.
+
+**Test.** `LostCountsTest.theOpenWindowsAreSealedThoughTheirAccountsLastEntriesAreLostToo` and `CountsRepairTest.ifTheOnlyLenderLiesAboutLinksTheCountsComeFromTheEntries`. The rig had hidden the ring, since its replicas served before they had applied their logs. They no longer do.

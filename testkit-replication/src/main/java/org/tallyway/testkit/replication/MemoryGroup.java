@@ -138,8 +138,8 @@ public final class MemoryGroup {
     private final long life = ++lives;
     private StateMachine<R> machine;
     private @Nullable CompletableFuture<?> preparing;
-    private volatile long applied;
-    private volatile long owedAtStart;
+    private long applied;
+    private volatile boolean replaying;
     private volatile boolean leading;
     private volatile boolean serving;
 
@@ -155,7 +155,7 @@ public final class MemoryGroup {
       seats.put(name, this);
       voters.add(name);
       serving = true;
-      owedAtStart = log.size();
+      replaying = true;
       catchUp();
       listener.servingChanged(true);
       if (leader == null && seats.size() == 1) {
@@ -196,13 +196,15 @@ public final class MemoryGroup {
 
     void catchUp() {
       while (serving && applied < log.size() && isPrepared()) {
-        byte[] command = log.get(Math.toIntExact(applied));
-        applied = applied + 1;
+        byte[] command = log.get(Math.toIntExact(applied++));
         R result = machine.apply(applied, command);
         var future = waiting.remove(applied);
         if (future != null) {
           future.complete(new Outcome.Applied<>(result));
         }
+      }
+      if (applied >= log.size()) {
+        replaying = false;
       }
     }
 
@@ -281,7 +283,7 @@ public final class MemoryGroup {
     /** Like a real replica, it is not read until it has applied what it started behind. */
     @Override
     public boolean serving() {
-      return serving && applied >= owedAtStart;
+      return serving && !replaying;
     }
 
     @Override

@@ -176,15 +176,39 @@ class BoardMarkTest extends WitnessedShard {
   void oneLostWatchKeepsNoColdShardWaiting(String fate) {
     assertThat(claim(1)).isEqualTo(GRANTED);
     start(group.copy(outside));
+    loseEast(fate);
+    clock.runFor(Duration.ofSeconds(6));
+
+    assertThat(claim(1).orElseThrow()).isInstanceOf(SlotState.Held.class);
+    assertThat(claim(2)).isEqualTo(GRANTED);
+  }
+
+  /** East alone sees the grants. The board's last mark is past the first one only. */
+  @ParameterizedTest
+  @ValueSource(strings = {"gone", "emptied", "unpinned"})
+  void aLostWatchHidesNoCopyFromBeforeTheLastLease(String fate) {
+    down.add("west");
+    MemoryGroup old = group.copy(outside);
+    assertThat(claim(1)).isEqualTo(GRANTED);
+    clock.runFor(Duration.ofMillis(500));
+    down.addAll(MemoryBoard.NAMES);
+    assertThat(claim(2)).isEqualTo(GRANTED);
+
+    start(old);
+    down.remove("west");
+    loseEast(fate);
+    clock.runFor(Duration.ofSeconds(30));
+    assertThat(claim(1)).as("while the board is away").isEmpty();
+    down.removeAll(MemoryBoard.NAMES);
+    assertRolledBack();
+  }
+
+  private void loseEast(String fate) {
     switch (fate) {
       case "gone" -> down.add("east");
       case "emptied" -> startWatch("east", new MemoryDirectory());
       default -> pinned.remove("east");
     }
-    clock.runFor(Duration.ofSeconds(6));
-
-    assertThat(claim(1).orElseThrow()).isInstanceOf(SlotState.Held.class);
-    assertThat(claim(2)).isEqualTo(GRANTED);
   }
 
   @Test

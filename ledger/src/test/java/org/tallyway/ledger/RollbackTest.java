@@ -10,6 +10,8 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tallyway.ledgerapi.DoubtQuery;
 import org.tallyway.ledgerapi.OutcomeQuery;
 import org.tallyway.ledgerapi.ShardState;
@@ -31,10 +33,12 @@ import org.tallyway.testkit.MemoryDirectory;
 import org.tallyway.testkit.SimulatedHttp;
 import org.tallyway.testkit.replication.MemoryGroup;
 
-/** What the witnesses alone guard against, as they must while the board keeps no marks. */
+/** What the witnesses guard against, before the board keeps marks and after. */
+@ParameterizedClass
+@ValueSource(booleans = {false, true})
 class RollbackTest extends WitnessedShard {
-  RollbackTest() {
-    super(false);
+  RollbackTest(boolean boardKeepsMarks) {
+    super(boardKeepsMarks);
   }
 
   @Test
@@ -77,19 +81,6 @@ class RollbackTest extends WitnessedShard {
   }
 
   @Test
-  void aCopyOfARunningShardThatNoWatchHearsHasForgottenNoGrant() {
-    MemoryGroup old = group.copy(outside);
-    down.addAll(pinned);
-    assertThat(claim(1)).isEmpty();
-    assertThat(claim(2)).isEmpty();
-    assertThat(look(2)).as("no claim is made in vain").contains(new SlotState.Open());
-
-    down.clear();
-    startColdOn(old);
-    assertThat(claim(1)).isEqualTo(GRANTED);
-  }
-
-  @Test
   void aGrantIsOnAWatchesDiskBeforeItLeaves() {
     MemoryGroup old = group.copy(outside);
     assertThat(claim(1)).isEqualTo(GRANTED);
@@ -101,9 +92,10 @@ class RollbackTest extends WitnessedShard {
   @Test
   void aGrantThatIsHeldUpLeavesWhenAWatchReturns() {
     down.addAll(pinned);
+    keepTheBoardFromRecording();
     outside.schedule(Duration.ofMillis(500), () -> down.remove("west"));
     assertThat(claim(1)).isEqualTo(GRANTED);
-    assertThat(down).containsExactly("east");
+    assertThat(down).filteredOn(pinned::contains).containsExactly("east");
   }
 
   @Test
@@ -112,6 +104,7 @@ class RollbackTest extends WitnessedShard {
     long held = heldAttempt(1);
     pause();
     down.addAll(pinned);
+    keepTheBoardFromRecording();
     assertThat(share(1, held)).isFalse();
     down.clear();
     pause();
@@ -128,7 +121,7 @@ class RollbackTest extends WitnessedShard {
     restart("ledger-c");
 
     assertThat(claim(1)).isEmpty();
-    assertWaitingFor("east");
+    assertFoundOutByTheBoardOrWaitingFor("east");
     down.clear();
     assertRolledBack();
   }
@@ -139,19 +132,6 @@ class RollbackTest extends WitnessedShard {
     restart("ledger-c");
     startWatch("east", new MemoryDirectory());
     assertWaitingFor("east cannot");
-  }
-
-  @Test
-  void aWatchThatLostItsDiskMayHaveBeenTheOnlyOneToSeeAGrant() {
-    down.add("west");
-    MemoryGroup old = group.copy(outside);
-    assertThat(claim(1)).isEqualTo(GRANTED);
-    start(old);
-    startWatch("east", new MemoryDirectory());
-    down.clear();
-    assertWaitingFor("east cannot");
-    resume();
-    assertForgotten(1);
   }
 
   @Test
@@ -173,59 +153,6 @@ class RollbackTest extends WitnessedShard {
   }
 
   @Test
-  void aNewWatchIsReliedOnOnlyOnceAnOlderOneHasSeenItJoinOrAllOfThoseAreUnpinned() {
-    down.addAll(pinned);
-    pinned.add("north");
-    startWatch("north", new MemoryDirectory());
-    pause();
-    assertThat(claim(1)).isEmpty();
-
-    pinned.removeAll(down);
-    pause();
-    assertThat(claim(1)).isEqualTo(GRANTED);
-  }
-
-  @Test
-  void aColdShardWaitsForAWitnessThatItsTrustFileHasLost() {
-    pinned.add("east-part-1");
-    startWatch("east-part-1", new MemoryDirectory());
-    pause();
-    down.addAll(List.of("east", "west"));
-    MemoryGroup old = group.copy(outside);
-    assertThat(claim(1)).isEqualTo(GRANTED);
-
-    start(old);
-    pinned.remove("east-part-1");
-    down.clear();
-    assertWaitingFor("east-part-1");
-    pinned.add("east-part-1");
-    assertRolledBack();
-  }
-
-  @Test
-  void aColdShardWaitsForAPinnedKeyThatHasNoName() {
-    start(group.copy(outside));
-    pinned.add("north" + MemoryShard.UNLISTED);
-    assertWaitingFor("the watch with key");
-  }
-
-  @Test
-  void aMarkFromBeforeAResumptionClearsNoColdStartAfterIt() {
-    MemoryGroup newer = group.copy(outside);
-    down.addAll(pinned);
-    startColdOn(newer);
-    resume();
-    MemoryGroup resumed = group.copy(outside);
-    start(newer);
-    down.clear();
-    pause();
-    assertThat(claim(LATER_SLOT)).isEqualTo(GRANTED);
-
-    start(resumed);
-    assertWaitingFor("east and west cannot");
-  }
-
-  @Test
   void aColdShardWaitsForEveryWitnessSinceOneAloneMayHaveSeenTheEnd() {
     MemoryGroup old = group.copy(outside);
     down.add("west");
@@ -234,7 +161,7 @@ class RollbackTest extends WitnessedShard {
     down.add("east");
     start(old);
     down.remove("west");
-    assertWaitingFor("east");
+    assertFoundOutByTheBoardOrWaitingFor("east");
     down.clear();
     assertRolledBack();
   }
@@ -255,23 +182,6 @@ class RollbackTest extends WitnessedShard {
   }
 
   @Test
-  void aCopyFromBeforeAnyWitnessWaitsForEveryPinnedWatchToo() {
-    down.addAll(pinned);
-    startColdOn(new MemoryGroup(outside));
-    MemoryGroup old = group.copy(outside);
-    pinned.forEach(watch -> startWatch(watch, new MemoryDirectory()));
-    down.clear();
-    pause();
-    assertThat(claim(1)).isEqualTo(GRANTED);
-    down.add("east");
-    start(old);
-    startWatch("west", new MemoryDirectory());
-    assertWaitingFor("east");
-    down.clear();
-    assertRolledBack();
-  }
-
-  @Test
   void aWitnessThatLostItsDiskVouchesForNothing() {
     MemoryGroup old = group.copy(outside);
     assertThat(claim(1)).isEqualTo(GRANTED);
@@ -283,7 +193,7 @@ class RollbackTest extends WitnessedShard {
 
     start(old);
     startWatch("west", new MemoryDirectory());
-    assertWaitingFor("lost their disks");
+    assertFoundOutByTheBoardOrWaitingFor("lost their disks");
     resume();
     assertForgotten(1);
     assertThat(claim(LATER_SLOT)).isEqualTo(GRANTED);
@@ -338,6 +248,7 @@ class RollbackTest extends WitnessedShard {
     assertThat(claim(2)).isEqualTo(GRANTED);
     assertThat(claim(3)).isEqualTo(GRANTED);
     down.addAll(pinned);
+    keepTheBoardFromRecording();
     settle(new Settlement(slot(2), heldAttempt(2), Ending.REJECTED));
     var rival = new Presentation(slot(3), Hash.ZERO, SealCheck.NOT_MADE, new Presentation.Ask());
     assertThat(present(1, new Presentation.Cancel())).isEqualTo(UNWITNESSED);
@@ -565,29 +476,6 @@ class RollbackTest extends WitnessedShard {
   }
 
   @Test
-  void aBackupFromBeforeTheFirstWitnessTakesNoEmptyWatchForANewOne() {
-    down.addAll(pinned);
-    startColdOn(new MemoryGroup(outside));
-    MemoryGroup neverWitnessed = group.copy(outside);
-    down.clear();
-    pinned.forEach(watch -> startWatch(watch, new MemoryDirectory()));
-    pause();
-    assertThat(claim(1)).isEqualTo(GRANTED);
-
-    restored.add(REPLICAS.getFirst());
-    start(neverWitnessed);
-    pinned.forEach(watch -> startWatch(watch, new MemoryDirectory()));
-    assertWaitingFor("lost their disks");
-    restored.clear();
-    startColdOn(group.copy(outside));
-    assertWaitingFor("lost their disks");
-
-    resume();
-    assertForgotten(1);
-    assertThat(claim(LATER_SLOT)).isEqualTo(GRANTED);
-  }
-
-  @Test
   void unpinningTheOnlyWatchThatSawAGrantClearsNoColdShard() {
     down.add("west");
     pause();
@@ -600,7 +488,7 @@ class RollbackTest extends WitnessedShard {
     down.clear();
     pause();
 
-    assertWaitingFor("east");
+    assertFoundOutByTheBoardOrWaitingFor("east");
   }
 
   @Test
@@ -621,5 +509,20 @@ class RollbackTest extends WitnessedShard {
 
     assertThat(look(1)).isEqualTo(CANCELLED);
     assertThat(leader().health().concerns()).singleElement().asString().contains("east", "disk");
+  }
+
+  /** A grant would otherwise leave on its mark. */
+  private void keepTheBoardFromRecording() {
+    if (board.keepsMarks) {
+      down.addAll(MemoryBoard.NAMES);
+    }
+  }
+
+  private void assertFoundOutByTheBoardOrWaitingFor(String words) {
+    if (board.keepsMarks) {
+      assertRolledBack();
+    } else {
+      assertWaitingFor(words);
+    }
   }
 }

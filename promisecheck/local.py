@@ -101,7 +101,7 @@ class LocalRun:
             limit_last_bank(deployment, limit_for(self.rate, deployment.banks))
         if "unlimited-payday" in actions:
             use_keys(deployment, deployment.banks[-1:])
-        if "overdue" in actions:
+        if actions & {"overdue", "oversleep"}:
             shorten_age_limit(deployment)
         if "refound" in actions:
             keep_first_disks(deployment)
@@ -111,7 +111,9 @@ class LocalRun:
             cluster.open()
             hastily = "pay-anew-hastily" in actions
             anew = hastily or "pay-anew" in actions
-            with Load(deployment, first_launcher, record, self.rate, self.seed, anew, hastily).running(twins):
+            naming = "name-seals" in actions
+            load = Load(deployment, first_launcher, record, self.rate, self.seed, anew, hastily, naming)
+            with load.running(twins):
                 self._inject(cluster, isolation, line, record)
             collect_ending(
                 deployment,

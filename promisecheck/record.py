@@ -225,6 +225,8 @@ class Run:
     passbooks: list[list[Json]]
     """For each client, the `bank`, `account` and `passbook` of the accounts whose statements it reads."""
     keyed_banks: list[str]
+    names_seals: bool = False
+    """Whether the first client also files demands that name a seal."""
 
     def save(self, record: Record) -> None:
         record.run.write_text(json.dumps(vars(self), indent=1))

@@ -30,6 +30,8 @@ DRAIN_S = 120
 DRAIN_AFTER_FAILURE_S = 10
 LATEST_REPEAT_S = 20
 KEPT_DECISIONS_A_SECOND = 1
+PLEDGED_AFTER_S = 8
+"""A new cluster's first windows may be from before its lanes' pledges, and cannot be named."""
 SAMPLED_ACCOUNT_DECISIONS_A_SECOND = 1
 RETURNS_A_SECOND = 1
 OLD_REPEATS_A_SECOND = 5
@@ -77,6 +79,8 @@ class Client:
         entries = Route("entry_demand", "/v1/demands", "demands", 5, 0.5)
         self._ask_board = self._stream(entries, boards)
         self._ask_watch = self._stream(entries, deployment.role("watch"))
+        self._name_seal = self._stream(entries, boards)
+        self._nameable: list[str] = []
         self._demands, self._ticker = Demands(deployment, self._rng), Ticker()
         self._waiting_payout = self._stream(
             Route("payout", *PAYOUTS, 3, options={"wait_ms": 2000}, streamed=True), logs
@@ -95,7 +99,7 @@ class Client:
             priority: self._stream(Route("payout", *PAYOUTS, 5, options={"wait_ms": 0} | options), logs)
             for priority, options in ((None, {}), *((p, {"priority": p}) for p in ("instant", "bulk")))
         }
-        self._errand_serials = count()
+        self._errand_serials, self._began = count(), time.time()
         self._returns = Returns(deployment, self._tape, random.Random(f"{self._run.seed}/{number}/returns"))
         self._sampled = {account["account"] for account in self._run.passbooks[number]}
 
@@ -258,10 +262,18 @@ class Client:
         if issued["status"] != "issued":
             return
 
+        is_pledged = time.time() > self._began + PLEDGED_AFTER_S
+
         def demand(_proof: Json) -> None:
             through_watch, body = self._demands.about(issued["receipt"])
             stream = self._ask_watch if through_watch else self._ask_board
             stream.add({"id": decision["id"], "body": body})
+            if self._run.names_seals and self._number == 0 and is_pledged:
+                self._nameable.append(issued["receipt"])
+                # The board lets an account have one such demand open in a lane.
+                if self._name_seal.idle:
+                    named = self._demands.naming_a_seal(self._nameable)
+                    self._name_seal.add({"id": f"{decision['id']}-seal", "body": named})
 
         place = {"lane": issued["lane"], "slot": issued["slot"]}
         self._hold.add({"id": decision["id"], "issued": issued["receipt"]}, after_s=self._later())

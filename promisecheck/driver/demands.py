@@ -13,7 +13,8 @@ KINDS = ("entry", "range", "entry through a watch", "count")
 RANGE_SIZES = (1, 2, 8, 32)
 PAST_ANY_COUNT = 1 << 40
 FAR_EXPIRY_MS = 1 << 50
-RANGE_CHOICE = b"\2"
+ENTRY_CHOICE, RANGE_CHOICE = b"\1", b"\2"
+NAMES_SEAL = 1 << 52
 
 
 class Demands:
@@ -36,16 +37,26 @@ class Demands:
             return True, entry
         return False, entry | {"receipt": receipt.rpartition(".")[0]}
 
+    def naming_a_seal(self, sealed_receipts: list[str]) -> Json:
+        """About one receipt's account as of another's window, which may be earlier or later."""
+        part = PublicPart.of(self._rng.choice(sealed_receipts))
+        lane, leaf = part.header.lane, Leaf.of(part.leaf)
+        headers = [PublicPart.of(receipt).header for receipt in sealed_receipts]
+        seal = self._rng.choice([header.window for header in headers if header.lane == lane])
+        ordinal = leaf.ordinal + self._rng.choice([0, PAST_ANY_COUNT])
+        numbers = encode_num(ordinal) + encode_num(NAMES_SEAL + seal + 1)
+        asked: Json = {"lane": lane, "tag": to64(leaf.tag), "ordinal": ordinal, "seal": seal}
+        return asked | self._signed(ENTRY_CHOICE + encode_num(lane) + leaf.tag + numbers)
+
     def _range(self, lane: int, first_slot: int, count: int) -> Json:
-        demand = sha256(
-            domain("demand") + RANGE_CHOICE + b"".join(map(encode_num, (lane, first_slot, count)))
-        )
+        encoded = RANGE_CHOICE + b"".join(map(encode_num, (lane, first_slot, count)))
+        return {"lane": lane, "first_slot": first_slot, "count": count} | self._signed(encoded)
+
+    def _signed(self, encoded: bytes) -> Json:
+        demand = sha256(domain("demand") + encoded)
         account = encode_num(len(self._account)) + self._account.encode()
         filing = domain("filing") + self._fingerprint + demand + account + encode_num(FAR_EXPIRY_MS)
         return {
-            "lane": lane,
-            "first_slot": first_slot,
-            "count": count,
             "account": self._account,
             "expires_at_ms": FAR_EXPIRY_MS,
             "signature": to64(self._key.sign(filing)),

@@ -8,7 +8,7 @@ import subprocess
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 from promisecheck.deployment import Deployment, Node
@@ -35,6 +35,7 @@ class Load:
     pays_anew: bool = False
     hastily: bool = False
     """Whether an engine that pays anew runs beside the clients, and whether it goes against the manual."""
+    names_seals: bool = False
 
     @contextmanager
     def running(self, more_logs: list[Node]) -> Iterator[None]:
@@ -91,6 +92,7 @@ class Load:
         first_transfer, first_conviction = asyncio.run(self._starting_point())
         keyed = sorted(self.deployment.banks_with_adapter("sandbox_keys"))
         run = Run(name, self.seed, self.rate, clients, first_transfer, first_conviction, passbooks, keyed)
+        run = replace(run, names_seals=self.names_seals)
         run.save(self.record)
         return run
 

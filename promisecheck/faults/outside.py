@@ -2,6 +2,7 @@
 
 import secrets
 from collections.abc import Callable
+from contextlib import ExitStack
 from pathlib import Path
 
 from promisecheck.deployment import Deployment, Node
@@ -81,6 +82,19 @@ def overdue(trial: Trial) -> None:
     with trial.logged([name], OVERDUE):
         trial.hold(45, 50)
     set_mode(trial, name, "up")
+
+
+def oversleep(trial: Trial) -> None:
+    """The target freezes with requests for payouts that grow too old, and wakes once their bank is back."""
+    name = trial.rng.choice(trial.cluster.deployment.banks)
+    set_mode(trial, name, "down")
+    with ExitStack() as asleep:
+        with trial.logged([name], OVERDUE):
+            trial.hold(2, 4)
+            asleep.enter_context(trial.frozen(trial.victims()))
+            trial.hold(45, 50)
+        set_mode(trial, name, "up")
+        trial.hold(4, 6)
 
 
 def real_delays(trial: Trial) -> None:

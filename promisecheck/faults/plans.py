@@ -102,8 +102,10 @@ ACTIONS: dict[str, Callable[[Trial], None]] = {
     "payday": terms.payday("instant"),
     "unfunded": terms.unfunded,
     "overdue": outside.overdue,
+    "oversleep": outside.oversleep,
     "throttle": outside.throttle,
     "pay-anew": _only_shapes_the_run,
+    "name-seals": _only_shapes_the_run,
     **{f"party-{verb}": lying.as_leader(lies) for verb, lies in lying.LIES.items()},
     "party-rewrites": lying.false_history,
     # These break what the product may assume, to show that the check then fails.
@@ -247,6 +249,19 @@ ALONE = [
         [*each("kill pause empty restore", "watch"), "kill:watch-all", "roll-back:ledger+kill:watch"],
         Shape(lanes=2, watch_processes=2),
     ),
+    Plan(
+        "named-seals",
+        [
+            "name-seals:log+long-pause:watch-all+kill:log-all",
+            "long-pause:watch-all+restart:log",
+            "long-pause:watch-all+empty:log",
+            "long-pause:watch-all+restore:log",
+            "long-pause:watch-all+flip-each:log",
+            "kill:all",
+        ],
+    ),
+    Plan("board-outage", ["outage:board-all", "long-pause:board-all+kill:ledger-leader", "outage:board-all+kill:ledger-all"]),
+    Plan("oversleep", ["pay-anew:log+oversleep:gateway", "oversleep:gateway+kill:ledger-leader", "oversleep:log"]),
     Plan("payday", ["payday:bank"]),
     Plan("overdue", ["overdue:bank", "overdue:bank+kill:log-leader"]),
     Plan(

@@ -50,11 +50,15 @@ class EntryDemands:
             require(count.root() == window.counts_root, "its count is not under the seal")
             require(count.tag == base64.b64decode(demand["tag"]), "it counts another account")
             require(count.count() < demand["ordinal"], "it withholds an entry that it counts")
+            if "seal" in demand:
+                require(number == demand["seal"], "its seal is not the one that was named")
+                return
             require(number + 1 >= demand["sealed_windows"], "its seal is older than the one asked for")
             for newer in self._windows[lane][number + 1 : number + 2]:
                 self._outdated_at[name] = self._timeline.wall_time(newer.sealed_at_ms)
             return
         require(choice == ENTRIES_CHOICE, "it has no bodies")
+        require(number <= demand.get("seal", number), "its entry is later than the seal that was named")
         proof = read_entries(answer)
         require(proof.root(window.used) == window.root, "its entries are not under the seal")
         if "tag" in demand:

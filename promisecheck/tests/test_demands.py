@@ -76,6 +76,12 @@ class EntryDemandsTest(unittest.TestCase):
         self.assertEqual(BROKEN, broken(BEYOND | {"sealed_windows": 2}, count(2)))
         self.assertEqual(BROKEN, broken(BEYOND, count(2), asked_at=2))
 
+    def test_only_the_named_seal_will_do(self) -> None:
+        self.assertEqual(set(), broken(BEYOND | {"seal": 0}, count(2), asked_at=2))
+        self.assertEqual(set(), broken(ENTRY | {"seal": 1}, entries(0)))
+        self.assertEqual(BROKEN, broken(BEYOND | {"seal": 1}, count(2)))
+        self.assertEqual(BROKEN, broken(ENTRY | {"seal": -1}, entries(0)))
+
     def test_no_answer_is_caught(self) -> None:
         for status in ("open", "refused", "convicted"):
             self.assertEqual(BROKEN, broken(ENTRY, {"status": status}))

@@ -48,7 +48,7 @@ The lost watch may be the only one that saw a grant, and every disk that is left
 | **Rely on the board's mark in place of one watch.** | A copy from after the board's last mark, if that very watch is lost too and no other saw further. |
 
 Four things keep that remainder small. Only one watch is passed over. It gets 5 s to call, counted from when it alone is missing. A shard that came from `restore --force` passes over none.
-And a grant that two watches have not seen within 200 ms hurries the board, so the window is under half a second while the board is within reach.
+And a grant that two watches have not seen within 200 ms hurries the board, so the window is under half a second on a quiet board. A flood of demands adds a second, one of evidence adds 3 s, and a leader that leaves marks out adds the time to remove it.
 
 Unpinning used to clear a cold shard. Now the shard counts an unpinned witness as a lost one.
 

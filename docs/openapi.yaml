@@ -1319,6 +1319,7 @@ components:
         paused: {type: boolean}
         sealed: {type: boolean}
         obstacle: {type: string, description: "Why it issues nothing, or empty."}
+        counts_from: {$ref: "#/components/schemas/Count", description: "No demand can name the seal of an earlier window."}
     Keys:
       type: object
       required: [keys]
@@ -1819,6 +1820,7 @@ components:
         lane: {$ref: "#/components/schemas/Count"}
         sealed_windows: {$ref: "#/components/schemas/Count", description: "Sealed on the board."}
         mirrored_windows: {$ref: "#/components/schemas/Count", description: "Copied, rebuilt and synced, whether or not they passed."}
+        counts_from: {$ref: "#/components/schemas/Count", description: "It cannot answer a demand that names the seal of an earlier window."}
         audited_windows: {$ref: "#/components/schemas/Count", description: "Spanned by the vouch."}
         lag_ms: {$ref: "#/components/schemas/Count", description: "How long, in board time, the oldest sealed window has waited for a vouch."}
         stopped_at_window: {$ref: "#/components/schemas/Count", description: "Present while a wrong root stops the vouching."}

@@ -77,6 +77,7 @@ public final class Archive implements AutoCloseable {
   private final UndoLog undo;
   private final CountsMap counts;
   private final CountsReach reach;
+  private final long countsFrom;
   private final CountsRepair repair;
   private final Mirror mirror;
   private final OrdinalIndex byOrdinal;
@@ -127,6 +128,7 @@ public final class Archive implements AutoCloseable {
     undo = UndoLog.from(index, windows.sealedWindows());
     counts = CountsFiles.open(directory, manifest.counts(), windows, undo);
     reach = new CountsReach(mirror, windows);
+    countsFrom = Recount.owedBelow(index) > 0 ? 0 : undo.firstReached(windows.sealedWindows());
     stored = List.of(windows, counts, mirror);
     history = Stored.filesOf(List.of(mirror, windows));
     scrubber = new Scrubber(history);
@@ -225,6 +227,14 @@ public final class Archive implements AutoCloseable {
   /** Lets undo records go once no demand can name their seals. Until then, all are kept. */
   public void keepCountsFor(Timing timing) {
     reach.set(timing);
+  }
+
+  /**
+   * Of the seals that are young enough to be named, it keeps the counts under those from this
+   * window on. An archive of an older release kept none before its upgrade.
+   */
+  public long countsFrom() {
+    return countsFrom;
   }
 
   /** Writes no undo records for the windows before this one, to build a long history quickly. */

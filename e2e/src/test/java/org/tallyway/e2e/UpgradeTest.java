@@ -59,9 +59,17 @@ class UpgradeTest {
       load.awaitProgress();
       cluster.start(cluster.node("board-0"));
       oneAtATime(cluster.nodes(Role.BOARD).subList(4, 7), load);
+      assertNoWatchCanStandInForTheLog();
       oneAtATime(cluster.nodes(Role.WATCH), load);
+      assertNoWatchCanStandInForTheLog();
     }
     assertWhole(load);
+  }
+
+  /** A demand may name a seal from before the watches' upgrade, and only the log has its counts. */
+  private void assertNoWatchCanStandInForTheLog() throws Exception {
+    assertThat(cluster.run("pause", "--timeout", "8").expect(3).err()).contains("past counts");
+    cluster.run("resume").expect(0);
   }
 
   @Test
@@ -79,6 +87,8 @@ class UpgradeTest {
           cluster.node("log-0-0").files().token(Token.GATEWAY));
       switchOver();
       load.awaitProgress();
+      cluster.run("pause").expect(0);
+      cluster.run("resume").expect(0);
     }
     assertWhole(load);
   }

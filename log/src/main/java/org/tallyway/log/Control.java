@@ -2,6 +2,7 @@ package org.tallyway.log;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.tallyway.client.log.LogState;
@@ -139,7 +140,7 @@ public final class Control {
         done -> {
           Optional<LaneMachine> machine = lane.machine().filter(_ -> done);
           // An empty reply sends the caller to look for the new leader.
-          request.reply(machine.map(ours -> describe(ours.schedule())).orElse(new byte[0]));
+          request.reply(machine.map(this::describe).orElse(new byte[0]));
         });
   }
 
@@ -156,13 +157,15 @@ public final class Control {
     return lane.replica().submit(command.toBytes()).thenApply(Outcome.Applied.class::isInstance);
   }
 
-  private byte[] describe(Schedule schedule) {
+  private byte[] describe(LaneMachine machine) {
+    Schedule schedule = machine.schedule();
+    OptionalLong countsFrom = OptionalLong.of(machine.store().archive().countsFrom());
     boolean sealed =
         keeper.outlook().filter(seen -> schedule.drained(seen.status(), lane.number())).isPresent();
     String obstacle = keeper.obstacle(schedule).map(Obstacle::detail).orElse("");
     int onBoard = keeper.outlook().map(seen -> seen.status().lanes().size()).orElse(0);
     return new Reply(
-            new LaneState(lane.number(), name, schedule.paused(), sealed, obstacle),
+            new LaneState(lane.number(), name, schedule.paused(), sealed, obstacle, countsFrom),
             Math.max(onBoard, lane.cession().below()))
         .toBytes();
   }

@@ -193,6 +193,11 @@ public final class UndoLog {
     return Arrays.copyOf(rows, end);
   }
 
+  /** The first window whose later seals are all recorded, or will be. */
+  public long firstReached(long sealedWindows) {
+    return Math.max(0, epochs(0, sealedWindows).stream().findFirst().orElse(sealedWindows) - 1);
+  }
+
   /** Whether the seals after this window seem to be recorded. */
   boolean reaches(long window) {
     return epochOf(window + 1) >= 0;

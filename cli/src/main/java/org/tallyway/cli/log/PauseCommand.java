@@ -2,18 +2,19 @@ package org.tallyway.cli.log;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import java.util.TreeSet;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.tallyway.cli.shell.Exit;
 import org.tallyway.cli.shell.Failure;
 import org.tallyway.cli.shell.Network;
+import org.tallyway.client.board.BoardApi;
 import org.tallyway.client.board.BoardClient;
 import org.tallyway.client.log.LogAdmin;
 import org.tallyway.client.log.LogState;
+import org.tallyway.client.log.LogState.LaneState;
 import org.tallyway.client.watch.HttpWatch;
-import org.tallyway.protocol.board.Status;
 import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.config.Trust;
 import org.tallyway.runtime.json.JsonValue;
@@ -23,7 +24,7 @@ import picocli.CommandLine.Command;
     name = "pause",
     description = {
       "Seal every window and stop reserving, so that the log can be stopped.",
-      "The pause outlasts a restart. Demands still run, so it succeeds only once a watch has every window."
+      "The pause outlasts a restart. Demands still run, so it succeeds only once a watch can answer them."
     },
     footer = "  tallyway pause --dir operator")
 public final class PauseCommand extends OrderCommand {
@@ -42,44 +43,42 @@ public final class PauseCommand extends OrderCommand {
           "the log is paused, but the board has not confirmed its last seals",
           "Leave the log running, check the board with `tallyway status`, and pause again.");
     }
-    Set<Integer> unwatched = new TreeSet<>();
-    state.lanes().forEach(lane -> unwatched.add(lane.lane()));
+    var unwatched = new TreeMap<Integer, LaneState>();
+    state.lanes().forEach(lane -> unwatched.put(lane.lane(), lane));
     if (target.trustIfKnown().isPresent()) {
       dropWatched(unwatched, target.currentTrust());
     }
     if (!unwatched.isEmpty()) {
       throw new Failure(
           Exit.UNKNOWN,
-          "the log is paused and sealed, but no watch in the trust file was seen to hold all of lanes "
-              + unwatched,
-          "Leave the log running, or a demand could cost the bond. Start a watch, and pause again.");
+          "the log is paused and sealed, but no watch in the trust file was seen to hold all the windows and past counts of lanes "
+              + unwatched.keySet(),
+          "Leave the log running, or a demand could cost the bond. Start a watch of this release, and pause again. One that was upgraded after the log lacks past counts for 24 demand deadlines.");
     }
     return "The log is paused, every window is sealed, and a watch can answer demands. `tallyway resume` starts it again.";
   }
 
   /** A watch is a moment behind the last seal, so it is asked until the time is up. */
-  private void dropWatched(Set<Integer> lanes, Trust trust) throws InterruptedException {
+  private void dropWatched(Map<Integer, LaneState> lanes, Trust trust) throws InterruptedException {
     long endsAtNanos = System.nanoTime() + Duration.ofSeconds(timeoutSeconds).toNanos();
     try (var network = new Network(() -> trust)) {
-      Status status =
-          BoardClient.overHttp(trust, network.loop(), network.http())
-              .status(0, false)
-              .join()
-              .status();
+      BoardApi board = BoardClient.overHttp(trust, network.loop(), network.http());
+      var cover =
+          new WatchCover(board, board.status(0, false).join().status(), trust.genesis().timing());
       while (true) {
-        List<CompletableFuture<List<Integer>>> asked =
+        List<CompletableFuture<List<JsonValue>>> asked =
             trust.nodes(Role.WATCH).stream()
                 .map(watch -> new HttpWatch(network.http(), watch.url()).audit(0))
                 .map(
                     report ->
                         report
-                            .thenApply(its -> lanesHeld(its, status))
+                            .thenApply(its -> its.get("lanes").list())
                             .exceptionally(_ -> List.of()))
                 .toList();
-        for (CompletableFuture<List<Integer>> held : asked) {
-          if (!lanes.isEmpty()) {
-            held.join().forEach(lanes::remove);
-          }
+        for (CompletableFuture<List<JsonValue>> held : asked) {
+          lanes
+              .values()
+              .removeIf(lane -> held.join().stream().anyMatch(its -> cover.isWhole(lane, its)));
         }
         if (lanes.isEmpty() || System.nanoTime() - endsAtNanos >= 0) {
           return;
@@ -87,14 +86,5 @@ public final class PauseCommand extends OrderCommand {
         Thread.sleep(RETRY);
       }
     }
-  }
-
-  private static List<Integer> lanesHeld(JsonValue report, Status status) {
-    return report.get("lanes").list().stream()
-        .filter(
-            lane ->
-                lane.number("mirrored_windows") >= status.lane(lane.count("lane")).sealedWindows())
-        .map(lane -> lane.count("lane"))
-        .toList();
   }
 }

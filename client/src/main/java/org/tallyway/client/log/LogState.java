@@ -3,6 +3,7 @@ package org.tallyway.client.log;
 import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
 import java.util.List;
+import java.util.OptionalLong;
 import org.tallyway.runtime.json.Json;
 import org.tallyway.runtime.json.JsonValue;
 
@@ -11,16 +12,25 @@ public record LogState(List<LaneState> lanes) {
   /**
    * @param sealed whether it is paused with nothing open on the board, and nothing that can open
    * @param obstacle why it gives out no slots, in a sentence; empty if it does
+   * @param countsFrom no demand can name an earlier window's seal; if empty, none can name any
    */
   public record LaneState(
-      int lane, String leader, boolean paused, boolean sealed, String obstacle) {
+      int lane,
+      String leader,
+      boolean paused,
+      boolean sealed,
+      String obstacle,
+      OptionalLong countsFrom) {
     public static LaneState read(JsonValue json) {
       return new LaneState(
           json.count("lane"),
           json.text("leader"),
           json.bool("paused"),
           json.bool("sealed"),
-          json.text("obstacle"));
+          json.text("obstacle"),
+          json.has("counts_from")
+              ? OptionalLong.of(json.number("counts_from"))
+              : OptionalLong.empty());
     }
 
     public static void write(JsonGenerator out, LaneState state) throws IOException {
@@ -30,6 +40,9 @@ public record LogState(List<LaneState> lanes) {
       out.writeBooleanField("paused", state.paused);
       out.writeBooleanField("sealed", state.sealed);
       out.writeStringField("obstacle", state.obstacle);
+      if (state.countsFrom.isPresent()) {
+        out.writeNumberField("counts_from", state.countsFrom.getAsLong());
+      }
       out.writeEndObject();
     }
   }

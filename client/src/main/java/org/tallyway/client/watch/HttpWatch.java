@@ -10,6 +10,7 @@ import org.tallyway.protocol.board.Fork;
 import org.tallyway.protocol.genesis.Signed;
 import org.tallyway.protocol.window.Vouch;
 import org.tallyway.protocol.window.WindowRecord;
+import org.tallyway.protocol.window.Windows;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.InvalidException;
 import org.tallyway.runtime.http.HttpClient;
@@ -56,6 +57,11 @@ public record HttpWatch(HttpClient http, URI url, int processes) implements Watc
         .filter(its -> its.has("vouch"))
         .map(its -> its.get("vouch").bytes("signed"))
         .map(bytes -> Decoder.parse(bytes, in -> Signed.decode(in, Vouch::decode)));
+  }
+
+  /** The first seal under which a lane's past counts are held. An older release holds none. */
+  public static long countsFromIn(JsonValue lane) {
+    return lane.has("counts_from") ? lane.number("counts_from") : Windows.MAX_WINDOW;
   }
 
   /** The JSON of a watch's 200. Anything else is thrown as a {@link Problem}. */

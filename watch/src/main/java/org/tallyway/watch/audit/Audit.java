@@ -299,7 +299,8 @@ final class Audit {
     }
     OptionalLong waitingSinceMs =
         archive.record(vouched).stream().mapToLong(WindowRecord::sealedAtMs).findFirst();
-    publish.accept(new LaneReport(held, vouch, findings.stoppedAt(), waitingSinceMs));
+    publish.accept(
+        new LaneReport(held, archive.countsFrom(), vouch, findings.stoppedAt(), waitingSinceMs));
   }
 
   private Signed<Vouch> sign(WindowRecord last) {

@@ -181,6 +181,7 @@ public final class AuditRoutes {
     out.writeNumberField("lane", lane);
     out.writeNumberField("audited_windows", report.auditedWindows());
     out.writeNumberField("mirrored_windows", report.mirroredWindows());
+    out.writeNumberField("counts_from", report.countsFrom());
     Optional<Status> board = watch.boardStatus().filter(status -> lane < status.lanes().size());
     if (board.isPresent()) {
       out.writeNumberField("sealed_windows", board.get().lane(lane).sealedWindows());

@@ -98,7 +98,8 @@ public final class Teammates {
         (_, its) ->
             its.waitingSinceMs().isPresent()
                 ? its
-                : new LaneReport(its.mirroredWindows(), its.vouch(), its.stoppedAt(), ago(0)));
+                : new LaneReport(
+                    its.mirroredWindows(), its.countsFrom(), its.vouch(), its.stoppedAt(), ago(0)));
     return reports;
   }
 
@@ -110,6 +111,7 @@ public final class Teammates {
           Math.toIntExact(lane.number("lane")),
           new LaneReport(
               lane.number("mirrored_windows"),
+              HttpWatch.countsFromIn(lane),
               HttpWatch.vouchIn(lane),
               lane.has("stopped_at_window")
                   ? OptionalLong.of(lane.number("stopped_at_window"))

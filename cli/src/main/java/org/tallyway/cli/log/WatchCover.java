@@ -1,0 +1,37 @@
+package org.tallyway.cli.log;
+
+import org.tallyway.client.board.BoardApi;
+import org.tallyway.client.log.LogState.LaneState;
+import org.tallyway.client.watch.HttpWatch;
+import org.tallyway.protocol.board.Status;
+import org.tallyway.protocol.genesis.Timing;
+import org.tallyway.runtime.json.JsonException;
+import org.tallyway.runtime.json.JsonValue;
+
+/** Whether a watch can answer every demand that a paused lane could be given. */
+record WatchCover(BoardApi board, Status status, Timing timing) {
+  /** It may wait for the board. A report that cannot be read covers nothing. */
+  boolean isWhole(LaneState lane, JsonValue report) {
+    try {
+      long sealed = status.lane(lane.lane()).sealedWindows();
+      long countsFrom = Math.min(HttpWatch.countsFromIn(report), sealed);
+      return report.count("lane") == lane.lane()
+          && report.number("mirrored_windows") >= sealed
+          && (countsFrom <= lane.countsFrom().orElse(sealed)
+              || isTooOldToName(lane.lane(), countsFrom - 1));
+    } catch (JsonException unreadable) {
+      return false;
+    }
+  }
+
+  private boolean isTooOldToName(int lane, long window) {
+    return board
+        .windows(lane, window, 1)
+        .thenApply(
+            page ->
+                status.timeMs() - page.value().getFirst().item().sealedAtMs()
+                    > timing.countsReachMs())
+        .exceptionally(_ -> false)
+        .join();
+  }
+}

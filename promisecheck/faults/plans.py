@@ -260,8 +260,14 @@ ALONE = [
             "kill:all",
         ],
     ),
-    Plan("board-outage", ["outage:board-all", "long-pause:board-all+kill:ledger-leader", "outage:board-all+kill:ledger-all"]),
-    Plan("oversleep", ["pay-anew:log+oversleep:gateway", "oversleep:gateway+kill:ledger-leader", "oversleep:log"]),
+    Plan(
+        "board-outage",
+        ["outage:board-all", "long-pause:board-all+kill:ledger-leader", "outage:board-all+kill:ledger-all"],
+    ),
+    Plan(
+        "oversleep",
+        ["pay-anew:log+oversleep:gateway", "oversleep:gateway+kill:ledger-leader", "oversleep:log"],
+    ),
     Plan("payday", ["payday:bank"]),
     Plan("overdue", ["overdue:bank", "overdue:bank+kill:log-leader"]),
     Plan(

@@ -725,3 +725,35 @@ Nothing was executed on the old disks. The second run was made because the first
 
 **Why `lag:bank` fails.** [One cause of its fences is fixed](bugs/fenced-while-its-grant-waits.md). About nine in ten, before and after, came while the transfer was already on its way, which takes 0.6 s in which the ledger hears nothing from the gateway.
 That is put down to the lack of processors, by inference: no process's stalls were measured, and the plan has not been run on quiet cores since. Nothing was lost or paid twice.
+
+## Since shards keep marks on the board
+
+Every run was of 72e85915, once, without `--timed`, and passed. A local plan had one virtual machine of 8 cores, which was too small for 2,000 a second.
+
+| Plan | Seed | Offered, and carried, a second | Note |
+| --- | --- | --- | --- |
+| `old-ledgers`; `split-watches` | 43101; 43102 | 2,000, 940; 1,000, 850 | |
+| `board-outage`; `kills` | 43103; 43104 | 2,000, 875; 2,000, 1,632 | |
+| `named-seals` | 43105 | 1,000, 953 | All 219 demands that named a seal were answered, the slowest in 9.2 s. The log answered 104 while every watch was frozen. |
+| `name-seals:log+shared-damage:log,restart-beside-loss:log,kill:all` | 43112 | 1,000, 867 | |
+| `oversleep`; `pay-anew`; `doubts` | 43106; 43107; 43108 | 1,000, all | In `oversleep`, none of 1,764 overdue payouts was sent when its gateway or log node woke. |
+| `party-censors:board,party-halts:board` | 43109 | 1,000, all | No payment waited a second under either liar. |
+| `kill:ledger-all+outage:watch,roll-back:ledger+outage:watch,roll-back:ledger+empty:watch,kill:ledger-leader+outage:watch-all` | 43113 | 1,000, all | |
+| Power loss on 8 machines, with the engine that pays anew | 43111 | 2,000, all | See below. |
+
+Each power cut dropped unsynced writes, and the restart marks were deleted as a reboot would.
+
+| Without power | For | Longest wait |
+| --- | --- | --- |
+| one log replica; the whole log | 3 s | under 1 s; 14 s |
+| the ledger, the gateways and the watches | 3 s | 18 s |
+| the board | 20 s | Payments went on for 15 s, and then waited 19 s. |
+| all but the bank | 3 s | 28 s |
+| the same, and the log came back 42 s after the board | 45 s | 64 s |
+
+The slowest seal took 15.4 s of its 30, so the wait for the margin left the lane nearly all of its time.
+
+`scale flood --over 120 --pay 1000` had all 200,000 demands answered. None of its 180,000 payments was refused, and no `pay` waited over 0.2 s, so marks got through. The payments ended before the flood did.
+
+**A mix that can fail with no bug.** `far-apart:ledger,strand:gateway,overdue:bank` once left 143 payouts `too_old` on starved cores. `overdue` cuts the age limit to 15 s for the whole run, but the judge excuses only the bank
+that it took down. So any other stall of over 15 s is reported, though the log is then right to stop. The same seed, 296829, passed on quiet cores. The first run's record is gone, so its stall is put down to the lack of processors by inference.

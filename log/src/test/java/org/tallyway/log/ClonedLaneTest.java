@@ -150,6 +150,21 @@ class ClonedLaneTest {
     assertThat(assertOnlyOneIssues(rig, copy)).isSameAs(running);
   }
 
+  /** Until its margin the lane cannot know, so it is given nothing in that time. */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void aLaneThatIsCutOffBeyondItsMarginIssuesNoMoreOnceACopyHasTakenOver(long seed) {
+    var rig = new Rig(seed, 1, 2 + seed / 7.0);
+    rig.nodes.forEach(node -> node.reachesBoard = false);
+    List<RigNode> copy = rig.node(0).startCopyOfLane();
+    rig.run(rig.board.genesis.timing().marginMs() / 1000.0 + 1);
+    assertThat(rig.decide(Rig.decision("cut off"))).isNotInstanceOf(DecisionResult.Issued.class);
+
+    rig.nodes.forEach(node -> node.reachesBoard = true);
+
+    assertThat(assertOnlyOneIssues(rig, copy)).isSameAs(copy.getFirst());
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3})
   void aLaneWaitsForItsMarginOnlyIfAMajorityRebooted(int rebooted) {

@@ -195,3 +195,27 @@ The other tests that were expected to fail assert the right result on the same s
 
 One more change came with [a fix](bugs/counts-and-entries-wait-for-each-other.md) by that reader. `CountsRepairTest.aLenderThatLiesChangesNothing` required that a read waits while only a liar lends, and the repair now gets the counts from the entries.
 So the test damages an entry that stops a recount and that no link names. Its steps and assertions are the same.
+
+## The tests that the marks, the tenures and the worker's page changed
+
+A reader who wrote none of these changes compared each with 1ba0dbf7.
+
+**Looser, and mended.** The ledger's `RollbackTest` ran only on a board that keeps no marks, and no deployment stays there. 31 of its 39 tests now run on both kinds. On the newer kind, three cut the board off as well as the watches,
+and four require the rollback to be found where they had required a wait. The other eight are unchanged, in `WitnessesAloneTest`.
+
+**Weaker, by design.** A copy that lacks a grant which only a lost watch saw used to wait for a person. It now grants again if it is from the shard's last lease, and in no other case: a watch is passed over only if the copy covers
+the board's mark, and no grant leaves over 15 s after that mark was offered. `BoardMarkTest.aLostWatchHidesNoCopyFromBeforeTheLastLease` now tries the edge with a watch that is gone, emptied or unpinned.
+
+| Test | The rule that forces it |
+| --- | --- |
+| `RollbackTest`'s two that were expected to fail | The site's snapshot is 1.2 s older than its stop, since one from the same instant is the limit. The unpinned watch keeps its steps. |
+| `RollbackTest`'s overtaken mark and waking leader | Unpinning opens no shard, so each reaches the same state in another way, with the same assertions. |
+| `FounderTest`, `SecondFoundingTest` | A cold shard waits for the board. The second now also presents the paid receipts afterwards. |
+| `BacklogTest.grantsThatAWatchIsTooSlow…` | 600 ms no longer stops grants, as the test beside it requires, so it needs a slower link. |
+| `DefectsTest.rollingBack` | The planted rollback pays nothing twice unless the board is blinded too. |
+| `OperatorKeysTest`'s control | A grant can leave on the board's mark. The forged vouches are judged as before. |
+| `AmendingTest`'s second name for a host | A taken address needs no way round. |
+| `AnswererTest`'s largest number; `OneBondTest`'s rise to level 4 | The top bit names a seal, and both halves are tried. Old convictions are read again only at level 4. |
+
+`ClonedLaneTest`, `TenuresTest`, `BacklogTest.theWaitForASlowLedger…` and the simulator's `Steward` are stricter. `BankLine` only loses a race of its own.
+In `web/test`, the page that stays open, the resumed demand and the withheld data assert more than before, the silent ledger follows a title, and `check` waits for a result that is now fetched.

@@ -244,6 +244,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [pasted-line-ticked-with-leftovers](pasted-line-ticked-with-leftovers.md) | Wrong bank lines still passed, and most got the page's tick |
 | [pause-leaves-added-lane-running](pause-leaves-added-lane-running.md) | An added lane went on paying after a `pause` that had succeeded |
 | [pause-misses-added-lane](pause-misses-added-lane.md) | `pause` said that all was sealed while an added lane went on |
+| [pause-trusts-watch-without-past-counts](pause-trusts-watch-without-past-counts.md) | `pause` said that a watch could answer demands, though it lacked the log's past counts |
 | [pause-with-no-watch](pause-with-no-watch.md) | `pause` said that the log could stop while nothing else could answer demands |
 | [payee-check-blocks-settlement](payee-check-blocks-settlement.md) | The bank's check of names left every payout in doubt |
 | [payment-over-limit-pauses-bank](payment-over-limit-pauses-bank.md) | One payment over a limit kept its whole bank paused |

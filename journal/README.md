@@ -98,6 +98,7 @@ and the choice. An entry's figures compare options as the code then stood. The p
 | [reading-stripe](reading-stripe.md) | Transfers earn polls, the oldest transfer is the payment's, and the ledger keeps how far reversals were read. |
 | [statement-profiles](statement-profiles.md) | A table is read by a profile that a person confirmed, and guesses only propose it. |
 | [statement-memory](statement-memory.md) | Each bank's statements are remembered, so a payment is awaited before it is missing. |
+| [cost-of-the-fixes](cost-of-the-fixes.md) | What ending the known losses cost, and which regression scripts its rules outdated. |
 
 ## Auditing
 

@@ -219,3 +219,12 @@ the board's mark, and no grant leaves over 15 s after that mark was offered. `Bo
 
 `ClonedLaneTest`, `TenuresTest`, `BacklogTest.theWaitForASlowLedger…` and the simulator's `Steward` are stricter. `BankLine` only loses a race of its own.
 In `web/test`, the page that stays open, the resumed demand and the withheld data assert more than before, the silent ledger follows a title, and `check` waits for a result that is now fetched.
+
+## The repair of counts, and the in-memory group
+
+A reader who wrote neither change checked these.
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `CountsRepairTest.aLenderThatLiesChangesNothing` | It damages one superseded entry, so that a recount cannot answer in the honest lender's place. | As strict. Its assertions stay, and the case with a sound history is a new test. |
+| `MemoryGroup.serving` | It is false until the replay ends, as on a real replica. | Stricter. The old answer hid a lane that never served again. |

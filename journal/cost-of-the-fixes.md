@@ -30,7 +30,7 @@ Release 0.2.1 and commit 007a8fa0 took turns three times on one 32-core machine 
 
 - **Lists lost 31%** by the medians, and single payouts take 1.5 more cores. Nearly all of it is in the log and the watches, which are the roles that keep counts.
 - The fixes were not timed one by one on this machine. Alone, [the counts](counts-on-disk.md) went from 5 to 22 µs a decision, and from 81 bytes written to about 1 KB. Five nodes keep them, which makes 85 µs of the 100 that a payment in a list gained. [The journal of ids](journal-of-ids.md) takes under 0.35 µs to write. The marks do not show in the ledger's figure.
-- **The third run stalled for about 6 s, and the cause is not known.** Its logs were not kept. That run took 54 s longer than the other two outside its timed parts, and the run of 0.2.1 before it took 15 s longer, so the machine's disk may have been slow. But the counts now write twelve times as much, so they may have slowed it. Three earlier runs of 10 s had a p99 of 18 to 21 ms. Trace this before trusting the tail.
+- **The third run stalled for about 6 s, and the cause is not known.** Its logs were not kept. That run took 54 s longer than the other two outside its timed parts, and the run of 0.2.1 before it took 15 s longer, so the machine's disk may have been slow. But the counts now write twelve times as much, so they may have slowed it. Three earlier runs of 10 s had a p99 of 18 to 21 ms. Six later runs of two minutes, three of them at 8d11cbca, had a p99 of 16 to 23 ms and no wait over 116 ms. In those the cluster wrote about 13 GB a run, and a probe's slowest sync took 48 ms. Trace this before trusting the tail.
 - Removing early grants costs [one round between sites](one-way-to-a-grant.md), which one machine does not show.
 
 ## Scripts that a rule has outdated

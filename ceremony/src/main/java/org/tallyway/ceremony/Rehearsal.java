@@ -110,7 +110,14 @@ public final class Rehearsal {
       Path file = payments.settings(gateway.name());
       NodeSettings old = JsonFiles.read(file, NodeSettings.class, "Restore it.");
       if (old.banks().stream().noneMatch(served -> served.name().equals(bank))) {
-        List<BankSettings> added = Joining.sandboxBanks(payments, trust, List.of(bank));
+        BankContract contract =
+            !old.banks().isEmpty() && BankContract.KEYS.holdsFor(old)
+                ? BankContract.KEYS
+                : BankContract.FENCES;
+        List<BankSettings> added =
+            Joining.sandboxBanks(payments, trust, List.of(bank)).stream()
+                .map(contract::applyTo)
+                .toList();
         PrivateFiles.write(
             file,
             JsonFiles.text(

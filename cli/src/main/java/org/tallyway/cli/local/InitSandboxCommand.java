@@ -42,6 +42,7 @@ public final class InitSandboxCommand extends Subcommand {
   @Mixin private Places places = new Places();
 
   @Mixin private ShapeOptions shape = new ShapeOptions();
+  @Mixin private ContractOption contract = new ContractOption();
   @Mixin private Deadlines deadlines = new Deadlines();
   @Mixin private Directory directory = new Directory();
 
@@ -60,6 +61,7 @@ public final class InitSandboxCommand extends Subcommand {
       throw new Failure(
           Exit.USAGE, String.valueOf(e.getMessage()), "Give each host as a name or an IP address.");
     }
+    contract.setInNew(directory.dir(), trust);
     Map<String, List<String>> layout =
         trust.nodes().stream()
             .collect(

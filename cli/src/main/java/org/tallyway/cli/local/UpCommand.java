@@ -39,6 +39,7 @@ import picocli.CommandLine.Option;
     footer = "  tallyway up --gateways 10 --port 9000")
 public final class UpCommand extends Subcommand {
   @Mixin private ShapeOptions shape = new ShapeOptions();
+  @Mixin private ContractOption contract = new ContractOption();
   @Mixin private Places places = new Places();
   @Mixin private Deadlines deadlines = new Deadlines();
   @Mixin private ClusterOptions where = new ClusterOptions();
@@ -156,7 +157,8 @@ public final class UpCommand extends Subcommand {
             Exit.USAGE, "there is no cluster to grow", "Lay one out with `tallyway init sandbox`.");
       }
       Terms terms = Terms.standard(deadlines.over(Timing.DEFAULT));
-      LocalCluster.create(dir, shape.over(Shape.DEFAULT), Hosts.LOOPBACK, terms);
+      contract.setInNew(
+          dir, LocalCluster.create(dir, shape.over(Shape.DEFAULT), Hosts.LOOPBACK, terms));
     }
     Trust trust = where.trustFor(places.byRole().values());
     Timing fixed = trust.genesis().timing();
@@ -166,6 +168,7 @@ public final class UpCommand extends Subcommand {
           "this cluster's genesis has other deadlines",
           "Leave those options out, or give another --dir.");
     }
+    contract.requireIn(dir, trust);
     var growth = new Growth(dir, shape.over(Shape.of(trust)));
     growth.prepare(places.byRole());
     if (leaver != null) {

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import org.HdrHistogram.Histogram;
+import org.tallyway.client.payout.Priority;
 import org.tallyway.protocol.decision.Kind;
 
 /**
@@ -14,6 +15,7 @@ import org.tallyway.protocol.decision.Kind;
  * @param paymentsPerS accepted payments of every kind, over the run's length or until the last
  *     {@code pay} was accepted (less its bank's time), whichever is longer
  * @param addedP50Ms with the next three, each wait less the time that its bank took
+ * @param longestStallMs the longest added wait of an instant payout; zero in a run of bulk lists
  * @param refused payments turned away at least once, even if a retry got them through. A hold or
  *     claw-back that waits for its audit is not refused.
  * @param wrong answers, receipts and bank records that no correct cluster gives
@@ -32,6 +34,7 @@ public record BenchReport(
     double addedP99Ms,
     double addedP999Ms,
     double addedMaxMs,
+    double longestStallMs,
     long refused,
     long wrong,
     long unfinished,
@@ -70,6 +73,7 @@ public record BenchReport(
         added.p99Ms(),
         added.p999Ms(),
         added.maxMs(),
+        Priority.ofList(plan.batch()) == Priority.INSTANT ? added.maxMs() : 0,
         total(findings.refusals()),
         total(findings.faults()),
         findings.unfinished(),

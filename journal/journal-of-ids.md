@@ -66,6 +66,5 @@ All 30,000 answers were right, and no bond was lost.
 
 ## Not done
 
-- A watch does not scrub its copy. It finds damage when a piece is read, and then copies afresh if a log node can give it.
 - The export is not copied to the watches, so a backup must be no older than the journal.
 - A lane on old disks may take news of its payouts from the ledger before it has caught up. Its feed then numbers those events otherwise than the lost one did.

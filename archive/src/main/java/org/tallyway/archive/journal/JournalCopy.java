@@ -1,10 +1,10 @@
 package org.tallyway.archive.journal;
 
-import java.lang.System.Logger.Level;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.tallyway.archive.serve.HistoryApi;
@@ -18,10 +18,16 @@ import org.tallyway.runtime.store.Directory;
  * can catch up. No audit and no seal waits for it.
  */
 public final class JournalCopy implements AutoCloseable {
-  private static final System.Logger LOG = System.getLogger(JournalCopy.class.getName());
-
   /** An engine that bars an id waits for the next look. */
   private static final Duration PAUSE = Duration.ofMillis(200);
+
+  private static final Duration REPAIR_PAUSE = Duration.ofSeconds(1);
+
+  /** With that pause, a year of the design load is read in under a week. */
+  private static final long SCRUB_STEP_BYTES = 2 << 20;
+
+  /** Keeps a small copy from being read all the time. */
+  private static final Duration PASS_PAUSE = Duration.ofSeconds(30);
 
   /**
    * What a copy is handed.
@@ -42,13 +48,14 @@ public final class JournalCopy implements AutoCloseable {
   private final JournalFiles files;
   private int turn;
   private boolean closed;
-  private volatile boolean damaged;
 
   /** Opens the files, which blocks, and starts. */
   public JournalCopy(World world) {
     this.world = world;
     files = new JournalFiles(world.files());
     world.writer().execute(this::ask);
+    after(REPAIR_PAUSE, this::scrub);
+    after(REPAIR_PAUSE, () -> mendFrom(0));
   }
 
   /** See {@link HistoryApi#pieces}. It is empty if that part is damaged. It reads the disk. */
@@ -64,49 +71,61 @@ public final class JournalCopy implements AutoCloseable {
 
   private void ask() {
     List<HistoryApi> logs = world.logs().get();
-    JournalPiece.Name wanted =
-        use(files::wanted).filter(_ -> !damaged).orElse(JournalPiece.Name.firstOf(0));
-    if (isClosed() || logs.isEmpty()) {
+    Optional<JournalPiece.Name> wanted = use(files::wanted);
+    if (wanted.isEmpty() || logs.isEmpty()) {
+      after(PAUSE, this::ask);
       return;
     }
-    var _ =
-        logs.get(turn % logs.size())
-            .pieces(world.lane(), wanted, JournalPiece.MAX_IN_PAGE)
-            .thenAccept(page -> world.writer().execute(() -> take(wanted, page.orElse(List.of()))));
+    fetch(logs.get(turn % logs.size()), wanted.get(), page -> take(wanted.get(), page));
   }
 
-  /** A damaged copy may be the last, so it is dropped only once a log node offers to replace it. */
   private void take(JournalPiece.Name asked, List<JournalPiece> page) {
-    Supplier<Boolean> taking =
-        () -> {
-          if (damaged && asked.equals(JournalPiece.Name.firstOf(0)) && !page.isEmpty()) {
-            files.discard();
-            damaged = false;
-          }
-          return !damaged && files.take(page, world.sealedWindows().getAsLong());
-        };
-    if (use(taking).orElse(false)) {
+    long sealed = world.sealedWindows().getAsLong();
+    // Damage or its repair may have changed what is wanted since the request.
+    if (use(() -> asked.equals(files.wanted()) && files.take(page, sealed)).orElse(false)) {
       ask();
     } else {
       turn = (turn + 1) % Integer.MAX_VALUE;
-      world.loop().schedule(PAUSE, () -> world.writer().execute(this::ask));
+      after(PAUSE, this::ask);
     }
   }
 
-  private synchronized boolean isClosed() {
-    return closed;
+  private void scrub() {
+    boolean passEnded = use(() -> files.scrub(SCRUB_STEP_BYTES)).orElse(true);
+    after(passEnded ? PASS_PAUSE : REPAIR_PAUSE, this::scrub);
+  }
+
+  /** Asks the log nodes for one bad piece, from this node on. */
+  private void mendFrom(int node) {
+    List<HistoryApi> logs = world.logs().get();
+    Optional<JournalFiles.BadPiece> bad = use(files::nextBad).flatMap(piece -> piece);
+    if (bad.isEmpty() || node >= logs.size()) {
+      bad.ifPresent(_ -> files.skipBad());
+      after(REPAIR_PAUSE, () -> mendFrom(0));
+      return;
+    }
+    fetch(
+        logs.get(node),
+        bad.get().name(),
+        page -> mendFrom(use(() -> files.mend(bad.get(), page)).orElse(false) ? 0 : node + 1));
+  }
+
+  private void fetch(HistoryApi log, JournalPiece.Name first, Consumer<List<JournalPiece>> then) {
+    var _ =
+        log.pieces(world.lane(), first, JournalPiece.MAX_IN_PAGE)
+            .thenAccept(page -> world.writer().execute(() -> then.accept(page.orElse(List.of()))));
+  }
+
+  private synchronized void after(Duration pause, Runnable step) {
+    if (!closed) {
+      world.loop().schedule(pause, () -> world.writer().execute(step));
+    }
   }
 
   private synchronized <T> Optional<T> use(Supplier<T> work) {
     try {
       return closed ? Optional.empty() : Optional.of(work.get());
-    } catch (DamagedException damage) {
-      if (!damaged) {
-        LOG.log(
-            Level.ERROR,
-            "The copy of a journal is damaged, and will be made afresh: " + damage.getMessage());
-      }
-      damaged = true;
+    } catch (DamagedException noted) {
       return Optional.empty();
     }
   }

@@ -301,6 +301,11 @@ public final class SegmentedFile implements AutoCloseable {
     }
   }
 
+  /** Makes durable even what the files held when they were opened. */
+  public synchronized void syncAll() {
+    segments.values().forEach(AppendFile::sync);
+  }
+
   /** Deletes the files that lie wholly before a position. Nobody may still be reading there. */
   public synchronized void dropBefore(long position) {
     Long kept = segments.floorKey(position);

@@ -149,7 +149,7 @@ public final class Archive implements AutoCloseable {
             counts,
             windows,
             Recount.owedBelow(index) > 0,
-            () -> new Recount(directory, windows, index, reach.firstKept()),
+            fillsIndex -> new Recount(directory, windows, index, reach.firstKept(), fillsIndex),
             () -> misnumbered.complete(LongStream.empty()),
             this::whileOpen);
     if (manifest.counts() instanceof CountsMark.Journal) {

@@ -40,11 +40,11 @@ final class CountsFiles {
               root,
               sealed,
               undo,
-              windows::leadsTo);
+              windows::accepts);
       case CountsMark.Journal journal -> {
         var counts =
             new CountsMap(
-                files, CountsMark.EMPTY, CountsTree.EMPTY_ROOT, sealed, undo, windows::leadsTo);
+                files, CountsMark.EMPTY, CountsTree.EMPTY_ROOT, sealed, undo, windows::accepts);
         try {
           OldJournal.copy(
               directory, journal, counts, Runtime.getRuntime().maxMemory() / HEAP_SHARES);

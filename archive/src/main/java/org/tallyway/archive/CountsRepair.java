@@ -6,7 +6,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.archive.counts.Borrowing;
@@ -41,7 +41,7 @@ public final class CountsRepair {
 
   private final CountsMap counts;
   private final WindowStore windows;
-  private final Supplier<Recount> recounts;
+  private final Function<Boolean, Recount> recounts;
   private final Runnable onIndexFilled;
   private final UnaryOperator<Executor> whileOpen;
   private volatile boolean owesIndex;
@@ -55,7 +55,7 @@ public final class CountsRepair {
       CountsMap counts,
       WindowStore windows,
       boolean owesIndex,
-      Supplier<Recount> recounts,
+      Function<Boolean, Recount> recounts,
       Runnable onIndexFilled,
       UnaryOperator<Executor> whileOpen) {
     this.counts = counts;
@@ -74,6 +74,11 @@ public final class CountsRepair {
   /** Any thread. It reads nothing. */
   public boolean lacksCounts() {
     return counts.isIncomplete();
+  }
+
+  /** Tells it the time, so that it stops waiting for entries that nobody has. It reads nothing. */
+  public void setTime(long nowNanos) {
+    windows.lost.review(nowNanos);
   }
 
   /**
@@ -104,6 +109,7 @@ public final class CountsRepair {
   private CompletableFuture<Progress> afterFalseLink(
       List<Borrowing.Lender> lenders, Executor disk) {
     lender++;
+    windows.lost.askingNextOf(lenders.size());
     return CompletableFuture.completedFuture(disk)
         .thenComposeAsync(this::recount, disk)
         .thenCompose(_ -> borrowInTurn(lenders, lenders.size(), disk))
@@ -141,15 +147,21 @@ public final class CountsRepair {
       close();
       return CompletableFuture.completedFuture(false);
     }
+    // The index needs every entry, and the lane needs only the counts.
+    boolean fillsIndex = owesIndex && !(lacksCounts() && windows.lost.areGivenUp());
+    Recount earlier = recount;
+    if (earlier != null && isUseless(earlier, fillsIndex)) {
+      close();
+    }
     try {
       if (recount == null) {
         LOG.log(System.Logger.Level.WARNING, "Working the counts out again from every entry");
-        recount = recounts.get();
+        recount = recounts.apply(fillsIndex);
       }
       Recount running = recount;
       boolean wasLevel = running.isLevel();
       running.step();
-      if (owesIndex && running.hasFilledIndex()) {
+      if (owesIndex && running.fillsIndex() && running.hasFilledIndex()) {
         onIndexFilled.run();
         owesIndex = false;
       }
@@ -165,12 +177,22 @@ public final class CountsRepair {
     }
   }
 
+  private boolean isUseless(Recount running, boolean fillsIndex) {
+    if (!lacksCounts()) {
+      return !running.fillsIndex();
+    }
+    return running.hasFilledIndex()
+        ? running.isLevel() && running.mayLackEntries() && !windows.lost.areGivenUp()
+        : !fillsIndex;
+  }
+
   private Optional<Map<Hash, Latest>> changesIn(long firstWindow, long endWindow) {
     Later known = later;
     if (known != null && known.firstWindow() == firstWindow && known.endWindow() == endWindow) {
       return Optional.of(known.changes());
     }
     var changes = new HashMap<Hash, Latest>();
+    boolean whole = !windows.lost.areGivenUp();
     long entries = 0;
     for (long window = firstWindow; window < endWindow; window++) {
       entries += windows.sealed(window).used() + Tile.WIDTH;
@@ -179,7 +201,7 @@ public final class CountsRepair {
       }
     }
     for (long window = firstWindow; window < endWindow; window++) {
-      for (StoredLeaf stored : windows.leaves(window)) {
+      for (StoredLeaf stored : windows.lost.otherLeaves(window)) {
         Leaf.wellFormed(stored.bytes(), stored.slot())
             .ifPresent(
                 leaf ->
@@ -189,7 +211,7 @@ public final class CountsRepair {
                         (old, next) -> next.count() > old.count() ? next : old));
       }
     }
-    later = new Later(firstWindow, endWindow, changes);
+    later = whole && !windows.lost.areGivenUp() ? new Later(firstWindow, endWindow, changes) : null;
     return Optional.of(changes);
   }
 

@@ -46,14 +46,20 @@ final class Recount implements AutoCloseable {
   private final Tally tally;
   private final Counting counting;
   private long steps;
+  private boolean mayLackEntries;
 
-  /** {@code undoFrom} is the first window whose undo records the index should have. */
-  Recount(Directory directory, WindowStore windows, KeyValue index, long undoFrom) {
+  /**
+   * {@code undoFrom} is the first window whose undo records the index should have. One that does
+   * not fill the index goes on past entries that are given up, and then has some wrong pages, which
+   * no borrower takes.
+   */
+  Recount(
+      Directory directory, WindowStore windows, KeyValue index, long undoFrom, boolean fillsIndex) {
     this.directory = directory;
     this.windows = windows;
     this.index = index;
     this.undoFrom = undoFrom - undoFrom % UndoLog.EPOCH_WINDOWS;
-    owedBelow = owedBelow(index);
+    owedBelow = fillsIndex ? owedBelow(index) : 0;
     counts = empty(directory, new UndoLog(index, this.undoFrom, owedBelow));
     tally = new Tally(new OpenAccounts(counts), 0);
     counting = new Counting(tally);
@@ -83,6 +89,14 @@ final class Recount implements AutoCloseable {
         0,
         undo,
         (_, _, _) -> true);
+  }
+
+  boolean fillsIndex() {
+    return owedBelow > 0;
+  }
+
+  boolean mayLackEntries() {
+    return mayLackEntries;
   }
 
   boolean hasFilledIndex() {
@@ -119,10 +133,11 @@ final class Recount implements AutoCloseable {
     var leaves = new ArrayList<StoredLeaf>();
     long end = first;
     for (long work = 0; end < limit && work < ENTRIES_IN_STEP; end++) {
-      List<StoredLeaf> held = windows.leaves(end);
+      List<StoredLeaf> held = filling ? windows.leaves(end) : windows.lost.otherLeaves(end);
       leaves.addAll(held);
       work += held.size() + 1;
     }
+    mayLackEntries |= !filling && windows.lost.areGivenUp();
     tally.skipTo(end - 1);
     WindowWriter.Closed closed = counting.countAndClose(leaves);
     var _ = counts.seal(closed.counts());

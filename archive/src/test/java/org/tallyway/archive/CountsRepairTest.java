@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.tallyway.archive.TestLane.tag;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -123,6 +124,63 @@ class CountsRepairTest {
 
     assertThat(fetched).isCompleted();
     assertWhole();
+  }
+
+  @Test
+  void aLinkIntoALostEntryIsNotTakenFromOneLenderWhileAnotherHasTheTrueLink() {
+    List.of(log, watch).forEach(lane -> lane.append(List.of(tag(SUBJECTS))));
+    sealWindows(log, 20);
+    sealWindows(watch, 20);
+    loseCounts();
+    MemoryAppendFile entries = directory.open("entries-0000000000000000.seg");
+    entries.damage(20);
+    Borrowing.Lender liar =
+        request -> {
+          Loan loan = watch.archive.lend(request).orElseThrow();
+          loan.contents().forEach((page, rows) -> rows[5] = page.level() == 0 ? 1 : rows[5]);
+          return CompletableFuture.completedFuture(loan);
+        };
+    giveUpLostEntries();
+
+    List<Hash> tags = log.entries.stream().map(entry -> entry.leaf().tag()).toList();
+    CompletableFuture<?> fetched = log.archive.ordinals().fetch(tags, Runnable::run);
+    for (int step = 0; step < 20; step++) {
+      var _ = step(liar, lender(watch.archive));
+    }
+
+    assertThat(fetched).isCompleted();
+    entries.damage(20);
+    assertWhole();
+  }
+
+  @Test
+  void aLostEntryKeepsTheIndexOwedAndNotTheCounts() {
+    log.append(List.of(tag(0), tag(0)));
+    sealWindows(log, 20);
+    loseCounts();
+    index = new MemoryKeyValue();
+    MemoryAppendFile entries = directory.open("entries-0000000000000000.seg");
+    entries.damage(20);
+    log.archive = open();
+    giveUpLostEntries();
+
+    for (int step = 0; step < 20; step++) {
+      var _ = step();
+    }
+
+    assertThat(log.archive.repair().lacksCounts()).isFalse();
+    assertThat(log.archive.repair().isNeeded()).isTrue();
+    entries.damage(20);
+    while (log.archive.repair().isNeeded()) {
+      var _ = step();
+    }
+    assertWhole();
+  }
+
+  private void giveUpLostEntries() {
+    assertThat(step()).isEqualTo(CountsRepair.Progress.NONE);
+    log.archive.repair().setTime(0);
+    log.archive.repair().setTime(Duration.ofMinutes(1).toNanos());
   }
 
   private Borrowing.Lender liarAbout(int word) {

@@ -53,6 +53,7 @@ final class CountsMending {
     if (newest == null || busy) {
       return;
     }
+    newest.repair().setTime(world.threads().replica().nanoTime());
     if (lacked && !newest.repair().lacksCounts()) {
       noteMended(newest);
     }

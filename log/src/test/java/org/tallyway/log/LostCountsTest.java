@@ -92,6 +92,42 @@ class LostCountsTest {
     rig.assertSealsMatchReceipts();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void theLaneGoesOnThoughNobodyHasItsAccountsLastEntries(boolean cut) {
+    Borrowing.Lender watch = watchAsOfNow();
+    rig.nodes.forEach(node -> node.lenders = List.of(watch));
+    issueToAll("unsaved");
+    rig.watch.givesEntries = false;
+
+    restartAll(
+        files -> {
+          files.delete("counts-tiles-0000000000000000.seg");
+          if (cut) {
+            files.open("entries-0000000000000000.seg").truncate(1100);
+          }
+        });
+    rig.run(20);
+
+    issueToAll("later");
+    rig.assertSealsMatchReceipts();
+  }
+
+  @Test
+  void withNoLenderTheCountsAreWorkedOutPastAnEntryThatNobodyHas() {
+    issueToAll("sealed");
+    rig.run(3);
+    rig.nodes.forEach(RigNode::persist);
+    issueToAll("unsaved");
+    rig.watch.givesEntries = false;
+
+    restartAll(files -> files.delete("counts-tiles-0000000000000000.seg"));
+    rig.run(20);
+
+    issueToAll("later");
+    rig.assertSealsMatchReceipts();
+  }
+
   private void issueToAll(String name) {
     for (int account = 0; account < ACCOUNTS; account++) {
       assertThat(rig.decide(decision(name + account, account, 1))).isInstanceOf(Issued.class);

@@ -30,6 +30,7 @@ final class StandInWatch {
   private static final Duration PERIOD = Duration.ofMillis(100);
 
   boolean running = true;
+  boolean givesEntries = true;
 
   /** Stands between the copy and a lane that asks for it. */
   UnaryOperator<List<JournalPiece>> spoiler = pieces -> pieces;
@@ -81,7 +82,7 @@ final class StandInWatch {
 
       @Override
       public CompletableFuture<Optional<List<Bytes>>> records(int lane, long slot) {
-        return answer(() -> Optional.of(recordsFrom(lane, slot)));
+        return answer(() -> Optional.of(recordsFrom(lane, slot)).filter(_ -> givesEntries));
       }
 
       @Override

@@ -135,6 +135,12 @@ public final class SegmentedFile implements AutoCloseable {
     return !shortSegments().isEmpty();
   }
 
+  /** Whether its files lack this position. It reads nothing. */
+  public boolean isInGap(long position) {
+    var segment = segmentAt(position);
+    return position >= segment.getKey() + segment.getValue().size();
+  }
+
   /** Notes the first missing record of each gap as a flaw. It may read a whole file for each. */
   public void locateGaps() {
     for (long start : shortSegments()) {

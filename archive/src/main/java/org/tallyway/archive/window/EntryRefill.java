@@ -6,7 +6,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.LongFunction;
 import java.util.stream.IntStream;
-import org.tallyway.archive.store.Bisection;
 import org.tallyway.archive.store.SegmentedFile;
 import org.tallyway.archive.tree.Tile;
 import org.tallyway.protocol.archive.EntryPage;
@@ -34,7 +33,9 @@ public final class EntryRefill {
 
   /** For each flaw among the sealed entries, the slot from which to ask for records. */
   public List<Long> wantedSlots() {
-    return store.entries.flaws().stream().flatMap(flaw -> tileAround(flaw).stream()).toList();
+    return store.entries.flaws().stream()
+        .flatMap(flaw -> store.lost.tileAround(flaw).stream())
+        .toList();
   }
 
   /** Up to {@code limit} stored records from a slot on, within its window, if that is sealed. */
@@ -61,7 +62,7 @@ public final class EntryRefill {
     long window = Windows.windowOf(firstSlot);
     SealedWindow sealed = store.sealed(window);
     int first = Windows.indexOf(firstSlot);
-    long start = leafTile(sealed, first / Tile.WIDTH).start();
+    long start = store.lost.leafTile(sealed, first / Tile.WIDTH).start();
     var accepted = new LinkedHashMap<Long, StoredEntry>();
     long position = start;
     for (Bytes record : offered) {
@@ -119,31 +120,5 @@ public final class EntryRefill {
     return before == null
         ? store.leadsTo(entry.previous(), leaf.tag(), leaf.ordinal() - 1)
         : before.leaf().tag().equals(leaf.tag()) && before.leaf().ordinal() == leaf.ordinal() - 1;
-  }
-
-  /** The first slot of the sealed tile whose entries include a position. */
-  private Optional<Long> tileAround(long position) {
-    long window = Bisection.first(store.sealedWindows(), each -> entriesStart(each) > position) - 1;
-    if (window < 0) {
-      return Optional.empty();
-    }
-    SealedWindow sealed = store.sealed(window);
-    int tiles = Math.ceilDiv(sealed.used(), Tile.WIDTH);
-    long tile = Bisection.first(tiles, each -> leafTile(sealed, each).end() > position);
-    return tile == tiles
-        ? Optional.empty()
-        : Optional.of(Windows.firstSlot(window) + tile * Tile.WIDTH);
-  }
-
-  /** An empty window has no tiles, so its place holds the first tile of the next that has some. */
-  private long entriesStart(long window) {
-    long tilesAt = store.sealed(window).tilesAt();
-    return tilesAt < store.tiles.size()
-        ? new LeafTile(store.tiles.read(tilesAt)).start()
-        : Long.MAX_VALUE;
-  }
-
-  private LeafTile leafTile(SealedWindow window, long index) {
-    return new LeafTile(store.tiles.read(window.tileAt(0, index), window.tileBytes(0, index)));
   }
 }

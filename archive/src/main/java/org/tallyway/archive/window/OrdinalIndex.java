@@ -46,7 +46,7 @@ public final class OrdinalIndex {
     var found = new ArrayList<Entry>();
     long link = first > Math.min(last, latest.count()) ? 0 : linkAtOrAfter(tag, last, latest);
     while (link != 0) {
-      StoredEntry stored = windows.follow(link);
+      StoredEntry stored = windows.follow(link, tag);
       Leaf leaf = stored.leaf();
       if (leaf.ordinal() >= first && leaf.ordinal() <= last) {
         stored.raw().body().ifPresent(body -> found.add(new Entry(leaf, body)));
@@ -62,7 +62,7 @@ public final class OrdinalIndex {
     Optional<Long> lowest = Optional.empty();
     long link = ordinal >= latest.count() ? 0 : linkAtOrAfter(tag, ordinal + 1, latest);
     while (link != 0) {
-      StoredEntry stored = windows.follow(link);
+      StoredEntry stored = windows.follow(link, tag);
       if (stored.leaf().ordinal() <= ordinal) {
         break;
       }

@@ -108,7 +108,7 @@ public final class TagLeaves {
       if (link == 0) {
         return Optional.of(0L);
       }
-      StoredEntry stored = windows.follow(link);
+      StoredEntry stored = windows.follow(link, tag);
       if (stored.leaf().slot() < endSlot) {
         return Optional.of(stored.leaf().ordinal());
       }

@@ -47,6 +47,7 @@ public final class WindowStore implements Stored {
     }
   }
 
+  public final LostEntries lost = new LostEntries(this);
   final SegmentedFile entries;
   final SegmentedFile tiles;
   private final Table sealed;
@@ -108,6 +109,15 @@ public final class WindowStore implements Stored {
     }
   }
 
+  /** Whether a borrowed link may be used: it {@link #leadsTo} its entry, or that is lost. */
+  public boolean accepts(long link, Hash tag, long ordinal) {
+    try {
+      return leadsTo(link, tag, ordinal) || lost.excuses(link, tag);
+    } catch (DamagedException inTheTiles) {
+      return false;
+    }
+  }
+
   /** Hashes the next window, which must be closed, and writes its tiles. */
   public SealedWindow seal(Hash countsRoot) {
     long window = sealedWindows();
@@ -162,6 +172,15 @@ public final class WindowStore implements Stored {
     var open = new OpenWindow(start);
     unsealed.put(window, open);
     return open;
+  }
+
+  /** A link that was taken while its entry was lost is only a lender's word. */
+  StoredEntry follow(long link, Hash tag) {
+    StoredEntry stored = follow(link);
+    if (!stored.leaf().tag().equals(tag)) {
+      throw new DamagedException("A link leads to another account's entry.");
+    }
+    return stored;
   }
 
   StoredEntry follow(long link) {

@@ -1,0 +1,171 @@
+package org.tallyway.archive.window;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.tallyway.archive.store.Bisection;
+import org.tallyway.archive.store.SegmentedFile;
+import org.tallyway.archive.tree.Tile;
+import org.tallyway.protocol.crypto.Hash;
+import org.tallyway.protocol.receipt.Leaf;
+import org.tallyway.protocol.window.Windows;
+import org.tallyway.protocol.wire.Bytes;
+import org.tallyway.protocol.wire.InvalidException;
+import org.tallyway.runtime.store.DamagedException;
+
+/**
+ * The sealed entries that cannot be read. The repair of the counts waits for them while they are
+ * being refilled, and then does without them: the sealed root proves a count, so an entry that
+ * nobody has need not stop the lane. Any thread may use it.
+ */
+public final class LostEntries {
+  /** Long enough to ask each peer and watch twice. */
+  private static final long PATIENCE_NANOS = Duration.ofSeconds(10).toNanos();
+
+  /** A borrowed link that leads into damage, and how many loans in turn have brought no better. */
+  private record Doubt(long lastLoan, int loans, long acceptedLink) {}
+
+  private final WindowStore store;
+  private final Map<Hash, Doubt> doubts = new HashMap<>();
+  private List<Long> flaws = List.of();
+  private long changedAtNanos;
+  private volatile boolean givenUp;
+  private long loan;
+  private int lenders = Integer.MAX_VALUE;
+
+  LostEntries(WindowStore store) {
+    this.store = store;
+  }
+
+  /** Notes whether a refill is under way. It reads nothing. */
+  public synchronized void review(long nowNanos) {
+    List<Long> known = store.entries.flaws();
+    if (!known.equals(flaws)) {
+      flaws = known;
+      changedAtNanos = nowNanos;
+    }
+    givenUp = !known.isEmpty() && nowNanos - changedAtNanos > PATIENCE_NANOS;
+    if (known.isEmpty()) {
+      doubts.clear();
+    }
+  }
+
+  /** Whether some entries cannot be read, and none has been refilled for a long while. */
+  public boolean areGivenUp() {
+    return givenUp;
+  }
+
+  /** Says that the next of this many lenders is asked for the links that failed their checks. */
+  public synchronized void askingNextOf(int lenders) {
+    this.lenders = lenders;
+    loan++;
+  }
+
+  /**
+   * Whether to take a link that fails its check. It must lead into entries that are given up, and
+   * every lender must have had its turn to offer one that passes.
+   */
+  boolean excuses(long link, Hash tag) {
+    return covers(StoredEntry.positionOf(link)) && outlastsEveryLender(link, tag);
+  }
+
+  private synchronized boolean outlastsEveryLender(long link, Hash tag) {
+    Doubt old = doubts.getOrDefault(tag, new Doubt(-1, 0, 0));
+    int loans = old.loans() + (old.lastLoan() == loan ? 0 : 1);
+    long accepted = givenUp && loans > lenders ? link : old.acceptedLink();
+    doubts.put(tag, new Doubt(loan, loans, accepted));
+    return accepted == link;
+  }
+
+  /** A sealed window's leaves. Damage fails the read until it is given up, and is then left out. */
+  public List<StoredLeaf> otherLeaves(long window) {
+    if (!givenUp) {
+      return store.leaves(window);
+    }
+    SealedWindow sealed = store.sealed(window);
+    var leaves = new ArrayList<StoredLeaf>();
+    boolean inGap = false;
+    for (int first = 0; first < sealed.used(); first += Tile.WIDTH) {
+      LeafTile tile = leafTile(sealed, first / Tile.WIDTH);
+      // Searching every byte of a long gap would take minutes.
+      if (!inGap || store.entries.soundRecord(tile.start()).isPresent()) {
+        inGap = !leaves.addAll(readableIn(tile, Windows.firstSlot(window) + first));
+      }
+    }
+    return leaves;
+  }
+
+  /** A bad record's length is not known, so the next sound one is searched for. */
+  private List<StoredLeaf> readableIn(LeafTile tile, long firstSlot) {
+    var leaves = new ArrayList<StoredLeaf>();
+    for (long position = tile.start(); position < tile.end(); ) {
+      Optional<byte[]> record = store.entries.soundRecord(position);
+      Optional<Bytes> leaf = record.flatMap(LostEntries::leafIn);
+      for (long slot = firstSlot; leaf.isPresent() && slot < firstSlot + tile.size(); slot++) {
+        if (Leaf.wellFormed(leaf.get(), slot).isPresent()) {
+          leaves.add(new StoredLeaf(slot, leaf.get(), position));
+        }
+      }
+      position += leaf.isPresent() ? SegmentedFile.span(record.orElseThrow().length) : 1;
+    }
+    return leaves;
+  }
+
+  private static Optional<Bytes> leafIn(byte[] record) {
+    try {
+      return Optional.of(StoredEntry.parse(record).raw().leaf());
+    } catch (InvalidException noEntry) {
+      return Optional.empty();
+    }
+  }
+
+  /** Whether a position lies at or behind a bad record of its tile, which is noted as a flaw. */
+  private boolean covers(long position) {
+    Optional<Long> slot = position < 0 ? Optional.empty() : tileAround(position);
+    if (slot.isEmpty() || store.entries.soundRecord(position).isPresent()) {
+      return false;
+    }
+    SealedWindow sealed = store.sealed(Windows.windowOf(slot.get()));
+    long start = leafTile(sealed, Windows.indexOf(slot.get()) / Tile.WIDTH).start();
+    if (store.entries.isInGap(position)) {
+      return true;
+    }
+    try {
+      for (long at = start; at <= position; ) {
+        at += SegmentedFile.span(store.entries.read(at).length);
+      }
+      return false;
+    } catch (DamagedException nowAmongTheFlaws) {
+      return true;
+    }
+  }
+
+  /** The first slot of the sealed tile whose entries include a position. */
+  Optional<Long> tileAround(long position) {
+    long window = Bisection.first(store.sealedWindows(), each -> entriesStart(each) > position) - 1;
+    if (window < 0) {
+      return Optional.empty();
+    }
+    SealedWindow sealed = store.sealed(window);
+    int tiles = Math.ceilDiv(sealed.used(), Tile.WIDTH);
+    long tile = Bisection.first(tiles, each -> leafTile(sealed, each).end() > position);
+    return tile == tiles
+        ? Optional.empty()
+        : Optional.of(Windows.firstSlot(window) + tile * Tile.WIDTH);
+  }
+
+  /** An empty window has no tiles, so its place holds the first tile of the next that has some. */
+  private long entriesStart(long window) {
+    long tilesAt = store.sealed(window).tilesAt();
+    return tilesAt < store.tiles.size()
+        ? new LeafTile(store.tiles.read(tilesAt)).start()
+        : Long.MAX_VALUE;
+  }
+
+  LeafTile leafTile(SealedWindow window, long index) {
+    return new LeafTile(store.tiles.read(window.tileAt(0, index), window.tileBytes(0, index)));
+  }
+}

@@ -19,7 +19,7 @@ import org.tallyway.protocol.archive.JournalPiece;
  * another receipt, or a seal lacks a receipt.
  */
 class CatchUpTest {
-  private static final PaymentResult BARRED = new PaymentResult.Barred();
+  static final PaymentResult BARRED = new PaymentResult.Barred();
 
   private final Rig rig = new Rig(1, 1);
   private final Caller caller = new Caller(rig);

@@ -61,8 +61,12 @@ class DamageTest {
   @ParameterizedTest
   @ValueSource(strings = {"journal", "index"})
   void aLaneThatHasLostEveryIdIndexAndWhatCouldRebuildItSealsEveryReceiptAndStops(String stream) {
+    if (stream.equals("index")) {
+      rig.beginJournalLate();
+    }
     crashWithWindowsOpen();
     for (RigNode node : rig.nodes) {
+      node.reachesWatch = !stream.equals("journal");
       node.idsUnopenable = true;
       node.journal.open(stream + "-0000000000000000.seg").damage(2);
     }

@@ -57,6 +57,7 @@ class JournalTest {
   @MethodSource("seeds")
   void anIndexIsRebuiltFromAnExportThatWasMadeLate(long seed) {
     var rig = new Rig(seed, 1);
+    rig.beginJournalLate();
     work(rig);
     rig.order(rig.node(0), Control.Order.RESUME);
     for (RigNode node : rig.nodes) {
@@ -96,6 +97,7 @@ class JournalTest {
   @Test
   void aDamagedExportIsMadeAgainBeforeItIsNeeded() {
     var rig = new Rig(1, 1);
+    rig.beginJournalLate();
     work(rig);
     rig.nodes.forEach(node -> node.journal.open("index-0000000000000000.seg").damage(2));
 

@@ -17,6 +17,7 @@ import java.util.stream.IntStream;
 import org.tallyway.client.log.DecisionResult;
 import org.tallyway.client.log.DecisionResult.Issued;
 import org.tallyway.client.log.LogState;
+import org.tallyway.log.state.Command;
 import org.tallyway.log.state.Operator;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.crypto.SigningKey;
@@ -118,6 +119,12 @@ final class Rig {
 
   void run(double seconds) {
     clock.runFor(Duration.ofMillis((long) (seconds * 1000)));
+  }
+
+  /** As in a lane that was upgraded, so that a rebuild needs more than the journal. */
+  void beginJournalLate() {
+    assertThat(decide(decision("before the journal"))).isInstanceOf(Issued.class);
+    var _ = clock.await(node(0).core.lane().replica().submit(new Command.BeginJournal().toBytes()));
   }
 
   void rotateKey() {

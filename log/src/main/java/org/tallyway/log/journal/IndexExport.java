@@ -34,25 +34,34 @@ public final class IndexExport implements Stored {
 
   private final Directory directory;
   private volatile @Nullable SegmentedFile whole;
+  private volatile long generation;
 
   public IndexExport(Directory directory) {
     this.directory = directory;
     if (directory.names().contains(SIZE_FILE)) {
       try (AppendFile size = directory.open(SIZE_FILE)) {
-        whole = open(new Decoder(size.read(0)).i64());
+        var in = new Decoder(size.read(0));
+        generation = in.i64();
+        whole = open(in.i64());
       } catch (DamagedException tornOrDamaged) {
         // It is made again, if the index is sound.
       }
     }
   }
 
-  public boolean isWhole() {
+  /** Whether it is whole, and was made after this journal began. */
+  public boolean suits(Journal journal) {
+    return isWhole() && generation == journal.origin().generation();
+  }
+
+  private boolean isWhole() {
     return whole != null;
   }
 
   /** Replaces it by what the index holds now. It is absent if it stops being wanted meanwhile. */
-  public void write(KeyValue index, BooleanSupplier wanted) {
+  public void write(KeyValue index, Journal journal, BooleanSupplier wanted) {
     discard();
+    generation = journal.origin().generation();
     SegmentedFile stream = open(0);
     try {
       var pairs = new Encoder[] {new Encoder()};
@@ -124,7 +133,7 @@ public final class IndexExport implements Stored {
   private void finish(SegmentedFile stream) {
     stream.sync();
     try (AppendFile size = directory.open(SIZE_FILE)) {
-      size.append(new Encoder().i64(stream.size()).toArray());
+      size.append(new Encoder().i64(generation).i64(stream.size()).toArray());
       size.sync();
     }
     whole = stream;

@@ -1,9 +1,14 @@
 package org.tallyway.log.journal;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
+import java.util.zip.CRC32C;
 import org.tallyway.archive.journal.PieceRow;
+import org.tallyway.archive.store.Bisection;
 import org.tallyway.archive.store.SegmentedFile;
 import org.tallyway.archive.store.Stored;
 import org.tallyway.archive.store.Table;
@@ -11,6 +16,7 @@ import org.tallyway.protocol.archive.JournalPiece;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.Encoder;
 import org.tallyway.protocol.wire.Wire;
+import org.tallyway.runtime.store.DamagedException;
 import org.tallyway.runtime.store.Directory;
 
 /**
@@ -25,31 +31,66 @@ public final class Journal implements Stored {
   /** About 1,300 decisions, so that a piece and its entries fit in one command. */
   private static final int PIECE_BYTES = 64 << 10;
 
+  private static final long ROW_SPAN = SegmentedFile.span(PieceRow.BYTES);
+
   /**
    * The journal's state at one moment.
    *
    * @param part the number of the piece being filled, within its window
    * @param pieceAt where that piece starts
+   * @param check follows from every event so far, and from their order
    */
-  public record Mark(long size, long pieces, int part, long pieceAt) implements Wire {
-    public static final Mark EMPTY = new Mark(0, 0, 0, 0);
+  public record Mark(Origin origin, long size, long pieces, int part, long pieceAt, long check)
+      implements Wire {
+    public static final Mark EMPTY = at(new Origin(0, JournalPiece.Name.firstOf(0)));
+
+    private static Mark at(Origin origin) {
+      return new Mark(origin, 0, 0, origin.first().part(), 0, 0);
+    }
 
     public static Mark decode(Decoder in) {
-      return new Mark(in.number(), in.number(), in.number(Integer.MAX_VALUE), in.number());
+      var origin =
+          new Origin(in.number(), new JournalPiece.Name(in.number(), in.number(Integer.MAX_VALUE)));
+      return new Mark(
+          origin, in.number(), in.number(), in.number(Integer.MAX_VALUE), in.number(), in.i64());
     }
 
     @Override
     public void encode(Encoder out) {
-      out.number(size).number(pieces).number(part).number(pieceAt);
+      out.number(origin.generation()).number(origin.first().window()).number(origin.first().part());
+      out.number(size).number(pieces).number(part).number(pieceAt).i64(check);
     }
   }
 
-  /** A piece in the clear. */
+  /**
+   * Where a journal begins.
+   *
+   * @param generation how many journals the lane has given up before this one
+   */
+  public record Origin(long generation, JournalPiece.Name first) {
+    /** Whether the piece belongs to a journal that was given up. */
+    public boolean hasGivenUp(JournalPiece.Name name) {
+      return generation > 0 && name.compareTo(first) < 0;
+    }
+
+    private String stream(String name) {
+      return generation == 0 ? name : name + generation;
+    }
+  }
+
+  /** A piece's number and name, and where it starts. */
+  public record Place(long number, JournalPiece.Name name, long start) {}
+
+  /** A piece in the clear. One with no events stands for pieces that were given up. */
   public record Piece(JournalPiece.Name name, boolean last, List<byte[]> events) {
-    /** The events in what {@link #text} gave. */
-    public static List<Event> eventsIn(byte[] text) {
-      return new Decoder(text)
-          .list(text.length, in -> Decoder.parse(in.bytes(text.length).array(), Event::decode));
+    /** The inverse of {@link #text}. */
+    public static Piece parse(JournalPiece.Name name, boolean last, byte[] text) {
+      return new Piece(
+          name, last, new Decoder(text).list(text.length, in -> in.bytes(text.length).array()));
+    }
+
+    public List<Event> decoded() {
+      return events.stream().map(record -> Decoder.parse(record, Event::decode)).toList();
     }
 
     public byte[] text() {
@@ -57,32 +98,49 @@ public final class Journal implements Stored {
     }
   }
 
+  private static final String EVENTS = "journal";
+  private static final String ROWS = "pieces";
+
+  private final Directory directory;
   private final SegmentedFile events;
   private final Table rows;
   private final List<byte[]> unwritten = new ArrayList<>();
   private long size;
   private long pieceAt;
+  private long check;
+  private volatile Origin origin;
   private volatile JournalPiece.Name filling;
   private volatile long urgentPieces;
 
   /** {@code window} is the one that was open at the mark. */
   public Journal(Directory directory, Mark mark, long window) {
+    this.directory = directory;
+    origin = mark.origin();
+    check = mark.check();
     events =
         SegmentedFile.withGaps(
-            directory, "journal", SegmentedFile.LARGE_SEGMENT_BYTES, mark.size());
+            directory, origin.stream(EVENTS), SegmentedFile.LARGE_SEGMENT_BYTES, mark.size());
     rows =
         Table.withGaps(
-            directory, "pieces", SegmentedFile.LARGE_SEGMENT_BYTES, PieceRow.BYTES, mark.pieces());
+            directory,
+            origin.stream(ROWS),
+            SegmentedFile.LARGE_SEGMENT_BYTES,
+            PieceRow.BYTES,
+            mark.pieces());
     size = mark.size();
     pieceAt = mark.pieceAt();
     filling = new JournalPiece.Name(window, mark.part());
     urgentPieces = mark.pieces();
+    if (size == 0) {
+      origin = new Origin(origin.generation(), filling);
+    }
   }
 
   /** Adds an event. It is written at the next cut or sync. */
   public void add(Event event) {
     byte[] record = event.toBytes();
     unwritten.add(record);
+    check = checkAfter(check, record);
     size += SegmentedFile.span(record.length);
     boolean last = event instanceof Event.Closed;
     if (last || event.isUrgent() || size - pieceAt >= PIECE_BYTES) {
@@ -97,13 +155,39 @@ public final class Journal implements Stored {
   /** Passes a window that closed before the journal began. */
   public void skipWindow() {
     filling = filling.next(true);
+    origin = new Origin(0, filling);
+  }
+
+  public Origin origin() {
+    return origin;
+  }
+
+  /** Whether this is its one event. */
+  public boolean holdsOnly(Event event) {
+    return check == checkAfter(0, event.toBytes());
+  }
+
+  /** The empty journal that takes this one's place. The piece being filled is given up too. */
+  public Journal successor() {
+    var next = new Origin(origin.generation() + 1, filling.next(false));
+    return new Journal(directory, Mark.at(next), filling.window());
+  }
+
+  /** Deletes the files of every other journal in its directory. */
+  public void deleteOthers() {
+    for (String file : directory.names()) {
+      if (Stream.of(EVENTS, ROWS)
+          .anyMatch(name -> file.startsWith(name) && !file.startsWith(origin.stream(name) + "-"))) {
+        directory.delete(file);
+      }
+    }
   }
 
   /** Makes all that was added durable. */
   public Mark save() {
     write();
     sync();
-    return new Mark(size, rows.size(), filling.part(), pieceAt);
+    return new Mark(origin, size, rows.size(), filling.part(), pieceAt, check);
   }
 
   /** The window that has no last piece yet. */
@@ -136,21 +220,88 @@ public final class Journal implements Stored {
    * Gives the events below a mark in order, until the reader returns false.
    *
    * @return whether it took them all
+   * @throws DamagedException at a bad record, or at the end if they were not this journal's own
    */
   public boolean replay(Mark end, Predicate<Event> reader) {
+    long read = 0;
     for (long position = 0; position < end.size(); ) {
       byte[] record = events.read(position);
       if (!reader.test(Decoder.parse(record, Event::decode))) {
         return false;
       }
+      read = checkAfter(read, record);
       position += SegmentedFile.span(record.length);
+    }
+    if (read != end.check()) {
+      throw new DamagedException("The journal holds events that this lane did not write.");
     }
     return true;
   }
 
+  /** The first piece in which a read has met a bad record, or whose row is bad. */
+  public Optional<Place> firstFlawed() {
+    Optional<Long> number =
+        rowsFile().flaws().stream()
+            .findFirst()
+            .map(at -> at / ROW_SPAN)
+            .or(
+                () ->
+                    events.flaws().stream()
+                        .findFirst()
+                        .map(at -> Bisection.first(rows.size(), each -> row(each).end() > at)));
+    return number.map(this::placeOf);
+  }
+
+  /**
+   * Puts a copy of a piece in place of what is bad here, unless it differs from what is sound. It
+   * can differ: a lane that has caught up tells the same windows in other pieces than its watches.
+   *
+   * @return the next piece's place, if it fitted
+   */
+  public Optional<Place> mend(Place place, Piece copy) {
+    long end = place.start();
+    boolean fits =
+        copy.name().equals(place.name()) && !copy.events().isEmpty() && end < events.size();
+    for (byte[] record : copy.events()) {
+      long start = end;
+      end += SegmentedFile.span(record.length);
+      fits &= start >= events.size() || end <= events.size();
+      fits &= agrees(events, start, record);
+    }
+    byte[] row = new PieceRow(copy.name(), copy.last(), end).toRow();
+    if (!fits || !agrees(rowsFile(), place.number() * ROW_SPAN, row)) {
+      return Optional.empty();
+    }
+    events.mend(place.start(), copy.events());
+    rowsFile().mend(place.number() * ROW_SPAN, List.of(row));
+    return Optional.of(new Place(place.number() + 1, copy.name().next(copy.last()), end));
+  }
+
+  private static boolean agrees(SegmentedFile stream, long position, byte[] record) {
+    return stream.soundRecord(position).map(own -> Arrays.equals(own, record)).orElse(true);
+  }
+
+  private Place placeOf(long number) {
+    if (number == 0) {
+      return new Place(0, origin.first(), 0);
+    }
+    PieceRow before = row(number - 1);
+    return new Place(number, before.name().next(before.last()), before.end());
+  }
+
+  private static long checkAfter(long check, byte[] record) {
+    var sum = new CRC32C();
+    sum.update(record);
+    return 31 * check + sum.getValue();
+  }
+
+  private SegmentedFile rowsFile() {
+    return rows.files().getFirst();
+  }
+
   @Override
   public List<SegmentedFile> files() {
-    return List.of(events, rows.files().getFirst());
+    return List.of(events, rowsFile());
   }
 
   private PieceRow row(long number) {

@@ -1,5 +1,7 @@
 package org.tallyway.log.recovery;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import java.lang.System.Logger.Level;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -177,7 +179,15 @@ final class CatchUp {
         SigningKey key =
             keys.keyOf(archive, status, window)
                 .orElseThrow(() -> new Uncovered("it lacks the signing key of window " + window));
-        List<Event> events = Journal.Piece.eventsIn(piece.decrypt(key, keys.logId()));
+        List<Event> events =
+            Journal.Piece.parse(piece.name(), piece.last(), piece.decrypt(key, keys.logId()))
+                .decoded();
+        if (events.isEmpty()) {
+          Uncovered.unless(
+              machine.store().journal().origin().hasGivenUp(piece.name()),
+              "its disks are older than the journal");
+          return () -> completedFuture(null);
+        }
         Optional<WindowRecord> record = archive.record(window).filter(_ -> window < sealed);
         return () -> replay.apply(record, events);
       } catch (InvalidException changed) {

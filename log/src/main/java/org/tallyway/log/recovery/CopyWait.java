@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.archive.serve.HistoryApi;
+import org.tallyway.log.journal.Journal;
 import org.tallyway.log.state.Lane;
 import org.tallyway.log.state.LaneMachine;
 import org.tallyway.log.store.LaneStore;
@@ -25,7 +26,7 @@ final class CopyWait {
   private static final long PATIENCE_NANOS = Duration.ofSeconds(4).toNanos();
 
   /** So many of a machine's first pieces. */
-  private record Extent(LaneMachine machine, long pieces) {}
+  private record Extent(LaneMachine machine, Journal journal, long pieces) {}
 
   private final Lane lane;
   private final OutgoingPieces outgoing;
@@ -71,7 +72,8 @@ final class CopyWait {
             .whenWritten(store)
             .thenRun(
                 () -> {
-                  var wanted = new Extent(machine, store.journal().urgentPieces());
+                  Journal journal = store.journal();
+                  var wanted = new Extent(machine, journal, journal.urgentPieces());
                   if (store.isImpaired()) {
                     result.complete(false);
                   } else if (wanted.pieces() == 0 || wanted.equals(copied)) {
@@ -88,7 +90,7 @@ final class CopyWait {
         helpers
             .read(
                 wanted.machine().store(),
-                () -> outgoing.numbered(wanted.machine(), wanted.pieces() - 1))
+                () -> outgoing.numbered(wanted.machine(), wanted.journal(), wanted.pieces() - 1))
             .thenCompose(
                 own ->
                     own.flatMap(piece -> piece)

@@ -3,6 +3,7 @@ package org.tallyway.log.recovery;
 import java.time.Duration;
 import java.util.function.Supplier;
 import org.tallyway.archive.store.Scrubber;
+import org.tallyway.log.journal.Journal;
 import org.tallyway.log.state.Lane;
 import org.tallyway.log.state.LaneMachine;
 import org.tallyway.log.store.LaneStore;
@@ -37,12 +38,20 @@ final class JournalScrub {
 
   /** A bad record of the journal becomes a flaw, which {@link Mending} takes up. */
   private void pass(LaneStore store) {
-    var journal = new Scrubber(store.journal().files());
+    Journal current = store.journal();
+    if (store.keepsJournal() && store.indexExport().isEmpty()) {
+      store.exportIndexAgain();
+    }
+    var journal = new Scrubber(current.files());
     var export = new Scrubber(store.indexExport());
     repeat(
         store,
         () -> checkExport(store, export),
-        () -> repeat(store, () -> journal.check(STEP_BYTES), this::start));
+        () ->
+            repeat(
+                store,
+                () -> !current.equals(store.journal()) || journal.check(STEP_BYTES),
+                this::start));
   }
 
   private static boolean checkExport(LaneStore store, Scrubber export) {

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.tallyway.archive.serve.HistoryApi;
@@ -25,8 +26,8 @@ import org.tallyway.runtime.rpc.RpcResult;
 
 /**
  * Mends bad or missing records of the archive and the journal. A whole copy needs a peer with no
- * flaw at all. This needs only a peer whose flaws lie elsewhere, or for entries a watch. Used on
- * the replica's loop.
+ * flaw at all. This needs only a peer whose flaws lie elsewhere, or a watch. Used on the replica's
+ * loop.
  */
 final class Mending {
   private static final System.Logger LOG = System.getLogger(Mending.class.getName());
@@ -37,15 +38,40 @@ final class Mending {
   /** A whole copy gets the first chance, since it also replaces damage that nothing has met yet. */
   private static final int PERIODS_LEFT_TO_A_COPY = 10;
 
+  /**
+   * Tries in a row, a second apart, after which the journal is given up if every source answers.
+   */
+  private static final int TRIES_IF_ALL_ANSWER = 20;
+
+  /** The same, if one is silent. */
+  private static final int MOST_TRIES = 600;
+
+  private static final String NO_RECORD = "this replica has no sound record there";
+
+  /** How one try with one source ended. */
+  enum Result {
+    MENDED,
+    LACKED,
+    UNANSWERED;
+
+    static Result of(boolean mended) {
+      return mended ? MENDED : LACKED;
+    }
+  }
+
   private final Lane lane;
+  private final JournalRefill journal;
   private final Helpers helpers;
   private int flawedPeriods;
   private boolean busy;
+  private int vainTries;
+  private int answeredTries;
 
   /** Picks the source and the flaw. It moves on only when a try mends nothing. */
   private int turn;
 
-  Mending(Lane lane, Helpers helpers) {
+  Mending(Lane lane, JournalRefill journal, Helpers helpers) {
+    this.journal = journal;
     this.lane = lane;
     this.helpers = helpers;
   }
@@ -75,6 +101,13 @@ final class Mending {
     if (hasGaps(store)) {
       lane.reportFlaw("a file of history is cut short or lost");
     }
+    if (vainTries > 0 && !isFlawed(store)) {
+      vainTries = 0;
+      answeredTries = 0;
+      if (!store.hasDamageAside()) {
+        lane.replica().reportMended();
+      }
+    }
     flawedPeriods = isFlawed(store) ? flawedPeriods + 1 : 0;
     boolean sealMayWait = store.archive().repair().lacksCounts();
     if (flawedPeriods > (sealMayWait ? 0 : PERIODS_LEFT_TO_A_COPY) && !busy) {
@@ -86,8 +119,10 @@ final class Mending {
     busy = true;
     var _ =
         onDisk(store, () -> flawsIn(store), List.<Flaw>of())
-            .thenCompose(flaws -> flaws.isEmpty() ? completedFuture(false) : askNext(store, flaws))
-            .thenAcceptAsync(mended -> tried(store, mended), helpers.loop());
+            .thenCompose(
+                flaws ->
+                    flaws.isEmpty() ? completedFuture(Result.UNANSWERED) : askNext(store, flaws))
+            .thenAcceptAsync(result -> tried(store, result), helpers.loop());
   }
 
   private static List<Flaw> flawsIn(LaneStore store) {
@@ -95,10 +130,20 @@ final class Mending {
     return Flaw.in(store.history());
   }
 
-  private void tried(LaneStore store, boolean mended) {
+  private void tried(LaneStore store, Result result) {
     busy = false;
-    if (!mended) {
+    vainTries = result != Result.MENDED && JournalRefill.isNeeded(store) ? vainTries + 1 : 0;
+    answeredTries = result == Result.LACKED && vainTries > 0 ? answeredTries + 1 : 0;
+    if (result != Result.MENDED) {
       turn++;
+      int round =
+          (helpers.peers().get().size() + helpers.watches().get().size())
+              * Flaw.in(store.history()).size();
+      if (answeredTries >= round + TRIES_IF_ALL_ANSWER || vainTries >= round + MOST_TRIES) {
+        answeredTries = 0;
+        vainTries = 1;
+        journal.giveUp(store);
+      }
     } else if (isFlawed(store)) {
       mendNext(store);
     } else {
@@ -107,21 +152,31 @@ final class Mending {
     }
   }
 
-  private CompletableFuture<Boolean> askNext(LaneStore store, List<Flaw> flaws) {
+  private CompletableFuture<Result> askNext(LaneStore store, List<Flaw> flaws) {
     List<String> peers = helpers.peers().get();
     List<HistoryApi> watches = helpers.watches().get();
     int sources = peers.size() + watches.size();
     if (sources == 0) {
-      return completedFuture(false);
+      return completedFuture(Result.LACKED);
     }
     int source = turn % sources;
     int choice = turn / sources;
     return source < peers.size()
         ? borrow(store, flaws.get(choice % flaws.size()), peers.get(source))
-        : refill(store, choice, watches.get(source - peers.size()));
+        : askWatch(store, choice, watches.get(source - peers.size()));
   }
 
-  private CompletableFuture<Boolean> borrow(LaneStore store, Flaw flaw, String name) {
+  /** Entries come first, since a seal or a demand may wait for them. */
+  private CompletableFuture<Result> askWatch(LaneStore store, int choice, HistoryApi watch) {
+    return refill(store, choice, watch)
+        .thenCompose(
+            mended ->
+                mended || !JournalRefill.isNeeded(store)
+                    ? completedFuture(Result.of(mended))
+                    : journal.from(watch, store));
+  }
+
+  private CompletableFuture<Result> borrow(LaneStore store, Flaw flaw, String name) {
     var answer = new CompletableFuture<RpcResult>();
     RpcPeer peer = helpers.rpc().connect(name, helpers.loop());
     peer.call(RECORDS, flaw.toBytes(), PATIENCE, answer::complete);
@@ -129,8 +184,11 @@ final class Mending {
         result -> {
           peer.close();
           return result instanceof RpcResult.Reply(byte[] body)
-              ? onDisk(store, () -> mend(store, flaw, body), false)
-              : completedFuture(false);
+              ? onDisk(store, () -> mend(store, flaw, body), false).thenApply(Result::of)
+              : completedFuture(
+                  result.equals(new RpcResult.NotDone(NO_RECORD))
+                      ? Result.LACKED
+                      : Result.UNANSWERED);
         });
   }
 
@@ -165,15 +223,16 @@ final class Mending {
   }
 
   private void lend(RpcRequest request, Flaw flaw) {
-    List<byte[]> records =
+    Optional<List<byte[]>> records =
         lane.machine()
             .map(LaneMachine::store)
-            .flatMap(store -> store.read(() -> flaw.recordsIn(store.history())))
-            .orElse(List.of());
+            .flatMap(store -> store.read(() -> flaw.recordsIn(store.history())));
     if (records.isEmpty()) {
-      request.decline("this replica has no sound record there");
+      request.decline("this replica is not serving");
+    } else if (records.get().isEmpty()) {
+      request.decline(NO_RECORD);
     } else {
-      Wire run = out -> out.list(records, Encoder::bytes);
+      Wire run = out -> out.list(records.get(), Encoder::bytes);
       request.reply(run.toBytes());
     }
   }

@@ -17,6 +17,7 @@ import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.crypto.PublicKey;
 import org.tallyway.protocol.crypto.SigningKey;
 import org.tallyway.protocol.window.WindowRecord;
+import org.tallyway.protocol.wire.InvalidException;
 
 /**
  * The journal as it may leave this node: encrypted, and only as far as the board shows that it is
@@ -47,8 +48,8 @@ final class OutgoingPieces {
   }
 
   /** The piece with this number, if it may leave by now. Call it inside {@link LaneStore#read}. */
-  Optional<JournalPiece> numbered(LaneMachine machine, long number) {
-    return board.status().flatMap(status -> outgoing(machine, status, number));
+  Optional<JournalPiece> numbered(LaneMachine machine, Journal journal, long number) {
+    return board.status().flatMap(status -> outgoing(machine, status, journal.piece(number)));
   }
 
   /** The key that signs a window, which also encrypts its pieces. */
@@ -60,6 +61,18 @@ final class OutgoingPieces {
     return key.flatMap(operator::signingKey);
   }
 
+  /** A watch's copy of a piece in the clear, if this lane made it. */
+  Optional<Journal.Piece> open(Archive archive, JournalPiece copy) {
+    try {
+      return board
+          .status()
+          .flatMap(status -> keyOf(archive, status, copy.name().window()))
+          .map(key -> Journal.Piece.parse(copy.name(), copy.last(), copy.decrypt(key, logId())));
+    } catch (InvalidException changed) {
+      return Optional.empty();
+    }
+  }
+
   Hash logId() {
     return operator.genesis().logId(lane.number());
   }
@@ -69,10 +82,20 @@ final class OutgoingPieces {
     Journal journal = machine.store().journal();
     List<JournalPiece> page = new ArrayList<>();
     long bytes = 0;
+    JournalPiece.Name begins = journal.origin().first();
+    // A new copy has no use for the windows before the journal.
+    JournalPiece.Name name =
+        first.equals(JournalPiece.Name.firstOf(0))
+            ? JournalPiece.Name.firstOf(begins.window())
+            : first;
     for (long number = journal.firstFrom(first);
-        number < journal.pieces() && page.size() < limit && bytes < HistoryRoutes.PAGE_BYTES;
-        number++) {
-      Optional<JournalPiece> piece = outgoing(machine, status, number);
+        number < journal.pieces() && page.size() < limit && bytes < HistoryRoutes.PAGE_BYTES; ) {
+      Journal.Piece plain =
+          journal.origin().hasGivenUp(name)
+              ? new Journal.Piece(name, name.window() < begins.window(), List.of())
+              : journal.piece(number++);
+      name = plain.name().next(plain.last());
+      Optional<JournalPiece> piece = outgoing(machine, status, plain);
       if (piece.isEmpty()) {
         break;
       }
@@ -82,9 +105,8 @@ final class OutgoingPieces {
     return page;
   }
 
-  private Optional<JournalPiece> outgoing(LaneMachine machine, Status status, long number) {
+  private Optional<JournalPiece> outgoing(LaneMachine machine, Status status, Journal.Piece piece) {
     LaneStore store = machine.store();
-    Journal.Piece piece = store.journal().piece(number);
     long window = piece.name().window();
     LaneStatus onBoard = status.lane(lane.number());
     boolean isOwn =

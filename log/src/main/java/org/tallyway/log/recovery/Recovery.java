@@ -31,7 +31,7 @@ public final class Recovery {
   }
 
   public void start() {
-    new Mending(lane, helpers).start();
+    new Mending(lane, new JournalRefill(lane, outgoing, helpers), helpers).start();
     new JournalScrub(lane, helpers).start();
     board.start();
     catchUp.start();

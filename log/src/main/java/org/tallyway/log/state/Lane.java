@@ -1,6 +1,7 @@
 package org.tallyway.log.state;
 
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -19,6 +20,9 @@ import org.tallyway.runtime.Loop;
 
 /** This node's replica of one lane, whose machine is replaced when its files are repaired. */
 public final class Lane {
+
+  /** A store forgets the flaws that a failed rebuild has met once it is opened again. */
+  private static final Duration TIME_TO_MEND = Duration.ofSeconds(30);
 
   private final int number;
   private final Loop loop;
@@ -171,7 +175,14 @@ public final class Lane {
               if (machine.store().needsNewIndex()) {
                 machine
                     .rebuildIndex()
-                    .ifPresent(done -> done.thenRunAsync(() -> reopen(machine), loop));
+                    .ifPresent(
+                        done ->
+                            done.thenAcceptAsync(
+                                rebuilt ->
+                                    loop.schedule(
+                                        rebuilt ? Duration.ZERO : TIME_TO_MEND,
+                                        () -> reopen(machine)),
+                                loop));
               } else {
                 reopen(machine);
               }

@@ -1,7 +1,10 @@
 package org.tallyway.log.store;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import org.tallyway.log.book.Book;
 import org.tallyway.log.ids.Placement;
 import org.tallyway.log.ids.StoredIds;
@@ -10,6 +13,7 @@ import org.tallyway.log.journal.IndexExport;
 import org.tallyway.log.journal.Journal;
 import org.tallyway.protocol.window.ReservedWindow;
 import org.tallyway.runtime.store.Batch;
+import org.tallyway.runtime.store.DamagedException;
 import org.tallyway.runtime.store.KeyValue;
 
 /**
@@ -35,14 +39,15 @@ record IndexRebuild(
    * @throws DamagedException if any of that is damaged or missing
    */
   boolean check() {
-    return export.read(_ -> wanted.getAsBoolean())
+    return readExport(_ -> wanted.getAsBoolean())
         && journal.replay(end, _ -> wanted.getAsBoolean());
   }
 
   /** Fills an empty index up to the mark's next slot, and returns whether it got there. */
   boolean fill(KeyValue index, long nextSlot) {
+    index.write(IndexKeys.flushed(new Batch(), UNFINISHED));
     boolean loaded =
-        export.read(
+        readExport(
             batch -> {
               index.write(IndexKeys.flushed(batch, UNFINISHED));
               return wanted.getAsBoolean();
@@ -64,6 +69,19 @@ record IndexRebuild(
       index.flush();
     }
     return replayed;
+  }
+
+  /** A journal that is as old as its lane needs no export. */
+  private boolean readExport(Predicate<Batch> reader) {
+
+    List<Event> first = new ArrayList<>();
+    var _ = journal.replay(end, event -> !first.add(event));
+    if (first.equals(List.of(new Event.Begun(0, 0)))) {
+      return true;
+    } else if (!export.suits(journal)) {
+      throw new DamagedException("The ids from before the journal were never exported in full.");
+    }
+    return export.read(reader);
   }
 
   private void apply(Event event, KeyValue index, Book book) {

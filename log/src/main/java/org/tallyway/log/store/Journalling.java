@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
@@ -26,7 +27,11 @@ import org.tallyway.runtime.store.KeyValue;
 final class Journalling implements Stored {
   private static final System.Logger LOG = System.getLogger(Journalling.class.getName());
 
-  final Journal journal;
+  volatile Journal journal;
+
+  /** Readers may still be using them. */
+  private final List<Journal> givenUp = new CopyOnWriteArrayList<>();
+
   private final IndexExport export;
   private final GuardedIndex index;
   private final Pipeline pipeline;
@@ -51,15 +56,21 @@ final class Journalling implements Stored {
     this.pipeline = pipeline;
     this.background = background;
     journal = new Journal(directory, mark, window);
+    journal.deleteOthers();
     export = new IndexExport(directory);
     durable = mark;
     durableSlot = nextSlot;
     begun = mark.size() > 0;
   }
 
-  /** Begins the journal, unless it has begun. The index must hold all that came before. */
+  /** Begins a journal, in place of any earlier one. The index must hold all that came before. */
   void begin(Event.Begun first) {
-    if (!begun) {
+    if (!journal.holdsOnly(first)) {
+      if (begun) {
+        givenUp.add(journal);
+        journal = journal.successor();
+        journal.deleteOthers();
+      }
       begun = true;
       journal.add(first);
     }
@@ -76,7 +87,7 @@ final class Journalling implements Stored {
 
   /** Takes up an export that a crash or a copy of the files has cut short. */
   void exportIfAbsent() {
-    if (begun && !export.isWhole()) {
+    if (begun && !export.suits(journal)) {
       exportAgain();
     }
   }
@@ -90,7 +101,7 @@ final class Journalling implements Stored {
 
   /** The streams of the export, which differ from replica to replica. */
   List<SegmentedFile> exportFiles() {
-    return export.files();
+    return export.suits(journal) ? export.files() : List.of();
   }
 
   /** An index with a bad block cannot be read to its end, so its export is never given up. */
@@ -102,8 +113,8 @@ final class Journalling implements Stored {
                   pipeline
                       .read(
                           () -> {
-                            export.write(index, pipeline::isWanted);
-                            return export.isWhole();
+                            export.write(index, journal, pipeline::isWanted);
+                            return true;
                           })
                       .orElse(false));
     }
@@ -152,6 +163,12 @@ final class Journalling implements Stored {
   @Override
   public List<SegmentedFile> files() {
     return Stored.filesOf(List.of(journal, export));
+  }
+
+  @Override
+  public void close() {
+    Stored.super.close();
+    givenUp.forEach(Journal::close);
   }
 
   @Override

@@ -65,6 +65,30 @@ class NeedsPersonTest {
   }
 
   @Test
+  void aRequestThatIsHeldUpBeyondTheAgeLimitFindsItsSlotParkedLongBeforeTheListing() {
+    rig.gateway.bankDown = true;
+    engine.send(three);
+    rig.run(55);
+    assertThat(rig.gateway.parked).isEmpty();
+    rig.run(10);
+    assertThat(rig.gateway.parked).hasSize(3);
+    assertThat(engine.needingPerson()).isEmpty();
+  }
+
+  @Test
+  void aSlotThatCouldNotBeParkedAtTheAgeLimitIsParkedAsSoonAsItCanBeByAnyLeader() {
+    rig.gateway.bankDown = true;
+    rig.gateway.takesNoParking = true;
+    engine.send(three);
+    rig.run(65);
+    rig.node(0).crash();
+    rig.node(1).lead();
+    rig.gateway.takesNoParking = false;
+    rig.run(5);
+    assertThat(rig.gateway.parked).hasSize(3);
+  }
+
+  @Test
   void aPayoutIsListedAsUnsentOnlyOnceTheLedgerHasParkedItsSlot() {
     rig.gateway.bankDown = true;
     rig.gateway.takesNoParking = true;

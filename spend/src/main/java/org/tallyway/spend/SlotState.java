@@ -12,7 +12,7 @@ public sealed interface SlotState {
   /** Nobody holds a claim, and nothing was paid. */
   record Open() implements SlotState {}
 
-  /** The same, but the log has listed the payout as unsent, so its own claim is not granted. */
+  /** The same, but the log has stopped sending the payout, so its own claim is not granted. */
   record Parked() implements SlotState {}
 
   /** Another attempt holds the claim. Its silence frees nothing: it may have reached the bank. */

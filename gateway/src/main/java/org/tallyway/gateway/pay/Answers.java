@@ -85,7 +85,7 @@ final class Answers {
   static final Refused PARKED =
       new Refused(
           Refusal.PARKED,
-          "The log has listed this payout as unsent, so it waits for a person.",
+          "The log has stopped sending this payout, so it waits for a person.",
           true);
 
   // The rest repeat what the ledger has recorded.

@@ -27,12 +27,14 @@ public final class Payments {
   private final Payer payer;
   private final PaymentsUnderWay paymentsUnderWay;
   private final ReceiptCheckQueue receiptCheckQueue;
+  private final Standstills standstills;
 
   public Payments(World world, Settler settler, PaymentsUnderWay paymentsUnderWay, OwnSends sends) {
     this.world = world;
     this.paymentsUnderWay = paymentsUnderWay;
     receiptCheckQueue = new ReceiptCheckQueue(world.loop(), paymentsUnderWay);
     payer = new Payer(world, settler, sends);
+    standstills = new Standstills(world.loop());
   }
 
   /** Pays each receipt at most once across all gateways. */
@@ -108,8 +110,12 @@ public final class Payments {
         ResultSink<PaymentReply> results) {
       this.goal = goal;
       priority = Priority.of(urgency);
-      long deadline = world.loop().nanoTime() + CLAIM_PATIENCE_NANOS;
-      unwanted = () -> urgency.isAbandoned() || world.loop().nanoTime() - deadline > 0;
+      long readAt = world.loop().nanoTime();
+      unwanted =
+          () ->
+              urgency.isAbandoned()
+                  || world.loop().nanoTime() - readAt > CLAIM_PATIENCE_NANOS
+                  || (forLog && standstills.mayHaveDelayed(readAt));
       this.results = results;
       unread = new ArrayDeque<>(receipts);
       atBanks = new AtomicInteger[receipts.size()];

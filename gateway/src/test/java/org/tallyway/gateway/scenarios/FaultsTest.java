@@ -215,6 +215,19 @@ class FaultsTest {
   }
 
   @Test
+  void aRequestOfTheLogsThatLayUnreadWhileItsGatewayStoodStillIsNotPaidThoughNothingIsParked() {
+    side.loopOf(0).pause();
+    CompletableFuture<List<PaymentResult>> heldUp = payForLog(0);
+    side.runFor(Duration.ofSeconds(8));
+    side.loopOf(0).resume();
+    assertThat(awaitOne(heldUp)).isEqualTo("retry overloaded");
+    assertThat(side.executed()).isEmpty();
+
+    side.runFor(Duration.ofSeconds(1));
+    assertThat(awaitOne(payForLog(0))).isEqualTo("executed");
+  }
+
+  @Test
   void aPersonCanStillPayAParkedReceiptAndTheLogThenHearsOfIt() {
     assertThat(park(true)).isEqualTo(PaymentOutcome.NOT_SENT);
     assertThat(side.pay(2, receipt)).isEqualTo("executed");

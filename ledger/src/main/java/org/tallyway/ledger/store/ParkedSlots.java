@@ -14,7 +14,7 @@ import org.tallyway.runtime.store.Batch;
 import org.tallyway.runtime.store.KeyValue;
 
 /**
- * The slots of payouts that the log has listed as unsent. A person may be paying those another way,
+ * The slots of payouts that the log has stopped sending. A person may be paying those another way,
  * so a request of the log's that was held up somewhere must get no grant.
  */
 public final class ParkedSlots {

@@ -23,6 +23,7 @@ final class Checking implements Errand {
   private final Lane lane;
   private final Notes notes;
   private final RefSifting sifting;
+  private final Parking parking;
   private final Group group;
   private final long inheritedBelow;
   private long nextSlot;
@@ -39,6 +40,7 @@ final class Checking implements Errand {
     this.lane = lane;
     this.notes = notes;
     this.group = group;
+    parking = new Parking(world.gateways(), world.loop(), lane.number());
     this.inheritedBelow = inheritedBelow;
   }
 
@@ -87,13 +89,18 @@ final class Checking implements Errand {
               }
               return sifting.withLateTakings(news, overdue::contains);
             })
-        .thenComposeAsync(
-            new Parking(world.gateways(), world.loop(), lane.number())::parkFirst, world.loop())
-        .thenCompose(
-            news ->
-                news.isEmpty()
-                    ? CompletableFuture.completedFuture(false)
-                    : sifting.withTrueReasons(news).thenCompose(notes::enter))
+        .thenComposeAsync(parking::parkFirst, world.loop())
+        .thenCompose(news -> enter(had, news))
         .thenApply(entered -> new Step(entered, found.next().isPresent()));
+  }
+
+  private CompletableFuture<Boolean> enter(List<Tracked> had, List<Note> news) {
+    CompletableFuture<Boolean> entering =
+        news.isEmpty()
+            ? CompletableFuture.completedFuture(false)
+            : sifting.withTrueReasons(news).thenCompose(notes::enter);
+    return entering.thenComposeAsync(
+        entered -> parking.parkStopped(had, entered ? news : List.of()).thenApply(_ -> entered),
+        world.loop());
   }
 }

@@ -3,18 +3,21 @@ package org.tallyway.log.payout;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import org.tallyway.client.payout.WaitReason;
 import org.tallyway.log.book.Note;
+import org.tallyway.log.book.Tracked;
 import org.tallyway.protocol.decision.PaymentOutcome;
 import org.tallyway.protocol.decision.PaymentReport;
 import org.tallyway.protocol.payment.SlotId;
 import org.tallyway.runtime.Loop;
 
 /**
- * Lists a payout as unsent only once the ledger grants the log nothing more for its slot. A frozen
- * process may still hold a request for it, and no wait outlasts that. Used on the loop, and its
- * futures never fail.
+ * Has the ledger grant the log nothing more for a payout that it has stopped, and lists one as
+ * unsent only once that is so. A frozen process may still hold a request for it, and no wait
+ * outlasts that. Used on the loop, and its futures never fail.
  */
 record Parking(Gateways gateways, Loop loop, int lane) {
   static boolean listsAsUnsent(Note note) {
@@ -25,6 +28,27 @@ record Parking(Gateways gateways, Loop loop, int lane) {
   CompletableFuture<List<Note>> parkFirst(List<Note> notes) {
     return set(notes.stream().filter(Parking::listsAsUnsent).map(Note::slot).toList(), true)
         .thenApply(reports -> confirmed(notes, reports.iterator()));
+  }
+
+  /**
+   * Parks what these notes have just stopped, and again all that is stopped and not yet listed,
+   * since the book does not say whether an earlier try got through.
+   */
+  CompletableFuture<?> parkStopped(List<Tracked> had, List<Note> entered) {
+    Set<Long> slots = new TreeSet<>();
+    had.stream()
+        .filter(payout -> payout.stopped() && !payout.needsPerson())
+        .filter(payout -> payout.outcome() == PaymentOutcome.NOT_SENT)
+        .forEach(payout -> slots.add(payout.slot()));
+    for (Note note : entered) {
+      if (note.next() == Note.Next.STOP) {
+        slots.add(note.slot());
+      } else {
+        // It has gone out after all, or is listed, and a person may be resuming it by now.
+        slots.remove(note.slot());
+      }
+    }
+    return set(List.copyOf(slots), true);
   }
 
   /** Says whether the log's claims for all of these slots are granted again. */

@@ -21,6 +21,7 @@
     <module>ledger-api</module>
     <module>replication</module>
     <module>testkit-replication</module>
+    <module>object-store</module>
     <module>archive</module>
     <module>board</module>
     <module>log</module>
@@ -205,6 +206,11 @@
       <dependency>
         <groupId>org.tallyway</groupId>
         <artifactId>tallyway-replication</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.tallyway</groupId>
+        <artifactId>tallyway-object-store</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -19,6 +19,10 @@
     </dependency>
     <dependency>
       <groupId>org.tallyway</groupId>
+      <artifactId>tallyway-object-store</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.tallyway</groupId>
       <artifactId>tallyway-testkit</artifactId>
       <scope>test</scope>
     </dependency>

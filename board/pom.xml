@@ -22,12 +22,6 @@
       <artifactId>tallyway-testkit</artifactId>
       <scope>test</scope>
     </dependency>
-    <dependency>
-      <groupId>com.google.jimfs</groupId>
-      <artifactId>jimfs</artifactId>
-      <version>1.3.2</version>
-      <scope>test</scope>
-    </dependency>
   </dependencies>
 
   <build>

@@ -13,5 +13,10 @@
       <groupId>org.tallyway</groupId>
       <artifactId>tallyway-runtime-server</artifactId>
     </dependency>
+    <dependency>
+      <groupId>com.google.jimfs</groupId>
+      <artifactId>jimfs</artifactId>
+      <version>1.3.2</version>
+    </dependency>
   </dependencies>
 </project>

@@ -24,7 +24,7 @@ class LayeringTest {
       List.of(
           List.of("protocol"),
           List.of("runtime"),
-          List.of("client", "replication", "ceremony", "csv", "spend"),
+          List.of("client", "replication", "objects", "ceremony", "csv", "spend"),
           List.of("archive", "ledgerapi"),
           List.of("board", "log", "ledger", "gateway", "watch", "reconcile"),
           List.of("sandbox", "migrate"),

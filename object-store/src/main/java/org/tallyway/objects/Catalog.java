@@ -1,0 +1,25 @@
+package org.tallyway.objects;
+
+import java.util.Optional;
+import org.tallyway.runtime.store.ObjectId;
+
+/**
+ * An owner's list of its objects, numbered from 0 in the order in which it made them. Only listed
+ * objects are uploaded, checked and mended. It is asked on a worker, so it may read the disk.
+ */
+public interface Catalog {
+  /** The number that the next object will get. */
+  long end();
+
+  /**
+   * Empty if the object is no longer needed.
+   *
+   * @throws RuntimeException if the list is closed or damaged; it is then asked again later
+   */
+  Optional<ObjectId> at(long number);
+
+  /** Whether the node needs these objects on its own disk, whatever the stores hold. */
+  default boolean staysLocal() {
+    return false;
+  }
+}

@@ -1,0 +1,2 @@
+/** Immutable objects, kept in a node's own folder and in object stores. */
+package org.tallyway.objects;

@@ -949,7 +949,7 @@ paths:
       tags: [ledger]
       summary: Say that the returns which a rollback lost have been recorded again
       description: >-
-        Only the leader acts, and only if the shard is serving. Watches then sign its earlier payments as `paid` again.
+        Only the leader acts, and only if the shard is serving. Its earlier payments then read `paid` again.
       security: [admin: []]
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/ShardState"}}}}
@@ -1412,6 +1412,7 @@ components:
         status: {enum: [executed, bank_rejected, in_doubt]}
         returned: {type: boolean, description: "All of it came back."}
         returned_minor: {$ref: "#/components/schemas/Count"}
+        return_may_be_lost: {type: boolean, description: "It was executed, and is `in_doubt` because a rollback may have lost its return."}
     Doubts:
       type: object
       required: [doubts, more]

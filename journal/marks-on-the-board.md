@@ -82,7 +82,7 @@ A rollback loses returns as well as grants, and a watch then signed `paid` for m
 | --- | --- |
 | Watches keep the returns. | It names the very payment. But it fails when the watches go back too, which is the fault that the marks are for. |
 | The board keeps them. | Seven outside parties would learn whose wages came back. |
-| **The mark counts them, and a return is confirmed only once the board has that count.** | The shard knows whether it lost any, and not which. So watches are told `unknown` of all earlier payments until a person has recorded the lost ones again. |
+| **The mark counts them, and a return is confirmed only once the board has that count.** | The shard knows whether it lost any, and not which. So every reader is told `unknown` of all earlier payments until a person has recorded the lost ones again. |
 
 ## What it costs
 

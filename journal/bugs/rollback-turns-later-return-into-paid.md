@@ -12,8 +12,8 @@
 
 **Mended later again.** A watch had only the ledger's word, and signed `paid`. The board now [counts a shard's returns](../marks-on-the-board.md#returns). If a resumed shard has lost any, it tells watches `unknown` of its earlier payments until a person has recorded those again.
 
-**What remains.** A gateway that is asked directly still repeats what the ledger holds. `status` says that returns are missing.
+**Mended last.** Only watches were told so, and a gateway that was asked directly still said `paid`. The exception was meant to spare the log, which "sees for itself which return is missing". That was a wrong guess too: the log lacks a return that it had not read before the rollback. Now the ledger gives every caller the same report. A bank's list has such a payment as `in_doubt`, with a field by which `reconcile` still knows that it was executed, since a statement is where the lost return is found. A slot that a person has freed since had no payment to come back, so it reads `paid` once it is.
 
-**Cost.** After any undo, a look-up reads `unknown` for up to 2 s.
+**Cost.** After any undo, a look-up reads `unknown` for up to 2 s. After a rollback that lost returns, every earlier payment of the shard reads `unknown`, and its claw-backs wait, until a person gives `--returns-recorded`.
 
-**Test.** `FeedTest.aReturnThatTheLedgerHasLostReadsUnknownUntilItIsUndone`; `ReturnsTest.theUndoOfAReturnThatARollbackLostIsListedOnce`. `FeedTest.soItDoesInALaneThatHasReturnsOfTheLastRelease` holds the later fix, and `LostReturnsTest` the last.
+**Test.** `FeedTest.aReturnThatTheLedgerHasLostReadsUnknownUntilItIsUndone`; `ReturnsTest.theUndoOfAReturnThatARollbackLostIsListedOnce`. `FeedTest.soItDoesInALaneThatHasReturnsOfTheLastRelease` holds the later fix, and `LostReturnsTest` the last two.

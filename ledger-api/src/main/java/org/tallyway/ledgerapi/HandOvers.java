@@ -57,28 +57,37 @@ public record HandOvers(List<Item> items, long next) implements Wire {
    * @param fate executed or rejected, or empty while the payment is in doubt
    * @param returned whether all of an executed payment came back
    * @param returnedMinor otherwise, the part that did
+   * @param returnMayBeLost whether a rollback may have lost a return of this executed payment. Its
+   *     status is then "in doubt", since "executed" alone says that the worker has the money.
    */
-  public record Item(long slot, Optional<Fate> fate, boolean returned, long returnedMinor)
+  public record Item(
+      long slot, Optional<Fate> fate, boolean returned, long returnedMinor, boolean returnMayBeLost)
       implements Wire {
     private static final String RETURNED = "returned";
+    private static final String RETURN_MAY_BE_LOST = "return_may_be_lost";
 
     public Item(long slot, Optional<Fate> fate) {
-      this(slot, fate, false, 0);
+      this(slot, fate, false, 0, false);
     }
 
     public static Item executed(long slot, PaymentReport report) {
+      return executed(slot, report, false);
+    }
+
+    public static Item executed(long slot, PaymentReport report, boolean returnMayBeLost) {
       return new Item(
           slot,
           Optional.of(Fate.EXECUTED),
           report.outcome() == PaymentOutcome.RETURNED,
-          report.returnedMinor());
+          report.returnedMinor(),
+          returnMayBeLost);
     }
 
     @Override
     public void encode(Encoder out) {
       out.number(slot).bool(fate.isPresent());
       fate.ifPresent(out::choice);
-      out.bool(returned).number(returnedMinor);
+      out.bool(returned).number(returnedMinor).bool(returnMayBeLost);
     }
 
     private static Item decode(Decoder in) {
@@ -86,13 +95,18 @@ public record HandOvers(List<Item> items, long next) implements Wire {
           in.number(),
           in.bool() ? Optional.of(in.choice(Fate.values())) : Optional.empty(),
           in.bool(),
-          in.number());
+          in.number(),
+          in.bool());
     }
 
     private static void write(JsonGenerator out, Item item) throws IOException {
       out.writeStartObject();
       out.writeNumberField("slot", item.slot);
-      out.writeStringField("status", Codes.of(item.fate.map(Status::of).orElse(Status.IN_DOUBT)));
+      Optional<Fate> sure = item.fate.filter(_ -> !item.returnMayBeLost);
+      out.writeStringField("status", Codes.of(sure.map(Status::of).orElse(Status.IN_DOUBT)));
+      if (item.returnMayBeLost) {
+        out.writeBooleanField(RETURN_MAY_BE_LOST, true);
+      }
       if (item.returned) {
         out.writeBooleanField(RETURNED, true);
       }
@@ -103,12 +117,14 @@ public record HandOvers(List<Item> items, long next) implements Wire {
     }
 
     private static Item read(JsonValue json) {
-      Status status = Codes.read(json, "status", Status.values());
+      boolean mayBeLost = json.has(RETURN_MAY_BE_LOST) && json.bool(RETURN_MAY_BE_LOST);
+      Status status = mayBeLost ? Status.EXECUTED : Codes.read(json, "status", Status.values());
       return new Item(
           json.number("slot"),
           Arrays.stream(Fate.values()).filter(fate -> Status.of(fate) == status).findFirst(),
           json.has(RETURNED) && json.bool(RETURNED),
-          json.has(ReportJson.RETURNED_MINOR) ? json.number(ReportJson.RETURNED_MINOR) : 0);
+          json.has(ReportJson.RETURNED_MINOR) ? json.number(ReportJson.RETURNED_MINOR) : 0,
+          mayBeLost);
     }
   }
 

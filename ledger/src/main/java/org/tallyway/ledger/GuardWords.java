@@ -52,7 +52,7 @@ final class GuardWords {
   static String lostReturns(int shard) {
     return "Ledger shard "
         + shard
-        + " may have lost returns in a rollback, so workers' statements show its earlier payments as"
+        + " may have lost returns in a rollback, so its earlier payments read"
         + " unknown. Record each return since the backup again with `tallyway returned`, then run"
         + " `tallyway doubts resume "
         + shard

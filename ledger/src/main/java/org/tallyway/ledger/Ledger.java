@@ -16,7 +16,6 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.ledger.early.EarlyReceipts;
@@ -29,7 +28,6 @@ import org.tallyway.ledgerapi.Enrolment;
 import org.tallyway.ledgerapi.LedgerApi;
 import org.tallyway.ledgerapi.LedgerMethods;
 import org.tallyway.ledgerapi.LedgerWire;
-import org.tallyway.ledgerapi.OutcomeQuery;
 import org.tallyway.ledgerapi.Retelling;
 import org.tallyway.ledgerapi.ShardState;
 import org.tallyway.ledgerapi.Witness;
@@ -546,18 +544,7 @@ public final class Ledger implements AutoCloseable {
                 request,
                 LedgerWire.OUTCOME_QUERIES,
                 answer,
-                (state, queries) -> reportsFor(request.callerRole(), state, queries)));
-  }
-
-  /** The log sees for itself which return is missing. A watch cannot, and signs what it is told. */
-  private static List<PaymentReport> reportsFor(
-      Role caller, LedgerMachine state, List<OutcomeQuery> queries) {
-    List<PaymentReport> reports = state.reporting().outcomes(queries);
-    return caller != Role.WATCH
-        ? reports
-        : IntStream.range(0, queries.size())
-            .mapToObj(i -> state.store().returns().toSign(queries.get(i).slot(), reports.get(i)))
-            .toList();
+                (state, queries) -> state.reporting().outcomes(queries)));
   }
 
   private void pending(RpcRequest request) {

@@ -11,16 +11,20 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.tallyway.ledgerapi.HandOvers;
 import org.tallyway.ledgerapi.LedgerClient;
 import org.tallyway.ledgerapi.OutcomeQuery;
 import org.tallyway.ledgerapi.Return;
 import org.tallyway.protocol.decision.PaymentOutcome;
 import org.tallyway.protocol.decision.PaymentReport;
+import org.tallyway.protocol.payment.Fate;
+import org.tallyway.runtime.json.Json;
+import org.tallyway.runtime.json.JsonValue;
 import org.tallyway.spend.Settlement;
 import org.tallyway.spend.Settlement.Ending;
 import org.tallyway.testkit.replication.MemoryGroup;
 
-/** What a watch is told, and so signs, of a payment whose return a rollback may have lost. */
+/** What watches and gateways are told of a payment whose return a rollback may have lost. */
 class LostReturnsTest extends WitnessedShard {
   LostReturnsTest() {
     super(true);
@@ -49,6 +53,32 @@ class LostReturnsTest extends WitnessedShard {
     assertThat(clock.await(done)).isTrue();
     assertThat(told(1, 2)).containsExactly(RETURNED, PAID);
     assertThat(leader().health().concerns()).noneMatch(each -> each.contains("lost returns"));
+  }
+
+  @Test
+  void aBanksListShowsNoEarlierPaymentAsExecutedButSaysThatTheBankHadIt() {
+    loseTheReturnOf(1);
+    pay(LATER_SLOT);
+
+    var listed = new CompletableFuture<Optional<HandOvers>>();
+    gateway.handOvers(0, new HandOvers.Query("bank-0", slot(1), LATER_SLOT + 1), listed::complete);
+    JsonValue json = Json.parse(Json.object(clock.await(listed).orElseThrow()::writeFields));
+
+    assertThat(json.list("payments", each -> each.text("status")))
+        .containsExactly("in_doubt", "in_doubt", "in_doubt", "executed");
+    // Or `reconcile` could not find the lost return on a statement, and record it again.
+    assertThat(HandOvers.read(json).items())
+        .allMatch(each -> each.fate().equals(Optional.of(Fate.EXECUTED)));
+  }
+
+  @Test
+  void anEarlierReceiptThatAPersonHasFreedReadsPaidOnceItIs() {
+    loseTheReturnOf(1);
+    settle(Settlement.ofForgotten(slot(4), Ending.RELEASED));
+    settle(Settlement.ofForgotten(slot(5), Ending.EXECUTED));
+    pay(4);
+
+    assertThat(told(4, 5)).containsExactly(PAID, UNKNOWN);
   }
 
   @Test
@@ -101,6 +131,14 @@ class LostReturnsTest extends WitnessedShard {
     assertThat(told(1)).containsExactly(UNKNOWN);
   }
 
+  private void loseTheReturnOf(long slot) {
+    Runnable putBack = snapshotOfTheSite();
+    assertThat(recordReturn(slot, true)).isTrue();
+    putBack.run();
+    pause();
+    resume();
+  }
+
   private void pay(long slot) {
     assertThat(claim(slot)).isEqualTo(GRANTED);
     settle(new Settlement(slot(slot), heldAttempt(slot), Ending.EXECUTED));
@@ -113,13 +151,20 @@ class LostReturnsTest extends WitnessedShard {
   }
 
   private List<PaymentOutcome> told(long... slots) {
+    var watch =
+        new LedgerClient(Objects.requireNonNull(watchRpcs.get("west")), outside, List.of(REPLICAS));
+    List<PaymentOutcome> signed = toldTo(watch, slots);
+    assertThat(toldTo(gateway, slots)).as("what a gateway is told").isEqualTo(signed);
+    return signed;
+  }
+
+  private List<PaymentOutcome> toldTo(LedgerClient caller, long... slots) {
     List<OutcomeQuery> queries =
         LongStream.of(slots)
             .mapToObj(slot -> new OutcomeQuery(slot(slot), Optional.empty()))
             .toList();
     var reports = new CompletableFuture<Optional<List<PaymentReport>>>();
-    new LedgerClient(Objects.requireNonNull(watchRpcs.get("west")), outside, List.of(REPLICAS))
-        .outcomes(0, queries, reports::complete);
+    caller.outcomes(0, queries, reports::complete);
     return clock.await(reports).orElseThrow().stream().map(PaymentReport::outcome).toList();
   }
 }

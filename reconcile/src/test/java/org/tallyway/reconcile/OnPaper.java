@@ -224,7 +224,7 @@ abstract class OnPaper {
       long back = cameBack.getOrDefault(n, 0L);
       boolean whole = back == 100 * n;
       return Optional.ofNullable(ledger.get(n))
-          .map(fate -> new HandOvers.Item(n, fate, whole, whole ? 0 : back));
+          .map(fate -> new HandOvers.Item(n, fate, whole, whole ? 0 : back, false));
     }
 
     @Override

@@ -161,6 +161,12 @@ final class LiveBooks implements Books {
   @Override
   public Optional<HandOvers.Item> executedAtAnyBank(SlotId slot) {
     PaymentReport report = gateways.report(slot);
+    if (report.outcome() == PaymentOutcome.UNKNOWN) {
+      // While a return may be lost, only the list says that a person has ruled it executed.
+      return gateways.handOvers(new HandOvers.Query("", slot, slot.slot() + 1)).items().stream()
+          .filter(HandOvers.Item::returnMayBeLost)
+          .findFirst();
+    }
     return report.outcome() == PaymentOutcome.PAID || report.outcome() == PaymentOutcome.RETURNED
         ? Optional.of(HandOvers.Item.executed(slot.slot(), report))
         : Optional.empty();

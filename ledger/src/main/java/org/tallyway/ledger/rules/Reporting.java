@@ -37,7 +37,7 @@ public final class Reporting {
   public List<PaymentReport> outcomes(List<OutcomeQuery> queries) {
     Function<SlotId, PaymentReport> executed = store.returns().reader();
     return queries.stream()
-        .map(query -> unlessUndone(query.slot(), report(query, executed)))
+        .map(query -> unlessDoubted(query.slot(), report(query, executed)))
         .toList();
   }
 
@@ -45,9 +45,9 @@ public final class Reporting {
    * Whoever reads "returned" pays anew. A log that has a payment as paid tells that despite "in
    * doubt", and sends its claw-back.
    */
-  private PaymentReport unlessUndone(SlotId slot, PaymentReport report) {
+  private PaymentReport unlessDoubted(SlotId slot, PaymentReport report) {
     if (!store.returns().mayHaveBeenUndone(slot, report)) {
-      return report;
+      return store.returns().mayHaveBeenLost(slot, report) ? PaymentReport.UNKNOWN : report;
     }
     return store.returns().isOnABanksWord(slot)
         ? PaymentReport.UNKNOWN
@@ -64,7 +64,7 @@ public final class Reporting {
     }
     PaymentReport report =
         report(new OutcomeQuery(word.slot(), Optional.empty()), store.returns().reader());
-    return word.bank().isEmpty() ? unlessUndone(word.slot(), report) : report;
+    return word.bank().isEmpty() ? unlessDoubted(word.slot(), report) : report;
   }
 
   /** Applies a return that release 0.2.0 left in the Raft log. */
@@ -106,9 +106,11 @@ public final class Reporting {
           slot.slot(), Optional.ofNullable(fate).filter(_ -> !spending.mayHaveBeenPaidLate(slot)));
     }
     PaymentReport report = executed.apply(slot);
-    return store.returns().mayHaveBeenUndone(slot, report)
-        ? new HandOvers.Item(slot.slot(), Optional.empty())
-        : HandOvers.Item.executed(slot.slot(), report);
+    if (store.returns().mayHaveBeenUndone(slot, report)) {
+      return new HandOvers.Item(slot.slot(), Optional.empty());
+    }
+    return HandOvers.Item.executed(
+        slot.slot(), report, store.returns().mayHaveBeenLost(slot, report));
   }
 
   private boolean isOfItsBank(Return word) {

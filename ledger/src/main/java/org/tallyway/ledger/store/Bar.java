@@ -42,7 +42,7 @@ public final class Bar {
   }
 
   /** Whether the slot's window was reserved before the last resumption. */
-  boolean predates(SlotId slot) {
+  private boolean predates(SlotId slot) {
     return Windows.windowOf(slot.slot()) < windows[slot.lane()];
   }
 

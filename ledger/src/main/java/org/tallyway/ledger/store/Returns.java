@@ -159,16 +159,15 @@ public final class Returns {
   }
 
   /**
-   * The report as a watch may sign it. The shard knows only that returns were lost, and not which,
-   * so any earlier payment may have come back unless a person has spoken of it since.
+   * Whether a rollback may have lost a return of a payment that is on record as paid. The shard
+   * knows only that returns were lost, and not which, so any earlier payment may have come back
+   * unless a person has spoken of it since.
    */
-  public PaymentReport toSign(SlotId slot, PaymentReport report) {
-    boolean mayBeBack =
-        history.mayLackReturns()
-            && report.outcome() == PaymentOutcome.PAID
-            && bar.predates(slot)
-            && isFromBeforeARollback(slot);
-    return mayBeBack ? PaymentReport.UNKNOWN : report;
+  public boolean mayHaveBeenLost(SlotId slot, PaymentReport report) {
+    return history.mayLackReturns()
+        && report.outcome() == PaymentOutcome.PAID
+        && bar.covers(slot)
+        && isFromBeforeARollback(slot);
   }
 
   /** Whether such a doubt began after the rollback, so that no log has heard of the return. */

@@ -3,14 +3,18 @@ package org.tallyway.log.ids;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.Encoder;
 import org.tallyway.protocol.wire.Wire;
 import org.tallyway.runtime.store.Batch;
+import org.tallyway.runtime.store.DamagedException;
 import org.tallyway.runtime.store.KeyValue;
 
 /**
@@ -61,6 +65,27 @@ public final class StoredIds {
   /** Every id with a slot below this one can be found. */
   public long completeBelow() {
     return completeBelow;
+  }
+
+  /**
+   * Tells the ids that are surely free from those that may not be, and never asks an object store.
+   * The future is complete on return if memory sufficed. It never fails: an id that cannot be
+   * checked is a suspect. Any thread, also a loop.
+   *
+   * @param disk several threads that may wait for the disk
+   */
+  public CompletableFuture<Sifted> sift(List<IdKey> ids, Executor disk) {
+    long below = completeBelow;
+    var suspects = new BitSet();
+    try {
+      List<IdState> states = statesOf(ids, below);
+      for (int i = 0; i < ids.size(); i++) {
+        suspects.set(i, states.get(i) != IdState.Unplaced.FREE);
+      }
+    } catch (DamagedException | IllegalStateException damagedOrClosed) {
+      suspects.set(0, ids.size());
+    }
+    return CompletableFuture.completedFuture(new Sifted(below, suspects));
   }
 
   /** The placement of each id that has one below the given slot. May read the disk. */

@@ -752,10 +752,10 @@ test("the columns of an export add up to the totals on the screen", async () => 
   const rows = (await save(page, "Save as CSV")).trim().split("\r\n");
   const sumOf = (fromEnd: number) =>
     rows.slice(1).reduce((sum, row) => sum + (Number(row.split(",").at(fromEnd)) || 0), 0);
-  assert.match(rows[0] ?? "", /"paid","held","taken_back"$/);
+  assert.match(rows[0] ?? "", /"paid","held","taken_back","released","replaces"$/);
   assert.deepEqual(
     await texts(page, "#totals dd"),
-    [-3, -2, -1].map((column) => `${sumOf(column).toFixed(2)} EUR`),
+    [-5, -4, -3].map((column) => `${sumOf(column).toFixed(2)} EUR`),
   );
 });
 
@@ -797,6 +797,25 @@ test("a part that came back is on its row, and is not counted as paid", async ()
   ]);
   await shows(page, "#totals tr", "Pay, parts that came back");
   await picture(page, "part-back", true);
+});
+
+test("a release draws its hold down, and a replacement is joined to its original", async () => {
+  const { file } = mixes.cases.find(
+    (each: { verdict?: { complete: boolean }; file: { still_held?: { EUR?: number } } }) =>
+      each.verdict?.complete && each.file.still_held?.EUR === 5000,
+  );
+  const page = await openOffline(
+    cluster.write("released.json", JSON.stringify(file)),
+    cluster.write(
+      "released-trust.json",
+      JSON.stringify({ ...mixes.trust, amendments: mixes.amendments }),
+    ),
+  );
+  await shows(page, "#totals .still-held", "Still held: 50.00 EUR");
+  await shows(page, "#entries .hold", "no money moved");
+  await shows(page, "#entries .release", `Replaces ${file.entries[0].reference}`);
+  await shows(page, "#entries", `Replaced by ${file.entries.at(-1).reference}`);
+  await picture(page, "released", true);
 });
 
 test("the dashboard names a stopped audit, and its own watch's silence", async () => {

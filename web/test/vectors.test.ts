@@ -12,7 +12,7 @@ import {
   type WindowRecord,
 } from "../src/verify/board.ts";
 import { readCertifiedConviction } from "../src/verify/conviction.ts";
-import { parsePassbook } from "../src/verify/decision.ts";
+import { parseDecision, parsePassbook } from "../src/verify/decision.ts";
 import {
   type Demand,
   ensureIncluded,
@@ -21,12 +21,13 @@ import {
   readDemandSubject,
 } from "../src/verify/demand.ts";
 import { checkLeaves, LaneHistory, parsePage, readProvenLeaves } from "../src/verify/history.ts";
+import { leftOfHolds } from "../src/verify/holds.ts";
 import { leafHash, rootFromPath, voidSubtree, WINDOW_SIZE } from "../src/verify/merkle.ts";
 import { checkReceipt, readPublicPart } from "../src/verify/receipt.ts";
 import { encoded } from "../src/verify/saved.ts";
 import { readTrust } from "../src/verify/trust.ts";
 import { type Bytes, fromBase64, Invalid, parse, Reader } from "../src/verify/wire.ts";
-import { parseCensus, parseOutcomes } from "../src/verify/word.ts";
+import { type Outcome, parseCensus, parseOutcomes } from "../src/verify/word.ts";
 import { money } from "../src/view/words.ts";
 import { certified } from "../src/watch/followDemand.ts";
 
@@ -236,4 +237,46 @@ test("a demand ends only in the proof of its own receipt, or in its own convicti
   ensureIncluded(part, sealed, path);
   for (const other of [{ root: rootOf(part.leaf.toReversed()) }, { blockHash: sealed.root }])
     assert.throws(() => ensureIncluded(part, { ...sealed, ...other }, path), Invalid);
+});
+
+test("version 2 of a decision is read, and only in its one encoding", () => {
+  assert.deepEqual(
+    JSON.parse(JSON.stringify(parseDecision(fromBase64(vectors.decision_2.bytes)))),
+    {
+      id: "p2",
+      worker: "w",
+      kind: "pay",
+      amount_minor: 500,
+      currency: "EUR",
+      bank: "bank-0",
+      account: "ana@example.org",
+      payee_name: "Ana",
+      replaces: "p1",
+      payee_address: {
+        street: "Königstraße",
+        building: "12a",
+        post_code: "70173",
+        town: "Stuttgart",
+        country: "DE",
+      },
+      payee_bank: "COBADEFFXXX",
+      descriptor: "week 1",
+    },
+  );
+  for (const bytes of vectors.decision_2.must_fail)
+    assert.throws(() => parseDecision(fromBase64(bytes)), Invalid);
+});
+
+test("what is still held is as in the vectors", () => {
+  const left = leftOfHolds(
+    vectors.holds.entries.map((entry) => ({
+      decision: parseDecision(fromBase64(entry.decision)),
+      outcome: entry.outcome as Outcome,
+      returnedMinor: entry.returned_minor,
+    })),
+  );
+  assert.deepEqual(
+    left.map(([currency, minor]) => [currency, minor === null ? null : Number(minor)]),
+    Object.entries(vectors.holds.still_held),
+  );
 });

@@ -63,10 +63,10 @@ export function checkBody(body: Body, commitment: Bytes): void {
   );
 }
 
-export const KIND_CODES = ["pay", "hold", "clawback"] as const;
+export const KIND_CODES = ["pay", "hold", "clawback", "release"] as const;
 
 /** With the field names of the HTTP API and of a saved statement. */
-function readDecision(reader: Reader) {
+function readFirstFields(reader: Reader) {
   const text = () => reader.text();
   return {
     id: text(),
@@ -82,14 +82,51 @@ function readDecision(reader: Reader) {
   };
 }
 
-export type Decision = ReturnType<typeof readDecision>;
+function readDetails(reader: Reader) {
+  const text = () => reader.text();
+  return {
+    replaces: reader.optional(text),
+    payee_address: reader.optional(() => ({
+      street: reader.optional(text),
+      building: reader.optional(text),
+      post_code: reader.optional(text),
+      town: text(),
+      region: reader.optional(text),
+      country: text(),
+    })),
+    payee_bank: reader.optional(text),
+    descriptor: reader.optional(text),
+  };
+}
+
+export type Decision = ReturnType<typeof readFirstFields> & Partial<ReturnType<typeof readDetails>>;
+
+/** Refuses what version 1 could hold, so that each decision has one encoding. */
+function readSecondVersion(reader: Reader): Decision {
+  const [first, details] = [readFirstFields(reader), readDetails(reader)];
+  ensure(
+    !fitsFirstVersion(first) || Object.values(details).some((field) => field !== undefined),
+    "the decision is not in its own version",
+  );
+  return { ...first, ...details };
+}
+
+function fitsFirstVersion({ kind, account }: Decision): boolean {
+  return kind !== "release" && /^\w{1,34}$/.test(account);
+}
+
+export function parseDecision(bytes: Bytes): Decision {
+  if (bytes[0] === 2) return parse(bytes, readSecondVersion, 2);
+  const decision = parse(bytes, readFirstFields);
+  ensure(fitsFirstVersion(decision), "the decision is not in its own version");
+  return decision;
+}
 
 export function openBody(body: Body, key: Bytes): Decision {
   const rule = "the key does not open the decision";
   ensure(same(sha256(key), body.keyHash), rule);
-  const decision = parse(
+  const decision = parseDecision(
     orInvalid(() => gcm(key, new Uint8Array(12)).decrypt(body.ciphertext), rule),
-    readDecision,
   );
   ensure(
     /^[A-Z0-9]{3}$/.test(decision.currency) && decision.amount_minor > 0,

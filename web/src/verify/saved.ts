@@ -27,6 +27,7 @@ import {
   noteConvictions,
   type Statement,
   standsForTheRest,
+  stillHeldIn,
   totalsOf,
   type Verdict,
   verdictOn,
@@ -98,6 +99,14 @@ export function saveStatement(statement: Statement): Fields {
     })),
     ...(statement.version > 1 && watchesFields(statement, verdict)),
     ...(statement.version > 2 ? claims(statement, verdict) : olderClaims(statement, verdict)),
+    ...(statement.version > 3 && {
+      still_held: Object.fromEntries(
+        stillHeldIn(statement).map(([currency, minor]) => [
+          currency,
+          minor === null ? null : exactly(minor),
+        ]),
+      ),
+    }),
   };
 }
 
@@ -184,7 +193,7 @@ export function openStatement(file: unknown, trust: Trust): Statement {
   const saved = fieldsOf(file);
   ensure(saved.format === FORMAT, "this file is not a saved statement");
   ensure(
-    saved.version === 1 || saved.version === 2 || saved.version === 3,
+    saved.version === 1 || saved.version === 2 || saved.version === 3 || saved.version === 4,
     "this statement was saved by a newer version",
   );
   ensure(

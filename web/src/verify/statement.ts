@@ -3,6 +3,7 @@ import type { Certificate, Genesis, Status } from "./board.ts";
 import { type CertifiedConviction, heldUpSlot, namesTag } from "./conviction.ts";
 import { type Decision, KIND_CODES } from "./decision.ts";
 import { type Entry, type Gap, type LaneHistory, outcomeOf, returnedOf } from "./history.ts";
+import { leftOfHolds } from "./holds.ts";
 import { WINDOW_SIZE } from "./merkle.ts";
 import { isSignedByLeavers, latestStatus } from "./moment.ts";
 import type { Receipt } from "./receipt.ts";
@@ -11,7 +12,7 @@ import { OUTCOMES, type Outcome, type RelevantConvictions } from "./word.ts";
 
 export interface Statement {
   /** A statement of version 1 has no census, outcome or offence. */
-  version: 1 | 2 | 3;
+  version: 1 | 2 | 3 | 4;
   genesis: Genesis;
   tag: Bytes;
   /** The moment that the statement speaks of. It is whole only if every count is as new as this. */
@@ -239,4 +240,20 @@ export function totalsOf(entries: Entry[]): Total[] {
     totals.set(place, total);
   }
   return [...totals].sort(([a], [b]) => (a < b ? -1 : 1)).map(([, total]) => total);
+}
+
+export function stillHeldIn(statement: Statement): ReturnType<typeof leftOfHolds> {
+  return leftOfHolds(
+    statement.lanes
+      .flatMap((history) => history.entries)
+      .flatMap((entry) =>
+        entry.opened
+          ? {
+              decision: entry.opened.decision,
+              outcome: outcomeOf(entry),
+              returnedMinor: returnedOf(entry),
+            }
+          : [],
+      ),
+  );
 }

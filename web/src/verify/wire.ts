@@ -43,9 +43,9 @@ export function versioned(...fields: Bytes[]): Bytes {
 }
 
 /** Reads the version, one value and nothing more. */
-export function parse<T>(bytes: Bytes, read: Read<T>): T {
+export function parse<T>(bytes: Bytes, read: Read<T>, version = VERSION): T {
   const reader = new Reader(bytes);
-  ensure(reader.u8() === VERSION, "this is in a format that this page does not know");
+  ensure(reader.u8() === version, "this is in a format that this page does not know");
   const value = read(reader);
   ensure(reader.remaining === 0, "there are bytes after the end");
   return value;

@@ -14,9 +14,17 @@ export const OUTCOMES = [
   "rejected",
   "cancelled",
   "returned",
+  "recorded",
 ] as const;
 
 export type Outcome = (typeof OUTCOMES)[number];
+
+/** The choice for a part that came back is older than `recorded`. */
+const OUTCOME_CHOICES = [...OUTCOMES.slice(0, -1), "part_back", "recorded"] as const;
+
+export function isCarriedOut(outcome: Outcome): boolean {
+  return outcome === "paid" || outcome === "recorded";
+}
 
 export const OUTCOMES_A_WORD = 256;
 const MAX_OUTCOME_AGE_MS = 5000;
@@ -123,7 +131,7 @@ export interface Report {
 }
 
 function readReport(reader: Reader): Report {
-  const outcome = reader.choice([...OUTCOMES, "part_back"] as const);
+  const outcome = reader.choice(OUTCOME_CHOICES);
   if (outcome !== "part_back") return { outcome, returnedMinor: 0 };
   const returnedMinor = reader.number();
   ensure(returnedMinor > 0, "the part that came back is zero");

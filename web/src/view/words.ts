@@ -66,6 +66,7 @@ export const KINDS: Record<Decision["kind"], string> = {
   pay: "Pay",
   hold: "Hold",
   clawback: "Claw-back",
+  release: "Release",
 };
 
 export function describe(decision: Decision): string {
@@ -76,6 +77,7 @@ const CARRIED_OUT: Record<Decision["kind"], string> = {
   pay: "Paid",
   hold: "Held",
   clawback: "Taken back",
+  release: "Released",
 };
 
 const OUTCOME_WORDS: Record<Exclude<Outcome, "paid">, [Tone, string, string]> = {
@@ -85,6 +87,7 @@ const OUTCOME_WORDS: Record<Exclude<Outcome, "paid">, [Tone, string, string]> = 
   cancelled: ["bad", "Cancelled", "It was not carried out, and never will be."],
   rejected: ["bad", "Rejected", "The bank refused it."],
   returned: ["bad", "Returned", "It was carried out, and the money went back."],
+  recorded: ["warn", "Recorded", "It is on record, and no money moved at the bank."],
   unknown: ["wait", "Outcome not known", "The payment side did not say what became of it."],
 };
 

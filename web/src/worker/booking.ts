@@ -17,7 +17,7 @@ export interface Booking {
 }
 
 export function directionOf({ kind }: Decision): Direction {
-  return kind === "pay" ? "in" : "out";
+  return kind === "pay" || kind === "release" ? "in" : "out";
 }
 
 /** Refuses whatever is missing or could be read in two ways, in words for the worker. */

@@ -163,6 +163,7 @@ function unpaid(entry: Entry, decided: string): Finding {
   switch (outcome) {
     case "cancelled":
     case "rejected":
+    case "recorded":
     case "not_sent":
       return finding(
         outcome === "not_sent" ? "warn" : "bad",

@@ -47,6 +47,8 @@ function cellsOf(catalogue: Catalogue, entry: Entry): Record<string, string | nu
     paid: carriedOut(entry, "pay"),
     held: carriedOut(entry, "hold"),
     taken_back: carriedOut(entry, "clawback"),
+    released: carriedOut(entry, "release"),
+    replaces: asText(decision?.replaces),
   };
 }
 

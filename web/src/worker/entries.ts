@@ -117,7 +117,7 @@ export class EntryList {
       );
     else fill(byId("selection"), entries.length > 0 ? `${all}, newest first` : this.whyEmpty());
     byId("hint").hidden = !terms || entries.length > 0;
-    fill(byId("totals"), ...totalsView(entries));
+    fill(byId("totals"), ...totalsView(entries, terms ? undefined : this.catalogue.statement));
     fill(byId("csv"), terms ? "Save these as CSV" : "Save as CSV");
     byId("csv").hidden = entries.length === 0;
     fill(byId("entries"));
@@ -166,7 +166,8 @@ export class EntryList {
   }
 
   private relations(entry: Entry): Child[] {
-    const ref = entry.opened?.decision.ref;
+    const { ref, replaces } = entry.opened?.decision ?? {};
+    const [replaced, successor] = [this.catalogue.replaced(entry), this.catalogue.successor(entry)];
     const followed = this.catalogue.followed(entry)?.opened?.decision;
     const followers = this.catalogue.followers(entry);
     const toThread = (label: string) => {
@@ -182,18 +183,23 @@ export class EntryList {
         toThread(
           `Follows the ${KINDS[followed.kind].toLowerCase()} of ${money(followed.amount_minor, followed.currency)}`,
         ),
-      !!ref &&
-        !followed &&
-        element(
-          "span",
-          "detail",
-          "Follows “",
-          element("bdi", "", ref),
-          "”, which is not in this statement.",
-        ),
+      !!ref && !followed && absent("Follows", ref),
+      replaced && toThread(`Replaces ${this.catalogue.referenceOf(replaced)}`),
+      !!replaces && !replaced && absent("Replaces", replaces),
+      successor && toThread(`Replaced by ${this.catalogue.referenceOf(successor)}`),
       followers.length > 0 && toThread(`Followed by ${kindsIn(followers)}`),
     ];
   }
+}
+
+function absent(verb: string, id: string): HTMLElement {
+  return element(
+    "span",
+    "detail",
+    `${verb} “`,
+    element("bdi", "", id),
+    "”, which is not in this statement.",
+  );
 }
 
 function kindsIn(entries: Entry[]): string {

@@ -17,6 +17,7 @@ export class Catalogue {
   readonly entries: Entry[];
   private readonly byId = new Map<string, Entry>();
   private readonly byRef = new Map<string, Entry[]>();
+  private readonly byReplaced = new Map<string, Entry>();
   private readonly searched = new Map<Entry, Searched>();
 
   constructor(readonly statement: Statement) {
@@ -24,6 +25,7 @@ export class Catalogue {
     for (const entry of this.entries) {
       const decision = entry.opened?.decision;
       if (decision) this.byId.set(decision.id, entry);
+      if (decision?.replaces) this.byReplaced.set(decision.replaces, entry);
       if (decision?.ref)
         this.byRef.set(decision.ref, [entry, ...(this.byRef.get(decision.ref) ?? [])]);
     }
@@ -43,11 +45,25 @@ export class Catalogue {
     return (entry.opened && this.byRef.get(entry.opened.decision.id)) ?? [];
   }
 
-  /** Every entry that is joined to this one by a `ref`, however indirectly. */
+  replaced(entry: Entry): Entry | undefined {
+    const id = entry.opened?.decision.replaces;
+    return id ? this.byId.get(id) : undefined;
+  }
+
+  successor(entry: Entry): Entry | undefined {
+    return entry.opened && this.byReplaced.get(entry.opened.decision.id);
+  }
+
+  /** Every entry that is joined to this one by `ref` or `replaces`, however indirectly. */
   thread(entry: Entry): Entry[] {
     const joined = new Set([entry]);
     for (const member of joined)
-      for (const next of [this.followed(member) ?? [], this.followers(member)].flat())
+      for (const next of [
+        this.followed(member) ?? [],
+        this.replaced(member) ?? [],
+        this.successor(member) ?? [],
+        this.followers(member),
+      ].flat())
         joined.add(next);
     return this.entries.filter((each) => joined.has(each));
   }
@@ -92,6 +108,8 @@ export class Catalogue {
       decision.reason,
       decision.id,
       decision.ref,
+      decision.replaces,
+      decision.descriptor,
       decision.payee_name,
       this.referenceOf(entry),
     ];

@@ -1,13 +1,19 @@
 // What the bank carried out, and apart from it what it did not.
 import { KIND_CODES } from "../verify/decision.ts";
 import type { Entry } from "../verify/history.ts";
-import { type Total, totalsOf } from "../verify/statement.ts";
+import { type Statement, stillHeldIn, type Total, totalsOf } from "../verify/statement.ts";
 import { type Child, element } from "../view/dom.ts";
 import { KINDS, money, outcomeWords } from "../view/words.ts";
 
-const HEADINGS = { pay: "Paid to you", hold: "Held", clawback: "Taken back" };
+const HEADINGS = {
+  pay: "Paid to you",
+  hold: "Held",
+  clawback: "Taken back",
+  release: "Released to you",
+};
 
-export function totalsView(entries: Entry[]): Child[] {
+/** What is still held is true only of the whole statement, so a selection gives no `whole`. */
+export function totalsView(entries: Entry[], whole?: Statement): Child[] {
   const totals = totalsOf(entries);
   const figures = KIND_CODES.flatMap((kind) => {
     const ofKind = totals.filter((total) => total.kind === kind);
@@ -20,6 +26,15 @@ export function totalsView(entries: Entry[]): Child[] {
   const partsBack = totals.filter((total) => total.returnedMinor > 0);
   return [
     element("dl", "figures", ...figures),
+    ...(whole ? stillHeldIn(whole) : []).map(([currency, minor]) =>
+      element(
+        "p",
+        "still-held",
+        minor === null
+          ? `It is not known how much ${currency} is still held.`
+          : `Still held: ${money(minor, currency)}`,
+      ),
+    ),
     rest.length + partsBack.length > 0 &&
       element(
         "table",

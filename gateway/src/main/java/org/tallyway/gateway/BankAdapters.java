@@ -11,7 +11,6 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.Arrays;
-import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -192,7 +191,7 @@ final class BankAdapters {
       case "sandbox_keys" ->
           overHttp(
               bank,
-              new Provider.Terms("sandbox keys", EnumSet.allOf(Kind.class), keyLife(bank)),
+              new Provider.Terms("sandbox keys", Kind.ISSUED, keyLife(bank)),
               true,
               loop -> sandboxClient(loop, url(bank)));
       case "http_keys" ->
@@ -229,7 +228,7 @@ final class BankAdapters {
                     options));
       }
       case "sandbox" -> {
-        HttpBank.Terms terms = httpTerms(bank, "sandbox", EnumSet.allOf(Kind.class), true, true);
+        HttpBank.Terms terms = httpTerms(bank, "sandbox", Kind.ISSUED, true, true);
         Capacity capacity = capacity(bank, SANDBOX_REQUESTS_ON_LOOP * loops);
         var requestPacer = new RequestPacer(rateShare(bank), context.loop().nanoTime());
         var refusals = new Refusals(bank.name());

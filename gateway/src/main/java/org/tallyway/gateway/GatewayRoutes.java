@@ -378,7 +378,7 @@ public final class GatewayRoutes {
   private void recordPart(Exchange call, Return word, Return.Part part, PaymentReport before) {
     switch (before.outcome()) {
       case NOT_SENT, REJECTED, CANCELLED -> answer(call, word, Optional.of(before));
-      case UNKNOWN, AT_BANK, IN_DOUBT, PAID, RETURNED ->
+      case UNKNOWN, AT_BANK, IN_DOUBT, PAID, RETURNED, RECORDED ->
           new AmountCheck(core(call).world(), logKeys)
               .of(word.slot(), part.paidMinor())
               .thenAccept(

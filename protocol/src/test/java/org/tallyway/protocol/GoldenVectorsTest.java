@@ -97,6 +97,7 @@ class GoldenVectorsTest {
         .put("seal", 1)
         .put("demand", base64(named))
         .put("demand_id", named.id().base64());
+    SecondVersionVectors.addTo(all);
     return all;
   }
 

@@ -97,7 +97,12 @@ record MixedStatement(
     Status status = board.status();
     file.put("version", 2).put("convictions", status.convictions().size()).putArray("offences");
     file.remove(
-        List.of("unfetched", "other_convictions", "broken_receipts", "broken_receipt_count"));
+        List.of(
+            "unfetched",
+            "other_convictions",
+            "broken_receipts",
+            "broken_receipt_count",
+            "still_held"));
     file.withArray("stale_lanes")
         .removeIf(
             lane ->
@@ -157,7 +162,7 @@ record MixedStatement(
     };
   }
 
-  /** It counts truly, as of whichever window it is asked about, and calls everything paid. */
+  /** It counts truly, as of whichever window it is asked about, and calls all but the hold paid. */
   private final class Witness implements AccountWitness {
     @Override
     public CompletableFuture<Optional<CensusPage>> census(CensusRequest asked) {
@@ -183,7 +188,7 @@ record MixedStatement(
                   entry ->
                       new Outcomes.Item(
                           entry.leaf().hash(),
-                          PaymentOutcome.PAID,
+                          entry.equals(world.hold) ? PaymentOutcome.RECORDED : PaymentOutcome.PAID,
                           entry.leaf().slot() == slots.getFirst() ? RETURNED_MINOR : 0))
               .toList();
       var outcomes =

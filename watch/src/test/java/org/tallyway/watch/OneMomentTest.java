@@ -275,6 +275,7 @@ class OneMomentTest {
                         edit == Edit.OLDER_FORMAT,
                         its.complete(),
                         its.complete() && its.later() > 0,
+                        its.complete() && its.entries() == WORLD.sealed.size(),
                         its.staleLanes().stream()
                             .anyMatch(lane -> lane >= its.board().lanes().size()),
                         its.offences().isEmpty(),

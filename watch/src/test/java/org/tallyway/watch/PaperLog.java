@@ -62,7 +62,6 @@ final class PaperLog {
 
   /** The account's next entry, not yet in the log, with its ordinal off by {@code skew}. */
   Entry entry(int account, int skew) {
-    Passbook passbook = passbook(account);
     var decision =
         Decision.of(
             "id-" + lane + "-" + decisions++,
@@ -75,6 +74,11 @@ final class PaperLog {
             "trips",
             null,
             null);
+    return entry(account, skew, decision);
+  }
+
+  private Entry entry(int account, int skew, Decision decision) {
+    Passbook passbook = passbook(account);
     Body body = passbook.encrypt(decision).published();
     long ordinal = counts.merge(passbook.tag(), 1L + skew, (count, step) -> count + step);
     return new Entry(
@@ -83,6 +87,12 @@ final class PaperLog {
 
   Entry decide(int account) {
     Entry entry = entry(account, 0);
+    put(RawEntry.of(entry));
+    return entry;
+  }
+
+  Entry decide(int account, Decision decision) {
+    Entry entry = entry(account, 0, decision);
     put(RawEntry.of(entry));
     return entry;
   }

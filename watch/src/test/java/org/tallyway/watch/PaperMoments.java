@@ -18,7 +18,11 @@ import org.tallyway.protocol.board.Certificate;
 import org.tallyway.protocol.board.PartySignature;
 import org.tallyway.protocol.board.Status;
 import org.tallyway.protocol.crypto.SigningKey;
+import org.tallyway.protocol.decision.Decision;
+import org.tallyway.protocol.decision.Details;
+import org.tallyway.protocol.decision.Kind;
 import org.tallyway.protocol.decision.Passbook;
+import org.tallyway.protocol.decision.PostalAddress;
 import org.tallyway.protocol.evidence.Evidence;
 import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.receipt.Leaf;
@@ -42,6 +46,26 @@ final class PaperMoments {
 
   static final Passbook PASSBOOK = PaperLog.passbook(WORKER);
 
+  private static final Decision HOLD =
+      Decision.of("hold", "w", Kind.HOLD, 6000, "EUR", "bank-0", "A7", null, null, null);
+  private static final Decision RELEASE =
+      new Decision(
+          "release",
+          "w",
+          Kind.RELEASE,
+          1000,
+          "EUR",
+          "bank-0",
+          "A7",
+          null,
+          null,
+          HOLD.id(),
+          new Details(
+              "id-0-0",
+              new PostalAddress("Königstraße", null, "70173", "Stuttgart", null, "DE"),
+              "COBADEFF",
+              "week 1"));
+
   /** What any server could have given at one moment. A lane with no seal has no page. */
   record Snapshot(
       Certificate certificate,
@@ -54,6 +78,8 @@ final class PaperMoments {
   final PaperBoard board;
   final List<Snapshot> snapshots = new ArrayList<>();
   final List<Sealed> sealed = new ArrayList<>();
+
+  final Sealed hold;
 
   /** By the four founding keys that have left: one at today's height, and one dated before. */
   final List<Certificate> forged;
@@ -86,11 +112,12 @@ final class PaperMoments {
     FIRST_FOUR.forEach(this::replace);
     enact(new Change.AddLanes(3), Listing.EMPTY);
     seal(2, WORKER);
-    seal(0, WORKER);
+    seal(0, WORKER, logs.getFirst().decide(WORKER, HOLD).leaf());
+    hold = sealed.getLast();
     snapshot(FIRST_FOUR);
     sealLate(1, WORKER);
     seal(2, WORKER);
-    seal(0, WORKER);
+    seal(0, WORKER, logs.getFirst().decide(WORKER, RELEASE).leaf());
     snapshot(MIDDLE_FOUR);
 
     Status first = snapshots.getFirst().certificate().status();
@@ -114,7 +141,10 @@ final class PaperMoments {
   }
 
   private void seal(int lane, int account) {
-    Leaf leaf = logs.get(lane).decide(account).leaf();
+    seal(lane, account, logs.get(lane).decide(account).leaf());
+  }
+
+  private void seal(int lane, int account, Leaf leaf) {
     logs.get(lane).seal();
     if (account == WORKER) {
       long window = board.sealedWindows(lane) - 1;

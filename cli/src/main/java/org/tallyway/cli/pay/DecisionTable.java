@@ -218,7 +218,7 @@ final class DecisionTable implements Rows<Decision>, AutoCloseable {
   }
 
   private static boolean isKind(String cell) {
-    return Stream.of(Kind.values()).map(Kind::code).anyMatch(Columns.key(cell)::equals);
+    return Kind.ISSUED.stream().map(Kind::code).anyMatch(Columns.key(cell)::equals);
   }
 
   private static boolean hasDigit(String cell) {

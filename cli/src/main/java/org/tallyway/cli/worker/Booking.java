@@ -6,7 +6,6 @@ import java.util.Optional;
 import org.tallyway.cli.shell.Exit;
 import org.tallyway.cli.shell.Failure;
 import org.tallyway.protocol.decision.Decision;
-import org.tallyway.protocol.decision.Kind;
 import picocli.CommandLine.Option;
 
 /**
@@ -57,6 +56,6 @@ final class Booking {
       return Optional.of("has ANOTHER AMOUNT in the statement");
     }
     return Optional.of("goes THE OTHER WAY in the statement")
-        .filter(_ -> direction.equals("in") != (decision.kind() == Kind.PAY));
+        .filter(_ -> direction.equals("in") != decision.kind().paysWorker());
   }
 }

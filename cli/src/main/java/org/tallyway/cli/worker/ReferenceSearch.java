@@ -172,7 +172,8 @@ final class ReferenceSearch implements StatementSink {
   private static Optional<String> faultOf(PaymentOutcome outcome) {
     return switch (outcome) {
       case PAID -> Optional.empty();
-      case NOT_SENT, CANCELLED, REJECTED -> Optional.of("should NOT be on a bank statement");
+      case NOT_SENT, CANCELLED, REJECTED, RECORDED ->
+          Optional.of("should NOT be on a bank statement");
       case RETURNED -> Optional.of("is in the statement, but CHECK BY HAND: money came back");
       case AT_BANK, IN_DOUBT, UNKNOWN ->
           Optional.of("is in the statement, but CHECK AGAIN LATER: it is not known to be paid");

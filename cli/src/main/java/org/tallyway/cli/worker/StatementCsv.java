@@ -60,7 +60,9 @@ final class StatementCsv implements StatementSink {
         "local_date",
         "paid",
         "held",
-        "taken_back");
+        "taken_back",
+        "released",
+        "replaces");
   }
 
   /** The text, behind an apostrophe if a spreadsheet would otherwise make something else of it. */
@@ -98,7 +100,9 @@ final class StatementCsv implements StatementSink {
         LocalDate.ofInstant(entry.sealedAt(), ZoneId.systemDefault()).toString(),
         carriedOut(entry, Kind.PAY),
         carriedOut(entry, Kind.HOLD),
-        carriedOut(entry, Kind.CLAWBACK));
+        carriedOut(entry, Kind.CLAWBACK),
+        carriedOut(entry, Kind.RELEASE),
+        text.apply(its -> its.details().replaces()));
   }
 
   /** What the bank carried out of that kind, less any part that came back, so a column adds up. */

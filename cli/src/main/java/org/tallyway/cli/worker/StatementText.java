@@ -22,7 +22,8 @@ record StatementText(PrintWriter out, Genesis genesis) implements StatementSink 
                         decision.kind().code(),
                         Words.amount(decision),
                         entry.outcome().code(),
-                        Objects.requireNonNullElse(decision.reason(), "")))
+                        Objects.requireNonNullElse(decision.reason(), "")
+                            + Words.replaced(decision)))
             .orElse("an entry that the passbook does not open");
     out.println(
         Terminal.printable(

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.tallyway.client.statement.StatementEntry;
 import org.tallyway.client.statement.Totals;
 import org.tallyway.client.statement.Verdict;
@@ -33,13 +34,14 @@ final class Words {
   }
 
   static String decision(Decision decision) {
-    return "%s of %s, account %s at %s, id %s%s"
+    return "%s of %s, account %s at %s, id %s%s%s"
         .formatted(
             decision.kind().code(),
             amount(decision),
             decision.account(),
             decision.bank(),
             decision.id(),
+            replaced(decision),
             decision.reason() == null ? "" : ": " + decision.reason());
   }
 
@@ -119,11 +121,28 @@ final class Words {
                           + " came back)"
                       : ""));
     }
-    return sums.entrySet().stream()
+    Stream<String> lines =
+        sums.entrySet().stream()
+            .map(
+                sum ->
+                    "Total %s: %s."
+                        .formatted(outcome(sum.getKey()), String.join(", ", sum.getValue())));
+    return Stream.concat(lines, stillHeld(verdict)).toList();
+  }
+
+  private static Stream<String> stillHeld(Verdict verdict) {
+    return verdict.stillHeld().entrySet().stream()
         .map(
-            sum ->
-                "Total %s: %s.".formatted(outcome(sum.getKey()), String.join(", ", sum.getValue())))
-        .toList();
+            held ->
+                held.getValue()
+                    .map(minor -> "Still held: " + Money.words(minor, held.getKey()) + ".")
+                    .orElse("It is not known how much " + held.getKey() + " is still held."));
+  }
+
+  /** A remark to follow a decision's other words, or nothing. */
+  static String replaced(Decision decision) {
+    String id = decision.details().replaces();
+    return id == null ? "" : "  (replaces " + id + ")";
   }
 
   /** The part of an entry's money that came back, if one did. */
@@ -147,6 +166,7 @@ final class Words {
       case REJECTED -> "rejected by the bank";
       case CANCELLED -> "cancelled";
       case RETURNED -> "executed and then returned";
+      case RECORDED -> "recorded with no money moved";
       case UNKNOWN -> "of unknown outcome";
     };
   }

@@ -5,7 +5,9 @@ import java.io.IOException;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.protocol.decision.Decision;
+import org.tallyway.protocol.decision.Details;
 import org.tallyway.protocol.decision.Kind;
+import org.tallyway.protocol.decision.PostalAddress;
 import org.tallyway.runtime.json.JsonValue;
 
 /** The JSON form of a decision. */
@@ -62,6 +64,24 @@ public final class DecisionJson {
     writeIfGiven(out, "reason", decision.reason());
     writeIfGiven(out, "payee_name", decision.payeeName());
     writeIfGiven(out, "ref", decision.ref());
+    Details details = decision.details();
+    writeIfGiven(out, "replaces", details.replaces());
+    if (details.payeeAddress() != null) {
+      writeAddress(out, details.payeeAddress());
+    }
+    writeIfGiven(out, "payee_bank", details.payeeBank());
+    writeIfGiven(out, "descriptor", details.descriptor());
+  }
+
+  private static void writeAddress(JsonGenerator out, PostalAddress address) throws IOException {
+    out.writeObjectFieldStart("payee_address");
+    writeIfGiven(out, "street", address.street());
+    writeIfGiven(out, "building", address.building());
+    writeIfGiven(out, "post_code", address.postCode());
+    out.writeStringField("town", address.town());
+    writeIfGiven(out, "region", address.region());
+    out.writeStringField("country", address.country());
+    out.writeEndObject();
   }
 
   static void writeIfGiven(JsonGenerator out, String field, @Nullable String text)

@@ -322,7 +322,7 @@ public final class AccountHistory {
       if (leaf.standsForMalformed()) {
         leaf.checkBody(body);
       }
-      return Optional.of(new StatementEntry.Opened(key, body.with(key).decrypt()));
+      return Optional.of(new StatementEntry.Opened(key, body.with(key).decryptAnyVersion()));
     } catch (InvalidException sealedUnreadable) {
       return Optional.empty();
     }
@@ -399,7 +399,8 @@ public final class AccountHistory {
             relevant),
         brokenReceipts.proven(this::wouldList),
         moment.signedByLeavers(),
-        sums.rows());
+        sums.rows(),
+        sums.stillHeld());
   }
 
   private long countedWindows(int number) {

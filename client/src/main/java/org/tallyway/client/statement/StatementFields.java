@@ -16,7 +16,10 @@ import org.tallyway.runtime.json.Json;
 /** The fields of a saved statement. Writing and checking both go through here. */
 final class StatementFields {
   static final String FORMAT = "tallyway-statement";
-  static final int VERSION = 3;
+  static final int VERSION = 4;
+
+  /** It lacks only {@code still_held}. */
+  static final int THIRD_VERSION = 3;
 
   /** It has no outcomes, and no word from a watch. */
   static final int FIRST_VERSION = 1;
@@ -90,7 +93,7 @@ final class StatementFields {
   }
 
   /** The fields after the entries. */
-  static void tail(JsonGenerator out, Verdict verdict) throws IOException {
+  static void tail(JsonGenerator out, Verdict verdict, int version) throws IOException {
     var claim =
         new Claim(
             verdict.faultsWhenSaved().isEmpty(),
@@ -99,6 +102,13 @@ final class StatementFields {
             verdict.convictions().latest());
     verdict(out, verdict, claim);
     findings(out, verdict);
+    if (version > THIRD_VERSION) {
+      out.writeObjectFieldStart("still_held");
+      for (var held : verdict.stillHeld().entrySet()) {
+        out.writeNumberField(held.getKey(), held.getValue().orElse(null));
+      }
+      out.writeEndObject();
+    }
     Json.writeList(
         out,
         BROKEN_RECEIPTS,

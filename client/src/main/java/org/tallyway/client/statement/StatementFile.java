@@ -92,8 +92,8 @@ public final class StatementFile {
             StatementFields.head(out, history, version);
             out.writeArrayFieldStart(ENTRIES);
             out.writeEndArray();
-            if (version == StatementFields.VERSION) {
-              StatementFields.tail(out, verdict);
+            if (version >= StatementFields.THIRD_VERSION) {
+              StatementFields.tail(out, verdict, version);
             } else {
               StatementFields.olderTail(out, verdict, history.counts(), version);
             }

@@ -46,7 +46,7 @@ public final class StatementWriter implements StatementSink {
   @Override
   public void end(Verdict verdict) throws IOException {
     out.writeEndArray();
-    StatementFields.tail(out, verdict);
+    StatementFields.tail(out, verdict, StatementFields.VERSION);
     out.writeEndObject();
     out.writeRaw('\n');
     out.flush();

@@ -4,10 +4,13 @@ import java.math.BigInteger;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.decision.Kind;
 import org.tallyway.protocol.decision.PaymentOutcome;
+import org.tallyway.protocol.statement.Holds;
 
 /** The sums of a statement's readable entries, kept apart by currency, kind and outcome. */
 public final class Totals {
@@ -25,12 +28,14 @@ public final class Totals {
   public record Row(Group group, long entries, BigInteger amountMinor, BigInteger returnedMinor) {}
 
   private final Map<Group, Row> rows = new TreeMap<>(ORDER);
+  private final Holds holds = new Holds();
 
   void add(StatementEntry entry) {
     entry.decision().ifPresent(decision -> add(decision, entry.outcome(), entry.returnedMinor()));
   }
 
   private void add(Decision decision, PaymentOutcome outcome, long returnedMinor) {
+    holds.add(decision, outcome, returnedMinor);
     var group = new Group(decision.currency(), decision.kind(), outcome);
     rows.merge(
         group,
@@ -45,6 +50,10 @@ public final class Totals {
                 sum.entries() + 1,
                 sum.amountMinor().add(more.amountMinor()),
                 sum.returnedMinor().add(more.returnedMinor())));
+  }
+
+  SortedMap<String, Optional<BigInteger>> stillHeld() {
+    return holds.left();
   }
 
   List<Row> rows() {

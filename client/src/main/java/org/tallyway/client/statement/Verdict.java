@@ -1,9 +1,11 @@
 package org.tallyway.client.statement;
 
+import java.math.BigInteger;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.SortedMap;
 import java.util.stream.IntStream;
 import org.tallyway.protocol.amendment.Amendments;
 import org.tallyway.protocol.board.Status;
@@ -28,6 +30,7 @@ import org.tallyway.protocol.statement.WatchWord;
  * @param watched what the watches say of the list
  * @param brokenReceipts those that the holder saved with it, and that the sealed log contradicts
  * @param signedByLeavers whether a saved statement rests on keys that have left the board
+ * @param stillHeld minor units by currency; empty where that rests on an unknown outcome
  */
 public record Verdict(
     Instant asOf,
@@ -44,7 +47,8 @@ public record Verdict(
     Convictions convictions,
     List<Receipt> brokenReceipts,
     boolean signedByLeavers,
-    List<Totals.Row> totals) {
+    List<Totals.Row> totals,
+    SortedMap<String, Optional<BigInteger>> stillHeld) {
   /**
    * How the lanes' entries compare with the watches' own counts.
    *

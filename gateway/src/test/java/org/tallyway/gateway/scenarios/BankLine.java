@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -45,7 +44,7 @@ final class BankLine {
   boolean frozen;
 
   boolean fences = true;
-  Set<Kind> kinds = EnumSet.allOf(Kind.class);
+  Set<Kind> kinds = Kind.ISSUED;
   double requestLoss;
   double replyLoss;
 

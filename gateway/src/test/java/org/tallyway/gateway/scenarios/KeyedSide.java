@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.net.URI;
 import java.time.Duration;
-import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -97,7 +96,7 @@ final class KeyedSide {
     this.keyLife = keyLife;
     side.line(BANK).substitute =
         loop -> {
-          var terms = new Provider.Terms("keys", EnumSet.allOf(Kind.class), this.keyLife);
+          var terms = new Provider.Terms("keys", Kind.ISSUED, this.keyLife);
           var bank =
               new KeyedBank(
                   loop,

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -649,7 +648,7 @@ class WhoseFaultTest {
 
   private Bank open(Adapter adapter, Loop loop) {
     var http = new ScriptedHttp(loop, request -> Optional.of(answer(request)));
-    var kinds = EnumSet.allOf(Kind.class);
+    var kinds = Kind.ISSUED;
     if (adapter == Adapter.HTTP) {
       return new HttpBank(
           http,

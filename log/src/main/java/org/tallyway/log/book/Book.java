@@ -165,7 +165,7 @@ public final class Book {
   /** A return that the book has stands, since a rollback may have made the ledger lose it. */
   private void takeExecution(long slot, List<Change> changes) {
     switch (outcomeOf(slot)) {
-      case UNKNOWN, PAID, RETURNED -> {}
+      case UNKNOWN, PAID, RETURNED, RECORDED -> {}
       case NOT_SENT, AT_BANK, IN_DOUBT, REJECTED, CANCELLED ->
           takeReturn(new Change(slot, PaymentOutcome.PAID), changes);
     }

@@ -62,7 +62,7 @@ public record Tracked(
 
   public static boolean isFinal(PaymentOutcome outcome) {
     return switch (outcome) {
-      case PAID, REJECTED, CANCELLED, RETURNED -> true;
+      case PAID, REJECTED, CANCELLED, RETURNED, RECORDED -> true;
       case UNKNOWN, NOT_SENT, AT_BANK, IN_DOUBT -> false;
     };
   }

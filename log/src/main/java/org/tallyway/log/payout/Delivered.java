@@ -59,7 +59,7 @@ record Delivered(
   /** Of a receipt that was paid earlier. The ledger may not have heard of that yet. */
   static Delivered ofSpent(PaymentReport report) {
     return switch (report.outcome()) {
-      case PAID, RETURNED, UNKNOWN ->
+      case PAID, RETURNED, RECORDED, UNKNOWN ->
           new Delivered(report.outcome(), Remarks.of(report), Optional.empty(), false);
       default -> new Delivered(PaymentOutcome.PAID);
     };

@@ -70,7 +70,7 @@ public final class RefRule {
 
   private static RefVerdict after(PaymentOutcome outcome) {
     return switch (outcome) {
-      case PAID -> GO;
+      case PAID, RECORDED -> GO;
       case CANCELLED, REJECTED, RETURNED ->
           new RefVerdict.Never(
               Refusal.INVALID, "ref names a decision that was " + outcome.code(), true);

@@ -177,7 +177,7 @@ class BookTest {
       book.add(page * 1024 + 1020, List.of(ASKED, UNASKED, OTHER_BANK, ASKED, ASKED, ASKED), 1);
     }
     for (int index = 1; index < 2000; index++) {
-      int outcomes = random.nextInt(100) == 0 ? PaymentOutcome.values().length : 4;
+      int outcomes = random.nextInt(100) == 0 ? PaymentOutcome.RECORDED.ordinal() : 4;
       WaitReason reason = WaitReason.values()[random.nextInt(WaitReason.values().length)];
       take(
           index,

@@ -18,12 +18,12 @@ class RefRuleTest {
   void onlyAnExecutionLetsAFollowerGoAndOnlyAnEndWithoutTheMoneyStopsIt(PaymentOutcome outcome) {
     Class<? extends RefVerdict> expected =
         switch (outcome) {
-          case PAID -> RefVerdict.Go.class;
+          case PAID, RECORDED -> RefVerdict.Go.class;
           case CANCELLED, REJECTED, RETURNED -> RefVerdict.Never.class;
           case NOT_SENT, AT_BANK, IN_DOUBT, UNKNOWN -> RefVerdict.Wait.class;
         };
-    for (Kind following : Kind.values()) {
-      for (Kind named : Kind.values()) {
+    for (Kind following : Kind.ISSUED) {
+      for (Kind named : Kind.ISSUED) {
         assertThat(RefRule.judge(follower(following), new Named.Logged(first(named), outcome, 0)))
             .as("a %s after a %s", following, named)
             .isInstanceOf(
@@ -61,7 +61,7 @@ class RefRuleTest {
 
   @Test
   void whatIsNotKnownWaitsAndWhatCanNeverBeDoesNot() {
-    for (Kind kind : Kind.values()) {
+    for (Kind kind : Kind.ISSUED) {
       assertThat(RefRule.judge(follower(kind), new Named.Absent()))
           .isInstanceOf(RefVerdict.Wait.class);
       assertThat(RefRule.judge(follower(kind), new Named.Unheard()))

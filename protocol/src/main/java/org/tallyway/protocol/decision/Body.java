@@ -14,7 +14,7 @@ import org.tallyway.protocol.wire.Wire;
 public record Body(Hash keyHash, Bytes salt, Bytes ciphertext) implements Wire {
   public static final int SALT_BYTES = 16;
 
-  /** The longest decision, 1,166 bytes, with its 16-byte tag and some room. */
+  /** The longest decision of version 1, 1,166 bytes, with its 16-byte tag and some room. */
   public static final int MAX_CIPHERTEXT_BYTES = 1200;
 
   public static final int MAX_BYTES = Hash.BYTES + SALT_BYTES + 2 + MAX_CIPHERTEXT_BYTES;

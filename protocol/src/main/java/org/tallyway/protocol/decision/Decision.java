@@ -27,7 +27,8 @@ public record Decision(
     String account,
     @Nullable String reason,
     @Nullable String payeeName,
-    @Nullable String ref)
+    @Nullable String ref,
+    Details details)
     implements Wire {
   public static final int MAX_ID_BYTES = 128;
   public static final int MAX_BANK_BYTES = 64;
@@ -35,6 +36,8 @@ public record Decision(
   public static final int MAX_REASON_BYTES = 512;
   public static final int MAX_PAYEE_BYTES = 140;
 
+  private static final int SECOND_VERSION = 2;
+  private static final int MAX_TOKEN_CHARS = 128;
   private static final int CURRENCY_CHARS = 3;
   private static final String ACCOUNT_RULE =
       "account must be 1 to 34 ASCII letters and digits, with _ only where the bank has it";
@@ -48,12 +51,37 @@ public record Decision(
         amountMinor >= 1 && amountMinor <= Decoder.MAX_NUMBER,
         "amount_minor must be a whole number from 1 to 2^53 - 1");
     require(currency.length() == CURRENCY_CHARS && isCapitalsAndDigits(currency), CURRENCY_RULE);
-    require(isAccount(account), ACCOUNT_RULE);
+    require(isToken(account), ACCOUNT_RULE);
     checkText("reason", reason, MAX_REASON_BYTES);
     checkText("payee_name", payeeName, MAX_PAYEE_BYTES);
-    if (ref != null) {
-      checkName("ref", ref, MAX_ID_BYTES);
-    }
+    checkOptionalName("ref", ref, MAX_ID_BYTES);
+  }
+
+  /** With the fields and the accounts of version 1. */
+  public Decision(
+      String id,
+      String worker,
+      Kind kind,
+      long amountMinor,
+      String currency,
+      String bank,
+      String account,
+      @Nullable String reason,
+      @Nullable String payeeName,
+      @Nullable String ref) {
+    this(
+        id,
+        worker,
+        kind,
+        amountMinor,
+        currency,
+        bank,
+        account,
+        reason,
+        payeeName,
+        ref,
+        Details.NONE);
+    require(isAccount(account), ACCOUNT_RULE);
   }
 
   /** Also takes any spelling of the account, and refuses a currency that ISO 4217 lacks. */
@@ -91,7 +119,17 @@ public record Decision(
     return canonical.equals(account)
         ? this
         : new Decision(
-            id, worker, kind, amountMinor, currency, bank, canonical, reason, payeeName, ref);
+            id,
+            worker,
+            kind,
+            amountMinor,
+            currency,
+            bank,
+            canonical,
+            reason,
+            payeeName,
+            ref,
+            details);
   }
 
   /** Letter case counts at some banks, but never in an IBAN or an account with spaces. */
@@ -125,18 +163,44 @@ public record Decision(
     return Domain.ID.hash(id.getBytes(UTF_8));
   }
 
+  /** The lowest that can hold it, so that each decision has one encoding. */
+  public int version() {
+    return kind != Kind.RELEASE && details.equals(Details.NONE) && isAccount(account)
+        ? VERSION
+        : SECOND_VERSION;
+  }
+
+  /** Reads what {@link #toBytes} wrote, in either version. */
+  public static Decision parse(byte[] bytes) {
+    return Decoder.parseUpTo(SECOND_VERSION, bytes, in -> decodeVersion(in, bytes[0]));
+  }
+
+  /** Reads the fields of version 1. */
   public static Decision decode(Decoder in) {
-    return new Decision(
-        in.text(MAX_ID_BYTES),
-        in.text(MAX_ID_BYTES),
-        in.choice(Kind.values()),
-        in.number(),
-        in.text(CURRENCY_CHARS),
-        in.text(MAX_BANK_BYTES),
-        in.text(MAX_ACCOUNT_CHARS),
-        in.optionalText(MAX_REASON_BYTES),
-        in.optionalText(MAX_PAYEE_BYTES),
-        in.optionalText(MAX_ID_BYTES));
+    return decodeVersion(in, VERSION);
+  }
+
+  private static Decision decodeVersion(Decoder in, int version) {
+    var decision =
+        new Decision(
+            in.text(MAX_ID_BYTES),
+            in.text(MAX_ID_BYTES),
+            in.choice(Kind.values()),
+            in.number(),
+            in.text(CURRENCY_CHARS),
+            in.text(MAX_BANK_BYTES),
+            in.text(MAX_TOKEN_CHARS),
+            in.optionalText(MAX_REASON_BYTES),
+            in.optionalText(MAX_PAYEE_BYTES),
+            in.optionalText(MAX_ID_BYTES),
+            version == VERSION ? Details.NONE : Details.decode(in));
+    require(decision.version() == version, "the decision is not in its own version");
+    return decision;
+  }
+
+  @Override
+  public byte[] toBytes() {
+    return new Encoder().u8(version()).put(this).toArray();
   }
 
   @Override
@@ -151,6 +215,14 @@ public record Decision(
         .optionalText(reason)
         .optionalText(payeeName)
         .optionalText(ref);
+    if (version() == SECOND_VERSION) {
+      out.put(details);
+    }
+  }
+
+  /** Printable ASCII with no space, as a provider's name for a payee or an e-mail address is. */
+  private static boolean isToken(String account) {
+    return !account.isEmpty() && isPlain(account, MAX_TOKEN_CHARS) && account.indexOf(' ') < 0;
   }
 
   private static boolean isAccount(String account) {
@@ -181,6 +253,12 @@ public record Decision(
       outside |= (c - ' ') | ('~' - c);
     }
     return outside >= 0;
+  }
+
+  static void checkOptionalName(String field, @Nullable String text, int maxBytes) {
+    if (text != null) {
+      checkName(field, text, maxBytes);
+    }
   }
 
   private static void checkName(String field, String text, int maxBytes) {

@@ -1,13 +1,21 @@
 package org.tallyway.protocol.decision;
 
+import java.util.Collections;
+import java.util.EnumSet;
 import java.util.Locale;
+import java.util.Set;
 import org.tallyway.protocol.wire.InvalidException;
 
 /** What a decision tells the bank to do. */
 public enum Kind {
   PAY,
   HOLD,
-  CLAWBACK;
+  CLAWBACK,
+  /** Ends that much of the hold that it names, and the money becomes the worker's. */
+  RELEASE;
+
+  /** Those that this release issues and pays. Its readers know them all. */
+  public static final Set<Kind> ISSUED = Collections.unmodifiableSet(EnumSet.range(PAY, CLAWBACK));
 
   private final String code = name().toLowerCase(Locale.ROOT);
 
@@ -16,8 +24,13 @@ public enum Kind {
     return code;
   }
 
+  /** Whether the money goes to the worker. */
+  public boolean paysWorker() {
+    return this == PAY || this == RELEASE;
+  }
+
   public static Kind of(String code) {
-    for (Kind kind : values()) {
+    for (Kind kind : ISSUED) {
       if (kind.code.equals(code)) {
         return kind;
       }

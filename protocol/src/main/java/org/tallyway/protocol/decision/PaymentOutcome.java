@@ -20,13 +20,21 @@ public enum PaymentOutcome {
   /** It was not executed, and never will be. */
   CANCELLED,
   /** It was executed, and the money came back. */
-  RETURNED;
+  RETURNED,
+  /**
+   * A hold or claw-back that was spent once at a bank that carries only payments. No money moved.
+   */
+  RECORDED;
 
   private final String code = name().toLowerCase(Locale.ROOT);
 
   /** The name used in JSON and CSV. */
   public String code() {
     return code;
+  }
+
+  public boolean isCarriedOut() {
+    return this == PAID || this == RECORDED;
   }
 
   public static PaymentOutcome of(String code) {

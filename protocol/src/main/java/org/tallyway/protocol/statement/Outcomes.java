@@ -39,6 +39,8 @@ public record Outcomes(
     /** In place of an outcome's number: paid, and the part that came back follows. */
     private static final int PAID_AND_PART_BACK = 8;
 
+    private static final int RECORDED = 9;
+
     public Item {
       require(
           returnedMinor == 0 || (returnedMinor > 0 && outcome == PaymentOutcome.PAID),
@@ -52,7 +54,10 @@ public record Outcomes(
     static Item decode(Decoder in) {
       Hash leaf = Hash.decode(in);
       int kind = in.u8();
-      require(kind <= PAID_AND_PART_BACK, "a kind is unknown");
+      require(kind <= RECORDED, "a kind is unknown");
+      if (kind == RECORDED) {
+        return new Item(leaf, PaymentOutcome.RECORDED);
+      }
       if (kind < PAID_AND_PART_BACK) {
         return new Item(leaf, PaymentOutcome.values()[kind]);
       }
@@ -63,7 +68,9 @@ public record Outcomes(
 
     @Override
     public void encode(Encoder out) {
-      if (returnedMinor == 0) {
+      if (outcome == PaymentOutcome.RECORDED) {
+        out.put(leaf).u8(RECORDED);
+      } else if (returnedMinor == 0) {
         out.put(leaf).choice(outcome);
       } else {
         out.put(leaf).u8(PAID_AND_PART_BACK).number(returnedMinor);

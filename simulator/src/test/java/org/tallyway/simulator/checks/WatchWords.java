@@ -52,6 +52,8 @@ public final class WatchWords {
             yield !executed.contains(id);
           }
           case RETURNED -> wages.wasSentBack(id);
+          // Every simulated bank carries every kind.
+          case RECORDED -> false;
           case AT_BANK, IN_DOUBT, UNKNOWN -> true;
         };
     journal.check(

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -267,7 +266,7 @@ final class Shells {
               "sandbox",
               deployment.bankUrl(),
               () -> "",
-              EnumSet.allOf(Kind.class),
+              Kind.ISSUED,
               !bank.equals(Deployment.UNFENCED_BANK));
       banks.put(
           bank,
@@ -373,7 +372,7 @@ final class Shells {
 
   private static Bank keyedBank(Life life, HttpClient http, BoardFollower board) {
     String name = Deployment.USUAL_BANK;
-    var terms = new Provider.Terms("sandbox keys", EnumSet.allOf(Kind.class), Duration.ofDays(1));
+    var terms = new Provider.Terms("sandbox keys", Kind.ISSUED, Duration.ofDays(1));
     return new KeyedBank(
         life.loop,
         new HttpProvider(http, life.deployment.bankUrl(), name, () -> "", terms, true),

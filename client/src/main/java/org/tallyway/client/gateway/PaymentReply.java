@@ -48,15 +48,19 @@ public record PaymentReply(
 
   public static void write(JsonGenerator out, PaymentReply reply) throws IOException {
     out.writeStartObject();
-    PaymentJson.writeFields(out, reply.result);
-    if (reply.attempt.isPresent()) {
-      writeAttempt(out, reply.attempt.getAsLong());
+    reply.writeFields(out);
+    out.writeEndObject();
+  }
+
+  void writeFields(JsonGenerator out) throws IOException {
+    PaymentJson.writeFields(out, result);
+    if (attempt.isPresent()) {
+      writeAttempt(out, attempt.getAsLong());
     }
-    if (reply.atBank) {
+    if (atBank) {
       out.writeStringField(OUTCOME, PaymentOutcome.AT_BANK.code());
     }
-    ReportJson.writeCode(out, reply.bankCode);
-    out.writeEndObject();
+    ReportJson.writeCode(out, bankCode);
   }
 
   static void writeAttempt(JsonGenerator out, long attempt) throws IOException {

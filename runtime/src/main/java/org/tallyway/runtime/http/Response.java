@@ -37,12 +37,16 @@ public record Response(int status, Map<String, String> headers, byte[] body) {
     return new Response(status, more, body);
   }
 
-  /** Whether it is a list's results, a line for each. See {@link ListAnswer}. */
+  /** The content type of results in bytes, which come as they are known. */
+  public static final String RECORDS_TYPE = "application/vnd.tallyway.results";
+
+  /** Whether it is results that come as they are known: in bytes, or as a {@link ListAnswer}. */
   public boolean isStreamed() {
     String type = header("content-type");
     return status == 200
         && type != null
-        && ResultStream.TYPE.equalsIgnoreCase(type.split(";", 2)[0].strip());
+        && (type.equals(RECORDS_TYPE)
+            || type.regionMatches(true, 0, ResultStream.TYPE, 0, ResultStream.TYPE.length()));
   }
 
   public @Nullable String header(String lowerCaseName) {

@@ -180,7 +180,7 @@ class LocalClusterTest {
   void aReplicaRestoredFromAnOldBackupCatchesUp() throws Exception {
     Payroll payroll = cluster.payroll();
     LocalNode replica = cluster.node("ledger-0-1");
-    assertThat(cluster.run("backup", "ledger-0-1", "--to", "backup").expect(2).err())
+    assertThat(cluster.run("backup", "board-1", "--to", "backup").expect(2).err())
         .contains("running");
     cluster.kill(replica);
     cluster.run("backup", "ledger-0-1", "--to", "backup").expect(0);

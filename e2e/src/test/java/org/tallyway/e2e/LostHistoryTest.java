@@ -8,6 +8,8 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -78,6 +80,54 @@ class LostHistoryTest {
       Web.until("the watch vouches for the new seals", () -> audited(cluster) >= reserved);
       assertThat(board(cluster).number("convictions")).isZero();
     }
+  }
+
+  @Test
+  void backupsOfRunningNodesUnderLoadBringTheLaneAndAWatchBack() throws Exception {
+    try (var cluster = Cluster.thaw(Frozen.packs().getLast())) {
+      cluster.run("up").expect(0);
+      LocalNode watch = cluster.nodes(Role.WATCH).getFirst();
+      List<LocalNode> log = cluster.nodes(Role.LOG);
+      List<String> ids = new ArrayList<>(Payroll.ids("first", 6000));
+      List<String> receipts = new ArrayList<>(receipts(cluster.payroll().decide(ids)));
+      try (var thread = Executors.newSingleThreadExecutor()) {
+        Future<?> backups =
+            thread.submit(
+                () -> {
+                  for (LocalNode node : Stream.concat(log.stream(), Stream.of(watch)).toList()) {
+                    cluster.run("backup", node.node().name(), "--to", node.node().name()).expect(0);
+                  }
+                  return null;
+                });
+        while (!backups.isDone()) {
+          List<String> more = Payroll.ids("meanwhile-" + ids.size(), 500);
+          receipts.addAll(receipts(cluster.payroll().decide(more)));
+          ids.addAll(more);
+        }
+        backups.get();
+      }
+
+      cluster.stop(watch);
+      restore(cluster, watch);
+      cluster.run("up").expect(0);
+      stopAtRest(cluster);
+      for (LocalNode node : log) {
+        restore(cluster, node);
+      }
+      resume(cluster);
+
+      assertThat(receipts(cluster.payroll().decide(ids))).isEqualTo(receipts);
+      assertThat(Web.metrics(cluster.url(Role.WATCH)))
+          .containsEntry("tallyway_watch_mirrors_discarded_total", 0.0);
+      assertThat(Web.metrics(cluster.url(Role.LOG)))
+          .containsEntry("tallyway_raft_damage_total{in=\"log\"}", 0.0);
+      assertThat(board(cluster).number("convictions")).isZero();
+    }
+  }
+
+  private static void restore(Cluster cluster, LocalNode node) throws Exception {
+    FileTrees.delete(dataOf(node));
+    cluster.run("restore", node.node().name(), "--from", node.node().name(), "--force").expect(0);
   }
 
   /** Stops the log once the watch holds all that it has sealed. */

@@ -14,6 +14,7 @@ import org.tallyway.runtime.config.Limit;
 import org.tallyway.runtime.config.Node;
 import org.tallyway.runtime.config.NodeConfig;
 import org.tallyway.runtime.config.Role;
+import org.tallyway.runtime.store.BackupSnapshot;
 
 /** Puts the Raft engine into a real node. */
 public final class Replications {
@@ -34,6 +35,8 @@ public final class Replications {
       NodeContext context, Loop loop, CopyCheck check, RosterRegister register) {
     RaftReplication replication = seat(context, loop, check, register);
     context.reportVoters(replication::voters);
+    BackupSnapshot.serve(
+        context.config().dataDir(), loop, context.newWorker("backup"), replication::snapshot);
     context.addRoutes(
         routes ->
             new AdminRoutes(() -> replication.admin().map(Administration.class::cast))

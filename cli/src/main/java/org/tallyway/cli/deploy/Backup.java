@@ -5,33 +5,38 @@ import java.io.InputStream;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
-import java.util.ArrayList;
+import java.time.Duration;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedInputStream;
 import org.tallyway.cli.shell.Exit;
 import org.tallyway.cli.shell.Failure;
 import org.tallyway.ledgerapi.Witness;
-import org.tallyway.replication.GroupMarker;
 import org.tallyway.runtime.config.JsonFiles;
 import org.tallyway.runtime.config.NodeConfig;
 import org.tallyway.runtime.config.NodeLock;
 import org.tallyway.runtime.config.PrivateFiles;
 import org.tallyway.runtime.config.Role;
+import org.tallyway.runtime.store.BackupSnapshot;
 import org.tallyway.runtime.store.DiskAppendFile;
 import org.tallyway.runtime.store.FileTrees;
 
 /**
- * The list that makes a directory a backup of one stopped node's state. It is written last, so a
- * copy that was cut short is never taken for one.
+ * The list that makes a directory a backup of one node's state. It is written last, so a copy that
+ * was cut short is never taken for one.
  *
  * @param files the checksum of each file, by its path in the data directory
  */
@@ -41,18 +46,24 @@ record Backup(int version, String fingerprint, String node, Map<String, Long> fi
   private static final String LOCK = "lock";
   private static final List<String> REPLICA_PARTS = List.of("raft/", "state/");
 
+  private static final Set<Role> MAKE_SNAPSHOTS = Set.of(Role.LOG, Role.LEDGER, Role.WATCH);
+
+  /** What a node deletes as it starts, or soon after. */
+  private static final Set<String> SCRATCH =
+      Set.of(BackupSnapshot.REQUESTS, "transfer", "practice", "convictions", "objects/_unfinished");
+
+  private static final Duration POLL = Duration.ofMillis(50);
+  private static final Duration PATIENCE = Duration.ofMinutes(5);
+
   static Backup take(NodeConfig config, Path to) throws IOException {
     requireEmpty(to, "Give a new directory.");
-    Map<String, Long> files = new TreeMap<>();
-    try (var _ = NodeLock.acquire(config.files(), config.name())) {
-      List<String> names = filesOf(config, to);
-      requireData(
-          config,
-          names,
-          config.dataDir(),
-          "Check that the node has run, and that its disks are mounted.");
-      for (String name : names) {
-        files.put(name, copy(config.dataDir().resolve(name), to.resolve(DATA).resolve(name)));
+    Optional<ProcessHandle> running = NodeLock.holder(config.files(), config.name());
+    Map<String, Long> files;
+    if (running.isPresent() && MAKE_SNAPSHOTS.contains(config.role())) {
+      files = copyRunning(config, running.get(), to);
+    } else {
+      try (var _ = NodeLock.acquire(config.files(), config.name())) {
+        files = copyStopped(config, to);
       }
     }
     syncDirectories(to);
@@ -112,27 +123,66 @@ record Backup(int version, String fingerprint, String node, Map<String, Long> fi
     }
   }
 
-  /** The node's files by their paths in its data directory, wherever links put them. */
-  private static List<String> filesOf(NodeConfig config, Path to) throws IOException {
-    List<String> names = new ArrayList<>();
-    Path realTo = to.toRealPath();
-    for (Path path : FileTrees.walk(config.dataDir())) {
-      if (Files.isDirectory(path)) {
-        if (realTo.startsWith(path.toRealPath())) {
-          throw new Failure(
-              Exit.USAGE, to + " is inside the node's data", "Give a directory on another disk.");
+  private static Map<String, Long> copyStopped(NodeConfig config, Path to) throws IOException {
+    List<String> names = DataFiles.in(config.dataDir(), SCRATCH, to);
+    requireData(
+        config,
+        names,
+        config.dataDir(),
+        "Check that the node has run, and that its disks are mounted.");
+    return copyAll(config.dataDir(), names, to);
+  }
+
+  /** What is not in the snapshot is immutable, or is of use at any later moment. */
+  private static Map<String, Long> copyRunning(NodeConfig config, ProcessHandle node, Path to)
+      throws IOException {
+    Path dataDir = config.dataDir();
+    if (!node.info().user().equals(ProcessHandle.current().info().user())) {
+      throw new Failure(
+          Exit.USAGE, config.name() + " runs as another user", "Run this command as that user.");
+    }
+    try (BackupSnapshot snapshot = BackupSnapshot.request(dataDir)) {
+      await(snapshot, node, config.name());
+      List<String> names = DataFiles.in(snapshot.files(), Set.of(), to);
+      requireData(config, names, dataDir, "Wait until the node is ready.");
+      Set<String> skipped = new HashSet<>(SCRATCH);
+      names.forEach(name -> skipped.add(Path.of(name).getName(0).toString()));
+      Map<String, Long> files = new TreeMap<>();
+      // Newer objects have later names, and are the likelier to be replaced soon.
+      for (String name : DataFiles.in(dataDir, skipped, to).reversed()) {
+        try {
+          files.putAll(copyAll(dataDir, List.of(name), to));
+        } catch (NoSuchFileException gone) {
+          if (Files.exists(dataDir.resolve(name))) {
+            throw gone;
+          }
         }
-      } else if (!Files.isRegularFile(path)) {
+      }
+      files.putAll(copyAll(snapshot.files(), names, to));
+      return files;
+    }
+  }
+
+  private static void await(BackupSnapshot snapshot, ProcessHandle node, String name) {
+    long deadline = System.nanoTime() + PATIENCE.toNanos();
+    while (!snapshot.isMade()) {
+      if (snapshot.isRefused() || !node.isAlive() || System.nanoTime() - deadline > 0) {
         throw new Failure(
             Exit.REFUSED,
-            path + " leads to no file or directory",
-            "Mount the disk that it links to, or remove it.");
-      } else if (!path.equals(GroupMarker.in(config.dataDir()))) {
-        // A restored node must never take itself for the founder of a new group.
-        names.add(config.dataDir().relativize(path).toString());
+            name + " could not gather its files",
+            "Try again once `tallyway status` shows it ready, and its disk has room. Or stop it first.");
       }
+      LockSupport.parkNanos(POLL.toNanos());
     }
-    return names;
+  }
+
+  private static Map<String, Long> copyAll(Path root, List<String> names, Path to)
+      throws IOException {
+    Map<String, Long> files = new TreeMap<>();
+    for (String name : names) {
+      files.put(name, copy(root.resolve(name), to.resolve(DATA).resolve(name)));
+    }
+    return files;
   }
 
   private static void requireData(

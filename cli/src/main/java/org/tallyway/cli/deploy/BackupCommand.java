@@ -12,8 +12,8 @@ import picocli.CommandLine.Option;
 @Command(
     name = "backup",
     description = {
-      "Copy a stopped node's state, with checksums.",
-      "Stop one replica at a time; its group carries on. Keys are not included."
+      "Copy a node's state, with checksums.",
+      "A log, ledger or watch node may be running. Stop a board node first. Keys are not included."
     },
     footer = "  tallyway backup log-0-c --to /mnt/backups/log-0-c-monday")
 public final class BackupCommand extends Subcommand {
@@ -26,9 +26,7 @@ public final class BackupCommand extends Subcommand {
   protected Exit run() throws IOException {
     Backup backup = Backup.take(node.config(), to.toAbsolutePath().normalize());
     int files = backup.files().size();
-    report(
-        Map.of("files", files),
-        "Copied " + files + " files to " + to + ". Start " + backup.node() + " again.");
+    report(Map.of("files", files), "Copied " + files + " files to " + to + ".");
     return Exit.DONE;
   }
 }

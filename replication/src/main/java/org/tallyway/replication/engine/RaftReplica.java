@@ -13,10 +13,12 @@ import org.jspecify.annotations.Nullable;
 import org.tallyway.replication.CopyCheck;
 import org.tallyway.replication.Outcome;
 import org.tallyway.replication.Replica;
+import org.tallyway.replication.Replica.Holding;
 import org.tallyway.replication.StateMachine;
 import org.tallyway.replication.consensus.Consensus;
 import org.tallyway.replication.copy.Donor;
 import org.tallyway.replication.copy.Repair;
+import org.tallyway.replication.copy.ReplicaSnapshot;
 import org.tallyway.replication.leader.Leadership;
 import org.tallyway.replication.log.GroupLog;
 import org.tallyway.replication.machine.Applier;
@@ -33,6 +35,7 @@ import org.tallyway.replication.world.World;
 import org.tallyway.runtime.Halt;
 import org.tallyway.runtime.RosterRegister;
 import org.tallyway.runtime.config.Role;
+import org.tallyway.runtime.store.BackupSnapshot;
 
 /**
  * A replica on MicroRaft. Every input (a message, a sync, a tick) changes one of its parts, and is
@@ -137,6 +140,10 @@ public final class RaftReplica<R> implements Replica<R> {
       placement.listen();
       reviewPlacement();
     }
+  }
+
+  BackupSnapshot.Maker snapshots() {
+    return new ReplicaSnapshot(seat, world, log, applier);
   }
 
   public GroupAdmin admin() {

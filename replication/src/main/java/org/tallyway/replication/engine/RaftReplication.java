@@ -1,11 +1,14 @@
 package org.tallyway.replication.engine;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.replication.CopyCheck;
@@ -72,6 +75,12 @@ public final class RaftReplication implements Replication {
   /** The operator's side of the replica, once that is open. */
   public Optional<GroupAdmin> admin() {
     return Optional.ofNullable(replica).map(RaftReplica::admin);
+  }
+
+  /** See {@link BackupSnapshot.Maker}. */
+  public CompletableFuture<Boolean> snapshot(Path target) {
+    RaftReplica<?> open = replica;
+    return open == null ? completedFuture(false) : open.snapshots().make(target);
   }
 
   /** The voters by this node's log, or none if it has no log. */

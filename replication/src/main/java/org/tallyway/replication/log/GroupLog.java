@@ -19,6 +19,7 @@ import org.tallyway.replication.model.Eras;
 import org.tallyway.replication.model.Position;
 import org.tallyway.replication.model.Run;
 import org.tallyway.replication.wal.Frame;
+import org.tallyway.replication.wal.LogCopy;
 import org.tallyway.replication.wal.WriteAheadLog;
 import org.tallyway.replication.world.Seat;
 import org.tallyway.replication.world.Tuning;
@@ -36,7 +37,9 @@ import org.tallyway.runtime.store.DamagedException;
 public final class GroupLog {
   private static final System.Logger LOG = System.getLogger(GroupLog.class.getName());
 
-  private static final String END_FILE = "log-end";
+  public static final String END_FILE = "log-end";
+
+  public static final String DIRECTORY = "raft";
 
   private final WriteAheadLog wal;
   private final Tuning tuning;
@@ -66,7 +69,7 @@ public final class GroupLog {
 
   /** Reads the log's files on the calling thread. Call {@link #start} on the loop next. */
   public static GroupLog recover(Seat seat, World world) throws IOException {
-    Path directory = Files.createDirectories(seat.dataDir().resolve("raft"));
+    Path directory = Files.createDirectories(seat.dataDir().resolve(DIRECTORY));
     world.disk().syncDirectory(seat.dataDir());
     var log =
         new GroupLog(
@@ -407,6 +410,10 @@ public final class GroupLog {
       wal.summarize(outline().anchorAt(index), summarized);
       summarized = index;
     }
+  }
+
+  public LogCopy beginCopy() {
+    return wal.beginCopy();
   }
 
   /** Stops writing. The task runs, on another thread, once the files are let go. */

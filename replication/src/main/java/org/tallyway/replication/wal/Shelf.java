@@ -2,6 +2,7 @@ package org.tallyway.replication.wal;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -9,6 +10,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.tallyway.replication.model.Entry;
 import org.tallyway.replication.world.World;
 import org.tallyway.runtime.store.FileWork;
@@ -129,5 +131,17 @@ final class Shelf {
 
   long bytes() {
     return segments.stream().mapToLong(segment -> segment.end).sum();
+  }
+
+  /** Keeps every segment from being recycled, until the result is run. */
+  Runnable hold() {
+    List<Segment> held = List.copyOf(segments);
+    held.forEach(segment -> segment.readers++);
+    return () -> held.forEach(segment -> segment.readers--);
+  }
+
+  /** How many bytes of each file are durable frames. */
+  Map<Path, Integer> durableBytes() {
+    return segments.stream().collect(Collectors.toMap(each -> each.file, each -> each.end));
   }
 }

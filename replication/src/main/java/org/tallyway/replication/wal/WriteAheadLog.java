@@ -259,6 +259,10 @@ public final class WriteAheadLog {
             });
   }
 
+  public LogCopy beginCopy() {
+    return new LogCopy(shelf, world);
+  }
+
   private Draft openDraft() {
     if (drafts.isEmpty() || drafts.getLast().bytes >= MAX_FRAME_ENTRY_BYTES) {
       segmentFill += 2 * Frame.SECTOR_BYTES;

@@ -1,7 +1,10 @@
 package org.tallyway.watch.audit;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import java.lang.System.Logger;
 import java.lang.System.Logger.Level;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -141,6 +144,13 @@ final class Audit {
     findings.clear();
     probe.cleared();
     return (loss.isUnderWay() ? archive.idle() : save()).thenApply(_ -> stopped);
+  }
+
+  /** Saves the mirror and links it into a directory, unless a loss keeps it from being saved. */
+  CompletableFuture<Boolean> export(Path target) {
+    return loss.isUnderWay()
+        ? completedFuture(false)
+        : archive.export(findings.toBytes(), target).thenApply(_ -> true);
   }
 
   /** Stops writing, and completes once the archive is saved and idle. */

@@ -1,10 +1,14 @@
 package org.tallyway.watch.audit;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import java.lang.System.Logger;
 import java.lang.System.Logger.Level;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import org.tallyway.archive.Archive;
 import org.tallyway.protocol.board.Certificate;
@@ -110,6 +114,15 @@ public final class LaneWatch {
                             throw damage;
                           }
                         }));
+  }
+
+  /** Links the mirror into a directory, and completes with whether that could be done now. */
+  public CompletableFuture<Boolean> export(Path target) {
+    var begun = new AtomicReference<>(completedFuture(false));
+    return CompletableFuture.runAsync(
+            () -> running.steps().run(() -> begun.set(running.audit().export(target))),
+            world.loop())
+        .thenCompose(_ -> begun.get());
   }
 
   /** Stops writing, and completes once the archive may be closed. */

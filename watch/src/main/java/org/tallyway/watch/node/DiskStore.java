@@ -1,13 +1,18 @@
 package org.tallyway.watch.node;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.archive.Archive;
 import org.tallyway.runtime.store.FileTrees;
 import org.tallyway.runtime.store.FileWork;
 import org.tallyway.watch.audit.ArchiveStore;
+import org.tallyway.watch.audit.LaneWatch;
 
 /** One lane's mirror, in a directory of its own. */
 final class DiskStore implements ArchiveStore, AutoCloseable {
@@ -20,8 +25,21 @@ final class DiskStore implements ArchiveStore, AutoCloseable {
   DiskStore(int lane, Path dataDir, Executor background) {
     this.lane = lane;
     this.background = background;
-    directory = dataDir.resolve("lane-" + lane);
+    directory = directoryOf(lane, dataDir);
     discarded = dataDir.resolve("lane-" + lane + ".discarded");
+  }
+
+  /** See {@link org.tallyway.runtime.store.BackupSnapshot.Maker}. */
+  static CompletableFuture<Boolean> export(List<LaneWatch> lanes, Path target) {
+    return lanes.stream()
+        .map(lane -> lane.export(directoryOf(lane.archive().lane(), target)))
+        .reduce(completedFuture(true), (some, next) -> some.thenCombine(next, Boolean::logicalAnd));
+  }
+
+  private static Path directoryOf(int lane, Path dataDir) {
+    Path directory = dataDir.resolve("lane-" + lane);
+    FileWork.orHalt("create " + directory, () -> Files.createDirectories(directory));
+    return directory;
   }
 
   @Override

@@ -39,6 +39,7 @@ import org.tallyway.runtime.config.Trust;
 import org.tallyway.runtime.config.WatchTeam;
 import org.tallyway.runtime.http.HttpClient;
 import org.tallyway.runtime.store.AppendFile;
+import org.tallyway.runtime.store.BackupSnapshot;
 import org.tallyway.runtime.store.DiskAppendFile;
 import org.tallyway.runtime.store.DiskDirectory;
 import org.tallyway.runtime.store.FileTrees;
@@ -113,6 +114,11 @@ public final class WatchNode {
     node.reportCanServe(() -> lanesWithRoom(node, watch));
     ConvictionIndex convictions = convictions(node, watch);
     serve(node, watch, convictions);
+    BackupSnapshot.serve(
+        config.dataDir(),
+        loop,
+        node.newWorker("backup"),
+        target -> DiskStore.export(watch.lanes(), target));
     return () -> {
       watch.stop().exceptionally(damaged -> null).join();
       stores.forEach(DiskStore::close);

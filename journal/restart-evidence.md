@@ -48,7 +48,8 @@ Old disks of replaced replicas look like a whole group. Only something outside c
 
 A forced group may use that index again, so the record has a term too, and a force skips far past it.
 
-**What remains.** Old disks with old trust files start while the board is down. They issue and grant nothing without it, but they answer reads from the past, and can take commands that need no board. Their leader halts when the board answers.
+**While the board is down too,** old disks with old trust files do form a group. That was first written off as a limit, and it answered reads from the past. But a group need not know that it is old, only that it does not know.
+It now elects a leader and reports ready, which is all that the board waits for, and answers no caller until the board has spoken: [the bug](bugs/replaced-replicas-answer-from-the-past.md).
 
 ## States of two histories
 

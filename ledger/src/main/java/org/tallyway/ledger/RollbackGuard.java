@@ -152,7 +152,11 @@ final class RollbackGuard {
   /** Why the shard grants nothing, if so. Only for a replica that is serving. */
   Optional<String> obstacle() {
     return switch (state()) {
-      case SERVING -> Optional.empty();
+      case SERVING ->
+          replica.leading() && replica.mayBeReplaced()
+              ? Optional.of(
+                  "It waits for the board to say that its replicas have not been replaced.")
+              : Optional.empty();
       case WAITING -> Optional.of(GuardWords.cold(awaited()));
       case ROLLED_BACK -> Optional.of(GuardWords.rolledBack(shard));
     };

@@ -20,6 +20,17 @@ class BoardMarkTest extends WitnessedShard {
   }
 
   @Test
+  void aShardThatMayHaveBeenReplacedAnswersNothingUntilTheBoardHasSpoken() {
+    assertThat(claim(1)).isEqualTo(GRANTED);
+
+    group.setMayBeReplaced(true);
+    assertThat(claim(1)).isEmpty();
+
+    group.setMayBeReplaced(false);
+    assertThat(claim(1).orElseThrow()).isInstanceOf(SlotState.Held.class);
+  }
+
+  @Test
   void aShardThatGoesBackToSnapshotsWithAllOfItsWatchesGrantsNothingAgain() {
     Runnable putBack = snapshotOfTheSite();
     assertThat(claim(1)).isEqualTo(GRANTED);

@@ -160,7 +160,7 @@ public final class LogCore {
             threads.forwarding(),
             world.rpc(),
             number -> nodesOf(world, number),
-            lane.replica()::leading);
+            () -> lane.replica().leading() && !lane.replica().mayBeReplaced());
     var working = new WorkingLanes(operator.genesis());
     leaders.connect(working.count());
     feed.onRise(

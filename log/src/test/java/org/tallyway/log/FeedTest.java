@@ -63,6 +63,25 @@ class FeedTest {
   }
 
   @Test
+  void aLaneThatMayHaveBeenReplacedGivesNoFeedOrListUntilTheBoardHasSpoken() {
+    engine.pay(Rig.decision("paid"));
+    rig.run(1);
+    rig.node(0).group.setMayBeReplaced(true);
+
+    var unsent = new PayoutFilter(Optional.of(PaymentOutcome.NOT_SENT), false, Duration.ZERO);
+    List<CompletableFuture<?>> asked =
+        List.of(
+            engine.lookUps().events(Optional.empty()),
+            engine.lookUps().list(unsent, Optional.empty()));
+    rig.run(6);
+
+    assertThat(asked)
+        .allSatisfy(each -> assertThat(each.exceptionNow()).hasMessageContaining("the board"));
+    rig.node(0).group.setMayBeReplaced(false);
+    assertThat(engine.events()).extracting(PayoutEvent::id).contains("paid");
+  }
+
+  @Test
   void aCancelledPayoutIsNotCalledInDoubtWhileTheLedgerIsSilent() {
     rig.gateway.bankDown = true;
     long slot = engine.pay(decision).issued().slot();

@@ -27,9 +27,18 @@ public interface Replica<R> extends AutoCloseable {
   /**
    * Completes with true once the local machine holds every command that was committed before this
    * call, so that a read of it is linearizable. Works on any replica and writes nothing. False
-   * means that no leader with a quorum could be reached.
+   * means that no leader with a quorum could be reached, or that the group {@link #mayBeReplaced}.
    */
   CompletableFuture<Boolean> awaitCurrent();
+
+  /**
+   * Whether the group has started cold, and the board has yet to say that no other replicas have
+   * taken its place. Its state may be of the past, so its leader must answer no caller from it, and
+   * take no caller's order. Any thread.
+   */
+  default boolean mayBeReplaced() {
+    return false;
+  }
 
   /** Whether this node leads and has applied all that earlier leaders committed. Any thread. */
   boolean leading();

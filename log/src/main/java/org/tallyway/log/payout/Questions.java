@@ -272,7 +272,7 @@ final class Questions {
 
   static Problem noLeader() {
     return Problem.unavailable(
-        "A lane has no leader, or may lack some of its history. See `tallyway status`.");
+        "A lane has no leader, has yet to hear from the board, or may lack some of its history. See `tallyway status`.");
   }
 
   private static Problem badCursor() {

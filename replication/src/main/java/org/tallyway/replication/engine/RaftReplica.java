@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.replication.CopyCheck;
 import org.tallyway.replication.Outcome;
@@ -43,6 +44,9 @@ import org.tallyway.runtime.store.BackupSnapshot;
  */
 public final class RaftReplica<R> implements Replica<R> {
   private static final Duration CLOSE_LIMIT = Duration.ofSeconds(30);
+
+  /** The nonce of a question to the leader on which no read waits. */
+  private static final long ONLY_CONTACT = 0;
 
   private final Seat seat;
   private final World world;
@@ -86,7 +90,7 @@ public final class RaftReplica<R> implements Replica<R> {
     standing = new Standing(listener, seat.isPractice() ? Level.DEBUG : Level.INFO);
     submissions = new Submissions<>(world, log);
     barriers = new Barriers(world, this::askCurrent);
-    leaderContact = new LeaderContact(() -> askCurrent(0));
+    leaderContact = new LeaderContact(() -> askCurrent(ONLY_CONTACT));
     links = new Links(seat, world, this::disconnected);
     applier = new Applier<>(machines, directories, log, world, submissions::applied, this::settle);
     repair = new Repair(seat, world, directories, applier, check);
@@ -209,6 +213,11 @@ public final class RaftReplica<R> implements Replica<R> {
   @Override
   public boolean serving() {
     return standing.serving();
+  }
+
+  @Override
+  public boolean mayBeReplaced() {
+    return rosterCheck.mayBeReplaced();
   }
 
   @Override
@@ -350,7 +359,10 @@ public final class RaftReplica<R> implements Replica<R> {
       case Message.AskCompare _ -> asLeader(_ -> comparison.propose());
       case Message.AskDigest(long index) -> comparison.answer(from, index);
       case Message.Digest digest -> comparison.hear(from, digest);
-      case Message.RollCall call -> restartRollCall.answer(from, call);
+      case Message.RollCall call -> {
+        rosterCheck.noteRollCall(from);
+        restartRollCall.answer(from, call);
+      }
       case Message.Report report -> restartRollCall.hear(from, report);
       case Message.Current(long nonce, long index) -> {
         leaderContact.answered();
@@ -362,9 +374,7 @@ public final class RaftReplica<R> implements Replica<R> {
         asLeader(leader -> leader.rejected(from, reject));
       }
       case Message.AskCurrent(long nonce) ->
-          asLeader(
-              leader ->
-                  leader.confirm(index -> links.send(from, new Message.Current(nonce, index))));
+          confirm(nonce, index -> links.send(from, new Message.Current(nonce, index)));
     }
     settle();
   }
@@ -390,8 +400,15 @@ public final class RaftReplica<R> implements Replica<R> {
     if (leadership == null) {
       voter.leader().ifPresent(leader -> links.send(leader, new Message.AskCurrent(nonce)));
     } else {
-      leadership.confirm(index -> barriers.answered(nonce, index));
+      confirm(nonce, index -> barriers.answered(nonce, index));
       settle();
+    }
+  }
+
+  /** A quorum of replaced replicas would confirm a state of the past. */
+  private void confirm(long nonce, LongConsumer then) {
+    if (nonce == ONLY_CONTACT || !mayBeReplaced()) {
+      asLeader(leader -> leader.confirm(then));
     }
   }
 
@@ -430,6 +447,7 @@ public final class RaftReplica<R> implements Replica<R> {
     if (restartRollCall.caughtUp()) {
       asLeader(rosterCheck::tickLeading);
     }
+    rosterCheck.tick();
     if (handOver != null) {
       handOver.tick(waitsForDisks(), world.tuning().tick());
     }

@@ -3,8 +3,10 @@ package org.tallyway.replication.engine;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.tallyway.replication.leader.Leadership;
 import org.tallyway.replication.log.GroupLog;
@@ -17,7 +19,8 @@ import org.tallyway.runtime.RosterRegister;
 /**
  * Keeps replicas that have been replaced from forming their group again. The leader has the board
  * record each change of members, and a group whose logs all end before that one neither closes a
- * roll call nor goes on leading. See journal/restart-evidence.md.
+ * roll call nor goes on leading. One that has started cold answers nothing until the board has. See
+ * journal/restart-evidence.md.
  */
 final class RosterCheck {
   /** A forced recovery skips this many terms, so that the absent nodes' terms are never reused. */
@@ -40,11 +43,17 @@ final class RosterCheck {
   private Duration pause = PAUSE;
   private long nextReadAt;
   private boolean reading;
+  private volatile boolean mayBeReplaced = true;
 
   /** The term and the change for which this node last read the record as leader. */
   private RosterRegister.Position leadingWith = RosterRegister.Position.NONE;
 
   private boolean settled;
+
+  /** The peers that have called the roll since the last read that the board answered began. */
+  private final Set<String> restarted = new HashSet<>();
+
+  private final Set<String> restartedDuringRead = new HashSet<>();
 
   RosterCheck(RosterRegister register, GroupLog log, World world) {
     this.register = register;
@@ -77,6 +86,45 @@ final class RosterCheck {
             }
           });
     }
+  }
+
+  /** Call it at each tick, after the others, so that a failover need not wait for the board. */
+  void tick() {
+    review();
+    if (recorded.isEmpty() || !restarted.isEmpty()) {
+      read(_ -> {});
+    }
+  }
+
+  void noteRollCall(String caller) {
+    restarted.add(caller);
+    restartedDuringRead.add(caller);
+    review();
+  }
+
+  /**
+   * Whether this group may have been replaced, for all that the board has said since it last
+   * started cold. Any thread.
+   */
+  boolean mayBeReplaced() {
+    return mayBeReplaced;
+  }
+
+  private void review() {
+    mayBeReplaced = lacksWord();
+  }
+
+  /**
+   * A node that ran on may have missed a change since the board last spoke. But then half the
+   * voters or more held that change, and can have lost it only in a restart.
+   */
+  private boolean lacksWord() {
+    if (log.blank() || recorded.isEmpty()) {
+      return true;
+    }
+    List<String> voters = log.outline().members().voters();
+    return isBefore(log.ballot().term(), newestChange(), recorded.get())
+        || 2 * restarted.stream().filter(voters::contains).count() >= voters.size();
   }
 
   /** Whether the board has this leader's last change, so that it is finished. */
@@ -136,6 +184,7 @@ final class RosterCheck {
       return;
     }
     reading = true;
+    restartedDuringRead.clear();
     var _ =
         register
             .read()
@@ -145,6 +194,8 @@ final class RosterCheck {
                         () -> {
                           reading = false;
                           recorded = answer.or(() -> recorded);
+                          answer.ifPresent(_ -> restarted.retainAll(restartedDuringRead));
+                          review();
                           nextReadAt = loop.nanoTime() + (answer.isPresent() ? pause.toNanos() : 0);
                           pause = Collections.min(List.of(pause.multipliedBy(2), LONGEST_PAUSE));
                           answer.ifPresent(then);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -337,6 +338,38 @@ class OperatorTest {
   }
 
   @Test
+  void replacedReplicasThatCouldAskNobodyConfirmNoRead() {
+    Rig rig = startOldDisksApartFromTheNewVoters();
+    rig.boardRuns = false;
+    OLD.forEach(name -> rig.listedAt.put(name, OLD));
+
+    rig.await("they form a group", rig.life("n0").replica::serving);
+
+    assertThat(OLD).noneMatch(name -> isCurrent(rig, name));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, true", "2, false", "3, false"})
+  void readsWaitForTheBoardOnceMostVotersHaveRestarted(int restarted, boolean answers) {
+    Rig rig = Rig.running(3, 13);
+    rig.commit(5);
+    rig.clock.runFor(Duration.ofSeconds(5));
+    rig.boardRuns = false;
+    String leader = rig.awaitLeader().name;
+    List<String> stopped =
+        OLD.stream().sorted(Comparator.comparing(leader::equals)).limit(restarted).toList();
+
+    stopped.forEach(rig::kill);
+    stopped.forEach(rig::start);
+    rig.clock.runFor(Duration.ofSeconds(5));
+
+    assertThat(OLD).allMatch(name -> isCurrent(rig, name) == answers);
+    assertThat(OLD).allMatch(name -> rig.life(name).replica.inTouch());
+    rig.boardRuns = true;
+    assertThat(OLD).allMatch(name -> isCurrent(rig, name));
+  }
+
+  @Test
   void replacedReplicasThatAreForcedNeedNoForceAtTheirNextStart() {
     Rig rig = startOldDisksApartFromTheNewVoters();
     List.of("m1", "m2").forEach(rig::kill);
@@ -399,6 +432,10 @@ class OperatorTest {
     rig.isolate("m1", "m2");
     List.of("n0", "n1", "n2").forEach(rig::start);
     return rig;
+  }
+
+  private static boolean isCurrent(Rig rig, String name) {
+    return rig.clock.await(rig.life(name).replica.awaitCurrent());
   }
 
   private static Progress recover(Rig rig, String name, boolean force) {

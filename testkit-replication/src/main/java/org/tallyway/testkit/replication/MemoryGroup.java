@@ -37,6 +37,7 @@ public final class MemoryGroup {
   private boolean stalled;
   private Duration distance = Duration.ZERO;
   private boolean refusing;
+  private volatile boolean mayBeReplaced;
   private boolean flawsAllowed;
   private long lives;
 
@@ -95,6 +96,11 @@ public final class MemoryGroup {
   /** From now on commands wait, as for a distant quorum. They are lost if their leader is. */
   public void stall() {
     stalled = true;
+  }
+
+  /** As after a cold start, until the board has answered. */
+  public void setMayBeReplaced(boolean now) {
+    mayBeReplaced = now;
   }
 
   /** What its seats say of their quorum. It delays nothing. */
@@ -233,8 +239,13 @@ public final class MemoryGroup {
     @Override
     public CompletableFuture<Boolean> awaitCurrent() {
       var current = new CompletableFuture<Boolean>();
-      loop.execute(() -> current.complete(serving && leader != null));
+      loop.execute(() -> current.complete(serving && leader != null && !mayBeReplaced));
       return current;
+    }
+
+    @Override
+    public boolean mayBeReplaced() {
+      return mayBeReplaced;
     }
 
     @Override

@@ -141,6 +141,34 @@ paths:
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Lanes"}}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/object-stores:
+    get:
+      tags: [log]
+      summary: The log's object stores, and what each lacks as far as this node knows
+      security: [log: []]
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/ObjectStores"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+    post:
+      tags: [log]
+      summary: Change the log's object stores
+      description: Only the leader of lane 0 takes it, and other nodes answer 503. The answer is 409 if `version` is not the one in force.
+      security: [log: []]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [version, stores, drop_local_copies]
+              properties:
+                version: {type: integer}
+                stores: {type: array, maxItems: 4, items: {type: string}}
+                drop_local_copies: {type: boolean}
+            example: {version: 0, stores: [], drop_local_copies: false}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/ObjectStores"}}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/pause:
     post:
       tags: [log]
@@ -582,6 +610,21 @@ paths:
         - {name: window, in: query, required: true, schema: {type: integer, minimum: 0}}
         - {name: part, in: query, schema: {type: integer, minimum: 0}}
         - $ref: "#/components/parameters/Limit"
+      responses:
+        "200": {description: OK, content: {application/octet-stream: {}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/objects:
+    get:
+      tags: [log]
+      summary: Up to 1 MiB of an immutable object, for a node that lacks it
+      description: The answer is 404, with the reason `no_copy`, if this node has none. The caller checks the bytes.
+      parameters:
+        - {name: name, in: query, required: true, schema: {type: string}}
+        - {name: size, in: query, required: true, schema: {type: integer, minimum: 1}}
+        - {name: hash, in: query, required: true, description: SHA-256 in hexadecimal, schema: {type: string}}
+        - {name: offset, in: query, required: true, schema: {type: integer, minimum: 0}}
+        - {name: length, in: query, required: true, schema: {type: integer, minimum: 1}}
+        - {name: stores, in: query, description: 1 has the node ask its stores too, schema: {type: integer}}
       responses:
         "200": {description: OK, content: {application/octet-stream: {}}}
         default: {$ref: "#/components/responses/Problem"}
@@ -1302,6 +1345,23 @@ components:
         detail: {type: string}
         retry_after_ms: {$ref: "#/components/schemas/Count"}
         second_receipt: {$ref: "#/components/schemas/Receipt", description: "From the crooked log only."}
+    ObjectStores:
+      type: object
+      required: [version, stores, drop_local_copies, former, places]
+      properties:
+        version: {type: integer}
+        stores: {type: array, items: {type: string}}
+        drop_local_copies: {type: boolean}
+        former: {type: array, items: {type: string}}
+        places:
+          type: array
+          items:
+            type: object
+            required: [place, lacking]
+            properties:
+              place: {type: string, description: "`local`, or a store's number from 1"}
+              lacking: {type: integer}
+              failure: {type: string}
     Lanes:
       type: object
       required: [paused, sealed, issuing, lanes]

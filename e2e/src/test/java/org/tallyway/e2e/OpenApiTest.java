@@ -60,7 +60,9 @@ class OpenApiTest {
             "/v1/entries",
             "/v1/entries?lane=0&slot=" + slot,
             "/v1/journal",
-            "/v1/journal?lane=0&window=0");
+            "/v1/journal?lane=0&window=0",
+            "/v1/objects",
+            "/v1/objects?name=none&size=1&offset=0&length=1&hash=" + Hash.ZERO.hex());
     byte[] status = BoardCalls.STATUS.asked().toBytes(new BoardCall.Asked<>(0, true));
     cluster
         .run("amend", "propose", "retire-bank", "bank-13", "--out", "never-submitted.json")
@@ -94,7 +96,14 @@ class OpenApiTest {
             role + " answers " + operation,
             () -> {
               Web.Reply reply = call(cluster, role, operation, path, body);
+              if (operation.path().equals("/v1/objects")) {
+                return reply.status() == 404 && reply.json().text("reason").equals("no_copy");
+              }
               assertThat(reply.status()).as("%s: %s", operation, reply).isIn(200, 503);
+              if (operation.equals(new OpenApi.Operation("POST", "/v1/object-stores"))) {
+                // Only a leader answers 200. ObjectStoresTest makes real changes.
+                return true;
+              }
               // No bank here takes files. PayrollTest has one.
               return reply.status()
                   == (operation.path().matches(".*/(fetch|files/).*") ? 503 : 200);

@@ -4,7 +4,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.store.ObjectRead;
 
@@ -17,14 +17,14 @@ final class HedgedRead<T> {
   private final Iterator<Remote> unasked;
   private final Loop loop;
   private final Executor workers;
-  private final Consumer<Remote> onBadCopy;
+  private final BiConsumer<Remote, Boolean> onBadCopy;
   private final CompletableFuture<ObjectRead<T>> result = new CompletableFuture<>();
   private ObjectRead<T> failure;
   private int waiting;
 
   /**
    * @param local how the local copy failed
-   * @param onBadCopy told of a source whose copy is missing or damaged
+   * @param onBadCopy told of a source whose copy is bad, and whether it has one at all
    */
   HedgedRead(
       Range<T> range,
@@ -32,7 +32,7 @@ final class HedgedRead<T> {
       List<Remote> sources,
       Loop loop,
       Executor workers,
-      Consumer<Remote> onBadCopy) {
+      BiConsumer<Remote, Boolean> onBadCopy) {
     this.range = range;
     this.failure = local;
     this.unasked = sources.iterator();
@@ -59,9 +59,16 @@ final class HedgedRead<T> {
     }
   }
 
+  /** Asking every source at once would only add to a load that has slowed them all. */
+  private void hedge() {
+    if (waiting < 2) {
+      askNext();
+    }
+  }
+
   private void ask(Remote source) {
     waiting++;
-    Loop.Timer hedge = loop.schedule(source.hedgeAfter(range.length()), this::askNext);
+    Loop.Timer hedge = loop.schedule(source.hedgeAfter(range.length()), this::hedge);
     source
         .get(range.id(), range.offset(), range.length())
         .thenAccept(
@@ -88,7 +95,7 @@ final class HedgedRead<T> {
     if (read instanceof ObjectRead.Unavailable<T>(var reason)) {
       failure = new ObjectRead.Unavailable<>(source.name() + ": " + reason);
     } else {
-      onBadCopy.accept(source);
+      onBadCopy.accept(source, read instanceof ObjectRead.Damaged);
       if (failure instanceof ObjectRead.Missing) {
         failure = read;
       }

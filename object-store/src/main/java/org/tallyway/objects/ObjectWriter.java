@@ -60,6 +60,11 @@ public final class ObjectWriter implements AutoCloseable {
     return this;
   }
 
+  /** The unfinished file. */
+  Path path() {
+    return path;
+  }
+
   /** The offset of the next byte. */
   public long size() {
     return hash.size();

@@ -9,7 +9,7 @@ import org.tallyway.runtime.store.ObjectId;
 import org.tallyway.runtime.store.ObjectRead;
 import org.tallyway.runtime.store.ObjectSource;
 
-/** A store or a peer, with a deadline on each read and a memory of how it has done. On the loop. */
+/** A store or a peer, with a deadline on each read and a memory of how it has done. */
 final class Remote {
   private static final Duration PATIENCE = Duration.ofSeconds(5);
 
@@ -28,12 +28,19 @@ final class Remote {
 
   private final ObjectSource source;
   private final Loop loop;
+  private final int piecesAhead;
   private long usualNanos;
-  private @Nullable String failure;
+  private volatile @Nullable String failure;
 
-  Remote(ObjectSource source, Loop loop) {
+  Remote(ObjectSource source, Loop loop, int piecesAhead) {
+    this.piecesAhead = piecesAhead;
     this.source = source;
     this.loop = loop;
+  }
+
+  /** How many pieces of a whole object to ask for at once. */
+  int piecesAhead() {
+    return piecesAhead;
   }
 
   String name() {
@@ -45,7 +52,7 @@ final class Remote {
     return Optional.ofNullable(failure);
   }
 
-  /** Lower for the source that is better asked first. */
+  /** Lower for the source that is better asked first. On the loop. */
   long rank() {
     return failure == null ? usualNanos : Long.MAX_VALUE;
   }
@@ -58,7 +65,7 @@ final class Remote {
     return Duration.ofNanos(nanos).multipliedBy(1 + length / SHORT_READ_BYTES);
   }
 
-  /** Always completes, on the loop. */
+  /** Any thread may call. It always completes, on the loop. */
   CompletableFuture<ObjectRead<byte[]>> get(ObjectId id, long offset, int length) {
     long start = loop.nanoTime();
     return inTime(

@@ -1,14 +1,26 @@
 package org.tallyway.objects;
 
-import java.util.Comparator;
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.tallyway.runtime.Loop;
+import org.tallyway.runtime.config.Role;
+import org.tallyway.runtime.metrics.Counter;
+import org.tallyway.runtime.metrics.Histogram;
+import org.tallyway.runtime.metrics.Metrics;
 import org.tallyway.runtime.store.ObjectId;
 import org.tallyway.runtime.store.ObjectRead;
 import org.tallyway.runtime.store.ObjectSource;
@@ -19,22 +31,52 @@ import org.tallyway.runtime.store.ObjectStore;
  * its peers. It keeps no list of them. Each owner does, in a {@link Catalog}. Any thread may call.
  */
 public final class StoredObjects {
-  private static final int PIECE_BYTES = 1 << 20;
-
-  private final LocalFolder local;
-  private final Loop loop;
-  private final Executor workers;
-  private final Map<String, Catalog> catalogs = new TreeMap<>();
-  private volatile List<Remote> stores = List.of();
-  private volatile List<Remote> peers = List.of();
+  /** Each node reads 2.7 TB a month from each store at this rate, which a provider may bill. */
+  public static final long USUAL_STORE_CHECK_BYTES_PER_SECOND = 1 << 20;
 
   /**
-   * @param workers check what was fetched. They must not be threads that wait for a read.
+   * @param workers read, write and check copies. They must not be threads that wait for a read.
+   * @param stores gives the client of a store, without blocking
+   * @param peers the other nodes that may hold an object, if this node has any
+   * @param hasRoomFor whether the disk can spare so many bytes for a copy that nobody waits for
    */
+  public record World(
+      Role role,
+      LocalFolder local,
+      Loop loop,
+      Executor workers,
+      Function<StoreUrl, ObjectStore> stores,
+      Optional<Function<ObjectId, List<ObjectSource>>> peers,
+      LongPredicate hasRoomFor,
+      long storeCheckBytesPerSecond,
+      Metrics metrics) {}
+
+  private final World world;
+  private final Map<String, Catalog> catalogs = new TreeMap<>();
+  private final Map<ObjectId, CompletableFuture<Boolean>> downloads = new ConcurrentHashMap<>();
+  private final Histogram coldReads;
+  private final Counter failedReads;
+  private volatile Places places;
+  private volatile Optional<Upkeep> upkeep = Optional.empty();
+
+  /** It reads at once, but does no upkeep until it is given a plan to {@link #follow}. */
+  public StoredObjects(World world) {
+    this.world = world;
+    places = new Places(world, StorePlan.NONE);
+    coldReads =
+        world
+            .metrics()
+            .histogram(
+                "tallyway_object_read_seconds", "Reads that the local folder could not serve.");
+    failedReads =
+        world
+            .metrics()
+            .counter("tallyway_object_reads_failed_total", "Reads that found no sound copy.");
+  }
+
+  /** For a program or a test that has no peers. */
   public StoredObjects(LocalFolder local, Loop loop, Executor workers) {
-    this.local = local;
-    this.loop = loop;
-    this.workers = workers;
+    this(alone(local, loop, workers, Map.of()));
   }
 
   /** For a program that has only the folder. Every read is complete when it returns. */
@@ -42,8 +84,32 @@ public final class StoredObjects {
     return new StoredObjects(local, new NoLoop(), Runnable::run);
   }
 
+  private static World alone(
+      LocalFolder local, Loop loop, Executor workers, Map<StoreUrl, ObjectStore> stores) {
+    return new World(
+        Role.LOG,
+        local,
+        loop,
+        workers,
+        url -> requireNonNull(stores.get(url)),
+        Optional.empty(),
+        _ -> true,
+        USUAL_STORE_CHECK_BYTES_PER_SECOND,
+        new Metrics());
+  }
+
+  /** For the same: reads from these stores, in place of any plan, and never writes to them. */
+  public void useStores(List<? extends ObjectStore> opened) {
+    Map<StoreUrl, ObjectStore> byUrl = new LinkedHashMap<>();
+    opened.forEach(store -> byUrl.put(StoreUrl.parse("http://given/store-" + byUrl.size()), store));
+    places =
+        new Places(
+            alone(world.local(), world.loop(), world.workers(), byUrl),
+            StorePlan.NONE.changedTo(List.copyOf(byUrl.keySet()), false));
+  }
+
   public LocalFolder local() {
-    return local;
+    return world.local();
   }
 
   /**
@@ -51,7 +117,7 @@ public final class StoredObjects {
    * the same for an object that is too large to hold.
    */
   public ObjectId add(String name, byte[] bytes) {
-    try (ObjectWriter writer = local.create()) {
+    try (ObjectWriter writer = local().create()) {
       return writer.write(bytes).finish(name);
     }
   }
@@ -67,64 +133,142 @@ public final class StoredObjects {
   public <T> CompletableFuture<ObjectRead<T>> read(
       ObjectId id, long offset, int length, Function<byte[], T> check) {
     var range = new Range<>(id, offset, length, check);
-    ObjectRead<T> own = range.checked(local.read(id, offset, length));
-    return own instanceof ObjectRead.Found
-        ? CompletableFuture.completedFuture(own)
-        : readElsewhere(range, own);
+    ObjectRead<T> own = range.checked(local().read(id, offset, length));
+    if (own instanceof ObjectRead.Damaged) {
+      upkeep.ifPresent(work -> work.suspectLocal(id));
+    }
+    Places now = places;
+    if (own instanceof ObjectRead.Found || now.hasOnlyTheFolder()) {
+      return completedFuture(own);
+    }
+    long start = world.loop().nanoTime();
+    return readFrom(
+            () -> now.sourcesOf(id),
+            range,
+            own,
+            (source, damaged) -> upkeep.ifPresent(work -> work.suspect(source, id, damaged)))
+        .thenApply(
+            read -> {
+              coldReads.recordNanos(world.loop().nanoTime() - start);
+              if (read instanceof ObjectRead.Found) {
+                return read;
+              }
+              failedReads.increment();
+              return mayHaveOtherStoresThan(now)
+                  ? new ObjectRead.Unavailable<>("the node has yet to learn where its stores are")
+                  : read;
+            });
   }
 
-  private <T> CompletableFuture<ObjectRead<T>> readElsewhere(Range<T> range, ObjectRead<T> own) {
-    if (stores.isEmpty() && peers.isEmpty()) {
-      return CompletableFuture.completedFuture(own);
+  private boolean mayHaveOtherStoresThan(Places asked) {
+    return (world.peers().isPresent() && upkeep.isEmpty()) || !asked.equals(places);
+  }
+
+  /** For a peer, which checks the bytes itself. The id may be made up, so nothing is mended. */
+  CompletableFuture<ObjectRead<byte[]>> lend(Range<byte[]> range, boolean fromStoresToo) {
+    ObjectRead<byte[]> own = local().read(range.id(), range.offset(), range.length());
+    if (own instanceof ObjectRead.Found || !fromStoresToo) {
+      return completedFuture(own);
     }
-    return CompletableFuture.completedFuture(own)
+    return readFrom(
+        () -> places.stores.stream().map(Places.Store::remote).toList(), range, own, (_, _) -> {});
+  }
+
+  private <T> CompletableFuture<ObjectRead<T>> readFrom(
+      Supplier<List<Remote>> sources,
+      Range<T> range,
+      ObjectRead<T> own,
+      BiConsumer<Remote, Boolean> onBadCopy) {
+    return completedFuture(own)
         .thenComposeAsync(
-            _ -> new HedgedRead<>(range, own, bestFirst(), loop, workers, _ -> {}).start(), loop);
+            _ ->
+                new HedgedRead<>(
+                        range, own, sources.get(), world.loop(), world.workers(), onBadCopy)
+                    .start(),
+            world.loop());
   }
 
   /** Fetches a whole object into the local folder, unless it is there, and says whether it is. */
   public CompletableFuture<Boolean> fetch(ObjectId id) {
-    if (local.has(id)) {
-      return CompletableFuture.completedFuture(true);
-    }
-    ObjectWriter writer = local.create();
-    return fetchRest(id, writer).whenComplete((_, _) -> writer.close());
+    return local().has(id) ? completedFuture(true) : replace(id);
   }
 
-  private CompletableFuture<Boolean> fetchRest(ObjectId id, ObjectWriter writer) {
-    int length = (int) Math.min(PIECE_BYTES, id.size() - writer.size());
-    if (length == 0) {
-      return CompletableFuture.completedFuture(writer.finishAs(id));
+  /** Puts a sound copy from elsewhere in the local one's place, and says whether it found one. */
+  public CompletableFuture<Boolean> replace(ObjectId id) {
+    if (places.hasOnlyTheFolder()) {
+      return completedFuture(false);
     }
-    return readElsewhere(
-            new Range<>(id, writer.size(), length, bytes -> bytes), new ObjectRead.Missing<>())
-        .thenCompose(
-            read ->
-                read instanceof ObjectRead.Found<byte[]>(var bytes)
-                    ? fetchRest(id, writer.write(bytes))
-                    : CompletableFuture.completedFuture(false));
+    var result = new CompletableFuture<Boolean>();
+    CompletableFuture<Boolean> underWay = downloads.putIfAbsent(id, result);
+    if (underWay != null) {
+      return underWay.copy();
+    }
+    places
+        .download(id)
+        .thenAccept(copy -> world.workers().execute(() -> keepDownload(id, copy, result)));
+    return result.copy();
+  }
+
+  private void keepDownload(
+      ObjectId id, Optional<ObjectWriter> copy, CompletableFuture<Boolean> result) {
+    copy.ifPresent(file -> file.finish(id.name()));
+    downloads.remove(id);
+    result.complete(copy.isPresent());
   }
 
   /**
-   * Has the listed objects uploaded, checked and mended from now on. It replaces any catalog of
-   * that name, such as {@code lane-0/history}.
+   * Has the listed objects fetched, uploaded, checked and mended from now on. It replaces any
+   * catalog of that name, such as {@code lane-0/history}.
    */
   public synchronized void keep(String name, Catalog catalog) {
     catalogs.put(name, catalog);
+    upkeep.ifPresent(work -> work.keep(name, catalog));
   }
 
-  public void useStores(List<? extends ObjectStore> opened) {
-    stores = opened.stream().map(store -> new Remote(store, loop)).toList();
+  /** Keeps the objects as the plan says from now on. It does not block. */
+  public synchronized void follow(StorePlan plan) {
+    if (upkeep.isPresent() && plan.equals(places.plan)) {
+      return;
+    }
+    upkeep.ifPresent(Upkeep::stop);
+    places = new Places(world, plan);
+    var work = new Upkeep(places, this::replace);
+    catalogs.forEach(work::keep);
+    upkeep = Optional.of(work);
+    work.report().forEach(place -> measure(place.place()));
+    work.start();
   }
 
-  /** Other nodes that hold the same objects. They are asked after the stores. */
-  public void usePeers(List<? extends ObjectSource> others) {
-    peers = others.stream().map(peer -> new Remote(peer, loop)).toList();
+  /** The local folder and then each store; or nothing, before there is a plan. */
+  public List<PlaceReport> report() {
+    return upkeep.map(Upkeep::report).orElse(List.of());
   }
 
-  private List<Remote> bestFirst() {
-    return Stream.of(stores, peers)
-        .flatMap(group -> group.stream().sorted(Comparator.comparingLong(Remote::rank)))
-        .toList();
+  /** What a person must put right. */
+  public List<String> concerns() {
+    return upkeep.map(Upkeep::concerns).orElse(List.of());
+  }
+
+  private void measure(String place) {
+    Supplier<Stream<PlaceReport>> now =
+        () -> report().stream().filter(each -> each.place().equals(place));
+    world
+        .metrics()
+        .gauge(
+            "tallyway_objects_lacking",
+            "Objects that belong in a place, and are not known to be there.",
+            () -> (double) now.get().mapToLong(PlaceReport::lacking).sum(),
+            "place",
+            place);
+    if (!place.equals(PlaceReport.LOCAL)) {
+      world
+          .metrics()
+          .gauge(
+              "tallyway_object_store_failing",
+              "1 while a store gives no answer or takes no upload.",
+              () -> (double) now.get().filter(each -> each.failure().isPresent()).count(),
+              "place",
+              place);
+    }
   }
 }

@@ -33,6 +33,8 @@ import org.tallyway.log.state.Lane;
 import org.tallyway.log.state.Operator;
 import org.tallyway.log.store.Bookkeeper;
 import org.tallyway.log.store.LaneStore;
+import org.tallyway.objects.NodeObjects;
+import org.tallyway.objects.StoredObjects;
 import org.tallyway.protocol.counts.CountsTree;
 import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.replication.CopyCheck;
@@ -118,6 +120,7 @@ public final class LogNode {
     IntFunction<List<String>> nodesOfLane =
         lane -> context.trust().group(Role.LOG, lane).stream().map(Node::name).toList();
     PayoutWorld payouts = PayoutWiring.of(context, operator, threads.readers());
+    StoredObjects objects = NodeObjects.open(context);
     var core =
         new LogCore(
             new LogCore.World(
@@ -156,6 +159,7 @@ public final class LogNode {
     fronts.forEach(payouts.gateways()::prepare);
     payouts.gateways().prepare(payouts.loop());
     context.reportConcerns(core::concerns);
+    context.addRoutes(ObjectStoreRoutes.start(core.lane(), loop, objects)::addTo);
     context.requireLeave(() -> core.awaitLeave().join());
     var warm =
         new WarmStart(

@@ -148,6 +148,11 @@ public final class Lane {
     return Optional.ofNullable(newest).map(machine -> machine.store().archive());
   }
 
+  /** The terms of the machine that was opened last, even while the replica is not serving. */
+  public Optional<Terms> newestTerms() {
+    return Optional.ofNullable(newest).map(LaneMachine::terms);
+  }
+
   /** How many accounts have a sealed entry, or 0 while there is no machine. */
   public long accounts() {
     return archive().map(Archive::subjects).orElse(0L);

@@ -1,10 +1,10 @@
 package org.tallyway.log.state;
 
 import java.util.Collections;
-import java.util.List;
-import java.util.Map;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.tallyway.objects.StorePlan;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.Encoder;
 import org.tallyway.protocol.wire.Wire;
@@ -14,29 +14,53 @@ import org.tallyway.protocol.wire.Wire;
  * leader judges a decision alike, whatever files it has and whatever it has heard from the board.
  */
 public final class Terms implements Wire {
-  public static final Terms NONE = new Terms(new TreeMap<>());
+  public static final Terms NONE = new Terms(new TreeMap<>(), StorePlan.NONE);
+
+  /** No bank has this name. The plan is listed under it, so that terms without one read as ever. */
+  private static final String STORES = "";
 
   private final SortedMap<String, BankTerms> banks;
   private final boolean anyRetired;
+  private final StorePlan stores;
 
-  private Terms(SortedMap<String, BankTerms> banks) {
+  private Terms(SortedMap<String, BankTerms> banks, StorePlan stores) {
+    this.stores = stores;
     this.banks = Collections.unmodifiableSortedMap(banks);
     anyRetired = banks.values().stream().anyMatch(BankTerms::isRetired);
   }
 
   public static Terms decode(Decoder in) {
     var banks = new TreeMap<String, BankTerms>();
-    in.list(
-            Integer.MAX_VALUE,
-            from -> Map.entry(from.text(Integer.MAX_VALUE), BankTerms.decode(from)))
-        .forEach(bank -> banks.put(bank.getKey(), bank.getValue()));
-    return new Terms(banks);
+    StorePlan stores = StorePlan.NONE;
+    for (long left = in.number(); left > 0; left--) {
+      String name = in.text(Integer.MAX_VALUE);
+      if (name.equals(STORES)) {
+        stores = StorePlan.decode(in);
+      } else {
+        banks.put(name, BankTerms.decode(in));
+      }
+    }
+    return new Terms(banks, stores);
   }
 
   @Override
   public void encode(Encoder out) {
-    out.list(
-        List.copyOf(banks.entrySet()), (to, bank) -> to.text(bank.getKey()).put(bank.getValue()));
+    boolean hasPlan = !stores.equals(StorePlan.NONE);
+    out.number(banks.size() + (hasPlan ? 1L : 0L));
+    banks.forEach((bank, terms) -> out.text(bank).put(terms));
+    if (hasPlan) {
+      out.text(STORES).put(stores);
+    }
+  }
+
+  /** Where the lane keeps its objects. */
+  public StorePlan stores() {
+    return stores;
+  }
+
+  /** These terms, with that plan if it is newer. */
+  public Terms with(StorePlan plan) {
+    return plan.version() > stores.version() ? new Terms(banks, plan) : this;
   }
 
   public BankTerms of(String bank) {
@@ -55,12 +79,12 @@ public final class Terms implements Wire {
     }
     var all = new TreeMap<>(banks);
     all.put(bank, merged);
-    return new Terms(all);
+    return new Terms(all, stores);
   }
 
   /** These terms, with whatever is newer in the others. */
   public Terms with(Terms news) {
-    Terms merged = this;
+    Terms merged = with(news.stores);
     for (var bank : news.banks.entrySet()) {
       merged = merged.with(bank.getKey(), bank.getValue());
     }
@@ -74,12 +98,12 @@ public final class Terms implements Wire {
 
   @Override
   public boolean equals(Object other) {
-    return other instanceof Terms terms && banks.equals(terms.banks);
+    return other instanceof Terms terms && banks.equals(terms.banks) && stores.equals(terms.stores);
   }
 
   @Override
   public int hashCode() {
-    return banks.hashCode();
+    return Objects.hash(banks, stores);
   }
 
   @Override

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param pinnedWatches for a ledger node or gateway: the keys whose vouches count, in base64
  * @param banks for a gateway: the banks it serves
  * @param limits whole numbers that replace a role's defaults, by name
+ * @param objectStores for a watch: where else it keeps its closed history
  */
 public record NodeSettings(
     int version,
@@ -19,13 +20,24 @@ public record NodeSettings(
     @Nullable String listen,
     List<String> pinnedWatches,
     List<BankSettings> banks,
-    Map<String, Long> limits) {
+    Map<String, Long> limits,
+    @Nullable ObjectStoreSettings objectStores) {
+
+  public NodeSettings(
+      int version,
+      String dataDir,
+      @Nullable String listen,
+      List<String> pinnedWatches,
+      List<BankSettings> banks,
+      Map<String, Long> limits) {
+    this(version, dataDir, listen, pinnedWatches, banks, limits, null);
+  }
 
   public NodeSettings withBanks(List<BankSettings> others) {
-    return new NodeSettings(version, dataDir, listen, pinnedWatches, others, limits);
+    return new NodeSettings(version, dataDir, listen, pinnedWatches, others, limits, objectStores);
   }
 
   public NodeSettings withDataDir(String other) {
-    return new NodeSettings(version, other, listen, pinnedWatches, banks, limits);
+    return new NodeSettings(version, other, listen, pinnedWatches, banks, limits, objectStores);
   }
 }

@@ -2,11 +2,14 @@ package org.tallyway.simulator.cluster;
 
 import java.nio.file.FileSystem;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.tallyway.client.board.BoardClient;
 import org.tallyway.client.board.wire.BoardCalls;
 import org.tallyway.client.board.wire.BoardTransport;
+import org.tallyway.objects.StoreUrl;
 import org.tallyway.replication.rig.Worlds;
 import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.config.Node;
@@ -19,6 +22,7 @@ import org.tallyway.testkit.MemoryDisk;
 import org.tallyway.testkit.SimulatedClock;
 import org.tallyway.testkit.SimulatedHttp;
 import org.tallyway.testkit.SimulatedNetwork;
+import org.tallyway.testkit.SimulatedStore;
 
 /** Every node of one run, and the network between them. */
 public final class Cluster implements AutoCloseable {
@@ -32,6 +36,7 @@ public final class Cluster implements AutoCloseable {
   final MemoryDisk.Contents contents = new MemoryDisk.Contents();
   final Path root = Worlds.memoryDirectory();
 
+  private final Map<StoreUrl, SimulatedStore> stores = new HashMap<>();
   private final Links links = new Links();
   private List<Host> hosts;
 
@@ -120,5 +125,10 @@ public final class Cluster implements AutoCloseable {
   public void close() {
     FileSystem files = root.getFileSystem();
     FileWork.orHalt("drop the simulated disks", files::close);
+  }
+
+  /** The object store at a URL, which is there as soon as someone asks. */
+  public SimulatedStore store(StoreUrl url) {
+    return stores.computeIfAbsent(url, _ -> new SimulatedStore(url.place(), clock.newLoop()));
   }
 }

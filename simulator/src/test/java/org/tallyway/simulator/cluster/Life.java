@@ -11,6 +11,9 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.client.board.marks.RosterMarks;
+import org.tallyway.objects.HttpPeer;
+import org.tallyway.objects.LocalFolder;
+import org.tallyway.objects.StoredObjects;
 import org.tallyway.replication.Replica;
 import org.tallyway.replication.Replication;
 import org.tallyway.replication.StateMachine;
@@ -128,6 +131,22 @@ final class Life {
 
   HttpClient http(Loop on) {
     return cluster.http(host.name(), on);
+  }
+
+  /** For a log node or a watch, once. */
+  StoredObjects openObjects() {
+    Loop on = newLoop();
+    return new StoredObjects(
+        new StoredObjects.World(
+            host.node().role(),
+            LocalFolder.withoutSyncs(dataDir.resolve(LocalFolder.NAME)),
+            on,
+            newWorker(),
+            cluster::store,
+            Optional.of(HttpPeer.allOf(host.node(), host::heard, http(on))),
+            _ -> !host.diskLow(),
+            StoredObjects.USUAL_STORE_CHECK_BYTES_PER_SECOND,
+            metrics));
   }
 
   Routes listen(BooleanSupplier ready) {

@@ -59,9 +59,13 @@ import org.tallyway.ledgerapi.Witness;
 import org.tallyway.log.LogCore;
 import org.tallyway.log.node.LockedKeyRoute;
 import org.tallyway.log.node.LogRoutes;
+import org.tallyway.log.node.ObjectStoreRoutes;
 import org.tallyway.log.state.Operator;
 import org.tallyway.log.store.Bookkeeper;
 import org.tallyway.log.store.LaneStore;
+import org.tallyway.objects.ObjectRoute;
+import org.tallyway.objects.StorePlan;
+import org.tallyway.objects.StoredObjects;
 import org.tallyway.protocol.board.Status;
 import org.tallyway.protocol.decision.Kind;
 import org.tallyway.protocol.genesis.Genesis;
@@ -168,6 +172,7 @@ final class Shells {
             life.newWorker(),
             life.newWorker(),
             life.newWorker());
+    StoredObjects objects = life.openObjects();
     var writers =
         new LaneStore.Writers(
             life.newWriter(),
@@ -213,6 +218,8 @@ final class Shells {
                 life.metrics));
     Routes routes = life.listen(() -> core.lane().machine().isPresent());
     LogRoutes.addTo(routes, core, operator);
+    ObjectStoreRoutes.start(core.lane(), life.loop, objects).addTo(routes);
+    ObjectRoute.addTo(routes, objects, threads.readers(), 1);
     new LockedKeyRoute(core.lane(), threads.readers()).addTo(routes);
     ArchiveRoutes archives =
         serveArchives(
@@ -309,6 +316,8 @@ final class Shells {
     Node self = life.host.node();
     // Once only: opening it again would put a copy in its place, and lose the fork at a crash.
     Directory files = life.disk.directory(life.dataDir);
+    StoredObjects objects = life.openObjects();
+    objects.follow(StorePlan.NONE);
     var watch =
         new Watch(
             new Watch.World(
@@ -347,6 +356,7 @@ final class Shells {
                                     life.cluster.onlooker.vouched(
                                         vouch.message(), lane.archive()))));
     Routes routes = life.listen(() -> true);
+    ObjectRoute.addTo(routes, objects, life.newWorker(), 1);
     new AuditRoutes(
             watch,
             new Teammates(watch, life.http(life.loop), List::of),

@@ -1,0 +1,81 @@
+package org.tallyway.objects;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
+import org.tallyway.runtime.store.ObjectId;
+import org.tallyway.runtime.store.ObjectRead;
+
+/**
+ * Deletes local copies. It relies on nothing that was noted earlier or by another node: a copy goes
+ * only just after this node has read the whole object from every store, and found its hash.
+ */
+final class DropDuty implements Duty {
+  private final Places places;
+  private final BooleanSupplier storesAreIndependent;
+  private final BiConsumer<Remote, ObjectId> onDamage;
+
+  DropDuty(
+      Places places, BooleanSupplier storesAreIndependent, BiConsumer<Remote, ObjectId> onDamage) {
+    this.places = places;
+    this.storesAreIndependent = storesAreIndependent;
+    this.onDamage = onDamage;
+  }
+
+  @Override
+  public CompletableFuture<Result> place(ObjectId id, Catalog catalog) {
+    if (catalog.staysLocal() || !places.world.local().has(id)) {
+      return completedFuture(Result.SOUND);
+    }
+    if (!storesAreIndependent.getAsBoolean()) {
+      return completedFuture(Result.BLOCKED);
+    }
+    // Probing first spares one store from being read again and again while the other is down.
+    return places
+        .askEachStore(store -> store.probe(id))
+        .thenCompose(
+            probes -> allFound(probes) ? dropIfReadBack(id) : completedFuture(Result.FAILED));
+  }
+
+  private CompletableFuture<Result> dropIfReadBack(ObjectId id) {
+    return places
+        .askEachStore(store -> readBack(store, id))
+        .thenApplyAsync(
+            copies -> {
+              if (!allFound(copies) || !storesAreIndependent.getAsBoolean()) {
+                return Result.FAILED;
+              }
+              places.world.local().delete(id);
+              return Result.CHANGED;
+            },
+            places.world.workers());
+  }
+
+  private CompletableFuture<ObjectRead<?>> readBack(Places.Store store, ObjectId id) {
+    return places
+        .verify(store, id)
+        .whenComplete(
+            (read, _) -> {
+              if (read instanceof ObjectRead.Damaged) {
+                onDamage.accept(store.remote(), id);
+              }
+            });
+  }
+
+  private static boolean allFound(List<? extends ObjectRead<?>> reads) {
+    return reads.stream().allMatch(ObjectRead.Found.class::isInstance);
+  }
+
+  @Override
+  public boolean hasCopyToVerify(ObjectId id) {
+    return false;
+  }
+
+  @Override
+  public CompletableFuture<Result> verify(ObjectId id) {
+    return completedFuture(Result.SOUND);
+  }
+}

@@ -1,0 +1,34 @@
+package org.tallyway.objects;
+
+import java.util.concurrent.CompletableFuture;
+import org.tallyway.runtime.store.ObjectId;
+
+/** What a {@link Keeper} does for each object. It is called on a worker, and always answers. */
+interface Duty {
+  enum Result {
+    /** Nothing had to be done. */
+    SOUND,
+    /** A copy was made, or dropped. */
+    CHANGED,
+    /** This object cannot be seen to now, though others may. */
+    FAILED,
+    /** No object of this catalog can be seen to now. */
+    BLOCKED
+  }
+
+  /** Sees that the object is where it belongs, without reading it if it seems to be. */
+  CompletableFuture<Result> place(ObjectId id, Catalog catalog);
+
+  /** The same, for an object that has been placed before. */
+  default CompletableFuture<Result> revisit(ObjectId id, Catalog catalog) {
+    return place(id, catalog);
+  }
+
+  /** Reads the whole copy, and replaces it unless it has the hash. */
+  CompletableFuture<Result> verify(ObjectId id);
+
+  /** Whether {@link #verify} would read anything. */
+  default boolean hasCopyToVerify(ObjectId id) {
+    return true;
+  }
+}

@@ -1,0 +1,250 @@
+package org.tallyway.objects;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.time.Duration;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SequencedMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.tallyway.objects.Duty.Result;
+import org.tallyway.runtime.metrics.Counter;
+import org.tallyway.runtime.store.ObjectId;
+
+/**
+ * Does one {@link Duty} for every listed object, for ever. Four chores run side by side, each on
+ * one object at a time: placing new objects, revisiting old ones, verifying old ones, and trying
+ * again those that failed. Its memory does not grow with the number of objects.
+ */
+final class Keeper {
+  /**
+   * @param revisit the pause after each object that is revisited
+   * @param verifiedBytesPerSecond the average rate at which copies are read whole
+   */
+  record Pace(Duration revisit, long verifiedBytesPerSecond) {}
+
+  private static final System.Logger LOG = System.getLogger(Keeper.class.getName());
+  private static final Duration IDLE = Duration.ofSeconds(1);
+  private static final Duration MOST_BETWEEN_RETRIES = Duration.ofSeconds(16);
+
+  /** Keeps a short history from being read all the time. */
+  private static final Duration BETWEEN_ROUNDS = Duration.ofSeconds(30);
+
+  /** With this many failures in hand, the walks wait. */
+  private static final int MAX_RETRIES = 1000;
+
+  private record Walks(Walk placing, Walk revisiting, Walk verifying) {}
+
+  /**
+   * @param mends whether the copy was sound once, so that a change is a repair
+   * @param isNeeded asked after a failure
+   */
+  private record Task(
+      ObjectId id,
+      Supplier<CompletableFuture<Result>> work,
+      boolean mends,
+      BooleanSupplier isNeeded) {}
+
+  private final String name;
+  private final Duty duty;
+  private final Pace pace;
+  private final Progress progress;
+  private final Chores chores;
+  private final Optional<Counter> mended;
+  private final Map<String, Walks> walks = new ConcurrentSkipListMap<>();
+
+  /** Guarded by this. */
+  private final SequencedMap<ObjectId, Task> retries = new LinkedHashMap<>();
+
+  private Duration betweenRetries = IDLE;
+
+  /**
+   * @param mended counts repairs, if the duty makes any
+   */
+  Keeper(
+      String name,
+      Duty duty,
+      Pace pace,
+      Progress progress,
+      Chores chores,
+      Optional<Counter> mended) {
+    this.name = name;
+    this.duty = duty;
+    this.pace = pace;
+    this.progress = progress;
+    this.chores = chores;
+    this.mended = mended;
+  }
+
+  void start() {
+    chores.repeat(Duration.ZERO, this::placeNext);
+    chores.repeat(IDLE, this::retryNext);
+    chores.repeat(BETWEEN_ROUNDS, () -> goRound(Walks::revisiting, this::revisit));
+    chores.repeat(BETWEEN_ROUNDS, () -> goRound(Walks::verifying, this::verify));
+  }
+
+  void keep(String list, Catalog catalog) {
+    Function<String, Walk> walk =
+        kind -> new Walk(kind + " " + list + " in " + name, catalog, progress);
+    Walks before =
+        walks.put(
+            list, new Walks(walk.apply("place"), walk.apply("revisit"), walk.apply("verify")));
+    if (before != null) {
+      List.of(before.placing(), before.revisiting(), before.verifying()).forEach(Walk::end);
+    }
+  }
+
+  /**
+   * Has a copy verified soon, since a read found it wrong.
+   *
+   * @param untilMended false if the object may have been given up, and so is tried only once
+   */
+  void suspect(ObjectId id, boolean untilMended) {
+    var _ = retryLater(new Task(id, () -> duty.verify(id), true, () -> untilMended));
+  }
+
+  /** The objects that have yet to be seen to, those that failed included. */
+  long waiting() {
+    return failing() + walks.values().stream().mapToLong(each -> each.placing().remaining()).sum();
+  }
+
+  synchronized int failing() {
+    return retries.size();
+  }
+
+  private CompletableFuture<Duration> placeNext() {
+    // A node cannot work without the objects that stay local, so those come first.
+    return placeFirst(
+        walks.values().stream()
+            .map(Walks::placing)
+            .sorted(Comparator.comparing(walk -> !walk.catalog.staysLocal()))
+            .flatMap(walk -> walk.peek().stream())
+            .toList()
+            .iterator());
+  }
+
+  private CompletableFuture<Duration> placeFirst(Iterator<Walk.Stop> stops) {
+    if (!stops.hasNext()) {
+      return completedFuture(IDLE);
+    }
+    Walk.Stop stop = stops.next();
+    return visit(stop, () -> duty.place(stop.id(), stop.walk().catalog), false)
+        .thenCompose(passed -> passed ? completedFuture(Duration.ZERO) : placeFirst(stops));
+  }
+
+  private CompletableFuture<Duration> goRound(
+      Function<Walks, Walk> kind, Function<Walk.Stop, CompletableFuture<Duration>> step) {
+    List<Walk> round = walks.values().stream().map(kind).toList();
+    for (Walk walk : round) {
+      Optional<Walk.Stop> stop = walk.peek();
+      if (stop.isPresent()) {
+        return step.apply(stop.get());
+      }
+    }
+    round.stream().filter(walk -> walk.remaining() == 0).forEach(walk -> walk.moveTo(0, true));
+    return completedFuture(BETWEEN_ROUNDS);
+  }
+
+  private CompletableFuture<Duration> revisit(Walk.Stop stop) {
+    return visit(stop, () -> duty.revisit(stop.id(), stop.walk().catalog), wasPlaced(stop))
+        .thenApply(passed -> passed ? pace.revisit() : MOST_BETWEEN_RETRIES);
+  }
+
+  private CompletableFuture<Duration> verify(Walk.Stop stop) {
+    if (!duty.hasCopyToVerify(stop.id())) {
+      stop.walk().moveTo(stop.number() + 1, true);
+      return completedFuture(pace.revisit());
+    }
+    Duration earned =
+        pace.revisit().plusMillis(1000 * stop.id().size() / pace.verifiedBytesPerSecond());
+    return visit(stop, () -> duty.verify(stop.id()), wasPlaced(stop))
+        .thenApply(passed -> passed ? earned : MOST_BETWEEN_RETRIES);
+  }
+
+  private synchronized boolean wasPlaced(Walk.Stop stop) {
+    return !retries.containsKey(stop.id())
+        && walks.values().stream().anyMatch(each -> each.placing().hasPassed(stop));
+  }
+
+  /** Says, on a worker, whether the walk has moved on. */
+  private CompletableFuture<Boolean> visit(
+      Walk.Stop stop, Supplier<CompletableFuture<Result>> work, boolean mends) {
+    if (failing() >= MAX_RETRIES) {
+      return completedFuture(false);
+    }
+    var task = new Task(stop.id(), work, mends, stop::isStillListed);
+    return run(task)
+        .thenApply(
+            result -> {
+              boolean passed =
+                  result == Result.FAILED ? retryLater(task) : result != Result.BLOCKED;
+              if (passed) {
+                stop.walk().moveTo(stop.number() + 1, mends || failing() == 0);
+              }
+              return passed;
+            });
+  }
+
+  private CompletableFuture<Result> run(Task task) {
+    return task.work()
+        .get()
+        .thenApplyAsync(
+            result -> {
+              if (result == Result.CHANGED && task.mends() && mended.isPresent()) {
+                mended.get().increment();
+                LOG.log(
+                    System.Logger.Level.WARNING,
+                    "Replaced a lost or damaged copy of " + task.id().name() + " in " + name);
+              }
+              return result;
+            },
+            chores.workers());
+  }
+
+  /** False if there is no room for it. */
+  private synchronized boolean retryLater(Task task) {
+    if (retries.size() < MAX_RETRIES) {
+      retries.putIfAbsent(task.id(), task);
+    }
+    return retries.containsKey(task.id());
+  }
+
+  private CompletableFuture<Duration> retryNext() {
+    Task task;
+    synchronized (this) {
+      if (retries.isEmpty()) {
+        return completedFuture(IDLE);
+      }
+      task = retries.firstEntry().getValue();
+    }
+    return run(task)
+        .thenApply(
+            result ->
+                retried(
+                    task,
+                    result == Result.SOUND
+                        || result == Result.CHANGED
+                        || !task.isNeeded().getAsBoolean()));
+  }
+
+  private synchronized Duration retried(Task task, boolean over) {
+    if (over) {
+      retries.remove(task.id());
+      betweenRetries = IDLE;
+      return Duration.ZERO;
+    }
+    retries.putLast(task.id(), task);
+    Duration pause = betweenRetries;
+    betweenRetries = Collections.min(List.of(pause.multipliedBy(2), MOST_BETWEEN_RETRIES));
+    return pause;
+  }
+}

@@ -1,0 +1,130 @@
+package org.tallyway.objects;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.supplyAsync;
+
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.tallyway.runtime.store.ObjectId;
+import org.tallyway.runtime.store.ObjectRead;
+import org.tallyway.runtime.store.ObjectStore;
+
+/** Everywhere that a node's objects can be under one plan, and the moving of whole copies. */
+final class Places {
+  /** A store of the plan. */
+  record Store(StoreUrl url, ObjectStore bucket, Remote remote) {
+    /** Always completes, with why it failed if it did. */
+    CompletableFuture<Optional<String>> put(ObjectId id, Path file) {
+      return remote.inTime(bucket.put(id, file), id.size(), Optional.of("no answer in time"));
+    }
+
+    /** Whether the object is there to its last byte, at the cost of one small request. */
+    CompletableFuture<ObjectRead<byte[]>> probe(ObjectId id) {
+      return remote.get(id, id.size() - 1, 1);
+    }
+  }
+
+  /** At 60 ms a request, this reads 270 MB a second. */
+  private static final int STORE_PIECES_AHEAD = 16;
+
+  /** A peer is near, and gives each caller only a share of its memory. */
+  private static final int PEER_PIECES_AHEAD = 2;
+
+  final StoredObjects.World world;
+  final StorePlan plan;
+  final List<Store> stores;
+  private final List<Store> former;
+  private final Map<String, Remote> peers = new HashMap<>();
+
+  Places(StoredObjects.World world, StorePlan plan) {
+    this.world = world;
+    this.plan = plan;
+    stores = plan.stores().stream().map(url -> open(world, url)).toList();
+    former = plan.former().stream().map(url -> open(world, url)).toList();
+  }
+
+  private static Store open(StoredObjects.World world, StoreUrl url) {
+    ObjectStore bucket = world.stores().apply(url);
+    return new Store(url, bucket, new Remote(bucket, world.loop(), STORE_PIECES_AHEAD));
+  }
+
+  boolean hasOnlyTheFolder() {
+    return stores.isEmpty() && former.isEmpty() && world.peers().isEmpty();
+  }
+
+  /** The sources of an object, in the order in which to ask them. Call it on the loop. */
+  List<Remote> sourcesOf(ObjectId id) {
+    Stream<Remote> others =
+        world.peers().stream()
+            .flatMap(holders -> holders.apply(id).stream())
+            .map(
+                peer ->
+                    peers.computeIfAbsent(
+                        peer.name(), _ -> new Remote(peer, world.loop(), PEER_PIECES_AHEAD)));
+    return Stream.of(stores.stream().map(Store::remote), others, former.stream().map(Store::remote))
+        .flatMap(group -> group.sorted(Comparator.comparingLong(Remote::rank)))
+        .toList();
+  }
+
+  /** What each store of the plan answers. */
+  <T> CompletableFuture<List<T>> askEachStore(Function<Store, CompletableFuture<T>> question) {
+    List<CompletableFuture<T>> answers = stores.stream().map(question).toList();
+    return CompletableFuture.allOf(answers.toArray(CompletableFuture[]::new))
+        .thenApply(_ -> answers.stream().map(CompletableFuture::join).toList());
+  }
+
+  CompletableFuture<ObjectRead<?>> verifyLocal(ObjectId id) {
+    return WholeRead.of(
+        id,
+        (offset, length) -> completedFuture(world.local().read(id, offset, length)),
+        1,
+        _ -> {},
+        world.workers());
+  }
+
+  CompletableFuture<ObjectRead<?>> verify(Store store, ObjectId id) {
+    return readWhole(store.remote(), id, _ -> {});
+  }
+
+  /** An unfinished file that holds the first sound copy. The caller must close it. */
+  CompletableFuture<Optional<ObjectWriter>> download(ObjectId id) {
+    return supplyAsync(() -> sourcesOf(id).iterator(), world.loop())
+        .thenComposeAsync(sources -> download(id, sources), world.workers());
+  }
+
+  private CompletableFuture<Optional<ObjectWriter>> download(
+      ObjectId id, Iterator<Remote> sources) {
+    if (!sources.hasNext()) {
+      return completedFuture(Optional.empty());
+    }
+    ObjectWriter file = world.local().create();
+    return readWhole(sources.next(), id, file::write)
+        .thenCompose(
+            read -> {
+              if (read instanceof ObjectRead.Found) {
+                return completedFuture(Optional.of(file));
+              }
+              file.close();
+              return download(id, sources);
+            });
+  }
+
+  private CompletableFuture<ObjectRead<?>> readWhole(
+      Remote source, ObjectId id, Consumer<byte[]> sink) {
+    return WholeRead.of(
+        id,
+        (offset, length) -> source.get(id, offset, length),
+        source.piecesAhead(),
+        sink,
+        world.workers());
+  }
+}

@@ -1,0 +1,302 @@
+package org.tallyway.objects;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.tallyway.runtime.config.Role;
+import org.tallyway.runtime.metrics.Metrics;
+import org.tallyway.runtime.store.ObjectId;
+import org.tallyway.runtime.store.ObjectRead;
+import org.tallyway.runtime.store.ObjectStore;
+import org.tallyway.testkit.MemoryFolders;
+import org.tallyway.testkit.SimulatedClock;
+import org.tallyway.testkit.SimulatedLoop;
+import org.tallyway.testkit.SimulatedStore;
+import org.tallyway.testkit.SimulatedStore.Condition;
+
+class UpkeepTest {
+  private static final StoreUrl A = StoreUrl.parse("http://a/history");
+  private static final StoreUrl B = StoreUrl.parse("http://b/history");
+  private static final StoreUrl C = StoreUrl.parse("http://c/history");
+  private static final StorePlan KEEP = StorePlan.NONE.changedTo(List.of(A, B), false);
+  private static final StorePlan DROP = KEEP.changedTo(List.of(A, B), true);
+
+  private final SimulatedClock clock = new SimulatedClock();
+  private final SimulatedStore a = new SimulatedStore("a", clock.newLoop());
+  private final SimulatedStore b = new SimulatedStore("b", clock.newLoop());
+  private final SimulatedStore c = new SimulatedStore("c", clock.newLoop());
+  private final SimulatedStore peer = new SimulatedStore("peer", clock.newLoop());
+  private final Map<StoreUrl, ObjectStore> buckets = new HashMap<>(Map.of(A, a, B, b, C, c));
+  private final Path folder = MemoryFolders.create();
+  private final Random random = new Random(1);
+  private final List<ObjectId> ids = new ArrayList<>();
+  private Role role = Role.LOG;
+  private boolean hasRoom = true;
+  private SimulatedLoop loop = clock.newLoop();
+  private StoredObjects objects = restart();
+
+  private record Listed(List<ObjectId> ids, boolean staysLocal) implements Catalog {
+    @Override
+    public long end() {
+      return ids.size();
+    }
+
+    @Override
+    public Optional<ObjectId> at(long number) {
+      return Optional.of(ids.get((int) number));
+    }
+  }
+
+  @Test
+  void objectsReachBothStoresAndStayLocalUnlessTheOperatorAsks() {
+    add(3);
+    run(KEEP);
+    assertThat(ids).allMatch(a::holdsSound).allMatch(b::holdsSound).allMatch(this::isLocal);
+    run(DROP);
+    assertThat(ids).noneMatch(this::isLocal).allMatch(this::canBeRead);
+    assertThat(objects.concerns()).isEmpty();
+    assertThat(objects.report()).extracting(PlaceReport::lacking).containsExactly(0L, 0L, 0L);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"DOWN", "SILENT", "FULL", "FORGETFUL"})
+  void noLocalCopyGoesWhileOneStoreFailsAndAllGoOnceItWorks(Condition fault) {
+    run(DROP);
+    b.set(fault);
+    add(3);
+    run(DROP);
+    assertThat(ids).allMatch(this::isLocal).allMatch(a::holdsSound);
+    assertThat(objects.concerns()).singleElement().asString().contains("Object store 2");
+    assertThat(objects.report()).extracting(PlaceReport::lacking).containsExactly(0L, 0L, 3L);
+
+    b.set(Condition.WELL);
+    run(DROP);
+    assertThat(ids).noneMatch(this::isLocal).allMatch(b::holdsSound);
+    assertThat(objects.concerns()).isEmpty();
+  }
+
+  @Test
+  void aStoredCopyOfTheRightLengthAndTheWrongBytesLetsNoLocalCopyGo() {
+    add(1);
+    run(KEEP);
+    b.damage(ids.getFirst().key(), 7);
+    b.set(Condition.FULL);
+    run(DROP);
+    assertThat(ids).allMatch(this::isLocal);
+  }
+
+  @Test
+  void oneBucketUnderTwoNamesIsNotTwoStores() {
+    buckets.put(B, a);
+    add(2);
+    run(DROP);
+    assertThat(ids).allMatch(this::isLocal);
+    assertThat(objects.concerns()).singleElement().asString().contains("one bucket");
+  }
+
+  @Test
+  void aWatchDropsNothingForAStoreOfTheLogs() {
+    run(KEEP);
+    role = Role.WATCH;
+    objects = restart();
+    add(2);
+    run(StorePlan.NONE.changedTo(List.of(B, C), true));
+    assertThat(ids).allMatch(this::isLocal).allMatch(c::holdsSound);
+    assertThat(objects.concerns()).singleElement().asString().contains("store of the log's");
+  }
+
+  @Test
+  void eachStoreIsMendedFromTheOtherThoughNobodyReads() {
+    add(3);
+    run(DROP);
+    a.lose(ids.get(0).key());
+    b.damage(ids.get(1).key(), 100);
+    b.change(ids.get(2).key(), bytes -> Arrays.copyOf(bytes, 10));
+    run(DROP);
+    assertThat(ids).allMatch(a::holdsSound).allMatch(b::holdsSound).noneMatch(this::isLocal);
+    assertThat(folder.resolve(LocalFolder.UNFINISHED)).isEmptyDirectory();
+  }
+
+  @Test
+  void aDamagedLocalCopyIsNeverUploadedAndIsMendedFromAPeer() throws IOException {
+    add(1);
+    Path file = objects.local().file(ids.getFirst());
+    byte[] sound = Files.readAllBytes(file);
+    Files.write(file, new byte[sound.length]);
+    run(KEEP);
+    assertThat(a.keys()).doesNotContain(ids.getFirst().key());
+    assertThat(objects.concerns()).anyMatch(concern -> concern.contains("own folder"));
+
+    peer.plant(ids.getFirst(), sound);
+    run(KEEP);
+    assertThat(file).hasBinaryContent(sound);
+    assertThat(ids).allMatch(a::holdsSound);
+    assertThat(objects.concerns()).isEmpty();
+  }
+
+  @Test
+  void anEmptyNodeFetchesAllThatItsPeersHaveOnceItHasRoomThoughOneObjectIsLost() {
+    listAtPeer(4);
+    peer.lose(ids.getFirst().key());
+    hasRoom = false;
+    run(StorePlan.NONE);
+    assertThat(ids).noneMatch(this::isLocal);
+    hasRoom = true;
+    objects = restart();
+    run(StorePlan.NONE);
+    assertThat(ids.subList(1, 4)).allMatch(this::isLocal);
+    assertThat(objects.report()).extracting(PlaceReport::lacking).containsExactly(1L);
+  }
+
+  @Test
+  void anEmptyNodeTakesItsOwnCopyOfWhatNoStoreHasYet() {
+    a.set(Condition.FULL);
+    b.set(Condition.DOWN);
+    listAtPeer(2);
+    run(DROP);
+    assertThat(ids).allMatch(this::isLocal);
+  }
+
+  @Test
+  void objectsThatStayLocalAreUploadedAndNeverDropped() {
+    objects.keep("history", new Listed(ids, true));
+    add(2);
+    run(DROP);
+    assertThat(ids).allMatch(this::isLocal).allMatch(a::holdsSound).allMatch(b::holdsSound);
+  }
+
+  @Test
+  void aPlanThatLeavesOutEveryStoreWithCopiesLosesNothing() {
+    add(3);
+    run(DROP);
+    run(DROP.changedTo(List.of(C), false));
+    assertThat(ids).allMatch(this::isLocal).allMatch(c::holdsSound);
+  }
+
+  @Test
+  void aNewStoreIsNeverReportedAsCompleteBeforeItHasBeenLookedAt() {
+    add(3);
+    run(DROP);
+    objects.follow(DROP.changedTo(List.of(A, C), true));
+    assertThat(objects.report().getLast().lacking()).isPositive();
+  }
+
+  @Test
+  void aRestartAsksTheStoresAboutNoOldObject() {
+    add(300);
+    run(DROP);
+    objects = restart();
+    long before = a.gets();
+    add(1);
+    objects.follow(DROP);
+    clock.runFor(Duration.ofSeconds(4));
+    assertThat(a.holdsSound(ids.getLast())).isTrue();
+    assertThat(a.gets() - before).isLessThan(15);
+  }
+
+  @Test
+  void aCatalogThatARollbackHasChangedIsWalkedAgain() {
+    add(3);
+    run(KEEP);
+    objects = restart();
+    ids.clear();
+    add(3);
+    objects.follow(KEEP);
+    clock.runFor(Duration.ofSeconds(4));
+    assertThat(ids).allMatch(a::holdsSound);
+  }
+
+  @Property(tries = 25, seed = "1")
+  void aLocalCopyIsGoneOnlyIfBothStoresHoldItWhateverFailsWhen(@ForAll long seed) {
+    var dice = new Random(seed);
+    for (int step = 0; step < 60; step++) {
+      SimulatedStore store = dice.nextBoolean() ? a : b;
+      switch (dice.nextInt(6)) {
+        case 0 -> add(1);
+        case 1 -> store.set(Condition.values()[dice.nextInt(Condition.values().length)]);
+        case 2 -> objects = restart();
+        case 3 -> store.delay(Duration.ofMillis(dice.nextInt(dice.nextBoolean() ? 50 : 7000)));
+        default -> store.set(Condition.WELL);
+      }
+      objects.follow(DROP);
+      clock.runFor(Duration.ofMillis(dice.nextInt(4000)));
+      assertThat(ids).allMatch(id -> isLocal(id) || (a.holdsSound(id) && b.holdsSound(id)));
+    }
+    for (SimulatedStore store : List.of(a, b)) {
+      store.set(Condition.WELL);
+      store.delay(Duration.ofMillis(5));
+    }
+    run(DROP);
+    assertThat(ids).noneMatch(this::isLocal);
+  }
+
+  private StoredObjects restart() {
+    loop.crash();
+    loop = clock.newLoop();
+    var started =
+        new StoredObjects(
+            new StoredObjects.World(
+                role,
+                LocalFolder.withoutSyncs(folder),
+                loop,
+                loop,
+                url -> requireNonNull(buckets.get(url)),
+                Optional.of(_ -> List.of(peer)),
+                _ -> hasRoom,
+                StoredObjects.USUAL_STORE_CHECK_BYTES_PER_SECOND,
+                new Metrics()));
+    started.keep("history", new Listed(ids, false));
+    return started;
+  }
+
+  private void add(int count) {
+    for (int i = 0; i < count; i++) {
+      ids.add(objects.add("history/" + ids.size(), someBytes()));
+    }
+  }
+
+  private void listAtPeer(int count) {
+    for (int i = 0; i < count; i++) {
+      byte[] bytes = someBytes();
+      ids.add(ObjectId.of("history/" + ids.size(), bytes));
+      peer.plant(ids.getLast(), bytes);
+    }
+  }
+
+  private byte[] someBytes() {
+    byte[] bytes = new byte[200 + random.nextInt(2000)];
+    random.nextBytes(bytes);
+    return bytes;
+  }
+
+  private void run(StorePlan plan) {
+    objects.follow(plan);
+    clock.runFor(Duration.ofSeconds(100));
+  }
+
+  private boolean isLocal(ObjectId id) {
+    return objects.local().has(id);
+  }
+
+  private boolean canBeRead(ObjectId id) {
+    return clock
+        .await(objects.read(id, 0, (int) id.size(), bytes -> ObjectId.of(id.name(), bytes)))
+        .equals(new ObjectRead.Found<>(id));
+  }
+}

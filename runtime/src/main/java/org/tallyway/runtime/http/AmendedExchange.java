@@ -78,6 +78,16 @@ record AmendedExchange(Exchange inner, UnaryOperator<Response> amendment) implem
   }
 
   @Override
+  public void pushBack(boolean instant) {
+    inner.pushBack(instant);
+  }
+
+  @Override
+  public void passedOn() {
+    inner.passedOn();
+  }
+
+  @Override
   public void leaveDoor() {
     inner.leaveDoor();
   }

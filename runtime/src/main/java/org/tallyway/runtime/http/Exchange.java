@@ -43,6 +43,16 @@ public interface Exchange {
    */
   default void leaveDoor() {}
 
+  /**
+   * Makes the caller wait with further requests while too many such as this have yet to be {@link
+   * #passedOn}. Over HTTP/2, this one's bytes stay out of the connection's window. A caller that
+   * has no window, or evades it, gets the 429 that this throws. Call it in the handler.
+   */
+  default void pushBack(boolean instant) {}
+
+  /** The request now waits only for others, such as a bank. An answer says the same. */
+  default void passedOn() {}
+
   /** The request's body; empty if it has none. */
   byte[] body();
 

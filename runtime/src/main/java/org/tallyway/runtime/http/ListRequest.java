@@ -192,11 +192,28 @@ public final class ListRequest<T, R> {
         && exchange.canRespondInParts()) {
       return new ResultStream<>(exchange, loop, writer, count);
     }
-    return ResultSink.whole(
-        count,
-        results ->
-            exchange.guard(
-                () -> exchange.respond(Response.json(200, Json.list(RESULTS, results, writer)))));
+    return new WholeAnswer<>(
+        exchange,
+        ResultSink.whole(
+            count,
+            results ->
+                exchange.guard(
+                    () ->
+                        exchange.respond(
+                            Response.json(200, Json.list(RESULTS, results, writer))))));
+  }
+
+  private record WholeAnswer<R>(Exchange exchange, ResultSink<R> gathering)
+      implements ResultSink<R> {
+    @Override
+    public void put(int index, R result) {
+      gathering.put(index, result);
+    }
+
+    @Override
+    public void taken() {
+      exchange.passedOn();
+    }
   }
 
   private record Renumbered<R>(ResultSink<R> all, List<Integer> places) implements ResultSink<R> {

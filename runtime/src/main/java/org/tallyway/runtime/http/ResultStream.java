@@ -44,6 +44,7 @@ final class ResultStream<R> implements ResultSink<R> {
 
   @Override
   public void taken() {
+    exchange.passedOn();
     if (missing > 0) {
       add(out -> out.writeBooleanField(TAKEN, true));
     }

@@ -74,6 +74,8 @@ class OneMomentTest {
       }
     }
     assertTrue(complete > MIXES / 10, "too few mixes were complete to show anything");
+    ObjectNode whole = allFrom(WORLD.snapshots.getLast()).fetch();
+    shared.add("whole", whole, true, tryToVerify(whole, WORLD.charter));
     shared.assertCommitted();
   }
 
@@ -275,7 +277,6 @@ class OneMomentTest {
                         edit == Edit.OLDER_FORMAT,
                         its.complete(),
                         its.complete() && its.later() > 0,
-                        its.complete() && its.entries() == WORLD.sealed.size(),
                         its.staleLanes().stream()
                             .anyMatch(lane -> lane >= its.board().lanes().size()),
                         its.offences().isEmpty(),

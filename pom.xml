@@ -309,6 +309,13 @@
         <configuration>
           <argLine>-Xmx2g --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
+          <!-- No test may find real credentials, or ask a cloud's metadata service for some. -->
+          <environmentVariables>
+            <AWS_ACCESS_KEY_ID>dummy</AWS_ACCESS_KEY_ID>
+            <AWS_SECRET_ACCESS_KEY>dummy</AWS_SECRET_ACCESS_KEY>
+            <AWS_REGION>us-east-1</AWS_REGION>
+            <AWS_EC2_METADATA_DISABLED>true</AWS_EC2_METADATA_DISABLED>
+          </environmentVariables>
           <systemPropertyVariables>
             <tallyway.root>${maven.multiModuleProjectDirectory}</tallyway.root>
             <jqwik.reporting.onlyfailures>true</jqwik.reporting.onlyfailures>

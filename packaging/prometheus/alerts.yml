@@ -155,11 +155,31 @@ groups:
           summary: A replica knows of no leader.
           runbook: docs/operating/alerts.md#tallywaygrouphasnoleader
       - alert: TallywayDamageFound
-        expr: increase(tallyway_raft_damage_total[1h]) > 0 or increase(tallyway_watch_mirrors_discarded_total[1h]) > 0
+        expr: increase(tallyway_raft_damage_total[1h]) > 0 or increase(tallyway_objects_mended_total[1h]) > 0 or increase(tallyway_watch_mirrors_discarded_total[1h]) > 0
         labels: {severity: warn}
         annotations:
           summary: A node's files failed a checksum.
           runbook: docs/operating/alerts.md#tallywaydamagefound
+      - alert: TallywayObjectStoreFailing
+        expr: tallyway_object_store_failing == 1
+        for: 5m
+        labels: {severity: warn}
+        annotations:
+          summary: An object store gives no answer, or takes no upload.
+          runbook: docs/operating/alerts.md#tallywayobjectstorefailing
+      - alert: TallywayObjectsLacking
+        expr: min_over_time(tallyway_objects_lacking[1h]) > 0
+        labels: {severity: warn}
+        annotations:
+          summary: Closed history has had fewer copies than it should for an hour.
+          runbook: docs/operating/alerts.md#tallywayobjectslacking
+      - alert: TallywayHistoryUnreadable
+        expr: increase(tallyway_object_reads_failed_total[2m]) > 0 or sum without (place) (tallyway_object_store_failing) > 1
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: A node found no sound copy of some closed history, or two of its stores fail.
+          runbook: docs/operating/alerts.md#tallywayhistoryunreadable
       - alert: TallywayDiskLow
         expr: tallyway_disk_free_bytes < 10 * 2^30 or predict_linear(tallyway_disk_free_bytes[1h], 6 * 3600) < 0
         for: 10m

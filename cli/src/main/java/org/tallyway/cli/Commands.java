@@ -32,6 +32,7 @@ import org.tallyway.cli.reconcile.ProfileCommand;
 import org.tallyway.cli.reconcile.ReconcileCommand;
 import org.tallyway.cli.reconcile.ReturnedCommand;
 import org.tallyway.cli.status.StatusCommand;
+import org.tallyway.cli.stores.StoresCommand;
 import org.tallyway.cli.watch.WatchCommand;
 import org.tallyway.cli.worker.DemandCommand;
 import org.tallyway.cli.worker.PassbookCommand;
@@ -98,6 +99,7 @@ final class Commands {
     add(Section.OPERATE, "bond", BondCommand.class);
     add(Section.OPERATE, "key", KeyCommand.class);
     add(Section.OPERATE, "board", BoardCommand.class);
+    add(Section.OPERATE, "stores", StoresCommand.class);
     add(Section.OPERATE, "backup", BackupCommand.class);
     add(Section.OPERATE, "restore", RestoreCommand.class);
   }

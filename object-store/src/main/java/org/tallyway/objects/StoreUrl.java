@@ -61,8 +61,10 @@ public record StoreUrl(
       }
     }
     String host = uri.getHost().toLowerCase(Locale.ROOT);
+    int usualPort = uri.getScheme().equals("https") ? 443 : 80;
+    int port = uri.getPort() == usualPort ? -1 : uri.getPort();
     return new StoreUrl(
-        new URI(uri.getScheme(), null, host, uri.getPort(), null, null, null),
+        new URI(uri.getScheme(), null, host, port, null, null, null),
         path.group(1),
         path.group(2).isEmpty() ? "" : path.group(2).substring(1) + "/",
         Optional.ofNullable(options.get("region")),

@@ -13,10 +13,14 @@ import org.tallyway.cli.shell.Exit;
 import org.tallyway.cli.shell.Failure;
 import org.tallyway.cli.shell.Network;
 import org.tallyway.cli.shell.Subcommand;
+import org.tallyway.cli.stores.LogStores;
 import org.tallyway.client.log.LogState;
+import org.tallyway.objects.StorePlan;
 import org.tallyway.protocol.genesis.Timing;
 import org.tallyway.runtime.EventLoops;
+import org.tallyway.runtime.config.Node;
 import org.tallyway.runtime.config.Role;
+import org.tallyway.runtime.config.Token;
 import org.tallyway.runtime.config.Trust;
 import org.tallyway.sandbox.cluster.Growth;
 import org.tallyway.sandbox.cluster.Hosts;
@@ -40,6 +44,7 @@ import picocli.CommandLine.Option;
 public final class UpCommand extends Subcommand {
   @Mixin private ShapeOptions shape = new ShapeOptions();
   @Mixin private ContractOption contract = new ContractOption();
+  @Mixin private StoreOptions stores = new StoreOptions();
   @Mixin private Places places = new Places();
   @Mixin private Deadlines deadlines = new Deadlines();
   @Mixin private ClusterOptions where = new ClusterOptions();
@@ -70,6 +75,7 @@ public final class UpCommand extends Subcommand {
 
   @Override
   protected Exit run() throws IOException, InterruptedException {
+    Optional<StorePlan> plan = stores.plan();
     try (var _ = where.takeTurn()) {
       Growth growth = prepare(where.dir());
       // A cluster of release 0.1.0 lacks it.
@@ -94,6 +100,9 @@ public final class UpCommand extends Subcommand {
       Trust trust = cluster.trust();
       boolean suspended;
       try (var network = new Network(() -> trust)) {
+        if (plan.isPresent()) {
+          useStores(plan.get(), cluster, network);
+        }
         suspended =
             cluster.whole()
                 && new Startup(cluster, network.loop(), network.http(), patience()).suspended();
@@ -134,6 +143,21 @@ public final class UpCommand extends Subcommand {
     try (var network = new Network(cluster::trust)) {
       return new Startup(cluster, network.loop(), network.http(), patience()).run();
     }
+  }
+
+  private void useStores(StorePlan plan, LocalCluster cluster, Network network)
+      throws InterruptedException {
+    if (cluster.nodes(Role.LOG).isEmpty()) {
+      return;
+    }
+    StoreOptions.createBuckets(plan, err());
+    String token =
+        cluster.config(cluster.nodes(Role.LOG).getFirst().node()).tokens(Token.LOG).newest();
+    new LogStores(
+            network.http(),
+            cluster.trust().group(Role.LOG, 0).stream().map(Node::url).toList(),
+            token)
+        .set(plan, patience());
   }
 
   private Duration patience() {

@@ -97,8 +97,7 @@ public final class ObjectStoreRoutes {
         Response.json(
             json -> {
               json.writeNumberField("version", plan.version());
-              writeUrls(json, "stores", plan.stores());
-              json.writeBooleanField("drop_local_copies", plan.dropLocalCopies());
+              writeChoice(json, plan);
               writeUrls(json, "former", plan.former());
               json.writeArrayFieldStart("places");
               for (PlaceReport place : objects.report()) {
@@ -112,6 +111,12 @@ public final class ObjectStoreRoutes {
               }
               json.writeEndArray();
             }));
+  }
+
+  /** The fields that an operator chooses. */
+  public static void writeChoice(JsonGenerator json, StorePlan plan) throws IOException {
+    writeUrls(json, "stores", plan.stores());
+    json.writeBooleanField("drop_local_copies", plan.dropLocalCopies());
   }
 
   private static void writeUrls(JsonGenerator json, String field, List<StoreUrl> urls)

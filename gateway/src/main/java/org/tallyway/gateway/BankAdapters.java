@@ -193,6 +193,7 @@ final class BankAdapters {
               bank,
               new Provider.Terms("sandbox keys", Kind.ISSUED, keyLife(bank)),
               true,
+              SANDBOX_REQUESTS_ON_LOOP * loops,
               loop -> sandboxClient(loop, url(bank)));
       case "http_keys" ->
           overHttp(
@@ -200,6 +201,7 @@ final class BankAdapters {
               new Provider.Terms(
                   "keys " + rail(bank), kinds(bank), keyLife(bank), Declarations.payeeCodes(bank)),
               isSet(bank, NEVER_RESENT),
+              DEFAULT_REQUESTS,
               loop -> outside(bank, loop));
       case "stripe" -> {
         URI url = url(bank);
@@ -312,10 +314,11 @@ final class BankAdapters {
       BankSettings bank,
       Provider.Terms terms,
       boolean neverResent,
+      int usualRequests,
       Function<Loop, HttpClient> http) {
     URI url = url(bank);
     Supplier<String> token = token(bank);
-    var keyed = new Keyed(bank);
+    var keyed = new Keyed(bank, usualRequests, ReadLimits.none());
     return loop ->
         keyed.bank(
             loop, new HttpProvider(http.apply(loop), url, bank.name(), token, terms, neverResent));

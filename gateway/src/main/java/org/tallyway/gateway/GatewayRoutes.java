@@ -13,6 +13,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.tallyway.client.gateway.FrameAnswer;
 import org.tallyway.client.gateway.PaymentReply;
 import org.tallyway.client.gateway.PaymentResult;
 import org.tallyway.client.gateway.PaymentState;
@@ -90,6 +91,7 @@ public final class GatewayRoutes {
   private final Map<Loop, Gateway> cores;
   private final List<Loop> bulkLoops;
   private final LogKeys logKeys;
+  private final BatchRoute batches;
   private final AtomicInteger longLists = new AtomicInteger();
   private final ListRequest.Form<Presented, PaymentReply> paymentForm;
   private final ListRequest.Form<Presented, PaymentReply> cancellationForm;
@@ -102,10 +104,11 @@ public final class GatewayRoutes {
     this.logKeys = logKeys;
     this.cores = cores;
     this.bulkLoops = bulkLoops;
-    paymentForm =
-        form(
-            new ResultCounts(
-                metrics, "tallyway_gateway_payments_total", "Receipts presented for payment."));
+    var payments =
+        new ResultCounts(
+            metrics, "tallyway_gateway_payments_total", "Receipts presented for payment.");
+    paymentForm = form(payments);
+    batches = new BatchRoute(cores, bulkLoops, payments);
     cancellationForm =
         form(
             new ResultCounts(
@@ -129,6 +132,7 @@ public final class GatewayRoutes {
                 call,
                 paymentForm,
                 payments -> isFromLog(call) ? payments::payForLog : payments::pay));
+    routes.post(FrameAnswer.PATH, Access.TOKEN, batches::serve);
     routes.post(
         "/v1/cancellations",
         Access.TOKEN,

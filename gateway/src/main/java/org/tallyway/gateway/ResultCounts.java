@@ -38,6 +38,10 @@ final class ResultCounts {
             .toList();
   }
 
+  void countExecuted(int payments) {
+    executed.add(payments);
+  }
+
   void count(PaymentResult result) {
     Counter counter =
         switch (result) {

@@ -1,11 +1,15 @@
 package org.tallyway.ledgerapi;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.BiConsumer;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.genesis.Signed;
 import org.tallyway.protocol.merkle.Merkle;
+import org.tallyway.protocol.payment.SlotId;
+import org.tallyway.protocol.receipt.BatchFrame;
 import org.tallyway.protocol.receipt.BatchHeader;
 import org.tallyway.protocol.receipt.Leaf;
 import org.tallyway.protocol.receipt.PublicPart;
@@ -40,6 +44,59 @@ public final class PackedReceipts {
     out.u8(Wire.VERSION).put(first.batch());
     write(out, sorted, first.header().firstSlot(), first.header().count(), 0);
     return out.toArray();
+  }
+
+  /** The same bytes, for these positions of a batch, without making any path. */
+  public static byte[] pack(BatchFrame batch, BitSet positions) {
+    var out = new Encoder(2 * HEADER_BYTES + positions.cardinality() * (Leaf.BYTES + Long.BYTES));
+    out.u8(Wire.VERSION).put(batch.header());
+    write(out, batch, positions, 0, batch.header().message().count());
+    return out.toArray();
+  }
+
+  private static void write(Encoder out, BatchFrame batch, BitSet positions, int first, int size) {
+    int next = positions.nextSetBit(first);
+    if (next < 0 || next >= first + size) {
+      out.bool(false)
+          .put(
+              Merkle.root(
+                  size, (level, index) -> batch.tree().hash(level, (first >> level) + index)));
+    } else if (size == 1) {
+      out.bool(true).number(Leaf.BYTES).u8(Wire.VERSION).put(batch.leaf(first));
+    } else {
+      int leftSize = leftSize(size);
+      write(out.bool(true), batch, positions, first, leftSize);
+      write(out, batch, positions, first + leftSize, size - leftSize);
+    }
+  }
+
+  /**
+   * Shows each receipt's slot and its leaf's hash, in order. It does not check them against the
+   * root.
+   */
+  static void forEachLeaf(byte[] packed, BiConsumer<SlotId, Hash> visitor) {
+    var _ =
+        Decoder.parse(
+            packed,
+            in -> {
+              BatchHeader header = Signed.decode(in, BatchHeader::decode).message();
+              visit(in, header.lane(), header.firstSlot(), header.count(), visitor);
+              return header;
+            });
+  }
+
+  private static void visit(
+      Decoder in, int lane, long first, int size, BiConsumer<SlotId, Hash> visitor) {
+    if (!in.bool()) {
+      var _ = Hash.decode(in);
+    } else if (size == 1) {
+      visitor.accept(
+          new SlotId(lane, first), Merkle.leaf(in.bytes(WindowProof.MAX_LEAF_BYTES).array()));
+    } else {
+      int leftSize = leftSize(size);
+      visit(in, lane, first, leftSize, visitor);
+      visit(in, lane, first + leftSize, size - leftSize, visitor);
+    }
   }
 
   /**

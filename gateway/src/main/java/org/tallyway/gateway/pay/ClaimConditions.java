@@ -2,6 +2,7 @@ package org.tallyway.gateway.pay;
 
 import java.util.Map;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import org.tallyway.client.gateway.PaymentResult;
 import org.tallyway.gateway.board.BoardView;
 import org.tallyway.gateway.board.BoardView.Audit;
@@ -9,6 +10,7 @@ import org.tallyway.ledgerapi.LedgerApi;
 import org.tallyway.protocol.board.LaneStatus;
 import org.tallyway.protocol.board.Standing;
 import org.tallyway.protocol.board.Status;
+import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.decision.Kind;
 import org.tallyway.protocol.evidence.Evidence;
 import org.tallyway.protocol.genesis.Genesis;
@@ -67,6 +69,24 @@ final class ClaimConditions {
     return accuses && boardView.mayHaveForked() ? new Answer(Answers.WATCHES_UNHEARD) : verdict;
   }
 
+  /**
+   * Whether {@link #judge} would say to spend a readable receipt, given that it has just said so,
+   * without a proof, of another in the same signed batch. The two share the signature, the window
+   * and its audit.
+   */
+  boolean allowsSibling(Decision decision, ServedBank bank, int shard) {
+    return uncarried(bank, decision) == null
+        && inSoundWindow(decision, bank, shard, Audit.EXPECTED) instanceof Spend;
+  }
+
+  private static @Nullable Verdict uncarried(ServedBank bank, Decision decision) {
+    if (!bank.desk().carries(decision.kind())) {
+      return new AnswerIfUnspent(Answers.UNCARRIED_KIND);
+    }
+    Optional<String> obstacle = bank.desk().obstacleTo(decision);
+    return obstacle.isPresent() ? new AnswerIfUnspent(Answers.uncarried(obstacle.get())) : null;
+  }
+
   private Verdict byStatus(Payment payment) {
     Status status = boardView.status().orElse(null);
     if (status == null) {
@@ -92,12 +112,12 @@ final class ClaimConditions {
       return SPEND;
     }
     ServedBank bank = banks.get(payment.decision().bank());
-    if (bank == null || !bank.desk().carries(payment.decision().kind())) {
-      return new AnswerIfUnspent(bank == null ? Answers.UNSERVED_BANK : Answers.UNCARRIED_KIND);
+    if (bank == null) {
+      return new AnswerIfUnspent(Answers.UNSERVED_BANK);
     }
-    Optional<String> obstacle = bank.desk().obstacleTo(payment.decision());
-    if (obstacle.isPresent()) {
-      return new AnswerIfUnspent(Answers.uncarried(obstacle.get()));
+    Verdict uncarried = uncarried(bank, payment.decision());
+    if (uncarried != null) {
+      return uncarried;
     }
     if (!payment.isCheckedReadable) {
       return new AnswerIfUnspent(Answers.KEY_UNCONFIRMED);
@@ -158,13 +178,17 @@ final class ClaimConditions {
     if (status.standing() != Standing.ACTIVE) {
       return new AnswerIfUnspent(Answers.SUSPENDED);
     }
-    if (payment.decision().kind() != Kind.PAY) {
+    return inSoundWindow(payment.decision(), bank, ledger.shardOf(payment.slot), audit);
+  }
+
+  private Verdict inSoundWindow(Decision decision, ServedBank bank, int shard, Audit audit) {
+    if (decision.kind() != Kind.PAY) {
       return new Answer(Answers.AWAITING_SEAL_AND_VOUCH);
     }
-    if (enrolments.waitsForSeal(bank, ledger.shardOf(payment.slot))) {
+    if (enrolments.waitsForSeal(bank, shard)) {
       return new Answer(Answers.AWAITING_SEAL);
     }
-    return audit == Audit.EXPECTED ? spendAt(bank, payment) : awaitAudit(audit);
+    return audit == Audit.EXPECTED ? spendAt(bank, decision, shard) : awaitAudit(audit);
   }
 
   private Verdict inSealedWindow(Payment payment, LaneStatus lane) {
@@ -189,7 +213,9 @@ final class ClaimConditions {
     boolean payable =
         audit == Audit.VOUCHED
             || (audit == Audit.EXPECTED && payment.decision().kind() == Kind.PAY);
-    return payable ? spendAt(bank, payment) : awaitAudit(audit);
+    return payable
+        ? spendAt(bank, payment.decision(), ledger.shardOf(payment.slot))
+        : awaitAudit(audit);
   }
 
   private boolean isSigned(PublicPart part, Status status) {
@@ -214,11 +240,11 @@ final class ClaimConditions {
         Answers.OUTSIDE_WINDOW, Optional.of(new Evidence.ReceiptOutsideWindow(payment.part)));
   }
 
-  private Verdict spendAt(ServedBank bank, Payment payment) {
-    if (!bank.desk().knowsRail() || bank.desk().holdsBack(payment.decision())) {
+  private Verdict spendAt(ServedBank bank, Decision decision, int shard) {
+    if (!bank.desk().knowsRail() || bank.desk().holdsBack(decision)) {
       return new AnswerIfUnspent(Answers.BANK_DOWN);
     }
-    int shard = ledger.shardOf(payment.slot);
+
     if (!enrolments.isAnswered(bank, shard)) {
       return new Enrol();
     }

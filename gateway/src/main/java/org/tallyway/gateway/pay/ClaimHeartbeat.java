@@ -3,11 +3,11 @@ package org.tallyway.gateway.pay;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import org.tallyway.gateway.bank.BankDesk;
+import org.tallyway.gateway.bank.ClockReading;
 import org.tallyway.ledgerapi.LedgerApi;
-import org.tallyway.protocol.payment.Run;
 import org.tallyway.protocol.payment.SlotId;
 import org.tallyway.runtime.Loop;
 
@@ -18,21 +18,30 @@ import org.tallyway.runtime.Loop;
 final class ClaimHeartbeat {
   private static final Duration PERIOD = Duration.ofMillis(150);
 
-  /** One payment's time at its bank. It keeps its own copies, since it is read at every beat. */
+  /**
+   * The time that some consecutive slots of one run, which were claimed together, spend at their
+   * banks.
+   */
   static final class Wait {
-    private final SlotId slot;
+    private final SlotId first;
     private final long presentedAt;
-    private final BankDesk bank;
-    private boolean ended;
+    private final @Nullable BankDesk[] banks;
+    private int left;
 
-    private Wait(Payment payment, BankDesk bank) {
-      slot = new SlotId(payment.slot.lane(), payment.slot.slot());
-      presentedAt = Objects.requireNonNull(payment.presentedAt).nanos();
-      this.bank = bank;
+    private Wait(SlotId first, int slots, ClockReading presentedAt) {
+      this.first = first;
+      this.presentedAt = presentedAt.nanos();
+      banks = new BankDesk[slots];
     }
 
-    void end() {
-      ended = true;
+    void add(int place, BankDesk bank) {
+      banks[place] = bank;
+      left++;
+    }
+
+    void end(int place) {
+      banks[place] = null;
+      left--;
     }
   }
 
@@ -46,10 +55,10 @@ final class ClaimHeartbeat {
     this.ledger = ledger;
   }
 
-  Wait begin(Payment payment, BankDesk bank) {
-    var wait = new Wait(payment, bank);
+  /** Add the granted ones in the same turn. */
+  Wait begin(SlotId first, int slots, ClockReading presentedAt) {
+    var wait = new Wait(first, slots, presentedAt);
     waiting.add(wait);
-    payment.onGrant.run();
     schedule();
     return wait;
   }
@@ -65,18 +74,20 @@ final class ClaimHeartbeat {
     scheduled = false;
     long lately = loop.nanoTime() - PERIOD.toNanos();
     var byShard = new TreeMap<Integer, List<SlotId>>();
-    waiting.removeIf(wait -> wait.ended);
-    Run run = null;
-    List<SlotId> ofShard = new ArrayList<>();
+    waiting.removeIf(wait -> wait.left == 0);
     for (Wait wait : waiting) {
-      if (wait.presentedAt - lately <= 0 && !wait.bank.isDown()) {
-        if (!wait.slot.run().equals(run)) {
-          run = wait.slot.run();
-          ofShard = byShard.computeIfAbsent(ledger.shardOf(wait.slot), _ -> new ArrayList<>());
+      if (wait.presentedAt - lately <= 0) {
+        List<SlotId> ofShard =
+            byShard.computeIfAbsent(ledger.shardOf(wait.first), _ -> new ArrayList<>());
+        for (int place = 0; place < wait.banks.length; place++) {
+          BankDesk bank = wait.banks[place];
+          if (bank != null && !bank.isDown()) {
+            ofShard.add(new SlotId(wait.first.lane(), wait.first.slot() + place));
+          }
         }
-        ofShard.add(wait.slot);
       }
     }
+    byShard.values().removeIf(List::isEmpty);
     byShard.forEach(ledger::attend);
     schedule();
   }

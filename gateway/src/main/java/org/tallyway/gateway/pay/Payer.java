@@ -3,11 +3,11 @@ package org.tallyway.gateway.pay;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.function.Consumer;
 import org.tallyway.client.gateway.PaymentResult;
 import org.tallyway.gateway.bank.Attempt;
 import org.tallyway.gateway.bank.BankAnswer;
 import org.tallyway.gateway.bank.BankDesk;
+import org.tallyway.gateway.bank.ClockReading;
 import org.tallyway.gateway.bank.Resends;
 import org.tallyway.gateway.bank.Transfer;
 import org.tallyway.ledgerapi.HeldAttempt;
@@ -27,7 +27,7 @@ import org.tallyway.spend.SlotState;
 
 /**
  * Takes a payment from its verdict to its result, by carrying out the steps of {@link PayerRule}.
- * Only {@link #handOver} and {@link #resend} send money.
+ * Only {@link #handOver}, {@link #resend} and {@link PlainRun} send money.
  */
 final class Payer {
   /** Once this many attempts have come to nothing, the bank is said not to take the payment. */
@@ -44,7 +44,7 @@ final class Payer {
   private final RivalWaits rivalWaits;
   private long unansweredClaims;
 
-  Payer(World world, Settler settler, OwnSends sends) {
+  Payer(World world, Settler settler, OwnSends sends, ClaimHeartbeat claimHeartbeat) {
     this.sends = sends;
     this.world = world;
     this.settler = settler;
@@ -53,7 +53,11 @@ final class Payer {
     prover = new Prover(world.loop(), world.archive());
     presenter = new Presenter(world.loop(), world.ledger());
     rivalWaits = new RivalWaits(world.loop(), this::advance, this::conclude);
-    claimHeartbeat = new ClaimHeartbeat(world.loop(), world.ledger());
+    this.claimHeartbeat = claimHeartbeat;
+  }
+
+  ClaimConditions conditions() {
+    return claimConditions;
   }
 
   void advance(Payment payment) {
@@ -127,13 +131,23 @@ final class Payer {
     presenter.present(
         payment,
         new Presentation.Claim(payment.decision().bank(), attempt.number(), sender, payment.forLog),
-        (reply, mayStand) -> {
-          if (reply.isPresent()) {
-            claimed(payment, bank, attempt, reply.get());
-          } else {
-            unanswered(payment, attempt, mayStand);
-          }
-        });
+        (reply, mayStand) -> claimEnded(payment, bank, attempt, reply, mayStand));
+  }
+
+  /** Goes on from the ledger's reply to a claim, for which room at the bank is booked. */
+  void claimEnded(
+      Payment payment,
+      BankDesk bank,
+      Attempt attempt,
+      Optional<SlotState> reply,
+      boolean mayStand) {
+    payment.bookedAt = bank;
+    payment.payable = true;
+    if (reply.isPresent()) {
+      claimed(payment, bank, attempt, reply.get());
+    } else {
+      unanswered(payment, attempt, mayStand);
+    }
   }
 
   private static HeldAttempt heldAs(Payment payment, Attempt attempt) {
@@ -186,22 +200,29 @@ final class Payer {
   }
 
   private void handOver(Payment payment, BankDesk bank, Attempt attempt) {
-    Consumer<BankAnswer> conclude = answer -> conclude(payment, attempt.number(), answer);
-    payment.ownAttempt = OptionalLong.of(attempt.number());
     payment.bookedAt = null;
-    ClaimHeartbeat.Wait wait = claimHeartbeat.begin(payment, bank);
+    ClockReading presentedAt = Objects.requireNonNull(payment.presentedAt);
+    ClaimHeartbeat.Wait wait = claimHeartbeat.begin(payment.slot, 1, presentedAt);
+    wait.add(0, bank);
+    payment.onGrant.run();
     bank.handOver(
         new Transfer(attempt, payment.decision(), payment.priority),
-        Objects.requireNonNull(payment.presentedAt),
+        presentedAt,
         answer -> {
-          wait.end();
-          sends.end(heldAs(payment, attempt));
-          if (PayerRule.afterSending(answer.word()) == Step.FENCE) {
-            bank.enquire(attempt, true, conclude);
-          } else {
-            conclude.accept(answer);
-          }
+          wait.end(0);
+          sent(payment, bank, attempt, answer);
         });
+  }
+
+  /** Goes on from the bank's answer to the payment's own attempt. */
+  void sent(Payment payment, BankDesk bank, Attempt attempt, BankAnswer answer) {
+    payment.ownAttempt = OptionalLong.of(attempt.number());
+    sends.end(heldAs(payment, attempt));
+    if (PayerRule.afterSending(answer.word()) == Step.FENCE) {
+      bank.enquire(attempt, true, last -> conclude(payment, attempt.number(), last));
+    } else {
+      conclude(payment, attempt.number(), answer);
+    }
   }
 
   /** A cancellation that got no answer may have been recorded, so it is in doubt. */

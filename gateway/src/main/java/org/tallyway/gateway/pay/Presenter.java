@@ -3,72 +3,49 @@ package org.tallyway.gateway.pay;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import org.tallyway.client.payout.Priority;
 import org.tallyway.gateway.bank.ClockReading;
 import org.tallyway.ledgerapi.Bundle;
 import org.tallyway.ledgerapi.LedgerApi;
 import org.tallyway.ledgerapi.PackedReceipts;
-import org.tallyway.ledgerapi.PerShard;
 import org.tallyway.protocol.receipt.PublicPart;
 import org.tallyway.runtime.Loop;
-import org.tallyway.runtime.flow.Conveyor;
 import org.tallyway.spend.Presentation;
 import org.tallyway.spend.SlotState;
 
 /** Takes payments to their shards of the ledger, in batches. */
 final class Presenter {
-  /**
-   * So a loop has at most 4,096 claims of each priority at a shard. A backlog waits here, where it
-   * is not yet timed and does not hold up the watches' checks.
-   */
+  /** So a loop has at most 4,096 claims of each priority at a shard. */
   private static final int BATCH_LIMIT = 128;
 
-  private static final int BATCHES_IN_FLIGHT = 8;
-
-  /** A grant makes two round trips, the second from the ledger to its witness. */
-  private static final int FULL_BATCHES_IN_FLIGHT = 2 * BATCHES_IN_FLIGHT;
-
-  private static final int SPACED_BATCHES_IN_FLIGHT = 32;
-
   private record Waiting(
-      Payment payment, Presentation.Intent intent, LedgerApi.Ending<SlotState> done) {}
+      Payment payment, Presentation.Intent intent, LedgerApi.Ending<SlotState> done)
+      implements ShardQueues.Item {
+    @Override
+    public int slots() {
+      return 1;
+    }
 
-  private final Loop loop;
-  private final LedgerApi ledger;
-  private final PerShard<Conveyor<Waiting>> instant;
-  private final PerShard<Conveyor<Waiting>> bulk;
-
-  Presenter(Loop loop, LedgerApi ledger) {
-    this.loop = loop;
-    this.ledger = ledger;
-    instant = conveyors();
-    bulk = conveyors();
+    @Override
+    public void ended(ClockReading leftAt, Optional<List<SlotState>> states, boolean mayHaveRun) {
+      payment.presentedAt = leftAt;
+      done.ended(states.map(List::getFirst), mayHaveRun);
+    }
   }
 
-  private PerShard<Conveyor<Waiting>> conveyors() {
-    return new PerShard<>(
-        shard ->
-            new Conveyor<Waiting>(
-                    loop,
-                    BATCH_LIMIT,
-                    BATCHES_IN_FLIGHT,
-                    (batch, returned) -> send(shard, batch, returned))
-                .fullUpTo(FULL_BATCHES_IN_FLIGHT)
-                .spacedUpTo(SPACED_BATCHES_IN_FLIGHT));
+  private final LedgerApi ledger;
+  private final ShardQueues<Waiting> queues;
+
+  Presenter(Loop loop, LedgerApi ledger) {
+    this.ledger = ledger;
+    queues = new ShardQueues<>(loop, ledger, BATCH_LIMIT, Presenter::bundles);
   }
 
   /** Calls back with nothing if the ledger is out of reach. */
   void present(Payment payment, Presentation.Intent intent, LedgerApi.Ending<SlotState> done) {
-    conveyorOf(payment, ledger.shardOf(payment.slot)).add(new Waiting(payment, intent, done));
+    queues.add(ledger.shardOf(payment.slot), payment.priority, new Waiting(payment, intent, done));
   }
 
-  private Conveyor<Waiting> conveyorOf(Payment payment, int shard) {
-    return (payment.priority == Priority.INSTANT ? instant : bulk).get(shard);
-  }
-
-  private void send(int shard, List<Waiting> batch, Runnable returned) {
-    ClockReading now = ClockReading.on(loop);
-    batch.forEach(waiting -> waiting.payment().presentedAt = now);
+  private static List<Bundle> bundles(List<Waiting> batch) {
     var bundles = new ArrayList<Bundle>();
     int start = 0;
     for (int i = 1; i <= batch.size(); i++) {
@@ -78,22 +55,7 @@ final class Presenter {
         start = i;
       }
     }
-    ledger.present(
-        shard,
-        bundles,
-        (reply, mayHaveRun) -> {
-          returned.run();
-          if (reply.isEmpty()) {
-            // The queue fails too, or each batch of it would take as long again to learn the same.
-            List<Waiting> unsent = conveyorOf(batch.getFirst().payment(), shard).takeQueued();
-            batch.forEach(waiting -> waiting.done().ended(Optional.empty(), mayHaveRun));
-            unsent.forEach(waiting -> waiting.done().ended(Optional.empty(), false));
-            return;
-          }
-          for (int i = 0; i < batch.size(); i++) {
-            batch.get(i).done().ended(Optional.of(reply.get().get(i)), true);
-          }
-        });
+    return bundles;
   }
 
   private static boolean belongTogether(Payment one, Payment other) {

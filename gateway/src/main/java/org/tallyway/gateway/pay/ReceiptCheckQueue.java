@@ -23,14 +23,14 @@ final class ReceiptCheckQueue {
   /** With a bank's 20 s, this is as long as a client waits for an answer. */
   private static final long QUEUE_PATIENCE_NANOS = Duration.ofSeconds(10).toNanos();
 
-  /** A list whose receipts are started one by one. */
+  /** A list whose receipts are started in turns. */
   interface Work {
     int unstarted();
 
-    void startNext();
+    void startSome(int count);
 
-    /** Ends the next receipt as one for which there is no room. */
-    void refuseNext();
+    /** Ends the unstarted ones, for which there is no room. */
+    void refuseRest();
   }
 
   private record Queued(Work work, long since) {}
@@ -65,9 +65,7 @@ final class ReceiptCheckQueue {
 
   /** A long list goes to the back after each turn, so that short ones pass it. */
   private void checkInstant(Work work) {
-    for (int left = Math.min(work.unstarted(), LONG_TURN); left > 0; left--) {
-      work.startNext();
-    }
+    work.startSome(Math.min(work.unstarted(), LONG_TURN));
     if (work.unstarted() > 0) {
       instant.add(work);
     }
@@ -104,9 +102,10 @@ final class ReceiptCheckQueue {
       int count = room <= 0 ? work.unstarted() : Math.min(work.unstarted(), Math.min(left, room));
       paymentsUnderWay.startBulk(count);
       left -= count;
-      Runnable step = room <= 0 ? work::refuseNext : work::startNext;
-      for (int i = 0; i < count; i++) {
-        step.run();
+      if (room <= 0) {
+        work.refuseRest();
+      } else {
+        work.startSome(count);
       }
       if (work.unstarted() == 0) {
         bulk.remove();

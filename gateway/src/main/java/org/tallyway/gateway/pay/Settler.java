@@ -24,6 +24,9 @@ public final class Settler {
   /** Nobody waits for these, so they gather for a while, and leave the ledger's syncs to claims. */
   private static final Duration LINGER = Duration.ofMillis(50);
 
+  /** From this age on they go with the next claim, and so share its sync. */
+  private static final long RIDING_AGE_NANOS = Duration.ofMillis(30).toNanos();
+
   private static final int BATCH_LIMIT = 10_000;
   private static final int BATCHES_IN_FLIGHT = 4;
   private static final int UNRECORDED_LIMIT = 100_000;
@@ -34,7 +37,11 @@ public final class Settler {
   }
 
   private record Waiting(
-      Settlement settlement, @Nullable Grounds grounds, Places places, Consumer<Boolean> done) {}
+      int shard,
+      Settlement settlement,
+      @Nullable Grounds grounds,
+      Places places,
+      Consumer<Boolean> done) {}
 
   private final Loop loop;
   private final LedgerApi ledger;
@@ -45,6 +52,9 @@ public final class Settler {
 
   /** Apart, since an outage makes these without end, and nearly all are for nothing. */
   private final Places ofUnanswered = new Places();
+
+  private Loop.@Nullable Timer lingerTimer;
+  private long lingeringSince;
 
   public Settler(Loop loop, LedgerApi ledger, RecentRejections rejections) {
     this.rejections = rejections;
@@ -65,16 +75,39 @@ public final class Settler {
    */
   public void now(Settlement settlement, Consumer<Boolean> done) {
     ofGranted.taken++;
-    dispatch(new Waiting(settlement, groundsOf(settlement), ofGranted, done));
+    dispatch(
+        new Waiting(
+            ledger.shardOf(settlement.slot()), settlement, groundsOf(settlement), ofGranted, done));
   }
 
   public void soon(Settlement settlement) {
-    linger(settlement, groundsOf(settlement), ofGranted);
+    soon(ledger.shardOf(settlement.slot()), settlement);
+  }
+
+  void soon(int shard, Settlement settlement) {
+    linger(shard, settlement, groundsOf(settlement), ofGranted);
+  }
+
+  /** Whether {@link #soon} would keep a settlement, and not drop it. */
+  boolean hasRoom() {
+    return ofGranted.taken < UNRECORDED_LIMIT / 2;
+  }
+
+  /** Says that a claim is about to leave for the ledger. */
+  void claimLeaves() {
+    if (lingerTimer != null && loop.nanoTime() - lingeringSince >= RIDING_AGE_NANOS) {
+      lingerTimer.cancel();
+      sendLingering();
+    }
   }
 
   /** Gives up a claim that may stand though no answer came, and that will never be used. */
   public void releaseUnanswered(SlotId slot, long attempt) {
-    linger(new Settlement(slot, attempt, Settlement.Ending.RELEASED), null, ofUnanswered);
+    linger(
+        ledger.shardOf(slot),
+        new Settlement(slot, attempt, Settlement.Ending.RELEASED),
+        null,
+        ofUnanswered);
   }
 
   /** How many settlements the ledger has yet to confirm. */
@@ -88,24 +121,26 @@ public final class Settler {
         : null;
   }
 
-  private void linger(Settlement settlement, @Nullable Grounds grounds, Places places) {
+  private void linger(int shard, Settlement settlement, @Nullable Grounds grounds, Places places) {
     if (places.taken >= UNRECORDED_LIMIT) {
       return;
     }
-    if (lingering.isEmpty()) {
-      loop.schedule(LINGER, this::sendLingering);
+    if (lingerTimer == null) {
+      lingeringSince = loop.nanoTime();
+      lingerTimer = loop.schedule(LINGER, this::sendLingering);
     }
     places.taken++;
-    lingering.add(new Waiting(settlement, grounds, places, _ -> {}));
+    lingering.add(new Waiting(shard, settlement, grounds, places, _ -> {}));
   }
 
   private void sendLingering() {
+    lingerTimer = null;
     lingering.forEach(this::dispatch);
     lingering.clear();
   }
 
   private void dispatch(Waiting waiting) {
-    shards.get(ledger.shardOf(waiting.settlement().slot())).add(waiting);
+    shards.get(waiting.shard()).add(waiting);
   }
 
   private void send(int shard, List<Waiting> batch, Runnable returned) {
@@ -119,7 +154,7 @@ public final class Settler {
           for (Waiting waiting : batch) {
             waiting.places().taken--;
             if (!recorded) {
-              linger(waiting.settlement(), waiting.grounds(), waiting.places());
+              linger(shard, waiting.settlement(), waiting.grounds(), waiting.places());
             }
             waiting.done().accept(recorded);
           }

@@ -49,9 +49,12 @@ public record Receipt(PublicPart publicPart, KeyedBody body) {
    * that whatever it executes is in the worker's statement.
    */
   public void checkReadableBy(Passbook passbook) {
-    require(
-        passbook.tag().equals(publicPart.leaf().tag()),
-        "the receipt is not filed under its own account");
+    checkReadable(publicPart.leaf(), body, passbook);
+  }
+
+  /** The same for a receipt's parts. */
+  public static void checkReadable(Leaf leaf, KeyedBody body, Passbook passbook) {
+    require(passbook.tag().equals(leaf.tag()), "the receipt is not filed under its own account");
     require(
         passbook.bodyKey(body.salt()).equals(body.key()),
         "the account's passbook does not open the receipt");

@@ -1,0 +1,83 @@
+package org.tallyway.gateway;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.tallyway.client.payout.Priority;
+import org.tallyway.gateway.pay.BatchResults;
+import org.tallyway.protocol.receipt.BatchFrame;
+import org.tallyway.protocol.wire.InvalidException;
+import org.tallyway.runtime.Loop;
+import org.tallyway.runtime.http.Exchange;
+import org.tallyway.runtime.http.Problem;
+
+/** Takes the log's signed batches, and picks the loop that pays each. Any thread may use it. */
+final class BatchRoute {
+  /** About 100 payments. A lane whose rounds are fuller needs more than one loop. */
+  private static final int LONG_FRAME_BYTES = 20 << 10;
+
+  /** Each loop has its own share of a bank's requests, so one that runs out has the others help. */
+  private static final long HELP_NANOS = Duration.ofSeconds(5).toNanos();
+
+  private final Map<Loop, Gateway> cores;
+  private final List<Loop> frontLoops;
+  private final List<Loop> bulkLoops;
+  private final Map<Loop, BatchAnswers> answers = new HashMap<>();
+  private final AtomicInteger frontTurns = new AtomicInteger();
+  private final AtomicInteger bulkTurns = new AtomicInteger();
+  private volatile OptionalLong crowdedAt = OptionalLong.empty();
+
+  BatchRoute(Map<Loop, Gateway> cores, List<Loop> bulkLoops, ResultCounts counts) {
+    this.cores = cores;
+    this.bulkLoops = bulkLoops;
+    frontLoops = cores.keySet().stream().filter(loop -> !bulkLoops.contains(loop)).toList();
+    for (Loop loop : cores.keySet()) {
+      answers.put(
+          loop, new BatchAnswers(loop, counts, () -> crowdedAt = OptionalLong.of(loop.nanoTime())));
+    }
+  }
+
+  void serve(Exchange call) {
+    Priority priority = Priority.read(call, 1);
+    byte[] frame = call.body();
+    call.leaveDoor();
+    Loop loop = loopFor(call.loop(), priority, frame.length);
+    loop.dispatch(() -> call.guard(() -> pay(loop, call, priority, read(frame))));
+  }
+
+  private Loop loopFor(Loop own, Priority priority, int bytes) {
+    if (priority == Priority.BULK && !bulkLoops.isEmpty()) {
+      return inTurn(bulkLoops, bulkTurns);
+    }
+    OptionalLong crowded = crowdedAt;
+    boolean needsHelp = crowded.isPresent() && own.nanoTime() - crowded.getAsLong() < HELP_NANOS;
+    return needsHelp || bytes >= LONG_FRAME_BYTES ? inTurn(frontLoops, frontTurns) : own;
+  }
+
+  private static Loop inTurn(List<Loop> loops, AtomicInteger turns) {
+    return loops.get(Math.floorMod(turns.getAndIncrement(), loops.size()));
+  }
+
+  private static BatchFrame read(byte[] frame) {
+    try {
+      BatchFrame batch = BatchFrame.parse(frame);
+      InvalidException.require(!batch.toPay().isEmpty(), "it has nothing to pay");
+      return batch;
+    } catch (InvalidException malformed) {
+      throw Problem.badRequest("The batch is not valid: " + malformed.getMessage() + ".");
+    }
+  }
+
+  private void pay(Loop loop, Exchange call, Priority priority, BatchFrame batch) {
+    call.forgetBody();
+    BatchResults results =
+        Objects.requireNonNull(answers.get(loop)).open(call, batch.toPay().cardinality());
+    Objects.requireNonNull(cores.get(loop))
+        .payments()
+        .payBatch(batch, priority.urgencyOf(call), results);
+  }
+}

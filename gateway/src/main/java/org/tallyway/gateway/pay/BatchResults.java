@@ -1,0 +1,13 @@
+package org.tallyway.gateway.pay;
+
+import org.tallyway.client.gateway.PaymentReply;
+import org.tallyway.runtime.http.ResultSink;
+
+/** Takes the results of a signed batch's payments, by their positions in it. */
+public interface BatchResults extends ResultSink<PaymentReply> {
+  /** In place of {@link #put}, for the usual result. */
+  void executed(int position);
+
+  /** A payment has found no room in this loop's share of its bank. */
+  void crowded();
+}

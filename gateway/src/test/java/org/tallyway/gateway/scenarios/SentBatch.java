@@ -1,0 +1,78 @@
+package org.tallyway.gateway.scenarios;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.IntPredicate;
+import org.tallyway.client.gateway.PaymentReply;
+import org.tallyway.client.payout.Priority;
+import org.tallyway.gateway.Gateway;
+import org.tallyway.gateway.pay.BatchResults;
+import org.tallyway.protocol.receipt.BatchFrame;
+import org.tallyway.protocol.receipt.Leaf;
+import org.tallyway.protocol.receipt.Receipt;
+
+/** A signed batch on its way through a gateway, as the log would send it. */
+final class SentBatch implements BatchResults {
+  final Map<Integer, String> results = new TreeMap<>();
+  boolean taken;
+  boolean crowded;
+  private final PaymentSide side;
+  private final int payments;
+
+  SentBatch(PaymentSide side, int gateway, List<Receipt> batch) {
+    this(side, gateway, batch, _ -> true, Priority.INSTANT);
+  }
+
+  SentBatch(
+      PaymentSide side, int gateway, List<Receipt> batch, IntPredicate toPay, Priority priority) {
+    this.side = side;
+    BatchFrame frame = frameOf(batch, toPay);
+    payments = frame.toPay().cardinality();
+    Gateway core = side.gateway(gateway);
+    side.loopOf(gateway).execute(() -> core.payments().payBatch(frame, priority.urgency(), this));
+  }
+
+  static BatchFrame frameOf(List<Receipt> batch, IntPredicate toPay) {
+    var frame = new BatchFrame.Writer(batch.getFirst().publicPart().batch());
+    for (int position = 0; position < batch.size(); position++) {
+      Leaf leaf = batch.get(position).publicPart().leaf();
+      if (toPay.test(position)) {
+        frame.pay(leaf, batch.get(position).body());
+      } else {
+        frame.skip(leaf.hash());
+      }
+    }
+    return BatchFrame.parse(frame.toBytes());
+  }
+
+  /** Each result in a few words, in order. */
+  List<String> await() {
+    assertThat(side.clock.runUntil(() -> results.size() == payments, Duration.ofMinutes(1)))
+        .isTrue();
+    return List.copyOf(results.values());
+  }
+
+  @Override
+  public void executed(int position) {
+    assertThat(results.put(position, "executed")).isNull();
+  }
+
+  @Override
+  public void put(int position, PaymentReply reply) {
+    assertThat(results.put(position, PaymentSide.describe(reply.result()))).isNull();
+  }
+
+  @Override
+  public void taken() {
+    taken = true;
+  }
+
+  @Override
+  public void crowded() {
+    crowded = true;
+  }
+}

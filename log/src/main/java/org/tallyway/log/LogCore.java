@@ -189,7 +189,8 @@ public final class LogCore {
                     threads.forwarding(),
                     world.rpc(),
                     () -> peers(world)));
-    var issuer = new Issuer(lane, operator, keeper, paying.rules(), loop, threads.readers());
+    var issuer =
+        new Issuer(lane, operator, keeper, working, paying.rules(), loop, threads.readers());
     var screening = new Screening(lane, operator, issuer, this::loggedAmong);
     terms = new TermsExchange(lane, operator, leaders, loop);
     terms.start();

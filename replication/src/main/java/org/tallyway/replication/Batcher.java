@@ -3,11 +3,12 @@ package org.tallyway.replication;
 import java.util.List;
 import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.flow.Conveyor;
+import org.tallyway.runtime.flow.Pace;
 
 /**
- * Turns a stream of items into commands, each holding whatever has arrived. It never waits on a
- * timer: an item leaves at the end of the loop's turn, or as soon as the pipeline has room. Used on
- * the replica's loop only.
+ * Turns a stream of items into commands, each holding whatever has arrived. Unless it has a pace,
+ * an item leaves at the end of the loop's turn, or as soon as the pipeline has room. Used on the
+ * replica's loop only.
  *
  * @param <T> one caller's item
  * @param <R> what the machine returns for a command
@@ -49,6 +50,12 @@ public final class Batcher<T, R> {
         new Conveyor<T>(
                 loop, codec::size, limits.commandBytes(), limits.commandsInFlight(), this::submit)
             .spacedUpTo(limits.spacedInFlight());
+  }
+
+  /** Has its commands keep a pace. */
+  public Batcher<T, R> at(Pace pace) {
+    conveyor.at(pace);
+    return this;
   }
 
   /** Queues an item, or returns false, having done nothing, if the queue is full. */

@@ -4,10 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.tallyway.runtime.flow.Conveyor;
+import org.tallyway.runtime.flow.Pace;
 
 class ConveyorTest {
   private final SimulatedClock clock = new SimulatedClock();
@@ -15,6 +19,46 @@ class ConveyorTest {
   private final List<Long> waitsMicros = new ArrayList<>();
   private int inFlight;
   private int mostInFlight;
+
+  private final List<Integer> sizes = new ArrayList<>();
+
+  @ParameterizedTest
+  @CsvSource({"1, 200", "4, 50"})
+  void aBusyConveyorKeepsItsPace(int beats, int rounds) {
+    Conveyor<Long> conveyor = paced(beats);
+    loop.every(Duration.ofNanos(100_000), () -> conveyor.add(loop.nanoTime()));
+    clock.runFor(Duration.ofSeconds(1));
+
+    assertThat(sizes).hasSizeBetween(rounds, rounds + 2);
+    assertThat(Collections.max(waitsMicros)).isLessThanOrEqualTo(5000L * beats);
+  }
+
+  @Test
+  void neitherAnItemAfterAQuietGapNorAFullBatchWaits() {
+    Conveyor<Long> conveyor = paced(1);
+    for (int round = 0; round < 10; round++) {
+      for (int count : List.of(1, 256)) {
+        IntStream.range(0, count).forEach(_ -> conveyor.add(loop.nanoTime()));
+        clock.settle();
+      }
+      clock.runFor(Duration.ofNanos(5_300_000));
+    }
+
+    assertThat(waitsMicros).hasSize(20).containsOnly(0L);
+  }
+
+  private Conveyor<Long> paced(int beats) {
+    return new Conveyor<Long>(
+            loop,
+            10_000,
+            1,
+            (batch, returned) -> {
+              waitsMicros.add((loop.nanoTime() - batch.getFirst()) / 1000);
+              sizes.add(batch.size());
+              returned.run();
+            })
+        .at(new Pace(() -> beats, 256));
+  }
 
   @ParameterizedTest
   @CsvSource({

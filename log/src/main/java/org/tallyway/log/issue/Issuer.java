@@ -16,6 +16,7 @@ import org.tallyway.client.payout.Priority;
 import org.tallyway.log.book.Handling;
 import org.tallyway.log.book.PayoutRules;
 import org.tallyway.log.ids.IdState;
+import org.tallyway.log.lanes.WorkingLanes;
 import org.tallyway.log.state.Cession;
 import org.tallyway.log.state.Command;
 import org.tallyway.log.state.Draft;
@@ -31,6 +32,7 @@ import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.replication.Batcher;
 import org.tallyway.replication.Outcome;
 import org.tallyway.runtime.Loop;
+import org.tallyway.runtime.flow.Pace;
 
 /**
  * Issues receipts for the lane that this node leads. A front thread encrypts and looks the ids up,
@@ -62,6 +64,12 @@ public final class Issuer {
   private static final Batcher.Limits INSTANT_LIMITS =
       new Batcher.Limits(1 << 20, 1, 32, 64L << 20);
 
+  /** About one signed batch. */
+  private static final int FULL_ROUND_BYTES = 48 << 10;
+
+  /** Each lane adds a beat between rounds, so that they do not multiply, until the wait shows. */
+  private static final int MOST_BEATS = 4;
+
   private final Lane lane;
   private final Operator operator;
   private final WindowKeeper keeper;
@@ -79,6 +87,7 @@ public final class Issuer {
       Lane lane,
       Operator operator,
       WindowKeeper keeper,
+      WorkingLanes working,
       PayoutRules rules,
       Loop loop,
       Executor readers) {
@@ -88,7 +97,9 @@ public final class Issuer {
     this.keeper = keeper;
     this.loop = loop;
     repeats = new Repeats(operator, readers, new Asks(lane, rules, loop, readers));
-    instant = new Batcher<>(loop, lane.replica(), INSTANT_LIMITS, new Commands());
+    instant =
+        new Batcher<>(loop, lane.replica(), INSTANT_LIMITS, new Commands())
+            .at(new Pace(() -> Math.min(working.count(), MOST_BEATS), FULL_ROUND_BYTES));
     bulkBesideInstant = new Batcher<>(loop, lane.replica(), bulkLimits(2), new Commands());
     bulkAlone = new Batcher<>(loop, lane.replica(), bulkLimits(8), new Commands());
     lastInstantAt = loop.nanoTime() - Intake.INSTANT_MEMORY_NANOS;

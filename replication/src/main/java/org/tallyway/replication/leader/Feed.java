@@ -38,6 +38,7 @@ final class Feed {
   private boolean reading;
   private boolean closed;
   private boolean withheld;
+  private boolean sentSinceTick;
 
   /** Rejections of messages up to this serial have already been acted on. */
   private long rewoundAt;
@@ -100,9 +101,13 @@ final class Feed {
     }
   }
 
+  /** Entries stand in for a heartbeat only while they are answered, since that waits for a disk. */
   void tick() {
+    if (!sentSinceTick || silentTicks > 0) {
+      heartbeat(true);
+    }
+    sentSinceTick = false;
     silentTicks = Math.min(silentTicks + 1, Tuning.TICKS_PER_TIMEOUT);
-    heartbeat(true);
   }
 
   /** Sends no entries. A follower that has missed a message rejects it, which resends the rest. */
@@ -228,6 +233,7 @@ final class Feed {
     }
     lastSerial = sender.append(node, next - 1, entries, false);
     toldCommit = log.commitIndex();
+    sentSinceTick = true;
     next += entries.size();
     window.add(new Sent(next - 1, bytes));
     windowBytes += bytes;

@@ -23,8 +23,11 @@ import org.tallyway.runtime.Loop;
 
 /** One term in which this node leads. */
 public final class Leadership {
-  /** Under load the next append carries the commit index, so a message of its own can wait. */
-  private static final Duration COMMIT_NOTICE_DELAY = Duration.ofMillis(5);
+  /** The next append carries the commit index, so a message of its own can wait a moment. */
+private static final Duration COMMIT_NOTICE_DELAY = Duration.ofMillis(5);
+
+/** While commands come less than this apart, it waits this long, and so is never needed. */
+private static final Duration BUSY_GAP = Duration.ofMillis(25);
 
   /** A leader whose own disk is this far behind takes no more. */
   private static final long MAX_UNSYNCED_BYTES = 64L << 20;
@@ -48,6 +51,8 @@ public final class Leadership {
   private boolean membersSettled;
   private boolean commitNoticeScheduled;
   private boolean heartbeatScheduled;
+private long lastCommandAt;
+private boolean busy;
 
   /** Begins as soon as the election is won, when the log ends with the term's first entry. */
   public Leadership(String self, GroupLog log, Consensus consensus, Outbox outbox, Loop loop) {
@@ -58,6 +63,7 @@ public final class Leadership {
     this.loop = loop;
     term = log.ballot().term();
     firstIndex = log.last().index();
+lastCommandAt = loop.nanoTime() - BUSY_GAP.toNanos();
     openFeeds();
     feeds.values().forEach(Feed::pump);
   }
@@ -83,6 +89,8 @@ public final class Leadership {
     if (payload instanceof Payload.Reconfigure) {
       openFeeds();
     }
+busy = payload instanceof Payload.Command && loop.nanoTime() - lastCommandAt < BUSY_GAP.toNanos();
+if (payload instanceof Payload.Command) { lastCommandAt = loop.nanoTime(); }
     feeds.values().forEach(Feed::pump);
     return index;
   }
@@ -267,11 +275,15 @@ public final class Leadership {
   private void scheduleCommitNotice() {
     if (!commitNoticeScheduled) {
       commitNoticeScheduled = true;
-      loop.schedule(
-          COMMIT_NOTICE_DELAY,
+      long last = log.last().index();
+      loop.schedule(busy ? BUSY_GAP : COMMIT_NOTICE_DELAY,
           () -> {
             commitNoticeScheduled = false;
-            feeds.values().forEach(Feed::tellCommit);
+            if (!busy || log.last().index() == last) {
+              feeds.values().forEach(Feed::tellCommit);
+            } else if (current()) {
+              scheduleCommitNotice();
+            }
           });
     }
   }

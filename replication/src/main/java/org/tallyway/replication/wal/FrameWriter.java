@@ -13,7 +13,7 @@ import org.tallyway.runtime.store.FileWork;
 /** Writes and syncs frames. Used by one thread at a time. */
 final class FrameWriter {
   /** Writes run to the end of a page, so that the kernel never has to read the page first. */
-  private static final int PAGE_BYTES = 4096;
+  static final int PAGE_BYTES = 4096;
 
   private static final byte[] PADDING = new byte[PAGE_BYTES];
 

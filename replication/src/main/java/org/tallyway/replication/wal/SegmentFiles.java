@@ -89,7 +89,12 @@ final class SegmentFiles {
 
   private void fill(Path file, int offset, int length) throws IOException {
     try (FileChannel channel = openForWriting(file)) {
-      FileWork.writeFully(channel, ByteBuffer.allocate(length), offset);
+      // The kernel caches a large write as one unit, and then walks all of it at each sync.
+      var page = ByteBuffer.allocate(FrameWriter.PAGE_BYTES);
+      for (int done = 0; done < length; done += page.capacity()) {
+        FileWork.writeFully(
+            channel, page.clear().limit(Math.min(page.capacity(), length - done)), offset + done);
+      }
       world.disk().sync(channel);
     }
   }

@@ -36,6 +36,9 @@ public final class Conveyor<T> {
   private long spacingNanos = SPACING_NANOS;
   private long departedAt;
   private int inFlight;
+  private Pace pace = Pace.NONE;
+  private long dueAt;
+  private boolean awaitingPace;
   private boolean departureScheduled;
   private boolean awaitingSpace;
 
@@ -74,6 +77,13 @@ public final class Conveyor<T> {
     return this;
   }
 
+  /** Also holds light batches back until their instant. */
+  public Conveyor<T> at(Pace wanted) {
+    pace = wanted;
+    dueAt = loop.nanoTime();
+    return this;
+  }
+
   public void add(T item) {
     queue.add(item);
     queuedWeight += weight.applyAsInt(item);
@@ -93,6 +103,10 @@ public final class Conveyor<T> {
     return queuedWeight;
   }
 
+  private boolean isDue() {
+    return queuedWeight >= pace.fullWeight() || loop.nanoTime() - dueAt >= 0;
+  }
+
   private boolean mayLeave() {
     return inFlight < inFlightLimit
         || (inFlight < fullLimit && queuedWeight >= batchLimit)
@@ -103,7 +117,9 @@ public final class Conveyor<T> {
     if (departureScheduled || queue.isEmpty()) {
       return;
     }
-    if (mayLeave()) {
+    if (!isDue()) {
+      awaitPace();
+    } else if (mayLeave()) {
       departureScheduled = true;
       loop.execute(this::depart);
     } else if (farAway && !awaitingSpace && inFlight < spacedLimit && queuedWeight < batchLimit) {
@@ -118,9 +134,21 @@ public final class Conveyor<T> {
     }
   }
 
+  private void awaitPace() {
+    if (!awaitingPace) {
+      awaitingPace = true;
+      loop.schedule(
+          Duration.ofNanos(dueAt - loop.nanoTime()),
+          () -> {
+            awaitingPace = false;
+            scheduleDeparture();
+          });
+    }
+  }
+
   private void depart() {
     departureScheduled = false;
-    while (!queue.isEmpty() && mayLeave()) {
+    while (!queue.isEmpty() && isDue() && mayLeave()) {
       var batch = new ArrayList<T>(Math.min(queue.size(), batchLimit));
       long load = 0;
       while (!queue.isEmpty() && load < batchLimit) {
@@ -131,6 +159,7 @@ public final class Conveyor<T> {
       inFlight++;
       long now = loop.nanoTime();
       departedAt = now;
+      dueAt = pace.nextAfter(now);
       carrier.carry(batch, () -> returned(now));
     }
     scheduleDeparture();

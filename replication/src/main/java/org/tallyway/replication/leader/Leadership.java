@@ -24,10 +24,10 @@ import org.tallyway.runtime.Loop;
 /** One term in which this node leads. */
 public final class Leadership {
   /** The next append carries the commit index, so a message of its own can wait a moment. */
-private static final Duration COMMIT_NOTICE_DELAY = Duration.ofMillis(5);
+  private static final Duration COMMIT_NOTICE_DELAY = Duration.ofMillis(5);
 
-/** While commands come less than this apart, it waits this long, and so is never needed. */
-private static final Duration BUSY_GAP = Duration.ofMillis(25);
+  /** While commands come less than this apart, it waits this long, and so is never needed. */
+  private static final Duration BUSY_GAP = Duration.ofMillis(25);
 
   /** A leader whose own disk is this far behind takes no more. */
   private static final long MAX_UNSYNCED_BYTES = 64L << 20;
@@ -51,8 +51,8 @@ private static final Duration BUSY_GAP = Duration.ofMillis(25);
   private boolean membersSettled;
   private boolean commitNoticeScheduled;
   private boolean heartbeatScheduled;
-private long lastCommandAt;
-private boolean busy;
+  private long lastCommandAt;
+  private boolean busy;
 
   /** Begins as soon as the election is won, when the log ends with the term's first entry. */
   public Leadership(String self, GroupLog log, Consensus consensus, Outbox outbox, Loop loop) {
@@ -63,7 +63,7 @@ private boolean busy;
     this.loop = loop;
     term = log.ballot().term();
     firstIndex = log.last().index();
-lastCommandAt = loop.nanoTime() - BUSY_GAP.toNanos();
+    lastCommandAt = loop.nanoTime() - BUSY_GAP.toNanos();
     openFeeds();
     feeds.values().forEach(Feed::pump);
   }
@@ -89,8 +89,11 @@ lastCommandAt = loop.nanoTime() - BUSY_GAP.toNanos();
     if (payload instanceof Payload.Reconfigure) {
       openFeeds();
     }
-busy = payload instanceof Payload.Command && loop.nanoTime() - lastCommandAt < BUSY_GAP.toNanos();
-if (payload instanceof Payload.Command) { lastCommandAt = loop.nanoTime(); }
+    busy =
+        payload instanceof Payload.Command && loop.nanoTime() - lastCommandAt < BUSY_GAP.toNanos();
+    if (payload instanceof Payload.Command) {
+      lastCommandAt = loop.nanoTime();
+    }
     feeds.values().forEach(Feed::pump);
     return index;
   }
@@ -276,7 +279,8 @@ if (payload instanceof Payload.Command) { lastCommandAt = loop.nanoTime(); }
     if (!commitNoticeScheduled) {
       commitNoticeScheduled = true;
       long last = log.last().index();
-      loop.schedule(busy ? BUSY_GAP : COMMIT_NOTICE_DELAY,
+      loop.schedule(
+          busy ? BUSY_GAP : COMMIT_NOTICE_DELAY,
           () -> {
             commitNoticeScheduled = false;
             if (!busy || log.last().index() == last) {

@@ -17,6 +17,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.tallyway.replication.rig.Life;
 import org.tallyway.replication.rig.Rig;
 import org.tallyway.replication.rig.Worlds;
+import org.tallyway.replication.world.Tuning;
 import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.store.FileTrees;
 
@@ -49,7 +50,7 @@ class TwoHistoriesTest {
   @ValueSource(booleans = {true, false})
   void norDoesOneIfNeitherHistoryHasNames(boolean upgraded) {
     startWithoutNames();
-    Map<String, Path> tuesday = loseTuesday(20);
+    Map<String, Path> tuesday = loseTuesday(20, this::keepWholeLogs);
     rig.commit(30);
     if (upgraded) {
       upgrade();
@@ -347,6 +348,10 @@ class TwoHistoriesTest {
 
   /** Returns Tuesday's disks, and leaves the group running on Monday's. */
   private Map<String, Path> loseTuesday(int commands) {
+    return loseTuesday(commands, () -> {});
+  }
+
+  private Map<String, Path> loseTuesday(int commands, Runnable beforeGoingBack) {
     rig.commit(5);
     Map<String, Path> monday = stopAndCopy();
     mondaysEnd = rig.confirmed.lastKey();
@@ -356,8 +361,25 @@ class TwoHistoriesTest {
     Map<String, Path> tuesday = stopAndCopy();
     rig.listed.forEach(rig::start);
     rig.forgetAfter(mondaysEnd);
+    beforeGoingBack.run();
     goBackTo(monday);
     return tuesday;
+  }
+
+  /** Otherwise the moment of a persist decides whether a disk is compared, or just replaced. */
+  private void keepWholeLogs() {
+    Tuning usual = rig.tunings.get();
+    rig.tunings =
+        () ->
+            new Tuning(
+                usual.electionTimeout(),
+                usual.segmentBytes(),
+                usual.spareSegments(),
+                usual.cachedBytes(),
+                usual.retainedBytes(),
+                1 << 20,
+                Duration.ofHours(1),
+                usual.copyBytesPerSecond());
   }
 
   private void putBack(String name, Map<String, Path> disks) {

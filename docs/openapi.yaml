@@ -445,6 +445,19 @@ paths:
       responses:
         "200": {description: OK, content: {application/json: {schema: {type: object, required: [slots], properties: {slots: {type: array, items: {$ref: "#/components/schemas/Count"}}}}}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/facts:
+    get:
+      tags: [gateway]
+      summary: The ledger's facts about one lane's payments, from a cursor on
+      description: Only the log reads this. Its bytes may change with any release.
+      security: [gateway: []]
+      parameters:
+        - $ref: "#/components/parameters/FromLane"
+        - {name: after, in: query, schema: {type: string}, example: "0"}
+        - {name: patient, in: query, description: "With 0, a slow shard is left for a later call.", schema: {type: integer}, example: 1}
+      responses:
+        "200": {description: OK, content: {application/octet-stream: {}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/returns/changes:
     get:
       tags: [gateway]

@@ -25,6 +25,7 @@ import org.tallyway.client.payout.Priority;
 import org.tallyway.gateway.doubt.AmountCheck;
 import org.tallyway.gateway.doubt.CurrentStatus;
 import org.tallyway.gateway.doubt.DoubtPage;
+import org.tallyway.gateway.doubt.FactFeed;
 import org.tallyway.gateway.doubt.Inquiries;
 import org.tallyway.gateway.doubt.Issuance;
 import org.tallyway.gateway.doubt.LedgerOutcomes;
@@ -36,6 +37,7 @@ import org.tallyway.gateway.pay.ServedBank;
 import org.tallyway.gateway.pay.WarmUp;
 import org.tallyway.gateway.pay.World;
 import org.tallyway.ledgerapi.DoubtQuery;
+import org.tallyway.ledgerapi.FactPage;
 import org.tallyway.ledgerapi.HandOvers;
 import org.tallyway.ledgerapi.LedgerApi;
 import org.tallyway.ledgerapi.Return;
@@ -145,6 +147,7 @@ public final class GatewayRoutes {
     routes.get("/v1/banks/{bank}/payments", Access.TOKEN, this::handOvers);
     routes.get(ReturnState.PATH, Access.TOKEN, this::returns);
     routes.get(ReturnChanges.PATH, Access.TOKEN, this::returnChanges);
+    routes.get(FactPage.PATH, Access.TOKEN, this::facts);
     routes.get("/v1/doubts", Access.TOKEN, this::doubts);
     // The operator's engine holds the gateway token, and a false ruling is a second payment.
     routes.post("/v1/doubts/{lane}/{slot}", Access.ADMIN, call -> atSlot(call, this::rule));
@@ -342,6 +345,24 @@ public final class GatewayRoutes {
           lane,
           after,
           page -> answer(call, page.map(its -> its::writeFields)));
+    } catch (InvalidException invented) {
+      throw Problem.badRequest("'after' is not valid: " + invented.getMessage() + ".");
+    }
+  }
+
+  private void facts(Exchange call) {
+    World world = core(call).world();
+    try {
+      FactFeed.read(
+          world.loop(),
+          world.ledger(),
+          lane(call.number("lane", 0)),
+          Objects.requireNonNullElse(call.parameter("after"), ""),
+          call.number("patient", 1) != 0,
+          page ->
+              page.ifPresentOrElse(
+                  its -> call.respond(Response.of(200, FactPage.TYPE, its.toBytes())),
+                  () -> answer(call, Optional.empty())));
     } catch (InvalidException invented) {
       throw Problem.badRequest("'after' is not valid: " + invented.getMessage() + ".");
     }

@@ -77,6 +77,9 @@ public interface LedgerApi extends OutcomeReader {
   void returnChanges(
       int shard, ChangeQuery query, Consumer<Optional<List<ReturnChanges.Change>>> done);
 
+  /** The shard's next facts of one lane. */
+  void facts(int shard, ShardFacts.Query query, Consumer<Optional<ShardFacts>> done);
+
   /** Gives the time that is recorded for the rail afterwards, or zero. */
   void returnsRead(ReturnsRead word, Consumer<Optional<Long>> done);
 

@@ -175,6 +175,12 @@ public final class LedgerClient implements LedgerApi, AutoCloseable {
   }
 
   @Override
+  public void facts(int shard, ShardFacts.Query query, Consumer<Optional<ShardFacts>> done) {
+    call(
+        shard, LedgerMethods.FACTS, ShardFacts.Query.FORMAT.encode(query), ShardFacts.FORMAT, done);
+  }
+
+  @Override
   public void pending(int shard, List<HeldAttempt> attempts, Consumer<Boolean> done) {
     command(shard, LedgerMethods.PENDING, LedgerWire.ATTEMPTS.encode(attempts), done);
   }

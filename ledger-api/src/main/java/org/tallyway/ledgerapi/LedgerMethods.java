@@ -26,6 +26,7 @@ public final class LedgerMethods {
   public static final RpcMethod RETURN = RpcMethod.of("ledger.return", Role.GATEWAY);
   public static final RpcMethod RETURNS = RpcMethod.of("ledger.returns", Role.GATEWAY);
   public static final RpcMethod RETURN_CHANGES = RpcMethod.of("ledger.returnChanges", Role.GATEWAY);
+  public static final RpcMethod FACTS = RpcMethod.of("ledger.facts", Role.GATEWAY);
   public static final RpcMethod NOT_PENDING = RpcMethod.of("ledger.notPending", Role.GATEWAY);
   public static final RpcMethod AT_BANK = RpcMethod.of("ledger.atBank", Role.GATEWAY);
   public static final RpcMethod SHARE = RpcMethod.of("ledger.share", Role.GATEWAY);

@@ -58,7 +58,9 @@ record Command(Type type, byte[] body) implements Wire {
      * Whether a rollback may have lost returns: the leader's own, or a person's word that none is
      * missing.
      */
-    DOUBT_RETURNS
+    DOUBT_RETURNS,
+    /** The leader's own, with its time. */
+    CLOSE_FACTS
   }
 
   static Command beginEra(RandomGenerator random) {
@@ -67,6 +69,10 @@ record Command(Type type, byte[] body) implements Wire {
 
   static Command doubtReturns(boolean doubted) {
     return new Command(Type.DOUBT_RETURNS, LedgerWire.YES_OR_NO.encode(doubted));
+  }
+
+  static Command closeFacts(long utcMs) {
+    return new Command(Type.CLOSE_FACTS, LedgerWire.NUMBER.encode(Math.max(0, utcMs)));
   }
 
   static Command numberReturns() {

@@ -16,7 +16,6 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.ledger.early.EarlyReceipts;
 import org.tallyway.ledger.rules.Setups;
@@ -29,6 +28,7 @@ import org.tallyway.ledgerapi.LedgerApi;
 import org.tallyway.ledgerapi.LedgerMethods;
 import org.tallyway.ledgerapi.LedgerWire;
 import org.tallyway.ledgerapi.Retelling;
+import org.tallyway.ledgerapi.ShardFacts;
 import org.tallyway.ledgerapi.ShardState;
 import org.tallyway.ledgerapi.Witness;
 import org.tallyway.protocol.amendment.ShardMap;
@@ -63,6 +63,9 @@ public final class Ledger implements AutoCloseable {
       "the shard is out of touch with the board or its witnesses";
   private static final String NOT_PINNED = "the payment side has not pinned this watch";
   private static final Duration TICK = Duration.ofMillis(50);
+
+  /** Facts are closed at most this often, so that each covers many slots. */
+  private static final long FACTS_GAP_NANOS = Duration.ofMillis(200).toNanos();
 
   /** A command of this size still fits an entry that is already nearly full. */
   private static final int MAX_REQUEST_BYTES = Replica.MAX_COMMAND_BYTES / 2;
@@ -127,6 +130,8 @@ public final class Ledger implements AutoCloseable {
   private boolean recordingMap;
   private boolean numberingReturns;
   private boolean orphaning;
+  private boolean closingFacts;
+  private @Nullable Long factsClosedAt;
 
   public Ledger(Shard shard, World world) {
     this(shard, world, false);
@@ -179,6 +184,7 @@ public final class Ledger implements AutoCloseable {
     serve(LedgerMethods.PENDING, this::pending);
     serve(LedgerMethods.RETURNS, this::returns);
     serve(LedgerMethods.RETURN_CHANGES, this::returnChanges);
+    serve(LedgerMethods.FACTS, this::facts);
     serve(LedgerMethods.NOT_PENDING, this::notPending);
     serve(LedgerMethods.AT_BANK, this::atBank);
     serve(LedgerMethods.RETURN, this::recordReturn);
@@ -313,6 +319,7 @@ public final class Ledger implements AutoCloseable {
     if (isGranting()) {
       recordMap(requireNonNull(machine));
       numberReturns(requireNonNull(machine));
+      closeFacts(requireNonNull(machine));
       orphanEarmarks();
       requireNonNull(machine).openClaims().noteAttended(unsentGrants.slots());
     }
@@ -339,6 +346,16 @@ public final class Ledger implements AutoCloseable {
   private void numberReturns(LedgerMachine state) {
     if (!numberingReturns && !state.store().returns().unnumbered().isEmpty()) {
       numberingReturns = offer(Command.numberReturns(), _ -> numberingReturns = false);
+    }
+  }
+
+  private void closeFacts(LedgerMachine state) {
+    long now = world.loop().nanoTime();
+    if (!closingFacts
+        && state.store().facts().hasOpen()
+        && (factsClosedAt == null || now - factsClosedAt >= FACTS_GAP_NANOS)) {
+      factsClosedAt = now;
+      closingFacts = offer(Command.closeFacts(world.loop().utcMillis()), _ -> closingFacts = false);
     }
   }
 
@@ -681,6 +698,14 @@ public final class Ledger implements AutoCloseable {
         (state, query) -> state.store().returns().changes(query, LedgerApi.RETURNS_IN_PAGE));
   }
 
+  private void facts(RpcRequest request) {
+    read(
+        request,
+        ShardFacts.Query.FORMAT,
+        ShardFacts.FORMAT,
+        (state, query) -> state.facts().after(query));
+  }
+
   private void handOvers(RpcRequest request) {
     whenCurrent(
         request,
@@ -845,8 +870,15 @@ public final class Ledger implements AutoCloseable {
 
     @Override
     public byte[] encode(List<Call> calls) {
-      Stream<Command> first = hasEarmarks() ? Stream.of(Command.orphanEarmarks()) : Stream.empty();
-      return Command.join(Stream.concat(first, calls.stream().map(Call::command)).toList());
+      var commands = new ArrayList<Command>(calls.size());
+      if (hasEarmarks()) {
+        commands.add(Command.orphanEarmarks());
+      }
+      if (machine != null && !machine.store().facts().haveBegun()) {
+        commands.add(Command.closeFacts(world.loop().utcMillis()));
+      }
+      calls.forEach(call -> commands.add(call.command()));
+      return Command.join(commands);
     }
 
     @Override
@@ -854,7 +886,7 @@ public final class Ledger implements AutoCloseable {
       for (int i = 0; i < calls.size(); i++) {
         Call call = calls.get(i);
         if (outcome instanceof Outcome.Applied<List<Optional<byte[]>>>(var replies)) {
-          // Counted from the end, since the orphaning of earmarks may come first.
+          // Counted from the end, since the leader's own commands may come first.
           replies
               .get(replies.size() - calls.size() + i)
               .ifPresentOrElse(call.applied(), call.malformed());

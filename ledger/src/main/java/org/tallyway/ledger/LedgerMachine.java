@@ -13,6 +13,7 @@ import java.util.function.Supplier;
 import org.tallyway.ledger.rules.Checking;
 import org.tallyway.ledger.rules.Departing;
 import org.tallyway.ledger.rules.Earmarking;
+import org.tallyway.ledger.rules.FactListing;
 import org.tallyway.ledger.rules.OpenClaims;
 import org.tallyway.ledger.rules.Reporting;
 import org.tallyway.ledger.rules.Sourcing;
@@ -58,6 +59,7 @@ final class LedgerMachine implements StateMachine<List<Optional<byte[]>>> {
   private final OpenClaims openClaims;
   private final Checking checking;
   private final Reporting reporting;
+  private final FactListing facts;
   private final Earmarking earmarking;
   private final Departing departing;
   private final Sourcing sourcing;
@@ -74,6 +76,7 @@ final class LedgerMachine implements StateMachine<List<Optional<byte[]>>> {
     store = new ClaimStore(this.files, loop::nanoTime);
     openClaims = new OpenClaims(store, loop::nanoTime);
     spending = new Spending(store, loop::nanoTime, openClaims, witnessed);
+    facts = new FactListing(store, spending, witnessed);
     checking = new Checking(store);
     departing = new Departing(store);
     sourcing = new Sourcing(store, openClaims);
@@ -100,6 +103,10 @@ final class LedgerMachine implements StateMachine<List<Optional<byte[]>>> {
 
   Reporting reporting() {
     return reporting;
+  }
+
+  FactListing facts() {
+    return facts;
   }
 
   Sourcing sourcing() {
@@ -143,6 +150,7 @@ final class LedgerMachine implements StateMachine<List<Optional<byte[]>>> {
                 done(_ -> store.history().noteWitnessed(), LedgerWire.DONE.decode(body));
             case DOUBT_RETURNS ->
                 done(store.history()::doubtReturns, LedgerWire.YES_OR_NO.decode(body));
+            case CLOSE_FACTS -> done(store::closeFacts, LedgerWire.NUMBER.decode(body));
             case ROSTER -> done(store.history()::relyOn, Decoder.parse(body, Roster::decode));
             case JUDGE_MARK -> done(store.history()::judge, Decoder.parse(body, Mark::decode));
             case RETURN -> returned(own(LedgerWire.RETURN.decode(body)));

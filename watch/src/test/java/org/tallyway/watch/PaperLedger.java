@@ -26,6 +26,7 @@ import org.tallyway.ledgerapi.Retelling;
 import org.tallyway.ledgerapi.Return;
 import org.tallyway.ledgerapi.ReturnsRead;
 import org.tallyway.ledgerapi.Settlements;
+import org.tallyway.ledgerapi.ShardFacts;
 import org.tallyway.protocol.decision.PaymentReport;
 import org.tallyway.protocol.payment.Run;
 import org.tallyway.protocol.payment.SlotId;
@@ -144,6 +145,11 @@ final class PaperLedger implements LedgerApi {
   @Override
   public void returns(int shard, SlotId from, Consumer<Optional<List<SlotId>>> done) {
     throw new UnsupportedOperationException("only gateways list returns");
+  }
+
+  @Override
+  public void facts(int shard, ShardFacts.Query query, Consumer<Optional<ShardFacts>> done) {
+    throw new UnsupportedOperationException("only gateways read facts");
   }
 
   @Override

@@ -47,6 +47,7 @@ public final class ClaimStore {
   private final OpenPages open;
   private final History history;
   private final Bar bar;
+  private final Facts facts;
   private final Returns returns;
   private final Earmarks earmarks;
   private final Rejections rejections;
@@ -87,9 +88,11 @@ public final class ClaimStore {
     open = new OpenPages(store, nanoTime.getAsLong());
     history = new History(store, this::appliedIndex);
     bar = new Bar(store);
-    returns = new Returns(store, history, bar);
-    earmarks = new Earmarks(store);
     rejections = new Rejections(store);
+    facts = new Facts(store, history, rejections);
+    returns = new Returns(store, history, bar, facts);
+    earmarks = new Earmarks(store);
+
     banks = new BankRegister(store);
     departures = new Departures(store);
     sources = new ClaimSources(store);
@@ -124,6 +127,14 @@ public final class ClaimStore {
 
   public History history() {
     return history;
+  }
+
+  public Facts facts() {
+    return facts;
+  }
+
+  public void closeFacts(long utcMs) {
+    facts.close(utcMs, returns.lastNumber());
   }
 
   public Returns returns() {
@@ -168,6 +179,7 @@ public final class ClaimStore {
 
   /** A forgotten check may have begun in any barred window, so each needs proofs from now on. */
   public void resume(Resumption order) {
+    facts.closeAsOfLastTime();
     history.resume(order.era(), order.boardHeight());
     bar.raise(order.reservedWindows());
     for (int lane = 0; lane < order.reservedWindows().size(); lane++) {
@@ -323,6 +335,7 @@ public final class ClaimStore {
     }
     history.writeTo(batch);
     bar.writeTo(batch);
+    facts.writeTo(batch);
     returns.writeTo(batch);
     earmarks.writeTo(batch);
     rejections.writeTo(batch);

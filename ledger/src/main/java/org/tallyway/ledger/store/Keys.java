@@ -15,6 +15,10 @@ enum Keys {
   /** The files that a run's held attempts have left in. */
   DEPARTURES('d'),
   EARMARKS('e'),
+  /** Some of a lane's {@link Facts}, under the epoch and then the number of the last. */
+  FACTS('F'),
+  /** Those that have no number yet, and the last number. */
+  OPEN_FACTS('O'),
   /** A bank's words for a rejection. */
   EXPLANATION('x'),
   /** A slot that a person has freed from the {@link Bar}. */

@@ -27,6 +27,7 @@ import org.tallyway.protocol.wire.InvalidException;
 import org.tallyway.protocol.wire.Wire;
 import org.tallyway.runtime.store.Batch;
 import org.tallyway.runtime.store.KeyValue;
+import org.tallyway.spend.Fact;
 
 /**
  * What came back of executed payments, and a numbered list of every change to that. Returns are
@@ -47,6 +48,7 @@ public final class Returns {
   private final KeyValue store;
   private final History history;
   private final Bar bar;
+  private final Facts facts;
   private final UnnumberedReturns unnumbered;
   private final Map<Run, Map<Integer, MoneyBack>> unwritten = new TreeMap<>();
   private final Map<Integer, List<Change>> unwrittenChanges = new TreeMap<>();
@@ -58,7 +60,8 @@ public final class Returns {
 
   private long doubtsGeneration;
 
-  Returns(KeyValue store, History history, Bar bar) {
+  Returns(KeyValue store, History history, Bar bar, Facts facts) {
+    this.facts = facts;
     this.bar = bar;
     this.store = store;
     this.history = history;
@@ -98,6 +101,7 @@ public final class Returns {
       unwrittenGenerations.put(slot, ON_A_BANKS_WORD);
     } else if (isNews(word, before, after)) {
       announce(slot, after.report(), false);
+      facts.add(Fact.ofReturn(slot, after.report(), word.bank()));
       if (history.generation() > 0) {
         unwrittenGenerations.put(slot, history.generation());
       }

@@ -155,8 +155,10 @@ public final class StoredSlot implements Slot {
     if (!claim.isHeld()) {
       store.sources().set(id, ClaimSources.Source.NONE);
     }
-    if (claim.fate() != null) {
+    Fate fate = claim.fate();
+    if (fate != null) {
       store.parked().set(id, false);
+      store.facts().ended(page.run(), id.offset(), fate);
     }
     if (shrink) {
       page.shrinkIfDone(id.offset());

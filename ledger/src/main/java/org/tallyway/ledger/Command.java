@@ -72,7 +72,7 @@ record Command(Type type, byte[] body) implements Wire {
   }
 
   static Command closeFacts(long utcMs) {
-    return new Command(Type.CLOSE_FACTS, LedgerWire.NUMBER.encode(Math.max(0, utcMs)));
+    return new Command(Type.CLOSE_FACTS, new Encoder().u8(VERSION).i64(utcMs).toArray());
   }
 
   static Command numberReturns() {

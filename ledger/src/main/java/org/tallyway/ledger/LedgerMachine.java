@@ -150,7 +150,7 @@ final class LedgerMachine implements StateMachine<List<Optional<byte[]>>> {
                 done(_ -> store.history().noteWitnessed(), LedgerWire.DONE.decode(body));
             case DOUBT_RETURNS ->
                 done(store.history()::doubtReturns, LedgerWire.YES_OR_NO.decode(body));
-            case CLOSE_FACTS -> done(store::closeFacts, LedgerWire.NUMBER.decode(body));
+            case CLOSE_FACTS -> done(store::closeFacts, Decoder.parse(body, Decoder::i64));
             case ROSTER -> done(store.history()::relyOn, Decoder.parse(body, Roster::decode));
             case JUDGE_MARK -> done(store.history()::judge, Decoder.parse(body, Mark::decode));
             case RETURN -> returned(own(LedgerWire.RETURN.decode(body)));

@@ -126,7 +126,7 @@ public final class Facts {
    */
   void close(long utcMs, long lastChange) {
     lastOldChange = Math.min(lastOldChange, lastChange);
-    lastUtcMs = utcMs;
+    lastUtcMs = Math.clamp(utcMs, 0, Decoder.MAX_NUMBER);
     closeAsOfLastTime();
   }
 

@@ -4,14 +4,21 @@ import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.Encoder;
+import org.tallyway.protocol.wire.InvalidException;
 import org.tallyway.protocol.wire.Wire;
 
 /**
  * What a replica needs, besides the archive, to make a decision's receipt again and to pay it.
  *
  * @param lockedKey the body's key, which only the bank's key unlocks. A disk alone shows nothing.
+ * @param plain whether it is known to be no hold or claw-back with a {@code ref}, so that its
+ *     execution ends it with no further question. Older releases did not say.
  */
-public record Handling(String bank, Hash lockedKey, Wish wish) implements Wire {
+public record Handling(String bank, Hash lockedKey, Wish wish, boolean plain) implements Wire {
+  /** How many values {@link #flags} can have. */
+  public static final int FLAGS = 8;
+
+  private static final int PLAIN = 4;
   private static final Wish[] WISHES = Wish.values();
 
   /** What the engine asked of the log. The order is part of the format. */
@@ -22,17 +29,34 @@ public record Handling(String bank, Hash lockedKey, Wish wish) implements Wire {
     INSTANT_PAYOUT
   }
 
+  public Handling(String bank, Hash lockedKey, Wish wish) {
+    this(bank, lockedKey, wish, false);
+  }
+
+  public static Handling of(String bank, Hash lockedKey, int flags) {
+    InvalidException.require((flags & ~PLAIN) < WISHES.length, "a decision's handling is unknown");
+    return new Handling(bank, lockedKey, WISHES[flags & ~PLAIN], (flags & PLAIN) != 0);
+  }
+
+  public static int flagsOf(Wish wish, boolean plain) {
+    return wish.ordinal() | (plain ? PLAIN : 0);
+  }
+
+  public int flags() {
+    return flagsOf(wish, plain);
+  }
+
   /** Whether the engine asked the log to take it to its bank. */
   public boolean asked() {
     return wish != Wish.RECEIPT;
   }
 
   public static Handling decode(Decoder in) {
-    return new Handling(in.text(Genesis.MAX_NAME_BYTES), Hash.decode(in), in.choice(WISHES));
+    return of(in.text(Genesis.MAX_NAME_BYTES), Hash.decode(in), in.u8());
   }
 
   @Override
   public void encode(Encoder out) {
-    out.text(bank).put(lockedKey).choice(wish);
+    out.text(bank).put(lockedKey).u8(flags());
   }
 }

@@ -6,6 +6,7 @@ import org.tallyway.client.payout.Priority;
 import org.tallyway.log.book.Handling;
 import org.tallyway.log.book.Handling.Wish;
 import org.tallyway.log.ids.IdKey;
+import org.tallyway.log.ref.RefRule;
 import org.tallyway.log.state.Draft;
 import org.tallyway.log.state.LeafBatch;
 import org.tallyway.log.state.Operator;
@@ -33,7 +34,12 @@ record Ticket(
     IdKey id = IdKey.of(Decision.hashOfId(decision.id()));
     var draft = new Draft(id, passbook.tag(), published.commitment(), published);
     Wish wish = wish(purpose, priority);
-    var handling = new Handling(decision.bank(), bank.lock(body.key(), draft.commitment()), wish);
+    var handling =
+        new Handling(
+            decision.bank(),
+            bank.lock(body.key(), draft.commitment()),
+            wish,
+            !RefRule.takesMoney(decision));
     return new Ticket(decision.id(), body, draft, handling, answers, index);
   }
 

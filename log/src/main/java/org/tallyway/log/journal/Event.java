@@ -68,7 +68,6 @@ public sealed interface Event extends Wire {
   record Placed(long firstSlot, long utcMs, long check, List<IdKey> ids, List<Handling> handlings)
       implements Event {
     private static final int KIND = 2;
-    private static final Handling.Wish[] WISHES = Handling.Wish.values();
 
     /**
      * Tells one history from another. It need not withstand forgery, which the cipher rules out.
@@ -95,9 +94,9 @@ public sealed interface Event extends Wire {
           in.list(
               ids.size(),
               from -> {
-                int way = from.number(banks.size() * WISHES.length - 1);
-                return new Handling(
-                    banks.get(way / WISHES.length), Hash.decode(from), WISHES[way % WISHES.length]);
+                int way = from.number(banks.size() * Handling.FLAGS - 1);
+                return Handling.of(
+                    banks.get(way / Handling.FLAGS), Hash.decode(from), way % Handling.FLAGS);
               });
       return new Placed(firstSlot, utcMs, check, ids, handlings);
     }
@@ -110,7 +109,7 @@ public sealed interface Event extends Wire {
       out.list(
           handlings,
           (to, each) ->
-              to.number((long) banks.indexOf(each.bank()) * WISHES.length + each.wish().ordinal())
+              to.number((long) banks.indexOf(each.bank()) * Handling.FLAGS + each.flags())
                   .put(each.lockedKey()));
     }
   }

@@ -7,11 +7,9 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.tallyway.client.archive.HttpArchive;
@@ -79,11 +77,32 @@ public final class GatewayNode implements RunningNode {
   private final NodeContext context;
   private final AgreedPins pins;
   private final Map<Loop, Gateway> cores = new LinkedHashMap<>();
-  private final List<BoardFollower> lookouts = new CopyOnWriteArrayList<>();
+  private final List<Node> watches;
+  private final BoardFollower board;
 
   private GatewayNode(NodeContext context) {
     this.context = context;
     pins = AgreedPins.of(context);
+    Trust trust = context.config().trust();
+    Set<PublicKey> pinned = context.config().pinnedWatches();
+    watches =
+        trust.nodes(Role.WATCH).stream()
+            .filter(watch -> pinned.contains(watch.publicKey()))
+            .toList();
+    HttpClient inside = nodesClient(context.loop());
+    board =
+        new BoardFollower(
+            context.loop(),
+            trust.genesis(),
+            BoardClient.overHttp(context::trust, context.loop(), inside),
+            watches.stream()
+                .map(
+                    watch ->
+                        new VouchFeed.Source(
+                            watch.publicKey(),
+                            atItsAddress(watch, inside),
+                            counts(watch.publicKey())))
+                .toList());
   }
 
   public static RunningNode start(NodeContext context) {
@@ -108,13 +127,7 @@ public final class GatewayNode implements RunningNode {
         .gauge("tallyway_gateway_payments_in_hand", "Payments under way.", paymentsUnderWay::size);
     context.reportCanServe(ShardReach.start(context.rpc(), context.loop(), context::trust)::count);
     var rejections = new RecentRejections();
-    var adapters =
-        new BankAdapters(
-            context,
-            loops,
-            () -> lookouts.stream().findFirst().flatMap(BoardFollower::status),
-            () -> lookouts.isEmpty() ? OptionalLong.empty() : lookouts.getFirst().utcMillis(),
-            rejections);
+    var adapters = new BankAdapters(context, loops, board::status, board::utcMillis, rejections);
     var sends = new OwnSends(config.name(), NodeLock.place(config.files(), config.name()));
     var banks = new ServedBanks(context, adapters);
     for (int i = 0; i < loops; i++) {
@@ -158,50 +171,32 @@ public final class GatewayNode implements RunningNode {
     return Math.max(processors / PROCESSORS_FOR_BULK, LEAST_BULK_LOOPS);
   }
 
-  private World world(Loop loop, ServedBanks banks) {
-    NodeConfig config = context.config();
-    Trust trust = config.trust();
+  private HttpClient nodesClient(Loop loop) {
+    Trust trust = context.config().trust();
     int connections =
         Math.clamp(
             CONNECTIONS_TO_NODE_BY_ALL / trust.nodes(Role.GATEWAY).size(),
             LEAST_CONNECTIONS_TO_NODE,
             HttpClient.Settings.DEFAULT.connectionsPerServer());
-    HttpClient inside =
-        context.httpClient(
-            loop, HttpClient.Settings.forNodes(context::trust).withConnections(connections));
-    Set<PublicKey> pinned = config.pinnedWatches();
-    List<Node> watches =
-        trust.nodes(Role.WATCH).stream()
-            .filter(watch -> pinned.contains(watch.publicKey()))
-            .toList();
-    var boardFollower =
-        new BoardFollower(
-            loop,
-            trust.genesis(),
-            BoardClient.overHttp(context::trust, loop, inside),
-            watches.stream()
-                .map(
-                    watch ->
-                        new VouchFeed.Source(
-                            watch.publicKey(),
-                            atItsAddress(watch, inside),
-                            counts(watch.publicKey())))
-                .toList());
-    lookouts.add(boardFollower);
+    return context.httpClient(
+        loop, HttpClient.Settings.forNodes(context::trust).withConnections(connections));
+  }
+
+  private World world(Loop loop, ServedBanks banks) {
 
     var random = new SplittableRandom(new SecureRandom().nextLong());
     var archive =
         new HttpArchive(
-            inside,
+            nodesClient(loop),
             () -> context.trust().charter(),
             lane -> proofServers(watches, lane, context.trust()));
     return new World(
-        trust.genesis(),
+        context.trust().genesis(),
         loop,
         random,
-        boardFollower,
+        board.seenFrom(loop),
         archive,
-        LedgerClient.connect(context.rpc(), loop, context::trust, boardFollower::status),
+        LedgerClient.connect(context.rpc(), loop, context::trust, board::status),
         banks.on(loop),
         () -> context.trust().nodes(Role.GATEWAY).stream().map(Node::name).toList());
   }
@@ -234,10 +229,10 @@ public final class GatewayNode implements RunningNode {
   }
 
   private Health health() {
-    if (!lookouts.stream().allMatch(BoardFollower::isFresh)) {
+    if (!board.isFresh()) {
       return new Health(false, false, "It has no status from the board under 15 s old.");
     }
-    boolean ready = lookouts.getFirst().isReady();
+    boolean ready = board.isReady();
     return new Health(
         ready,
         false,
@@ -251,14 +246,14 @@ public final class GatewayNode implements RunningNode {
     metrics.gauge(
         "tallyway_gateway_status_age_seconds",
         "Time since the board's height was last seen to rise.",
-        () -> lookouts.getFirst().statusAge().toMillis() / 1e3);
+        () -> board.statusAge().toMillis() / 1e3);
   }
 
   /** Waits a moment for outcomes to reach the ledger, so that a planned stop leaves no doubts. */
   @Override
   public void close() {
     cores.values().stream().map(GatewayNode::whenSettled).toList().forEach(CompletableFuture::join);
-    lookouts.forEach(BoardFollower::close);
+    board.close();
   }
 
   private static CompletableFuture<Void> whenSettled(Gateway core) {

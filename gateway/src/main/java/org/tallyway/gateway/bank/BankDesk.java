@@ -151,9 +151,9 @@ public final class BankDesk {
     return bank.answersLater();
   }
 
-  /** Whether its claims may rightly stay held for hours. */
+  /** Whether its claims usually stay held for hours. */
   public boolean holdsClaimsLong() {
-    return !bank.canFence() || bank.answersLater();
+    return bank.answersLater() && !hasKeys();
   }
 
   /** Any thread may ask. */

@@ -233,7 +233,7 @@ public final class HttpBank implements Bank {
             streams = response.isStreamed();
             requestPacer.accepted(http.loop().nanoTime());
             if (answers.end(result) instanceof HttpResult.Unknown(String why)) {
-              troubles.note("sent an unreadable answer (" + why + ")");
+              troubles.note("sent an unreadable answer (" + why + ")", http.loop().nanoTime());
             }
           }
           if (result instanceof HttpResult.Answered(Response response) && deniesTheKey(response)) {
@@ -330,7 +330,7 @@ public final class HttpBank implements Bank {
             Loop loop = http.loop();
             requestPacer.pause(RequestPacer.pauseIn(response, loop.utcMillis()), loop.nanoTime());
           }
-          troubleOf(result).ifPresent(troubles::note);
+          troubleOf(result).ifPresent(trouble -> troubles.note(trouble, http.loop().nanoTime()));
           done.accept(result);
         });
   }
@@ -382,7 +382,8 @@ public final class HttpBank implements Bank {
             .mapToObj(i -> heed(attempts.get(i), results.get(i)))
             .toList();
       } catch (JsonException unreadable) {
-        troubles.note("sent an unreadable answer (" + unreadable.detail() + ")");
+        troubles.note(
+            "sent an unreadable answer (" + unreadable.detail() + ")", http.loop().nanoTime());
       }
     }
     return Collections.nCopies(count, BankAnswer.UNKNOWN);

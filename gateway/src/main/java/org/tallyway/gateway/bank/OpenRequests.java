@@ -1,7 +1,5 @@
 package org.tallyway.gateway.bank;
 
-import java.util.LinkedHashSet;
-import java.util.SequencedSet;
 import org.tallyway.runtime.Loop;
 
 /** The requests that a bank has not answered in full, and how long they have been out. */
@@ -9,6 +7,8 @@ final class OpenRequests {
   /** One request. */
   static final class Flight {
     private final long leftAt;
+    private Flight older = this;
+    private Flight newer = this;
 
     private Flight(long leftAt) {
       this.leftAt = leftAt;
@@ -16,7 +16,11 @@ final class OpenRequests {
   }
 
   private final Loop loop;
-  private final SequencedSet<Flight> out = new LinkedHashSet<>();
+
+  /** Closes the ring of those that are out: the next newer is the oldest. */
+  private final Flight ends = new Flight(0);
+
+  private int count;
 
   /** It may overflow, which does not harm the sum of their ages. */
   private long sumOfDepartures;
@@ -27,27 +31,36 @@ final class OpenRequests {
 
   Flight leave() {
     var flight = new Flight(loop.nanoTime());
-    out.add(flight);
+    flight.older = ends.older;
+    flight.newer = ends;
+    ends.older.newer = flight;
+    ends.older = flight;
+    count++;
     sumOfDepartures += flight.leftAt;
     return flight;
   }
 
   /** Gives how many nanoseconds it took. */
   long land(Flight flight) {
-    out.remove(flight);
+    flight.older.newer = flight.newer;
+    flight.newer.older = flight.older;
+    // Or one that has grown old would keep all later ones from being collected young.
+    flight.older = flight;
+    flight.newer = flight;
+    count--;
     sumOfDepartures -= flight.leftAt;
     return loop.nanoTime() - flight.leftAt;
   }
 
   int count() {
-    return out.size();
+    return count;
   }
 
   long oldestNanos() {
-    return out.isEmpty() ? 0 : loop.nanoTime() - out.getFirst().leftAt;
+    return count == 0 ? 0 : loop.nanoTime() - ends.newer.leftAt;
   }
 
   long meanAgeNanos() {
-    return out.isEmpty() ? 0 : (out.size() * loop.nanoTime() - sumOfDepartures) / out.size();
+    return count == 0 ? 0 : (count * loop.nanoTime() - sumOfDepartures) / count;
   }
 }

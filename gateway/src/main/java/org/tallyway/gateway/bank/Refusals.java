@@ -145,7 +145,7 @@ public final class Refusals {
       return BankAnswer.REJECTED;
     }
     calm = false;
-    troubles.note("refused a transfer (" + said + "), which waits");
+    troubles.note("refused a transfer (" + said + "), which waits", now);
     if (fault == Fault.FUNDS) {
       waitForFunds(refused, now);
     } else {
@@ -235,7 +235,7 @@ public final class Refusals {
     if (fault == Fault.UNDECLARED) {
       return doubt(reference, reference, Purse.UNKNOWN, said, now);
     }
-    troubles.note("refused a transfer (" + said + "), which waits");
+    troubles.note("refused a transfer (" + said + "), which waits", now);
     if (fault == Fault.FUNDS) {
       unfunded.failed(reference, now);
     } else {
@@ -248,7 +248,8 @@ public final class Refusals {
   /** The code may be the bank's own for a duplicate, so nothing is rejected or sent again. */
   private BankAnswer doubt(String payment, String payee, Purse purse, String said, long now) {
     calm = false;
-    troubles.note("rejected a transfer with no known code (" + said + "), which stays in doubt");
+    troubles.note(
+        "rejected a transfer with no known code (" + said + "), which stays in doubt", now);
     undeclared.failed(ALL, now);
     if (countsAnotherPayee(payment, payee, purse, now) && reachesPause(purse)) {
       whole.failed(ALL, now);

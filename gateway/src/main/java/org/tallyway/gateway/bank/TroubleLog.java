@@ -13,16 +13,15 @@ public final class TroubleLog {
 
   private final String bank;
   private final Set<String> logged = new HashSet<>();
-  private long quietSince = System.nanoTime();
+  private long quietSince;
 
   public TroubleLog(String bank) {
     this.bank = bank;
   }
 
   /** {@code trouble} completes a sentence that begins with the bank's name. */
-  public void note(String trouble) {
-    long now = System.nanoTime();
-    if (now - quietSince >= QUIET_NANOS) {
+  public void note(String trouble, long now) {
+    if (logged.isEmpty() || now - quietSince >= QUIET_NANOS) {
       quietSince = now;
       logged.clear();
     }

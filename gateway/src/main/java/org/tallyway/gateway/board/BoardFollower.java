@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -22,7 +23,10 @@ import org.tallyway.protocol.evidence.Evidence;
 import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.runtime.Loop;
 
-/** Follows the board's status and the pinned watches' vouches. Used on one loop. */
+/**
+ * Follows the board's status and the pinned watches' vouches. Other loops use it {@link #seenFrom}
+ * theirs.
+ */
 public final class BoardFollower implements BoardView, AutoCloseable {
   private static final Duration FRESH = Duration.ofSeconds(15);
   private static final long AUDIT_LAG_LIMIT_MILLIS = Duration.ofMinutes(10).toMillis();
@@ -41,7 +45,7 @@ public final class BoardFollower implements BoardView, AutoCloseable {
   /** What is known of one lane's audit. */
   private static final class Lag {
     /** Every window sealed before this board time has been audited. */
-    long auditedUntilMillis;
+    final AtomicLong auditedUntilMillis = new AtomicLong();
 
     /** The first unaudited window, if that time is exactly when it was sealed. */
     long exactFor = -1;
@@ -89,7 +93,7 @@ public final class BoardFollower implements BoardView, AutoCloseable {
 
   @Override
   public boolean mayHaveForked() {
-    return hasForked() || !vouches.hasAskedAboutForks();
+    return !vouches.hasAskedAboutForks() || hasForked();
   }
 
   /**
@@ -159,17 +163,63 @@ public final class BoardFollower implements BoardView, AutoCloseable {
   }
 
   @Override
-  public boolean hasConvicted(Evidence evidence) {
+  public synchronized boolean hasConvicted(Evidence evidence) {
     return convictedCases.contains(evidence.caseId());
   }
 
-  private void filed(Hash caseId, Progress end) {
+  private synchronized void filed(Hash caseId, Progress end) {
     unfiledCases.remove(caseId);
     if (end instanceof Progress.Convicted
         && convictedCases.add(caseId)
         && convictedCases.size() > CONVICTIONS_REMEMBERED) {
       convictedCases.removeFirst();
     }
+  }
+
+  /** The view of another loop of this process, which so checks no signature again. */
+  public BoardView seenFrom(Loop other) {
+    return new BoardView() {
+      @Override
+      public Optional<Status> status() {
+        return BoardFollower.this.status();
+      }
+
+      @Override
+      public boolean isFresh() {
+        return BoardFollower.this.isFresh();
+      }
+
+      @Override
+      public boolean hasForked() {
+        return BoardFollower.this.hasForked();
+      }
+
+      @Override
+      public boolean mayHaveForked() {
+        return BoardFollower.this.mayHaveForked();
+      }
+
+      @Override
+      public void refresh(Consumer<Boolean> rose) {
+        loop.dispatch(
+            () -> BoardFollower.this.refresh(result -> other.dispatch(() -> rose.accept(result))));
+      }
+
+      @Override
+      public Audit audit(int lane, long window) {
+        return BoardFollower.this.audit(lane, window);
+      }
+
+      @Override
+      public void report(Evidence evidence) {
+        loop.dispatch(() -> BoardFollower.this.report(evidence));
+      }
+
+      @Override
+      public boolean hasConvicted(Evidence evidence) {
+        return BoardFollower.this.hasConvicted(evidence);
+      }
+    };
   }
 
   @Override
@@ -180,8 +230,8 @@ public final class BoardFollower implements BoardView, AutoCloseable {
 
   /** Never too low: board time cannot have run further than real time since the status. */
   private long auditLagMillis(int lane) {
-    long boardTime = status().map(Status::timeMs).orElse(0L);
-    return boardTime + statusAge().toMillis() - lags.get(lane).auditedUntilMillis;
+    long age = statusAge().toMillis();
+    return status().map(Status::timeMs).orElse(0L) + age - lags.get(lane).auditedUntilMillis.get();
   }
 
   private void updateLags() {
@@ -194,8 +244,8 @@ public final class BoardFollower implements BoardView, AutoCloseable {
     Lag lag = lags.get(lane);
     long audited = vouches.auditedWindows(lane);
     if (lane >= status.lanes().size() || audited >= status.lane(lane).sealedWindows()) {
-      lag.auditedUntilMillis = Math.max(lag.auditedUntilMillis, status.timeMs());
-    } else if (status.timeMs() - lag.auditedUntilMillis > ESTIMATE_LIMIT_MILLIS
+      lag.auditedUntilMillis.accumulateAndGet(status.timeMs(), Math::max);
+    } else if (status.timeMs() - lag.auditedUntilMillis.get() > ESTIMATE_LIMIT_MILLIS
         && lag.exactFor != audited
         && !lag.fetching) {
       lag.fetching = true;
@@ -205,9 +255,8 @@ public final class BoardFollower implements BoardView, AutoCloseable {
               (reply, _) -> {
                 lag.fetching = false;
                 if (reply != null && !reply.value().isEmpty()) {
-                  lag.auditedUntilMillis =
-                      Math.max(
-                          lag.auditedUntilMillis, reply.value().getFirst().item().sealedAtMs());
+                  lag.auditedUntilMillis.accumulateAndGet(
+                      reply.value().getFirst().item().sealedAtMs(), Math::max);
                   lag.exactFor = audited;
                   updateLags();
                 }

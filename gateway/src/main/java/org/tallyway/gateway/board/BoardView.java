@@ -7,6 +7,7 @@ import org.tallyway.protocol.evidence.Evidence;
 
 /**
  * What one gateway knows of the board and the audit. Used on one loop, which its callbacks run on.
+ * It may learn more between any two calls.
  */
 public interface BoardView {
   /** The newest certified status, however old. */

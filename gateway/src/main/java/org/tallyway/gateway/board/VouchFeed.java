@@ -1,10 +1,10 @@
 package org.tallyway.gateway.board;
 
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.client.watch.ForkReported;
@@ -15,7 +15,9 @@ import org.tallyway.protocol.genesis.Signed;
 import org.tallyway.protocol.window.Vouch;
 import org.tallyway.runtime.Loop;
 
-/** Follows the pinned watches, and keeps the newest verified vouch of each. Use it on its loop. */
+/**
+ * Follows the pinned watches, and keeps the newest verified vouch of each. Any thread may ask it.
+ */
 public final class VouchFeed implements AutoCloseable {
   private static final Duration PAUSE_WITHOUT_NEWS = Duration.ofMillis(250);
 
@@ -85,14 +87,14 @@ public final class VouchFeed implements AutoCloseable {
 
   private final class Follower {
     private final Source source;
-    private final Map<Integer, Signed<Vouch>> byLane = new HashMap<>();
+    private final Map<Integer, Signed<Vouch>> byLane = new ConcurrentHashMap<>();
 
     /** What the watch last said, which is less than it once said while it mirrors afresh. */
     private long reportedWindows;
 
     private volatile boolean showsFork;
-    private boolean answered;
-    private boolean tried;
+    private volatile boolean answered;
+    private volatile boolean tried;
     private boolean ignored;
 
     Follower(Source source) {
@@ -109,7 +111,9 @@ public final class VouchFeed implements AutoCloseable {
         return;
       }
       if (source.counts().getAsBoolean()) {
-        tried &= !ignored;
+        if (ignored) {
+          tried = false;
+        }
         ignored = false;
         var _ = source.api().vouches(reportedWindows).whenCompleteAsync(this::take, loop);
       } else {
@@ -124,12 +128,15 @@ public final class VouchFeed implements AutoCloseable {
 
     private void take(@Nullable List<Signed<Vouch>> vouches, @Nullable Throwable failure) {
       boolean news = false;
-      tried = true;
-      answered |= failure == null;
+
       if (failure == null) {
         showsFork = false;
       } else if (failure.getCause() instanceof ForkReported fork) {
         showsFork = showsFork || fork.isProved(genesis);
+      }
+      tried = true;
+      if (failure == null) {
+        answered = true;
       }
       if (vouches != null && !closed && source.counts().getAsBoolean()) {
         reportedWindows = WatchApi.windowsIn(vouches);

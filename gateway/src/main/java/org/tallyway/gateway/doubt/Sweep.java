@@ -64,8 +64,8 @@ public final class Sweep {
   }
 
   /**
-   * Sweeps every shard from now on. A bank whose claims may rightly stay held for hours, by the
-   * million, gets a sweep of its own: they would fill the shared page every time.
+   * Sweeps every shard from now on. A bank that takes files gets a sweep of its own: its claims
+   * stay held for hours, by the million, and would fill the shared page every time.
    */
   public static void start(World world, Settler settler, int gateways) {
     Duration period = periodAmong(gateways);

@@ -88,6 +88,8 @@ final class ClaimConditions {
   }
 
   private Verdict byStatus(Payment payment) {
+    // In this order, or a newer status could vouch for the age of this one.
+    boolean fresh = boardView.isFresh();
     Status status = boardView.status().orElse(null);
     if (status == null) {
       return payment.statusReadAgain ? new Answer(Answers.STALE_STATUS) : new ReadStatusAgain();
@@ -127,7 +129,7 @@ final class ClaimConditions {
     }
     Optional<ReservedWindow> open = lane.openWindow(part.window());
     return open.isPresent()
-        ? inOpenWindow(payment, open.get(), status, bank)
+        ? inOpenWindow(payment, open.get(), status, fresh, bank)
         : inSealedWindow(payment, lane);
   }
 
@@ -163,7 +165,7 @@ final class ClaimConditions {
   }
 
   private Verdict inOpenWindow(
-      Payment payment, ReservedWindow window, Status status, ServedBank bank) {
+      Payment payment, ReservedWindow window, Status status, boolean fresh, ServedBank bank) {
     if (!payment.part.header().isWithin(window)) {
       return outside(payment);
     }
@@ -172,7 +174,7 @@ final class ClaimConditions {
       // The watch has heard of the seal before this gateway.
       return new CompareWithSeal();
     }
-    if (!boardView.isFresh()) {
+    if (!fresh) {
       return new AnswerIfUnspent(Answers.STALE_STATUS);
     }
     if (status.standing() != Standing.ACTIVE) {

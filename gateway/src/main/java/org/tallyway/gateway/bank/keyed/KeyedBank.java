@@ -360,17 +360,18 @@ public final class KeyedBank implements Bank, Resends {
     switch (word) {
       case Word.Executed _, Word.Pending _, Word.NotFound _ -> {}
       case Word.Rejected _, Word.Refused _, Word.NoFunds _, Word.Locked _ -> {}
-      case Word.KeptFailure _ -> troubles.note("repeats its failure over " + reference);
+      case Word.KeptFailure _ ->
+          troubles.note("repeats its failure over " + reference, loop.nanoTime());
       case Word.Returned _ -> returns.tellOfReturn(reference);
-      case Word.Denied denied -> troubles.note(denied.why());
+      case Word.Denied denied -> troubles.note(denied.why(), loop.nanoTime());
       case Word.Unrecognised(String why) -> {
         if (!reference.equals(NOBODYS.reference())) {
-          troubles.note(why);
+          troubles.note(why, loop.nanoTime());
         }
       }
       case Word.Limited(Duration pause) -> standing.requests.pause(pause, loop.nanoTime());
-      case Word.NotTaken notTaken -> troubles.note(notTaken.why());
-      case Word.Unknown(String why) -> troubles.note(why);
+      case Word.NotTaken notTaken -> troubles.note(notTaken.why(), loop.nanoTime());
+      case Word.Unknown(String why) -> troubles.note(why, loop.nanoTime());
     }
   }
 

@@ -105,7 +105,9 @@ public final class StripeAccount {
                     accountIn(response).isEmpty());
             checks.failed(key, http.loop().nanoTime());
           } else if (now == null || !now.key().equals(key) || now.invalid()) {
-            troubles.note("did not say which account its key opens, so that key is not used yet");
+            troubles.note(
+                "did not say which account its key opens, so that key is not used yet",
+                http.loop().nanoTime());
           }
           http.loop().schedule(PAUSE_AFTER_FAILURE, this::review);
         });

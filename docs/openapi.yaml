@@ -292,6 +292,20 @@ paths:
       responses:
         "200": {description: OK, content: {application/json: {schema: {type: object, required: [results], properties: {results: {type: array, items: {$ref: "#/components/schemas/PaymentReport"}}}}}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/payments/batch:
+    post:
+      tags: [gateway]
+      summary: Pay a batch that the log has just signed
+      description: The log makes this call by itself, and its formats may change with any release. A payment may be answered for before the ledger has recorded it.
+      security: [gateway: []]
+      requestBody:
+        required: true
+        content:
+          application/vnd.tallyway.batch:
+            schema: {type: string, format: binary}
+      responses:
+        "200": {description: A stream of binary records with one result for each payment}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/payments/park:
     post:
       tags: [gateway]

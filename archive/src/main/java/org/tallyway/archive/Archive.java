@@ -20,6 +20,9 @@ import org.tallyway.archive.counts.OldJournal;
 import org.tallyway.archive.counts.OpenAccounts;
 import org.tallyway.archive.counts.Tally;
 import org.tallyway.archive.counts.UndoLog;
+import org.tallyway.archive.pack.ColdRead;
+import org.tallyway.archive.pack.NotFetched;
+import org.tallyway.archive.pack.PackedWindows;
 import org.tallyway.archive.store.Flaw;
 import org.tallyway.archive.store.Scrubber;
 import org.tallyway.archive.store.SegmentedFile;
@@ -28,10 +31,12 @@ import org.tallyway.archive.window.EntryRefill;
 import org.tallyway.archive.window.Misnumbered;
 import org.tallyway.archive.window.MisnumberedIndex;
 import org.tallyway.archive.window.OrdinalIndex;
+import org.tallyway.archive.window.Packer;
 import org.tallyway.archive.window.SealedWindow;
 import org.tallyway.archive.window.TagLeaves;
 import org.tallyway.archive.window.WindowStore;
 import org.tallyway.archive.window.WindowWriter;
+import org.tallyway.objects.StoredObjects;
 import org.tallyway.protocol.archive.RawEntry;
 import org.tallyway.protocol.board.Certificate;
 import org.tallyway.protocol.counts.CountProof;
@@ -60,7 +65,8 @@ import org.tallyway.runtime.store.RocksKeyValue;
  * the archive opens exactly at a persisted point, so the owner must be able to append the rest
  * again.
  *
- * <p>Whatever reads the disk throws {@link DamagedException} rather than return doubtful bytes.
+ * <p>Whatever reads the disk throws {@link DamagedException} rather than return doubtful bytes. A
+ * read of old entries may throw {@link NotFetched}.
  */
 public final class Archive implements AutoCloseable {
   /** The subdirectory that holds the key-value store. */
@@ -91,6 +97,7 @@ public final class Archive implements AutoCloseable {
   private final ReadWriteLock inUse = new ReentrantReadWriteLock();
   private boolean closed;
   private boolean scrubsCounts;
+  private volatile Optional<Packing> packing = Optional.empty();
 
   /** The number of the last save that has a {@link Spare}. */
   private long saves;
@@ -219,6 +226,36 @@ public final class Archive implements AutoCloseable {
     return repair;
   }
 
+  /**
+   * Says where the lane's objects are, and has closed history packed into more of them from now on.
+   * Call it once, right after opening.
+   *
+   * @param packer a thread of its own
+   */
+  public Archive keepHistoryIn(StoredObjects objects, Executor packer) {
+    return keepHistoryIn(objects, packer, Packer.LEAST_TILE_BYTES);
+  }
+
+  /** The same with smaller objects, for a simulation. */
+  public Archive keepHistoryIn(StoredObjects objects, Executor packer, long leastTileBytes) {
+    windows.packed.keepIn(new PackedWindows.Home(lane, objects, whileOpen(Runnable::run)));
+    packing =
+        Optional.of(new Packing(new Packer(windows, leastTileBytes), windows, whileOpen(packer)));
+    return this;
+  }
+
+  /**
+   * For a program that builds a history: packs the sealed windows on this thread, without waiting
+   * for the board. The next {@link #persist} drops their recent files.
+   */
+  public void pack() {
+    packing.orElseThrow().packNow(sealedWindows());
+  }
+
+  public PackedWindows packed() {
+    return windows.packed;
+  }
+
   /** Fails the seals and saves that wait for a repair, so that the archive can be closed. */
   public void abandon() {
     counts.abandon();
@@ -345,8 +382,17 @@ public final class Archive implements AutoCloseable {
    * What this archive worked out for one of its sealed windows, whatever the board's record says.
    */
   public Seal seal(long window) {
-    Objects.checkIndex(window, sealedWindows());
-    return sealOf(window, windows.sealed(window));
+    return sealOf(window, sealed(window));
+  }
+
+  /** The same roots, without the frontier. They are always on this node's own disk. */
+  public SealedWindow sealed(long window) {
+    return windows.sealed(Objects.checkIndex(window, sealedWindows()));
+  }
+
+  /** The slot of the entry that a link leads to. */
+  public long slotOf(long link) {
+    return windows.slotOf(link);
   }
 
   /** Up to {@code limit} entries from a slot on, within its window, whether sealed or not. */
@@ -477,6 +523,7 @@ public final class Archive implements AutoCloseable {
   /** Releases the files without persisting. No seal, persist or export may be running. */
   @Override
   public void close() {
+    packing.ifPresent(Packing::stop);
     inUse.writeLock().lock();
     try {
       closed = true;
@@ -528,6 +575,8 @@ public final class Archive implements AutoCloseable {
       return keepsSpare
           ? counts.whenHeld(missing).thenComposeAsync(_ -> awaitingRepair(step, retries), retries)
           : CompletableFuture.failedFuture(missing);
+    } catch (NotFetched forABorrowedLink) {
+      return forABorrowedLink.retry(() -> awaitingRepair(step, retries), retries);
     }
   }
 
@@ -541,7 +590,19 @@ public final class Archive implements AutoCloseable {
     return awaitsRepair
         ? CompletableFuture.completedFuture(step)
             .thenComposeAsync(its -> awaitingRepair(its, open), open)
-        : CompletableFuture.supplyAsync(() -> whileOpen(() -> Optional.of(step.get())), disk);
+        : CompletableFuture.completedFuture(step)
+            .thenComposeAsync(its -> withoutAwaitingRepair(its, disk), disk);
+  }
+
+  private CompletableFuture<?> withoutAwaitingRepair(Supplier<Boolean> step, Executor disk) {
+    return ColdRead.OWN
+        .run(() -> Optional.of(whileOpen(() -> Optional.of(step.get()))), disk)
+        .thenApply(
+            read ->
+                read.orElseThrow(
+                    () ->
+                        new IllegalStateException(
+                            "No store gives the entry that a borrowed link needs.")));
   }
 
   private void writeAnchors(WindowWriter.Closed ended) {
@@ -568,7 +629,7 @@ public final class Archive implements AutoCloseable {
   }
 
   private Seal sealOf(long window, SealedWindow sealed) {
-    return new Seal(lane, window, windows.reader(sealed).frontier(), sealed.countsRoot());
+    return new Seal(lane, window, windows.reader(window, sealed).frontier(), sealed.countsRoot());
   }
 
   private CompletableFuture<Void> save(byte[] marker, Runnable then) {
@@ -592,7 +653,11 @@ public final class Archive implements AutoCloseable {
                   undo.dropWhile(reach::hasExpired);
                   record(manifest);
                   counts.dropBefore((CountsMark.Paged) manifest.counts());
+                  windows.dropPacked(manifest.windows());
                   then.run();
+                  long settled =
+                      Math.min(manifest.windows().sealedWindows(), manifest.mirror().windows());
+                  packing.ifPresent(its -> its.reach(settled));
                 },
                 background);
     saving = saved;

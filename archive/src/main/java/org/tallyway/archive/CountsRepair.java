@@ -13,6 +13,7 @@ import org.tallyway.archive.counts.Borrowing;
 import org.tallyway.archive.counts.CountsMap;
 import org.tallyway.archive.counts.Latest;
 import org.tallyway.archive.counts.MissingPages;
+import org.tallyway.archive.pack.NotFetched;
 import org.tallyway.archive.tree.Tile;
 import org.tallyway.archive.window.StoredLeaf;
 import org.tallyway.archive.window.WindowStore;
@@ -174,6 +175,8 @@ public final class CountsRepair {
       return CompletableFuture.completedFuture(false);
     } catch (DamagedException nowAmongTheFlaws) {
       return CompletableFuture.completedFuture(false);
+    } catch (NotFetched missing) {
+      return missing.fetchObject();
     }
   }
 

@@ -9,6 +9,7 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.archive.counts.CountsMap;
+import org.tallyway.archive.pack.NotFetched;
 import org.tallyway.archive.window.OrdinalIndex;
 import org.tallyway.archive.window.SealedWindow;
 import org.tallyway.archive.window.TagLeaves;
@@ -39,7 +40,8 @@ import org.tallyway.protocol.wire.Bytes;
  *
  * <p>It proves only what agrees with the board. A window whose leaves differ from the board's
  * record is not served, and counts are given as of the newest window whose counts root agrees. An
- * empty result means "not from this archive, now".
+ * empty result means "not from this archive, now". Any read of entries may throw {@link
+ * NotFetched}.
  */
 public final class Prover {
   /** How far back a statement's count may lie. A log seals far fewer ahead of the board. */
@@ -120,7 +122,7 @@ public final class Prover {
    * What this archive holds in a slot of a window that it has sealed, even one that lacks entries.
    */
   public Optional<Bytes> heldLeaf(long slot) {
-    return windows.reader(windows.sealed(Windows.windowOf(slot))).leaf(Windows.indexOf(slot));
+    return windows.reader(Windows.windowOf(slot)).leaf(Windows.indexOf(slot));
   }
 
   /** Proves the asker's own bytes if they are the sealed leaf, even where its entry is lost. */
@@ -136,15 +138,20 @@ public final class Prover {
     return agreed(window)
         .flatMap(
             agreed -> {
-              var leaves = new ArrayList<WindowProof.Placed>(indexes.size());
-              for (int index : indexes) {
-                Optional<Bytes> leaf = agreed.reader().leaf(index);
-                if (leaf.isEmpty()) {
-                  return Optional.empty();
-                }
-                leaves.add(new WindowProof.Placed(index, leaf.get()));
-              }
-              return Optional.of(proven(agreed, leaves));
+              List<WindowProof.Placed> leaves =
+                  NotFetched.each(
+                          indexes,
+                          index ->
+                              agreed
+                                  .reader()
+                                  .leaf(index)
+                                  .map(leaf -> new WindowProof.Placed(index, leaf)))
+                      .stream()
+                      .flatMap(Optional::stream)
+                      .toList();
+              return leaves.size() < indexes.size()
+                  ? Optional.empty()
+                  : Optional.of(proven(agreed, leaves));
             });
   }
 
@@ -236,7 +243,13 @@ public final class Prover {
                       lane, certified, mirror, windows, counts, byOrdinal, byTag, provableWindows)
                   .entries(tag, stretch.first(), stretch.last()));
     }
-    return SideBySide.run(parts, helpers).stream().flatMap(List::stream).toList();
+    try {
+      return SideBySide.run(parts, helpers).stream().flatMap(List::stream).toList();
+    } catch (NotFetched missing) {
+      // The next page is fetched with this one, so that its reader does not wait as long again.
+      var _ = byOrdinal.entries(tag, first, last + (last - first + 1));
+      return entries(tag, first, last);
+    }
   }
 
   /** A tag's count as of the newest window whose counts root is the board's. */
@@ -327,7 +340,7 @@ public final class Prover {
     if (!sealed.hasLeavesOf(record)) {
       return Optional.empty();
     }
-    lastWindow = new Agreed(record, windows.reader(sealed));
+    lastWindow = new Agreed(record, windows.reader(window, sealed));
     return Optional.of(lastWindow);
   }
 }

@@ -214,8 +214,8 @@ class ArchiveTest {
             RawEntry.of(TestLane.entry(99, tag(3), 1)));
     assertThat(archive.append(sealed))
         .containsExactly(
-            new Misnumbered(reused.leaf(), 1, OptionalLong.of(0)),
-            new Misnumbered(skipped.leaf(), 0, OptionalLong.empty()));
+            new Misnumbered(reused.leaf(), 1, OptionalLong.of(0), 1),
+            new Misnumbered(skipped.leaf(), 0, OptionalLong.empty(), 0));
     lane.seal();
     EntryPage page = archive.prove(prover -> prover.entries(0, 10)).orElseThrow();
     page.check(lane.board.record(0), 0);

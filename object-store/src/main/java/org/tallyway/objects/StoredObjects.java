@@ -108,6 +108,15 @@ public final class StoredObjects {
             StorePlan.NONE.changedTo(List.copyOf(byUrl.keySet()), false));
   }
 
+  public Loop loop() {
+    return world.loop();
+  }
+
+  /** They may wait for the disk, but never for a read of an object. */
+  public Executor workers() {
+    return world.workers();
+  }
+
   public LocalFolder local() {
     return world.local();
   }

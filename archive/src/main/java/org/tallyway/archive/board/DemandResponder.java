@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.tallyway.archive.pack.ColdRead;
 import org.tallyway.client.board.BoardApi;
 import org.tallyway.client.board.DemandAnswer;
 import org.tallyway.client.board.OpenDemands;
@@ -48,7 +49,8 @@ public final class DemandResponder {
   /**
    * Starts answering. {@code loop} must be the feed's.
    *
-   * @param answerer called on {@code worker}; empty if this node has no answer now; must not throw
+   * @param answerer called on {@code worker}; empty if this node has no answer now; must throw
+   *     nothing but {@code NotFetched}
    */
   public DemandResponder(
       BoardApi board,
@@ -96,8 +98,13 @@ public final class DemandResponder {
   }
 
   private CompletableFuture<?> answerFrom(List<OpenDemand> demands) {
+    return answerFrom(demands, completedFuture(null));
+  }
+
+  /** A page's calls are all built at once, so that their fetches overlap, and are sent in turn. */
+  private CompletableFuture<?> answerFrom(List<OpenDemand> demands, CompletableFuture<?> sent) {
     if (demands.isEmpty()) {
-      return completedFuture(null);
+      return sent;
     }
     int count = 0;
     for (int bytes = 0; count < demands.size() && bytes < MAX_CALL_BYTES; count++) {
@@ -107,23 +114,31 @@ public final class DemandResponder {
     List<OpenDemand> rest = demands.subList(count, demands.size());
     var built = new CompletableFuture<List<DemandAnswer>>();
     // Not supplyAsync, which would turn a bug in the answerer into demands that go unanswered.
-    worker.execute(() -> built.complete(answers(now)));
-    return built
-        .thenCompose(answers -> answers.isEmpty() ? completedFuture(null) : board.answer(answers))
-        .thenCompose(_ -> answerFrom(rest));
+    worker.execute(() -> build(now, built));
+    return answerFrom(
+        rest,
+        sent.thenCompose(_ -> built)
+            .thenCompose(
+                answers -> answers.isEmpty() ? completedFuture(null) : board.answer(answers)));
   }
 
-  private List<DemandAnswer> answers(List<OpenDemand> demands) {
-    List<DemandAnswer> answers = new ArrayList<>();
+  private void build(List<OpenDemand> demands, CompletableFuture<List<DemandAnswer>> built) {
+    List<CompletableFuture<Optional<DemandAnswer>>> answers = new ArrayList<>();
     int named = 0;
     for (OpenDemand open : demands) {
       boolean namesSeal = open.demand().namedSeal().isPresent();
       if (!namesSeal || named < MAX_NAMED_SEALS_PER_CALL) {
-        Optional<Answer> answer = answerer.apply(open);
-        answer.ifPresent(its -> answers.add(new DemandAnswer(open.demand().id(), its)));
-        named += namesSeal && answer.isPresent() ? 1 : 0;
+        answers.add(
+            ColdRead.OWN.run(
+                () -> answerer.apply(open).map(its -> new DemandAnswer(open.demand().id(), its)),
+                worker));
+        named += namesSeal && answers.getLast().getNow(Optional.empty()).isPresent() ? 1 : 0;
       }
     }
-    return answers;
+    Runnable gather =
+        () -> built.complete(answers.stream().flatMap(answer -> answer.join().stream()).toList());
+    var _ =
+        CompletableFuture.allOf(answers.toArray(CompletableFuture[]::new))
+            .whenComplete((_, _) -> worker.execute(gather));
   }
 }

@@ -6,6 +6,7 @@ import java.net.URI;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -233,11 +234,32 @@ public final class ArchiveRoutes {
       Exchange exchange, int lane, String path, Function<Prover, Optional<Response>> here) {
     CompletableFuture<Optional<Response>> reply =
         shelf.holds(lane)
-            ? CompletableFuture.completedFuture(shelf.prove(lane, here))
+            ? shelf.fetching(lane, archive -> archive.prove(here), exchange, readers())
             : forwarder
                 .ask(exchange, lane, path, exchange.body(), StatementPage.MAX_ENTRIES)
                 .thenApply(ArchiveRoutes::relayed);
-    reply.thenAccept(response -> exchange.respond(response.orElseGet(ArchiveRoutes::notNow)));
+    respond(exchange, reply);
+  }
+
+  /** Answers with 503 if there is no reply, and as a handler's own exception would if it fails. */
+  public static void respond(Exchange exchange, CompletableFuture<Optional<Response>> reply) {
+    var _ =
+        reply.whenComplete(
+            (response, failure) ->
+                exchange.guard(
+                    () -> {
+                      if (failure != null) {
+                        throw reply.exceptionNow() instanceof RuntimeException own
+                            ? own
+                            : new IllegalStateException(failure);
+                      }
+                      exchange.respond(response.orElseGet(ArchiveRoutes::notNow));
+                    }));
+  }
+
+  /** Threads that go on with a request once its old entries are fetched. */
+  public Executor readers() {
+    return forJson.threads();
   }
 
   private static Optional<Response> relayed(Optional<Response> reply) {

@@ -5,13 +5,15 @@ import static org.tallyway.protocol.wire.InvalidException.require;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import org.tallyway.archive.Archive;
 import org.tallyway.protocol.archive.ArchivePaths;
 import org.tallyway.protocol.archive.EntryPage;
 import org.tallyway.protocol.archive.JournalPiece;
-import org.tallyway.protocol.wire.Bytes;
 import org.tallyway.protocol.wire.Encoder;
 import org.tallyway.protocol.wire.Wire;
 import org.tallyway.runtime.http.Exchange;
+import org.tallyway.runtime.http.Response;
 import org.tallyway.runtime.http.Routes;
 
 /** The routes behind {@link HttpHistory}. They are public: the journal is encrypted. */
@@ -51,17 +53,16 @@ public final class HistoryRoutes {
           int lane = archives.shelf().lane(exchange.number("lane"));
           long slot = exchange.number("slot");
           exchange.reserve(PAGE_BYTES);
-          Optional<List<Bytes>> records =
-              archives
-                  .shelf()
-                  .use(
-                      lane,
-                      archive ->
-                          archive.prove(
-                              _ ->
-                                  Optional.of(
-                                      archive.refill().recordsFrom(slot, EntryPage.MAX_ENTRIES))));
-          respond(exchange, records.map(page -> out -> out.list(page, Encoder::bytes)));
+          Function<Archive, Optional<Response>> read =
+              archive ->
+                  archive
+                      .prove(
+                          _ ->
+                              Optional.of(
+                                  archive.refill().recordsFrom(slot, EntryPage.MAX_ENTRIES)))
+                      .map(page -> ArchiveRoutes.binary(out -> out.list(page, Encoder::bytes)));
+          ArchiveRoutes.respond(
+              exchange, archives.shelf().fetching(lane, read, exchange, archives.readers()));
         };
     routes.get(ArchivePaths.RECORDS, Routes.Access.PUBLIC, archives.offLoop(handler));
   }

@@ -1,6 +1,7 @@
 package org.tallyway.archive.serve;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.tallyway.protocol.wire.InvalidException.require;
 
 import com.fasterxml.jackson.core.JsonGenerator;
@@ -14,9 +15,11 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
 import java.util.stream.Collectors;
-import java.util.stream.Gatherers;
+import org.tallyway.archive.Prover;
 import org.tallyway.archive.SlotProof;
+import org.tallyway.archive.pack.NotFetched;
 import org.tallyway.client.archive.SlotList;
 import org.tallyway.protocol.archive.ArchivePaths;
 import org.tallyway.protocol.crypto.Hash;
@@ -102,18 +105,16 @@ final class ProofsRoute {
             .sorted(Comparator.comparingLong(SlotId::slot))
             .collect(Collectors.groupingBy(SlotId::lane));
     Map<SlotId, Result> results = new ConcurrentHashMap<>();
-    var forwarded = new ArrayList<CompletableFuture<?>>();
+    var parts = new ArrayList<CompletableFuture<?>>();
     byLane.forEach(
         (lane, slots) -> {
           if (shelf.holds(lane)) {
-            slots.stream()
-                .gather(Gatherers.windowFixed(SLOTS_PER_PROVER))
-                .forEach(some -> proveHere(lane, some, results));
+            parts.add(proveHere(exchange, lane, slots, results));
           } else {
-            forwarded.add(forward(exchange, lane, slots, results, request.items().size()));
+            parts.add(forward(exchange, lane, slots, results, request.items().size()));
           }
         });
-    CompletableFuture.allOf(forwarded.toArray(CompletableFuture[]::new))
+    CompletableFuture.allOf(parts.toArray(CompletableFuture[]::new))
         .whenComplete((_, _) -> exchange.guard(() -> exchange.respond(answer(request, results))));
   }
 
@@ -129,19 +130,31 @@ final class ProofsRoute {
             request.withRefusals(inOrder).stream().map(ProofsRoute::written).toList()));
   }
 
-  private void proveHere(int lane, List<SlotId> slots, Map<SlotId, Result> results) {
-    shelf.prove(
-        lane,
+  /** It stops at the first part that no store gives, since each further one would wait as long. */
+  private CompletableFuture<?> proveHere(
+      Exchange exchange, int lane, List<SlotId> slots, Map<SlotId, Result> results) {
+    List<SlotId> some = slots.subList(0, Math.min(slots.size(), SLOTS_PER_PROVER));
+    Function<Prover, Optional<Boolean>> part =
         prover -> {
-          for (SlotId slot : slots) {
-            if (Windows.windowOf(slot.slot()) >= prover.provableWindows()) {
-              results.put(slot, NotNow.NOT_SEALED);
-            } else {
-              prover.slot(slot.slot()).ifPresent(proof -> results.put(slot, new Sealed(proof)));
-            }
-          }
-          return Optional.empty();
-        });
+          var _ =
+              NotFetched.each(
+                  some, slot -> results.computeIfAbsent(slot, _ -> resultOf(prover, slot)));
+          return Optional.of(true);
+        };
+    return shelf
+        .fetching(lane, archive -> archive.prove(part), exchange, worker)
+        .thenCompose(
+            done ->
+                done.isEmpty() || some.size() == slots.size()
+                    ? completedFuture(true)
+                    : proveHere(exchange, lane, slots.subList(some.size(), slots.size()), results)
+                        .thenApply(_ -> true));
+  }
+
+  private static Result resultOf(Prover prover, SlotId slot) {
+    return Windows.windowOf(slot.slot()) >= prover.provableWindows()
+        ? NotNow.NOT_SEALED
+        : prover.slot(slot.slot()).<Result>map(Sealed::new).orElse(NotNow.UNAVAILABLE);
   }
 
   private CompletableFuture<?> forward(

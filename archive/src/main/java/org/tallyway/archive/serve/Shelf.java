@@ -3,12 +3,15 @@ package org.tallyway.archive.serve;
 import static org.tallyway.protocol.wire.InvalidException.require;
 
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.IntSupplier;
 import org.tallyway.archive.Archive;
-import org.tallyway.archive.Prover;
+import org.tallyway.archive.pack.ColdRead;
+import org.tallyway.runtime.http.Exchange;
 import org.tallyway.runtime.store.DamagedException;
 
 /** The archives that one node serves from. */
@@ -51,10 +54,6 @@ public final class Shelf {
   }
 
   /** Empty if the lane is not here, cannot give this now, or turns out to be damaged. */
-  <T> Optional<T> prove(int lane, Function<Prover, Optional<T>> request) {
-    return use(lane, archive -> archive.prove(request));
-  }
-
   <T> Optional<T> use(int lane, Function<Archive, Optional<T>> read) {
     Optional<Archive> archive = archives.apply(lane);
     try {
@@ -63,5 +62,12 @@ public final class Shelf {
       onDamage.accept(archive.orElseThrow(), damage);
       return Optional.empty();
     }
+  }
+
+  /** The same for a read of entries. It is also empty if no store gives those now. */
+  <T> CompletableFuture<Optional<T>> fetching(
+      int lane, Function<Archive, Optional<T>> read, Exchange exchange, Executor readers) {
+    return (exchange.requester().known() ? ColdRead.OWN : ColdRead.PUBLIC)
+        .run(() -> use(lane, read), readers);
   }
 }

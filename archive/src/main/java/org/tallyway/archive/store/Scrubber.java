@@ -5,10 +5,11 @@ import org.tallyway.runtime.store.DamagedException;
 
 /**
  * Reads streams from end to end, a little at a time, so that damage to old data is found while a
- * peer still has a sound copy. For one thread at a time, and for streams that drop nothing
- * meanwhile.
+ * peer still has a sound copy. For one thread at a time.
  */
 public final class Scrubber {
+  private static final int PIECE_BYTES = 256 << 10;
+
   private final List<SegmentedFile> files;
   private int file;
   private long position;
@@ -35,19 +36,24 @@ public final class Scrubber {
         if (left <= 0) {
           return false;
         }
-        left -= checkRecord();
+        long from = position;
+        checkPiece((int) Math.min(left, PIECE_BYTES));
+        left -= position - from;
       }
     }
     file = 0;
     return true;
   }
 
-  private int checkRecord() {
+  private void checkPiece(int bytes) {
+    SegmentedFile stream = files.get(file);
     try {
-      int span = SegmentedFile.span(files.get(file).read(position).length);
-      position += span;
-      return span;
+      position = stream.check(position, bytes);
     } catch (DamagedException damage) {
+      if (position < stream.start()) {
+        position = stream.start();
+        return;
+      }
       nextFile();
       throw damage;
     }

@@ -7,10 +7,12 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.runtime.store.AppendFile;
@@ -44,6 +46,7 @@ public final class SegmentedFile implements AutoCloseable {
   private final ConcurrentSkipListMap<Long, AppendFile> segments = new ConcurrentSkipListMap<>();
   private final NavigableSet<Long> flaws = new ConcurrentSkipListSet<>();
   private @Nullable AppendFile tail;
+  private volatile long begin;
   private volatile long size;
   private long synced;
 
@@ -53,17 +56,28 @@ public final class SegmentedFile implements AutoCloseable {
    * @throws DamagedException if the files hold less than that
    */
   public SegmentedFile(Directory directory, String name, long segmentBytes, long size) {
-    this(directory, name, segmentBytes, size, false);
+    this(directory, name, segmentBytes, 0, size, false);
   }
 
   /** The same, for a stream that must go on though its files are cut short or lost. */
   public static SegmentedFile withGaps(
       Directory directory, String name, long segmentBytes, long size) {
-    return new SegmentedFile(directory, name, segmentBytes, size, true);
+    return withGaps(directory, name, segmentBytes, 0, size);
+  }
+
+  /** The same, for a stream that was made to {@link #beginAt} a position. */
+  public static SegmentedFile withGaps(
+      Directory directory, String name, long segmentBytes, long begin, long size) {
+    return new SegmentedFile(directory, name, segmentBytes, begin, size, true);
   }
 
   private SegmentedFile(
-      Directory directory, String name, long segmentBytes, long size, boolean mayHaveGaps) {
+      Directory directory,
+      String name,
+      long segmentBytes,
+      long begin,
+      long size,
+      boolean mayHaveGaps) {
     this.directory = directory;
     this.name = name;
     this.segmentBytes = segmentBytes;
@@ -80,9 +94,10 @@ public final class SegmentedFile implements AutoCloseable {
       }
       if (!mayHaveGaps) {
         requireNoGap();
-      } else if (size > 0 && !segments.containsKey(0L)) {
-        newSegment(0);
+      } else if (size > begin && segments.floorKey(begin) == null) {
+        newSegment(begin);
       }
+      beginAt(begin);
       reuseLastSegment();
     } catch (DamagedException damage) {
       close();
@@ -122,7 +137,7 @@ public final class SegmentedFile implements AutoCloseable {
     var starts = new ArrayList<Long>();
     long end = size;
     for (var segment : segments.headMap(end).descendingMap().entrySet()) {
-      if (segment.getKey() + segment.getValue().size() < end) {
+      if (end > begin && segment.getKey() + segment.getValue().size() < end) {
         starts.add(segment.getKey());
       }
       end = segment.getKey();
@@ -144,9 +159,10 @@ public final class SegmentedFile implements AutoCloseable {
   /** Notes the first missing record of each gap as a flaw. It may read a whole file for each. */
   public void locateGaps() {
     for (long start : shortSegments()) {
-      AppendFile file = segmentAt(start).getValue();
-      if (flaws.subSet(start, true, start + file.size(), true).isEmpty()) {
-        flaws.add(start + file.soundSize(0));
+      AppendFile file = segments.get(start);
+      if (file != null
+          && flaws().stream().noneMatch(flaw -> flaw >= start && flaw <= start + file.size())) {
+        flaws.add(start + file.soundSize(Math.max(0, begin - start)));
       }
     }
   }
@@ -170,7 +186,7 @@ public final class SegmentedFile implements AutoCloseable {
 
   /** The position of the first record that has not been dropped. */
   long start() {
-    return segments.isEmpty() ? size : segments.firstKey();
+    return segments.isEmpty() ? size : Math.max(begin, segments.firstKey());
   }
 
   /** The position of the next append. */
@@ -200,7 +216,7 @@ public final class SegmentedFile implements AutoCloseable {
   public byte[] read(long position) {
     var segment = segmentAt(position);
     try {
-      return segment.getValue().read(position - segment.getKey());
+      return unlessDropped(position, () -> segment.getValue().read(position - segment.getKey()));
     } catch (DamagedException damage) {
       if (flaws.size() < MAX_FLAWS) {
         flaws.add(position);
@@ -227,7 +243,9 @@ public final class SegmentedFile implements AutoCloseable {
       Long next = segments.higherKey(start);
       long end = next == null ? to : Math.min(to, next);
       try {
-        records.addAll(segment.getValue().readAll(position - start, end - start));
+        long within = position - start;
+        records.addAll(
+            unlessDropped(position, () -> segment.getValue().readAll(within, end - start)));
       } catch (DamagedException damage) {
         // Reading them singly notes which is bad.
         for (long at = position; at < end; ) {
@@ -240,20 +258,41 @@ public final class SegmentedFile implements AutoCloseable {
     return records;
   }
 
+  /**
+   * Checks the records in about this many bytes from a position on, in one read, and returns where
+   * they end.
+   *
+   * @throws DamagedException if the first is bad
+   */
+  long check(long position, int bytes) {
+    var segment = segmentAt(position);
+    long end = Objects.requireNonNullElse(segments.higherKey(position), size);
+    int length = (int) Math.min(bytes, end - position);
+    int sound =
+        unlessDropped(
+            position, () -> segment.getValue().soundBytes(position - segment.getKey(), length));
+    return position + (sound > 0 ? sound : span(read(position).length));
+  }
+
   String name() {
     return name;
   }
 
   /** Where reads have met bad records that are not mended yet. */
   public List<Long> flaws() {
+    flaws.headSet(begin).clear();
     return List.copyOf(flaws);
   }
 
   /** The record at a position, if a sound one starts there. It notes no flaw. */
   public Optional<byte[]> soundRecord(long position) {
+    if (position < begin) {
+      return Optional.empty();
+    }
     try {
       var segment = segmentAt(position);
-      return Optional.of(segment.getValue().read(position - segment.getKey()));
+      return Optional.of(
+          unlessDropped(position, () -> segment.getValue().read(position - segment.getKey())));
     } catch (DamagedException damage) {
       return Optional.empty();
     }
@@ -264,14 +303,14 @@ public final class SegmentedFile implements AutoCloseable {
     Set<AppendFile> written = new LinkedHashSet<>();
     long position = from;
     for (byte[] record : records) {
-      if (position < size && soundRecord(position).isEmpty()) {
+      if (position >= begin && position < size && soundRecord(position).isEmpty()) {
         written.add(restore(position, record));
       }
       flaws.remove(position);
       position += span(record.length);
     }
     written.forEach(AppendFile::sync);
-    if (position < size && soundRecord(position).isEmpty()) {
+    if (position >= begin && position < size && soundRecord(position).isEmpty()) {
       flaws.add(position);
     }
   }
@@ -312,6 +351,20 @@ public final class SegmentedFile implements AutoCloseable {
     segments.values().forEach(AppendFile::sync);
   }
 
+  /** Gives up all before a position. A read there fails as damage, even one that is under way. */
+  public synchronized void beginAt(long position) {
+    begin = position;
+    dropBefore(position);
+  }
+
+  private <T> T unlessDropped(long position, Supplier<T> read) {
+    try {
+      return read.get();
+    } catch (IllegalStateException closed) {
+      throw position < begin ? missing(position) : closed;
+    }
+  }
+
   /** Deletes the files that lie wholly before a position. Nobody may still be reading there. */
   public synchronized void dropBefore(long position) {
     Long kept = segments.floorKey(position);
@@ -336,7 +389,7 @@ public final class SegmentedFile implements AutoCloseable {
 
   private Map.Entry<Long, AppendFile> segmentAt(long position) {
     var segment = segments.floorEntry(position);
-    if (segment == null || position >= size) {
+    if (segment == null || position < begin || position >= size) {
       throw missing(position);
     }
     return segment;

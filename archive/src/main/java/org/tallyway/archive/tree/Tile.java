@@ -44,7 +44,7 @@ public final class Tile {
   }
 
   /** The node that stands {@code height} levels above the stored hashes. */
-  Hash hash(int height, int index) {
+  public Hash hash(int height, int index) {
     if (index << height >= stored) {
       return blank(height);
     }

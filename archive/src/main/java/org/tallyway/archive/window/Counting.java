@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Optional;
 import org.tallyway.archive.counts.Latest;
 import org.tallyway.archive.counts.Tally;
+import org.tallyway.archive.pack.StoredEntry;
 import org.tallyway.protocol.receipt.Leaf;
 import org.tallyway.protocol.wire.Bytes;
 import org.tallyway.runtime.store.Batch;

@@ -6,6 +6,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.LongFunction;
 import java.util.stream.IntStream;
+import org.tallyway.archive.pack.NotFetched;
+import org.tallyway.archive.pack.StoredEntry;
 import org.tallyway.archive.store.SegmentedFile;
 import org.tallyway.archive.tree.Tile;
 import org.tallyway.protocol.archive.EntryPage;
@@ -44,11 +46,8 @@ public final class EntryRefill {
     if (window >= store.sealedWindows()) {
       return List.of();
     }
-    WindowReader reader = store.reader(store.sealed(window));
-    return IntStream.range(0, limit)
-        .mapToObj(i -> reader.stored(Windows.indexOf(slot) + i))
-        .takeWhile(Optional::isPresent)
-        .map(stored -> Bytes.wrap(stored.orElseThrow().toRecord()))
+    return store.reader(window).stored(Windows.indexOf(slot), limit).stream()
+        .map(stored -> Bytes.wrap(stored.toRecord()))
         .toList();
   }
 
@@ -63,6 +62,7 @@ public final class EntryRefill {
     SealedWindow sealed = store.sealed(window);
     int first = Windows.indexOf(firstSlot);
     long start = store.lost.leafTile(sealed, first / Tile.WIDTH).start();
+    requireLinkedEntries(firstSlot, offered);
     var accepted = new LinkedHashMap<Long, StoredEntry>();
     long position = start;
     for (Bytes record : offered) {
@@ -83,6 +83,18 @@ public final class EntryRefill {
     return mends;
   }
 
+  /** Has all the packed entries that the links lead to fetched at once. */
+  private void requireLinkedEntries(long firstSlot, List<Bytes> offered) {
+    List<Long> positions =
+        IntStream.range(0, offered.size())
+            .boxed()
+            .flatMap(i -> parse(offered.get(i), firstSlot + i).stream())
+            .map(entry -> StoredEntry.positionOf(entry.previous()))
+            .filter(position -> position >= 0 && position < store.packed.saved().entriesEnd())
+            .toList();
+    var _ = NotFetched.each(positions, position -> store.packed.at(position, _ -> false));
+  }
+
   private boolean areSealed(
       List<StoredEntry> entries, int first, SealedWindow sealed, long window) {
     List<WindowProof.Placed> leaves =
@@ -91,7 +103,7 @@ public final class EntryRefill {
             .toList();
     var page =
         new EntryPage(
-            store.reader(sealed).prove(leaves),
+            store.reader(window, sealed).prove(leaves),
             entries.stream().map(entry -> entry.raw().body()).toList());
     Optional<WindowRecord> record = onBoard.apply(window);
     try {

@@ -42,6 +42,10 @@ final class LeafTile {
     return (bytes.position() - HEADER_BYTES) / Hash.BYTES;
   }
 
+  Hash hash(int slotInTile) {
+    return Hash.read(bytes.array(), HEADER_BYTES + slotInTile * Hash.BYTES);
+  }
+
   long start() {
     return bytes.getLong(START);
   }

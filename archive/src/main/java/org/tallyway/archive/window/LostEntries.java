@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.tallyway.archive.pack.StoredEntry;
 import org.tallyway.archive.store.Bisection;
 import org.tallyway.archive.store.SegmentedFile;
 import org.tallyway.archive.tree.Tile;
@@ -143,10 +144,14 @@ public final class LostEntries {
     }
   }
 
-  /** The first slot of the sealed tile whose entries include a position. */
+  /** The first slot of the recent, sealed tile whose entries include a position. */
   Optional<Long> tileAround(long position) {
-    long window = Bisection.first(store.sealedWindows(), each -> entriesStart(each) > position) - 1;
-    if (window < 0) {
+    long packed = store.packed.saved().windows();
+    long window =
+        Bisection.first(
+                store.sealedWindows(), each -> each >= packed && entriesStart(each) > position)
+            - 1;
+    if (window < packed) {
       return Optional.empty();
     }
     SealedWindow sealed = store.sealed(window);

@@ -2,6 +2,7 @@ package org.tallyway.archive.window;
 
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
+import org.tallyway.archive.pack.StoredEntry;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.receipt.Leaf;
 import org.tallyway.protocol.window.Windows;
@@ -78,13 +79,13 @@ public final class MisnumberedIndex {
 
   private void indexWindow(long window) {
     SealedWindow sealed = windows.sealed(window);
-    WindowReader reader = windows.reader(sealed);
+    WindowReader reader = windows.reader(window, sealed);
     var batch = new Batch();
     for (int i = 0; i < sealed.used(); i++) {
       long slot = Windows.firstSlot(window) + i;
       reader
-          .stored(i)
-          .ifPresent(
+          .stored(i, 1)
+          .forEach(
               stored ->
                   Leaf.tagged(stored.raw().leaf(), slot)
                       .ifPresent(leaf -> note(batch, leaf, countBefore(stored))));

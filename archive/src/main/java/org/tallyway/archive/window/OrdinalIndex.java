@@ -5,6 +5,8 @@ import java.util.List;
 import java.util.Optional;
 import org.tallyway.archive.counts.CountsMap;
 import org.tallyway.archive.counts.Latest;
+import org.tallyway.archive.pack.NotFetched;
+import org.tallyway.archive.pack.StoredEntry;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.receipt.Entry;
 import org.tallyway.protocol.receipt.Leaf;
@@ -15,17 +17,18 @@ import org.tallyway.runtime.store.KeyValue;
 
 /**
  * Finds an account's sealed entries by ordinal. Entries form a chain from the newest back, and only
- * every 32nd ordinal is written to the key-value store, as a place to join the chain. So appending
- * costs a thirty-second of an index write, and a look-up at most 31 spare reads.
+ * every 16th ordinal is written to the key-value store, as a place to join the chain. The pieces
+ * between are fetched side by side, so a statement takes the time of 16 requests to a store.
+ * Releases up to 0.2.1 wrote every 32nd.
  */
 public final class OrdinalIndex {
-  static final int ANCHOR_EVERY = 32;
+  static final int ANCHOR_EVERY = 16;
 
   /** Sets the anchors apart from the store's other keys. */
   private static final int ANCHOR = 'a';
 
   /** A page of a statement then has 16 stretches, and each still shares its upper tiles widely. */
-  private static final int STRETCH_ORDINALS = 2 * ANCHOR_EVERY;
+  private static final int STRETCH_ORDINALS = 4 * ANCHOR_EVERY;
 
   /** The ordinals from {@code first} to {@code last}, both included. */
   public record Stretch(long first, long last) {}
@@ -43,10 +46,23 @@ public final class OrdinalIndex {
   /** The sealed entries whose ordinals lie from {@code first} to {@code last}, oldest first. */
   public List<Entry> entries(Hash tag, long first, long last) {
     Latest latest = counts.latest(tag);
+    try {
+      return follow(tag, first, last, latest);
+    } catch (NotFetched missing) {
+      return NotFetched.each(
+              stretches(first, Math.min(last, latest.count()), ANCHOR_EVERY),
+              stretch -> follow(tag, stretch.first(), stretch.last(), latest))
+          .stream()
+          .flatMap(List::stream)
+          .toList();
+    }
+  }
+
+  private List<Entry> follow(Hash tag, long first, long last, Latest latest) {
     var found = new ArrayList<Entry>();
     long link = first > Math.min(last, latest.count()) ? 0 : linkAtOrAfter(tag, last, latest);
     while (link != 0) {
-      StoredEntry stored = windows.follow(link, tag);
+      StoredEntry stored = windows.follow(link, tag, leaf -> leaf.ordinal() > first);
       Leaf leaf = stored.leaf();
       if (leaf.ordinal() >= first && leaf.ordinal() <= last) {
         stored.raw().body().ifPresent(body -> found.add(new Entry(leaf, body)));
@@ -62,7 +78,7 @@ public final class OrdinalIndex {
     Optional<Long> lowest = Optional.empty();
     long link = ordinal >= latest.count() ? 0 : linkAtOrAfter(tag, ordinal + 1, latest);
     while (link != 0) {
-      StoredEntry stored = windows.follow(link, tag);
+      StoredEntry stored = windows.follow(link, tag, leaf -> leaf.ordinal() > ordinal);
       if (stored.leaf().ordinal() <= ordinal) {
         break;
       }
@@ -77,10 +93,13 @@ public final class OrdinalIndex {
    * no spare reads.
    */
   public List<Stretch> stretches(Hash tag, long first, long last) {
-    long end = Math.min(last, counts.latest(tag).count());
+    return stretches(first, Math.min(last, counts.latest(tag).count()), STRETCH_ORDINALS);
+  }
+
+  private static List<Stretch> stretches(long first, long end, int ordinals) {
     var stretches = new ArrayList<Stretch>();
     for (long from = first; from <= end; from = stretches.getLast().last() + 1) {
-      long anchored = Math.ceilDiv(from, STRETCH_ORDINALS) * STRETCH_ORDINALS;
+      long anchored = Math.ceilDiv(from, ordinals) * ordinals;
       stretches.add(new Stretch(from, Math.min(end, anchored)));
     }
     return stretches;

@@ -6,6 +6,8 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import org.tallyway.archive.counts.CountsMap;
+import org.tallyway.archive.pack.NotFetched;
+import org.tallyway.archive.pack.StoredEntry;
 import org.tallyway.protocol.archive.RawEntry;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.decision.Body;
@@ -80,8 +82,10 @@ public final class TagLeaves {
         asked.fromSlot(),
         endSlot,
         item -> slots.add(item.slot()) && slots.size() < asked.limit());
-    for (long slot : slots) {
-      RawEntry raw = windows.entries(slot, 1).getFirst();
+    List<RawEntry> outside = NotFetched.each(slots, slot -> windows.entries(slot, 1).getFirst());
+    for (int i = 0; i < slots.size(); i++) {
+      long slot = slots.get(i);
+      RawEntry raw = outside.get(i);
       Leaf.tagged(raw.leaf(), slot)
           .ifPresent(leaf -> bySlot.put(slot, new Entry(leaf, raw.body().orElse(NO_BODY))));
     }
@@ -108,7 +112,7 @@ public final class TagLeaves {
       if (link == 0) {
         return Optional.of(0L);
       }
-      StoredEntry stored = windows.follow(link, tag);
+      StoredEntry stored = windows.follow(link, tag, leaf -> leaf.slot() >= endSlot);
       if (stored.leaf().slot() < endSlot) {
         return Optional.of(stored.leaf().ordinal());
       }

@@ -1,13 +1,17 @@
 package org.tallyway.archive.window;
 
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import org.tallyway.archive.store.SegmentedFile;
-import org.tallyway.archive.tree.Tile;
-import org.tallyway.archive.tree.TiledTree;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.tallyway.archive.pack.Block;
+import org.tallyway.archive.pack.NotFetched;
+import org.tallyway.archive.pack.PackedWindows;
+import org.tallyway.archive.pack.PlacedEntry;
+import org.tallyway.archive.pack.StoredEntry;
+import org.tallyway.archive.pack.WindowSlots;
 import org.tallyway.protocol.archive.RawEntry;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.merkle.Frontier;
@@ -16,79 +20,53 @@ import org.tallyway.protocol.merkle.Subtrees;
 import org.tallyway.protocol.window.WindowProof;
 import org.tallyway.protocol.window.Windows;
 import org.tallyway.protocol.wire.Bytes;
+import org.tallyway.runtime.store.DamagedException;
 
-/** Reads one window for one request, so that its slots share their tiles. For one thread. */
+/**
+ * Reads one window for one request, on one thread. A read of a packed window may throw {@link
+ * NotFetched}.
+ */
 public final class WindowReader {
-  /** The stored form of a window's tiles. */
-  interface TileRecords {
-    byte[] read(int tier, long index);
-  }
-
+  private final long window;
   private final int used;
-  private final SegmentedFile entries;
-  private final TileRecords records;
-  private final Subtrees tree;
-  private final Map<Long, byte[]> leafTiles = new HashMap<>();
-  private int loadedTile = -1;
-  private List<byte[]> loadedEntries = List.of();
+  private final PackedWindows packed;
+  private WindowSlots slots;
 
-  WindowReader(int used, SegmentedFile entries, TileRecords records) {
+  WindowReader(long window, int used, RecentWindow recent, PackedWindows packed) {
+    this.window = window;
     this.used = used;
-    this.entries = entries;
-    this.records = records;
-    tree = new TiledTree(this::tile);
+    this.packed = packed;
+    slots = isPacked() ? packed.window(window, used) : recent;
   }
 
   /** What stands at an index, unless it is unused or only its hash is held. */
   public Optional<RawEntry> entry(int index) {
-    return stored(index).map(StoredEntry::raw);
-  }
-
-  Optional<StoredEntry> stored(int index) {
-    if (index >= used) {
-      return Optional.empty();
-    }
-    var tile = new LeafTile(leafTile(index / Tile.WIDTH));
-    int entry = tile.entryOf(index % Tile.WIDTH);
-    if (entry < 0) {
-      return Optional.empty();
-    }
-    if (loadedTile != index / Tile.WIDTH) {
-      loadedEntries = entries.readAll(tile.start(), tile.end());
-      loadedTile = index / Tile.WIDTH;
-    }
-    return Optional.of(StoredEntry.parse(loadedEntries.get(entry)));
+    return entries(index, 1).stream().findFirst();
   }
 
   /**
    * Up to {@code limit} entries from an index on, ending at the first that is unused or not held.
    */
   public List<RawEntry> entries(int firstIndex, int limit) {
-    var found = new ArrayList<RawEntry>();
-    while (found.size() < limit) {
-      Optional<RawEntry> next = entry(firstIndex + found.size());
-      if (next.isEmpty()) {
-        break;
+    return stored(firstIndex, limit).stream().map(StoredEntry::raw).toList();
+  }
+
+  List<StoredEntry> stored(int firstIndex, int limit) {
+    var found = new ArrayList<StoredEntry>();
+    for (PlacedEntry entry : held(firstIndex, (int) Math.min(used, (long) firstIndex + limit))) {
+      if (Windows.indexOf(entry.slot()) == firstIndex + found.size()) {
+        found.add(entry.stored());
       }
-      found.add(next.get());
     }
     return found;
   }
 
   /** Every leaf whose entry is held, in order. */
-  List<StoredLeaf> leaves(long firstSlot) {
+  List<StoredLeaf> leaves() {
     var leaves = new ArrayList<StoredLeaf>();
-    for (int first = 0; first < used; first += Tile.WIDTH) {
-      var tile = new LeafTile(records.read(0, first / Tile.WIDTH));
-      List<byte[]> held = entries.readAll(tile.start(), tile.end());
-      long position = tile.start();
-      for (int slot = 0; slot < tile.size(); slot++) {
-        if (tile.entryOf(slot) >= 0) {
-          byte[] record = held.get(tile.entryOf(slot));
-          Bytes leaf = StoredEntry.parse(record).raw().leaf();
-          leaves.add(new StoredLeaf(firstSlot + first + slot, leaf, position));
-          position += SegmentedFile.span(record.length);
-        }
+    for (int first = 0; first < used; first += Block.SLOTS) {
+      for (PlacedEntry entry : held(first, Math.min(used, first + Block.SLOTS))) {
+        leaves.add(new StoredLeaf(entry.slot(), entry.stored().raw().leaf(), entry.position()));
       }
     }
     return leaves;
@@ -99,39 +77,60 @@ public final class WindowReader {
     return index >= used ? Optional.of(Windows.VOID_LEAF) : entry(index).map(RawEntry::leaf);
   }
 
-  /** Whether these bytes are the leaf at a used index. It reads no entry. */
+  /** Whether these bytes are the leaf at a used index, even if its entry is lost. */
   public boolean holds(int index, Bytes leaf) {
-    return index < used && tree.hash(0, index).equals(Merkle.leaf(leaf.array()));
+    return index < used
+        && withTree(List.of(index), tree -> tree.hash(0, index)).equals(Merkle.leaf(leaf.array()));
   }
 
   /** A sealed window's proof for some of its leaves. */
   public WindowProof prove(List<WindowProof.Placed> leaves) {
-    return WindowProof.of(leaves, used, tree);
+    List<Integer> endsOfRuns =
+        IntStream.range(0, leaves.size())
+            .filter(
+                i ->
+                    i == 0
+                        || i == leaves.size() - 1
+                        || leaves.get(i + 1).index() - leaves.get(i - 1).index() > 2)
+            .mapToObj(i -> leaves.get(i).index())
+            .toList();
+    return withTree(endsOfRuns, tree -> WindowProof.of(leaves, used, tree));
   }
 
   /** A sealed window's 20 hashes from a slot to its root, leaf first. */
   public List<Hash> path(int index) {
-    return Merkle.inclusionPath(index, Windows.SIZE, Windows.withVoids(used, tree));
+    return withTree(
+        List.of(index),
+        tree -> Merkle.inclusionPath(index, Windows.SIZE, Windows.withVoids(used, tree)));
   }
 
   /** A sealed window's frontier. */
   public Frontier frontier() {
-    return Frontier.of(used, tree);
+    return withTree(List.of(used), tree -> Frontier.of(used, tree));
   }
 
-  private Tile tile(int tier, long index) {
-    if (tier == 0) {
-      return SealedWindow.tile(tier, leafTile(index));
+  private List<PlacedEntry> held(int from, int to) {
+    return from < to ? read(() -> slots.held(from, to)) : List.of();
+  }
+
+  private <T> T withTree(List<Integer> around, Function<Subtrees, T> use) {
+    return read(() -> use.apply(slots.treeAround(around)));
+  }
+
+  /** The recent files may be dropped in the middle of a read, which is no damage. */
+  private <T> T read(Supplier<T> step) {
+    try {
+      return step.get();
+    } catch (DamagedException damage) {
+      if (!(slots instanceof RecentWindow) || !isPacked()) {
+        throw damage;
+      }
+      slots = packed.window(window, used);
+      return step.get();
     }
-    // Above the stored tiers there is only the root of the tile below, and voids.
-    return SealedWindow.tile(
-        tier,
-        tier < SealedWindow.tiers(used)
-            ? records.read(tier, index)
-            : tile(tier - 1, 0).root().raw());
   }
 
-  private byte[] leafTile(long index) {
-    return leafTiles.computeIfAbsent(index, _ -> records.read(0, index));
+  private boolean isPacked() {
+    return window < packed.saved().windows();
   }
 }

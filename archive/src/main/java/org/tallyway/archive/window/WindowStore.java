@@ -6,8 +6,12 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.tallyway.archive.pack.PackedMark;
+import org.tallyway.archive.pack.PackedWindows;
+import org.tallyway.archive.pack.StoredEntry;
 import org.tallyway.archive.store.Excerpt;
 import org.tallyway.archive.store.SegmentedFile;
 import org.tallyway.archive.store.Stored;
@@ -15,6 +19,7 @@ import org.tallyway.archive.store.Table;
 import org.tallyway.archive.tree.Tile;
 import org.tallyway.protocol.archive.RawEntry;
 import org.tallyway.protocol.crypto.Hash;
+import org.tallyway.protocol.receipt.Leaf;
 import org.tallyway.protocol.window.Windows;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.Encoder;
@@ -24,8 +29,9 @@ import org.tallyway.runtime.store.DamagedException;
 import org.tallyway.runtime.store.Directory;
 
 /**
- * Every window of a lane in three streams: the entries, the hash tiles, and a row for each window.
- * A void slot takes no space. One thread appends entries, one seals, and any may read.
+ * Every window of a lane. Each has a row. The recent ones are in two streams, of entries and of
+ * hash tiles, and the others in {@link PackedWindows}. A void slot takes no space. One thread
+ * appends entries, one seals, and any may read.
  */
 public final class WindowStore implements Stored {
   /**
@@ -33,20 +39,40 @@ public final class WindowStore implements Stored {
    *
    * @param openAt where the entries of the first unsealed window start
    */
-  public record Mark(long sealedWindows, long tilesSize, long openAt, long entriesSize)
+  public record Mark(
+      long sealedWindows, long tilesSize, long openAt, long entriesSize, PackedMark packed)
       implements Wire {
-    public static final Mark EMPTY = new Mark(0, 0, 0, 0);
+    public static final Mark EMPTY = new Mark(0, 0, 0, 0, PackedMark.NONE);
+
+    /** Added to the first number. Releases that packed nothing stored no {@link PackedMark}. */
+    private static final long HAS_PACKED = 1L << 48;
 
     public static Mark decode(Decoder in) {
-      return new Mark(in.number(), in.number(), in.number(), in.number());
+      long first = in.number();
+      return new Mark(
+          first % HAS_PACKED,
+          in.number(),
+          in.number(),
+          in.number(),
+          first < HAS_PACKED ? PackedMark.NONE : PackedMark.decode(in));
     }
 
     @Override
     public void encode(Encoder out) {
-      out.number(sealedWindows).number(tilesSize).number(openAt).number(entriesSize);
+      out.number(HAS_PACKED + sealedWindows)
+          .number(tilesSize)
+          .number(openAt)
+          .number(entriesSize)
+          .put(packed);
     }
   }
 
+  /** A recent file goes once all of it is packed. This is half a second at the highest load. */
+  private static final long ENTRIES_FILE_BYTES = 32 << 20;
+
+  private static final long TILES_FILE_BYTES = 8 << 20;
+
+  public final PackedWindows packed;
   public final LostEntries lost = new LostEntries(this);
   final SegmentedFile entries;
   final SegmentedFile tiles;
@@ -55,8 +81,17 @@ public final class WindowStore implements Stored {
 
   /** It opens though its files are cut short or lost. Reads of what they lack fail as damage. */
   public WindowStore(Directory directory, long segmentBytes, Mark mark) {
-    entries = SegmentedFile.withGaps(directory, "entries", segmentBytes, mark.entriesSize());
-    tiles = SegmentedFile.withGaps(directory, "tiles", segmentBytes, mark.tilesSize());
+    packed = new PackedWindows(directory, mark.packed(), window -> sealed(window).root());
+    entries =
+        SegmentedFile.withGaps(
+            directory,
+            "entries",
+            ENTRIES_FILE_BYTES,
+            mark.packed().entriesEnd(),
+            mark.entriesSize());
+    tiles =
+        SegmentedFile.withGaps(
+            directory, "tiles", TILES_FILE_BYTES, mark.packed().tilesEnd(), mark.tilesSize());
     sealed =
         Table.withGaps(
             directory, "windows", segmentBytes, SealedWindow.BYTES, mark.sealedWindows());
@@ -71,11 +106,27 @@ public final class WindowStore implements Stored {
     return SealedWindow.parse(sealed.get(window));
   }
 
-  public WindowReader reader(SealedWindow window) {
-    return new WindowReader(
-        window.used(),
-        entries,
-        (tier, index) -> tiles.read(window.tileAt(tier, index), window.tileBytes(tier, index)));
+  public WindowReader reader(long window) {
+    return reader(window, sealed(window));
+  }
+
+  public WindowReader reader(long window, SealedWindow sealed) {
+    return new WindowReader(window, sealed.used(), recent(window, sealed), packed);
+  }
+
+  /** Drops the recent files that a durable mark has in objects. */
+  public void dropPacked(Mark saved) {
+    packed.noteSaved(saved.packed());
+    entries.beginAt(saved.packed().entriesEnd());
+    tiles.beginAt(saved.packed().tilesEnd());
+  }
+
+  public long slotOf(long link) {
+    return follow(link).leaf().slot();
+  }
+
+  public boolean hasRecentFlaws() {
+    return !entries.flaws().isEmpty() || !tiles.flaws().isEmpty();
   }
 
   /** The entries from a slot on, within its window, whether that is sealed or not. */
@@ -85,23 +136,23 @@ public final class WindowStore implements Stored {
     // A seal adds the window's row before it removes the open window, so look in this order.
     OpenWindow open = unsealed.get(window);
     if (open != null) {
-      return new WindowReader(open.used(), entries, (_, tile) -> open.leafTile(tile))
-          .entries(index, limit);
+      int used = open.used();
+      var recent = new RecentWindow(window, used, entries, (_, tile) -> open.leafTile(tile));
+      return new WindowReader(window, used, recent, packed).entries(index, limit);
     }
-    return window < sealedWindows() ? reader(sealed(window)).entries(index, limit) : List.of();
+    return window < sealedWindows() ? reader(window).entries(index, limit) : List.of();
   }
 
   /** Every leaf of a sealed window whose entry is held, in order. */
   public List<StoredLeaf> leaves(long window) {
-    return reader(sealed(window)).leaves(Windows.firstSlot(window));
+    return reader(window).leaves();
   }
 
   /** Whether a link, which may be anybody's guess, leads to a tag's entry with this ordinal. */
   public boolean leadsTo(long link, Hash tag, long ordinal) {
     try {
-      return entries
-          .soundRecord(StoredEntry.positionOf(link))
-          .map(record -> StoredEntry.parse(record).leaf())
+      return find(StoredEntry.positionOf(link), _ -> false)
+          .map(StoredEntry::leaf)
           .filter(leaf -> leaf.tag().equals(tag) && leaf.ordinal() == ordinal)
           .isPresent();
     } catch (InvalidException malformed) {
@@ -165,7 +216,9 @@ public final class WindowStore implements Stored {
 
   @Override
   public List<SegmentedFile> files() {
-    return List.of(entries, tiles, sealed.files().getFirst());
+    return Stream.concat(
+            Stream.of(entries, tiles), Stored.filesOf(List.of(sealed, packed)).stream())
+        .toList();
   }
 
   OpenWindow open(long window, long start) {
@@ -174,22 +227,53 @@ public final class WindowStore implements Stored {
     return open;
   }
 
-  /** A link that was taken while its entry was lost is only a lender's word. */
-  StoredEntry follow(long link, Hash tag) {
-    StoredEntry stored = follow(link);
+  /**
+   * A link that was taken while its entry was lost is only a lender's word.
+   *
+   * @param goesOn whether the caller follows the link of an entry with this leaf too
+   */
+  StoredEntry follow(long link, Hash tag, Predicate<Leaf> goesOn) {
+    StoredEntry stored = follow(link, entry -> goesOn.test(entry.leaf()));
     if (!stored.leaf().tag().equals(tag)) {
       throw new DamagedException("A link leads to another account's entry.");
     }
     return stored;
   }
 
+  RecentWindow recent(long window, SealedWindow sealed) {
+    return new RecentWindow(
+        window,
+        sealed.used(),
+        entries,
+        (tier, index) -> tiles.read(sealed.tileAt(tier, index), sealed.tileBytes(tier, index)));
+  }
+
+  /**
+   * It looks among the recent entries first, since an entry is packed before it is dropped there.
+   */
+  private Optional<StoredEntry> find(long position, Predicate<StoredEntry> wantsPrevious) {
+    return entries
+        .soundRecord(position)
+        .map(StoredEntry::parse)
+        .or(
+            () ->
+                position >= 0 && position < packed.saved().entriesEnd()
+                    ? packed.at(position, wantsPrevious)
+                    : Optional.empty());
+  }
+
   StoredEntry follow(long link) {
-    return StoredEntry.parse(entries.read(StoredEntry.positionOf(link)));
+    return follow(link, _ -> false);
+  }
+
+  private StoredEntry follow(long link, Predicate<StoredEntry> wantsPrevious) {
+    long position = StoredEntry.positionOf(link);
+    return find(position, wantsPrevious).orElseGet(() -> StoredEntry.parse(entries.read(position)));
   }
 
   /** Call it on the thread that seals. */
   Mark mark(long openAt, long entriesSize) {
-    return new Mark(sealedWindows(), tiles.size(), openAt, entriesSize);
+    return new Mark(sealedWindows(), tiles.size(), openAt, entriesSize, packed.added());
   }
 
   private static List<byte[]> tierAbove(int tier, List<byte[]> records) {

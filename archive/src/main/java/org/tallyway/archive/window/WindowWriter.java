@@ -9,6 +9,8 @@ import java.util.function.Supplier;
 import org.tallyway.archive.counts.CountsMap;
 import org.tallyway.archive.counts.Latest;
 import org.tallyway.archive.counts.Tally;
+import org.tallyway.archive.pack.NotFetched;
+import org.tallyway.archive.pack.StoredEntry;
 import org.tallyway.archive.store.SegmentedFile;
 import org.tallyway.protocol.archive.RawEntry;
 import org.tallyway.protocol.crypto.Hash;
@@ -159,10 +161,15 @@ public final class WindowWriter {
 
   private Misnumbered describe(Suspect suspect) {
     long link = suspect.before().link();
-    return new Misnumbered(
-        suspect.leaf(),
-        suspect.before().count(),
-        link == 0 ? OptionalLong.empty() : OptionalLong.of(store.follow(link).leaf().slot()));
+    return new Misnumbered(suspect.leaf(), suspect.before().count(), slotIfLocal(link), link);
+  }
+
+  private OptionalLong slotIfLocal(long link) {
+    try {
+      return link == 0 ? OptionalLong.empty() : OptionalLong.of(store.slotOf(link));
+    } catch (NotFetched leftToTheCaller) {
+      return OptionalLong.empty();
+    }
   }
 
   private long nextSlot() {

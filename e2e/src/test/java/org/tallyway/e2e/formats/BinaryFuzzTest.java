@@ -91,7 +91,7 @@ class BinaryFuzzTest {
     Method commands = Trial.method("ledger.Command", "split", byte[].class);
     Method findings = Trial.method("watch.audit.Findings", "read", byte[].class);
     Method lines = Trial.method("sandbox.bank.Line", "parseRecord", byte[].class);
-    Method entry = Trial.method("archive.window.StoredEntry", "parse", byte[].class);
+    Method entry = Trial.method("archive.pack.StoredEntry", "parse", byte[].class);
     return Stream.of(
         Named.of("a replication message", MessageCodec::decode),
         Named.of("a block and its items", input -> Block.parse(input).items()),

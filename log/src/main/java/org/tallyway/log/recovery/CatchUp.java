@@ -13,6 +13,7 @@ import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.tallyway.archive.Archive;
 import org.tallyway.archive.serve.HistoryApi;
+import org.tallyway.archive.window.SealedWindow;
 import org.tallyway.log.journal.Event;
 import org.tallyway.log.journal.Journal;
 import org.tallyway.log.state.Lane;
@@ -21,7 +22,6 @@ import org.tallyway.protocol.archive.JournalPiece;
 import org.tallyway.protocol.board.LaneStatus;
 import org.tallyway.protocol.board.Status;
 import org.tallyway.protocol.crypto.SigningKey;
-import org.tallyway.protocol.window.Seal;
 import org.tallyway.protocol.window.Tenure;
 import org.tallyway.protocol.window.WindowRecord;
 import org.tallyway.protocol.wire.InvalidException;
@@ -204,7 +204,7 @@ final class CatchUp {
       return LongStream.range(Math.max(0, below - LaneStatus.MAX_OPEN_WINDOWS), below)
           .allMatch(
               window -> {
-                Seal own = archive.seal(window);
+                SealedWindow own = archive.sealed(window);
                 WindowRecord record = archive.record(window).orElseThrow();
                 return own.root().equals(record.root())
                     && own.countsRoot().equals(record.countsRoot());

@@ -5,6 +5,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
+import org.tallyway.archive.pack.ColdRead;
 import org.tallyway.archive.serve.HistoryApi;
 import org.tallyway.log.store.LaneStore;
 import org.tallyway.runtime.Loop;
@@ -29,8 +30,8 @@ public record Helpers(
     var result = new CompletableFuture<Optional<T>>();
     disk.execute(
         () -> {
-          Optional<T> found = store.read(reader);
-          loop.execute(() -> result.complete(found));
+          ColdRead.OWN.run(
+              () -> store.read(reader), disk, found -> loop.execute(() -> result.complete(found)));
         });
     return result;
   }

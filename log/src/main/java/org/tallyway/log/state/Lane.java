@@ -11,6 +11,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.archive.Archive;
+import org.tallyway.archive.pack.ColdRead;
 import org.tallyway.log.book.Book;
 import org.tallyway.log.book.StoredBook;
 import org.tallyway.log.store.LaneStore;
@@ -127,9 +128,12 @@ public final class Lane {
                     found ->
                         reader.execute(
                             () ->
-                                answer.complete(
-                                    found.flatMap(
-                                        value -> store.read(() -> read.apply(store, value))))));
+                                ColdRead.OWN.run(
+                                    () ->
+                                        found.flatMap(
+                                            value -> store.read(() -> read.apply(store, value))),
+                                    reader,
+                                    answer::complete)));
     loop.execute(
         () ->
             machine()

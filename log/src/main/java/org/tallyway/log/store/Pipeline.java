@@ -9,6 +9,8 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.tallyway.archive.pack.ColdRead;
+import org.tallyway.archive.pack.NotFetched;
 import org.tallyway.runtime.Halt;
 import org.tallyway.runtime.store.DamagedException;
 
@@ -123,6 +125,9 @@ final class Pipeline {
       return closed ? Optional.empty() : Optional.of(reader.get());
     } catch (DamagedException damage) {
       ifDamaged.accept(damage);
+      return Optional.empty();
+    } catch (NotFetched missing) {
+      ColdRead.OWN.passOnOrFetch(missing);
       return Optional.empty();
     } finally {
       open.readLock().unlock();

@@ -52,6 +52,9 @@ public final class Windows {
 
   /** A whole window, given a source that knows only the subtrees inside its used prefix. */
   public static Subtrees withVoids(long used, Subtrees prefix) {
+    if (prefix instanceof Filled) {
+      return prefix;
+    }
     return new Subtrees() {
       @Override
       public Hash hash(int level, long index) {
@@ -70,4 +73,7 @@ public final class Windows {
   public static Hash root(Frontier used) {
     return withVoids(used.size(), used).hash(BITS, 0);
   }
+
+  /** A window's tree that also knows the subtrees with voids in them. */
+  public interface Filled extends Subtrees {}
 }

@@ -48,6 +48,11 @@ public interface AppendFile extends AutoCloseable {
   /** The end of the unbroken run of sound records that starts at a position. */
   long soundSize(long from);
 
+  /**
+   * How many of these bytes are filled by whole, sound records from the first on. It reads once.
+   */
+  int soundBytes(long from, int length);
+
   /** Blocks until every earlier append is durable. */
   void sync();
 

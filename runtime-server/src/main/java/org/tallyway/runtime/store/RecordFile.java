@@ -104,6 +104,30 @@ public abstract class RecordFile implements AppendFile {
   }
 
   @Override
+  public final int soundBytes(long from, int length) {
+    int sound = 0;
+    try {
+      ByteBuffer in = span(from, Math.min(size, from + length));
+      while (in.remaining() >= OVERHEAD) {
+        int bytes = in.getInt();
+        int expected = in.getInt();
+        if (bytes < 0 || bytes > in.remaining()) {
+          break;
+        }
+        CRC32C crc = startChecksum(from + sound, bytes);
+        crc.update(in.array(), in.position(), bytes);
+        if ((int) crc.getValue() != expected) {
+          break;
+        }
+        sound = in.position(in.position() + bytes).position();
+      }
+      return sound;
+    } catch (DamagedException unreadable) {
+      return 0;
+    }
+  }
+
+  @Override
   public final void truncate(long newSize) {
     if (newSize < 0 || newSize > size) {
       throw new DamagedException(name + " holds " + size + " bytes, and should hold " + newSize);

@@ -13,12 +13,12 @@ import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.tallyway.archive.Archive;
 import org.tallyway.archive.window.Misnumbered;
+import org.tallyway.archive.window.SealedWindow;
 import org.tallyway.client.demand.Overdue;
 import org.tallyway.protocol.archive.RawEntry;
 import org.tallyway.protocol.board.Certificate;
 import org.tallyway.protocol.genesis.Signed;
 import org.tallyway.protocol.receipt.Leaf;
-import org.tallyway.protocol.window.Seal;
 import org.tallyway.protocol.window.Vouch;
 import org.tallyway.protocol.window.WindowRecord;
 import org.tallyway.protocol.wire.InvalidException;
@@ -50,6 +50,10 @@ final class Audit {
   private final Counter mirrored;
   private Optional<Signed<Vouch>> vouch = Optional.empty();
   private long durableWindows;
+
+  /** One reused ordinal convicts, so no more than one old entry is fetched for a window. */
+  private long fetchedForWindow = -1;
+
   private int saving;
   private boolean pumping;
   private boolean resumed;
@@ -227,18 +231,29 @@ final class Audit {
       findings.suspect(Suspect.of(found));
     } else {
       findings.exclude(window);
+      if (inWholeWindow && found.previousLink() != 0 && fetchedForWindow < window) {
+        fetchedForWindow = window;
+        steps.fetching(() -> suspectReuse(found));
+      }
     }
+  }
+
+  private void suspectReuse(Misnumbered found) {
+    findings.suspect(
+        new Suspect(
+            Suspect.Flaw.REUSED_ORDINAL, found.slot(), archive.slotOf(found.previousLink())));
+    cases.open();
   }
 
   private void compareUpTo(long window) {
     while (findings.checkedWindows() <= window && !goingBack) {
-      compare(archive.seal(findings.checkedWindows()));
+      compare(findings.checkedWindows());
     }
   }
 
-  private void compare(Seal rebuilt) {
-    WindowRecord sealed = record(rebuilt.window());
-    long window = sealed.window();
+  private void compare(long window) {
+    SealedWindow rebuilt = archive.sealed(window);
+    WindowRecord sealed = record(window);
     if (!rebuilt.root().equals(sealed.root()) && !loss.slots.anyIn(window)) {
       // Every entry was proven against that root on arrival, so the fault is this watch's own.
       throw new DamagedException(

@@ -10,6 +10,7 @@ import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.archive.Archive;
+import org.tallyway.archive.pack.NotFetched;
 import org.tallyway.client.board.Progress;
 import org.tallyway.protocol.counts.CountProof;
 import org.tallyway.protocol.counts.CountsTree;
@@ -108,7 +109,7 @@ final class CountProbe {
   }
 
   private boolean countsAgree(long window) {
-    return archive.seal(window).countsRoot().equals(record(window).countsRoot());
+    return archive.sealed(window).countsRoot().equals(record(window).countsRoot());
   }
 
   private boolean isInReach(long window, long newest) {
@@ -153,9 +154,13 @@ final class CountProbe {
       return anyTag;
     }
     long slot = wrong.firstSlot() + world.random().nextInt(wrong.used());
-    return Leaf.wellFormed(archive.entries(slot, 1).getFirst().leaf(), slot)
-        .map(Leaf::tag)
-        .orElse(anyTag);
+    try {
+      return Leaf.wellFormed(archive.entries(slot, 1).getFirst().leaf(), slot)
+          .map(Leaf::tag)
+          .orElse(anyTag);
+    } catch (NotFetched notWorthAWait) {
+      return anyTag;
+    }
   }
 
   private void keepOwnProof() {

@@ -1,5 +1,7 @@
 package org.tallyway.watch.audit;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -12,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import org.tallyway.archive.Archive;
+import org.tallyway.archive.pack.ColdRead;
 import org.tallyway.ledgerapi.ClaimAudit;
 import org.tallyway.protocol.archive.RawEntry;
 import org.tallyway.protocol.crypto.Hash;
@@ -139,7 +142,7 @@ public final class SpentCheck {
 
   /** A window that lacks entries proves nothing. The ledger keeps such claims whole. */
   private static boolean isWhole(Archive archive, long window) {
-    return archive.seal(window).root().equals(archive.record(window).orElseThrow().root());
+    return archive.sealed(window).root().equals(archive.record(window).orElseThrow().root());
   }
 
   private static Evidence evidence(Archive archive, PublicPart part) {
@@ -151,6 +154,8 @@ public final class SpentCheck {
   }
 
   private <T> CompletableFuture<T> read(Function<Archive, T> reader) {
-    return CompletableFuture.supplyAsync(() -> watch.read(reader).orElseThrow(), readers);
+    return completedFuture(reader)
+        .thenComposeAsync(_ -> ColdRead.OWN.run(() -> watch.read(reader), readers), readers)
+        .thenApply(Optional::orElseThrow);
   }
 }

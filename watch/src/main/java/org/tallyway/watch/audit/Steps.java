@@ -1,9 +1,12 @@
 package org.tallyway.watch.audit;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
+import org.tallyway.archive.pack.NotFetched;
 import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.store.DamagedException;
 
@@ -30,6 +33,21 @@ final class Steps {
     } catch (DamagedException damage) {
       ended = true;
       onDamage.accept(damage);
+    }
+  }
+
+  /** Runs a step now, and again for as long as it meets old entries that are not fetched. */
+  void fetching(Runnable step) {
+    try {
+      run(step);
+    } catch (NotFetched missing) {
+      var _ =
+          missing.retry(
+              () -> {
+                loop.execute(() -> fetching(step));
+                return completedFuture(true);
+              },
+              loop);
     }
   }
 

@@ -32,14 +32,16 @@ final class SuspectCases {
   /** Opens a case for each suspect that can be proven by now. */
   void open() {
     for (Suspect suspect : findings.suspects()) {
-      if (!underWay.contains(suspect)) {
-        Witnesses.leaf(archive, suspect.slot()).ifPresent(leaf -> open(suspect, leaf));
+      if (underWay.add(suspect)) {
+        steps.fetching(
+            () ->
+                Witnesses.leaf(archive, suspect.slot())
+                    .ifPresentOrElse(leaf -> open(suspect, leaf), () -> underWay.remove(suspect)));
       }
     }
   }
 
   private void open(Suspect suspect, Witness.SealedLeaf leaf) {
-    underWay.add(suspect);
     CompletableFuture<Progress> judged =
         switch (suspect.flaw()) {
           case MALFORMED -> prosecutor.report(new Evidence.MalformedLeaf(leaf));

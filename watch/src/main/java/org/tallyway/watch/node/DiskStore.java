@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.archive.Archive;
 import org.tallyway.runtime.store.FileTrees;
@@ -20,9 +21,11 @@ final class DiskStore implements ArchiveStore, AutoCloseable {
   private final Path directory;
   private final Path discarded;
   private final Executor background;
+  private final UnaryOperator<Archive> withObjects;
   private volatile @Nullable Archive archive;
 
-  DiskStore(int lane, Path dataDir, Executor background) {
+  DiskStore(int lane, Path dataDir, Executor background, UnaryOperator<Archive> withObjects) {
+    this.withObjects = withObjects;
     this.lane = lane;
     this.background = background;
     directory = directoryOf(lane, dataDir);
@@ -45,7 +48,7 @@ final class DiskStore implements ArchiveStore, AutoCloseable {
   @Override
   public Archive open() {
     FileWork.orHalt("delete a damaged mirror", () -> FileTrees.delete(discarded));
-    Archive opened = Archive.openOnDisk(lane, directory, background);
+    Archive opened = withObjects.apply(Archive.openOnDisk(lane, directory, background));
     archive = opened;
     return opened;
   }

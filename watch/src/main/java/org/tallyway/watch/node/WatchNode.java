@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -25,6 +26,8 @@ import org.tallyway.ledgerapi.LedgerClient;
 import org.tallyway.ledgerapi.OutcomeReader;
 import org.tallyway.ledgerapi.ShardWitnesses;
 import org.tallyway.ledgerapi.Witness;
+import org.tallyway.objects.NodeObjects;
+import org.tallyway.objects.StoredObjects;
 import org.tallyway.protocol.board.Status;
 import org.tallyway.runtime.Health;
 import org.tallyway.runtime.Loop;
@@ -73,12 +76,17 @@ public final class WatchNode {
     Loop loop = node.loop();
     HttpClient http = node.httpClient(loop);
     PrivateFiles.createDirectory(config.dataDir());
+    StoredObjects objects = NodeObjects.open(node);
     List<DiskStore> stores = new CopyOnWriteArrayList<>();
     IntFunction<Watch.Lane> lanes =
         lane -> {
+          Executor packer = node.newWorker("pack-" + lane);
           stores.add(
               new DiskStore(
-                  lane, config.dataDir(), node.newWorkers("seal-" + lane, ARCHIVE_THREADS)));
+                  lane,
+                  config.dataDir(),
+                  node.newWorkers("seal-" + lane, ARCHIVE_THREADS),
+                  archive -> archive.keepHistoryIn(objects, packer)));
           HttpClient downloads = node.httpClient(node.newLoop("download-" + lane));
           return new Watch.Lane(
               node.newLoop("audit-" + lane),

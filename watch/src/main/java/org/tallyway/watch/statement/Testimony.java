@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.tallyway.archive.Prover;
+import org.tallyway.archive.pack.NotFetched;
 import org.tallyway.ledgerapi.OutcomeQuery;
 import org.tallyway.ledgerapi.OutcomeReader;
 import org.tallyway.ledgerapi.PerShard;
@@ -33,7 +34,7 @@ import org.tallyway.watch.audit.LaneWatch;
 
 /**
  * What a watch signs about one account: how many sealed leaves it has, and what became of each.
- * Both calls read the mirror on the caller's thread.
+ * Both calls read the mirror on the caller's thread, and may throw {@link NotFetched}.
  */
 public final class Testimony {
   private final Genesis genesis;
@@ -121,12 +122,14 @@ public final class Testimony {
 
   private static Optional<List<OutcomeQuery>> sealed(
       Prover prover, Hash tag, int lane, List<Long> slots) {
+    List<Optional<Bytes>> read = NotFetched.each(slots, prover::leaf);
     var leaves = new ArrayList<OutcomeQuery>();
-    for (long slot : slots) {
+    for (int i = 0; i < slots.size(); i++) {
+      long slot = slots.get(i);
       if (Windows.windowOf(slot) >= prover.provableWindows()) {
         return Optional.empty();
       }
-      Optional<Bytes> sealed = prover.leaf(slot);
+      Optional<Bytes> sealed = read.get(i);
       // A window that lacks an entry gives no proofs, but its other leaves were proven on arrival.
       Optional<Leaf> leaf =
           sealed

@@ -1,8 +1,12 @@
 package org.tallyway.watch.statement;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.tallyway.protocol.wire.InvalidException.require;
 
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.tallyway.archive.pack.ColdRead;
 import org.tallyway.archive.serve.AccountRequest;
 import org.tallyway.archive.serve.ArchiveRoutes;
 import org.tallyway.protocol.archive.ArchivePaths;
@@ -58,22 +62,30 @@ public final class TestimonyRoutes {
       archives.forward(exchange, asked.lane(), ArchivePaths.CENSUS);
       return;
     }
-    CensusPage answer =
-        testimony
-            .census(asked.tag(), request)
-            .orElseThrow(
-                () -> Problem.unavailable("This watch cannot count that now. Ask another."));
+    Supplier<Optional<Response>> read =
+        () ->
+            Optional.of(
+                describe(
+                    testimony
+                        .census(asked.tag(), request)
+                        .orElseThrow(
+                            () ->
+                                Problem.unavailable(
+                                    "This watch cannot count that now. Ask another."))));
+    ArchiveRoutes.respond(exchange, ColdRead.PUBLIC.run(read, archives.readers()));
+  }
+
+  private static Response describe(CensusPage answer) {
     Census census = answer.census().message();
-    exchange.respond(
-        Response.json(
-            out -> {
-              out.writeNumberField("lane", census.lane());
-              out.writeNumberField("windows", census.windows());
-              out.writeNumberField("leaves", census.leaves());
-              out.writeNumberField("misnumbered", census.misnumbered());
-              out.writeBinaryField("census", answer.census().toBytes());
-              out.writeBinaryField("page", answer.page().toBytes());
-            }));
+    return Response.json(
+        out -> {
+          out.writeNumberField("lane", census.lane());
+          out.writeNumberField("windows", census.windows());
+          out.writeNumberField("leaves", census.leaves());
+          out.writeNumberField("misnumbered", census.misnumbered());
+          out.writeBinaryField("census", answer.census().toBytes());
+          out.writeBinaryField("page", answer.page().toBytes());
+        });
   }
 
   private void outcomes(Exchange exchange, ArchiveRoutes archives) {
@@ -88,16 +100,21 @@ public final class TestimonyRoutes {
       archives.forward(exchange, asked.lane(), ArchivePaths.OUTCOMES);
       return;
     }
-    var _ =
-        testimony
-            .outcomes(asked.tag(), asked.lane(), slots)
-            .whenComplete(
-                (word, failure) ->
-                    exchange.respond(
-                        failure != null
-                            ? notNow()
-                            : word.map(its -> describe(slots, its))
-                                .orElseGet(TestimonyRoutes::notNow)));
+    ArchiveRoutes.respond(
+        exchange,
+        ColdRead.PUBLIC
+            .run(
+                () -> Optional.of(testimony.outcomes(asked.tag(), asked.lane(), slots)),
+                archives.readers())
+            .thenCompose(
+                asking ->
+                    asking
+                        .orElse(completedFuture(Optional.empty()))
+                        .exceptionally(_ -> Optional.empty()))
+            .thenApply(
+                word ->
+                    Optional.of(
+                        word.map(its -> describe(slots, its)).orElseGet(TestimonyRoutes::notNow))));
   }
 
   private static Response notNow() {

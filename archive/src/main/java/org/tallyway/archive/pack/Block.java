@@ -1,0 +1,177 @@
+package org.tallyway.archive.pack;
+
+import static org.tallyway.protocol.wire.InvalidException.require;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.LongStream;
+import org.tallyway.archive.store.Bisection;
+import org.tallyway.archive.tree.Tile;
+import org.tallyway.protocol.archive.RawEntry;
+import org.tallyway.protocol.crypto.Hash;
+import org.tallyway.protocol.decision.Body;
+import org.tallyway.protocol.merkle.Merkle;
+import org.tallyway.protocol.receipt.Entry;
+import org.tallyway.protocol.receipt.Leaf;
+import org.tallyway.protocol.window.Windows;
+import org.tallyway.protocol.wire.Bytes;
+import org.tallyway.protocol.wire.Decoder;
+
+/**
+ * Up to 128 neighbouring slots of one window, with the hashes that join them to its root. So one
+ * request to a store gives an entry and its proof. docs/archive.md has the layout.
+ *
+ * <p>Only the tiles that are asked for are decoded and hashed. For one thread.
+ */
+public final class Block {
+  static final int HEIGHT = 7;
+  public static final int SLOTS = 1 << HEIGHT;
+  static final int VERSION = 1;
+
+  /** A slot's first number. From {@link #ORDINARY} on, it also gives the ciphertext's length. */
+  static final int HASH_ONLY = 0;
+
+  static final int VERBATIM = 1;
+  static final int ORDINARY = 2;
+
+  private final byte[] bytes;
+  private final long firstSlot;
+  private final int slots;
+  private final Tile tileRoots;
+  private final List<Hash> path = new ArrayList<>();
+
+  /**
+   * Where each tile starts, in these bytes and in the stream of entries, and where the last ends.
+   */
+  private final int[] offsets;
+
+  private final long[] positions;
+  private final Map<Integer, DecodedTile> decoded = new HashMap<>();
+
+  private record DecodedTile(Tile hashes, List<Optional<PlacedEntry>> entries) {}
+
+  /** Refuses bytes that are not under this root of a window. */
+  Block(byte[] bytes, Hash windowRoot) {
+    this.bytes = bytes;
+    var in = new Decoder(bytes);
+    require(in.u8() == VERSION, "a block has an unknown version");
+    firstSlot = in.number();
+    int first = Windows.indexOf(firstSlot);
+    int used = in.number(Windows.SIZE);
+    slots = Math.min(SLOTS, used - first);
+    require(slots > 0 && first % SLOTS == 0, "a block lies outside its window");
+    for (int level = HEIGHT; level < Windows.BITS; level++) {
+      path.add(hasSibling(first, level, used) ? Hash.decode(in) : Windows.voidSubtree(level));
+    }
+    int tiles = Math.ceilDiv(slots, Tile.WIDTH);
+    offsets = new int[tiles + 1];
+    positions = new long[tiles + 1];
+    positions[0] = in.number();
+    var roots = new ArrayList<Hash>();
+    for (int tile = 0; tile < tiles; tile++) {
+      roots.add(Hash.decode(in));
+      offsets[tile + 1] = offsets[tile] + in.number(bytes.length);
+      positions[tile + 1] = positions[tile] + in.number();
+    }
+    require(in.remaining() == offsets[tiles], "a block has the wrong length");
+    int header = bytes.length - in.remaining();
+    Arrays.setAll(offsets, tile -> offsets[tile] + header);
+    tileRoots = new Tile(roots, height -> Windows.voidSubtree(Tile.HEIGHT + height));
+    Hash root = tileRoots.hash(HEIGHT - Tile.HEIGHT, 0);
+    require(
+        PackedSlot.climb(root, first / SLOTS, path).equals(windowRoot),
+        "a block is not under its window's root");
+  }
+
+  /** Whether the subtree beside an index's own, at a level, holds any used slot. */
+  static boolean hasSibling(int index, int level, int used) {
+    return ((index >> level) ^ 1) << level < used;
+  }
+
+  /** Its slots from {@code from} up to but not {@code to}. */
+  List<PackedSlot> slots(long from, long to) {
+    return LongStream.range(from, to)
+        .mapToObj(slot -> slot(Math.toIntExact(slot - firstSlot)))
+        .toList();
+  }
+
+  /** The slot whose entry includes a position. */
+  PackedSlot around(long position) {
+    require(
+        position >= positions[0] && position < positions[positions.length - 1],
+        "a block lacks a position");
+    int tile =
+        (int) Bisection.first(positions.length, each -> positions[(int) each] > position) - 1;
+    PlacedEntry entry =
+        tile(tile).entries().reversed().stream()
+            .flatMap(Optional::stream)
+            .filter(each -> each.position() <= position)
+            .findFirst()
+            .orElseThrow();
+    return slot((int) (entry.slot() - firstSlot));
+  }
+
+  private PackedSlot slot(int index) {
+    require(index >= 0 && index < slots, "a block lacks a slot");
+    DecodedTile tile = tile(index / Tile.WIDTH);
+    int within = index % Tile.WIDTH;
+    var whole = new ArrayList<Hash>(Windows.BITS);
+    for (int level = 0; level < HEIGHT; level++) {
+      whole.add(
+          level < Tile.HEIGHT
+              ? tile.hashes().hash(level, (within >> level) ^ 1)
+              : tileRoots.hash(level - Tile.HEIGHT, (index >> level) ^ 1));
+    }
+    whole.addAll(path);
+    return new PackedSlot(
+        firstSlot + index, tile.hashes().hash(0, within), whole, tile.entries().get(within));
+  }
+
+  private DecodedTile tile(int tile) {
+    return decoded.computeIfAbsent(tile, this::decode);
+  }
+
+  private DecodedTile decode(int tile) {
+    var in = new Decoder(bytes, offsets[tile], offsets[tile + 1] - offsets[tile]);
+    var leaves = new ArrayList<Hash>(Tile.WIDTH);
+    var entries = new ArrayList<Optional<PlacedEntry>>(Tile.WIDTH);
+    long position = positions[tile];
+    for (int index = tile * Tile.WIDTH; index < Math.min(slots, (tile + 1) * Tile.WIDTH); index++) {
+      int kind = in.number(ORDINARY + Body.MAX_CIPHERTEXT_BYTES);
+      if (kind == HASH_ONLY) {
+        leaves.add(Hash.decode(in));
+        entries.add(Optional.empty());
+        continue;
+      }
+      StoredEntry stored =
+          kind == VERBATIM
+              ? new StoredEntry(in.number(), RawEntry.decode(in))
+              : ordinary(in, kind - ORDINARY, firstSlot + index, position);
+      leaves.add(Merkle.leaf(stored.raw().leaf().array()));
+      entries.add(Optional.of(new PlacedEntry(firstSlot + index, position, stored)));
+      position += stored.span();
+    }
+    var hashes = new Tile(leaves, Windows::voidSubtree);
+    require(
+        hashes.root().equals(tileRoots.hash(0, tile)), "a block's entries are not under its root");
+    return new DecodedTile(hashes, entries);
+  }
+
+  private static StoredEntry ordinary(Decoder in, int ciphertextBytes, long slot, long position) {
+    Hash tag = Hash.decode(in);
+    long ordinal = in.number();
+    long back = in.number();
+    var body =
+        new Body(
+            Hash.decode(in),
+            Bytes.wrap(in.raw(Body.SALT_BYTES)),
+            Bytes.wrap(in.raw(ciphertextBytes)));
+    return new StoredEntry(
+        back == 0 ? 0 : StoredEntry.linkTo(position - back),
+        RawEntry.of(new Entry(new Leaf(slot, tag, ordinal, body.commitment()), body)));
+  }
+}

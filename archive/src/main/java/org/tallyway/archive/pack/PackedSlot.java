@@ -1,0 +1,29 @@
+package org.tallyway.archive.pack;
+
+import java.util.List;
+import java.util.Optional;
+import org.tallyway.protocol.crypto.Hash;
+import org.tallyway.protocol.merkle.Merkle;
+
+/**
+ * One slot out of a block, checked against its window's root. It is all that a proof needs.
+ *
+ * @param path from the leaf to the window's root, leaf first
+ * @param entry absent if only the leaf's hash is held
+ */
+record PackedSlot(long slot, Hash leaf, List<Hash> path, Optional<PlacedEntry> entry) {
+  /** The root of the subtree of this height that holds the leaf. */
+  Hash ancestor(int height) {
+    return climb(leaf, slot, path.subList(0, height));
+  }
+
+  /** The root over a node with this index in its level, and its siblings from the lowest up. */
+  static Hash climb(Hash node, long index, List<Hash> siblings) {
+    Hash root = node;
+    for (int level = 0; level < siblings.size(); level++) {
+      Hash sibling = siblings.get(level);
+      root = (index >> level & 1) == 0 ? Merkle.node(root, sibling) : Merkle.node(sibling, root);
+    }
+    return root;
+  }
+}

@@ -1,0 +1,101 @@
+package org.tallyway.archive.pack;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.tallyway.protocol.crypto.Hash;
+import org.tallyway.protocol.merkle.Subtrees;
+import org.tallyway.protocol.window.Windows;
+
+/** One packed window, for one request on one thread. Any read may throw {@link NotFetched}. */
+final class PackedWindow implements WindowSlots, Windows.Filled {
+  private final PackedWindows packed;
+  private final long firstSlot;
+  private final int used;
+  private final TreeMap<Long, PackedSlot> loaded = new TreeMap<>();
+  private @Nullable BlockPlace lastPlace;
+  private Optional<Block> lastBlock = Optional.empty();
+
+  PackedWindow(PackedWindows packed, long window, int used) {
+    this.packed = packed;
+    this.used = used;
+    firstSlot = Windows.firstSlot(window);
+  }
+
+  @Override
+  public List<PlacedEntry> held(int from, int to) {
+    List<Integer> starts =
+        IntStream.iterate(from, start -> start < to, PackedWindow::blockEnd).boxed().toList();
+    return NotFetched.each(starts, start -> heldInBlock(start, Math.min(to, blockEnd(start))))
+        .stream()
+        .flatMap(List::stream)
+        .toList();
+  }
+
+  @Override
+  public Subtrees treeAround(List<Integer> indexes) {
+    if (used > 0) {
+      var _ = NotFetched.each(indexes, index -> slot(Math.min(index, used - 1)));
+    }
+    return this;
+  }
+
+  /**
+   * A node is in the path of any slot under its sibling, and follows from that of any under itself.
+   */
+  @Override
+  public Hash hash(int level, long index) {
+    if (index << level >= used) {
+      return Windows.voidSubtree(level);
+    }
+    return loadedUnder(level, index ^ 1)
+        .map(beside -> beside.path().get(level))
+        .orElseGet(
+            () ->
+                loadedUnder(level, index)
+                    .orElseGet(() -> slot((int) (index << level)))
+                    .ancestor(level));
+  }
+
+  private Optional<PackedSlot> loadedUnder(int level, long index) {
+    return Optional.ofNullable(loaded.ceilingEntry(index << level))
+        .filter(next -> next.getKey() >> level == index)
+        .map(Map.Entry::getValue);
+  }
+
+  private PackedSlot slot(int index) {
+    return loadedUnder(0, index).orElseGet(() -> load(index, index + 1).getFirst());
+  }
+
+  private List<PlacedEntry> heldInBlock(int from, int to) {
+    return load(from, to).stream().flatMap(slot -> slot.entry().stream()).toList();
+  }
+
+  /** The proof of a run needs only the paths of its ends. */
+  private List<PackedSlot> load(int from, int to) {
+    List<PackedSlot> slots =
+        packed
+            .cache
+            .slots(firstSlot + from, firstSlot + to)
+            .orElseGet(() -> read(firstSlot + from, firstSlot + to));
+    loaded.put((long) from, slots.getFirst());
+    loaded.put(to - 1L, slots.getLast());
+    return slots;
+  }
+
+  private List<PackedSlot> read(long from, long to) {
+    if (lastPlace == null || !lastPlace.holds(from)) {
+      lastPlace = packed.lastBlockWhere(row -> row.firstSlot() <= from);
+      lastBlock = packed.local(lastPlace);
+    }
+    return packed.part(
+        lastBlock, new NotFetched.Want(lastPlace, block -> block.slots(from, to), _ -> false));
+  }
+
+  private static int blockEnd(int index) {
+    return index - index % Block.SLOTS + Block.SLOTS;
+  }
+}

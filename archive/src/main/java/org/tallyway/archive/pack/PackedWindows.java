@@ -1,0 +1,228 @@
+package org.tallyway.archive.pack;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.LongFunction;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.tallyway.archive.store.Bisection;
+import org.tallyway.archive.store.SegmentedFile;
+import org.tallyway.archive.store.Stored;
+import org.tallyway.archive.store.Table;
+import org.tallyway.objects.Catalog;
+import org.tallyway.objects.ObjectWriter;
+import org.tallyway.objects.StoredObjects;
+import org.tallyway.protocol.crypto.Hash;
+import org.tallyway.protocol.window.Windows;
+import org.tallyway.protocol.wire.InvalidException;
+import org.tallyway.runtime.store.DamagedException;
+import org.tallyway.runtime.store.Directory;
+import org.tallyway.runtime.store.ObjectId;
+import org.tallyway.runtime.store.ObjectRead;
+
+/**
+ * A lane's oldest windows, in immutable objects. Two tables on the node's own disk say where each
+ * block lies. They are alike on every node, so peers mend them as they do the recent files.
+ *
+ * <p>One thread at a time adds objects. They are read once the owner has saved a mark that covers
+ * them. Any thread may read, and any read may throw {@link NotFetched}.
+ */
+public final class PackedWindows implements Stored {
+  /**
+   * Where the objects are.
+   *
+   * @param whileOpen runs a task on the caller's thread, unless the archive is closed
+   */
+  public record Home(int lane, StoredObjects objects, Executor whileOpen) {}
+
+  private record Attached(Home home, BlockFetcher fetcher) {}
+
+  final SlotCache cache = new SlotCache();
+  private final Table objects;
+  private final Table blocks;
+  private final LongFunction<Hash> windowRoots;
+  private volatile @Nullable Attached attached;
+  private volatile PackedMark added;
+  private volatile PackedMark saved;
+
+  public PackedWindows(Directory directory, PackedMark mark, LongFunction<Hash> windowRoots) {
+    this.windowRoots = windowRoots;
+    long segmentBytes = SegmentedFile.LARGE_SEGMENT_BYTES;
+    objects = Table.withGaps(directory, "objects", segmentBytes, ObjectRow.BYTES, mark.objects());
+    blocks = Table.withGaps(directory, "blocks", segmentBytes, BlockRow.BYTES, mark.blocks());
+    added = mark;
+    saved = mark;
+  }
+
+  /** Call it before any object is added or read. */
+  public void keepIn(Home home) {
+    attached =
+        new Attached(
+            home, new BlockFetcher(home, cache, position -> slotAround(position, _ -> false)));
+    home.objects().keep(ObjectRow.folderOf(home.lane()), new Listed(home));
+  }
+
+  /** Covers every object that was added. Each is durable, and {@link #sync} makes its rows so. */
+  public PackedMark added() {
+    return added;
+  }
+
+  /** Covers the objects that are read. */
+  public PackedMark saved() {
+    return saved;
+  }
+
+  public void noteSaved(PackedMark mark) {
+    saved = mark;
+  }
+
+  public WindowSlots window(long window, int used) {
+    return new PackedWindow(this, window, used);
+  }
+
+  /**
+   * The entry that starts at a position, if one does.
+   *
+   * @param wantsPrevious whether the caller would go on from an entry to its account's entry before
+   */
+  public Optional<StoredEntry> at(long position, Predicate<StoredEntry> wantsPrevious) {
+    return slotAround(position, wantsPrevious)
+        .entry()
+        .filter(entry -> entry.position() == position)
+        .map(PlacedEntry::stored);
+  }
+
+  public ObjectId object(long number) {
+    return ObjectRow.parse(objects.get(number)).id(attached().home().lane());
+  }
+
+  public BlockRow block(long number) {
+    return BlockRow.parse(blocks.get(number));
+  }
+
+  /** Begins the next object. */
+  public Draft draft() {
+    return new Draft();
+  }
+
+  @Override
+  public List<SegmentedFile> files() {
+    return Stored.filesOf(List.of(objects, blocks));
+  }
+
+  /** The test must pass for all blocks up to some one, and for no later. */
+  BlockPlace lastBlockWhere(Predicate<BlockRow> test) {
+    BlockRow row = block(Bisection.first(saved.blocks(), number -> !test.test(block(number))) - 1);
+    return new BlockPlace(
+        object(row.object()), row, windowRoots.apply(Windows.windowOf(row.firstSlot())));
+  }
+
+  /** Empty unless this node's own copy of the block is sound. */
+  Optional<Block> local(BlockPlace place) {
+    ObjectRead<byte[]> read =
+        attached()
+            .home()
+            .objects()
+            .local()
+            .read(place.object(), place.row().offset(), place.row().length());
+    try {
+      return read instanceof ObjectRead.Found<byte[]>(var bytes)
+          ? Optional.of(place.open(bytes))
+          : Optional.empty();
+    } catch (InvalidException damaged) {
+      return Optional.empty();
+    }
+  }
+
+  List<PackedSlot> part(Optional<Block> local, NotFetched.Want want) {
+    try {
+      return local
+          .map(want.part())
+          .orElseThrow(() -> new NotFetched(attached().fetcher(), List.of(want)));
+    } catch (InvalidException wrong) {
+      throw new DamagedException(
+          "The table of blocks does not fit " + want.place().object(), wrong);
+    }
+  }
+
+  private PackedSlot slotAround(long position, Predicate<StoredEntry> wantsPrevious) {
+    return cache
+        .around(position)
+        .orElseGet(
+            () -> {
+              BlockPlace place = lastBlockWhere(row -> row.position() <= position);
+              var want =
+                  new NotFetched.Want(
+                      place, block -> List.of(block.around(position)), wantsPrevious);
+              PackedSlot slot = part(local(place), want).getFirst();
+              // Its proof comes next.
+              cache.add(slot);
+              return slot;
+            });
+  }
+
+  private Attached attached() {
+    return Objects.requireNonNull(attached, "the archive was not told where its objects are");
+  }
+
+  /** An object that is being written. Closing it unfinished drops it. */
+  public final class Draft implements AutoCloseable {
+    private final Home home = attached().home();
+    private final ObjectWriter writer = home.objects().local().create();
+    private final List<byte[]> rows = new ArrayList<>();
+
+    private Draft() {}
+
+    public void add(long firstSlot, long position, byte[] block) {
+      int object = Math.toIntExact(objects.size());
+      rows.add(
+          new BlockRow(
+                  firstSlot,
+                  position,
+                  object,
+                  writer.size(),
+                  block.length,
+                  BlockRow.digestOf(block))
+              .toRow());
+      writer.write(block);
+    }
+
+    /** The arguments are as in {@link PackedMark}. */
+    public void finish(long windows, long entriesEnd, long tilesEnd) {
+      ObjectId id = writer.finish(ObjectRow.nameOf(home.lane(), added.windows(), windows));
+      blocks.append(rows);
+      objects.append(
+          List.of(new ObjectRow(added.windows(), windows, id.size(), id.hash()).toRow()));
+      added = new PackedMark(windows, entriesEnd, tilesEnd, objects.size(), blocks.size());
+    }
+
+    @Override
+    public void close() {
+      writer.close();
+    }
+  }
+
+  private final class Listed implements Catalog {
+    private final Home home;
+
+    Listed(Home home) {
+      this.home = home;
+    }
+
+    @Override
+    public long end() {
+      return saved.objects();
+    }
+
+    @Override
+    public Optional<ObjectId> at(long number) {
+      var found = new AtomicReference<ObjectId>();
+      home.whileOpen().execute(() -> found.set(object(number)));
+      return Optional.of(Objects.requireNonNull(found.get(), "the archive is closed"));
+    }
+  }
+}

@@ -1,0 +1,59 @@
+package org.tallyway.archive.pack;
+
+import org.tallyway.archive.store.SegmentedFile;
+import org.tallyway.protocol.archive.RawEntry;
+import org.tallyway.protocol.crypto.Hash;
+import org.tallyway.protocol.decision.Body;
+import org.tallyway.protocol.receipt.Leaf;
+import org.tallyway.protocol.wire.Bytes;
+import org.tallyway.protocol.wire.Decoder;
+import org.tallyway.protocol.wire.Encoder;
+
+/**
+ * An entry on disk. Each links to its tag's entry before, so an account's history is a chain.
+ *
+ * @param previous that entry's {@link #linkTo link}, or 0
+ */
+public record StoredEntry(long previous, RawEntry raw) {
+  /** Room for an ordinary entry, so that encoding it allocates once. */
+  private static final int USUAL_BYTES = 384;
+
+  public static long linkTo(long position) {
+    return position + 1;
+  }
+
+  public static long positionOf(long link) {
+    return link - 1;
+  }
+
+  public static StoredEntry parse(byte[] record) {
+    var in = new Decoder(record);
+    return new StoredEntry(in.number(), RawEntry.decode(in));
+  }
+
+  public byte[] toRecord() {
+    return new Encoder(USUAL_BYTES).number(previous).put(raw).toArray();
+  }
+
+  /** The bytes that its record takes in the stream of entries. */
+  public int span() {
+    int body =
+        raw.body()
+            .map(its -> Hash.BYTES + Body.SALT_BYTES + withLength(its.ciphertext()))
+            .orElse(0);
+    return SegmentedFile.span(numberBytes(previous) + withLength(raw.leaf()) + 1 + body);
+  }
+
+  private static int withLength(Bytes bytes) {
+    return numberBytes(bytes.length()) + bytes.length();
+  }
+
+  private static int numberBytes(long number) {
+    return Math.ceilDiv(Long.SIZE - Long.numberOfLeadingZeros(number | 1), 7);
+  }
+
+  /** The leaf of an entry that a link led to, which is always well formed. */
+  public Leaf leaf() {
+    return Decoder.parse(raw.leaf().array(), Leaf::decode);
+  }
+}

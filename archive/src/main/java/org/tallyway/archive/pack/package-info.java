@@ -1,0 +1,2 @@
+/** Closed history as immutable objects, which may lie in an object store. */
+package org.tallyway.archive.pack;

@@ -1,0 +1,116 @@
+package org.tallyway.archive.window;
+
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import org.tallyway.archive.pack.Block;
+import org.tallyway.archive.pack.BlockWriter;
+import org.tallyway.archive.pack.PackedMark;
+import org.tallyway.archive.pack.PackedWindows;
+import org.tallyway.archive.pack.StoredEntry;
+import org.tallyway.archive.store.Bisection;
+import org.tallyway.archive.store.SegmentedFile;
+import org.tallyway.archive.tree.Tile;
+import org.tallyway.protocol.crypto.Hash;
+import org.tallyway.protocol.merkle.Merkle;
+import org.tallyway.protocol.merkle.Subtrees;
+import org.tallyway.protocol.window.Windows;
+import org.tallyway.runtime.store.DamagedException;
+
+/**
+ * Turns the oldest recent windows into the next object. Where an object ends follows from the
+ * windows' sizes alone, so every node of a lane makes the same bytes, whenever it comes to them.
+ */
+public final class Packer {
+  /**
+   * The least that an object holds, as bytes of tiles, of which a decision has 34. So a young log's
+   * objects hold about 4,000 decisions. Every node of a deployment must use the same.
+   */
+  public static final long LEAST_TILE_BYTES = 128 << 10;
+
+  /** A million decisions, which keeps 150 billion in 150,000 objects. */
+  private static final long MOST_TILE_BYTES = 32 << 20;
+
+  /** Between those, an object is this part of the history before it. */
+  private static final int GROWTH = 64;
+
+  private final WindowStore store;
+  private final long leastTileBytes;
+
+  public Packer(WindowStore store, long leastTileBytes) {
+    this.store = store;
+    this.leastTileBytes = leastTileBytes;
+  }
+
+  /**
+   * Adds an object, if the first few windows fill one and leave some over, and says whether it did.
+   * It gives up as soon as {@code goesOn} is false.
+   *
+   * @throws DamagedException at a bad record, which is then among the flaws
+   */
+  public synchronized boolean packNext(long windows, BooleanSupplier goesOn) {
+    PackedMark before = store.packed.added();
+    long full =
+        before.tilesEnd() + Math.clamp(before.tilesEnd() / GROWTH, leastTileBytes, MOST_TILE_BYTES);
+    if (windows <= before.windows() || store.sealed(windows - 1).tilesAt() < full) {
+      return false;
+    }
+    long end =
+        before.windows()
+            + Bisection.first(
+                windows - before.windows(),
+                later -> store.sealed(before.windows() + later).tilesAt() >= full);
+    long entriesEnd = before.entriesEnd();
+    try (PackedWindows.Draft object = store.packed.draft()) {
+      for (long window = before.windows(); window < end; window++) {
+        SealedWindow sealed = store.sealed(window);
+        Subtrees tree =
+            Windows.withVoids(sealed.used(), store.recent(window, sealed).treeAround(List.of()));
+        for (int first = 0; first < sealed.used(); first += Block.SLOTS) {
+          if (!goesOn.getAsBoolean()) {
+            return false;
+          }
+          entriesEnd = packBlock(Windows.firstSlot(window) + first, sealed, tree, object);
+        }
+      }
+      object.finish(end, entriesEnd, store.sealed(end).tilesAt());
+    }
+    return true;
+  }
+
+  /** Returns where the block's entries end. */
+  private long packBlock(
+      long firstSlot, SealedWindow sealed, Subtrees tree, PackedWindows.Draft object) {
+    int first = Windows.indexOf(firstSlot);
+    int lastTile = (Math.min(sealed.used(), first + Block.SLOTS) - 1) / Tile.WIDTH;
+    long tilesEnd = sealed.tileAt(0, lastTile) + SegmentedFile.span(sealed.tileBytes(0, lastTile));
+    List<LeafTile> tiles =
+        store.tiles.readAll(sealed.tileAt(0, first / Tile.WIDTH), tilesEnd).stream()
+            .map(LeafTile::new)
+            .toList();
+    long position = tiles.getFirst().start();
+    Iterator<byte[]> records = store.entries.readAll(position, tiles.getLast().end()).iterator();
+    var block = new BlockWriter(firstSlot, position);
+    for (LeafTile tile : tiles) {
+      for (int slot = 0; slot < tile.size(); slot++) {
+        if (tile.entryOf(slot) < 0) {
+          block.addHash(tile.hash(slot));
+        } else {
+          block.add(checked(records.next(), tile.hash(slot)));
+        }
+      }
+    }
+    object.add(firstSlot, position, block.finish(sealed.used(), tree));
+    return tiles.getLast().end();
+  }
+
+  /** The object will be the only form of the entry, so it must be sure to read back. */
+  private static StoredEntry checked(byte[] record, Hash leaf) {
+    StoredEntry entry = StoredEntry.parse(record);
+    if (entry.span() != SegmentedFile.span(record.length)
+        || !Merkle.leaf(entry.raw().leaf().array()).equals(leaf)) {
+      throw new DamagedException("An entry is not the one that its tile holds.");
+    }
+    return entry;
+  }
+}

@@ -1,0 +1,332 @@
+package org.tallyway.archive;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.tallyway.archive.pack.ColdRead;
+import org.tallyway.archive.pack.NotFetched;
+import org.tallyway.archive.store.SegmentedFile;
+import org.tallyway.protocol.archive.RawEntry;
+import org.tallyway.protocol.crypto.Hash;
+import org.tallyway.protocol.receipt.Entry;
+import org.tallyway.protocol.receipt.Leaf;
+import org.tallyway.protocol.statement.CensusRequest;
+import org.tallyway.protocol.statement.ProvenEntry;
+import org.tallyway.protocol.window.Windows;
+import org.tallyway.protocol.wire.Bytes;
+import org.tallyway.runtime.store.ObjectId;
+import org.tallyway.runtime.store.ObjectRead;
+import org.tallyway.testkit.MemoryKeyValue;
+import org.tallyway.testkit.SimulatedClock;
+import org.tallyway.testkit.SimulatedStore;
+
+class PackingTest {
+  private static final Hash BUSY = TestLane.tag(0);
+
+  private final PackedLane packed = new PackedLane(new SimulatedClock(), 1);
+  private final TestLane lane = packed.lane;
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+  void packedHistoryReadsExactlyAsUnpackedWhateverWasSealed(long seed) {
+    var random = new SplittableRandom(seed);
+    Archive plain = TestLane.inMemory();
+    int[] sizes = {0, 1, 2, 31, 32, 33, 127, 128, 129, 256, 700, 1025};
+    for (int window = 0; window < 25; window++) {
+      for (int left = sizes[random.nextInt(sizes.length)]; left > 0; left--) {
+        appendAnything(random, List.of(plain, lane.archive));
+      }
+      var _ = plain.closeWindow().join();
+      lane.seal();
+    }
+    lane.board.mirrorTo(plain);
+    packed.pack();
+    if (seed % 2 == 0) {
+      packed.dropLocalCopies();
+    }
+
+    assertThat(lane.archive.packed().saved().windows()).isGreaterThan(15);
+    for (int i = 0; i < 100; i++) {
+      long window = i % 25;
+      int used = plain.sealed(window).used();
+      long slot = Windows.firstSlot(window) + random.nextInt(used + 2);
+      int limit = 1 + random.nextInt(400);
+      List<Integer> indexes = random.ints(12, 0, used + 9).distinct().sorted().boxed().toList();
+      Hash tag = TestLane.tag(random.nextInt(40));
+      List<Function<Prover, Optional<Object>>> requests =
+          List.of(
+              prover -> Optional.of(prover.slot(slot)),
+              prover -> Optional.of(prover.entries(slot, limit)),
+              prover -> Optional.of(prover.leaves(window, indexes)),
+              prover -> Optional.of(prover.entries(tag, 1 + limit % 50, limit)),
+              prover -> Optional.of(prover.entryAfter(tag, limit)),
+              prover -> Optional.of(prover.census(tag, window)),
+              prover ->
+                  Optional.of(
+                      prover.leavesOf(tag, new CensusRequest(0, 25, 0, 1, limit)).entries()));
+      for (var request : requests) {
+        assertThat(packed.prove(request)).isEqualTo(plain.prove(request));
+      }
+      assertThat(packed.prove(_ -> Optional.of(lane.archive.seal(window))))
+          .contains(plain.seal(window));
+      assertThat(packed.prove(_ -> Optional.of(lane.archive.refill().recordsFrom(slot, limit))))
+          .contains(plain.refill().recordsFrom(slot, limit));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4})
+  void aNodeThatCrashesAtAnyStepMakesTheSameObjectsAsOneThatPacksAtTheEnd(long seed) {
+    var random = new SplittableRandom(seed);
+    var crashing = new PackedLane(packed.clock, 1);
+    for (int window = 0; window < 40; window++) {
+      lane.fill(random.nextInt(200), 30);
+      lane.seal();
+      Archive other = crashing.lane.archive;
+      while (other.openWindow() <= window) {
+        var _ =
+            other.append(lane.entriesIn(other.openWindow()).stream().map(RawEntry::of).toList());
+        var _ = other.closeWindow().join();
+      }
+      lane.board.mirrorTo(other);
+      for (int saves = window == 39 ? 2 : random.nextInt(3); saves > 0; saves--) {
+        other.persist(new byte[0]).join();
+      }
+      if (random.nextBoolean()) {
+        crashing.directory = crashing.directory.afterCrash(random);
+        crashing.lane.archive = crashing.open();
+      }
+    }
+    packed.pack();
+
+    assertThat(PackedLane.ids(crashing.lane.archive))
+        .hasSizeGreaterThan(10)
+        .isEqualTo(PackedLane.ids(lane.archive));
+    lane.archive = crashing.lane.archive;
+    assertThat(lane.verifiedStatement(BUSY)).hasSameSizeAs(lane.entriesOf(BUSY));
+    var _ = ArchiveCheck.verify(0, crashing.directory.copy(), crashing.index.copy());
+  }
+
+  @Test
+  void aColdStatementOfTwoPagesWaitsForSixteenRequestsInTurn() {
+    for (int window = 0; window < 1500; window++) {
+      lane.append(List.of(TestLane.tag(1), BUSY, TestLane.tag(2)));
+      lane.board.accept(lane.archive.closeWindow().join());
+    }
+    lane.board.mirrorTo(lane.archive);
+    packed.pack();
+    packed.dropLocalCopies();
+    long began = packed.clock.nanoTime();
+
+    List<ProvenEntry> entries = new ArrayList<>();
+    for (long first : List.of(1L, 1001L)) {
+      entries.addAll(
+          packed.prove(prover -> prover.statement(BUSY, first, 1000)).orElseThrow().entries());
+    }
+
+    assertThat(entries)
+        .map(ProvenEntry::body)
+        .isEqualTo(lane.entriesOf(BUSY).stream().map(Entry::body).toList());
+    assertThat(Duration.ofNanos(packed.clock.nanoTime() - began))
+        .isLessThan(PackedLane.REQUEST.multipliedBy(17));
+    assertThat(packed.store.gets()).isBetween(1400L, 1500L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"down", "silent", "lost", "changed"})
+  void aFailingStoreIsNoDamageAndHoldsUpNoSeal(String fault) {
+    fillAndPack();
+    ObjectId first = PackedLane.ids(lane.archive).getFirst();
+    var sound = (ObjectRead.Found<byte[]>) packed.folder.read(first, 0, (int) first.size());
+    packed.dropLocalCopies();
+    switch (fault) {
+      case "down" -> packed.store.set(SimulatedStore.Condition.DOWN);
+      case "silent" -> packed.store.set(SimulatedStore.Condition.SILENT);
+      case "lost" -> packed.store.lose(first.key());
+      default -> packed.store.damage(first.key(), 500);
+    }
+
+    var waiting =
+        ColdRead.PUBLIC.run(() -> lane.archive.prove(prover -> prover.slot(0)), packed.loop);
+    fillAndPack();
+    assertThat(lane.archive.scrub(Long.MAX_VALUE)).isTrue();
+
+    assertThat(packed.clock.await(waiting)).isEmpty();
+    assertThat(lane.archive.flaws()).isEmpty();
+    packed.store.set(SimulatedStore.Condition.WELL);
+    packed.store.plant(first, sound.value());
+    assertThat(packed.prove(prover -> prover.slot(0))).isPresent();
+  }
+
+  @Test
+  void aFetchHoldsNoLockOfTheArchive() {
+    fillAndPack();
+    packed.dropLocalCopies();
+    var waiting =
+        ColdRead.OWN.run(
+            () -> lane.archive.prove(prover -> prover.statement(BUSY, 1, 50)), packed.loop);
+    packed.clock.runFor(PackedLane.REQUEST.multipliedBy(3));
+
+    lane.archive.close();
+
+    assertThat(packed.clock.await(waiting)).isEmpty();
+  }
+
+  @Test
+  void noChangedByteOfALocalBlockIsServed() throws IOException {
+    lane.fill(3, 2);
+    lane.seal();
+    fillAndPack();
+    Path file = packed.folder.file(PackedLane.ids(lane.archive).getFirst());
+    byte[] sound = Files.readAllBytes(file);
+
+    for (int at = 0; at < lane.archive.packed().block(0).length(); at++) {
+      byte[] changed = sound.clone();
+      changed[at] ^= 1;
+      Files.write(file, changed);
+      assertThatThrownBy(() -> lane.archive.entries(0, 3)).isInstanceOf(NotFetched.class);
+    }
+  }
+
+  @Test
+  void aDamagedEntryIsPackedOnlyOnceItIsMended() {
+    lane.fill(300, 30);
+    lane.seal();
+    List<Bytes> records = lane.archive.refill().recordsFrom(0, 300);
+    packed.directory.open("entries-0000000000000000.seg").damage(40);
+
+    fillAndPack();
+    assertThat(PackedLane.ids(lane.archive)).isEmpty();
+    assertThat(lane.archive.refill().take(0, records)).isTrue();
+    packed.pack();
+
+    assertThat(PackedLane.ids(lane.archive)).isNotEmpty();
+    assertThat(lane.verifiedStatement(BUSY)).hasSameSizeAs(lane.entriesOf(BUSY));
+  }
+
+  @Test
+  void lostRecentEntriesAreRefilledThoughTheirLinksLeadIntoAStore() {
+    fillAndPack();
+    long slot = Windows.firstSlot(lane.archive.sealedWindows() - 1);
+    List<Bytes> records = lane.archive.refill().recordsFrom(slot, 1000);
+    packed.dropLocalCopies();
+    packed.directory.open("entries-0000000000000000.seg").truncate(100);
+    lane.archive = packed.open();
+
+    lane.archive.history().forEach(SegmentedFile::locateGaps);
+    assertThat(lane.archive.refill().wantedSlots()).containsExactly(slot);
+    assertThat(packed.prove(_ -> Optional.of(lane.archive.refill().take(slot, records))))
+        .contains(true);
+
+    assertThat(lane.archive.history()).noneMatch(SegmentedFile::hasGaps);
+    assertThat(lane.archive.scrub(Long.MAX_VALUE)).isTrue();
+  }
+
+  @Test
+  void aLostIndexIsFilledFromObjectsThatOnlyAStoreHas() {
+    fillAndPack();
+    packed.dropLocalCopies();
+    packed.index = new MemoryKeyValue();
+    lane.archive = packed.open();
+
+    for (int steps = 0; steps < 100 && lane.archive.repair().isNeeded(); steps++) {
+      packed.clock.await(lane.archive.repair().step(List.of(), packed.loop));
+    }
+
+    assertThat(lane.archive.repair().isNeeded()).isFalse();
+    assertThat(packed.prove(prover -> prover.census(BUSY, 10)).orElseThrow().leaves())
+        .isEqualTo(lane.entriesOf(BUSY).size());
+  }
+
+  @Test
+  void readersMeetNoDamageWhileRecentFilesAreDroppedBeneathThem(@TempDir Path path)
+      throws Exception {
+    try (Archive archive = Archive.openOnDisk(0, path, Runnable::run);
+        var threads = Executors.newFixedThreadPool(2)) {
+      lane.archive = archive.keepHistoryIn(packed.objects, Runnable::run);
+      fillAndPack();
+      var done = new AtomicBoolean();
+      Runnable reads =
+          () ->
+              assertThat(
+                      archive.entries(Windows.firstSlot(archive.packed().saved().windows()), 4096))
+                  .isNotEmpty();
+      var readers =
+          Stream.of(reads, () -> archive.scrub(1 << 20))
+              .map(
+                  step ->
+                      CompletableFuture.runAsync(
+                          () -> {
+                            while (!done.get()) {
+                              step.run();
+                            }
+                          },
+                          threads))
+              .toList();
+
+      try {
+        for (int window = 0; window < 50; window++) {
+          lane.fill(4000, 1000);
+          lane.seal();
+          archive.persist(new byte[0]).join();
+        }
+      } finally {
+        done.set(true);
+      }
+
+      readers.forEach(CompletableFuture::join);
+      assertThat(archive.flaws()).isEmpty();
+      assertThat(path.resolve("entries-0000000000000000.seg")).doesNotExist();
+    }
+  }
+
+  private void fillAndPack() {
+    for (int window = 0; window < 10; window++) {
+      lane.fill(200, 30);
+      lane.seal();
+    }
+    packed.pack();
+  }
+
+  /** Mostly an honest entry, and otherwise whatever a crooked operator or a preload can leave. */
+  private static void appendAnything(SplittableRandom random, List<Archive> archives) {
+    Archive first = archives.getFirst();
+    long slot = first.nextSlot();
+    Hash tag = TestLane.tag(random.nextInt(40));
+    Entry stray = TestLane.entry(slot + 1, tag, 1);
+    int kind = random.nextInt(150);
+    if (kind == 0) {
+      var leaf = new Leaf(slot, Hash.random(random), 1, Hash.ZERO);
+      archives.forEach(archive -> archive.appendHashOnly(leaf));
+      return;
+    }
+    long ordinal = kind < 4 ? 1 : first.ordinals().next(first.openWindow(), tag);
+    RawEntry entry =
+        switch (kind) {
+          case 1 -> new RawEntry(Bytes.wrap(new byte[random.nextInt(128)]), Optional.empty());
+          case 2 -> RawEntry.of(stray);
+          case 4 -> RawEntry.of(new Entry(new Leaf(slot, tag, ordinal, Hash.ZERO), stray.body()));
+          case 5 ->
+              new RawEntry(TestLane.entry(slot, tag, ordinal).leaf().bytes(), Optional.empty());
+          default -> RawEntry.of(TestLane.entry(slot, tag, ordinal));
+        };
+    archives.forEach(archive -> archive.append(List.of(entry)));
+  }
+}

@@ -98,6 +98,9 @@ import org.tallyway.watch.statement.TestimonyRoutes;
  * one.
  */
 final class Shells {
+  /** About eight decisions, so that a short run packs most of its history. */
+  private static final long OBJECT_TILE_BYTES = 256;
+
   private static final int DEMAND_LINE_BYTES = 1 << 20;
   private static final int KEYED_REQUESTS_PER_SECOND = 100;
   private static final int PAYMENTS_IN_HAND = 1000;
@@ -202,7 +205,8 @@ final class Shells {
                         undamaged(life, directory.resolve(LaneStore.IDS)),
                         life.disk.directory(directory.resolve(LaneStore.JOURNAL)),
                         sealers ->
-                            openArchive(life, lane, directory.resolve(LaneStore.ARCHIVE), sealers),
+                            openArchive(
+                                life, objects, lane, directory.resolve(LaneStore.ARCHIVE), sealers),
                         Bookkeeper::of,
                         writers),
                 RECENT_IDS,
@@ -336,7 +340,7 @@ final class Shells {
                 files.open("fork"),
                 () -> life.host.heard().lanes(),
                 _ -> true,
-                lane -> watchedLane(life, lane),
+                lane -> watchedLane(life, objects, lane),
                 life.metrics));
     var _ =
         new ShardWitnesses(
@@ -406,13 +410,13 @@ final class Shells {
         .addTo(life.listen(() -> true));
   }
 
-  private static Watch.Lane watchedLane(Life life, int lane) {
+  private static Watch.Lane watchedLane(Life life, StoredObjects objects, int lane) {
     Executor sealers = life.newWriter();
     var store =
         new ArchiveStore() {
           @Override
           public Archive open() {
-            return openArchive(life, lane, life.dataDir.resolve("lane-" + lane), sealers);
+            return openArchive(life, objects, lane, life.dataDir.resolve("lane-" + lane), sealers);
           }
 
           @Override
@@ -452,9 +456,11 @@ final class Shells {
     };
   }
 
-  private static Archive openArchive(Life life, int lane, Path path, Executor sealers) {
+  private static Archive openArchive(
+      Life life, StoredObjects objects, int lane, Path path, Executor sealers) {
     MemoryDisk disk = life.disk;
-    return Archive.open(lane, disk.directory(path), disk.keyValue(path.resolve("index")), sealers);
+    return Archive.open(lane, disk.directory(path), disk.keyValue(path.resolve("index")), sealers)
+        .keepHistoryIn(objects, life.newWriter(), OBJECT_TILE_BYTES);
   }
 
   private static ArchiveRoutes serveArchives(

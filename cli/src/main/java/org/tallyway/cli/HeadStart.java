@@ -67,7 +67,7 @@ final class HeadStart {
   }
 
   private static void sockets() {
-    EventLoops.upTo(1).close();
+    new EventLoops().close();
     ByteBufAllocator.DEFAULT.directBuffer().release();
   }
 }

@@ -37,7 +37,7 @@ class FloodedRoutesTest {
   @Test
   void noFloodCostsTheBondOrOutlivesItsCallers() throws Exception {
     try (Cluster cluster = Cluster.up();
-        var loops = EventLoops.upTo(1)) {
+        var loops = new EventLoops()) {
       cluster.setBank("down");
       cluster.payroll().decide(Payroll.ids("unpaid", UNPAID)).expect(0);
       LocalNode leader = cluster.leader(Role.LOG).orElseThrow();

@@ -82,7 +82,7 @@ class PayoutsTest {
   @Test
   void singleRequestsThatComeTogetherEachGetTheirOwnAnswer() throws InterruptedException {
     List<String> ids = Payroll.ids("together", 100);
-    try (var loops = EventLoops.upTo(1);
+    try (var loops = new EventLoops();
         var http =
             HttpClient.open(loops.newLoop("engine"), HttpClient.Settings.DEFAULT.multiplexed())) {
       List<CompletableFuture<HttpResult>> answers =

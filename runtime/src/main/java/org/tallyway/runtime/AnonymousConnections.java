@@ -13,8 +13,6 @@ import java.time.Duration;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.tallyway.runtime.flow.Shares;
-import org.tallyway.runtime.http.HeadLimit;
-import org.tallyway.runtime.http.NoUpgrade;
 import org.tallyway.runtime.http.Requester;
 
 /**
@@ -102,7 +100,6 @@ public final class AnonymousConnections {
                             .executor()
                             .schedule(
                                 () -> cut(connection), FIRST_WORDS_SECONDS, TimeUnit.SECONDS));
-                connection.pipeline().addFirst(new NoUpgrade(), new HeadLimit());
                 context.fireChannelRead(connection);
               }
             });

@@ -1,27 +1,38 @@
 package org.tallyway.runtime;
 
 import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFactory;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
-import io.vertx.core.internal.ContextInternal;
+import io.netty.channel.ChannelPromise;
+import io.netty.channel.DefaultChannelPromise;
+import io.netty.channel.ServerChannel;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.util.Timer;
+import io.netty.util.concurrent.ImmediateEventExecutor;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.tallyway.runtime.config.Address;
 
 /** A real loop: a thread that also does the I/O of the connections bound to it. */
 public final class EventLoop implements Loop {
   private static final int CONNECT_TIMEOUT_MILLIS = 2000;
 
-  private final ContextInternal context;
   private final io.netty.channel.EventLoop thread;
+  private final EventLoops source;
 
-  EventLoop(ContextInternal context) {
-    this.context = context;
-    this.thread = context.nettyEventLoop();
+  EventLoop(io.netty.channel.EventLoop thread, EventLoops source) {
+    this.thread = thread;
+    this.source = source;
   }
 
   /** The real loop behind a loop that sockets are to be bound to. */
@@ -32,17 +43,46 @@ public final class EventLoop implements Loop {
     throw new IllegalArgumentException("sockets need a loop made by EventLoops");
   }
 
-  /** For the transports of this module only. */
-  public ContextInternal context() {
-    return context;
+  /**
+   * Opens a port on this loop. For the transports of this module only.
+   *
+   * @param accepted must have some loop {@link #adopt} the connection
+   */
+  public ChannelFuture listen(String host, int port, Consumer<Channel> accepted) {
+    var dealer =
+        new SimpleChannelInboundHandler<Channel>() {
+          @Override
+          protected void channelRead0(ChannelHandlerContext context, Channel connection) {
+            accepted.accept(connection);
+          }
+        };
+    return new ServerBootstrap()
+        .group(thread)
+        .channelFactory((ChannelFactory<ServerChannel>) source::newPort)
+        .option(ChannelOption.SO_REUSEADDR, true)
+        .handler(dealer)
+        .childHandler(new ChannelInboundHandlerAdapter())
+        .bind(host, port);
+  }
+
+  /** Binds a connection that has no loop to this one, and sets it up here before it is read. */
+  public void adopt(Channel connection, Runnable setUp) {
+    ChannelPromise bound = new DefaultChannelPromise(connection, ImmediateEventExecutor.INSTANCE);
+    bound.addListener(
+        _ -> {
+          if (bound.isSuccess() && connection.isOpen()) {
+            run(setUp);
+          }
+        });
+    thread.register(bound);
   }
 
   /** Opens a TCP connection that lives on this loop. For the transports of this module only. */
   public ChannelFuture dial(Address address, ChannelHandler setUp) {
     return new Bootstrap()
         .group(thread)
-        .channelFactory(context.owner().transport().channelFactory(false))
-        .resolver(context.owner().nameResolver().nettyAddressResolverGroup())
+        .channelFactory((ChannelFactory<Channel>) source::newSocket)
+        .resolver(HostNames.RESOLVERS)
         .option(ChannelOption.TCP_NODELAY, true)
         .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
         .handler(setUp)

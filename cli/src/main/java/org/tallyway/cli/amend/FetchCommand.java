@@ -29,7 +29,7 @@ final class FetchCommand extends Subcommand {
   @Override
   protected Exit run() {
     boolean certified;
-    try (var loops = EventLoops.upTo(1)) {
+    try (var loops = new EventLoops()) {
       Trust listed = target.trust();
       var board = new AmendmentSubmitter(listed, loops.newLoop("network"));
       // Catching up refuses a file whose amendments are not the board's, but asks only one node.

@@ -55,7 +55,7 @@ final class SubmitCommand extends Subcommand {
           "it is not signed yet",
           "It needs `tallyway amend sign` by " + lacking.get() + ".");
     }
-    try (var loops = EventLoops.upTo(1)) {
+    try (var loops = new EventLoops()) {
       var submitter = new AmendmentSubmitter(target.trust(), loops.newLoop("network"));
       switch (submitter.submit(amendment, Duration.ofSeconds(timeoutSeconds))) {
         case AmendmentSubmitter.Result.InForce(Enacted enacted, List<String> behind) -> {

@@ -84,7 +84,7 @@ public final class UpCommand extends Subcommand {
       int started = start(cheating);
       List<String> obstacles = List.of();
       while (growth.isUnfinished() && obstacles.isEmpty()) {
-        try (var loops = EventLoops.upTo(1)) {
+        try (var loops = new EventLoops()) {
           obstacles =
               growth.advance(loops.newLoop("growth"), where.open(cheating).whole(), patience());
         }

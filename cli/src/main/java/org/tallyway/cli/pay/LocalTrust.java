@@ -46,7 +46,7 @@ final class LocalTrust {
   /** Asks each node at least once. Empty if none answers in time. */
   Optional<Trust> fetch(Duration patience) {
     long deadline = System.nanoTime() + patience.toNanos();
-    try (var loops = EventLoops.upTo(1)) {
+    try (var loops = new EventLoops()) {
       HttpClient http = HttpClient.open(loops.newLoop("trust"), HttpClient.Settings.DEFAULT);
       while (true) {
         for (URI url : log.urls()) {

@@ -8,7 +8,7 @@ import org.tallyway.runtime.http.HttpClient;
 
 /** One loop and an HTTP client that believes the deployment's nodes, for the life of a command. */
 public final class Network implements AutoCloseable {
-  private final EventLoops loops = EventLoops.upTo(1);
+  private final EventLoops loops = new EventLoops();
   private final Loop loop = loops.newLoop("network");
   private final HttpClient http;
 

@@ -59,7 +59,7 @@ public final class TallywayClient implements AutoCloseable {
 
   public TallywayClient(Endpoints endpoints) {
     int threads = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_THREADS);
-    loops = EventLoops.upTo(threads);
+    loops = new EventLoops();
     senders =
         IntStream.range(0, threads)
             .mapToObj(i -> Sender.open(loops.newLoop("tallyway-client-" + i), endpoints))

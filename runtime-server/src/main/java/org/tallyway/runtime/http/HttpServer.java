@@ -1,23 +1,19 @@
 package org.tallyway.runtime.http;
 
-import io.netty.handler.ssl.OpenSsl;
-import io.vertx.core.http.Http2Settings;
-import io.vertx.core.http.HttpConnection;
-import io.vertx.core.http.HttpServerOptions;
-import io.vertx.core.http.HttpServerRequest;
-import io.vertx.core.net.KeyCertOptions;
-import io.vertx.core.net.OpenSSLEngineOptions;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import java.net.InetSocketAddress;
 import java.time.Duration;
-import java.util.IdentityHashMap;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.runtime.EventLoop;
 import org.tallyway.runtime.Loop;
@@ -36,18 +32,12 @@ public final class HttpServer {
 
   private static final String LOOPBACK = "127.0.0.1";
 
-  /** Those without a token are bounded sooner, by {@code AnonymousConnections}. */
-  private static final int MAX_CONNECTIONS_PER_LOOP = 32_768;
-
   /**
    * When a caller hangs up, each write that fails visits every stream, so the loop's work grows
    * with the square of this. Some clients fail at a low limit, instead of opening another
    * connection.
    */
   static final int MAX_STREAMS = 4096;
-
-  /** HTTP/1.1's request line and headers together. */
-  private static final int MAX_HEAD_BYTES = 12 << 10;
 
   private static final Duration NOTICE_STEP = Duration.ofMillis(100);
   private static final int MAX_NOTICE_STEPS = 10;
@@ -58,7 +48,7 @@ public final class HttpServer {
   private final RouteTable routes;
   private final ServerLimits serverLimits;
   private final Map<Integer, Counter> answersByStatus = new ConcurrentHashMap<>();
-  private final List<io.vertx.core.http.HttpServer> listeners = new CopyOnWriteArrayList<>();
+  private volatile @Nullable SslContext tls;
 
   /** A server that heeds no pass. */
   public HttpServer(
@@ -83,6 +73,10 @@ public final class HttpServer {
         "tallyway_http_bytes_in_hand",
         "Bytes of the requests and responses being handled.",
         () -> (double) serverLimits.bytesInHand());
+    metrics.gauge(
+        "tallyway_http_instant_limit_bytes",
+        "Bytes of instant requests that the node takes in before it pushes back.",
+        () -> (double) serverLimits.inFlight(true).limitBytes());
   }
 
   public Routes routes() {
@@ -99,31 +93,49 @@ public final class HttpServer {
       throw new IllegalArgumentException("plain HTTP is for loopback only");
     }
     routes.names().forEach(metrics::endpoint);
-    for (Loop loop : loops) {
-      try {
-        open(address.host(), address.port(), credentials, loop);
-      } catch (CompletionException failed) {
-        throw ConfigException.cannotListen(address, failed);
-      }
+    ChannelFuture bound = open(address.host(), address.port(), credentials, loops);
+    if (!bound.awaitUninterruptibly().isSuccess()) {
+      throw ConfigException.cannotListen(address, bound.cause());
     }
   }
 
   /** Opens a loopback port that the system picks. It blocks, so call it from no loop. */
   Address listenPrivately(@Nullable Credentials credentials, Loop loop) {
-    return new Address(LOOPBACK, open(LOOPBACK, 0, credentials, loop));
+    Channel port = open(LOOPBACK, 0, credentials, List.of(loop)).syncUninterruptibly().channel();
+    return new Address(LOOPBACK, ((InetSocketAddress) port.localAddress()).getPort());
   }
 
-  private int open(String host, int port, @Nullable Credentials credentials, Loop loop) {
-    var bound = new CompletableFuture<Integer>();
-    var listener = new Listener(EventLoop.of(loop));
-    listener.loop.context().runOnContext(_ -> listener.bind(host, port, credentials, bound));
-    return bound.join();
+  private ChannelFuture open(
+      String host, int port, @Nullable Credentials credentials, List<Loop> loops) {
+    if (credentials != null) {
+      tls = tlsOf(credentials);
+    }
+    var inTurn = new ArrayDeque<ServerLoop>();
+    loops.forEach(loop -> inTurn.add(new ServerLoop(loop, routes, serverLimits, this::count)));
+    return EventLoop.of(loops.getFirst())
+        .listen(
+            host,
+            port,
+            channel -> {
+              ServerLoop next = inTurn.remove();
+              inTurn.add(next);
+              SslContext secure = credentials == null ? null : tls;
+              EventLoop.of(next.loop).adopt(channel, () -> setUp(channel, secure, next));
+            });
+  }
+
+  private static void setUp(Channel channel, @Nullable SslContext tls, ServerLoop server) {
+    if (tls != null) {
+      channel.pipeline().addLast(tls.newHandler(channel.alloc()));
+    }
+    channel.pipeline().addLast(new VersionChoice(server));
   }
 
   /** Presents another certificate to new connections. */
   public void present(Credentials credentials) {
-    listeners.forEach(
-        server -> server.updateSSLOptions(options(credentials).getSslOptions(), true));
+    if (tls != null) {
+      tls = tlsOf(credentials);
+    }
   }
 
   /** Goes on serving, but says that it is leaving, and blocks until token holders stop calling. */
@@ -144,28 +156,15 @@ public final class HttpServer {
     }
   }
 
-  private static HttpServerOptions options(@Nullable Credentials credentials) {
-    var options =
-        new HttpServerOptions()
-            .setInitialSettings(
-                new Http2Settings()
-                    .setMaxConcurrentStreams(MAX_STREAMS)
-                    .setMaxHeaderListSize(MAX_HEAD_BYTES)
-                    .setInitialWindowSize(StreamConnection.STREAM_WINDOW_BYTES))
-            .setHttp2ConnectionWindowSize(StreamConnection.CONNECTION_WINDOW_BYTES)
-            .setPerFrameWebSocketCompressionSupported(false)
-            .setPerMessageWebSocketCompressionSupported(false)
-            .setMaxChunkSize(Body.CHUNK_BYTES);
-    if (credentials != null) {
-      options
-          .setSsl(true)
-          .setUseAlpn(true)
-          .setKeyCertOptions(KeyCertOptions.wrap(Tls.presenting(credentials)));
-      if (OpenSsl.isAvailable()) {
-        options.setSslEngineOptions(new OpenSSLEngineOptions());
-      }
+  private static SslContext tlsOf(Credentials credentials) {
+    try {
+      return SslContextBuilder.forServer(Tls.presenting(credentials))
+          .sslProvider(Tls.provider())
+          .applicationProtocolConfig(Tls.EITHER_HTTP)
+          .build();
+    } catch (SSLException unusable) {
+      throw new IllegalArgumentException("cannot set up TLS", unusable);
     }
-    return options;
   }
 
   private void count(int status) {
@@ -176,69 +175,5 @@ public final class HttpServer {
                 metrics.counter(
                     "tallyway_http_responses_total", "HTTP answers.", "code", code.toString()))
         .increment();
-  }
-
-  /** The connections of one loop. */
-  private final class Listener {
-    private final EventLoop loop;
-    private final IdentityHashMap<HttpConnection, Connection> connections = new IdentityHashMap<>();
-
-    Listener(EventLoop loop) {
-      this.loop = loop;
-    }
-
-    void bind(
-        String host,
-        int port,
-        @Nullable Credentials credentials,
-        CompletableFuture<Integer> bound) {
-      var server = loop.context().owner().createHttpServer(options(credentials));
-      listeners.add(server);
-      server
-          .connectionHandler(this::opened)
-          .exceptionHandler(_ -> {})
-          .invalidRequestHandler(this::malformed)
-          .requestHandler(this::requested)
-          .listen(port, host)
-          .onSuccess(open -> bound.complete(open.actualPort()))
-          .onFailure(bound::completeExceptionally);
-      loop.every(
-          Duration.ofSeconds(1),
-          () -> {
-            List.copyOf(connections.values()).forEach(Connection::secondPassed);
-            serverLimits.reviewDoors();
-          });
-    }
-
-    private void opened(HttpConnection socket) {
-      var connection = Connection.of(socket, serverLimits);
-      connections.put(socket, connection);
-      socket.exceptionHandler(_ -> {});
-      socket.closeHandler(
-          _ -> {
-            connections.remove(socket);
-            connection.closed();
-          });
-      if (connections.size() > MAX_CONNECTIONS_PER_LOOP) {
-        socket.close();
-      }
-    }
-
-    private void requested(HttpServerRequest request) {
-      Connection connection = connections.get(request.connection());
-      if (connection != null) {
-        var exchange = new ServerExchange(request, connection, loop, HttpServer.this::count);
-        exchange.guard(() -> exchange.start(routes, serverLimits));
-      }
-    }
-
-    private void malformed(HttpServerRequest request) {
-      Connection connection = connections.get(request.connection());
-      if (connection != null) {
-        new ServerExchange(request, connection, loop, HttpServer.this::count)
-            .respond(Problem.badRequest("The HTTP is malformed, or its head too long.").response());
-      }
-      request.connection().close();
-    }
   }
 }

@@ -1,16 +1,15 @@
 package org.tallyway.runtime.http;
 
-import io.netty.buffer.Unpooled;
-import io.netty.handler.codec.http2.Http2Exception;
-import io.vertx.core.MultiMap;
-import io.vertx.core.buffer.Buffer;
-import io.vertx.core.http.HttpServerRequest;
-import io.vertx.core.http.HttpServerResponse;
-import io.vertx.core.internal.buffer.BufferInternal;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.flow.Stage;
@@ -24,15 +23,15 @@ final class ServerExchange implements Exchange {
   /** What one that only waits is charged, so that a node that is stopping sees it in hand. */
   private static final int WAITING_BYTES = 64;
 
+  private static final byte[] NOTHING = {};
   private static final String BEARER = "Bearer ";
 
-  private final HttpServerRequest request;
   private final Connection connection;
-  private final Connection.Turn turn;
+  private final Turn turn;
   private final Loop loop;
-  private final IntConsumer answered;
+  private final ServerLimits serverLimits;
   private final Body arriving = new Body();
-  private volatile byte[] body = {};
+  private volatile byte[] body = NOTHING;
   private RouteTable.@Nullable Route route;
   private volatile Charge charge = Charge.NONE;
   private @Nullable Requester requester;
@@ -48,42 +47,79 @@ final class ServerExchange implements Exchange {
 
   private long unsentPartBytes;
 
-  ServerExchange(
-      HttpServerRequest request, Connection connection, Loop loop, IntConsumer answered) {
-    this.request = request;
+  /** The status of the answer, once its first piece has been written. */
+  private int begunStatus;
+
+  private int bodyBytes;
+  private @Nullable InFlightLimit inFlight;
+  private long inFlightSince;
+
+  ServerExchange(Turn turn, Connection connection) {
+    this.turn = turn;
     this.connection = connection;
-    this.loop = loop;
-    this.answered = answered;
-    turn = connection.begin(request, this::abandoned);
+    loop = connection.server.loop;
+    serverLimits = connection.server.limits;
+  }
+
+  /** Its head has come. */
+  void start() {
+    guard(this::readHead);
+  }
+
+  /** A piece of its body has come, which is good only during this call. */
+  void received(ByteBuf piece, boolean last) {
+    RouteTable.Route found = route;
+    // The rest of a refused body is dropped.
+    if (found == null || responded) {
+      return;
+    }
+    try {
+      if (piece.isReadable() && found.method().equals("POST")) {
+        long bytes = (long) arriving.size() + piece.readableBytes();
+        requireFits(bytes);
+        requireRoom(bytes);
+        arriving.add(ByteBufUtil.getBytes(piece));
+      }
+      if (last) {
+        arrived(found);
+      }
+    } catch (RuntimeException thrown) {
+      write(Problem.of(thrown).response());
+    }
+  }
+
+  void malformed() {
+    write(Problem.badRequest("The HTTP is malformed, or its head too long.").response());
   }
 
   /** Throws the {@link Problem} that turns the request away, if there is one. */
-  void start(RouteTable routes, ServerLimits serverLimits) {
-    request.exceptionHandler(this::failed);
-    String path = request.path();
-    RouteTable.Route found = routes.find(request.method().name(), path == null ? "" : path);
+  private void readHead() {
+    RouteTable.Route found = connection.server.routes.find(turn.method(), path());
     route = found;
-    charge = admit(found, serverLimits);
+    charge = admit(found);
     if (serverLimits.draining()) {
       throw Problem.unavailable("This node is stopping; ask another.");
     }
     leaving = serverLimits.leaving();
-    String announced = request.getHeader("content-length");
-    requireFits(announced == null ? 0 : Long.parseLong(announced));
+    CharSequence announced = turn.firstHeader(HttpHeaderNames.CONTENT_LENGTH);
+    requireFits(announced == null ? 0 : Long.parseLong(announced, 0, announced.length(), 10));
     requireRoom(0);
-    if ("100-continue".equalsIgnoreCase(request.getHeader("expect"))) {
-      request.response().writeContinue();
+    if (HttpHeaderValues.CONTINUE.contentEqualsIgnoreCase(
+        turn.firstHeader(HttpHeaderNames.EXPECT))) {
+      turn.writeContinue();
     }
-    if (found.method().equals("POST")) {
-      request.handler(chunk -> guard(() -> receive(chunk)));
-    }
-    request.endHandler(_ -> guard(() -> arrived(found, serverLimits)));
   }
 
-  private Charge admit(RouteTable.Route found, ServerLimits serverLimits) {
+  private String path() {
+    String target = turn.target();
+    int query = target.indexOf('?');
+    return query < 0 ? target : target.substring(0, query);
+  }
+
+  private Charge admit(RouteTable.Route found) {
     return switch (found.access()) {
       case PROBE -> Charge.NONE;
-      case PUBLIC -> admitPublic(serverLimits);
+      case PUBLIC -> admitPublic();
       case TOKEN, GATEWAY, ADMIN, SANDBOX -> {
         requireToken(found);
         serverLimits.tokenHolderCalled();
@@ -93,9 +129,9 @@ final class ServerExchange implements Exchange {
     };
   }
 
-  private Charge admitPublic(ServerLimits serverLimits) {
+  private Charge admitPublic() {
     Requester sender = requester();
-    String pass = request.getHeader(Pass.HEADER);
+    String pass = firstHeader(Pass.HEADER);
     Requester payer =
         pass == null ? sender : serverLimits.passes().recognise(pass, sender, loop).orElse(sender);
     requester = payer;
@@ -117,7 +153,7 @@ final class ServerExchange implements Exchange {
   }
 
   private void requireToken(RouteTable.Route found) {
-    String given = request.getHeader("authorization");
+    String given = firstHeader(HttpHeaderNames.AUTHORIZATION);
     if (given == null
         || !given.regionMatches(true, 0, BEARER, 0, BEARER.length())
         || !found.acceptsToken().test(given.substring(BEARER.length()).strip())) {
@@ -143,17 +179,8 @@ final class ServerExchange implements Exchange {
     return connection.isStranger() ? connection.strangersOverheadBytes() : OVERHEAD_BYTES;
   }
 
-  /**
-   * Each further frame that breaks the protocol would cost an exception, and no limit counts it.
-   */
-  private void failed(Throwable failure) {
-    abandoned();
-    if (failure instanceof Http2Exception && connection.isStranger()) {
-      connection.cut();
-    }
-  }
-
-  private void abandoned() {
+  /** Its stream or connection has closed. */
+  void abandoned() {
     abandoned = true;
     if (!handling) {
       release();
@@ -166,20 +193,9 @@ final class ServerExchange implements Exchange {
     turn.paid(false);
   }
 
-  /** The rest of a refused body is read and dropped, or its sender might never see the refusal. */
-  private void receive(Buffer chunk) {
-    if (!responded) {
-      requireFits((long) arriving.size() + chunk.length());
-      requireRoom((long) arriving.size() + chunk.length());
-      arriving.add(chunk.getBytes());
-    }
-  }
-
-  private void arrived(RouteTable.Route found, ServerLimits serverLimits) {
-    if (responded) {
-      return;
-    }
+  private void arrived(RouteTable.Route found) {
     body = arriving.take();
+    bodyBytes = body.length;
     turn.enter(Phase.HANDLING);
     charge.handling();
     if (!(charge instanceof Charge.OfTokenHolder)) {
@@ -234,7 +250,7 @@ final class ServerExchange implements Exchange {
 
   @Override
   public String remoteAddress() {
-    return request.remoteAddress().hostAddress();
+    return connection.peer().getHostAddress();
   }
 
   @Override
@@ -264,18 +280,27 @@ final class ServerExchange implements Exchange {
 
   @Override
   public @Nullable String parameter(String name) {
-    String inPath = route == null ? null : route.parameter(name, request.path());
-    return inPath != null ? inPath : query().get(name);
+    String inPath = route == null ? null : route.parameter(name, path());
+    if (inPath != null) {
+      return inPath;
+    }
+    return query().entrySet().stream()
+        .filter(given -> given.getKey().equalsIgnoreCase(name))
+        .map(given -> given.getValue().getFirst())
+        .findFirst()
+        .orElse(null);
   }
 
   @Override
   public List<String> queryNames() {
-    return query().entries().stream().map(Map.Entry::getKey).toList();
+    List<String> names = new ArrayList<>();
+    query().forEach((name, values) -> values.forEach(_ -> names.add(name)));
+    return names;
   }
 
-  private MultiMap query() {
+  private Map<String, List<String>> query() {
     try {
-      return request.params();
+      return new QueryStringDecoder(turn.target()).parameters();
     } catch (IllegalArgumentException badEscape) {
       throw Problem.badRequest("The query is not properly percent-encoded.");
     }
@@ -283,8 +308,49 @@ final class ServerExchange implements Exchange {
 
   @Override
   public @Nullable String header(String name) {
-    List<String> lines = request.headers().getAll(name);
-    return lines.isEmpty() ? null : String.join(", ", lines);
+    List<? extends CharSequence> lines = turn.headerLines(name.toLowerCase(Locale.ROOT));
+    return switch (lines.size()) {
+      case 0 -> null;
+      case 1 -> lines.getFirst().toString();
+      default -> String.join(", ", lines);
+    };
+  }
+
+  private @Nullable String firstHeader(CharSequence name) {
+    CharSequence line = turn.firstHeader(name);
+    return line == null ? null : line.toString();
+  }
+
+  @Override
+  public void pushBack(boolean instant) {
+    InFlightLimit limit = serverLimits.inFlight(instant);
+    if (limit.isExceeded(connection.toleratedExcess())) {
+      throw Problem.overloaded();
+    }
+    loop.dispatch(() -> enterFlight(limit));
+  }
+
+  private void enterFlight(InFlightLimit limit) {
+    if (inFlight == null && !responded) {
+      inFlight = limit;
+      inFlightSince = loop.nanoTime();
+      limit.entered(bodyBytes);
+      turn.hold(limit, bodyBytes);
+    }
+  }
+
+  @Override
+  public void passedOn() {
+    loop.dispatch(this::leaveFlight);
+  }
+
+  private void leaveFlight() {
+    InFlightLimit limit = inFlight;
+    if (limit != null) {
+      inFlight = null;
+      limit.left(bodyBytes, inFlightSince, loop.nanoTime());
+      turn.hold(limit, -bodyBytes);
+    }
   }
 
   /** The public's answers are paid for whole. */
@@ -296,7 +362,7 @@ final class ServerExchange implements Exchange {
   @Override
   public void forgetBody() {
     leaveDoor();
-    body = new byte[0];
+    body = NOTHING;
     if (canRespondInParts()) {
       loop.dispatch(() -> chargeForParts(0));
     }
@@ -308,17 +374,12 @@ final class ServerExchange implements Exchange {
   }
 
   private void writePart(Response part) {
-    HttpServerResponse out = request.response();
-    if (responded || out.closed()) {
+    if (responded || turn.isClosed()) {
       return;
-    }
-    if (!out.headWritten()) {
-      writeHead(part);
-      out.setChunked(true);
     }
     int bytes = part.body().length;
     chargeForParts(bytes);
-    out.write(bufferOf(part)).onComplete(_ -> chargeForParts(-bytes));
+    turn.write(headIfFirst(part), part.body(), false, _ -> chargeForParts(-bytes));
   }
 
   private void chargeForParts(long moreBytes) {
@@ -340,15 +401,15 @@ final class ServerExchange implements Exchange {
     responded = true;
     handling = false;
     leaveDoor();
+    leaveFlight();
     arriving.discard();
-    body = new byte[0];
-    HttpServerResponse out = request.response();
-    if (out.closed()) {
-      answered.accept(response.status());
+    body = NOTHING;
+    if (turn.isClosed()) {
+      connection.server.answered.accept(response.status());
       release();
       return;
     }
-    if (out.headWritten() && response.status() != out.getStatusCode()) {
+    if (begunStatus != 0 && response.status() != begunStatus) {
       release();
       turn.breakOff();
       return;
@@ -363,36 +424,21 @@ final class ServerExchange implements Exchange {
       write(Problem.overloaded().response());
       return;
     }
-    answered.accept(response.status());
+    connection.server.answered.accept(response.status());
     unsent = true;
     turn.enter(Phase.WRITING);
     connection.aboutToWrite(bytes);
-    if (!out.headWritten()) {
-      writeHead(response);
-    }
-    out.end(bufferOf(response))
-        .onComplete(
-            _ -> {
-              release();
-              turn.written();
-            });
+    turn.write(headIfFirst(response), response.body(), true, _ -> release());
   }
 
-  private static Buffer bufferOf(Response response) {
-    return BufferInternal.buffer(Unpooled.wrappedBuffer(response.body()));
-  }
-
-  private void writeHead(Response response) {
-    HttpServerResponse out = request.response();
-    out.setStatusCode(response.status()).putHeader("x-content-type-options", "nosniff");
-    if (route != null
-        && (route.access() == Routes.Access.PUBLIC || route.access() == Routes.Access.PROBE)) {
-      // So that the verifier page works from a saved file.
-      out.putHeader("access-control-allow-origin", "*");
+  private Turn.@Nullable Head headIfFirst(Response response) {
+    if (begunStatus != 0) {
+      return null;
     }
-    if (leaving) {
-      out.putHeader(Response.LEAVING_HEADER, "1");
-    }
-    response.headers().forEach(out::putHeader);
+    begunStatus = response.status();
+    boolean open =
+        route != null
+            && (route.access() == Routes.Access.PUBLIC || route.access() == Routes.Access.PROBE);
+    return new Turn.Head(begunStatus, response.headers(), open, leaving);
   }
 }

@@ -49,6 +49,8 @@ final class ServerLimits {
   private final Shares forPublic = new Shares(BUDGET_BYTES, PATIENCE);
   private final Shares forNodes = new Shares(BUDGET_BYTES, PATIENCE);
   private final Shares forConnections = new Shares(BUDGET_BYTES / 2);
+  private final InFlightLimit instantInFlight = InFlightLimit.forInstant(System.nanoTime());
+  private final InFlightLimit bulkInFlight = InFlightLimit.forBulk(System.nanoTime());
   private final AtomicLong notYetLetGo = new AtomicLong();
   private final AtomicLong heldByTokens = new AtomicLong();
   private final Passes.Recogniser passes;
@@ -73,6 +75,10 @@ final class ServerLimits {
   Stage doorOf(RouteTable.Route route) {
     return doors.computeIfAbsent(
         route.name(), _ -> new Stage(System::nanoTime, PATIENCE, DOOR, DOOR));
+  }
+
+  InFlightLimit inFlight(boolean instant) {
+    return instant ? instantInFlight : bulkInFlight;
   }
 
   static int placesFor(int bodyBytes) {

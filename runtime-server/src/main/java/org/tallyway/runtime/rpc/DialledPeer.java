@@ -18,6 +18,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.runtime.EventLoop;
 import org.tallyway.runtime.Loop;
+import org.tallyway.runtime.Timeouts;
 import org.tallyway.runtime.config.Address;
 import org.tallyway.runtime.config.Node;
 import org.tallyway.runtime.config.Trust;
@@ -40,10 +41,24 @@ final class DialledPeer implements RpcPeer, Link.Listener {
     CLOSED
   }
 
-  private record OpenCall(Consumer<RpcResult> done, Loop.Timer timeout) {}
+  private final class OpenCall extends Timeouts.Entry {
+    final int number;
+    final Consumer<RpcResult> done;
+
+    OpenCall(int number, Consumer<RpcResult> done) {
+      this.number = number;
+      this.done = done;
+    }
+
+    @Override
+    protected void timedOut() {
+      expire(number);
+    }
+  }
 
   private final String node;
   private final EventLoop loop;
+  private final Timeouts timeouts;
   private final PeerTls tls;
   private final PeerVersions versions;
   private final Supplier<Optional<Address>> whereTo;
@@ -69,6 +84,7 @@ final class DialledPeer implements RpcPeer, Link.Listener {
     this.whereTo = whereTo;
     this.node = node;
     this.loop = loop;
+    timeouts = new Timeouts(loop);
     this.tls = tls;
     this.versions = versions;
   }
@@ -88,7 +104,9 @@ final class DialledPeer implements RpcPeer, Link.Listener {
                   ? "too many calls are open"
                   : offer(new Frame(Frame.Kind.CALL, call, method.id(), body));
           if (obstacle == null) {
-            calls.put(call, new OpenCall(done, loop.schedule(timeout, () -> expire(call))));
+            var open = new OpenCall(call, done);
+            calls.put(call, open);
+            timeouts.start(open, timeout);
           } else {
             loop.execute(() -> done.accept(new RpcResult.NotDone(node + ": " + obstacle)));
           }
@@ -156,8 +174,8 @@ final class DialledPeer implements RpcPeer, Link.Listener {
   private void finish(int call, RpcResult result) {
     OpenCall open = calls.remove(call);
     if (open != null) {
-      open.timeout().cancel();
-      open.done().accept(result);
+      open.cancelTimeout();
+      open.done.accept(result);
     }
   }
 

@@ -1,10 +1,7 @@
 package org.tallyway.runtime.rpc;
 
-import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelInitializer;
-import io.netty.channel.ChannelOption;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -117,19 +114,7 @@ public final class TlsRpc implements Rpc, AutoCloseable {
   }
 
   private ChannelFuture bind(String host, int number) {
-    return new ServerBootstrap()
-        .group(acceptor.context().nettyEventLoop())
-        .channelFactory(acceptor.context().owner().transport().serverChannelFactory(false))
-        .option(ChannelOption.SO_REUSEADDR, true)
-        .childOption(ChannelOption.TCP_NODELAY, true)
-        .childHandler(
-            new ChannelInitializer<>() {
-              @Override
-              protected void initChannel(Channel channel) {
-                accept(channel);
-              }
-            })
-        .bind(host, number);
+    return acceptor.listen(host, number, channel -> acceptor.adopt(channel, () -> accept(channel)));
   }
 
   private Channel open(Address address) {
@@ -177,10 +162,7 @@ public final class TlsRpc implements Rpc, AutoCloseable {
     if (home == acceptor) {
       start.run();
     } else {
-      var thread = home.context().nettyEventLoop();
-      channel
-          .deregister()
-          .addListener(_ -> thread.register(channel).addListener(_ -> home.execute(start)));
+      channel.deregister().addListener(_ -> home.adopt(channel, () -> home.execute(start)));
     }
   }
 }

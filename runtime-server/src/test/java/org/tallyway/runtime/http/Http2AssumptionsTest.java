@@ -2,12 +2,7 @@ package org.tallyway.runtime.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.netty.handler.codec.http2.Http2Error;
-import io.vertx.core.Vertx;
-import io.vertx.core.buffer.Buffer;
-import io.vertx.core.http.Http2Settings;
-import io.vertx.core.http.HttpServerOptions;
-import io.vertx.core.http.HttpServerRequest;
+import io.netty.handler.codec.http2.Http2Settings;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -35,16 +30,14 @@ class Http2AssumptionsTest {
       StreamConnection.CONNECTION_WINDOW_BYTES / LONG_BODY_BYTES;
 
   private final EventLoops loops = new EventLoops();
-  private final Vertx foreign = Vertx.vertx();
   private final Address address = TestDeployment.freeAddress();
-  private final BlockingQueue<HttpServerRequest> arrived = new LinkedBlockingQueue<>();
+  private final BlockingQueue<ForeignServer.Arrival> arrived = new LinkedBlockingQueue<>();
   private final HttpClient client =
       HttpClient.open(loops.newLoop("client"), HttpClient.Settings.DEFAULT.multiplexed());
 
   @AfterEach
   void stop() {
     loops.close();
-    foreign.close().await();
   }
 
   @Test
@@ -53,9 +46,9 @@ class Http2AssumptionsTest {
         new Http2Settings(),
         request -> {
           if (arrived.size() == 1) {
-            request.response().reset(Http2Error.REFUSED_STREAM.code());
+            request.refuse();
           } else {
-            request.response().end();
+            request.answer();
           }
         });
 
@@ -68,19 +61,19 @@ class Http2AssumptionsTest {
   void aGoAwayEndsOnlyLaterStreamsAndNewCallsTakeAnotherConnection() throws InterruptedException {
     serveForeign(new Http2Settings(), _ -> {});
     CompletableFuture<HttpResult> earlier = post(1);
-    HttpServerRequest kept = arrived.take();
+    ForeignServer.Arrival kept = arrived.take();
     CompletableFuture<HttpResult> later = post(1);
     assertThat(arrived.take().connection()).isSameAs(kept.connection());
 
-    kept.connection().goAway(Http2Error.NO_ERROR.code(), (int) kept.streamId());
+    kept.goAwayAfterIt();
     assertThat(later.join()).isInstanceOf(HttpResult.Unknown.class);
-    kept.response().end();
+    kept.answer();
     assertThat(earlier.join()).isInstanceOf(HttpResult.Answered.class);
 
     CompletableFuture<HttpResult> next = post(2);
-    HttpServerRequest fresh = arrived.take();
+    ForeignServer.Arrival fresh = arrived.take();
     assertThat(fresh.connection()).isNotSameAs(kept.connection());
-    fresh.response().end();
+    fresh.answer();
     assertThat(next.join()).isInstanceOf(HttpResult.Answered.class);
     assertThat(arrived).isEmpty();
   }
@@ -88,8 +81,8 @@ class Http2AssumptionsTest {
   @Test
   void aServerWithOneStreamAndSmallWindowsGetsEveryRequestWhole() {
     serveForeign(
-        new Http2Settings().setMaxConcurrentStreams(1).setInitialWindowSize(1024),
-        request -> request.body().onSuccess((Buffer body) -> request.response().end(body)));
+        new Http2Settings().maxConcurrentStreams(1).initialWindowSize(1024),
+        ForeignServer.Arrival::answer);
 
     List<CompletableFuture<HttpResult>> results =
         IntStream.range(0, 20).mapToObj(_ -> post(100_000)).toList();
@@ -150,16 +143,15 @@ class Http2AssumptionsTest {
     return server;
   }
 
-  private void serveForeign(Http2Settings settings, Consumer<HttpServerRequest> handler) {
-    foreign
-        .createHttpServer(new HttpServerOptions().setInitialSettings(settings))
-        .requestHandler(
-            request -> {
-              arrived.add(request);
-              handler.accept(request);
-            })
-        .listen(address.port(), address.host())
-        .await();
+  private void serveForeign(Http2Settings settings, Consumer<ForeignServer.Arrival> handler) {
+    ForeignServer.listen(
+        loops.newLoop("foreign"),
+        address,
+        settings,
+        request -> {
+          arrived.add(request);
+          handler.accept(request);
+        });
   }
 
   private CompletableFuture<HttpResult> post(int bytes) {

@@ -5,10 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.netty.handler.codec.http2.Http2CodecUtil;
-import io.vertx.core.Vertx;
-import io.vertx.core.http.HttpServerOptions;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.URI;
@@ -198,26 +197,27 @@ class Http2Test {
   }
 
   @Test
-  void aServerWithoutHttp2GetsEachRequestOnce() {
-    Vertx old = Vertx.vertx();
+  void aServerWithoutHttp2GetsEachRequestOnce() throws IOException {
     var bodies = new LinkedBlockingQueue<String>();
+    var old =
+        com.sun.net.httpserver.HttpServer.create(
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), address.port()),
+            0,
+            "/",
+            request -> {
+              byte[] body = request.getRequestBody().readAllBytes();
+              bodies.add(new String(body, UTF_8));
+              request.sendResponseHeaders(200, body.length);
+              request.getResponseBody().write(body);
+              request.close();
+            });
+    old.start();
     try {
-      old.createHttpServer(new HttpServerOptions().setHttp2ClearTextEnabled(false))
-          .requestHandler(
-              request ->
-                  request.bodyHandler(
-                      body -> {
-                        bodies.add(body.toString());
-                        request.response().end(body);
-                      }))
-          .listen(address.port(), address.host())
-          .await();
-
       assertThat(bodyOf(client.send(post("a", LONG)).join())).asString().isEqualTo("a");
       assertThat(bodyOf(client.send(post("b", LONG)).join())).asString().isEqualTo("b");
       assertThat(bodies).containsExactly("a", "b");
     } finally {
-      old.close().await();
+      old.stop(0);
     }
   }
 

@@ -7,10 +7,11 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.runtime.Loop;
+import org.tallyway.runtime.Timeouts;
 import org.tallyway.runtime.flow.Shares;
 
 /** One request of a client, from waiting for a connection until its only result. */
-final class Call {
+final class Call extends Timeouts.Entry {
   static final String ILLEGAL_TEXT = "its path or a header holds a character that HTTP forbids";
   static final String CLOSED_EARLY = "the connection closed before the answer";
   private static final byte[] NOTHING = {};
@@ -31,7 +32,6 @@ final class Call {
   private Request request;
   private final BooleanSupplier wanted;
   private final Consumer<HttpResult> done;
-  private final Loop.Timer timeout;
   private final @Nullable Consumer<Response> parts;
   private final Body body = new Body();
   private @Nullable Runnable abandon;
@@ -52,7 +52,11 @@ final class Call {
     this.loop = loop;
     this.request = request;
     this.done = done;
-    timeout = loop.schedule(request.timeout(), () -> fail("no answer in time"));
+  }
+
+  @Override
+  protected void timedOut() {
+    fail("no answer in time");
   }
 
   Request request() {
@@ -161,7 +165,7 @@ final class Call {
   private void finish(HttpResult result) {
     if (!finished) {
       finished = true;
-      timeout.cancel();
+      cancelTimeout();
       body.discard();
       if (holding != null) {
         holding.release();

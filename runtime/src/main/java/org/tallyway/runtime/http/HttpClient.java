@@ -35,7 +35,8 @@ public interface HttpClient extends AutoCloseable {
       int maxResponseBytes,
       Duration maxIdle,
       boolean multiplexes,
-      boolean resetsOnClose) {
+      boolean resetsOnClose,
+      boolean readsOnBeat) {
     /** Common servers close an idle connection after as little as 5 s. */
     private static final Duration ANY_SERVER_IDLE = Duration.ofSeconds(4);
 
@@ -44,7 +45,7 @@ public interface HttpClient extends AutoCloseable {
 
     /** For servers outside the deployment, and for loopback. */
     public static final Settings DEFAULT =
-        new Settings(null, null, 256, 64 << 20, ANY_SERVER_IDLE, false, false);
+        new Settings(null, null, 256, 64 << 20, ANY_SERVER_IDLE, false, false, false);
 
     /** For a deployment's own nodes. */
     public static Settings forNodes(Supplier<Trust> trust) {
@@ -54,6 +55,7 @@ public interface HttpClient extends AutoCloseable {
           DEFAULT.connectionsPerServer,
           DEFAULT.maxResponseBytes,
           NODE_IDLE,
+          false,
           false,
           false);
     }
@@ -66,12 +68,20 @@ public interface HttpClient extends AutoCloseable {
           maxResponseBytes,
           maxIdle,
           multiplexes,
-          resetsOnClose);
+          resetsOnClose,
+          readsOnBeat);
     }
 
     public Settings withConnections(int connections) {
       return new Settings(
-          trust, credentials, connections, maxResponseBytes, maxIdle, multiplexes, resetsOnClose);
+          trust,
+          credentials,
+          connections,
+          maxResponseBytes,
+          maxIdle,
+          multiplexes,
+          resetsOnClose,
+          readsOnBeat);
     }
 
     public Settings withMaxIdle(Duration idle) {
@@ -82,7 +92,8 @@ public interface HttpClient extends AutoCloseable {
           maxResponseBytes,
           idle,
           multiplexes,
-          resetsOnClose);
+          resetsOnClose,
+          readsOnBeat);
     }
 
     /**
@@ -92,13 +103,44 @@ public interface HttpClient extends AutoCloseable {
      */
     public Settings resettingOnClose() {
       return new Settings(
-          trust, credentials, connectionsPerServer, maxResponseBytes, maxIdle, multiplexes, true);
+          trust,
+          credentials,
+          connectionsPerServer,
+          maxResponseBytes,
+          maxIdle,
+          multiplexes,
+          true,
+          readsOnBeat);
+    }
+
+    /**
+     * For answers that come thickly and one by one, as a bank's do. An HTTP/2 connection with many
+     * open calls is then read once in 5 ms, which saves most wake-ups. It is off by default because
+     * an answer waits 2.5 ms on average. See journal/http-on-netty.md.
+     */
+    public Settings readingOnBeat() {
+      return new Settings(
+          trust,
+          credentials,
+          connectionsPerServer,
+          maxResponseBytes,
+          maxIdle,
+          multiplexes,
+          resetsOnClose,
+          true);
     }
 
     /** For many requests that each wait long. */
     public Settings multiplexed() {
       return new Settings(
-          trust, credentials, connectionsPerServer, maxResponseBytes, maxIdle, true, resetsOnClose);
+          trust,
+          credentials,
+          connectionsPerServer,
+          maxResponseBytes,
+          maxIdle,
+          true,
+          resetsOnClose,
+          readsOnBeat);
     }
   }
 

@@ -1,7 +1,5 @@
 package org.tallyway.runtime.http;
 
-import io.netty.handler.ssl.ApplicationProtocolConfig;
-import io.netty.handler.ssl.ApplicationProtocolNames;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.net.URI;
@@ -17,6 +15,7 @@ import javax.net.ssl.TrustManager;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.runtime.EventLoop;
 import org.tallyway.runtime.Loop;
+import org.tallyway.runtime.Timeouts;
 import org.tallyway.runtime.config.Address;
 import org.tallyway.runtime.tls.NodeTrustManager;
 import org.tallyway.runtime.tls.Tls;
@@ -24,6 +23,7 @@ import org.tallyway.runtime.tls.Tls;
 /** HTTP on one loop, with a pool of connections for each server. */
 final class PooledClient implements HttpClient {
   private final EventLoop loop;
+  private final Timeouts timeouts;
   private final Settings settings;
   private final UnaryOperator<Address> route;
   private final Function<URI, Optional<String>> passes;
@@ -50,6 +50,7 @@ final class PooledClient implements HttpClient {
     this.passes = passes;
     this.route = route;
     this.loop = loop;
+    timeouts = new Timeouts(loop);
     this.settings = settings;
   }
 
@@ -80,6 +81,7 @@ final class PooledClient implements HttpClient {
     loop.dispatch(
         () -> {
           var call = new Call(loop, withPass(request), wanted, parts, done);
+          timeouts.start(call, request.timeout());
           if (closed) {
             call.fail("the client is closed");
             return;
@@ -146,13 +148,7 @@ final class PooledClient implements HttpClient {
             .sslProvider(Tls.provider())
             .endpointIdentificationAlgorithm("HTTPS");
     if (offersHttp2) {
-      builder.applicationProtocolConfig(
-          new ApplicationProtocolConfig(
-              ApplicationProtocolConfig.Protocol.ALPN,
-              ApplicationProtocolConfig.SelectorFailureBehavior.NO_ADVERTISE,
-              ApplicationProtocolConfig.SelectedListenerFailureBehavior.ACCEPT,
-              ApplicationProtocolNames.HTTP_2,
-              ApplicationProtocolNames.HTTP_1_1));
+      builder.applicationProtocolConfig(Tls.EITHER_HTTP);
     }
     if (trust != null) {
       builder.trustManager(trust);

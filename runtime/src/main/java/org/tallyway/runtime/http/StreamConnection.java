@@ -10,6 +10,7 @@ import io.netty.handler.codec.http.HttpHeaderValidationUtil;
 import io.netty.handler.codec.http2.DefaultHttp2Connection;
 import io.netty.handler.codec.http2.DefaultHttp2Headers;
 import io.netty.handler.codec.http2.DefaultHttp2RemoteFlowController;
+import io.netty.handler.codec.http2.EmptyHttp2Headers;
 import io.netty.handler.codec.http2.Http2CodecUtil;
 import io.netty.handler.codec.http2.Http2Connection;
 import io.netty.handler.codec.http2.Http2ConnectionAdapter;
@@ -22,12 +23,14 @@ import io.netty.handler.codec.http2.Http2Headers;
 import io.netty.handler.codec.http2.Http2Settings;
 import io.netty.handler.codec.http2.Http2Stream;
 import io.netty.handler.codec.http2.UniformStreamByteDistributor;
+import io.netty.util.AsciiString;
 import io.netty.util.collection.IntObjectHashMap;
 import io.netty.util.collection.IntObjectMap;
 import java.net.SocketTimeoutException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.tallyway.runtime.AnonymousConnections;
 import org.tallyway.runtime.EventLoop;
 import org.tallyway.runtime.Loop;
@@ -61,6 +64,14 @@ final class StreamConnection {
   private final ChannelHandlerContext context;
   private final Loop.Timer ticks;
   private final IntObjectMap<Call> calls = new IntObjectHashMap<>();
+  private final ReadBeat beat;
+  private final Runnable flush = this::flush;
+
+  // Most requests have the same head as the one before, and so have most answers.
+  private Map<String, String> lastAsked = Map.of();
+  private Http2Headers lastSent = EmptyHttp2Headers.INSTANCE;
+  private Map<String, String> lastAnswered = Map.of();
+
   private boolean greeted;
   private boolean retired;
   private int unflushedBytes;
@@ -96,7 +107,13 @@ final class StreamConnection {
                     .initialWindowSize(STREAM_WINDOW_BYTES))
             .frameListener(new Frames())
             .build();
-    channel.pipeline().addLast(codec, new Socket());
+    beat = new ReadBeat(loop, calls::size);
+    if (settings.readsOnBeat()) {
+      channel.pipeline().addFirst(beat);
+    }
+    channel
+        .pipeline()
+        .addLast(new GatheredWrites(streams.remote().flowController()), codec, new Socket());
     context = channel.pipeline().context(codec);
     ticks = loop.every(TICK, this::tick);
     channel.closeFuture().addListener(_ -> loop.execute(this::closed));
@@ -116,7 +133,7 @@ final class StreamConnection {
     return channel.isActive()
         && channel.isWritable()
         && streams.local().canOpenStream()
-        && streams.remote().flowController().windowSize(streams.connectionStream()) > 0
+        && streams.remote().flowController().windowSize(streams.connectionStream()) > unflushedBytes
         && !isStale();
   }
 
@@ -142,7 +159,7 @@ final class StreamConnection {
       flush();
     } else if (!flushScheduled) {
       flushScheduled = true;
-      loop.execute(this::flush);
+      loop.execute(flush);
     }
     if (id > LAST_STREAM_ID) {
       retire();
@@ -165,7 +182,13 @@ final class StreamConnection {
   }
 
   private Http2Headers headersOf(Request request) {
-    String path = server.pathPrefix + request.path();
+    String path = server.pathPrefix.isEmpty() ? request.path() : server.pathPrefix + request.path();
+    if (!lastSent.isEmpty()
+        && path.contentEquals(lastSent.path())
+        && request.method().contentEquals(lastSent.method())
+        && request.headers().equals(lastAsked)) {
+      return lastSent;
+    }
     if (HttpHeaderValidationUtil.validateValidHeaderValue(path) >= 0) {
       throw new IllegalArgumentException("not a path");
     }
@@ -176,7 +199,24 @@ final class StreamConnection {
             .authority(server.authority)
             .path(path);
     request.headers().forEach(headers::add);
+    lastAsked = request.headers();
+    lastSent = headers;
     return headers;
+  }
+
+  private Map<String, String> named(Http2Headers headers) {
+    headers.remove(Http2Headers.PseudoHeaderName.STATUS.value());
+    boolean same = headers.size() == lastAnswered.size();
+    for (var last = lastAnswered.entrySet().iterator(); same && last.hasNext(); ) {
+      Map.Entry<String, String> each = last.next();
+      same = AsciiString.contentEquals(each.getValue(), headers.get(each.getKey()));
+    }
+    if (!same) {
+      var named = new HashMap<String, String>();
+      headers.forEach(each -> named.put(each.getKey().toString(), each.getValue().toString()));
+      lastAnswered = Map.copyOf(named);
+    }
+    return lastAnswered;
   }
 
   private void flush() {
@@ -193,7 +233,7 @@ final class StreamConnection {
     Http2Stream stream = streams.stream(id);
     if (stream != null && stream.state().localSideOpen()) {
       codec.resetStream(context, id, Http2Error.CANCEL.code(), context.newPromise());
-      loop.execute(this::flush);
+      loop.execute(flush);
     }
     forget(id);
   }
@@ -286,10 +326,7 @@ final class StreamConnection {
       Call call = calls.get(id);
       CharSequence status = headers.status();
       if (call != null && status != null) {
-        var named = new HashMap<String, String>();
-        headers.forEach(each -> named.put(each.getKey().toString(), each.getValue().toString()));
-        named.remove(Http2Headers.PseudoHeaderName.STATUS.value().toString());
-        call.head(Integer.parseInt(status.toString()), named);
+        call.head(Integer.parseInt(status.toString()), named(headers));
       }
       arrived(id, last);
     }
@@ -315,6 +352,7 @@ final class StreamConnection {
       heard();
       Call call = last ? calls.get(id) : null;
       if (call != null) {
+        beat.heard();
         call.complete();
         forget(id);
       }

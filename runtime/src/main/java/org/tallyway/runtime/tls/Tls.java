@@ -1,5 +1,7 @@
 package org.tallyway.runtime.tls;
 
+import io.netty.handler.ssl.ApplicationProtocolConfig;
+import io.netty.handler.ssl.ApplicationProtocolNames;
 import io.netty.handler.ssl.OpenSsl;
 import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
@@ -14,6 +16,15 @@ import org.tallyway.runtime.config.Credentials;
 
 /** Turns keys and certificates into what a TLS engine takes. */
 public final class Tls {
+  /** HTTP/2 if both sides have it, and otherwise HTTP/1.1. */
+  public static final ApplicationProtocolConfig EITHER_HTTP =
+      new ApplicationProtocolConfig(
+          ApplicationProtocolConfig.Protocol.ALPN,
+          ApplicationProtocolConfig.SelectorFailureBehavior.NO_ADVERTISE,
+          ApplicationProtocolConfig.SelectedListenerFailureBehavior.ACCEPT,
+          ApplicationProtocolNames.HTTP_2,
+          ApplicationProtocolNames.HTTP_1_1);
+
   private static final char[] NO_PASSWORD = {};
 
   private Tls() {}

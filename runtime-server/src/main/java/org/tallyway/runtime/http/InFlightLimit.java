@@ -1,0 +1,146 @@
+package org.tallyway.runtime.http;
+
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.LongAdder;
+
+/**
+ * How many bytes of one priority's requests a server takes in before it has {@linkplain
+ * Exchange#passedOn passed them on}. No fixed number suits both a cold node and a warm one, so it
+ * follows how long they stay. Any thread may use it. See journal/pushing-back.md.
+ */
+final class InFlightLimit {
+  static final long PERIOD_NANOS = Duration.ofMillis(100).toNanos();
+
+  /** A lasting queue would hide that the disks are quick again. */
+  private static final long LEARN_AGAIN_NANOS = Duration.ofSeconds(20).toNanos();
+
+  /** A few requests that stay very long must not outweigh the rest. */
+  private static final int LONGEST_STAY_IN_TARGETS = 4;
+
+  private static final double MOST_SHRINKING = 0.5;
+  private static final double MOST_GROWTH = 2;
+
+  /** However many connections there are, each can send something. */
+  private static final int LEAST_SHARE_BYTES = 4 << 10;
+
+  private final long leastBytes;
+  private final long mostBytes;
+  private final long queueNanos;
+  private final AtomicInteger connections = new AtomicInteger();
+  private final LongAdder heldBytes = new LongAdder();
+  private final LongAdder passedBytes = new LongAdder();
+  private final LongAdder passedByteMicros = new LongAdder();
+
+  /** Requests that entered under the least limit, and so met no queue of its making. */
+  private final LongAdder unqueued = new LongAdder();
+
+  private final LongAdder unqueuedNanos = new LongAdder();
+  private volatile long changedAt;
+  private volatile long limitBytes;
+  private volatile long targetNanos;
+  private volatile long reviewedAt;
+  private volatile boolean late;
+
+  /** The part of a stay that no limit can shorten, such as slow disks or a distant quorum. */
+  private long unavoidableNanos;
+
+  /** When requests last seemed not to wait for each other. */
+  private long unqueuedAt;
+
+  /**
+   * @param queue how long requests may wait for each other
+   */
+  InFlightLimit(long leastBytes, long mostBytes, Duration queue, long now) {
+    this.leastBytes = leastBytes;
+    this.mostBytes = mostBytes;
+    queueNanos = queue.toNanos();
+    limitBytes = 4 * leastBytes;
+    targetNanos = queueNanos;
+    reviewedAt = now;
+    unqueuedAt = now;
+  }
+
+  static InFlightLimit forInstant(long now) {
+    return new InFlightLimit(32 << 10, 8 << 20, Duration.ofMillis(80), now);
+  }
+
+  static InFlightLimit forBulk(long now) {
+    return new InFlightLimit(1 << 20, 32 << 20, Duration.ofMillis(250), now);
+  }
+
+  void countConnections(int more) {
+    connections.addAndGet(more);
+  }
+
+  /** What one of the connections that are counted may have in flight. */
+  long shareBytes() {
+    return Math.max(LEAST_SHARE_BYTES, limitBytes / Math.max(1, connections.get()));
+  }
+
+  /** Whether requests stay too long, and this many times the limit is in flight. */
+  boolean isExceeded(int times) {
+    return late && heldBytes.sum() >= times * limitBytes;
+  }
+
+  void entered(int bytes) {
+    heldBytes.add(bytes);
+  }
+
+  void left(int bytes, long enteredAt, long now) {
+    heldBytes.add(-bytes);
+    passedBytes.add(bytes);
+    passedByteMicros.add(
+        bytes * (Math.min(now - enteredAt, LONGEST_STAY_IN_TARGETS * targetNanos) / 1000));
+    if (limitBytes == leastBytes && enteredAt - changedAt > 0) {
+      unqueued.increment();
+      unqueuedNanos.add(now - enteredAt);
+    }
+    if (isReviewDue(now)) {
+      review(now);
+    }
+  }
+
+  /** A change shows only in requests that entered after it. */
+  private boolean isReviewDue(long now) {
+    return now - reviewedAt >= Math.max(PERIOD_NANOS, targetNanos / 2);
+  }
+
+  private synchronized void review(long now) {
+    if (!isReviewDue(now)) {
+      return;
+    }
+    long byteMicros = passedByteMicros.sumThenReset();
+    long stayNanos = 1000 * (1 + byteMicros / Math.max(1, passedBytes.sumThenReset()));
+    long meanBytes = byteMicros / ((now - reviewedAt) / 1000);
+    reviewedAt = now;
+
+    long unqueuedStay = unqueuedNanos.sumThenReset() / Math.max(1, unqueued.sumThenReset());
+    unavoidableNanos = unqueuedStay > 0 ? unqueuedStay : Math.min(unavoidableNanos, stayNanos);
+    if (unavoidableNanos <= queueNanos || stayNanos < unavoidableNanos * 3 / 2) {
+      unqueuedAt = now;
+    } else if (now - unqueuedAt > LEARN_AGAIN_NANOS) {
+      unavoidableNanos = 0;
+    }
+    targetNanos = unavoidableNanos + Math.max(queueNanos, unavoidableNanos);
+    late = stayNanos > targetNanos;
+
+    double ratio = (double) targetNanos / stayNanos;
+    double wanted = limitBytes * Math.clamp(Math.sqrt(ratio), MOST_SHRINKING, MOST_GROWTH);
+    if (!late) {
+      // This much has just been shown to pass within the target.
+      wanted = Math.max(wanted, meanBytes * ratio);
+    }
+    // A window that was given cannot be taken back, so the limit does not grow far beyond its use.
+    double useful = Math.max(limitBytes, 2 * Math.max(meanBytes, heldBytes.sum()) * ratio);
+    long next = Math.clamp((long) Math.min(wanted, useful), leastBytes, mostBytes);
+    if (next != limitBytes) {
+      changedAt = now;
+      limitBytes = next;
+    }
+  }
+
+  long limitBytes() {
+    return limitBytes;
+  }
+}

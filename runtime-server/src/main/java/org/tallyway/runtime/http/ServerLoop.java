@@ -1,0 +1,49 @@
+package org.tallyway.runtime.http;
+
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.IntConsumer;
+import org.tallyway.runtime.Loop;
+
+/** The connections that one loop has of a server. */
+final class ServerLoop {
+  /** Those without a token are bounded sooner, by {@code AnonymousConnections}. */
+  private static final int MAX_CONNECTIONS = 32_768;
+
+  final Loop loop;
+  final RouteTable routes;
+  final ServerLimits limits;
+
+  /** Is told the status of each answer. */
+  final IntConsumer answered;
+
+  private final Set<Connection> connections = new HashSet<>();
+
+  ServerLoop(Loop loop, RouteTable routes, ServerLimits limits, IntConsumer answered) {
+    this.loop = loop;
+    this.routes = routes;
+    this.limits = limits;
+    this.answered = answered;
+    loop.every(Duration.ofSeconds(1), this::secondPassed);
+  }
+
+  void add(Connection connection) {
+    connections.add(connection);
+    connection.channel.closeFuture().addListener(_ -> loop.execute(() -> remove(connection)));
+    if (connections.size() > MAX_CONNECTIONS) {
+      connection.cut();
+    }
+  }
+
+  private void remove(Connection connection) {
+    connections.remove(connection);
+    connection.closed();
+  }
+
+  private void secondPassed() {
+    List.copyOf(connections).forEach(Connection::secondPassed);
+    limits.reviewDoors();
+  }
+}

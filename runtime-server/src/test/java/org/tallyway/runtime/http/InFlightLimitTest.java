@@ -1,0 +1,104 @@
+package org.tallyway.runtime.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The limit before a model of a lane, on a clock of the test's own. */
+class InFlightLimitTest {
+  private static final int BYTES = 200;
+  private static final long NANOS_IN_MILLI = 1_000_000;
+
+  private record Payout(long enteredMs, long dueMs) {}
+
+  private record Span(double perSecond, long longestStayMs) {}
+
+  private final InFlightLimit limit = InFlightLimit.forInstant(0);
+  private final Deque<Long> queued = new ArrayDeque<>();
+  private final Deque<Payout> travelling = new ArrayDeque<>();
+  private long nowMs;
+
+  @ParameterizedTest
+  @CsvSource({"3000, 10", "20000, 10", "150000, 10", "20000, 65"})
+  void aFloodedLanePaysWhatItCanAndKeepsNoLongQueue(int capacity, int pathMs) {
+    run(3 * capacity, capacity, pathMs, 2);
+
+    Span flooded = run(3 * capacity, capacity, pathMs, 120);
+
+    assertThat(flooded.perSecond()).isGreaterThan(0.95 * capacity);
+    assertThat(flooded.longestStayMs()).isLessThan(200);
+  }
+
+  /** A cold lane is a slow one that grows quick. */
+  @Test
+  void aColdLaneTakesInNoMoreThanItFinishesAndThenKeepsUpWithItsWarming() {
+    Span cold = run(300_000, 400, 10, 20);
+    assertThat(cold.perSecond()).isGreaterThan(380);
+    assertThat(cold.longestStayMs()).isLessThan(2000);
+
+    run(300_000, 100_000, 10, 2);
+    Span warm = run(300_000, 100_000, 10, 5);
+
+    assertThat(warm.perSecond()).isGreaterThan(95_000);
+    assertThat(warm.longestStayMs()).isLessThan(200);
+  }
+
+  @Test
+  void aLongCalmEarnsNoRoomForALongQueue() {
+    run(6000, 20_000, 10, 60);
+
+    assertThat(run(60_000, 20_000, 10, 5).longestStayMs()).isLessThan(250);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {150, 600, 3000})
+  void slowDisksAreNotTakenForAQueue(int pathMs) {
+    run(3000, 20_000, 10, 5);
+    run(3000, 20_000, pathMs, 5 + pathMs / 100);
+
+    assertThat(run(3000, 20_000, pathMs, 30).perSecond()).isGreaterThan(2900);
+  }
+
+  @Test
+  void aFloodAfterASlowSpellIsHeldToAShortQueueAgain() {
+    run(60_000, 20_000, 1000, 30);
+    run(60_000, 20_000, 10, 40);
+
+    assertThat(run(60_000, 20_000, 10, 10).longestStayMs()).isLessThan(250);
+  }
+
+  /** What the limit does not let in is shed by its sender. */
+  private Span run(int offered, int capacity, int pathMs, int seconds) {
+    long paid = 0;
+    long longestMs = 0;
+    for (long end = nowMs + 1000L * seconds; nowMs < end; nowMs++) {
+      for (long i = inThisMilli(offered); i > 0 && hasRoom(); i--) {
+        limit.entered(BYTES);
+        queued.add(nowMs);
+      }
+      for (long i = inThisMilli(capacity); i > 0 && !queued.isEmpty(); i--) {
+        travelling.add(new Payout(queued.remove(), nowMs + pathMs));
+      }
+      while (!travelling.isEmpty() && travelling.element().dueMs() <= nowMs) {
+        long enteredMs = travelling.remove().enteredMs();
+        limit.left(BYTES, enteredMs * NANOS_IN_MILLI, nowMs * NANOS_IN_MILLI);
+        longestMs = Math.max(longestMs, nowMs - enteredMs);
+        paid++;
+      }
+    }
+    return new Span((double) paid / seconds, longestMs);
+  }
+
+  private boolean hasRoom() {
+    return (long) BYTES * (queued.size() + travelling.size()) < limit.shareBytes();
+  }
+
+  private long inThisMilli(int perSecond) {
+    return (nowMs + 1) * perSecond / 1000 - nowMs * perSecond / 1000;
+  }
+}

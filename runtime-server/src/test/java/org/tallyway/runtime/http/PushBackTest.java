@@ -1,0 +1,129 @@
+package org.tallyway.runtime.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.tallyway.runtime.EventLoops;
+import org.tallyway.runtime.TestDeployment;
+import org.tallyway.runtime.config.Address;
+import org.tallyway.runtime.metrics.Metrics;
+
+/** A flood at a route that finishes nothing until the test lets it, as a cold node does. */
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class PushBackTest {
+  private static final int FLOOD = 3000;
+  private static final Duration LONG = Duration.ofMinutes(1);
+  private static final Response DONE = Response.json(200, new byte[1]);
+
+  private final EventLoops loops = new EventLoops();
+  private final Address address = TestDeployment.freeAddress();
+  private final BlockingQueue<Exchange> arrived = new LinkedBlockingQueue<>();
+  private final HttpClient http2 = open(HttpClient.Settings.DEFAULT.multiplexed().readingOnBeat());
+
+  PushBackTest() {
+    var server = new HttpServer(new Metrics(), 1000, _ -> _ -> true);
+    server
+        .routes()
+        .post(
+            "/pay",
+            Routes.Access.TOKEN,
+            call -> {
+              call.pushBack(call.header(Request.PRIORITY_HEADER) == null);
+              call.forgetBody();
+              arrived.add(call);
+            });
+    server.listen(address, null, List.of(loops.newLoop("server")));
+  }
+
+  @AfterEach
+  void stop() {
+    loops.close();
+  }
+
+  @Test
+  void aFloodStaysWithItsSenderWhoKnowsThatItWasNotSent() {
+    List<HttpResult> results =
+        flood(http2, FLOOD, Duration.ofSeconds(2)).stream().map(CompletableFuture::join).toList();
+
+    assertThat(arrived).hasSizeLessThan(FLOOD / 4);
+    assertThat(results)
+        .filteredOn(HttpResult.NotSent.class::isInstance)
+        .hasSizeGreaterThan(FLOOD * 3 / 4);
+  }
+
+  @Test
+  void requestsThatOnlyWaitForABankTakeNoWindow() throws InterruptedException {
+    List<CompletableFuture<HttpResult>> results = flood(http2, FLOOD, LONG);
+
+    List<Exchange> atBanks = new ArrayList<>();
+    while (atBanks.size() < FLOOD) {
+      atBanks.add(arrived.take());
+      atBanks.getLast().passedOn();
+    }
+    atBanks.forEach(call -> call.respond(DONE));
+
+    assertThat(results).allMatch(result -> statusOf(result) == 200);
+  }
+
+  @Test
+  void aBodyFarLargerThanTheWindowArrivesAndBulkKeepsNoInstantRequestOut()
+      throws InterruptedException {
+    Request list = post(8 << 20, LONG).withHeader(Request.PRIORITY_HEADER, "bulk");
+    var _ = http2.send(list);
+    arrived.take().respond(DONE);
+    var _ = http2.send(list);
+    arrived.take();
+
+    CompletableFuture<HttpResult> instant = http2.send(post(1, LONG));
+    arrived.take().respond(DONE);
+
+    assertThat(statusOf(instant)).isEqualTo(200);
+  }
+
+  @Test
+  void aCallerWithoutAWindowIsRefusedOnlyWhileRequestsStayLong() throws InterruptedException {
+    HttpClient http1 = open(HttpClient.Settings.DEFAULT);
+    flood(http1, 200, LONG);
+    List<Exchange> held = new ArrayList<>();
+    while (held.size() < 200) {
+      held.add(arrived.take());
+    }
+    Thread.sleep(Duration.ofNanos(2 * InFlightLimit.PERIOD_NANOS));
+    held.removeFirst().respond(DONE);
+    CompletableFuture.runAsync(() -> {}, held.getFirst().loop()).join();
+
+    assertThat(statusOf(http1.send(post(1, LONG)))).isEqualTo(429);
+
+    CompletableFuture.runAsync(() -> held.forEach(Exchange::passedOn), held.getFirst().loop())
+        .join();
+    CompletableFuture<HttpResult> later = http1.send(post(1, LONG));
+    arrived.take().respond(DONE);
+    assertThat(statusOf(later)).isEqualTo(200);
+  }
+
+  private List<CompletableFuture<HttpResult>> flood(
+      HttpClient client, int count, Duration timeout) {
+    return Stream.generate(() -> client.send(post(1024, timeout))).limit(count).toList();
+  }
+
+  private Request post(int bytes, Duration timeout) {
+    return Request.post(address.url(), "/pay", new byte[bytes], timeout).withToken("any");
+  }
+
+  private static int statusOf(CompletableFuture<HttpResult> result) {
+    return ((HttpResult.Answered) result.join()).response().status();
+  }
+
+  private HttpClient open(HttpClient.Settings settings) {
+    return HttpClient.open(loops.newLoop("client"), settings);
+  }
+}
